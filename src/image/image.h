@@ -1,12 +1,4 @@
 // All of a frozen process tree but the contents of its memory and its files.
-//
-// The passes of local/departure.h, if there are any, come first and just before the image.
-// A pre-copy of the main process, if there is one, begins with an early layout on the first stream.
-// Each of its rounds has pages on all streams, and is acknowledged. Then the first stream carries
-// the image and the scratch directory; back comes the list of files that must travel; their
-// contents follow; the pages of one process after another go on all streams; and last comes the
-// list of pages that went ahead and have since been given up. A list of sparse blocks follows the
-// early layout, and another precedes each process's pages.
 #pragma once
 
 #include <ranges>
@@ -64,26 +56,25 @@ inline auto all_descriptors(const TreeImage& image) {
 
 // What a process gets from its host, and must also find on the next host.
 struct HostNeeds {
+  TreeNodes lineage;  // the first process, the wrappers, and last the main process
   Properties inherited;
   Limits limits;
   Mounts network_mounts;
   UsableIpc ipc;
 };
 
+struct FileNeeds {
+  FileList list;
+  Usage scratch;
+};
+
 // Manifest::requirements.
 struct Requirements {
   keeper::Identity identity;
+  std::string boot_id;  // the source's
   ClockReadings clocks;
-  CpuNeeds cpu;
   AcceptedLosses accepted;
-  MemoryNeeds memory;
-  HostNeeds host;
-  FileList files;
-  Usage scratch;
-  std::vector<std::string> paths;  // paths that must exist
-  std::int32_t highest_thread_id = 0;
-  std::optional<LocalOffer> local;
-  TreeNodes lineage;  // the first process, the wrappers, and last the main process
+  std::vector<Section> sections;  // the needs of each state part
 };
 
 }  // namespace ferry::image

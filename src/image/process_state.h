@@ -42,7 +42,6 @@ struct Process::State {
   Keys first_keys = inherited_keys();
   std::shared_ptr<local::Store> store;
   std::set<Inode> replacements;  // files with which other machines have replaced files that it uses
-  std::set<Inode> nameless_mappings;  // as of the last inspection; see check_nameless_mappings()
   WriteErrors write_errors;
   LockGate lock_gate;
   ReplayBuffers replay_buffers;  // outlast their move if the rank could not be stopped at its end

@@ -43,8 +43,10 @@ void run(Input& input) {
   input.choose(
       [&] {
         try_to_decode_one_of<image::Requirements, image::TreeImage, agent::AgentRankState,
-                             agent::ExitedRank, image::Stage, image::TwinStatus, image::Prediction>(
-            input);
+                             agent::ExitedRank, image::Stage, image::MemoryStage, image::LocalStage,
+                             image::CpuNeeds, image::HostNeeds, image::FileNeeds,
+                             image::MemoryNeeds, image::LocalOffer, image::TwinStatus,
+                             image::Prediction>(input);
       },
       [&] { damaged_block_is_refused(input); }, [&] { receive_file(input); });
 }

@@ -62,8 +62,10 @@ std::map<std::string, image::Neighbours> ObstacleWatch::neighbours_if_alone() co
 
 void ObstacleWatch::check_ranks() {
   Round round;
+  std::vector<image::NeighbourRank> all;  // as if they moved with one copy of their local files
   for (const protocol::RankReport& report : ranks_.reports()) {
     auto process = ranks_.process(report.rank);
+    if (process) all.push_back({process->keeper_pid(), report.rank, 1});
     if (!process || report.stage != protocol::RankStage::initialized || !process->check_start())
       continue;
     round.findings.push_back(
@@ -71,6 +73,7 @@ void ObstacleWatch::check_ranks() {
   }
   worker_.run(
       [round = std::make_shared<Round>(std::move(round)), neighbours = neighbours_if_alone(),
+       host_survey = std::make_shared<image::HostSurvey>(std::move(all)),
        next_mount = has_one_host() ? image::NextMount::same : image::NextMount::another,
        accepted = AcceptedLosses{context_.spec.accepted}]() -> Result<Round> {
         const Duration began = read_clock(CLOCK_THREAD_CPUTIME_ID);
@@ -84,8 +87,8 @@ void ObstacleWatch::check_ranks() {
         for (Finding& finding : round->findings) {
           const auto found = by_pid.find(finding.process->keeper_pid());
           image::NfsWriters& writers = found != by_pid.end() ? *found->second : none;
-          const Result<> checked =
-              finding.check.run(*std::exchange(finding.process, {}), accepted, writers, next_mount);
+          const Result<> checked = finding.check.run(*std::exchange(finding.process, {}), accepted,
+                                                     host_survey, writers, next_mount);
           if (!checked) finding.obstacle = checked.error();
         }
         round->cpu_time = read_clock(CLOCK_THREAD_CPUTIME_ID) - began;

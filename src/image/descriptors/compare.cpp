@@ -85,8 +85,31 @@ class Comparison {
                 frozen_.number, shared.pid);
   }
 
-  // The host has just created the others from the image.
-  static Result<> compare(const auto&) { return {}; }
+  Result<> compare(const EventCounter& counter) const {
+    return expect("count", counter.count, leading_number(value_after(info_, "eventfd-count"), 16));
+  }
+
+  Result<> compare(const SignalReader& reader) const {
+    return expect("signals", reader.signals, leading_number(value_after(info_, "sigmask"), 16));
+  }
+
+  Result<> compare(const EventTimer& timer) const {
+    return expect("clock", timer.clock, leading_number(value_after(info_, "clockid")));
+  }
+
+  Result<> compare(const Epoll& epoll) const {
+    const auto is_watch = [](std::string_view line) { return line.starts_with("tfd:"); };
+    return expect("number of watches", epoll.watches.size(),
+                  std::ranges::count_if(lines_of(info_), is_watch));
+  }
+
+  // /proc shows no more of these than their type and flags. Each is named, so that a new kind does
+  // not compile without a comparison.
+  static Result<> compare(const OpenExternalFd&) { return {}; }
+  static Result<> compare(const PipeEnd&) { return {}; }
+  static Result<> compare(const SocketEnd&) { return {}; }
+  static Result<> compare(const ListeningSocket&) { return {}; }
+  static Result<> compare(const Section&) { return {}; }  // its part verifies it
 
   int pid_;
   const Descriptor& frozen_;

@@ -97,9 +97,10 @@ struct Epoll {
   std::vector<Watch> watches;
 };
 
+// A Section is what the state part that has claimed the descriptor needs to open it.
 using Target = std::variant<Duplicate, SharedDescriptor, OpenExternalFd, OpenFile, OpenDirectory,
                             OpenPath, PipeEnd, SocketEnd, ListeningSocket, EventCounter, EventTimer,
-                            SignalReader, Epoll>;
+                            SignalReader, Epoll, Section>;
 
 struct Lock {
   enum class Kind : std::uint8_t { flock, of_process, of_description };
@@ -136,6 +137,7 @@ struct FdInfo {
   std::string info;  // from /proc/PID/fdinfo
   struct stat status{};
   std::int32_t own_pid = 0;  // as the rank sees it
+  Claim claim;
 };
 
 }  // namespace ferry::image

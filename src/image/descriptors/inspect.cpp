@@ -6,7 +6,6 @@
 
 #include <algorithm>
 
-#include "base/transient.h"
 #include "image/borrow.h"
 #include "image/descriptors/events.h"
 #include "image/descriptors/locks.h"
@@ -19,7 +18,6 @@
 #include "image/files/names.h"
 #include "image/files/noted.h"
 #include "image/files/notes.h"
-#include "image/lent_memfd.h"
 #include "image/proc.h"
 
 namespace ferry::image {
@@ -52,15 +50,6 @@ std::optional<int> external_fd_of(const FdInfo& seen,
     if (matches && (!found || external_fd.number == seen.number)) found = external_fd.number;
   }
   return found;
-}
-
-bool is_lent(const FdInfo& seen, const std::vector<ExternalFdMark>& external_fds) {
-  if (S_ISSOCK(seen.status.st_mode))
-    return !external_fd_of(seen, external_fds) && is_transient(seen);
-  if (seen.name == lent_memfd_path) return (seen.flags & borrowed_memory_flag) != 0;
-  if (is_verbs_device(seen.name) || seen.name == "anon_inode:[infinibandevent]")
-    return is_transient(seen);
-  return seen.name.starts_with(fmt::format("/memfd:{} ", transient_memfd_name));
 }
 
 bool is_same_description(const FdInfo& seen, const FdInfo& other) {
@@ -136,6 +125,7 @@ class DescriptorInspector {
     if (const auto external_fd = external_fd_of(seen, external_fds_))
       return OpenExternalFd{*external_fd};
     if (auto original = original_of(seen)) return std::move(*original);
+    if (seen.claim.kind == Claim::Kind::taken) return seen.claim.section;
     if (seen.name.starts_with("anon_inode:")) return capture_event_source(seen, frozen_);
     if (seen.name.starts_with("pipe:")) return capture_pipe(seen, all_, frozen_);
     if (S_ISSOCK(seen.status.st_mode)) return capture_socket(seen, all_, frozen_);
@@ -187,20 +177,18 @@ bool is_message_queue(const std::string& link, std::string_view name) {
 }
 
 Result<std::vector<FdInfo>> list_descriptors(const TreeMember& member, int pidfd,
+                                             const std::vector<int>& numbers,
                                              const std::vector<ExternalFdMark>& external_fds,
-                                             bool frozen) {
+                                             bool frozen, const ClaimDescriptor& claim) {
   std::vector<FdInfo> all;
-  for (const int number : FERRY_TRY(list_proc(member.host_pid, "fd"))) {
+  for (const int number : numbers) {
     Result<FdInfo> found = read_fd_info(member.host_pid, pidfd, number);
     if (!found && !frozen) continue;  // it was just closed
     FdInfo seen = FERRY_TRY(std::move(found));
     seen.own_pid = member.node.pid;
     if (!frozen && is_call_to_owner_service(seen)) continue;
-    if (!is_lent(seen, external_fds)) {
-      all.push_back(std::move(seen));
-    } else if (frozen && member.is_main) {
-      return fail("it still has a link to another process open");
-    }
+    if (claim && !external_fd_of(seen, external_fds)) seen.claim = FERRY_TRY(claim(seen));
+    if (seen.claim.kind != Claim::Kind::left_out) all.push_back(std::move(seen));
   }
   return all;
 }
@@ -209,21 +197,6 @@ Result<std::vector<Descriptor>> inspect_descriptors(int pid, const std::vector<F
                                                     const std::vector<ExternalFdMark>& external_fds,
                                                     FileTable& files, bool frozen) {
   return DescriptorInspector(all, external_fds, files, frozen).run(pid);
-}
-
-Result<> check_descriptors(int pid, const std::vector<ExternalFdMark>& external_fds,
-                           const std::vector<int>& numbers) {
-  const Fd pidfd = FERRY_TRY(open_pidfd(pid));
-  std::vector<FdInfo> all;
-  for (const int number : numbers) {
-    Result<FdInfo> seen = read_fd_info(pid, pidfd.get(), number);
-    if (seen && !is_lent(*seen, external_fds) && !is_call_to_owner_service(*seen))
-      all.push_back(std::move(*seen));
-  }
-  std::set<Inode> replacements;
-  FileTable unused(pid, scratch_mount, replacements);
-  FERRY_TRY(inspect_descriptors(pid, all, external_fds, unused, false));
-  return {};
 }
 
 }  // namespace ferry::image

@@ -15,21 +15,20 @@ namespace ferry::image {
 // For a descriptor's link in /proc, and its target. Such a queue passes for a regular file.
 bool is_message_queue(const std::string& link, std::string_view name);
 
-// The caller keeps `pidfd` open for as long as it uses the result. Transient descriptors are left
-// out: a frozen main process may have none, and its forks have no use for those that they inherit.
+using ClaimDescriptor = std::function<Result<Claim>(const FdInfo&)>;
+
+// The caller keeps `pidfd` open for as long as it uses the result. `claim` is asked about all but
+// the external ones.
 Result<std::vector<FdInfo>> list_descriptors(const TreeMember& member, int pidfd,
+                                             const std::vector<int>& numbers,
                                              const std::vector<ExternalFdMark>& external_fds,
-                                             bool frozen);
+                                             bool frozen, const ClaimDescriptor& claim = {});
 
 // Those of the process `pid` among `all` the tree's, which are in the order of the image. An error
 // names one that cannot move. Unless the tree is `frozen`, pipes and sockets are not looked into.
 Result<std::vector<Descriptor>> inspect_descriptors(int pid, const std::vector<FdInfo>& all,
                                                     const std::vector<ExternalFdMark>& external_fds,
                                                     FileTable& files, bool frozen);
-
-// Likewise for only some descriptors of a running process. None may be a file or a directory.
-Result<> check_descriptors(int pid, const std::vector<ExternalFdMark>& external_fds,
-                           const std::vector<int>& numbers);
 
 // What the descriptors of several processes may lead to. It holds both ends of each pipe, so it
 // must be dropped before they run.

@@ -168,9 +168,8 @@ Result<> RestoreTarget::drop_pages(const Ranges& pages) {
   return {};
 }
 
-Result<> RestoreTarget::finish(const Image& image, const NodeMap& node_map,
-                               DescriptorSources sources) {
-  const FileRestorer& files = sources.files;
+// The directory and the signal actions go in the same batch of calls, which saves a switch.
+Result<> RestoreTarget::finish_address_space(const Image& image, const FileRestorer& files) {
   FERRY_TRY(check_handlers(memory(), image, parked_vdso_.front()));
   FERRY_TRY(place_vdso(tracee_, image.resources.layout, image.mm_fields.vdso, parked_vdso_));
   Calls calls(tracee_);
@@ -185,11 +184,16 @@ Result<> RestoreTarget::finish(const Image& image, const NodeMap& node_map,
   calls.add("keep the CPU times from its children", SYS_madvise, stub::cpu_times,
             stub::call_data - stub::cpu_times, MADV_WIPEONFORK);
   FERRY_TRY(calls.run());
-  FERRY_TRY(memory().store(stub::cpu_times, image.cpu_times));
+  return memory().store(stub::cpu_times, image.cpu_times);
+}
+
+Result<> RestoreTarget::start_threads(const Image& image, const NodeMap& node_map) {
   FERRY_TRY(restore_threads(image));
-  FERRY_TRY(restore_numa_policies(image, node_map));
+  return restore_numa_policies(image, node_map);
+}
+
+Result<> RestoreTarget::open_descriptors(const Image& image, DescriptorSources sources) {
   FERRY_TRY(await_clocks(process_.identity->clocks, image.frozen_at));
-  sources.accepted = process_.accepted;
   sources.elapsed = now() - image.frozen_at.monotonic;
   return restore_descriptors(tracee_, image.pid, image.resources.descriptors, sources, fd_passer_);
 }

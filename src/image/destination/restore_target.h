@@ -23,7 +23,7 @@ class RestoreTarget {
   // this one, or of this one's parent if the node's parent is the keeper.
   Result<RestoreTarget> fork(const TreeNode& node);
   Tracee& tracee() { return tracee_; }
-  SocketOwner as_socket_owner() { return {tracee_, fd_passer_}; }  // until finish()
+  SocketOwner as_socket_owner() { return {tracee_, fd_passer_}; }  // until open_descriptors()
   Result<> make_early_room(Layout early, const FileRestorer& files);
 
   // For a replay: these lay out the snapshot, start its twin, and clear what the twin has left.
@@ -39,7 +39,9 @@ class RestoreTarget {
   const RemoteMemory& memory() const { return tracee_.memory(); }
 
   Result<> drop_pages(const Ranges& pages);
-  Result<> finish(const Image& image, const NodeMap& node_map, DescriptorSources sources);
+  Result<> finish_address_space(const Image& image, const FileRestorer& files);
+  Result<> start_threads(const Image& image, const NodeMap& node_map);
+  Result<> open_descriptors(const Image& image, DescriptorSources sources);
 
   Result<> take_available_locks(const Image& image) {
     return locks_.take_available(tracee_, image.resources.descriptors);

@@ -123,7 +123,7 @@ Result<> TargetTree::complete(const TreeImage& image) {
   FERRY_TRY(make_zombies(image.nodes));
   for (const Image& each : image.processes)
     descriptors_.open_files.add(each.pid, each.resources.descriptors);
-  return compare(image.nodes);
+  return {};
 }
 
 // A group must have been founded before others join it. Each process begins in the group of the
@@ -234,29 +234,6 @@ Result<> TargetTree::make_sockets(const TreeImage& image) {
     for (const std::int32_t pid : std::exchange(ended, {})) FERRY_TRY(end_socket_owner(pid));
   }
   return {};
-}
-
-Result<> TargetTree::finish(const TreeImage& image, const FileRestorer& files,
-                            const GroupFiles& group, const std::vector<ExternalFd>& external_fds,
-                            const NodeMap& node_map) {
-  FERRY_TRY(check_ipc_reachable(image.ipc, rank_.accepted));
-  TreeDescriptors descriptors = std::exchange(descriptors_, {});
-  std::vector<const RemoteMemory*> memories;
-  FERRY_TRY(for_each(image, [&](RestoreTarget& restore_target, const Image& each) {
-    descriptors.host_pids[each.pid] = restore_target.tracee().pid();
-    memories.push_back(&restore_target.memory());
-    return restore_target.finish(each, node_map, {external_fds, files, descriptors});
-  }));
-  FERRY_TRY(rank_.kept->set_last_pid(image.last_pid));
-  ids_ = FERRY_TRY(restore_file_ids(rank_, memories, files, group, image));
-  return {};
-}
-
-Result<> TargetTree::meet_companions(const TreeImage& image) {
-  std::vector<const RemoteMemory*> memories;
-  memories.reserve(image.processes.size());
-  for (const Image& each : image.processes) memories.push_back(&process(each).memory());
-  return add_rules_of_companions(rank_, memories, image, std::move(ids_));
 }
 
 // The first to run may end any other, which is its right.

@@ -19,19 +19,18 @@ class TargetTree {
   // The keeper has started the first process, with the other end of `lending_socket`.
   Result<> start(const TreeNodes& lineage, Fd lending_socket);
   RestoreTarget& main() { return processes_.at(lineage_.back().pid); }
-  // Starts the rest, zombies too, makes their sockets, and compares the tree with the image's.
+  // Starts the rest, zombies too, and makes their sockets.
   Result<> complete(const TreeImage& image);
   RestoreTarget& process(const Image& image) { return processes_.at(image.pid); }
   std::vector<int> host_pids();
-  OpenFiles& open_files() { return descriptors_.open_files; }  // until finish()
+  OpenFiles& open_files() { return descriptors_.open_files; }
+  TreeDescriptors& descriptors() { return descriptors_; }
 
   // Runs `step` for each of the image's processes. An error says which one has failed.
   Result<> for_each(const TreeImage& image,
                     const std::function<Result<>(RestoreTarget&, const Image&)>& step);
 
-  Result<> finish(const TreeImage& image, const FileRestorer& files, const GroupFiles& group,
-                  const std::vector<ExternalFd>& external_fds, const NodeMap& node_map);
-  Result<> meet_companions(const TreeImage& image);  // after the commit
+  Result<> compare(const TreeNodes& nodes) const;
   Result<> let_go();
 
  private:
@@ -42,13 +41,11 @@ class TargetTree {
   Result<SocketOwner> socket_owner(std::int32_t pid);
   Result<> end_socket_owner(std::int32_t pid);
   Result<> make_sockets(const TreeImage& image);
-  Result<> compare(const TreeNodes& nodes) const;
 
   Process::State& rank_;
   TreeNodes lineage_;                                // not empty after start()
   std::map<std::int32_t, RestoreTarget> processes_;  // by the pids that the rank sees; no zombies
-  TreeDescriptors descriptors_;                      // from complete() to finish()
-  RestoredIds ids_;                                  // from finish() on
+  TreeDescriptors descriptors_;                      // from complete() until they are verified
 };
 
 }  // namespace ferry::image

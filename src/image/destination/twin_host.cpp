@@ -108,8 +108,7 @@ Result<Layout> TwinHost::read_layout() const {
   FileTable files(pid, rank_.identity->scratch_path, replacements);
   const std::string smaps = FERRY_TRY(read_proc(pid, "smaps"));
   if (host_mappings_) FERRY_TRY(check_host_mappings(*host_mappings_, smaps));
-  return early_part_of(
-      inspect_mappings(pid, smaps, files, rank_.accepted, false).value_or(Layout()));
+  return early_part_of(inspect_mappings(pid, smaps, files, rank_.accepted).value_or(Layout()));
 }
 
 Result<Prediction> TwinHost::finish(const DigestRequest& request) {

@@ -13,10 +13,6 @@ bool is_stateless_device(dev_t device) {
   return major(device) == 1 && std::ranges::count(minors, minor(device)) > 0;
 }
 
-bool is_verbs_device(std::string_view path) {
-  return path.starts_with("/dev/infiniband/uverbs");
-}
-
 std::string describe_device(std::string_view path) {
   constexpr std::array<std::pair<std::string_view, std::string_view>, 9> kinds{{
       {"/dev/nvidia", "a GPU"},

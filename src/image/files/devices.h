@@ -14,7 +14,4 @@ bool is_stateless_device(dev_t device);
 // For a refusal, such as "a GPU (/dev/nvidia0)".
 std::string describe_device(std::string_view path);
 
-// Whether libibverbs opens and maps a card at this path.
-bool is_verbs_device(std::string_view path);
-
 }  // namespace ferry::image

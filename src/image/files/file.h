@@ -6,9 +6,8 @@
 #include <optional>
 #include <string>
 
-#include "base/bytes.h"
-#include "base/result.h"
 #include "base/time.h"
+#include "image/claim.h"
 #include "image/files/metadata.h"
 
 namespace ferry::image {
@@ -27,6 +26,7 @@ enum class FileKind : std::uint8_t {
   memfd,          // likewise
   shared_memory,  // only mapped, so its contents travel as pages
   stand_in,       // likewise, but behind a private mapping
+  claimed,        // only mapped, and supplied by a state part
 };
 
 // Changes whenever the file does.
@@ -76,6 +76,7 @@ struct File {
   std::optional<std::string> link_target;  // set if the file is a symbolic link
   NamelessNeeds nameless;
   std::optional<Inode> deleted;  // of a deleted file that is only mapped, and that this replaces
+  Section claim;                 // if it is claimed
 };
 
 // file_from() fills in what `status` tells. add_details() reads the rest from `source`, the path at
@@ -98,7 +99,8 @@ struct HeldDirectory {
 // and writes consistent between hosts, but not mapped pages.
 inline bool is_shared_only_within_host(const File& file) {
   if (file.kind == FileKind::named) return file.networked && file.mapped_shared;
-  return file.kind != FileKind::scratch && file.kind != FileKind::stand_in;
+  return file.kind != FileKind::scratch && file.kind != FileKind::stand_in &&
+         file.kind != FileKind::claimed;
 }
 
 inline bool travels_as_pages(const File& file) {

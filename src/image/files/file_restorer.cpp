@@ -99,6 +99,7 @@ Result<> FileRestorer::check_room(const SpaceNeeds& needs) const {
 }
 
 Result<FileRestorer::Place> FileRestorer::place(const File& file) {
+  if (file.kind == FileKind::claimed) return Place{file};
   const bool is_named = file.kind == FileKind::named;
   if (!is_named && file.kind != FileKind::scratch) return place_nameless(file);
   if (is_named && !file.carried) {
@@ -128,6 +129,7 @@ Result<FileRestorer::Place> FileRestorer::place_nameless(const File& file) {
 Result<Fd> FileRestorer::open(FileIndex index, int flags) const {
   if (index >= places_.size()) return fail("the image refers to a file that it does not list");
   const Place& place = places_[index];
+  if (place.file.kind == FileKind::claimed) return open_claimed(place.file.claim, flags);
   const int descriptor = place.entry.descriptor.get();
   Fd file = open_whatever_its_mode(path_to(descriptor), flags, place.file, descriptor);
   if (!file) return fail_errno("the destination cannot open {}", place.file.path);

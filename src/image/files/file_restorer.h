@@ -12,8 +12,12 @@ namespace ferry::image {
 
 class FileRestorer {
  public:
-  FileRestorer(Process::State& restore_target, FreeMemory free_memory)
-      : restore_target_(*restore_target.kept),
+  using OpenClaimed = std::function<Result<Fd>(const Section& claim, int flags)>;
+  const OpenClaimed open_claimed;
+
+  FileRestorer(Process::State& restore_target, FreeMemory free_memory, OpenClaimed opener = {})
+      : open_claimed(std::move(opener)),
+        restore_target_(*restore_target.kept),
         identity_(restore_target.identity.value_or(keeper::Identity())),
         policy_{restore_target.accepted, restore_target.warnings},
         free_memory_(std::move(free_memory)) {}

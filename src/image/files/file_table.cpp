@@ -189,6 +189,12 @@ FileIndex FileTable::add_stand_in(const Mapped& mapped, std::uint64_t size) {
   return known->second;
 }
 
+FileIndex FileTable::add_claimed(File file) {
+  const FileIndex index = std::ranges::find(files_, file.claim, &File::claim) - files_.begin();
+  if (index == files_.size()) files_.push_back(std::move(file));
+  return index;
+}
+
 Result<> FileTable::check_nameless(const AcceptedLosses& accepted) const {
   if (!unknown_linking_.empty()) {
     FERRY_TRY(accepted.check(Loss::nameless_files,

@@ -57,6 +57,8 @@ class FileTable {
   // All private mappings of one file get the same one.
   FileIndex add_stand_in(const Mapped& mapped, std::uint64_t size);
 
+  FileIndex add_claimed(File file);
+
   // Once all mappings are added: an error if some process can write to a file that has a stand-in,
   // or if it is unknown whether linkat can name a file.
   Result<> check_nameless(const AcceptedLosses& accepted) const;
@@ -66,6 +68,7 @@ class FileTable {
                          bool listing);
   const std::vector<HeldDirectory>& directories() const { return directories_; }
 
+  const std::vector<File>& files() const { return files_; }
   std::optional<FileIndex> find(const std::string& path) const;
 
   // Returns the list, with digests for the files of which another host may have its own copy.

@@ -6,9 +6,7 @@
 #include <bit>
 #include <ranges>
 
-#include "base/transient.h"
 #include "image/files/devices.h"
-#include "image/lent_memfd.h"
 #include "image/memory/shared_holes.h"
 #include "image/memory/vm_flags.h"
 #include "image/proc.h"
@@ -82,8 +80,17 @@ Mapping with_hugetlb_pages(Mapping mapping, const SmapsEntry& entry) {
   return mapping;
 }
 
-bool is_borrowed(const SmapsEntry& entry, const FileTable& files) {
-  return entry.name == lent_memfd_path && !files.has_open_memfd(entry.inode);
+Mapping describe_claimed(const SmapsEntry& entry, Section claim, FileTable& files) {
+  Mapping mapping = shape_of(entry);
+  mapping.offset = entry.offset;
+  mapping.file_writable = entry.shared() && entry.has("mw");
+  if (entry.shared()) mapping.contents = Contents::none;
+  mapping.file = files.add_claimed({.path = std::string(entry.name),
+                                    .kind = FileKind::claimed,
+                                    .stamp = {entry.inode},
+                                    .device = entry.device,
+                                    .claim = std::move(claim)});
+  return mapping;
 }
 
 class MappingInspector {
@@ -211,11 +218,8 @@ std::uint64_t used_bytes_of(const Layout& layout) {
   return bytes;
 }
 
-// A mapping of an RDMA device does not say who made it. Until the links are closed, the device's
-// descriptors tell the program's own from ferry's.
 Result<Layout> inspect_mappings(int pid, std::string_view smaps, FileTable& files,
-                                const AcceptedLosses& accepted, bool has_closed_links) {
-  const std::string transient = fmt::format("/memfd:{} ", transient_memfd_name);
+                                const AcceptedLosses& accepted, const ClaimMapping& claim) {
   const std::vector<SmapsEntry> entries = parse_smaps(smaps);
   MappingInspector inspector(pid, entries, files, accepted);
   Layout layout;
@@ -225,21 +229,21 @@ Result<Layout> inspect_mappings(int pid, std::string_view smaps, FileTable& file
       layout.vdso_sealed = entry.has("sl");
     }
     if (entry.belongs_to_host()) continue;
-    if (entry.name.starts_with(transient) || is_borrowed(entry, files)) {
-      if (has_closed_links) return fail("it still has a link to another process mapped");
-      continue;
-    }
-    if (is_verbs_device(entry.name) && !has_closed_links) continue;
-    layout.mappings.push_back(FERRY_TRY(inspector.describe(entry)));
+    Claim claimed = claim ? FERRY_TRY(claim(entry)) : Claim();
+    if (claimed.kind == Claim::Kind::taken)
+      layout.mappings.push_back(describe_claimed(entry, std::move(claimed.section), files));
+    if (claimed.kind == Claim::Kind::none)
+      layout.mappings.push_back(FERRY_TRY(inspector.describe(entry)));
   }
   if (layout.vdso == 0) return fail("the process has ended");
   return layout;
 }
 
-Result<> check_mapping_kinds(int pid) {
-  const std::string text = FERRY_TRY(read_proc(pid, "maps"));
-  for (const SmapsEntry& entry : parse_smaps(text)) {
-    if (!entry.belongs_to_host() && !is_verbs_device(entry.name)) FERRY_TRY(check_movable(entry));
+Result<> check_mapping_kinds(std::string_view maps, const ClaimMapping& claim) {
+  for (const SmapsEntry& entry : parse_smaps(maps)) {
+    if (entry.belongs_to_host()) continue;
+    const Result<> movable = check_movable(entry);
+    if (!movable && FERRY_TRY(claim(entry)).kind == Claim::Kind::none) return movable;
   }
   return {};
 }

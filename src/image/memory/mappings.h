@@ -5,6 +5,7 @@
 #include "image/files/file_table.h"
 #include "image/memory/ranges.h"
 #include "image/numa/policy.h"
+#include "image/trace/smaps.h"
 
 namespace ferry::image {
 
@@ -51,10 +52,11 @@ Ranges ranges_of(const Layout& layout);
 std::vector<Address> starts_of(const Layout& layout);
 std::uint64_t used_bytes_of(const Layout& layout);
 
-// An error names a mapping that cannot move. Transient ones are left out, or an error
-// if it `has_closed_links`.
+using ClaimMapping = std::function<Result<Claim>(const SmapsEntry&)>;
+
+// An error names a mapping that cannot move.
 Result<Layout> inspect_mappings(int pid, std::string_view smaps, FileTable& files,
-                                const AcceptedLosses& accepted, bool has_closed_links);
+                                const AcceptedLosses& accepted, const ClaimMapping& claim = {});
 
 // The private, writable, anonymous mappings. Unlike inspect_mappings(), this does not make the
 // kernel visit every page.
@@ -64,6 +66,6 @@ Result<std::vector<Range>> anonymous_mappings(int pid);
 Result<std::vector<Range>> kernel_mappings(int pid);
 
 // Finds the mappings that cannot move and that show without smaps, which is slow to read.
-Result<> check_mapping_kinds(int pid);
+Result<> check_mapping_kinds(std::string_view maps, const ClaimMapping& claim);
 
 }  // namespace ferry::image

@@ -37,7 +37,7 @@ Result<bool> LogSender::exchange(bool is_complete) {
 }
 
 Result<> LogSender::send_chunk(const LogChunk& chunk) {
-  FERRY_TRY(send_message(stream_, Stage(chunk)));
+  FERRY_TRY(send_memory_stage(stream_, chunk));
   for (const std::uint64_t end = sent_bytes_ + chunk.bytes; sent_bytes_ < end;) {
     const std::size_t bytes = std::min(end - sent_bytes_, block_bytes_max);
     if (buffer_.size() < bytes) buffer_.resize(bytes);

@@ -9,6 +9,7 @@
 #include "base/replay_control.h"
 #include "image/image.h"
 #include "image/replay/scan.h"
+#include "image/sections.h"
 
 namespace ferry::image {
 
@@ -46,13 +47,16 @@ struct Prediction {
   BlockDigests digests;  // of the requested pages within that layout; empty if the scan failed
 };
 
-// What the first stream says is next.
+// The sections that the memory part sends ahead. A pre-copy begins with an early layout and its
+// sparse blocks. Each of its rounds has pages on all streams, and is acknowledged.
 struct PrecopyRound {};
-struct LocalPass {};  // see source/local_files.h
-struct LocalTrial {   // takes its place in a dry run
-  std::vector<local::RootUsage> roots;
-};
-using Stage = std::variant<Layout, PrecopyRound, TreeImage, ReplayRequest, Snapshot, LogChunk,
-                           DigestRequest, LocalPass, LocalTrial>;
+using MemoryStage =
+    std::variant<Layout, PrecopyRound, ReplayRequest, Snapshot, LogChunk, DigestRequest>;
+
+constexpr std::string_view memory_part_name = "memory";
+
+inline Result<> send_memory_stage(Stream& stream, const MemoryStage& stage) {
+  return send_section(stream, memory_part_name, stage);
+}
 
 }  // namespace ferry::image

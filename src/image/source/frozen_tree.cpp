@@ -5,7 +5,6 @@
 
 #include "base/timeouts/image.h"
 #include "image/descriptors/locks.h"
-#include "image/descriptors/sockets.h"
 #include "image/file_ids/guest_memory.h"
 
 namespace ferry::image {
@@ -95,18 +94,15 @@ Result<bool> FrozenTree::map_all_shared_memory(const Inspection& found) {
   return any;
 }
 
-Result<TreeImage> FrozenTree::capture(Inspection& found) {
-  TreeImage image{.nodes = FERRY_TRY(read_mmap_bases(members_))};
-  for (InspectedProcess& process : found.processes) {
+Result<> FrozenTree::capture(const Inspection& found, TreeImage& image) {
+  image.nodes = FERRY_TRY(read_mmap_bases(members_));
+  for (const InspectedProcess& process : found.processes) {
     host_pids_[process.member.node.pid] = process.member.host_pid;
     image.processes.push_back(FERRY_TRY(process.member.explain(capture_process(process, found))));
   }
   FERRY_TRY(capture_usage_of_children(image));
-  image.files = std::move(found.files);
-  FERRY_TRY(check_keys_unchanged(rank_.first_keys, rank_.accepted));
-  image.ipc = find_usable_ipc();
   image.last_pid = FERRY_TRY(rank_.kept->pid_counter()).last_pid;
-  return image;
+  return {};
 }
 
 // Children before their parents, since a child's usage includes its descendants'.
@@ -126,27 +122,11 @@ Result<> FrozenTree::capture_usage_of_children(TreeImage& image) {
   return {};
 }
 
-// The first process that has the library lists the files that all know.
-Result<> FrozenTree::add_known_files(TreeImage& image, const Inspection& found) {
-  const FileList* files = &image.files;
-  for (std::size_t i = 0; i < image.processes.size(); ++i) {
-    Image& each = image.processes[i];
-    each.known_files = FERRY_TRY(found.processes.at(i).member.explain(capture_known_files(
-        rank_, process(each).memory(), each.resources.working_directory, files)));
-    if (each.known_files) files = nullptr;
-  }
-  return {};
-}
-
-Result<Image> FrozenTree::capture_process(InspectedProcess& process, const Inspection& found) {
+Result<Image> FrozenTree::capture_process(const InspectedProcess& process,
+                                          const Inspection& found) {
   Frozen& frozen = processes_.at(process.member.host_pid);
   Image image = FERRY_TRY(frozen.capture(found.table));
-  image.resources = std::move(process.resources);
-  FERRY_TRY(frozen.finish_layout(image, found.files));
-  FERRY_TRY(read_peer_pids(frozen.tracee(), image.resources.descriptors));
-  // Whoever has paused the main process is outside the rank, and will continue this copy.
-  if (frozen.tracee().has_stop_signal() && !process.member.is_main)
-    return fail_transient("a signal has stopped it");
+  image.resources.working_directory = process.resources.working_directory;
   return image;
 }
 

@@ -24,10 +24,7 @@ class FrozenTree {
   Frozen& main() { return processes_.at(live_members(members_).front().host_pid); }
   Frozen& process(const Image& image) { return processes_.at(host_pids_.at(image.pid)); }
   Result<bool> map_all_shared_memory(const Inspection& found);  // as in Frozen
-  Result<TreeImage> capture(Inspection& found);
-
-  // Completes that image. It looks at files, and so is not for the tracer's thread.
-  Result<> add_known_files(TreeImage& image, const Inspection& found);
+  Result<> capture(const Inspection& found, TreeImage& image);  // without memory and descriptors
 
   // These follow capture(), and pass over a process that has been killed.
   std::vector<LateSignals> late_signals(const TreeImage& image);
@@ -37,7 +34,7 @@ class FrozenTree {
  private:
   Result<bool> stop_listed(const SleepWatch& sleepers, bool may_wait);
   Result<bool> stop_member(const TreeMember& member, const SleepWatch& sleepers, bool may_wait);
-  Result<Image> capture_process(InspectedProcess& process, const Inspection& found);
+  Result<Image> capture_process(const InspectedProcess& process, const Inspection& found);
   Result<> capture_usage_of_children(TreeImage& image);
 
   const Process::State& rank_;

@@ -16,7 +16,7 @@ Result<double> time_round(Streams streams, std::uint64_t bytes_max) {
     bytes += block_bytes;
     return sender.send_filler(block_bytes);
   };
-  FERRY_TRY(send_message(*streams.front(), Stage(PrecopyRound{})));
+  FERRY_TRY(send_memory_stage(*streams.front(), PrecopyRound{}));
   FERRY_TRY(
       send_batches(streams, PageSender::Compression::never, 1 + bytes_max / block_bytes, send));
   FERRY_TRY(receive_message<bool>(*streams.front()));

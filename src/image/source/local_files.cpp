@@ -2,7 +2,7 @@
 
 #include "base/random.h"
 #include "image/local/paths.h"
-#include "image/replay/messages.h"
+#include "image/sections.h"
 #include "image/wire.h"
 
 namespace ferry::image {
@@ -24,12 +24,12 @@ Result<LocalOffer> LocalFiles::offer() const {
 }
 
 Result<> LocalFiles::send_ahead(Stream& stream, std::span<const int> keepers) {
-  FERRY_TRY(send_message(stream, Stage(LocalPass{})));
+  FERRY_TRY(send_section(stream, local_files_part_name, LocalStage(LocalPass{})));
   return departure_.send_ahead(stream, keepers);
 }
 
 Result<> LocalFiles::capture(Stream& stream, std::span<const int> keepers) {
-  FERRY_TRY(send_message(stream, Stage(LocalPass{})));
+  FERRY_TRY(send_section(stream, local_files_part_name, LocalStage(LocalPass{})));
   FERRY_TRY(departure_.capture(stream, keepers));
   FERRY_TRY(receive_message<bool>(stream));  // the other ranks may open their files from now on
   is_captured_ = true;
@@ -39,7 +39,7 @@ Result<> LocalFiles::capture(Stream& stream, std::span<const int> keepers) {
 Result<> LocalFiles::try_out(Stream& stream, ByteView disks) const {
   const auto destination = FERRY_TRY(decode<local::Disks>(disks));
   const local::Estimate estimate = FERRY_TRY(departure_.inspect(destination));
-  FERRY_TRY(send_message(stream, Stage(LocalTrial{estimate.usage})));
+  FERRY_TRY(send_section(stream, local_files_part_name, LocalStage(LocalTrial{estimate.usage})));
   FERRY_TRY(receive_message<bool>(stream));
   return {};
 }

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <atomic>
+#include <variant>
 
 #include "image/local/departure.h"
 
@@ -15,6 +16,14 @@ struct LocalOffer {
   local::Disks disks;
   bool has_store = false;  // which travels whatever the destination sees
 };
+
+// The sections that go ahead. The passes are those of local/departure.h.
+constexpr std::string_view local_files_part_name = "local-files";
+struct LocalPass {};
+struct LocalTrial {  // takes its place in a dry run
+  std::vector<local::RootUsage> roots;
+};
+using LocalStage = std::variant<LocalPass, LocalTrial>;
 
 class LocalFiles {
  public:

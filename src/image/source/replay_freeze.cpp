@@ -127,7 +127,7 @@ Result<HeldMemory> ReplaySource::compare(Stream& stream, const Layout& layout,
   FERRY_TRY(await_twin());
   progress_.set_failure(log_->status().failure);
   const Instant twin_ended_at = Clock::now();
-  FERRY_TRY(send_message(stream, Stage(request)));
+  FERRY_TRY(send_memory_stage(stream, request));
   options_.on_step(ReplayStep::comparison);
   if (!own) own = digest_own();
   Prediction prediction = FERRY_TRY(receive_message<Prediction>(stream));

@@ -41,14 +41,15 @@ Result<> map_buffer(Tracee& tracee, Range range) {
 
 }  // namespace
 
-ReplaySource::ReplaySource(Process::State& rank, RemoteMemory memory, TwinOptions options,
-                           ReplayProgress& progress, Freezer& freezer)
-    : rank_(rank),
+ReplaySource::ReplaySource(LeavingRank& leaving, RemoteMemory memory, TwinOptions options,
+                           ReplayProgress& progress)
+    : leaving_(leaving),
+      rank_(leaving.process),
       memory_(std::move(memory)),
       options_(std::move(options)),
       control_(memory_, options_.control),
       progress_(progress),
-      freezer_(freezer),
+      freezer_(leaving.freezer),
       log_range_{replay::pointer_table_address, replay::pointer_table_bytes + options_.log_bytes} {}
 
 Result<> ReplaySource::while_stopped(const std::function<Result<>(Tracee&)>& work) {
@@ -131,7 +132,9 @@ std::optional<std::string> ReplaySource::take_early_smaps() {
 Result<> ReplaySource::capture(const std::optional<Precopy>& precopy, const Layout& early) {
   Frozen& frozen = *FERRY_TRY(freezer_.stop_one(memory_.pid()));
   const TreeMembers members = FERRY_TRY(rank_.list_tree());
-  Inspection found = FERRY_TRY(inspect_tree(rank_, members, false, take_early_smaps()));
+  InspectionRequest request = leaving_.request(Purpose::forecast);
+  request.main_smaps = take_early_smaps();
+  Inspection found = FERRY_TRY(leaving_.inspect(members, std::move(request)));
   return freezer_.trace([&] { return copy_state(frozen, std::move(found), precopy, early); });
 }
 
@@ -158,7 +161,7 @@ Result<> ReplaySource::send_snapshot(Streams streams, PageDigests& page_digests)
   Stream& stream = *streams.front();
   const Layout& layout = snapshot_.image.resources.layout;
   page_digests.keep_only(kept_);
-  FERRY_TRY(send_message(stream, Stage(snapshot_)));
+  FERRY_TRY(send_memory_stage(stream, snapshot_));
   const PageSource source{
       .pages = std::move(pages_),
       .read = [&](PageSender& sender,

@@ -2,6 +2,7 @@
 // finds out in the freeze which pages the twin has got right. See replay/messages.h for the order.
 #pragma once
 
+#include "image/leaving_rank.h"
 #include "image/precopy/precopy.h"
 #include "image/replay/log_sender.h"
 #include "image/replay/snapshot_buffer.h"
@@ -17,8 +18,8 @@ struct HeldMemory {
 
 class ReplaySource {
  public:
-  ReplaySource(Process::State& rank, RemoteMemory memory, TwinOptions options,
-               ReplayProgress& progress, Freezer& freezer);
+  ReplaySource(LeavingRank& leaving, RemoteMemory memory, TwinOptions options,
+               ReplayProgress& progress);
 
   // An error means that there will be no twin. Nothing has been sent then, and the buffers must be
   // removed.
@@ -52,6 +53,7 @@ class ReplaySource {
                              Duration interval, Duration interval_max);
   Result<> await_twin();
 
+  LeavingRank& leaving_;
   Process::State& rank_;
   const RemoteMemory memory_;
   const TwinOptions options_;

@@ -26,9 +26,10 @@ class AlteredImage : public Tap {
     if (++writes_ == 1) return {};
     if (writes_ > 2) return Tap::write(bytes);
     Stage stage = must(decode<Stage>(bytes));
-    std::vector<Mapping>& all =
-        std::get<TreeImage>(stage).processes.front().resources.layout.mappings;
-    change_(all, *std::ranges::find(all, base, [](const Mapping& it) { return it.range.start; }));
+    alter_section<std::vector<Layout>>(std::get<Sections>(stage), "memory", [&](auto& layouts) {
+      std::vector<Mapping>& all = layouts.front().mappings;
+      change_(all, *std::ranges::find(all, base, [](const Mapping& it) { return it.range.start; }));
+    });
     return send_message(*this, stage);
   }
 
@@ -118,7 +119,7 @@ TEST(InspectMappings, RefusesAnUnknownFlagAndAProtectionKey) {
   FileTable files(getpid(), "/scratch", replacements);
   const auto inspector = [&](const std::string& fields) {
     const std::string smaps = "1000-2000 r--p 0 00:00 0\n" + fields;
-    return error_of(inspect_mappings(getpid(), smaps, files, {}, false));
+    return error_of(inspect_mappings(getpid(), smaps, files, {}));
   };
   EXPECT_THAT(inspector("VmFlags: rd zz mr \n"), HasSubstr("'zz'"));
   EXPECT_THAT(inspector("ProtectionKey: 1\nVmFlags: rd \n"), HasSubstr("pkey_mprotect"));

@@ -76,7 +76,8 @@ class Tables : public testing::Test {
     FileTable files(hosted.process->pid(), "", process.replacements);
     const TreeMember member = must(process.list_tree()).front();
     const auto seen =
-        must(list_descriptors(member, process.kept->pidfd(), process.external_fds, false));
+        must(list_descriptors(member, process.kept->pidfd(), must(list_proc(member.host_pid, "fd")),
+                              process.external_fds, false));
     const auto before =
         must(inspect_descriptors(member.host_pid, seen, process.external_fds, files, false));
     must(write_all(hosted.input.get(), as_bytes("\n")));

@@ -5,6 +5,7 @@
 
 #include "image/local_route.h"
 #include "image/proc.h"
+#include "image/sections.h"
 #include "unit/image/hosted.h"
 
 namespace ferry::image {
@@ -42,6 +43,15 @@ struct Route : LocalRoute {
 
   Tap& first() const { return static_cast<Tap&>(*sending.front()); }
 };
+
+template <class Contents>
+void alter_section(Sections& sections, std::string_view part,
+                   const std::function<void(Contents&)>& change) {
+  Bytes& bytes = std::ranges::find(sections, part, &Section::part)->bytes;
+  auto contents = must(decode<Contents>(bytes));
+  change(contents);
+  bytes = encode(contents);
+}
 
 // A move up to the decision.
 struct Move {

@@ -161,7 +161,8 @@ TEST(Mounts, TheDestinationChecksThemBeforeTheFreeze) {
   const Hosted hosted = python(runs_on);
   Manifest manifest = must(Checkpointer(*hosted.process).inspect());
   auto requirements = must(decode<Requirements>(manifest.requirements));
-  requirements.host.network_mounts = needed;
+  alter_section<HostNeeds>(requirements.sections, "host",
+                           [](HostNeeds& host) { host.network_mounts = needed; });
   manifest.requirements = encode(requirements);
   EXPECT_THAT(error_of(Restorer::prepare(manifest, Hosted().make_host_resources())),
               HasSubstr("mount it"));

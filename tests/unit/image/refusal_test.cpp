@@ -131,23 +131,26 @@ TEST(Refusals, ProcessWithoutNamespaces) {
               HasSubstr("not started as movable"));
 }
 
-std::string refusal_if(const std::function<void(Requirements&)>& change) {
+template <class Needs>
+std::string refusal_if(std::string_view part, const std::function<void(Needs&)>& change) {
   const Hosted hosted = python(runs_on);
   Manifest manifest = must(Checkpointer(*hosted.process).inspect());
   auto requirements = must(decode<Requirements>(manifest.requirements));
-  change(requirements);
+  alter_section(requirements.sections, part, change);
   manifest.requirements = encode(requirements);
   return error_of(Restorer::prepare(manifest, Hosted().make_host_resources()));
 }
 
 TEST(Refusals, ThreadIdBeyondPidMax) {
-  EXPECT_THAT(refusal_if([](Requirements& needs) { needs.highest_thread_id = 5'000'000; }),
-              HasSubstr("kernel.pid_max"));
+  EXPECT_THAT(
+      refusal_if<std::int32_t>("threads", [](std::int32_t& highest_id) { highest_id = 5'000'000; }),
+      HasSubstr("kernel.pid_max"));
 }
 
 TEST(Refusals, LesserCpu) {
-  EXPECT_THAT(refusal_if([](Requirements& needs) { needs.cpu.features.emplace_back("ZZZ"); }),
-              HasSubstr("CPU lacks ZZZ"));
+  EXPECT_THAT(
+      refusal_if<CpuNeeds>("cpu", [](CpuNeeds& needs) { needs.features.emplace_back("ZZZ"); }),
+      HasSubstr("CPU lacks ZZZ"));
 }
 
 TEST(Refusals, LockThatAnotherProcessWaitsFor) {

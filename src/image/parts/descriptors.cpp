@@ -1,0 +1,177 @@
+// The table of descriptors of each process. Those that other parts claim get their numbers and
+// flags here.
+#include <fcntl.h>
+
+#include "image/arriving_rank.h"
+#include "image/borrow.h"
+#include "image/descriptors/events.h"
+#include "image/descriptors/table.h"
+#include "image/leaving_rank.h"
+#include "image/parts/each_process.h"
+#include "image/parts/list.h"
+#include "image/proc.h"
+#include "image/source/mapped_descriptors.h"
+
+namespace ferry::image {
+namespace {
+
+bool is_file_or_directory(const std::string& link, std::string_view name) {
+  struct statx status{};
+  if (!name.starts_with('/')) return false;
+  if (statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE, &status) != 0) return true;
+  return (S_ISREG(status.stx_mode) && !is_message_queue(link, name)) || S_ISDIR(status.stx_mode);
+}
+
+std::vector<Descriptor>& descriptors_of(Image& process) {
+  return process.resources.descriptors;
+}
+
+// The freeze checks this itself. A forecast does not, since a running process may be making the
+// pair.
+Result<> check_peers(const std::vector<Descriptor>& descriptors, const std::vector<FdInfo>& all) {
+  for (const Descriptor& descriptor : descriptors) {
+    const auto* end = std::get_if<SocketEnd>(&descriptor.target);
+    if (end != nullptr && end->peer != 0 &&
+        std::ranges::count(all, fmt::format("socket:[{}]", end->peer), &FdInfo::name) == 0)
+      return fail("it has a foreign socket (descriptor {})", descriptor.number);
+  }
+  return {};
+}
+
+class DescriptorsSource : public SourcePart {
+ public:
+  using SourcePart::SourcePart;
+
+  Result<> inspect(Inspection& found) override {
+    std::map<int, Fd> pidfds;
+    std::vector<FdInfo> seen;
+    std::map<int, std::string> names;
+    const auto list = [&](const InspectedProcess& each) -> Result<> {
+      const int pid = each.member.host_pid;
+      std::vector<int> numbers = FERRY_TRY(list_proc(pid, "fd"));
+      if (found.is_for_status()) names[pid] = narrow_down(found, pid, numbers);
+      pidfds[pid] = FERRY_TRY(open_pidfd(pid));
+      const auto ask = [&](const FdInfo& one) { return rank().claim(found, each.member, one); };
+      std::ranges::move(
+          FERRY_TRY(list_descriptors(each.member, pidfds[pid].get(), numbers,
+                                     rank().process.external_fds, found.is_frozen(), ask)),
+          std::back_inserter(seen));
+      return {};
+    };
+    FERRY_TRY(found.for_each(list));
+    const auto describe = [&](InspectedProcess& each) -> Result<> {
+      const int pid = each.member.host_pid;
+      std::vector<Descriptor>& descriptors = each.resources.descriptors;
+      descriptors = FERRY_TRY(inspect_descriptors(pid, seen, rank().process.external_fds,
+                                                  found.table, found.is_frozen()));
+      if (found.purpose == Purpose::status || found.purpose == Purpose::trial)
+        FERRY_TRY(check_peers(descriptors, seen));
+      return check_watches(pidfds[pid].get(), descriptors, found.accepted);
+    };
+    FERRY_TRY(found.for_each(describe));
+    movable_ = std::move(names);
+    return {};
+  }
+
+  // The paths that must exist there.
+  Result<Needs> needs(const Inspection& found) override {
+    std::vector<std::string> paths;
+    for (const InspectedProcess& each : found.processes) {
+      for (const Descriptor& descriptor : each.resources.descriptors) {
+        const auto* named = std::get_if<OpenPath>(&descriptor.target);
+        if (named != nullptr && !named->path.starts_with("/proc/")) paths.push_back(named->path);
+      }
+    }
+    return Needs{encode(paths)};
+  }
+
+  Result<> capture(const Inspection& found) override {
+    FERRY_TRY(rank().for_each_frozen(
+        found, [](Frozen& frozen, const InspectedProcess& each, Image& image) {
+          descriptors_of(image) = each.resources.descriptors;
+          return read_peer_pids(frozen.tracee(), descriptors_of(image));
+        }));
+    return rank().freezer.trace([&] {
+      return find_mapped_descriptors(rank().freezer.tree(), *rank().image, found.accepted);
+    });
+  }
+
+  Result<Bytes> save(Streams, TreeImage& unsent) override {
+    return save_each(unsent, descriptors_of);
+  }
+
+ private:
+  // A status leaves out the files of file servers, and a glance all files. Looking into a socket
+  // keeps it open for a moment, so a glance leaves out the rest too, unless their names have
+  // changed. Returns those.
+  std::string narrow_down(Inspection& found, int pid, std::vector<int>& numbers) {
+    const bool is_glance = found.purpose == Purpose::glance;
+    std::string names;
+    std::erase_if(numbers, [&](int number) {
+      const std::string link = proc_path(pid, fmt::format("fd/{}", number));
+      const Result<std::string> name = read_link(link);
+      if (!name) return true;
+      found.note(*name);
+      if (is_file_or_directory(link, *name))
+        return is_glance || rank().may_be_on_file_server(*name);
+      names += *name;
+      return false;
+    });
+    if (is_glance && names == movable_[pid]) numbers.clear();
+    return names;
+  }
+
+  std::map<int, std::string> movable_;  // by pid, the names that last passed
+};
+
+class DescriptorsDestination : public DestinationPart {
+ public:
+  using DestinationPart::DestinationPart;
+
+  Result<> fit(ByteView section) override {
+    for (const std::string& path : FERRY_TRY(decode<std::vector<std::string>>(section))) {
+      if (access(path.c_str(), F_OK) != 0)
+        return fail_errno("it has {} open, which the destination cannot reach", path);
+    }
+    rank().process->external_fds = FERRY_TRY(marks_of(rank().host.external_fds));
+    return {};
+  }
+
+  Result<> load(ByteView section) override {
+    return load_each(section, rank().image, descriptors_of);
+  }
+
+  Result<> restore() override {
+    return rank().for_each([this](RestoreTarget& target, const Image& each) {
+      rank().tree.descriptors().host_pids[each.pid] = target.tracee().pid();
+      return target.open_descriptors(each, sources());
+    });
+  }
+
+  // The host then closes its copies, or the processes would never see the end of a pipe.
+  Result<> verify() override {
+    FERRY_TRY(rank().for_each([this](RestoreTarget& target, const Image& each) {
+      return compare_descriptors(target.tracee().pid(), each.resources.descriptors, sources());
+    }));
+    rank().tree.descriptors() = {};
+    rank().host.external_fds.clear();
+    return {};
+  }
+
+ private:
+  DescriptorSources sources() const {
+    return {rank().host.external_fds,
+            *rank().files,
+            rank().tree.descriptors(),
+            {},
+            rank().process->accepted};
+  }
+};
+
+}  // namespace
+
+StatePart descriptors_part() {
+  return make_part<DescriptorsSource, DescriptorsDestination>("descriptors");
+}
+
+}  // namespace ferry::image

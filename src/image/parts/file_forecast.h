@@ -1,0 +1,21 @@
+// What a move will make of a rank's files, as far as that shows while the rank runs.
+#pragma once
+
+#include "image/files/space.h"
+#include "image/source/inspection.h"
+
+namespace ferry::image {
+
+// Whether it may travel with the local files of the process `pid`.
+bool may_be_carried(int pid, const File& file);
+
+// For a status, which has no destination to ask: an error if a file that the rank has mapped as
+// shared ties it to this host. The rank has run since the Unix time `started`.
+Result<> check_shared_mappings(const Inspection& found, Duration started);
+
+// At the destination: finds out what a FileRestorer would refuse, and how much room it would take,
+// and creates nothing.
+Result<SpaceNeeds> check_files(const FileNeeds& wanted, const Process::State& target,
+                               bool gets_copy);
+
+}  // namespace ferry::image

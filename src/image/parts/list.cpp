@@ -1,0 +1,26 @@
+#include "image/parts/list.h"
+
+namespace ferry::image {
+
+// In the order in which a rank is built: a part may use all that come before it.
+std::vector<StatePart>& state_parts() {
+  static std::vector<StatePart> parts{
+      cpu_part(),
+      host_part(),
+      local_files_part(),
+      files_part(),
+      processes_part(),
+      // Parts that claim descriptors or mappings go between here and memory.
+      links_part(),
+      rdma_part(),
+      memory_part(),
+      threads_part(),
+      descriptors_part(),
+      file_ids_part(),
+      locks_part(),
+      properties_part(),
+  };
+  return parts;
+}
+
+}  // namespace ferry::image

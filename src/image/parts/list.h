@@ -1,0 +1,22 @@
+// The state parts that every rank has.
+#pragma once
+
+#include "image/state_part.h"
+
+namespace ferry::image {
+
+StatePart cpu_part();
+StatePart host_part();
+StatePart local_files_part();
+StatePart files_part();
+StatePart processes_part();
+StatePart links_part();
+StatePart rdma_part();
+StatePart memory_part();
+StatePart threads_part();
+StatePart descriptors_part();
+StatePart file_ids_part();
+StatePart locks_part();
+StatePart properties_part();
+
+}  // namespace ferry::image

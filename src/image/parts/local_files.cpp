@@ -1,0 +1,111 @@
+// The user's files on a node's own disks. LocalFiles sends them once for all the ranks of a
+// transfer.
+
+#include "image/arriving_rank.h"
+#include "image/destination/local_copy.h"
+#include "image/leaving_rank.h"
+#include "image/parts/list.h"
+
+namespace ferry::image {
+namespace {
+
+Result<SpaceBooking> book_local_files(std::span<const local::RootUsage> roots,
+                                      const Kept& restore_target, std::uint64_t free_memory_bytes) {
+  DirectoryTree tree(restore_target.pid(), {});
+  SpaceNeeds needs;
+  for (const auto& [root, usage] : roots) {
+    std::string path = root;
+    while (is_missing(tree.open(path))) path = parent_of(path);
+    needs.add(FERRY_TRY(tree.open(path)), usage);
+  }
+  SpaceBooking booking = FERRY_TRY(needs.book());
+  if (booking.memory_bytes <= free_memory_bytes) return booking;
+  return fail("too little memory: its files on a tmpfs need {} MiB, and {} MiB are free",
+              booking.memory_bytes / mebibyte, free_memory_bytes / mebibyte);
+}
+
+class LocalFilesSource : public SourcePart {
+ public:
+  using SourcePart::SourcePart;
+
+  Result<Needs> needs(const Inspection&) override {
+    std::optional<LocalOffer> offer;
+    if (rank().local_files) offer = FERRY_TRY(rank().local_files->offer());
+    return Needs{encode(offer)};
+  }
+};
+
+class LocalFilesDestination : public DestinationPart {
+ public:
+  using DestinationPart::DestinationPart;
+
+  // Takes the offer if the process would find other directories here.
+  Result<> fit(ByteView section) override {
+    const auto offer = FERRY_TRY(decode<std::optional<LocalOffer>>(section));
+    if (!offer) return {};
+    rank().group.origin = offer->id;
+    const local::Disks here = FERRY_TRY(local::describe_disks());
+    if (!offer->has_store && local::unshared_points(here, offer->disks).empty()) return {};
+    local::Scope scope = rank().host.local_scope;
+    scope.group = offer->group;
+    copy_ = LocalCopy::find_or_add(offer->id, scope);
+    rank().disks = encode(here);
+    rank().mount_local_copy = [this] { return mount(); };
+    return {};
+  }
+
+  Result<> receive_ahead(ByteView section, Streams streams) override {
+    const auto stage = FERRY_TRY(decode<LocalStage>(section));
+    if (const auto* trial = std::get_if<LocalTrial>(&stage)) {
+      trial_space_ =
+          FERRY_TRY(book_local_files(trial->roots, *rank().process->kept, rank().room_for_files));
+      return send_message(*streams.front(), true);
+    }
+    if (!copy_) return fail("the source has sent local files that nobody has asked for");
+    const std::uint64_t room = std::exchange(rank().room_for_files, UINT64_MAX);
+    return copy_->receive(*streams.front(), [gauge = rank().host.free_memory, room] {
+      return gauge ? std::min(gauge(), room) : room;
+    });
+  }
+
+  Result<> receive(Streams) override {
+    if (!copy_) return {};
+    rank().group.copied = FERRY_TRY(copy_->copied_files());
+    rank().group.own_rules = copy_->own_rules();
+    FERRY_TRY(mount());
+    rank().process->warnings.merge(copy_->warnings());
+    return {};
+  }
+
+  Result<> restore() override { return copy_ ? copy_->sync() : Result<>(); }
+
+  // Each block was compared with its digest when it came, and restore() has found failed writes.
+  Result<> verify() override { return {}; }
+
+  Result<> publish() override { return copy_ ? copy_->activate() : Result<>(); }
+
+  void keep() override {
+    if (copy_) rank().process->store = copy_->commit();
+  }
+
+ private:
+  Result<> mount() {
+    if (std::exchange(is_mounted_, true)) return {};
+    const int keeper_pid = rank().process->kept->keeper_pid();
+    FERRY_TRY(copy_->mount_for(keeper_pid));
+    rank().process->first_mounts = FERRY_TRY(read_mounts(keeper_pid));
+    return {};
+  }
+
+  std::shared_ptr<LocalCopy> copy_;  // if the rank needs one
+  SpaceBooking trial_space_;         // of a dry run
+  bool is_mounted_ = false;
+};
+
+}  // namespace
+
+StatePart local_files_part() {
+  return make_part<LocalFilesSource, LocalFilesDestination>(local_files_part_name);
+}
+
+}  // namespace ferry::image
