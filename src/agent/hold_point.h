@@ -1,7 +1,7 @@
 // Lets a test stop a move at a precise moment. It is off unless FERRY_HOLD_POINTS names a
 // directory.
 //
-// Creating the file POINT there arms that point once. The first move that reaches the point renames
+// Creating the file POINT there arms that point once. The first transfer that reaches it renames
 // the file to POINT.held, writes its parties into it as JSON, and waits until that file is removed.
 // The timeouts of the held end stop too. Those of the other end do not, but the heartbeat
 // continues.
@@ -12,6 +12,7 @@
 //   destination.copy     before it reads anything (it has no step in flush or freeze)
 //   destination.commit   with the whole process, before it says that it is ready
 //   destination.request  with the consent, before it asks for grants
+//   arrival.check        with a grant and the files' record, before the last look at the processes
 //   destination.resume   with a grant, before it tells anyone or runs the rank
 //   destination.running  with the rank running, before it confirms that
 //

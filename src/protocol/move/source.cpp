@@ -251,7 +251,7 @@ void Source::enter(Step step, Instant now) {
 
 void Source::tell_destination(ToDestination message) {
   ++outcome_.control_messages;
-  actions_.emplace_back(Send{plan_.destination, {plan_.id, std::move(message)}});
+  actions_.emplace_back(Send{plan_.destination, {plan_.id, message}});
 }
 
 void Source::tell_witness(NodeId node, ToWitness message) {

@@ -24,6 +24,7 @@ const char* hold_point_of(const protocol::transfer::Message& message) {
 
 const char* hold_point_of(Step step) {
   if (step == Step::receive) return "destination.copy";
+  if (step == Step::check) return "arrival.check";
   return step == Step::run ? "destination.resume" : "";
 }
 

@@ -12,17 +12,18 @@ before=$(look)
 is_activated() { on_node 1 sh -c 'test -e .ferry-store-*/record && grep -qsx 3 .ferry-store-*/tree/restart'; }
 is_restored() { [[ $(look) == "$before" ]]; }
 
-# One arrival is held while the others are ready to commit. Its grid is then replaced, so it aborts, and a second attempt finds no room.
+# The transfer is held when all its ranks are ready to commit. A new process is then killed, so it aborts, and a second attempt finds no room.
 if ! control; then
-  touch "$FERRY_HOLD_POINTS/destination.request"
+  old=$(pgrep -x program)
+  touch "$FERRY_HOLD_POINTS/arrival.check"
   drain 0 &
   order=$!
-  await 30 test -e "$FERRY_HOLD_POINTS/destination.request.held" || fail "set-up: no move was held"
+  await 30 test -e "$FERRY_HOLD_POINTS/arrival.check.held" || fail "set-up: no move was held"
   await 30 is_activated || fail "set-up: the spare never had their copy"
-  on_node 1 sh -c 'cd .ferry-store-*/tree; echo fine >new; mv new grid'
+  kill -KILL "$(pgrep -x program | grep -vwF "$old" | head -1)" || fail "set-up: no new process was found"
   on_node 0 touch more1 more2 more3 more4 more5 more6 more7 more8 more9
   on_node 1 sh -c 'mount -o remount,nr_inodes=$(df --output=iused . | tail -1 | tr -d " ") .'
-  rm "$FERRY_HOLD_POINTS/destination.request.held"
+  rm "$FERRY_HOLD_POINTS/arrival.check.held"
   wait $order
   DRAIN_STATUS=$?
   ((DRAIN_STATUS == 1)) || fail "set-up: the drain exited with $DRAIN_STATUS"
