@@ -181,8 +181,11 @@ void TransferTrial::perform(const Destination::Action& action) {
       [&](Destination::Work step) { perform(step); },
       [&](const Destination::Discard& discard) {
         require(!std::exchange(ranks_[discard.rank].discarded, true), "a rank is discarded twice");
+        require(ranks_[discard.rank].at_destination != Copy::runs,
+                "a rank is discarded that has run");
         ranks_[discard.rank].at_destination = Copy::none;
       },
+      [](const Destination::TakeCalls&) {},
       [&](const Destination::StopJob&) { job_stopped_ = true; },
   };
   std::visit(perform_one, action);
@@ -206,8 +209,10 @@ void TransferTrial::perform(Destination::Work step) {
 void TransferTrial::run_rank(Rank rank) {
   require(ranks_[rank].at_destination == Copy::stopped, "a rank is run that was never rebuilt");
   ranks_[rank].at_destination = Copy::runs;
-  destination_->on_released(now());
-  at_destination(work(), [=, this] { destination_->on_running(rank, 0, now()); });
+  at_destination(work(), [=, this] {
+    destination_->on_released(now());
+    at_destination(work(), [=, this] { destination_->on_running(rank, 0, now()); });
+  });
 }
 
 }  // namespace ferry::simulator

@@ -61,8 +61,9 @@ class LinkRouter {
   MtuBlackholeDetector& mtu_detector() { return mtu_detector_; }
   Location location_of(Rank rank) const { return locations_.of(rank); }
 
- private:
   void learn(const RankLocation& rank_location, Instant now);
+
+ private:
   void doubt_path(const Call& call, Instant now);
 
   const JobSpec& spec_;
