@@ -18,12 +18,6 @@ void Moves::perform(Incoming& transfer, const Destination::Action& action) {
           },
           [&](const Destination::BookExtras&) { transfer.machine.on_prepared({}, stage_.now()); },
           [&](Destination::Work step) { perform(transfer, step); },
-          [&](const Destination::TakeCalls& take) {
-            for (const Rank rank : take.ranks) {
-              const Location here{agent_.self, transfer.machine.roster().member(rank).epoch + 1};
-              agent_.link_broker.router.learn({rank, here}, stage_.now());
-            }
-          },
           [&](const Destination::Discard& discard) {
             if (transfer.booked.erase(discard.rank) > 0)
               agent_.link_broker.router.release(discard.rank);

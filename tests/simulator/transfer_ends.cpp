@@ -185,7 +185,6 @@ void TransferTrial::perform(const Destination::Action& action) {
                 "a rank is discarded that has run");
         ranks_[discard.rank].at_destination = Copy::none;
       },
-      [](const Destination::TakeCalls&) {},
       [&](const Destination::StopJob&) { job_stopped_ = true; },
   };
   std::visit(perform_one, action);

@@ -95,11 +95,6 @@ void LinkBroker::release(Rank rank) {
   run();
 }
 
-void LinkBroker::learn(const RankLocation& rank_location) {
-  router_.learn(rank_location, Clock::now());
-  run();
-}
-
 void LinkBroker::departed(Rank rank, Location now) {
   router_.departed({rank, now}, Clock::now());
   run();

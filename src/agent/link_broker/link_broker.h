@@ -33,8 +33,6 @@ class LinkBroker final : Driver<protocol::directory::LinkRouter> {
   std::uint32_t arrived(Rank rank, std::span<const RankLocation> peers);
   std::vector<RankLocation> known_peers(Rank rank) const { return router_.known_peers(rank); }
 
-  void learn(const RankLocation& rank_location);
-
   using MtuDetector = protocol::directory::MtuBlackholeDetector;
   MtuDetector::Copy begin_copy(NodeId node) { return router_.mtu_detector().begin_copy(node); }
   bool on_copy_sample(MtuDetector::Copy& copy, MtuDetector::CopySample sample);

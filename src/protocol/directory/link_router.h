@@ -61,9 +61,8 @@ class LinkRouter {
   MtuBlackholeDetector& mtu_detector() { return mtu_detector_; }
   Location location_of(Rank rank) const { return locations_.of(rank); }
 
-  void learn(const RankLocation& rank_location, Instant now);
-
  private:
+  void learn(const RankLocation& rank_location, Instant now);
   void doubt_path(const Call& call, Instant now);
 
   const JobSpec& spec_;

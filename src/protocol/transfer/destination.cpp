@@ -147,7 +147,6 @@ void Destination::on_source_unlocked(Rank rank) {
 void Destination::on_released(Instant now) {
   move_.on_released(now);
   advance(now);
-  if (!std::exchange(takes_calls_, true)) actions_.emplace_back(TakeCalls{roster_.going_ranks()});
 }
 
 void Destination::on_release_failed(Rank rank, std::string reason, bool may_have_run, Instant now) {

@@ -43,11 +43,6 @@ class Destination {
     Step step = Step::get_ready;
     Rank rank = 0;
   };
-  // These ranks have committed. Calls for one that does not run yet are to wait here from now on.
-  // Otherwise the first ranks to run would call the others at the source, and be sent back.
-  struct TakeCalls {
-    std::vector<Rank> ranks;
-  };
   struct Discard {  // end all work on the rank, and give back what was booked for it
     Rank rank = 0;
     std::string reason;  // empty if the source has given none
@@ -56,8 +51,7 @@ class Destination {
     Rank rank = 0;
     std::string reason;
   };
-  using Action =
-      std::variant<Send, move::Send, Book, BookExtras, Work, TakeCalls, Discard, StopJob>;
+  using Action = std::variant<Send, move::Send, Book, BookExtras, Work, Discard, StopJob>;
 
   Destination(move::Destination::Plan plan, const Message& prepare, move::Timing timing,
               Instant now);
@@ -118,7 +112,6 @@ class Destination {
   std::optional<Rank> failed_release_;  // the first
   std::uint32_t control_messages_ = 0;  // that the ranks' resuming has caused
   bool has_consent_ = false;            // set once
-  bool takes_calls_ = false;            // set once
   std::vector<Action> actions_;
 };
 

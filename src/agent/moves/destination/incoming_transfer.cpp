@@ -124,12 +124,6 @@ void IncomingTransfer::act(Destination::Work work) {
   if (work.step == Step::run) arriving.run();
 }
 
-void IncomingTransfer::act(const Destination::TakeCalls& take) {
-  const NodeId self = context_.node.context.self;
-  for (const Rank rank : take.ranks)
-    context_.node.link_broker.learn({rank, {self, machine().roster().member(rank).epoch + 1}});
-}
-
 void IncomingTransfer::act(const Destination::Discard& discard) {
   log_warning("{}: not taken: {}", context_.subject(discard.rank),
               discard.reason.empty() ? "the source has ended the move" : discard.reason);

@@ -40,7 +40,6 @@ class IncomingTransfer final : public Driver<Destination, Pauses::skip> {
   void act(const Destination::Book& book);
   void act(const Destination::BookExtras& book);
   void act(Destination::Work work);
-  void act(const Destination::TakeCalls& take);
   void act(const Destination::Discard& discard);
   void act(const Destination::StopJob& stop);
   protocol::MoveReport report(Rank rank) const;
