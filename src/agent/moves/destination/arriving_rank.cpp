@@ -89,6 +89,7 @@ void ArrivingRank::receive(const std::shared_ptr<StreamPool>& pool, std::uint64_
         const Result<> unpacked = node_.output.unpack(work_.rank, work_.state->agent_state.output);
         if (!unpacked) return refuse(unpacked.error());
         is_unpacked_ = true;
+        work_.transfer.bookings.settle(work_.rank);
         log_info("{}: the process is rebuilt", work_.subject);
         work_.finding.warning = work_.state->restorer->warning();
         work_.report_finding();

@@ -43,6 +43,11 @@ Bookings::Refusals Bookings::book(move::MoveId transfer, std::span<const Request
   return refusals;
 }
 
+void Bookings::settle(Rank rank) {
+  Booking& booking = bookings_.at(rank);
+  booking.settled_bytes = private_memory_bytes(std::exchange(booking.pid, 0));
+}
+
 void Bookings::release(Rank rank) {
   const move::MoveId transfer = bookings_.extract(rank).mapped().transfer;
   const auto belongs = [&](const auto& entry) { return entry.second.transfer == transfer; };
@@ -205,7 +210,8 @@ Bookings::Room Bookings::unused_bookings() const {
   for (const auto& [transfer, bytes] : stream_bytes_) unused.bytes += bytes;
   unused.bytes_at_peaks = unused.bytes;
   for (const auto& [rank, booking] : bookings_) {
-    const std::uint64_t used = booking.pid != 0 ? private_memory_bytes(booking.pid) : 0;
+    const std::uint64_t used =
+        booking.pid != 0 ? private_memory_bytes(booking.pid) : booking.settled_bytes;
     unused.bytes += less(booking.memory_bytes, used);
     unused.bytes_at_peaks += less(booking.memory_bytes + booking.needs.growth_bytes(), used);
   }

@@ -38,6 +38,8 @@ class Bookings {
   Refusals book(move::MoveId transfer, std::span<const Request> requests);
   // Adds the memory for their files, for more streams and for twins' logs, as far as it goes.
   Extras add_extras(move::MoveId transfer, std::span<const Arrival> arrivals);
+  // Its new process is complete, so the reports that follow each arrival need not measure it.
+  void settle(Rank rank);
   void release(Rank rank);  // the streams go with a transfer's last rank
 
   std::uint32_t free_slots() const;
@@ -47,8 +49,9 @@ class Bookings {
   struct Booking {
     move::MoveId transfer;
     move::MemoryNeeds needs;
-    std::uint64_t memory_bytes = 0;  // without the rank's growth to its peak
-    int pid = 0;
+    std::uint64_t memory_bytes = 0;   // without the rank's growth to its peak
+    int pid = 0;                      // while its new process grows
+    std::uint64_t settled_bytes = 0;  // what that uses in the end
   };
 
   // What is not promised to anybody.
