@@ -39,5 +39,7 @@ constexpr Duration local_survey_interval_min = 10s;
 constexpr Duration unused_disk_answer = 5s;
 // For estimates: what a file costs a move, beside its bytes.
 constexpr Duration copy_of_one_file = 150us;
+// How long a move waits for another that is taking the digest of the same file.
+constexpr Duration digest_by_other_move = 2s;
 
 }  // namespace ferry::timeouts

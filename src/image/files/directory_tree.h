@@ -1,4 +1,4 @@
-// The destination's directories, each opened once. All later work in a directory goes through its
+// The destination's directories. All work in a directory goes through its
 // descriptor, so what has been checked cannot be swapped for something else.
 #pragma once
 
@@ -64,7 +64,15 @@ class DirectoryTree {
       : pid_(pid), trusted_owners_(std::move(trusted_owners)) {}
 
   // A missing directory gives the error number ENOENT.
-  Result<DirectoryPtr> open(const std::string& path) { return open(path, 0); }
+  Result<DirectoryPtr> open(const std::string& path) {
+    close_all_but_above(path);
+    return open(path, 0);
+  }
+
+  // Many ranks arrive at once, so each may keep only a few directories open.
+  void close_all_but_above(const std::string& path) {
+    std::erase_if(opened_, [&](const auto& each) { return !path.starts_with(each.first); });
+  }
 
   // The nearest directory above `path` that exists, if the user may safely create files in it.
   Result<DirectoryPtr> writable_ancestor(const std::string& path);

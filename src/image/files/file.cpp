@@ -5,11 +5,16 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <condition_variable>
+#include <functional>
 #include <map>
 #include <mutex>
+#include <set>
 
+#include "base/catching.h"
 #include "base/fd.h"
 #include "base/hang_watch.h"
+#include "base/timeouts/file_systems.h"
 #include "base/timeouts/image.h"
 #include "image/files/contents.h"
 #include "image/files/notes.h"
@@ -23,17 +28,25 @@ namespace {
 
 class DigestCache {
  public:
-  std::optional<std::uint64_t> find(const struct stat& status) {
-    const std::lock_guard lock(mutex_);
-    const auto entry = digests_.find(key_of(status));
-    return entry != digests_.end() ? std::optional(entry->second) : std::nullopt;
-  }
-
-  void add(const struct stat& status, std::uint64_t digest) {
-    if (unix_time() < to_duration(status.st_ctim) + timeouts::digest_cache_age_min) return;
-    const std::lock_guard lock(mutex_);
+  // Threads that want one file wait for the first. They read it themselves if that takes long, so
+  // that a file system that hangs shows in each move.
+  Result<std::uint64_t> get(const struct stat& status,
+                            const std::function<Result<std::uint64_t>()>& read) {
+    if (unix_time() < to_duration(status.st_ctim) + timeouts::digest_cache_age_min) return read();
+    const Key key = key_of(status);
+    std::unique_lock lock(mutex_);
+    has_read_.wait_for(lock, timeouts::digest_by_other_move,
+                       [&] { return !being_read_.contains(key); });
+    if (const auto known = digests_.find(key); known != digests_.end()) return known->second;
+    being_read_.insert(key);
+    lock.unlock();
+    Result<std::uint64_t> digest = catching(read);
+    lock.lock();
     if (digests_.size() == entries_max) digests_.clear();
-    digests_[key_of(status)] = digest;
+    if (digest) digests_[key] = *digest;
+    being_read_.erase(key);
+    has_read_.notify_all();
+    return digest;
   }
 
  private:
@@ -45,6 +58,8 @@ class DigestCache {
   }
 
   std::mutex mutex_;
+  std::condition_variable has_read_;
+  std::set<Key> being_read_;
   std::map<Key, std::uint64_t> digests_;
 };
 
@@ -135,10 +150,7 @@ Result<std::uint64_t> file_digest(const std::string& path) {
   static DigestCache cache;
   struct stat status{};
   if (stat(path.c_str(), &status) != 0) return fail_errno("cannot read {}", path);
-  if (const auto known = cache.find(status)) return *known;
-  const std::uint64_t digest = FERRY_TRY(read_digest(path, status.st_size));
-  cache.add(status, digest);
-  return digest;
+  return cache.get(status, [&] { return read_digest(path, status.st_size); });
 }
 
 }  // namespace ferry::image

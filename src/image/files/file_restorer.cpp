@@ -45,12 +45,20 @@ Result<> FileRestorer::receive(Stream& stream, const FileList& list) {
   tree_.emplace(restore_target_.pid(), list.owners);
   FERRY_TRY(check_served(list.served, list.boot_id, policy_.accepted, Look::frozen));
   FERRY_TRY(receive_scratch_directory(stream));
-  for (const HeldDirectory& held : list.held_directories)
-    held_directories_[held.file.path] = FERRY_TRY(open_held_directory(held, list, *tree_));
+  for (const HeldDirectory& held : list.held_directories) {
+    const DirectoryPtr here = FERRY_TRY(open_held_directory(held, list, *tree_));
+    const bool is_same = is_same_file(held.file, list.boot_id, here->get(), here->status);
+    held_directories_[held.file.path] = {
+        .decision = is_same ? FileDecision::same_file : FileDecision::equal_copy,
+        .entry = {.status = here->status},
+        .held = {FERRY_TRY(open_file(path_to(here->get()), O_PATH)), here->status,
+                 restore_target_.pid()}};
+  }
   const FileRequest request = FERRY_TRY(place_all());
   FERRY_TRY(send_message(stream, request));
   for (const FileIndex index : request.wanted)
-    FERRY_TRY(receive_contents(stream, places_[index].entry.descriptor.get(), places_[index].file));
+    FERRY_TRY(
+        receive_contents(stream, places_[index].held.get().value()->get(), places_[index].file));
   return {};
 }
 
@@ -68,7 +76,7 @@ Result<FileRequest> FileRestorer::place_all() {
   FileRequest request;
   SpaceNeeds needs;
   for (FileIndex index = 0; index < list_.files.size(); ++index) {
-    const Place& placed = places_.emplace_back(FERRY_TRY(place(list_.files[index])));
+    Place& placed = places_.emplace_back(FERRY_TRY(place(list_.files[index])));
     switch (placed.decision) {
       case FileDecision::same_file:
         break;
@@ -83,7 +91,12 @@ Result<FileRequest> FileRestorer::place_all() {
         request.wanted.push_back(index);
         needs.add(placed.directory, placed.file.usage);
     }
+    Fd& opened = placed.entry.descriptor;
+    placed.held = placed.file.kind == FileKind::named
+                      ? HeldFile(std::move(opened), placed.entry.status, restore_target_.pid())
+                      : HeldFile(std::move(opened));
   }
+  tree_->close_all_but_above("");
   FERRY_TRY(check_room(needs));
   return request;
 }
@@ -130,17 +143,18 @@ Result<Fd> FileRestorer::open(FileIndex index, int flags) const {
   if (index >= places_.size()) return fail("the image refers to a file that it does not list");
   const Place& place = places_[index];
   if (place.file.kind == FileKind::claimed) return open_claimed(place.file.claim, flags);
-  const int descriptor = place.entry.descriptor.get();
-  Fd file = open_whatever_its_mode(path_to(descriptor), flags, place.file, descriptor);
+  const auto held = FERRY_TRY(place.held.get());
+  Fd file = open_whatever_its_mode(path_to(held->get()), flags, place.file, held->get());
   if (!file) return fail_errno("the destination cannot open {}", place.file.path);
   return file;
 }
 
 // O_NOFOLLOW bars the way through /proc.
 Result<Fd> FileRestorer::open_by_name(const Place& place, int flags) const {
-  const std::string name = base_name(FERRY_TRY(read_link(path_to(place.entry.descriptor.get()))));
+  const auto held = FERRY_TRY(place.held.get());
+  const std::string name = base_name(FERRY_TRY(read_link(path_to(held->get()))));
   const std::string path = seen_by(restore_target_.pid(), parent_of(place.file.path) + "/" + name);
-  Fd file = open_whatever_its_mode(path, flags, place.file, place.entry.descriptor.get());
+  Fd file = open_whatever_its_mode(path, flags, place.file, held->get());
   if (!file && errno != ENOENT)
     return fail_errno("the destination cannot open {}", place.file.path);
   struct stat status{};
@@ -156,7 +170,7 @@ Result<Fd> FileRestorer::open_descriptor(FileIndex index, int flags, bool is_fir
   if (place.first_opened && is_opened_first(place.file, flags))
     return std::move(place.first_opened);
   if (kind == FileKind::memfd && is_first_writer && (flags & O_SYNC) == 0)
-    return duplicate(place.entry.descriptor);
+    return duplicate(*FERRY_TRY(place.held.get()));
   flags &= ~O_TMPFILE;
   if ((flags & O_NOFOLLOW) != 0 && (kind == FileKind::named || kind == FileKind::scratch))
     return open_by_name(place, flags);
@@ -165,8 +179,9 @@ Result<Fd> FileRestorer::open_descriptor(FileIndex index, int flags, bool is_fir
 
 Result<Fd> FileRestorer::open_directory(const std::string& path, int flags) const {
   FERRY_TRY(status_of_directory(path));
+  const auto held = FERRY_TRY(held_directories_.at(path).held.get());
   // With the slash, O_NOFOLLOW does not apply to the link in /proc.
-  Fd opened(::open((path_to(held_directories_.at(path)->get()) + "/").c_str(), flags | O_CLOEXEC));
+  Fd opened(::open((path_to(held->get()) + "/").c_str(), flags | O_CLOEXEC));
   if (!opened) return fail_errno("the destination cannot open {}", path);
   return opened;
 }
@@ -183,14 +198,14 @@ Result<struct stat> FileRestorer::status_of(FileIndex index) const {
 
 Result<struct stat> FileRestorer::status_of_directory(const std::string& path) const {
   const auto held = held_directories_.find(path);
-  if (held != held_directories_.end()) return held->second->status;
+  if (held != held_directories_.end()) return held->second.entry.status;
   return fail("the image refers to a directory that it does not list");
 }
 
 Result<> FileRestorer::restrict_access() {
   for (const Place& place : places_) {
     if (place.decision != FileDecision::nameless) continue;
-    const int copy = place.entry.descriptor.get();
+    const int copy = FERRY_TRY(place.held.get())->get();
     FERRY_TRY(apply_metadata({path_to(copy), place.file.path, place.file.written},
                              place.file.metadata, policy_));
     if (place.file.seals != 0 && fcntl(copy, F_ADD_SEALS, place.file.seals) != 0)
@@ -206,10 +221,9 @@ Result<> FileRestorer::check_names() const {
     if (place.file.kind == FileKind::named && place.decision != FileDecision::same_file)
       FERRY_TRY(tree_->check_name(place.file.path, place.entry.status));
   }
-  for (const HeldDirectory& held : list_.held_directories) {
-    const Directory& directory = *held_directories_.at(held.file.path);
-    if (!is_same_file(held.file, list_.boot_id, directory.get(), directory.status))
-      FERRY_TRY(tree_->check_name(held.file.path, directory.status));
+  for (const auto& [path, held] : held_directories_) {
+    if (held.decision != FileDecision::same_file)
+      FERRY_TRY(tree_->check_name(path, held.entry.status));
   }
   return {};
 }

@@ -6,6 +6,7 @@
 #include "image/files/file_decision.h"
 #include "image/files/scratch.h"
 #include "image/files/space.h"
+#include "image/held_file.h"
 #include "image/process_state.h"
 
 namespace ferry::image {
@@ -25,7 +26,7 @@ class FileRestorer {
   // Receives the scratch directory, tells the source which files it must send, and receives them.
   Result<> receive(Stream& stream, const FileList& list);
 
-  // These open exactly the file that receive() has checked, even if its name has changed.
+  // These open exactly the file that receive() has checked. See HeldFile::get().
   Result<Fd> open(FileIndex index, int flags) const;
   // For a descriptor, with the flags that F_GETFL showed. A memfd that has been opened anew for
   // writing cannot be executed, so the first such descriptor is the one from memfd_create.
@@ -53,6 +54,7 @@ class FileRestorer {
     DirectoryEntry entry;
     DirectoryPtr directory;   // where a nameless file is created, unless it is a memfd
     mutable Fd first_opened;  // see NamelessFile; until a descriptor takes it
+    HeldFile held;            // takes over the descriptor of `entry`
   };
 
   Result<Fd> open_by_name(const Place& place, int flags) const;
@@ -69,7 +71,7 @@ class FileRestorer {
   std::vector<ScratchItem> scratch_;
   FileList list_;
   std::optional<DirectoryTree> tree_;
-  std::map<std::string, DirectoryPtr> held_directories_;
+  std::map<std::string, Place> held_directories_;
   std::vector<Place> places_;
 };
 

@@ -192,6 +192,7 @@ FileIndex FileTable::add_stand_in(const Mapped& mapped, std::uint64_t size) {
 FileIndex FileTable::add_claimed(File file) {
   const FileIndex index = std::ranges::find(files_, file.claim, &File::claim) - files_.begin();
   if (index == files_.size()) files_.push_back(std::move(file));
+  sources_.resize(files_.size());
   return index;
 }
 

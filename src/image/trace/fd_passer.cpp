@@ -1,5 +1,7 @@
 #include "image/trace/fd_passer.h"
 
+#include <linux/sockios.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 
 #include "base/packet.h"
@@ -16,12 +18,21 @@ int lowest_outside(const std::set<int>& numbers) {
   return lowest;
 }
 
+// All of a user's descriptors in flight count against ulimit -n, and hundreds of ranks may arrive
+// at once. The kernel charges each packet to the socket with about 768 bytes, so this allows
+// about 16.
+bool is_crowded(int socket) {
+  constexpr int queued_bytes_max = 12 * 1024;
+  int queued_bytes = 0;
+  return ioctl(socket, SIOCOUTQ, &queued_bytes) == 0 && queued_bytes >= queued_bytes_max;
+}
+
 }  // namespace
 
 Result<int> FdPasser::pass(Calls& calls, int descriptor) {
   set_nonblocking(socket_.get());
   const auto send = [&] { return send_packet(socket_.get(), as_bytes("x"), {&descriptor, 1}); };
-  if (!send().value_or(false)) {
+  if (is_crowded(socket_.get()) || !send().value_or(false)) {
     FERRY_TRY(calls.run());
     if (!FERRY_TRY(send())) return fail("the new process does not take its descriptors");
   }

@@ -35,6 +35,9 @@ std::string error_of(const Result<T>& result) {
 
 struct TemporaryDirectory {
   TemporaryDirectory() { std::filesystem::create_directory(path); }
+  explicit TemporaryDirectory(std::string place) : path(std::move(place)) {
+    std::filesystem::create_directory(path);
+  }
   TemporaryDirectory(const TemporaryDirectory&) = delete;
   ~TemporaryDirectory() { std::filesystem::remove_all(path); }
 

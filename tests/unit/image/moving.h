@@ -4,6 +4,7 @@
 #include <future>
 
 #include "image/local_route.h"
+#include "image/obstacle_check.h"
 #include "image/proc.h"
 #include "image/sections.h"
 #include "unit/image/hosted.h"
@@ -51,6 +52,12 @@ void alter_section(Sections& sections, std::string_view part,
   auto contents = must(decode<Contents>(bytes));
   change(contents);
   bytes = encode(contents);
+}
+
+// What `ferry status` would say of it, in a job with several hosts.
+inline Result<> status_of(const Hosted& hosted, ObstacleCheck& check) {
+  NfsWriters none({}, NfsAttributes::cached);
+  return check.run(*hosted.process, {}, std::make_shared<HostSurvey>(), none, NextMount::another);
 }
 
 // A move up to the decision.

@@ -1,4 +1,7 @@
 // What cannot move is refused by name, and the process runs on.
+#include "base/refusal.h"
+
+#include <fcntl.h>
 #include <linux/sched.h>
 #include <sys/stat.h>
 #include <sys/sysmacros.h>
@@ -81,6 +84,112 @@ TEST_P(Refusal, BeforeTheFreezeAndAgainInIt) {
   EXPECT_THAT(error_of(checkpointer.inspect()), HasSubstr(GetParam().reason));
   EXPECT_THAT(error_of(checkpointer.freeze()), HasSubstr(GetParam().reason));
   EXPECT_EQ(finish(hosted), "runs on\n");
+}
+
+TEST_P(Refusal, ShowsInTheStatus) {
+  ObstacleCheck check;
+  EXPECT_THAT(error_of(status_of(python(GetParam().script + runs_on), check)),
+              HasSubstr(GetParam().reason));
+}
+
+// A glance sees none of these.
+class HiddenObstacle : public testing::TestWithParam<Case> {};
+
+INSTANTIATE_TEST_SUITE_P(
+    Holding, HiddenObstacle,
+    testing::Values(
+        Case{"Lease",
+             "f = open(path); fcntl.fcntl(f, fcntl.F_SETLEASE, fcntl.F_RDLCK); fcntl.fcntl(f, "
+             "fcntl.F_SETFL, 0)",
+             "its descriptor|a lease"},
+        Case{"LockThroughMapping",
+             "f = open(path); fcntl.flock(f, fcntl.LOCK_SH); map_file(f, 4096, 1, 2); f.close()",
+             "through a mapping alone"},
+        Case{"ChangedMappingOfDeletedFile",
+             "f = open(path); ctypes.memset(map_file(f, 4096, 3, 2), 1, 1); f.close()\n"
+             "os.remove(path)",
+             "--accept deleted-mappings"},
+        Case{"MappingPastTheEnd",
+             "f = open(path); map_file(f, 65536, 1, 2); f.close(); os.remove(path)",
+             "reaches past the end"},
+        Case{"MappingUnderAnotherName",
+             "f = open(path); map_file(f, 4096, 1, 1); f.close()\n"
+             "os.link(path, path + '2'); os.remove(path)",
+             "another name"},
+        Case{"ThreadWithItsOwnDirectory",
+             "done = threading.Event()\n"
+             "def run(): c.unshare(0x200); done.set(); time.sleep(1000)\n"
+             "threading.Thread(target=run, daemon=True).start(); done.wait()",
+             "a move cannot keep"}),
+    [](const auto& test) { return test.param.name; });
+
+// Python's own mappings keep a descriptor.
+std::string with_file_in(const TemporaryDirectory& directory) {
+  return fmt::format(
+      "path = '{}/file'; c = ctypes.CDLL(None); c.mmap.restype = ctypes.c_void_p\n"
+      "def map_file(f, size, protection, flags):\n"
+      "  return c.mmap(None, ctypes.c_size_t(size), protection, flags, f.fileno(), None)\n",
+      directory.path);
+}
+
+TEST_P(HiddenObstacle, StatusDryRunAndMoveAgreeOnceItAppears) {
+  const TemporaryDirectory directory;
+  directory.write("file", std::string(4096, 'x'));
+  Hosted hosted =
+      python(with_file_in(directory) + "ready(); input()\n" + GetParam().script + runs_on);
+  ObstacleCheck check;
+  for (int run = 0; run < 3; ++run) must(status_of(hosted, check));
+  must(write_all(hosted.input.get(), as_bytes("\n")));
+  ASSERT_EQ(hosted.read_line(), "ready");
+  Result<> status;
+  for (int run = 0; run < 4 && status; ++run) status = status_of(hosted, check);
+  const auto names_it = testing::ContainsRegex(GetParam().reason);
+  EXPECT_THAT(error_of(status), names_it);
+  EXPECT_THAT(error_of(Checkpointer(*hosted.process).try_capture()), names_it);
+  EXPECT_THAT(error_of(Checkpointer(*hosted.process).freeze()), names_it);
+}
+
+TEST(Status, AFileThatAnotherProcessWritesIsAnObstacleUntilThatEnds) {
+  const TemporaryDirectory directory;
+  directory.write("file", std::string(4096, 'x'));
+  const Hosted reader =
+      python(with_file_in(directory) + "map_file(open(path), 4096, 1, 1)" + runs_on);
+  Hosted writer =
+      python(with_file_in(directory) + "map_file(open(path, 'r+'), 4096, 3, 1)" + runs_on);
+  ObstacleCheck check;
+  EXPECT_THAT(error_of(status_of(reader, check)), HasSubstr("shares memory"));
+  finish(writer);
+  writer.wait();
+  EXPECT_THAT(error_of(status_of(reader, check)), testing::Not(HasSubstr("shares memory")));
+}
+
+// This process stands in for sssd, which a user's survey would not see either.
+TEST(Status, ADaemonsMappedCacheIsAnObstacle) {
+  if (access("/run/lock", W_OK) != 0) GTEST_SKIP() << "no directory of the system can be written";
+  const TemporaryDirectory directory(fmt::format("/run/lock/ferry-test-{:x}", random_number()));
+  directory.write("file", std::string(4096, 'x'));
+  const Hosted reader =
+      python(with_file_in(directory) + "map_file(open(path), 4096, 1, 1)" + runs_on);
+  std::filesystem::last_write_time(directory.path + "/file", std::chrono::file_clock::now() - 1h);
+  ObstacleCheck before;
+  must(status_of(reader, before));
+  const Fd cache = must(open_file(directory.path + "/file", O_RDWR));
+  ASSERT_EQ(lockf(cache.get(), F_TLOCK, 1), 0);
+  ObstacleCheck after;
+  EXPECT_THAT(error_of(status_of(reader, after)), HasSubstr("is written on this node"));
+}
+
+TEST(Refusals, HaveAKindALossAndASide) {
+  const Hosted hosted = python(
+      "e = select.epoll(); e.register(os.eventfd(1), select.EPOLLIN | select.EPOLLET)\n"
+      "if os.fork() == 0: signal.pause()\n"
+      "e.close()" +
+      runs_on);
+  const Result<Manifest> refused = Checkpointer(*hosted.process).inspect();
+  ASSERT_TRUE(failed_as(refused, ErrorKind::child_process));
+  EXPECT_EQ(refused.error().loss, Loss::epoll_events);
+  EXPECT_EQ(refused.error().side, Side::source);
+  EXPECT_TRUE(refused.error().transient);
 }
 
 TEST(Refusals, ChangedGroupId) {
