@@ -206,9 +206,8 @@ SharedFiles Checkpointer::shared_files(NfsWriters& writers) const {
   return files;
 }
 
-Result<> Checkpointer::send(Streams streams, const std::function<void()>& on_files_accepted) {
+Result<> Checkpointer::send(Streams streams) {
   FERRY_CHECK(state_->image && !streams.empty());
-  state_->on_files_accepted = std::cref(on_files_accepted);
   const Stage image = FERRY_TRY(state_->save(streams));
   FERRY_TRY(send_message(*streams.front(), image));
   for (const auto& part : state_->parts) FERRY_TRY(part->send(streams));

@@ -47,7 +47,8 @@ Result<std::shared_ptr<const Fd>> HeldFile::get() const {
   if (!descriptor_) return fail("the image uses a file that the destination does not hold");
   if (path_.empty()) return descriptor_;
   Fd named(open(seen_by(pid_, path_).c_str(), O_PATH | O_CLOEXEC));
-  if (!named && !means_removed(errno)) return fail_errno("the destination cannot reach {}", path_);
+  if (!named && errno != ENOENT && errno != ENOTDIR)
+    return fail_errno("the destination cannot reach {}", path_);
   struct stat status{};
   if (named && fstat(named.get(), &status) == 0 && inode_of(status) == Inode{device_, inode_})
     return std::make_shared<const Fd>(std::move(named));

@@ -35,10 +35,9 @@ class LeavingRank {
   Process::State& process;
   const std::shared_ptr<const LocalFiles> local_files;  // null if none are offered
   std::vector<std::unique_ptr<SourcePart>> parts;       // in the order of state_parts()
-  int main_pid = 0;                         // on this host, from the first inspection on
-  std::optional<TreeImage> image;           // from capture() until an abort
-  std::optional<FileTable> files;           // those of the image
-  std::function<void()> on_files_accepted;  // during send()
+  int main_pid = 0;                // on this host, from the first inspection on
+  std::optional<TreeImage> image;  // from capture() until an abort
+  std::optional<FileTable> files;  // those of the image
   Freezer freezer{process};
 
  private:

@@ -138,7 +138,7 @@ class Checkpointer {
 
   // The frozen process, after any LocalFiles::capture(). When this returns, the streams are free
   // for the host's own use.
-  Result<> send(Streams streams, const std::function<void()>& on_files_accepted = [] {});
+  Result<> send(Streams streams);
 
   // Call this just before the frozen process is dropped. Returns the signals that its image lacks,
   // for Process::deliver() on the new host. Empty if there are none.

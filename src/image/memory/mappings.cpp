@@ -242,7 +242,7 @@ Result<Layout> inspect_mappings(int pid, std::string_view smaps, FileTable& file
 Result<> check_mapping_kinds(std::string_view maps, const ClaimMapping& claim) {
   for (const SmapsEntry& entry : parse_smaps(maps)) {
     if (entry.belongs_to_host()) continue;
-    const Result<> movable = check_movable(entry);
+    Result<> movable = check_movable(entry);
     if (!movable && FERRY_TRY(claim(entry)).kind == Claim::Kind::none) return movable;
   }
   return {};

@@ -132,7 +132,6 @@ class FilesSource : public SourcePart {
     FERRY_TRY(
         send_scratch(stream, rank().process.kept->pid(), rank().process.identity->scratch_path));
     request_ = FERRY_TRY(receive_message<FileRequest>(stream));
-    rank().on_files_accepted();
     return rank().files->send(stream, request_.wanted);
   }
 
