@@ -93,6 +93,7 @@ verify: everything
 	ls spec/*.pml | xargs -n 1 -P $$(nproc) spec/check
 	$(simulate) seeds 0 12000
 	$(simulate) transfers 0 50000
+	$(simulate) rolls 0 1000
 	$(simulate) cuts 0 400
 	$(simulate) regressions 0 50
 	$(simulate) scale 512 129
@@ -100,6 +101,7 @@ verify: everything
 
 verify-long: everything
 	$(simulate) seeds 0 1000000
+	$(simulate) rolls 0 20000
 	$(simulate) scale 16384 1000
 	$(simulate) storms 0 1000 1000
 

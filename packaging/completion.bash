@@ -22,7 +22,7 @@ _ferry() {
     words=${value//|/ }
   elif [[ -z $value && $word == -* ]]; then
     words=${_ferry_options[$command]-}
-  elif [[ $value == NODE* || ( -z $value && $command == *drain ) ]]; then
+  elif [[ $value == NODE* || ( -z $value && $command =~ drain|roll|replace ) ]]; then
     words=$(_ferry_contacts name)
   fi
   mapfile -t COMPREPLY < <(compgen -W "$words" -- "$word")

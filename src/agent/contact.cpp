@@ -9,13 +9,16 @@
 #include <filesystem>
 #include <numeric>
 
+#include "agent/former_machines.h"
 #include "agent/job_key.h"
 #include "agent/launcher_addresses.h"
 #include "base/directories.h"
 #include "base/fd.h"
 #include "base/json.h"
+#include "base/log.h"
 #include "base/random.h"
 #include "base/text.h"
+#include "protocol/ledger/entries.h"
 
 namespace ferry::agent {
 namespace {
@@ -31,6 +34,7 @@ std::string to_text(const Contact& contact) {
                      {"runs_batch_script", node.runs_batch_script},
                      {"runs_launcher", node.runs_launcher},
                      {"may_lack_no_kill", node.may_lack_no_kill}});
+    if (!node.former.empty()) nodes.back()["former"] = node.former;
   }
   const Json json = {{"job", contact.name},
                      {"id", format_job_id(contact.credentials.job)},
@@ -102,6 +106,7 @@ Result<Contact> parse_contact(std::string_view text) try {
                              node.value("runs_batch_script", false),
                              node.value("may_lack_no_kill", false)});
     contact.nodes.back().runs_launcher = node.value("runs_launcher", false);
+    if (node.contains("former")) node.at("former").get_to(contact.nodes.back().former);
   }
   return contact;
 } catch (const Json::exception& error) {
@@ -131,11 +136,25 @@ Result<> replace_file(const std::string& path, std::string_view text) {
 Result<bool> write_contact(const Contact& contact) {
   const std::string path = contact_path(contact.credentials.job);
   FERRY_TRY(make_private_directories(jobs_directory()));
-  (void)store_key(contact.credentials);     // or else commands ask an agent
-  const bool is_new = !read_contact(path);  // a loss of power may have left it empty
+  (void)store_key(contact.credentials);        // or else commands ask an agent
+  Result<Contact> found = read_contact(path);  // a loss of power may have left it empty
+  const bool is_new = !found;
   if (is_new) FERRY_TRY(replace_file(path, to_text(contact)));
+  if (found && protocol::ledger::take_later_machines(contact.nodes, found->nodes))
+    FERRY_TRY(replace_file(path, to_text({contact.name, contact.credentials, found->nodes})));
   tie_key_to_contact(contact.credentials.job, path);
   return is_new;
+}
+
+bool Contact::learn_from_file() {
+  const Result<Contact> found = read_contact(contact_path(credentials.job));
+  return found && protocol::ledger::take_later_machines(found->nodes, nodes);
+}
+
+void update_contact(const Contact& contact) {
+  if (access(contact_path(contact.credentials.job).c_str(), F_OK) != 0) return;
+  if (const Result<bool> written = write_contact(contact); !written)
+    log_warning("the contact file names a replaced machine: {}", written.error().message);
 }
 
 void remove_contact(JobId job) {

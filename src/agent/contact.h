@@ -19,6 +19,7 @@ struct Contact {
 
   std::vector<NodeId> all_nodes() const;
   std::optional<NodeId> find_node(std::string_view node_name) const;
+  bool learn_from_file();  // true if the file names machines that have replaced some of these
 };
 
 // $FERRY_HOME, or ~/.ferry.
@@ -36,7 +37,9 @@ std::string contact_path(JobId job);
 
 Result<> replace_file(const std::string& path, std::string_view text);  // at once, with mode 600
 
-Result<bool> write_contact(const Contact& contact);  // false if a whole file is there
+// False if a whole file is there. That gets only the machines that have replaced some of its own.
+Result<bool> write_contact(const Contact& contact);
+void update_contact(const Contact& contact);  // likewise, but makes no file that is missing
 void remove_contact(JobId job);
 
 // This user's contacts, including stale ones. Each has a ticket if this host lacks its key.

@@ -33,13 +33,13 @@ bool may_be_shut_down(const Contact& contact) {
   });
 }
 
-// The watch that `ferry run` started is gone if its host has rebooted. Under Slurm, that host's
-// reboot has ended the allocation too.
+// The watch that `ferry run` started is gone if its host has rebooted.
 std::optional<pid_t> start_watch(const protocol::JobSpec& spec) {
-  if (!spec.rejoin_config.automatic || spec.agents.launcher == protocol::Launcher::slurm)
-    return std::nullopt;
+  if (!spec.rejoin_config.automatic) return std::nullopt;
+  std::vector<std::string> arguments = watch_arguments(spec.id);
+  arguments.emplace_back("--stand-by");
   const Result<pid_t> pid = open_file("/dev/null", O_RDWR).and_then([&](const Fd& nothing) {
-    return spawn({watch_arguments(spec.id), std::vector(3, nothing.get())});
+    return spawn({arguments, std::vector(3, nothing.get())});
   });
   if (!pid) say("cannot start `ferry watch`: {}", pid.error().message);
   return pid ? std::optional(*pid) : std::nullopt;

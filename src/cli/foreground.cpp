@@ -28,12 +28,16 @@ Foreground::Foreground(net::Loop& loop, const protocol::JobSpec& spec,
                    agent::remove_contact(job_);
                  loop_.stop();
                }),
-      homecoming_(loop, spec, credentials, console_, predecessor != 0),
+      homecoming_(loop, console_.spec(), credentials, console_, predecessor != 0),
       witness_(loop, mesh_, random_number()),
       suspension_(loop) {
-  log_.begin(spec);
+  log_.begin(console_.spec());
   if (spec.agents.launcher == protocol::Launcher::slurm)
-    step_poll_.emplace(loop, spec, credentials, console_);
+    step_poll_.emplace(loop, console_.spec(), credentials, console_);
+  console_.on_new_machine([this, credentials] {
+    const agent::Contact contact{console_.spec().name, credentials, console_.spec().nodes};
+    net::Worker(loop_).run([contact] { agent::update_contact(contact); });
+  });
   console_.on_event([this](const protocol::history::Event& event) { log_.add(event); });
   mesh_.subscribe<protocol::move::Message>(
       net::Topic::move,

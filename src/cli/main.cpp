@@ -14,6 +14,8 @@ int main(int count, char** arguments) {
       {"drain", "Move all ranks off nodes, so that they may lose power", declare_drain},
       {"undrain", "Let drained nodes take ranks again", declare_undrain},
       {"rejoin", "On a node that has left its job: serve the job again", declare_rejoin},
+      {"replace", "Give the place of a node that has left to another machine", declare_replace},
+      {"roll", "Drain each node in turn, run a command for it, and await its return", declare_roll},
       {"move", "Move ranks to a node", declare_move},
       {"cancel", "Call off drains and moves; the ranks run on", declare_cancel},
       {"set", "Change a setting of a running job", declare_set},

@@ -93,8 +93,8 @@ void add_freezes(Page& page, const history::Totals& totals) {
 }
 
 Result<int> print_metrics(const std::string& job) {
-  const Contact contact = FERRY_TRY(find_job(job));
-  const auto overview = FERRY_TRY(inquire(contact));
+  Contact contact = FERRY_TRY(find_job(job));
+  const auto overview = FERRY_TRY(inquire_and_update(contact));
   const history::Totals totals = FERRY_TRY(fetch_history(contact, overview)).totals;
   Page page(contact.name);
   add_status(page, Json::parse(status_json(contact, overview)));

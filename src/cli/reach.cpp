@@ -37,6 +37,8 @@ class Search {
  private:
   // Doubles the calls under way, so that a rack of silent nodes costs little time.
   void widen() {
+    // A command that runs for long may have seen every machine of the job replaced.
+    if (gone_ == contact_.nodes.size() && contact_.learn_from_file()) called_ = gone_ = 0;
     const std::size_t wanted = std::clamp<std::size_t>(2 * calls_.size(), 1, calls_max);
     while (calls_.size() < wanted && called_ < candidates_.size()) call(candidates_[called_++]);
     if (calls_.empty()) return finish(failure());
@@ -243,6 +245,16 @@ Result<protocol::JobSpec> fetch_spec(const Contact& contact, Instant limit) {
     }
   }
   return fail("job {} is not running any more", contact.name);
+}
+
+Result<protocol::LaunchReply> ask_agent(const protocol::Address& address,
+                                        const net::Credentials& credentials,
+                                        const protocol::LaunchRequest& request) {
+  net::Loop loop;
+  const auto ask = [&](auto done) {
+    return agent::request(loop, address, credentials, request, timeouts::agent_ping, done);
+  };
+  return FERRY_TRY(await<agent::Response>(loop, ask)).reply;
 }
 
 net::Pending reach_agent(net::Loop& loop, const Contact& contact, std::vector<NodeId> candidates,

@@ -29,6 +29,11 @@ bool job_answers(const std::string& name);
 
 Result<protocol::JobSpec> fetch_spec(const Contact& contact, Instant limit = never);
 
+// One request to the agent at that address.
+Result<protocol::LaunchReply> ask_agent(const protocol::Address& address,
+                                        const net::Credentials& credentials,
+                                        const protocol::LaunchRequest& request);
+
 // Runs the loop until the work that `start` begins has called back.
 template <class T, class Start>
 Result<T> await(net::Loop& loop, Start start) {

@@ -64,6 +64,7 @@ std::vector<Record> find_records(const std::string& job, bool& all_well) {
       continue;
     const auto [known, is_new] = jobs.emplace(record->job, *record);
     if (is_new) continue;
+    protocol::ledger::take_later_machines(record->nodes, known->second.nodes);
     std::ranges::copy(record->holders, std::back_inserter(known->second.holders));
     std::ranges::copy(record->directories, std::back_inserter(known->second.directories));
   }

@@ -9,7 +9,9 @@
 #include "cli/moves/options.h"
 #include "cli/moves/summary.h"
 #include "cli/rejoin/agent_restart.h"
+#include "cli/rejoin/replacement.h"
 #include "cli/slurm/query.h"
+#include "cli/status/inquiry.h"
 #include "cli/subcommands.h"
 
 namespace ferry::cli {
@@ -17,6 +19,7 @@ namespace {
 
 struct Options : MoveArguments {
   bool foreground = false;
+  std::string replaced;
 };
 
 Result<NodeId> find_own_node(const Contact& contact, const Options& options) {
@@ -32,21 +35,44 @@ Result<NodeId> find_own_node(const Contact& contact, const Options& options) {
   }
   return fail(
       "job {} has no node {}, and a job cannot grow; if it knows this host by another name, give "
-      "that",
+      "that, or take the place of a node that has left with --replace",
       contact.name, host);
 }
 
-Result<pid_t> start_agent(const Contact& contact, NodeId node, bool as_child) {
-  const protocol::JobSpec spec = FERRY_TRY(fetch_spec(contact));
+Result<Host> describe_this_host(const Options& options) {
+  if (options.operands.size() > 1)
+    return fail("give this host one name, not {}", options.operands.size());
+  std::string name =
+      options.operands.empty() ? slurm::variable("SLURMD_NODENAME") : options.operands.front();
+  return parse_one_host(name.empty() ? own_host_name() : name, Ports::none);
+}
+
+Result<pid_t> start_agent(const protocol::JobSpec& spec, const Contact& contact, NodeId node,
+                          const Options& options, Introduce introduce = {}) {
   if (spec.native) return fail("the job was started with --native, so its ranks cannot move");
+  const bool as_child = options.foreground || slurm::in_allocation();
   AgentCommand command{as_child ? AgentCommand::Kind::agent : AgentCommand::Kind::messenger,
                        rejoin_arguments(spec, node),
                        {node}};
   if (!as_child) command.arguments.emplace_back("--background");
   net::Loop loop;
   return await<pid_t>(loop, [&](auto done) {
-    return restart_agent(loop, spec, contact.credentials, command, done);
+    return restart_agent(loop, spec, contact.credentials, command, done, introduce);
   });
+}
+
+Result<pid_t> take_place(Contact& contact, NodeId node, const Host& host, const Options& options) {
+  const protocol::JobSpec spec = FERRY_TRY(plan_replacement(contact, node, host));
+  return start_agent(spec, contact, node, options,
+                     std::bind_front(enter_machine, std::ref(contact), node, spec.nodes[node]));
+}
+
+bool is_held_by_roll(const protocol::tree::Overview& overview, const Contact& contact,
+                     NodeId node) {
+  protocol::ledger::Ledger ledger;
+  ledger.merge(overview.ledger_entries);
+  return ledger.roll_step(node).holds(contact.nodes[node].generation()) &&
+         !was_last_open(overview.nodes[node].report);
 }
 
 // The end of this process would end the allocation, so it outlasts a SIGTERM until the agent has
@@ -67,22 +93,38 @@ Result<int> wait_for_agent(pid_t pid) {
 
 Result<int> run(const Options& options) {
   Summary summary(options.json);
-  const auto contact = find_job(options.job);
+  auto contact = find_job(options.job);
   if (!contact) return summary.print_failure(contact.error());
-  const auto node = find_own_node(*contact, options);
+  const auto overview = inquire_and_update(*contact);  // this machine may have been replaced
+  if (!overview) return summary.print_failure(overview.error());
+  const bool may_replace = !options.replaced.empty();
+  const auto node =
+      may_replace ? find_one_node(*contact, options.replaced) : find_own_node(*contact, options);
   if (!node) return give_up(exit_bad_usage, node.error());
+  const auto host = may_replace ? describe_this_host(options) : Host{contact->nodes[*node].name};
+  if (!host) return give_up(exit_bad_usage, host.error());
+  const bool replaces = host->name != contact->nodes[*node].name;
   const auto open = [&] {
     return dispatch(*contact, {{*node, move::UndrainOrder{}}}, never).at(*node);
   };
   Result<pid_t> agent = 0;
-  Result<move::Completion> opened = open();
+  Result<move::Completion> opened = replaces ? fail("it has no agent") : open();
+  bool is_held = false;
   if (!opened) {
-    agent = start_agent(*contact, *node, options.foreground || slurm::in_allocation());
+    const auto restart = [&](const auto& spec) {
+      return start_agent(spec, *contact, *node, options);
+    };
+    agent = replaces ? take_place(*contact, *node, *host, options)
+                     : fetch_spec(*contact).and_then(restart);
     if (!agent) return summary.print_failure(agent.error());
-    opened = open();  // answered once the root knows the new agent
+    is_held = is_held_by_roll(*overview, *contact, *node);
+    opened = is_held ? move::Completion{} : open();  // answered once the root knows the new agent
   }
-  if (summary.add(*contact, *node, opened))
-    summary.add_remark(fmt::format("{} may take ranks", contact->nodes[*node].name));
+  if (summary.add(*contact, *node, opened)) {
+    summary.add_remark(fmt::format(
+        "{} {}", contact->nodes[*node].name,
+        is_held ? "stays drained until `ferry roll` has finished with it" : "may take ranks"));
+  }
   const int exit_status = summary.print();
   return *agent != 0 ? wait_for_agent(*agent) : exit_status;
 }
@@ -98,6 +140,8 @@ Action declare_rejoin(Syntax& syntax) {
   // journal/returning-nodes.md.
   syntax.flag("--foreground", options->foreground,
               "Stay until the agent exits, as is the default in a Slurm allocation");
+  syntax.option("--replace", "NODE", options->replaced,
+                "Take the place of this node, which is drained or is a lost spare");
   options->declare_basics(syntax);
   return [options] { return run(*options); };
 }

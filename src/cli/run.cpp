@@ -7,6 +7,7 @@
 
 #include "base/loss.h"
 #include "base/text.h"
+#include "base/timeouts/rejoin.h"
 #include "cli/console/standard_input.h"
 #include "cli/directory_options.h"
 #include "cli/foreground.h"
@@ -20,6 +21,7 @@
 #include "cli/logging/logging.h"
 #include "cli/mpi/environment.h"
 #include "cli/reach.h"
+#include "cli/rejoin/second_allocation.h"
 #include "cli/seconds.h"
 #include "cli/slurm/needed_nodes.h"
 #include "cli/status/parting.h"
@@ -41,6 +43,7 @@ struct Options : LaunchLine {
   bool hand_back = false;
   std::string rejoin;
   std::string rejoin_options;
+  std::optional<double> replace_seconds;
   bool no_spread = false;
   protocol::AutoDrainConfig auto_drain_config;
   std::optional<double> health_seconds;
@@ -154,6 +157,8 @@ void declare_rejoin_config(Syntax& syntax, Options& options) {
                 "Whether nodes that have left return by themselves (default auto only under ssh)");
   syntax.option("--rejoin-options", "OPTIONS", options.rejoin_options,
                 "More options for the sbatch that requests a node again");
+  syntax.option("--replace-after", "SECONDS", options.replace_seconds,
+                "Request any other node for one that is out of service this long (default 600)");
   // Saves the stall of a move back; that gain was not measured. Off, since a crowded node sets the
   // pace of all. Turn it on if ranks must stay where they were put. See journal/returning-nodes.md.
   syntax.flag("--no-spread", options.no_spread,
@@ -173,8 +178,14 @@ Result<protocol::RejoinConfig> plan_rejoin_config(const Options& options, Launch
   if (!options.rejoin_options.empty() && !(automatic && launcher == Launcher::slurm)) {
     return fail("--rejoin-options needs --rejoin auto, and a job under sbatch or salloc");
   }
-  return protocol::RejoinConfig{automatic, options.hand_back, !options.no_spread,
+  if (options.replace_seconds && !(automatic && launcher == Launcher::slurm))
+    return fail("--replace-after needs --rejoin auto, and a job under sbatch or salloc");
+  protocol::RejoinConfig config{automatic, options.hand_back, !options.no_spread,
                                 FERRY_TRY(split_shell_words(options.rejoin_options))};
+  config.replace_after = timeouts::default_replace_after;
+  if (options.replace_seconds)
+    config.replace_after = FERRY_TRY(checked_seconds("--replace-after", *options.replace_seconds));
+  return config;
 }
 
 Result<std::vector<std::string>> plan_interfaces(const Options& options) {
@@ -228,6 +239,7 @@ Result<Plan> plan_job(const Options& options) {
   }
   Plan plan = FERRY_TRY(make_plan(options.job));
   plan.spec.rejoin_config = FERRY_TRY(plan_rejoin_config(options, plan.launcher));
+  if (plan.launcher == Launcher::slurm) slurm::note_terms_of_allocation(plan.spec);
   FERRY_TRY(plan_streams(options, plan.spec));
   plan.spec.auto_drain_config = FERRY_TRY(plan_auto_drain_config(options));
   plan.spec.interfaces = FERRY_TRY(plan_interfaces(options));

@@ -20,12 +20,13 @@ struct Options {
   bool watch = false;
 };
 
-Result<std::string> format_status(const Contact& contact, const Options& options) {
-  return (options.json ? status_json : status_table)(contact, FERRY_TRY(inquire(contact)));
+Result<std::string> format_status(Contact& contact, const Options& options) {
+  const protocol::tree::Overview overview = FERRY_TRY(inquire_and_update(contact));
+  return (options.json ? status_json : status_table)(contact, overview);
 }
 
 // A job that is out of reach may come back, so only one that is over ends the watch.
-Result<int> watch(const Contact& contact, const Options& options, std::string text) {
+Result<int> watch(Contact& contact, const Options& options, std::string text) {
   const bool redraws = !options.json && isatty(STDOUT_FILENO) == 1;
   for (std::string shown;;) {
     if (std::exchange(shown, text) != text) {
@@ -41,7 +42,7 @@ Result<int> watch(const Contact& contact, const Options& options, std::string te
 }
 
 Result<int> show_status(const Options& options) {
-  const Contact contact = FERRY_TRY(find_job(options.job));
+  Contact contact = FERRY_TRY(find_job(options.job));
   const std::string text = FERRY_TRY(format_status(contact, options));
   if (options.watch) return watch(contact, options, text);
   FERRY_TRY(write_all(STDOUT_FILENO, as_bytes(text)));

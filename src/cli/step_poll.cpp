@@ -58,6 +58,7 @@ void StepPoll::hear(const Result<std::string>& steps) {
 
 // The job may go on in other allocations, so each node must say that it has no agent.
 void StepPoll::look_for_agents() {
+  contact_.nodes = spec_.nodes;
   search_ = reach_any_agent(loop_, contact_, [this](const Result<Reached>& reached) {
     has_found_none_ =
         !reached && reached.error().error_number == ESRCH && !console_.knows_the_end();

@@ -10,6 +10,8 @@ Action declare_srun(Syntax& syntax);  // in run.cpp
 Action declare_drain(Syntax& syntax);
 Action declare_undrain(Syntax& syntax);
 Action declare_rejoin(Syntax& syntax);
+Action declare_replace(Syntax& syntax);
+Action declare_roll(Syntax& syntax);
 Action declare_move(Syntax& syntax);
 Action declare_cancel(Syntax& syntax);
 Action declare_set(Syntax& syntax);

@@ -1,43 +1,15 @@
 // ferry undrain: calls off a drain, and lets the nodes take ranks again. A node whose agent is gone
 // gets a new one.
-#include "cli/launch/own_host.h"
 #include "cli/moves/options.h"
 #include "cli/moves/summary.h"
 #include "cli/rejoin/agent_restart.h"
-#include "cli/slurm/query.h"
+#include "cli/rejoin/obstacles.h"
 #include "cli/subcommands.h"
 
 namespace ferry::cli {
 namespace {
 
 constexpr std::size_t restarts_max = 64;  // at once
-
-// A step ends with its srun, so that must not run on another node that may lose power.
-std::string find_obstacle_to_srun(const protocol::JobSpec& spec, NodeId node) {
-  for (const NodeId own : nodes_on_this_host(spec.nodes)) {
-    if (own == node || !spec.nodes[own].why_it_must_stay_on().empty()) continue;
-    return fmt::format(
-        "its new agent would end with {}, which may lose power; give this command where `ferry "
-        "run` was started",
-        spec.nodes[own].name);
-  }
-  return "";
-}
-
-// Why this command cannot start the node's agent. Empty if it can.
-std::string find_obstacle(const protocol::JobSpec& spec, NodeId node,
-                          const std::set<std::string>& allocated) {
-  const std::string& name = spec.nodes.at(node).name;
-  const std::string rejoin = "ferry rejoin --job " + agent::format_job_id(spec.id);
-  if (spec.agents.launcher == protocol::Launcher::none)
-    return fmt::format("start `ferry agent` or `{}` there", rejoin);
-  if (spec.agents.launcher != protocol::Launcher::slurm) return "";
-  if (allocated.contains(name)) return find_obstacle_to_srun(spec, node);
-  return fmt::format(
-      "it is not in the job's allocation; run `sbatch --nodelist={} --wrap '{}'`, with the CPUs "
-      "and the time that it needs",
-      name, rejoin);
-}
 
 void restart_some(const Contact& contact, const protocol::JobSpec& spec,
                   std::span<const NodeId> nodes, Completions& completions) {
@@ -68,9 +40,7 @@ void restart_unreached(const Contact& contact, Completions& completions) {
   if (nodes.empty()) return;
   const Result<protocol::JobSpec> spec = fetch_spec(contact);
   if (!spec || spec->native) return;
-  const bool is_slurm = spec->agents.launcher == protocol::Launcher::slurm;
-  const auto allocated = slurm::parse_nodes(
-      is_slurm ? slurm::query(slurm::nodes_arguments(spec->agents.allocation)) : "");
+  const std::set<std::string> allocated = allocated_nodes(*spec);
   std::erase_if(nodes, [&](NodeId node) {
     const std::string obstacle = find_obstacle(*spec, node, allocated);
     if (!obstacle.empty()) completions.at(node).error().message += "; " + obstacle;

@@ -31,25 +31,42 @@ bool is_listed_by_slurm(const protocol::JobSpec& spec) {
          slurm::lists_agents(slurm::query(slurm::steps_arguments(spec.agents.allocation)), spec);
 }
 
-Result<int> watch(const std::string& job) {
+void follow_replacements(std::uint64_t count, Contact& contact, protocol::JobSpec& spec) {
+  if (count <= spec.count_replacements()) return;
+  if (const Result<protocol::JobSpec> current = fetch_spec(contact))
+    protocol::ledger::take_later_machines(current->nodes, spec.nodes);
+  protocol::ledger::take_later_machines(spec.nodes, contact.nodes);
+  agent::update_contact(contact);
+}
+
+struct Options {
+  std::string job;
+  bool stands_by = false;
+};
+
+Result<int> watch(const Options& options) {
   ignore_signals_meant_for_job();
-  const Result<Contact> contact = find_job(job);
-  const Result<protocol::JobSpec> spec = contact.and_then(await_spec);
+  Result<Contact> contact = find_job(options.job);
+  Result<protocol::JobSpec> spec = contact.and_then(await_spec);
   if (!spec) return 0;  // the job has already ended
   const Logging logging(FERRY_TRY(read_log_options(spec->agents.log_directory)), "watch");
   net::Loop loop;
   Returns returns(loop, *spec, contact->credentials);
   std::optional<SlurmWatch> slurm_watch;
-  std::optional<WatchClaim> claim;
-  if (spec->agents.launcher == protocol::Launcher::slurm) {
-    slurm_watch.emplace(loop, *spec, contact->credentials, returns);
-  } else {
-    claim.emplace(loop, *contact, [&] { loop.stop(); });
-  }
+  // Under Slurm the launcher's watch speaks to the user, so it never gives way to a later one.
+  const bool is_slurm = spec->agents.launcher == protocol::Launcher::slurm;
+  const bool takes_over = is_slurm && !options.stands_by;
+  WatchClaim claim(loop, *contact, takes_over, [&] { loop.stop(); });
+  const auto follow_claim = [&] {
+    if (!is_slurm || !(takes_over || claim.is_granted())) return slurm_watch.reset();
+    if (!slurm_watch) slurm_watch.emplace(loop, *spec, contact->credentials, returns);
+  };
+  follow_claim();
   const auto on_view = [&](std::span<const protocol::NodeView> nodes) {
     returns.update(nodes);
+    follow_claim();
     if (slurm_watch) return slurm_watch->report_down_nodes(nodes);
-    if (!claim->is_granted()) return;
+    if (!claim.is_granted()) return;
     for (const NodeId node : returns.due()) returns.restart(node);
   };
   const auto cancel_requests = [&](bool signalled = false) {
@@ -57,7 +74,8 @@ Result<int> watch(const std::string& job) {
   };
   const ViewPoll poll(
       loop, *contact,
-      {on_view, cancel_requests, [&] { loop.stop(); }, [&] { return is_listed_by_slurm(*spec); }});
+      {on_view, cancel_requests, [&] { loop.stop(); }, [&] { return is_listed_by_slurm(*spec); },
+       [&](std::uint64_t replacements) { follow_replacements(replacements, *contact, *spec); }});
   SuspensionRelay suspension_relay(loop, *spec, *contact);
   bool signalled = false;
   const net::Signals signals(loop, {SIGINT, SIGTERM}, [&](int) {
@@ -72,9 +90,12 @@ Result<int> watch(const std::string& job) {
 }  // namespace
 
 Action declare_watch(Syntax& syntax) {
-  const auto job = std::make_shared<std::string>();
-  syntax.job_option(*job);
-  return [job] { return watch(*job); };
+  const auto options = std::make_shared<Options>();
+  syntax.job_option(options->job);
+  // Keeps a job under Slurm to one watch; no gain in speed. Off, since the launcher's watch is the
+  // one to keep. `ferry attach` turns it on. See journal/roll.md.
+  syntax.flag("--stand-by", options->stands_by, "Exit if the job still has another watch");
+  return [options] { return watch(*options); };
 }
 
 }  // namespace ferry::cli

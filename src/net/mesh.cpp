@@ -108,6 +108,12 @@ void Mesh::disconnect(NodeId node, Incarnation incarnation) {
   drop(node, found->second->adopted.get(), {"its agent has been replaced"});
 }
 
+void Mesh::readdress(NodeId node, Address address) {
+  addresses_.at(node) = std::move(address);
+  peers_.erase(node);
+  troubled_.erase(node);
+}
+
 // After a stall of the whole network, every node calls the root. Callers that are refused find
 // other parents. Earlier callers, which include the root's children, keep their connections.
 bool Mesh::has_room_for(NodeId caller) const {

@@ -46,6 +46,9 @@ class Mesh {
   // Closes the connection that this incarnation of the node has opened, if there is one.
   void disconnect(NodeId node, Incarnation incarnation);
 
+  // Another machine has taken the node's place. What was on its way to the old one is dropped.
+  void readdress(NodeId node, Address address);
+
   // When the last message from any other node came.
   Instant heard_at() const { return heard_at_; }
 

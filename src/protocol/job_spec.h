@@ -1,6 +1,8 @@
-// All that is fixed about a job when it starts. Every agent has a copy.
+// All that is fixed about a job when it starts. Every agent has a copy. Only the node timeout and
+// the nodes' machines change later.
 #pragma once
 
+#include <algorithm>
 #include <optional>
 #include <string>
 #include <vector>
@@ -19,14 +21,33 @@ struct Address {
   std::string ip_at_launch;  // dialed while no name server answers; empty if it is not known
 };
 
+// A machine that `ferry replace` has taken out of the job.
+struct FormerMachine {
+  std::string name;
+  Duration until{};  // in Unix time
+};
+
+// One of the job's places for a machine, and the machine that has it now.
 struct NodeSpec {
   std::string name;
   Address address;
   std::uint32_t slots = 0;
   bool runs_batch_script = false;
-  bool may_lack_no_kill = false;  // the node is in a Slurm allocation
-  std::string user;               // for ssh; empty for the user's own name
-  bool runs_launcher = false;     // `ferry run` was started on its host
+  bool may_lack_no_kill = false;      // the node is in a Slurm allocation
+  std::string user;                   // for ssh; empty for the user's own name
+  bool runs_launcher = false;         // `ferry run` was started on its host
+  std::vector<FormerMachine> former;  // the oldest first
+  std::uint32_t allocated_cpus = 0;   // by a scheduler, at the launch; 0 if that is not known
+
+  Generation generation() const { return former.size(); }
+
+  // A root that is cut off may give a place away that the job then gives to another machine. The
+  // first of the two can have had no rank, so the later one counts.
+  bool supersedes(const NodeSpec& other) const {
+    if (former.empty() || former.size() != other.former.size())
+      return former.size() > other.former.size();
+    return former.back().until > other.former.back().until;
+  }
 
   // Why the node's loss would end the job even after a drain. Empty if it would not.
   std::string why_it_must_stay_on() const {
@@ -36,6 +57,18 @@ struct NodeSpec {
     return "without --no-kill, Slurm ends a job that loses any node of its allocation";
   }
 };
+
+// The node of that name, or else the one that has taken the place of a machine of that name.
+template <class Nodes>
+std::optional<NodeId> find_node_or_successor(const Nodes& nodes, std::string_view name) {
+  auto found = std::ranges::find_if(nodes, [&](const auto& node) { return node.name == name; });
+  if (found == nodes.end()) {
+    found = std::ranges::find_if(nodes, [&](const auto& node) {
+      return std::ranges::count(node.former, name, &FormerMachine::name) > 0;
+    });
+  }
+  return found != nodes.end() ? std::optional<NodeId>(found - nodes.begin()) : std::nullopt;
+}
 
 // What the ranks of one part of a launch line have in common. Colons separate the parts.
 struct Part {
@@ -85,6 +118,7 @@ struct RejoinConfig {
   bool spread = true;      // ranks leave a crowded node when another has room
   std::vector<std::string> sbatch_options;  // for a second allocation
   std::string permit_digest;                // by which a new agent knows the job's true offer
+  Duration replace_after{};  // how long a scheduler may keep a node before any other will do
 };
 
 // The source from which a launcher reads rank 0's input. It is described so that the next launcher
@@ -144,6 +178,12 @@ struct JobSpec {
   // Whether two nodes are on one machine, as stand-in nodes are.
   bool share_a_host(NodeId one, NodeId other) const {
     return nodes[one].address.host == nodes[other].address.host;
+  }
+
+  std::uint64_t count_replacements() const {
+    std::uint64_t count = 0;
+    for (const NodeSpec& node : nodes) count += node.generation();
+    return count;
   }
 
   std::vector<Address> addresses() const {

@@ -31,6 +31,7 @@ struct Offer {
   std::vector<Incarnation> predecessors;  // if it runs: the node's earlier agents
   std::vector<tree::Identity> replaced;   // and the replaced agents of other nodes
   bool on_tunnel = false;  // if it runs: as its agents found, since the node's tunnel may be down
+  std::optional<ledger::Term> roll_term;  // if it runs: stay drained until that roll is done here
 };
 
 struct Start {};
@@ -72,6 +73,25 @@ struct NodesDown {
 // From `ferry watch`. Answered by WatchClaimed.
 struct ClaimWatch {
   std::uint64_t watch = 0;
+  bool takes_over = false;  // from any other
+};
+
+// To the root. Answered by Accepted or Declined.
+struct Replace {
+  ledger::Replacement replacement;
+};
+
+// From `ferry roll`. Answered by Accepted, which does not mean that any other node knows of it.
+struct NoteRoll {
+  std::variant<ledger::RollLead, ledger::RollStep> entry;
+};
+
+struct AskBoot {};  // answered by Boot
+
+struct Boot {
+  std::uint64_t number = 0;  // as NodeReport::boot
+  Incarnation agent = 0;
+  bool ends_soon = false;  // a shutdown of the host is scheduled, or under way
 };
 
 struct Accepted {};
@@ -109,12 +129,13 @@ struct Declined {
 struct Serving {
   bool this_job = false;
   std::optional<tree::Ending> ending;  // if the agent has served this job to its end
+  std::uint64_t replacements = 0;      // as JobSpec::count_replacements()
 };
 
-using LaunchRequest =
-    std::variant<Ping, Offer, Start, Dismiss, AskSpec, AskCpu, Stay, AskInterfaces, TryPath,
-                 AskAddresses, AskKey, SetNodeTimeout, NodesDown, ClaimWatch, AskDisks>;
+using LaunchRequest = std::variant<Ping, Offer, Start, Dismiss, AskSpec, AskCpu, Stay,
+                                   AskInterfaces, TryPath, AskAddresses, AskKey, SetNodeTimeout,
+                                   NodesDown, ClaimWatch, AskDisks, Replace, NoteRoll, AskBoot>;
 using LaunchReply = std::variant<Serving, Accepted, Declined, JobSpec, Cpu, std::vector<Interface>,
-                                 PathTried, Addresses, EncryptedKey, WatchClaimed, Disks>;
+                                 PathTried, Addresses, EncryptedKey, WatchClaimed, Disks, Boot>;
 
 }  // namespace ferry::protocol

@@ -122,6 +122,11 @@ struct NodeReport {
   bool operator==(const NodeReport&) const = default;
 };
 
+// Of a node that has left. False if nothing is known of it.
+inline bool was_last_open(const NodeReport& report) {
+  return report.incarnation != 0 && report.cordon == Cordon::open;
+}
+
 // The last report of a node, and whether the node is still in touch with the tree.
 struct NodeView {
   NodeReport report;

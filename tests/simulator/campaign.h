@@ -17,6 +17,9 @@ bool try_long_cuts(std::uint64_t first_seed, std::uint64_t count);
 // One transfer of several ranks for each seed. A single seed is traced.
 bool try_transfers(std::uint64_t first_seed, std::uint64_t count);
 
+// One roll of all nodes for each seed. A single seed is traced.
+bool try_rolls(std::uint64_t first_seed, std::uint64_t count);
+
 // Each scenario that once showed a bug, once for each seed. A single seed is traced.
 bool try_regressions(std::uint64_t first_seed, std::uint64_t count);
 

@@ -166,6 +166,25 @@ STORM_BUGS = [
      "if (company_ >= Company::few) return true;", "return true;"),
 ]
 
+ROLL_BUGS = [
+    ("the command starts before the job knows of it", "src/protocol/roll/turn.cpp",
+     "if (!confirm(view)) return;", ""),
+    ("a turn of an earlier run starts its command", "src/protocol/roll/turn.cpp",
+     "view.ledger.roll_lead().term == step_.term &&", ""),
+    ("a repeated roll does not wait for a command that runs", "src/protocol/roll/rollout.cpp",
+     "return follow_command(id, node);", "return Standing::waiting;"),
+    ("a node is opened before its late reboot", "src/protocol/roll/rollout.cpp",
+     "!settings_.grace || !is_past(*settings_.grace, node)", "false"),
+    ("an ssh that never connected counts as a success", "src/protocol/roll/turn.cpp",
+     "report(Phase::cut_off)", "report(Phase::succeeded)"),
+    ("an ssh that the reboot has cut off counts as a failure", "src/protocol/roll/turn.cpp",
+     "report(Phase::cut_off)", "report(Phase::failed)"),
+    ("a node returns open between two reboots", "src/protocol/tree/root_role.cpp",
+     "state_.job_ledger.roll_step(node)", "ledger::RollStep{node}"),
+    ("only known agents of a replaced machine are refused", "src/protocol/tree/node_table.cpp",
+     "replaced_.note_generation(node, generation);", ""),
+]
+
 
 def build_simulator(build, original, changed):
     commands = json.loads((build / "compile_commands.json").read_text())
@@ -195,6 +214,8 @@ def catch(build, bug):
             job = ["regressions", "0", "50"] if bug in SCRIPTED_BUGS else ["seeds", "0", str(SEEDS), "1"]
             if bug in STORM_BUGS:
                 job = ["storms", "0", "120", "256"]
+            if bug in ROLL_BUGS:
+                job = ["rolls", "0", "5000"]
             if name.startswith("src/protocol/transfer"):
                 job = ["transfers", "0", str(SEEDS)]
             check = [build_simulator(build, ROOT / name, changed), *job]
@@ -205,7 +226,7 @@ def catch(build, bug):
 
 def main():
     build = Path(sys.argv[1]).resolve()
-    bugs = BUGS + SCRIPTED_BUGS + STORM_BUGS
+    bugs = BUGS + SCRIPTED_BUGS + STORM_BUGS + ROLL_BUGS
     with ThreadPoolExecutor(min(8, os.cpu_count())) as pool:
         complaints = list(pool.map(lambda bug: catch(build, bug), bugs))
     for (what, name, _, _), complaint in zip(bugs, complaints):

@@ -36,6 +36,11 @@ void ContactPublisher::deliver_key(const std::string& public_key,
               });
 }
 
+void ContactPublisher::update(std::vector<protocol::NodeSpec> nodes) {
+  new_nodes_ = std::move(nodes);
+  restore();
+}
+
 void ContactPublisher::restore() {
   if (!writing_ && !removing_) write(true);
 }
@@ -43,15 +48,17 @@ void ContactPublisher::restore() {
 void ContactPublisher::write(bool is_restoring) {
   writing_ = true;
   worker_.run(
-      [state = state_, is_restoring]() -> Result<> {
+      [state = state_, is_restoring, nodes = std::exchange(new_nodes_, {})]() -> Result<> {
+        if (!nodes.empty()) state->contact.nodes = nodes;
         const std::string path = contact_path(state->contact.credentials.job);
-        if (is_restoring && access(path.c_str(), F_OK) == 0) return {};
+        if (is_restoring && nodes.empty() && access(path.c_str(), F_OK) == 0) return {};
         state->restored |= FERRY_TRY(write_contact(state->contact)) && is_restoring;
         return {};
       },
       [this](const Result<>& written) {
         writing_ = false;
         if (!written) log_debug("commands will not find the job here: {}", written.error().message);
+        if (!new_nodes_.empty()) restore();
       });
 }
 

@@ -15,6 +15,8 @@ class ContactPublisher {
   // The job's key, encrypted to that public key, if the job's user has published that.
   void deliver_key(const std::string& public_key, std::function<void(Result<std::string>)> done);
 
+  void update(std::vector<protocol::NodeSpec> nodes);  // after a replacement
+
   // If it is missing. Does nothing while an earlier call is under way.
   void restore();
 
@@ -31,10 +33,11 @@ class ContactPublisher {
   void write(bool is_restoring);
 
   std::shared_ptr<WorkerState> state_;
-  bool writing_ = false;        // the worker has a write; it never has two
-  bool removing_ = false;       // remove() was called; no write follows
-  net::Task on_removed_;        // empty before remove(), and once it has been called
-  std::size_t deliveries_ = 0;  // that the worker has
+  std::vector<protocol::NodeSpec> new_nodes_;  // for the next write; empty if none has changed
+  bool writing_ = false;                       // the worker has a write; it never has two
+  bool removing_ = false;                      // remove() was called; no write follows
+  net::Task on_removed_;                       // empty before remove(), and once it has been called
+  std::size_t deliveries_ = 0;                 // that the worker has
   net::Timer deadline_;
   net::Worker worker_;
 };

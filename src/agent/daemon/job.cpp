@@ -52,6 +52,7 @@ struct Job::Parts {
       : spec(std::move(offer.spec)),
         permit(offer.permit),
         rejoins(offer.running),
+        roll_term(offer.roll_term),
         on_over(std::move(over)),
         home_service(service),
         mesh(loop, credentials, offer.nodes.first, spec.addresses(), incarnation),
@@ -113,7 +114,36 @@ struct Job::Parts {
             .on_job_exit = [this](const protocol::JobExit&) { end(); },
             .on_absent = [this](const protocol::tree::Absent& absent) { invite(absent); },
             .on_replaced = [this] { on_over(); },
-            .on_node_timeout = [this](Duration timeout) { use_node_timeout(timeout); }};
+            .on_node_timeout = [this](Duration timeout) { use_node_timeout(timeout); },
+            .on_new_machine = [this](const auto& replacement) { use_machine(replacement); },
+            .on_turn_over = [this](protocol::ledger::Term term) { reopen_after_roll(term); }};
+  }
+
+  // The roll has opened an earlier agent of this node, which died before the root had heard of
+  // that.
+  void reopen_after_roll(protocol::ledger::Term term) {
+    if (!roll_term || term < *roll_term) return;
+    roll_term.reset();
+    if (!moves.is_open() && moves.cordon_count() == roll_cordon)
+      moves.reopen_unasked("ferry roll is done with it");
+  }
+
+  void use_machine(const protocol::ledger::Replacement& replacement) {
+    if (!protocol::ledger::apply(replacement, spec.nodes)) return;
+    mesh.readdress(replacement.node, replacement.machine.address);
+    link_broker.paths().forget(replacement.node);
+    home_service.note_nodes(spec.id, spec.nodes);
+    contact.update(spec.nodes);
+  }
+
+  protocol::LaunchReply replace(const protocol::ledger::Replacement& replacement) {
+    if (auto objection = tree.replace(replacement)) return protocol::Declined{*objection};
+    const protocol::NodeSpec& machine = replacement.machine;
+    tree.record(
+        Note{Note::Kind::replaced,
+             fmt::format("{} has taken the place of {}", machine.name, machine.former.back().name),
+             true});
+    return protocol::Accepted{};
   }
 
   void use_node_timeout(Duration timeout) {
@@ -186,7 +216,17 @@ struct Job::Parts {
                                const net::Connection& connection) {
     if (std::holds_alternative<protocol::Dismiss>(request)) return dismiss();
     if (std::holds_alternative<protocol::Stay>(request)) return stay();
-    if (std::holds_alternative<protocol::Ping>(request)) return protocol::Serving{true};
+    if (std::holds_alternative<protocol::Ping>(request))
+      return protocol::Serving{.this_job = true, .replacements = spec.count_replacements()};
+    if (std::holds_alternative<protocol::AskBoot>(request))
+      return protocol::Boot{boot_number(), context.incarnation,
+                            drain_on_sigterm || is_shutdown_scheduled()};
+    if (const auto* order = std::get_if<protocol::Replace>(&request))
+      return replace(order->replacement);
+    if (const auto* note = std::get_if<protocol::NoteRoll>(&request)) {
+      std::visit([this](const auto& entry) { tree.write(entry); }, note->entry);
+      return protocol::Accepted{};
+    }
     if (std::holds_alternative<protocol::AskSpec>(request)) return spec;
     if (std::holds_alternative<protocol::AskAddresses>(request)) return tell_addresses();
     if (std::holds_alternative<protocol::AskDisks>(request))
@@ -209,7 +249,7 @@ struct Job::Parts {
   }
 
   protocol::LaunchReply grant(protocol::ClaimWatch claim) {
-    if (claim.watch != watch && Clock::now() < watch_claimed_until)
+    if (!claim.takes_over && claim.watch != watch && Clock::now() < watch_claimed_until)
       return protocol::WatchClaimed{false};
     watch = claim.watch;
     watch_claimed_until = Clock::now() + timeouts::watch_claim;
@@ -246,6 +286,7 @@ struct Job::Parts {
   void invite(const protocol::tree::Absent& absent) {
     const NodeId node = absent.node;
     if (ending || invitations.contains(node)) return;
+    const bool is_held = absent.roll_step.holds(spec.nodes.at(node).generation());
     const protocol::Offer offer{FERRY_VERSION,
                                 spec,
                                 {node, node + 1},
@@ -253,7 +294,8 @@ struct Job::Parts {
                                 true,
                                 absent.predecessors,
                                 absent.replaced,
-                                context.on_tunnel};
+                                context.on_tunnel,
+                                is_held ? std::optional(absent.roll_step.term) : std::nullopt};
     invitations[node] = request(context.loop, spec.nodes.at(node).address, context.credentials,
                                 offer, timeouts::rejoin_offer,
                                 [this, node](const Result<Response>&) { invitations.erase(node); });
@@ -349,9 +391,11 @@ struct Job::Parts {
     contact.remove(others_go_on ? if_restored : always, on_over);
   }
 
-  protocol::JobSpec spec;  // only its node timeout changes
+  protocol::JobSpec spec;  // only its node timeout and its other nodes change
   const net::Signature permit;
   const bool rejoins;
+  std::optional<protocol::ledger::Term> roll_term;  // for which this agent has joined drained
+  std::uint64_t roll_cordon = 0;                    // Moves::cordon_count() after that drain
   net::Task on_over;
   home::Service& home_service;
   net::Pending homeward;
@@ -387,9 +431,12 @@ struct Job::Parts {
 };
 
 Job::Job(net::Loop& loop, protocol::Offer offer, const net::Credentials& credentials,
-         home::Service& home_service, net::Task on_over)
-    : parts_(std::make_unique<Parts>(loop, with_tunnel_noted(std::move(offer)), credentials,
-                                     random_number(), home_service, std::move(on_over))) {}
+         home::Service& home_service, net::Task on_over) {
+  const Incarnation incarnation =
+      make_incarnation(offer.spec.nodes[offer.nodes.first].generation(), random_number());
+  parts_ = std::make_unique<Parts>(loop, with_tunnel_noted(std::move(offer)), credentials,
+                                   incarnation, home_service, std::move(on_over));
+}
 
 Job::~Job() = default;
 
@@ -423,8 +470,11 @@ void Job::drain(std::string cause) {
 }
 
 void Job::start() {
-  if (parts_->rejoins) return parts_->tree.record(Note{Note::Kind::rejoined});
-  parts_->ranks.start_first_ranks();
+  if (!parts_->rejoins) return parts_->ranks.start_first_ranks();
+  parts_->tree.record(Note{Note::Kind::rejoined});
+  if (!parts_->roll_term) return;
+  drain("ferry roll is not done with it");
+  parts_->roll_cordon = parts_->moves.cordon_count();
 }
 
 void Job::quit(int signal_number) {

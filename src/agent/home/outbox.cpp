@@ -102,8 +102,8 @@ void Outbox::queue_items() {
 
 FirstNode* Outbox::first_node_of(const Item& item) {
   std::vector<FirstNode>& nodes = rounds_.front().gather.first_nodes;
-  const auto node = std::ranges::find(nodes, item.outcome.first_node, &FirstNode::name);
-  return node == nodes.end() ? nullptr : &*node;
+  const auto node = protocol::find_node_or_successor(nodes, item.outcome.first_node);
+  return node ? &nodes[*node] : nullptr;
 }
 
 void Outbox::take_next() {
@@ -155,6 +155,7 @@ void Outbox::split(Item& item) {
 void Outbox::deliver(Item& item) {
   if (item.parcel->empty()) return conclude(item, Kind::returned, Summary{});
   FirstNode& to = *first_node_of(item);
+  if (to.name != item.outcome.first_node) item.outcome.successor = to.name;
   const bool is_here = to.name == rounds_.front().self;
   if (!is_here && to.state == FirstNode::State::serving) return ship(item, to);
   const bool has_changes =
@@ -199,7 +200,14 @@ void Outbox::conclude(Item& item, Kind kind, const Result<Summary>& summary) {
       },
       [this, &item, kind, summary = *summary](const Result<>& removed) {
         if (!removed) log_warning("files: a store is left: {}", removed.error().message);
-        item = {{kind, item.outcome.job, item.outcome.first_node, "", {}, summary}};
+        item = {{kind,
+                 item.outcome.job,
+                 item.outcome.first_node,
+                 "",
+                 {},
+                 summary,
+                 false,
+                 item.outcome.successor}};
         take_next();
       });
 }

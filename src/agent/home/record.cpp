@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "agent/contact.h"
+#include "agent/former_machines.h"
 #include "base/directories.h"
 #include "base/fd.h"
 #include "base/json.h"
@@ -14,6 +15,7 @@
 #include "base/text.h"
 #include "base/timeouts/home.h"
 #include "image/files/sync.h"
+#include "protocol/ledger/entries.h"
 
 namespace ferry::protocol {
 
@@ -74,6 +76,7 @@ std::string to_text(const Record& record) {
                      {"ip", node.address.ip_at_launch},
                      {"port", node.address.port},
                      {"user", node.user}});
+    if (!node.former.empty()) nodes.back()["former"] = node.former;
   }
   const protocol::AgentOptions& agents = record.agents;
   return to_line({{"format", record_format},
@@ -114,6 +117,7 @@ Result<Record> parse_record(std::string_view text) try {
     record.nodes.push_back({.name = node.at("name"),
                             .address = {node.at("host"), *port, node.at("ip")},
                             .user = node.at("user")});
+    if (node.contains("former")) node.at("former").get_to(record.nodes.back().former);
   }
   if (std::ranges::any_of(record.holders, [&](NodeId node) { return node >= record.nodes.size(); }))
     return fail("it names a node that the job does not have");
@@ -153,6 +157,15 @@ void RecordKeeper::note_holders(std::vector<NodeId> holders, std::vector<std::st
   if (holders == record_.holders && (holders.empty() || directories == record_.directories)) return;
   record_.directories = std::move(directories);
   record_.holders = std::move(holders);
+  write();
+}
+
+void RecordKeeper::note_nodes(const std::vector<protocol::NodeSpec>& nodes) {
+  if (protocol::ledger::take_later_machines(nodes, record_.nodes) && !record_.holders.empty())
+    write();
+}
+
+void RecordKeeper::write() {
   worker().run([record = record_, writer = writer_] { return update_record(record, writer); },
                [](const Result<>& updated) {
                  if (updated) return;

@@ -36,6 +36,9 @@ class RecordKeeper {
   // Writes the record if these have changed, and removes it if there are none.
   void note_holders(std::vector<NodeId> holders, std::vector<std::string> directories);
 
+  // Writes it anew if one of these has replaced a machine that it names.
+  void note_nodes(const std::vector<protocol::NodeSpec>& nodes);
+
   bool has_written() const { return worker_.has_value(); }
 
   // Removes the records of all writers. `done` is called once, even if the disk hangs.
@@ -43,6 +46,7 @@ class RecordKeeper {
 
  private:
   net::Worker& worker();
+  void write();
 
   net::Loop& loop_;
   Record record_;

@@ -33,8 +33,15 @@ void Service::begin_job(const protocol::JobSpec& spec, NodeId self, const Author
       std::ignore = catching([&] { return image::local::find_left_stores(scope); });
     });
   }
-  for (const protocol::NodeSpec& node : spec.nodes)
-    job.nodes.push_back({.name = node.name, .address = node.address});
+  note_nodes(spec.id, spec.nodes);
+}
+
+void Service::note_nodes(JobId id, const std::vector<protocol::NodeSpec>& nodes) {
+  KnownJob& job = jobs_.at(id);
+  job.nodes.clear();
+  for (const protocol::NodeSpec& node : nodes)
+    job.nodes.push_back({.name = node.name, .address = node.address, .former = node.former});
+  job.record.note_nodes(nodes);
 }
 
 void Service::note_stores(JobId id, const Outbox::Stores& stores) {
@@ -93,7 +100,8 @@ bool Service::is_needed() const {
 bool Service::has_news(JobId job) const {
   return knows(job) && !jobs_.at(job).was_asked &&
          std::ranges::any_of(outbox_.outcomes(job), [](const Outcome& outcome) {
-           return outcome.kind != Outcome::Kind::returned || outcome.summary.conflict_count > 0;
+           return outcome.kind != Outcome::Kind::returned || outcome.summary.conflict_count > 0 ||
+                  !outcome.successor.empty();
          });
 }
 

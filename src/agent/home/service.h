@@ -17,6 +17,7 @@ class Service {
 
   void begin_job(const protocol::JobSpec& spec, NodeId self, const Authority& authority,
                  bool from_launch);
+  void note_nodes(JobId id, const std::vector<protocol::NodeSpec>& nodes);  // after a replacement
   void note_stores(JobId id, const Outbox::Stores& stores);  // whenever they may have changed
   void note_real_paths(JobId id, bool are_in_use);  // likewise: by a rank that has no store
 

@@ -100,6 +100,14 @@ net::Interfaces PathFinder::tell_interfaces(NodeId asker) {
   return keeps_to_listed_address() ? net::Interfaces() : net::list_interfaces();
 }
 
+void PathFinder::forget(NodeId node) {
+  const auto known = peers_.find(node);
+  if (known == peers_.end()) return;
+  Peer& peer = known->second;
+  peer = {.waiting = std::move(peer.waiting), .link_path_trial = std::move(peer.link_path_trial)};
+  conclude(node, {});
+}
+
 protocol::NetworkUse PathFinder::networks_in_use() const {
   std::set<std::string> messages;
   std::set<std::string> state;

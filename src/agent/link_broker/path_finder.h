@@ -51,6 +51,8 @@ class PathFinder {
   // The answer to that node's survey. This node will soon need the way back.
   net::Interfaces tell_interfaces(NodeId asker);
 
+  void forget(NodeId node);  // another machine has taken its place
+
   protocol::NetworkUse networks_in_use() const;
 
  private:

@@ -77,6 +77,17 @@ void Tree::set_node_timeout(const tree::NodeTimeout& node_timeout) {
       [&](Member& member, Instant now) { member.set_node_timeout(node_timeout, now); });
 }
 
+void Tree::write(const protocol::ledger::Entry& entry) {
+  membership_.apply([&](Member& member, Instant now) { member.write(entry, now); });
+}
+
+std::optional<std::string> Tree::replace(const protocol::ledger::Replacement& replacement) {
+  std::optional<std::string> objection;
+  membership_.apply(
+      [&](Member& member, Instant now) { objection = member.replace(replacement, now); });
+  return objection;
+}
+
 void Tree::note_down(NodeId node) {
   membership_.apply(
       [=](Member& member, Instant now) { member.hear_of(node, tree::Finding::down, {}, now); });
@@ -197,52 +208,54 @@ void Tree::handle(const tree::Action& action) {
   const auto call = [](net::Task task) {
     if (task) task();
   };
-  std::visit(Overloaded{
-                 [&](const tree::Signalled& signal) {
-                   log_info("job: signal {} goes to the ranks", signal.number);
-                   handlers_.on_signal(signal.number);
-                 },
-                 [&](const tree::Ended& ended) {
-                   log_end(ended.job_exit, has_given_up());
-                   handlers_.on_job_exit(ended.job_exit);
-                 },
-                 [&](const tree::Absent& absent) { handlers_.on_absent(absent); },
-                 [&](const tree::Disconnect& old) {
-                   context_.mesh.disconnect(old.agent.node, old.agent.incarnation);
-                 },
-                 [&](const tree::Superseded&) {
-                   log_warning("job: another agent has replaced this one, which leaves the job");
-                   handlers_.on_replaced();
-                 },
-                 [&](const tree::Retimed& retimed) {
-                   log_info("job: the node timeout is now {:g} s",
-                            to_seconds(retimed.node_timeout));
-                   handlers_.on_node_timeout(retimed.node_timeout);
-                 },
-                 [&](const tree::Waiting& waiting) {
-                   log_warning("job: {}", describe(waiting, context_.spec, membership_.machine()));
-                 },
-                 [&](const tree::WaitOver& over) { log_info("job: {}", describe(over)); },
-                 [&](const tree::Dismissed&) { call(output_.on_dismissal); },
-                 [&](const tree::Released&) { call(std::exchange(on_left_, {})); },
-                 [&](const tree::Retired&) {
-                   std::ranges::for_each(std::exchange(on_retired_, {}), call);
-                 },
-                 [&](const tree::Rerouted&) {
-                   log_info("tree: the parent is {}, {} a way to a launcher",
-                            describe_parent(context_.spec, membership_->parent()),
-                            toward_launcher() ? "with" : "without");
-                   if (std::exchange(root_, membership_->root()) != membership_->root())
-                     root_changed_at_ = Clock::now();
-                   call(output_.on_reroute);
-                 },
-                 [&](const tree::Answered& answered) {
-                   const auto question = questions_.extract(answered.id);
-                   if (question && answered.content) question.mapped()(*answered.content);
-                 },
-                 [](const auto&) {},
-             },
-             action);
+  std::visit(
+      Overloaded{
+          [&](const tree::Signalled& signal) {
+            log_info("job: signal {} goes to the ranks", signal.number);
+            handlers_.on_signal(signal.number);
+          },
+          [&](const tree::Ended& ended) {
+            log_end(ended.job_exit, has_given_up());
+            handlers_.on_job_exit(ended.job_exit);
+          },
+          [&](const tree::Absent& absent) { handlers_.on_absent(absent); },
+          [&](const tree::Disconnect& old) {
+            context_.mesh.disconnect(old.agent.node, old.agent.incarnation);
+          },
+          [&](const tree::MachineReplaced& news) { handlers_.on_new_machine(news.replacement); },
+          [&](const tree::TurnOver& turn) { handlers_.on_turn_over(turn.term); },
+          [&](const tree::Superseded&) {
+            log_warning("job: another agent has replaced this one, which leaves the job");
+            handlers_.on_replaced();
+          },
+          [&](const tree::Retimed& retimed) {
+            log_info("job: the node timeout is now {:g} s", to_seconds(retimed.node_timeout));
+            handlers_.on_node_timeout(retimed.node_timeout);
+          },
+          [&](const tree::Waiting& waiting) {
+            log_warning("job: {}", describe(waiting, context_.spec, membership_.machine()));
+          },
+          [&](const tree::WaitOver& over) { log_info("job: {}", describe(over)); },
+          [&](const tree::Dismissed&) { call(output_.on_dismissal); },
+          [&](const tree::Released&) { call(std::exchange(on_left_, {})); },
+          [&](const tree::Retired&) {
+            std::ranges::for_each(std::exchange(on_retired_, {}), call);
+          },
+          [&](const tree::Rerouted&) {
+            log_info("tree: the parent is {}, {} a way to a launcher",
+                     describe_parent(context_.spec, membership_->parent()),
+                     toward_launcher() ? "with" : "without");
+            if (std::exchange(root_, membership_->root()) != membership_->root())
+              root_changed_at_ = Clock::now();
+            call(output_.on_reroute);
+          },
+          [&](const tree::Answered& answered) {
+            const auto question = questions_.extract(answered.id);
+            if (question && answered.content) question.mapped()(*answered.content);
+          },
+          [](const auto&) {},
+      },
+      action);
 }
 
 }  // namespace ferry::agent

@@ -16,6 +16,8 @@ class Tree {
     std::function<void(const protocol::tree::Absent&)> on_absent;  // only at the root
     net::Task on_replaced;  // the node has a newer agent: drop the job at once
     std::function<void(Duration)> on_node_timeout;  // `ferry set` has changed it
+    std::function<void(const protocol::ledger::Replacement&)> on_new_machine;  // of another node
+    std::function<void(protocol::ledger::Term)> on_turn_over;
   };
 
   Tree(Context& context, std::vector<Incarnation> predecessors,
@@ -38,7 +40,10 @@ class Tree {
   protocol::tree::Overview guess_overview() const { return membership_->guess_overview(); }
   void excuse_silence() { membership_.apply(std::mem_fn(&Member::excuse_silence)); }
   void set_node_timeout(const protocol::tree::NodeTimeout& node_timeout);
-  void note_down(NodeId node);  // the scheduler has given it up
+  void write(const protocol::ledger::Entry& entry);
+  std::optional<std::string> replace(
+      const protocol::ledger::Replacement& replacement);  // as Member
+  void note_down(NodeId node);                            // the scheduler has given it up
   const protocol::tree::Timing& timing() const { return membership_->timing(); }
   const std::optional<protocol::tree::Ending>& ending() const {
     return membership_->facts().ending;

@@ -32,6 +32,33 @@ constexpr Duration watch_claim = 20s;
 constexpr Duration watch_unreachable = 1h;
 // How long before its time limit a second allocation is drained.
 constexpr Duration second_allocation_warning = 120s;
+// How long Slurm may keep a node out of service before any other is requested in its place. Most
+// servers reboot in less.
+constexpr Duration default_replace_after = 10min;
+
+// ---- `ferry roll`.
+
+// How long a node may take to return, after the command has ended. Firmware updates take long.
+constexpr Duration default_roll_return = 30min;
+// How long after the command's end a reboot may still begin. `reboot` and a cloud's API return
+// before the node goes down, but only by seconds.
+constexpr Duration default_roll_grace = 30s;
+// The same for a stand-in node, whose reboot is no more than the end of its agent.
+constexpr Duration default_roll_grace_of_stand_in = 3s;
+// The interval between views of the job. Each is a roll call.
+constexpr Duration roll_poll_interval = 1s;
+// The same while an entry waits for the views that confirm it.
+constexpr Duration roll_confirm_interval = 50ms;
+// The longest delay between attempts to bring a node back. Each may be a login.
+constexpr Duration roll_retry_max = 5s;
+// The interval at which the process that runs a node's command tells the job that it lives.
+constexpr Duration roll_pulse_interval = 3s;
+// After this long without a pulse, that process counts as lost. A new root is found in less.
+constexpr Duration roll_pulse_silence = 20s;
+// The most that the time between two views counts. Without a view, nothing could have been seen.
+constexpr Duration roll_view_gap_max = 5s;
+// How long to go on without a view. It outlasts the default node timeout.
+constexpr Duration roll_unreachable = 20min;
 
 // ---- Spreading out.
 

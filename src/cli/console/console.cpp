@@ -45,10 +45,11 @@ struct Console::State {
   void leave(const std::string& reason);
 
   net::Mesh& mesh;
-  const protocol::JobSpec spec;
+  protocol::JobSpec spec;
   const Incarnation incarnation;
   OnEnd on_end;
   std::function<void(const protocol::history::Event&)> on_event;
+  net::Task on_new_machine = [] {};
   output::Printer printer;
   Feed feed;
   net::Worker writer;
@@ -90,6 +91,10 @@ void Console::State::handle(const tree::Action& action) {
     print();
   } else if (const auto* learned = std::get_if<tree::Learned>(&action)) {
     on_event(learned->event);
+  } else if (const auto* news = std::get_if<tree::MachineReplaced>(&action)) {
+    if (!protocol::ledger::apply(news->replacement, spec.nodes)) return;
+    mesh.readdress(news->replacement.node, news->replacement.machine.address);
+    on_new_machine();
   } else if (const auto* waiting = std::get_if<tree::Waiting>(&action)) {
     say("{}", agent::describe(*waiting, spec, membership.machine()));
   } else if (const auto* over = std::get_if<tree::WaitOver>(&action)) {
@@ -211,6 +216,14 @@ void Console::stop_job(JobExit job_exit) {
 
 void Console::on_event(std::function<void(const protocol::history::Event&)> handle) {
   state_->on_event = std::move(handle);
+}
+
+const protocol::JobSpec& Console::spec() const {
+  return state_->spec;
+}
+
+void Console::on_new_machine(net::Task handle) {
+  state_->on_new_machine = std::move(handle);
 }
 
 void Console::keep_waiting(bool waits) {

@@ -39,6 +39,10 @@ class Console {
   // runs.
   void on_event(std::function<void(const protocol::history::Event&)> handle);
 
+  // The job's spec, with the machines that it has now. `handle` is called when one has changed.
+  const protocol::JobSpec& spec() const;
+  void on_new_machine(net::Task handle);
+
   // The caller saw that agent's process end. The job then need not wait for the node timeout.
   void agent_died(NodeId node);
 

@@ -14,8 +14,21 @@ using protocol::history::Note;
 
 constexpr const char* exited_rank_advice = "nothing is left to move";
 
-std::string node_name(Nodes nodes, NodeId node) {
-  return node < nodes.size() ? nodes[node].name : "unknown";
+// The machine that had the node's place at that time.
+std::string node_name(Nodes nodes, NodeId node, Duration unix_time) {
+  if (node >= nodes.size()) return "unknown";
+  for (const auto& [name, until] : nodes[node].former) {
+    if (unix_time < until) return name;
+  }
+  return nodes[node].name;
+}
+
+// This needs no clock, and so is right for a new machine's first event too.
+std::string name_of_origin(Nodes nodes, const protocol::history::Event& event) {
+  const Generation generation = generation_of(event.origin);
+  const bool is_replaced = event.node < nodes.size() && generation < nodes[event.node].generation();
+  return is_replaced ? nodes[event.node].former[generation].name
+                     : node_name(nodes, event.node, Duration::max());
 }
 
 std::string text_of(const Json& json, const char* key) {
@@ -79,6 +92,7 @@ const std::map<std::string, std::string_view> wordings = {
     {"fallback", "{0} falls back from RDMA to TCP: {1}"},
     {"long_drain", "a drain of {0} would outlast its notice: {1}"},
     {"local_files", "a drain of {0} would carry {1}"},
+    {"replaced", "{1}"},
     {"attached", "a launcher began to follow the job"},
     {"ended", "the job ended with {1}"},
 };
@@ -93,16 +107,17 @@ Json make_entry(std::string_view job, Nodes nodes, const protocol::history::Even
   const auto* note = std::get_if<Note>(&event.content);
   Json entry = make_entry(job, event.unix_time, note != nullptr ? name_of(note->kind) : "move");
   entry["id"] = fmt::format("{:016x}-{}", event.origin, event.serial);
-  entry["node"] = node_name(nodes, event.node);
-  entry.update(note != nullptr ? Json{{"text", note->text}}
-                               : move_as_json(nodes, std::get<move::Outcome>(event.content)));
+  entry["node"] = name_of_origin(nodes, event);
+  entry.update(note != nullptr
+                   ? Json{{"text", note->text}}
+                   : move_as_json(nodes, std::get<move::Outcome>(event.content), event.unix_time));
   return entry;
 }
 
-Json move_as_json(Nodes nodes, const move::Outcome& outcome) {
-  const std::string from = node_name(nodes, outcome.source);
+Json move_as_json(Nodes nodes, const move::Outcome& outcome, Duration unix_time) {
+  const std::string from = node_name(nodes, outcome.source, unix_time);
   const std::string to =
-      outcome.destination == outcome.source ? "" : node_name(nodes, outcome.destination);
+      outcome.destination == outcome.source ? "" : node_name(nodes, outcome.destination, unix_time);
   return {{"rank", outcome.rank},
           {"from", from},
           {"to", to},

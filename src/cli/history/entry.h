@@ -13,7 +13,8 @@ using Nodes = std::span<const protocol::NodeSpec>;
 
 Json make_entry(std::string_view job, Duration unix_time, std::string_view event);
 Json make_entry(std::string_view job, Nodes nodes, const protocol::history::Event& event);
-Json move_as_json(Nodes nodes, const protocol::move::Outcome& outcome);
+Json move_as_json(Nodes nodes, const protocol::move::Outcome& outcome,
+                  Duration unix_time = Duration::max());
 
 // These throw a Json::exception if a field is missing.
 bool has_failed(const Json& move);

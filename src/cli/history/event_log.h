@@ -3,6 +3,7 @@
 #pragma once
 
 #include <set>
+#include <span>
 
 #include "base/fd.h"
 #include "protocol/history/event.h"
@@ -16,7 +17,7 @@ class EventLog {
   // With an empty path, events are only printed.
   static Result<EventLog> open(const std::string& path);
 
-  void begin(const protocol::JobSpec& spec);
+  void begin(const protocol::JobSpec& spec);  // which must last until the last add()
   void add(const protocol::history::Event& event);
   void end(const protocol::JobExit& job_exit);
 
@@ -25,7 +26,7 @@ class EventLog {
 
   Fd file_;
   std::string job_;
-  std::vector<protocol::NodeSpec> nodes_;
+  std::span<const protocol::NodeSpec> nodes_;
   std::set<std::string> obstacles_;  // those already printed; many nodes may report the same one
   Instant next_fallback_line_;
   bool has_told_local_files_ = false;

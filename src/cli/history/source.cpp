@@ -9,8 +9,8 @@ namespace ferry::cli {
 namespace {
 
 Result<History> ask_job(const std::string& job) {
-  const Contact contact = FERRY_TRY(find_job(job));
-  const auto overview = FERRY_TRY(inquire(contact));
+  Contact contact = FERRY_TRY(find_job(job));
+  const auto overview = FERRY_TRY(inquire_and_update(contact));
   const auto reply = FERRY_TRY(fetch_history(contact, overview));
   History history{.forgotten = reply.forgotten};
   for (const auto& event : reply.events) {

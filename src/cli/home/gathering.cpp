@@ -40,8 +40,8 @@ std::vector<NodeId> Gathering::first_nodes_of(const HolderReport& report) const 
   const std::vector<protocol::NodeSpec>& nodes = setting_.spec.nodes;
   std::vector<NodeId> found;
   for (const Outcome& outcome : report.outcomes) {
-    const auto node = std::ranges::find(nodes, outcome.first_node, &protocol::NodeSpec::name);
-    if (!outcome.is_done() && node != nodes.end()) found.push_back(node - nodes.begin());
+    const auto node = protocol::find_node_or_successor(nodes, outcome.first_node);
+    if (!outcome.is_done() && node) found.push_back(*node);
   }
   return found;
 }

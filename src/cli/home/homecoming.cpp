@@ -19,6 +19,7 @@ Homecoming::Homecoming(net::Loop& loop, const protocol::JobSpec& spec,
       record_(loop, spec, launcher_node),
       record_timer_(loop) {
   record_timer_.every(timeouts::home_record_interval, [this] {
+    record_.note_nodes(spec_.nodes);
     record_.note_holders(console_.holders_of_files(), directories_of(spec_));
   });
 }
@@ -34,6 +35,7 @@ CallSetting Homecoming::setting() const {
 int Homecoming::finish(int job_status) {
   record_timer_.cancel();
   const std::vector<NodeId> holders = console_.holders_of_files();
+  record_.note_nodes(spec_.nodes);
   record_.note_holders(holders, directories_of(spec_));
   const Verdict verdict = holders.empty() ? Verdict() : gather(holders);
   for (const std::string& line : verdict.lines) say("{}", line);

@@ -26,7 +26,9 @@ NodeCall::NodeCall(net::Loop& loop, const CallSetting& setting, NodeId node, net
       setting_(setting),
       id_(node),
       done_(std::move(done)),
-      node_{.name = setting.spec.nodes[node].name, .address = setting.spec.nodes[node].address},
+      node_{.name = setting.spec.nodes[node].name,
+            .address = setting.spec.nodes[node].address,
+            .former = setting.spec.nodes[node].former},
       soon_(loop) {
   soon_.after(0s, [this] {
     if (!setting_.has_agents) return probe({"it has no agent"});

@@ -142,6 +142,12 @@ Result<std::vector<Host>> parse_host_list(std::string_view list, Ports ports) {
   return into_nodes(namings);
 }
 
+Result<Host> parse_one_host(std::string_view word, Ports ports) {
+  const std::vector<Host> hosts = FERRY_TRY(parse_host_list(word, ports));
+  if (hosts.size() == 1) return hosts.front();
+  return fail("'{}' names {} hosts; name one", word, hosts.size());
+}
+
 Result<std::vector<Host>> parse_host_file(std::string_view text, Ports ports) {
   std::vector<Host> namings;
   for (const std::string_view line : split(text, "\r\n")) {

@@ -37,6 +37,7 @@ struct Host {
 enum class Ports : std::uint8_t { none, allowed };
 
 Result<std::vector<Host>> parse_host_list(std::string_view list, Ports ports);
+Result<Host> parse_one_host(std::string_view word, Ports ports);
 Result<std::vector<Host>> parse_host_file(std::string_view text, Ports ports);
 
 }  // namespace ferry::cli

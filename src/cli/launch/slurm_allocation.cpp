@@ -73,12 +73,6 @@ std::vector<std::uint32_t> counts_of_kept(const char* name, std::span<const std:
   return counts;
 }
 
-// A node's name in Slurm need not resolve, so its address is looked up. If sinfo does not answer,
-// the name is used.
-std::map<std::string, std::string> look_up_addresses(std::span<const std::string> names) {
-  return parse_sinfo(query(sinfo_arguments(names, "%o")));
-}
-
 // A container may have no way to MUNGE. So a first ferry asks for the key outside it, and then
 // becomes the agent's command.
 net::Key share_secret(std::vector<std::string>& agent, const std::string& munge_socket) {
@@ -141,6 +135,12 @@ Result<std::vector<Host>> allocated_hosts(Ports ports,
                      : std::max(cpus[node] / cpus_per_task, host.usual_ranks.value_or(1));
   }
   return hosts;
+}
+
+// A node's name in Slurm need not resolve, so its address is looked up. If sinfo does not answer,
+// the name is used.
+std::map<std::string, std::string> look_up_addresses(std::span<const std::string> names) {
+  return parse_sinfo(query(sinfo_arguments(names, "%o")));
 }
 
 AgentCommand srun_command(std::span<Host> hosts, const AgentOptions& agents) {

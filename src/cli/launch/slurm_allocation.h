@@ -16,6 +16,8 @@ std::string compress_counts(std::span<const std::uint32_t> counts);
 Result<std::vector<Host>> allocated_hosts(Ports ports,
                                           std::optional<std::uint32_t> step_cpus_per_task);
 
+std::map<std::string, std::string> look_up_addresses(std::span<const std::string> names);
+
 // Also sets each host's address to the one that Slurm has for it.
 AgentCommand srun_command(std::span<Host> hosts, const AgentOptions& agents);
 

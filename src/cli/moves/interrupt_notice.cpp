@@ -20,12 +20,15 @@ void say_and_end(int number) {
 }  // namespace
 
 void explain_interrupts(std::string_view what, std::string_view job) {
+  explain_interrupts_by(
+      fmt::format("{0} continues without this command; `ferry status{1}` shows it, and "
+                  "`ferry cancel{1}` calls it off",
+                  what, job.empty() ? "" : fmt::format(" --job {}", job)));
+}
+
+void explain_interrupts_by(std::string_view text) {
   // On a terminal, the cursor stands after the line of progress and the "^C".
-  notice = fmt::format(
-      "{0}ferry: {1} continues without this command; `ferry status{2}` shows it, and "
-      "`ferry cancel{2}` calls it off\n",
-      isatty(STDERR_FILENO) == 1 ? "\n" : "", what,
-      job.empty() ? "" : fmt::format(" --job {}", job));
+  notice = fmt::format("{}ferry: {}\n", isatty(STDERR_FILENO) == 1 ? "\n" : "", text);
   if (std::signal(SIGINT, say_and_end) == SIG_IGN) std::signal(SIGINT, SIG_IGN);
 }
 

@@ -83,6 +83,9 @@ Result<std::vector<NodeId>> find_nodes(const Contact& contact, std::span<const s
     if (names.empty()) return fail("'{}' names no node", word);
     for (const std::string& name : names) {
       const std::optional<NodeId> node = contact.find_node(name);
+      if (const auto place = protocol::find_node_or_successor(contact.nodes, name); place && !node)
+        return fail("{} has left job {}, and {} has taken its place", name, contact.name,
+                    contact.nodes[*place].name);
       if (!node) {
         return fail("job {} has no node {}; its nodes are {}", contact.name, name,
                     compress_hostlist(known));
@@ -91,6 +94,12 @@ Result<std::vector<NodeId>> find_nodes(const Contact& contact, std::span<const s
     }
   }
   return nodes;
+}
+
+Result<NodeId> find_one_node(const Contact& contact, const std::string& word) {
+  const std::vector<NodeId> nodes = FERRY_TRY(find_nodes(contact, {&word, 1}));
+  if (nodes.size() == 1) return nodes.front();
+  return fail("'{}' names {} nodes; name one", word, nodes.size());
 }
 
 }  // namespace ferry::cli

@@ -33,5 +33,6 @@ struct MoveArguments {
 
 // Each word is a name or a host list. In the order given, without repeats.
 Result<std::vector<NodeId>> find_nodes(const Contact& contact, std::span<const std::string> words);
+Result<NodeId> find_one_node(const Contact& contact, const std::string& word);
 
 }  // namespace ferry::cli

@@ -21,13 +21,14 @@ namespace {
 class AgentRestart {
  public:
   AgentRestart(net::Loop& loop, const protocol::JobSpec& spec, const net::Credentials& credentials,
-               AgentCommand command, std::function<void(Result<pid_t>)> done)
+               AgentCommand command, std::function<void(Result<pid_t>)> done, Introduce introduce)
       : loop_(loop),
         node_(spec.nodes.at(command.nodes.front())),
         credentials_(credentials),
         command_(std::move(command)),
         announced_{{node_.name}},
         done_(std::move(done)),
+        introduce_(std::move(introduce)),
         timer_(loop) {
     command_.nodes = {0};
     timer_.after(0s, [this] {
@@ -45,6 +46,7 @@ class AgentRestart {
     start_.emplace(loop_, command_, announced_, [this](const Result<>& listens) {
       if (!listens) return finish(tl::unexpected(listens.error()));
       if (command_.kind == AgentCommand::Kind::supervisor) slurm::leave_step(pid_);
+      node_.address.port = announced_.front().address.port;
       listens_since_ = Clock::now();
       ping();
     });
@@ -77,6 +79,10 @@ class AgentRestart {
           "the job has not taken up the new agent of {}; see `ferry status`, and the node's log",
           node_.name));
     }
+    if (!has_answered_ && introduce_) {
+      if (const Result<> known = introduce_(node_.address); !known)
+        return finish(tl::unexpected(known.error()));
+    }
     has_answered_ = true;
     ping_again();
   }
@@ -93,6 +99,7 @@ class AgentRestart {
   AgentCommand command_;
   std::vector<protocol::NodeSpec> announced_;  // the node, without a port until its agent listens
   std::function<void(Result<pid_t>)> done_;
+  Introduce introduce_;
   std::optional<AgentStart> start_;
   pid_t pid_ = 0;  // of the command, while this object has to wait for it
   bool has_answered_ = false;
@@ -139,9 +146,9 @@ AgentCommand restart_command(const protocol::JobSpec& spec, NodeId node,
 
 net::Pending restart_agent(net::Loop& loop, const protocol::JobSpec& spec,
                            const net::Credentials& credentials, AgentCommand command,
-                           std::function<void(Result<pid_t>)> done) {
+                           std::function<void(Result<pid_t>)> done, Introduce introduce) {
   return std::make_shared<AgentRestart>(loop, spec, credentials, std::move(command),
-                                        std::move(done));
+                                        std::move(done), std::move(introduce));
 }
 
 }  // namespace ferry::cli

@@ -16,10 +16,15 @@ std::vector<std::string> rejoin_arguments(const protocol::JobSpec& spec, NodeId 
 AgentCommand restart_command(const protocol::JobSpec& spec, NodeId node,
                              std::optional<std::uint64_t> unless_boot = {}, bool was_open = false);
 
+// For a machine that the job does not know yet: tells the job of the agent that answers at this
+// address. It may block.
+using Introduce = std::function<Result<>(const protocol::Address&)>;
+
 // Runs a command that ends once its agent runs, or whose process is the agent itself. `done` is
 // called when the agent serves the job, with the pid of an agent that is this process's child.
 [[nodiscard]] net::Pending restart_agent(net::Loop& loop, const protocol::JobSpec& spec,
                                          const net::Credentials& credentials, AgentCommand command,
-                                         std::function<void(Result<pid_t>)> done);
+                                         std::function<void(Result<pid_t>)> done,
+                                         Introduce introduce = {});
 
 }  // namespace ferry::cli

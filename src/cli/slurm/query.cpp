@@ -11,17 +11,22 @@
 
 namespace ferry::cli::slurm {
 
-std::string query(std::vector<std::string> command) {
+Result<std::string> run(std::vector<std::string> command) {
   net::Loop loop;
-  std::string output;
+  Result<std::string> output =
+      fail("Slurm gave no answer in {:g} s", to_seconds(timeouts::slurm_query));
   const net::Pending program = agent::run_program(loop, std::move(command), [&](auto outcome) {
-    output = outcome.value_or("");
+    output = std::move(outcome);
     loop.stop();
   });
   net::Timer deadline(loop);
   deadline.after(timeouts::slurm_query, [&] { loop.stop(); });
   loop.run();
   return output;
+}
+
+std::string query(std::vector<std::string> command) {
+  return run(std::move(command)).value_or("");
 }
 
 std::string variable(const char* name) {
@@ -73,6 +78,13 @@ std::map<std::string, std::string> parse_sinfo(std::string_view output) {
     if (words.size() == 2) fields.emplace(words[0], words[1]);
   }
   return fields;
+}
+
+// A sign after the word says more. Those here mean that the node saves power, that some job on it
+// is ending, or that it is planned for another job.
+bool is_in_service(std::string_view state) {
+  state = state.substr(0, state.find_last_not_of("~+-") + 1);
+  return state == "allocated" || state == "mixed" || state == "idle" || state == "planned";
 }
 
 // With an id that Slurm has forgotten, squeue fails.

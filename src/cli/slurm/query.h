@@ -7,6 +7,8 @@
 #include <string>
 #include <vector>
 
+#include "base/result.h"
+
 namespace ferry::cli::slurm {
 
 bool in_allocation();
@@ -16,8 +18,9 @@ std::string variable(const char* name);  // empty if unset
 // which they would take for all its tasks.
 std::string job_argument(const std::string& allocation);
 
-// The output of one of Slurm's commands. Empty if it fails or times out.
-std::string query(std::vector<std::string> command);
+// The output of one of Slurm's commands.
+Result<std::string> run(std::vector<std::string> command);
+std::string query(std::vector<std::string> command);  // empty if it fails or times out
 
 // Whether Slurm adds up a job's resident sizes, and kills it if they pass its limit. True if Slurm
 // does not answer.
@@ -30,6 +33,7 @@ std::vector<std::string_view> values_in(std::string_view output, std::string_vie
 std::vector<std::string> sinfo_arguments(std::span<const std::string> nodes,
                                          std::string_view field);
 std::map<std::string, std::string> parse_sinfo(std::string_view output);
+bool is_in_service(std::string_view state);  // as "%T" gives it
 
 // The command that prints the nodes that a running allocation has now.
 std::vector<std::string> nodes_arguments(const std::string& allocation);

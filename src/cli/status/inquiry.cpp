@@ -122,6 +122,17 @@ Result<protocol::tree::Overview> inquire(const Contact& contact) {
   return Inquiry(contact).run();
 }
 
+Result<protocol::tree::Overview> inquire_and_update(Contact& contact) {
+  protocol::tree::Overview overview = FERRY_TRY(inquire(contact));
+  bool has_changed = false;
+  for (const protocol::ledger::Entry& entry : overview.ledger_entries) {
+    if (const auto* replacement = std::get_if<protocol::ledger::Replacement>(&entry))
+      has_changed |= protocol::ledger::apply(*replacement, contact.nodes);
+  }
+  if (has_changed) agent::update_contact(contact);
+  return overview;
+}
+
 Result<Bytes> ask_in_touch(const Contact& contact, const protocol::tree::Overview& overview,
                            net::Topic topic, ByteView request) {
   std::vector<NodeId> nodes = contact.all_nodes();

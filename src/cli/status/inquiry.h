@@ -9,6 +9,10 @@ namespace ferry::cli {
 
 Result<protocol::tree::Overview> inquire(const Contact& contact);
 
+// As inquire(). It also enters the machines that have replaced others in the contact and its file,
+// which are out of date on a host that has no agent of the job and shares no $FERRY_HOME with one.
+Result<protocol::tree::Overview> inquire_and_update(Contact& contact);
+
 // One request and its reply, with the overview's root or else with another node that is in touch.
 Result<Bytes> ask_in_touch(const Contact& contact, const protocol::tree::Overview& overview,
                            net::Topic topic, ByteView request);

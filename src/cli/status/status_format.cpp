@@ -8,6 +8,7 @@
 #include "base/text.h"
 #include "base/timeouts/commands.h"
 #include "cli/status/parting.h"
+#include "cli/status/roll_state.h"
 #include "cli/status/suspension.h"
 #include "cli/units.h"
 #include "protocol/placement/place.h"
@@ -353,7 +354,8 @@ std::string status_table(const agent::Contact& job, const Overview& overview) {
          drain_time_line(describe_nodes(job, overview)) + network_lines(job, overview) +
          rdma_lines(overview) + store_lines(job, overview) + move_lines(job, overview) +
          obstacle_lines(overview) + parting_line(job, overview) + suspect_lines(job, overview) +
-         must_stay_on_lines(job, overview) + stopped_drain_line(job, overview);
+         must_stay_on_lines(job, overview) + stopped_drain_line(job, overview) +
+         roll_line(job, overview);
 }
 
 std::string status_json(const agent::Contact& job, const Overview& overview) {
@@ -370,6 +372,7 @@ std::string status_json(const agent::Contact& job, const Overview& overview) {
   status["ranks"] = ranks_as_json(job, overview);
   status["moves"] = moves_as_json(job, overview);
   status["suspects"] = suspects_as_json(job, overview);
+  status["roll"] = roll_as_json(job, overview);
   return to_line(status);
 }
 

@@ -29,6 +29,7 @@ void Returns::update(std::span<const protocol::NodeView> views) {
     }
     // A lost node that has ranks either comes back with them, or ends the job.
     node.absent = !in_touch && report.ranks.empty();
+    node.in_touch = in_touch;
     if (!in_touch) continue;
     node.released &= node.needs_reboot;
     node.delay = {};
@@ -61,7 +62,8 @@ void Returns::restart(NodeId node) {
 
 void Returns::start(NodeId node) {
   Node& known = nodes_[node];
-  const auto boot = known.released ? std::nullopt : std::optional(known.boot);
+  const bool is_new = generation_of(known.incarnation) < spec_.nodes[node].generation();
+  const auto boot = known.released || is_new ? std::nullopt : std::optional(known.boot);
   known.attempt = restart_agent(loop_, spec_, credentials_,
                                 restart_command(spec_, node, boot, !known.needs_reboot),
                                 [this, node](const auto& outcome) { end_attempt(node, outcome); });

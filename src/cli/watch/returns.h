@@ -18,6 +18,7 @@ class Returns {
   // Without a view no node counts as absent, so a job that has ended asks for none.
   void update(std::span<const protocol::NodeView> views);
   bool is_absent(NodeId node) const { return nodes_[node].absent; }
+  bool is_in_touch(NodeId node) const { return nodes_[node].in_touch; }
   Incarnation incarnation(NodeId node) const { return nodes_[node].incarnation; }
 
   // The absent nodes that are to be tried now. None unless the job has --rejoin auto.
@@ -39,6 +40,7 @@ class Returns {
     bool needs_reboot = false;  // it was not known to be open when it left
     bool released = false;      // since this incarnation came
     bool absent = false;
+    bool in_touch = false;
     Duration delay{};  // 0 until an attempt has been made in this absence
     Instant next_attempt;
     std::string last_failure;  // so that it is logged once

@@ -18,13 +18,6 @@ bool is_wanted_back(std::string_view state) {
   return state.starts_with("drain") || state.starts_with("fail");
 }
 
-// A sign after the word says more. Those here mean that the node saves power, that some job on it
-// is ending, or that it is planned for another job.
-bool is_in_service(std::string_view state) {
-  state = state.substr(0, state.find_last_not_of("~+-") + 1);
-  return state == "allocated" || state == "mixed" || state == "idle" || state == "planned";
-}
-
 void relay(const Result<std::string>& output) {
   const std::string text = output ? *output : output.error().message;
   for (std::string_view line : split(text, "\n")) {
@@ -78,9 +71,20 @@ void SlurmWatch::react(const std::map<std::string, std::string>& states) {
   }
   if (!wanted.empty()) drain(wanted);
   if (!resumed.empty()) undrain(resumed);
-  Nodes due = returns_.due();
-  std::erase_if(due, [this](NodeId id) { return !nodes_[id].in_service; });
-  allocations_.advance(std::move(due));
+  request_absent_nodes();
+}
+
+void SlurmWatch::request_absent_nodes() {
+  Nodes wanted;
+  Nodes to_replace;
+  for (const NodeId id : returns_.due()) {
+    if (nodes_[id].in_service) {
+      wanted.push_back(id);
+    } else if (Clock::now() - nodes_[id].last_of_use >= spec_.rejoin_config.replace_after) {
+      to_replace.push_back(id);
+    }
+  }
+  allocations_.advance(std::move(wanted), std::move(to_replace));
 }
 
 void SlurmWatch::note_state(NodeId id, std::string_view state) {
@@ -88,7 +92,8 @@ void SlurmWatch::note_state(NodeId id, std::string_view state) {
   const Incarnation before = std::exchange(node.incarnation, returns_.incarnation(id));
   if (before != 0 && before != node.incarnation) node.actions = {};
   node.is_down = state.starts_with("down");
-  const bool was_in_service = std::exchange(node.in_service, is_in_service(state));
+  const bool was_in_service = std::exchange(node.in_service, slurm::is_in_service(state));
+  if (node.in_service || returns_.is_in_touch(id)) node.last_of_use = Clock::now();
   if (!node.in_service) return;
   allocations_.keep(id);
   if (!was_in_service) returns_.release(id);

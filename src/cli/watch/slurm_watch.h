@@ -33,14 +33,16 @@ class SlurmWatch {
   struct Node {
     Incarnation incarnation = 0;  // of the agent that `actions` are about
     NodeActions actions;
-    bool in_service = true;  // in Slurm's last answer
-    bool is_down = false;    // likewise
+    bool in_service = true;              // in Slurm's last answer
+    bool is_down = false;                // likewise
+    Instant last_of_use = Clock::now();  // when it was last in service, or in the job
   };
 
   void poll();
   void react(const std::map<std::string, std::string>& states);
   void note_state(NodeId id, std::string_view state);
   void give_up_absent(NodeId id);
+  void request_absent_nodes();
   void drain(const Nodes& nodes);
   void undrain(const Nodes& nodes);
   std::vector<std::string> names_of(const Nodes& nodes) const;

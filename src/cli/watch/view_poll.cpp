@@ -29,6 +29,8 @@ void ViewPoll::ask(Result<Reached> reached) {
         has_no_contact_file(contact_) || (has_waited && !handlers_.is_known_to_run());
     return is_over ? handlers_.on_job_over() : end_poll();
   }
+  if (const auto* serving = std::get_if<protocol::Serving>(&reached->reply))
+    handlers_.on_reached(serving->replacements);
   reached_at_ = Clock::now();
   connection_ = reached->connection;
   connection_->start([this](net::Topic, ByteView bytes) { hear(bytes); },

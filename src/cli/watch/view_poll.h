@@ -20,6 +20,8 @@ class ViewPoll {
         on_job_ending;  // at each poll while the agents wait for a launcher, or for each other
     net::Task on_job_over;
     std::function<bool()> is_known_to_run;  // though no node has answered for long
+    // Before each view, with the count in the spec of the agent that gives it.
+    std::function<void(std::uint64_t replacements)> on_reached;
   };
 
   ViewPoll(net::Loop& loop, const Contact& contact, Handlers handlers);

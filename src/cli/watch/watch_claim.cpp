@@ -4,19 +4,25 @@
 
 namespace ferry::cli {
 
-WatchClaim::WatchClaim(net::Loop& loop, const Contact& contact, net::Task on_needless)
-    : loop_(loop), contact_(contact), on_needless_(std::move(on_needless)), timer_(loop) {
+WatchClaim::WatchClaim(net::Loop& loop, const Contact& contact, bool takes_over,
+                       net::Task on_needless)
+    : loop_(loop),
+      contact_(contact),
+      takes_over_(takes_over),
+      on_needless_(std::move(on_needless)),
+      timer_(loop) {
   claim();
 }
 
 void WatchClaim::claim() {
-  call_ = ask_any_agent(
-      loop_, contact_, protocol::ClaimWatch{id_}, [this](const Result<Reached>& reached) {
-        const auto* claimed =
-            reached ? std::get_if<protocol::WatchClaimed>(&reached->reply) : nullptr;
-        claimed != nullptr ? hear(claimed->is_granted) : declined_since_.reset();
-        timer_.after(timeouts::watch_poll_interval, [this] { claim(); });
-      });
+  call_ =
+      ask_any_agent(loop_, contact_, protocol::ClaimWatch{id_, takes_over_},
+                    [this](const Result<Reached>& reached) {
+                      const auto* claimed =
+                          reached ? std::get_if<protocol::WatchClaimed>(&reached->reply) : nullptr;
+                      claimed != nullptr ? hear(claimed->is_granted) : declined_since_.reset();
+                      timer_.after(timeouts::watch_poll_interval, [this] { claim(); });
+                    });
 }
 
 // The claim of a watch that has died runs out, so only a live one is in the way for longer.

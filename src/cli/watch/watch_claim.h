@@ -9,8 +9,9 @@ namespace ferry::cli {
 
 class WatchClaim {
  public:
-  // `on_needless` is called when another watch has proved to be alive.
-  WatchClaim(net::Loop& loop, const Contact& contact, net::Task on_needless);
+  // `on_needless` is called when another watch has proved to be alive. With `takes_over` that never
+  // happens.
+  WatchClaim(net::Loop& loop, const Contact& contact, bool takes_over, net::Task on_needless);
 
   bool is_granted() const { return is_granted_; }
 
@@ -20,6 +21,7 @@ class WatchClaim {
 
   net::Loop& loop_;
   const Contact& contact_;
+  bool takes_over_;
   net::Task on_needless_;
   std::uint64_t id_ = random_number();
   bool is_granted_ = false;                // as the job last said

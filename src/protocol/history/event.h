@@ -25,8 +25,9 @@ struct Note {
     fallback,     // a link of one of the node's ranks takes TCP, because RDMA has failed
     long_drain,   // the node's drain would take longer than the job's notice
     local_files,  // what the node's drain would carry
+    replaced,     // the node, which is the root, has given another node's place to a new machine
   };
-  static constexpr std::size_t kind_count = 15;
+  static constexpr std::size_t kind_count = 16;
 
   Kind kind = Kind::draining;
   std::string text;
@@ -35,9 +36,9 @@ struct Note {
 
 constexpr std::string_view name_of(Note::Kind kind) {
   constexpr std::array<std::string_view, Note::kind_count> names = {
-      "draining",  "drained",  "drain_failed", "reopened",   "suspected",
-      "cleared",   "stayed",   "cut",          "mended",     "stalled",
-      "unmovable", "rejoined", "fallback",     "long_drain", "local_files"};
+      "draining", "drained",    "drain_failed", "reopened", "suspected", "cleared",
+      "stayed",   "cut",        "mended",       "stalled",  "unmovable", "rejoined",
+      "fallback", "long_drain", "local_files",  "replaced"};
   const auto index = static_cast<std::size_t>(kind);
   return index < names.size() ? names[index] : "unknown";
 }

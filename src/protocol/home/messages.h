@@ -67,6 +67,7 @@ struct Outcome {
   std::vector<std::string> copies;  // the store's directories, while it stays
   Summary summary;
   bool keeps_store = false;  // although it is settled, since the first node is only silent
+  std::string successor;     // the machine that has replaced the first node, and has got its files
 
   bool is_done() const { return kind == Kind::returned || kind == Kind::settled; }
 };
@@ -81,7 +82,8 @@ struct FirstNode {
   std::string name;
   State state = State::serving;
   Address address;
-  std::string reason;  // why it has no agent
+  std::string reason;                 // why it has no agent
+  std::vector<FormerMachine> former;  // whose files it takes too
 };
 
 // The caller's first message. Only Refused answers it.

@@ -58,14 +58,19 @@ void add(const Outcome& outcome, const std::string& holder, Detail detail, Verdi
     return;
   }
   const bool is_settled = outcome.kind == Outcome::Kind::settled;
+  const std::string& home = outcome.successor.empty() ? outcome.first_node : outcome.successor;
   if (is_settled && summary.path_count > 0) {
     verdict.lines.push_back(
         fmt::format("{} is gone, so its local files are now on {}, under their own names: {}",
                     outcome.first_node, holder, list_paths(summary)));
+  } else if (!is_settled && !outcome.successor.empty() && summary.path_count > 0) {
+    verdict.lines.push_back(fmt::format("{} was replaced, so its local files are now on {}: {}",
+                                        outcome.first_node, outcome.successor,
+                                        list_paths(summary)));
   } else if (detail == Detail::all && !outcome.keeps_store) {
     verdict.lines.push_back(fmt::format(
         "the local files of {} are up to date on {}: {} written, {} removed", outcome.first_node,
-        is_settled ? holder : outcome.first_node, summary.written, summary.removed));
+        is_settled ? holder : home, summary.written, summary.removed));
   }
   if (outcome.keeps_store) {
     verdict.keeps_store = true;
@@ -74,14 +79,14 @@ void add(const Outcome& outcome, const std::string& holder, Detail detail, Verdi
         "again, or `ferry recover --gone {0}` to remove the copy that {1} keeps for it",
         outcome.first_node, holder));
   }
-  add_conflicts(summary, is_settled ? holder : outcome.first_node, verdict);
+  add_conflicts(summary, is_settled ? holder : home, verdict);
   // The files of a node that only stands in for the first one are no copies of the group's.
   if (is_settled || !summary.has_other_in_place) return;
   verdict.leaves_outdated = true;
   verdict.lines.push_back(
       fmt::format("a version that keeps its name on {} is not the job's, and may be outdated; "
                   "choose between them",
-                  outcome.first_node));
+                  home));
 }
 
 }  // namespace

@@ -24,9 +24,16 @@ struct Absent {  // offer the job to whichever agent has the node's address now
   NodeId node = 0;
   std::vector<Incarnation> predecessors;  // for that agent's Record
   std::vector<Identity> replaced;         // for its Member::note_replaced()
+  ledger::RollStep roll_step;  // if this holds the node's machine, the agent joins drained
 };
 struct Disconnect {  // once for each agent that is found to be replaced
   Identity agent;
+};
+struct MachineReplaced {  // the driver must enter this in the member's spec
+  ledger::Replacement replacement;
+};
+struct TurnOver {  // the roll of that term has finished with this node
+  ledger::Term term = 0;
 };
 struct Answered {
   std::uint64_t id = 0;
@@ -50,8 +57,8 @@ struct WaitOver {  // after Waiting: no rank is missing any more
   Duration length{};
 };
 
-using Action =
-    std::variant<Send, Signalled, Ended, Dismissed, Released, Superseded, Absent, Answered, Retired,
-                 Rerouted, Learned, Disconnect, Inquire, Retimed, Waiting, WaitOver>;
+using Action = std::variant<Send, Signalled, Ended, Dismissed, Released, Superseded, Absent,
+                            Answered, Retired, Rerouted, Learned, Disconnect, Inquire, Retimed,
+                            Waiting, WaitOver, MachineReplaced, TurnOver>;
 
 }  // namespace ferry::protocol::tree

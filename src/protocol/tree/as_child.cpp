@@ -50,7 +50,8 @@ void Member::beat() {
                         .extremes = children_.extremes_in_subtree(),
                         .facts = state_.facts,
                         .dead = launcher_.dead(),
-                        .gossip = state_.event_history.tell(state_.parent->event_history)});
+                        .gossip = state_.event_history.tell(state_.parent->event_history),
+                        .ledger_news = state_.job_ledger.tell(state_.parent->ledger_copy)});
 }
 
 // Only one heartbeat is in flight at a time, so a burst of changes needs few messages.
@@ -103,6 +104,7 @@ void Member::take_reply(const Reply& reply) {
   }
   for (const Identity agent : reply.root_broadcast.replaced)
     state_.table.note_replaced(agent, state_.now);
+  state_.merge(reply.ledger_news, parent.ledger_copy);
   state_.merge(reply.gossip, parent.event_history);
   state_.merge(reply.facts);
   if (reply.facts.ending) {

@@ -32,7 +32,9 @@ bool Children::accept(NodeId from, const Heartbeat& heartbeat) {
            .extremes = heartbeat.extremes,
            .retired = heartbeat.retired || from == launcher_node,
            .has_final_ending = heartbeat.facts.ending && heartbeat.facts.ending->is_final,
-           .event_history = std::move(child.event_history)};
+           .event_history = std::move(child.event_history),
+           .ledger_copy = child.ledger_copy};
+  state_.merge(heartbeat.ledger_news, child.ledger_copy);
   state_.merge(heartbeat.gossip, child.event_history);
 
   const Changes& changes = heartbeat.changes;
@@ -78,6 +80,7 @@ void Children::reply(NodeId node, Child& child) {
   Reply reply{child.incarnation, state_.self.incarnation, child.received, state_.root_broadcast,
               state_.facts};
   reply.gossip = state_.event_history.tell(child.event_history);
+  reply.ledger_news = state_.job_ledger.tell(child.ledger_copy);
   if (is_replica(node)) {
     reply.history = state_.table.changes_after(child.history_sent);
     child.history_sent = reply.history.through;

@@ -48,6 +48,7 @@ class Children {
     bool leaving = false;           // redirected; its reports stand until it has a new parent
     bool troubled = false;          // a connection has broken since its last heartbeat
     history::PeerVersions event_history;
+    ledger::Neighbour ledger_copy;
   };
 
   bool turns_away(NodeId from, const Heartbeat& heartbeat);

@@ -277,6 +277,8 @@ bool JobMonitor::is_dead(Identity identity) const {
   if (row != nullptr && row->record.in_touch) return false;
   if (table_.in_touch(identity.node)) return true;  // a newer incarnation is in touch
   if (departures_.proof_for(identity.node) != Finding::unknown) return true;
+  // The launcher sees only the agents die that it has started itself.
+  if (spec_.nodes[identity.node].generation() > 0) return false;
   const auto death = deaths_.find(identity.node);
   return death != deaths_.end() && (row == nullptr || death->second == identity.incarnation);
 }

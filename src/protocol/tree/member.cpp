@@ -1,5 +1,7 @@
 #include "protocol/tree/member.h"
 
+#include "protocol/tree/vacancy.h"
+
 namespace ferry::protocol::tree {
 
 Member::Member(const JobSpec& spec, Identity self, Sampler sampler, Instant now)
@@ -9,6 +11,10 @@ Member::Member(const JobSpec& spec, Identity self, Sampler sampler, Instant now)
       last_heartbeat_(state_.now - state_.timing.heartbeat) {
   state_.facts.node_timeout.length = spec.node_timeout;
   if (state_.is_launcher()) state_.facts.launcher = self.incarnation;
+  for (NodeId node = 0; node < spec.node_count(); ++node) {
+    if (spec.nodes[node].generation() > 0)
+      state_.merge(ledger::Replacement{node, spec.nodes[node]});
+  }
   detach();
   if (self.node != 0 && !state_.is_launcher()) attach((self.node - 1) / fan_out);
 }
@@ -111,6 +117,27 @@ void Member::set_node_timeout(const NodeTimeout& node_timeout, Instant now) {
   advance(now);
   state_.merge(node_timeout);
   settle();
+}
+
+void Member::write(const ledger::Entry& entry, Instant now) {
+  advance(now);
+  state_.merge(entry);
+  settle();
+}
+
+// The root decides, because it also places ranks. So none is sent to the old machine afterwards.
+std::optional<std::string> Member::replace(const ledger::Replacement& replacement, Instant now) {
+  const auto& [node, machine] = replacement;
+  if (!state_.is_root() || released_) return "the job's root is changing; repeat the command";
+  if (node >= state_.spec.node_count() ||
+      machine.former.size() != state_.spec.nodes[node].former.size() + 1)
+    return "another machine has taken its place meanwhile";
+  const Overview overview = state_.overview(root_.job_monitor().rank_table());
+  if (auto objection = find_objection(node, machine.name, state_.spec.nodes, overview))
+    return objection;
+  write(replacement, now);
+  state_.actions.emplace_back(root_.describe_absence(node));
+  return std::nullopt;
 }
 
 void Member::stop_job(const JobExit& job_exit, Instant now) {

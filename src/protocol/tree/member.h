@@ -55,6 +55,9 @@ class Member {
   void excuse_silence(Instant now);
   void set_node_timeout(const NodeTimeout& node_timeout, Instant now);
   void rejoin(Instant now);
+  void write(const ledger::Entry& entry, Instant now);
+  // Only at the root. Returns why the place cannot be given away, or nothing once it is.
+  std::optional<std::string> replace(const ledger::Replacement& replacement, Instant now);
   std::uint64_t ask(const Question::Subject& subject, Instant now);
   void withdraw(std::uint64_t question) { questions_.withdraw(question); }
   void learn_signals(const SignalLog& log, Instant now);

@@ -43,6 +43,7 @@ Overview MemberState::overview(const RankTable& rank_table) const {
   overview.facts = facts;
   overview.root = root();
   overview.attended = root_broadcast.attended;
+  overview.ledger_entries = job_ledger.entries();
   return overview;
 }
 
@@ -106,6 +107,28 @@ void MemberState::merge(const history::Gossip& gossip, history::PeerVersions& ne
   for (history::Event& event : event_history.hear(gossip, neighbour)) {
     if (is_launcher()) actions.emplace_back(Learned{std::move(event)});
   }
+}
+
+void MemberState::merge(const ledger::News& news, ledger::Neighbour& neighbour) {
+  for (const ledger::Entry& entry : news.entries) merge(entry);
+  job_ledger.note_positions(news, neighbour);
+}
+
+// A replacement spreads at once, since any node may have to call the new machine. A roll's entries
+// go with its roll calls.
+void MemberState::merge(const ledger::Entry& entry) {
+  if (ledger::node_of(entry) >= spec.node_count() || !job_ledger.merge(entry)) return;
+  const auto* step = std::get_if<ledger::RollStep>(&entry);
+  if (step != nullptr && step->node == self.node && !step->is_unfinished())
+    actions.emplace_back(TurnOver{step->term});
+  const auto* replacement = std::get_if<ledger::Replacement>(&entry);
+  if (replacement == nullptr) return;
+  const auto& [node, machine] = *replacement;
+  table.note_generation(node, machine.generation(), now);
+  if (!machine.supersedes(spec.nodes[node])) return;
+  news_for_parent = news_for_children = true;
+  if (node == self.node) return table.note_replaced(self, now);
+  actions.emplace_back(MachineReplaced{*replacement});
 }
 
 void MemberState::end(const Ending& ending) {

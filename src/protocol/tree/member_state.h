@@ -25,6 +25,7 @@ struct MemberState {
     bool reply_due = false;  // a heartbeat is unanswered, so news waits for the next heartbeat
     bool troubled = false;   // a connection has broken since its last reply
     history::PeerVersions event_history;
+    ledger::Neighbour ledger_copy;
   };
 
   bool is_launcher() const { return self.node == launcher_node; }
@@ -48,6 +49,8 @@ struct MemberState {
   void merge(const SignalLog& log);
   void merge(const NodeTimeout& node_timeout);
   void merge(const history::Gossip& gossip, history::PeerVersions& neighbour);
+  void merge(const ledger::News& news, ledger::Neighbour& neighbour);
+  void merge(const ledger::Entry& entry);
   void end(const Ending& ending);
   void adopt(RootBroadcast next);
 
@@ -65,6 +68,7 @@ struct MemberState {
   std::map<Rank, std::pair<Location, Instant>> handovers;  // each is kept for timing.rejoin_timeout
   Facts facts;  // only grow: once there is an ending, it is never removed
   history::EventHistory event_history;
+  ledger::Ledger job_ledger{self.incarnation};  // has every replacement that the spec has
 
   // The path leads from the root to this member, and is this member alone if it has no parent.
   RootBroadcast root_broadcast;

@@ -5,6 +5,7 @@
 
 #include "protocol/health/job_extremes.h"
 #include "protocol/history/event_history.h"
+#include "protocol/ledger/ledger.h"
 #include "protocol/placement/request.h"
 #include "protocol/report.h"
 #include "protocol/tree/signal_log.h"
@@ -98,6 +99,7 @@ struct Heartbeat {
   // Only from the launcher; incarnation 0 if it never knew the incarnation.
   std::vector<Identity> dead;
   history::Gossip gossip;
+  ledger::News ledger_news;
 };
 
 // Answers each heartbeat. It is also sent without a heartbeat when there is news.
@@ -109,6 +111,7 @@ struct Reply {
   Facts facts;
   Changes history;  // the root's own table, for the children most likely to succeed it
   protocol::history::Gossip gossip;
+  ledger::News ledger_news;
 };
 
 struct Redirect {
@@ -167,6 +170,10 @@ struct Overview {
   Facts facts;
   NodeId root = 0;
   bool attended = false;
+  ledger::Entries ledger_entries;
+  // Every rank is accounted for, and every node in service has answered a roll call that began
+  // after the question. Each has then told the root its entries, and has got the root's.
+  bool is_settled = false;
 };
 struct Confirmed {};
 

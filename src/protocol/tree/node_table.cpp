@@ -74,6 +74,13 @@ void NodeTable::note_replaced(Identity agent, Instant now) {
   while (!row.vouchers.empty()) vouch(row, row.vouchers.back(), false, now);
 }
 
+void NodeTable::note_generation(NodeId node, Generation generation, Instant now) {
+  replaced_.note_generation(node, generation);
+  const auto end = rows_.lower_bound({node, make_incarnation(generation, 0)});
+  for (auto place = rows_.lower_bound({node, 0}); place != end; ++place)
+    note_replaced(place->first, now);
+}
+
 std::vector<Incarnation> NodeTable::incarnations_of(NodeId node) const {
   std::vector<Incarnation> incarnations;
   for (auto place = rows_.lower_bound({node, 0}); place != rows_.end(); ++place) {

@@ -35,6 +35,7 @@ class NodeTable {
   }
 
   void note_replaced(Identity agent, Instant now);
+  void note_generation(NodeId node, Generation generation, Instant now);
   const ReplacedAgents& replaced() const { return replaced_; }
   std::vector<Identity> take_newly_replaced() { return replaced_.take_news(); }
 

@@ -201,11 +201,17 @@ void RootRole::name_absentees() {
   for (NodeId step = 0; step < state_.spec.node_count() && state_.actions.size() < enough; ++step) {
     absentee_cursor_ = (absentee_cursor_ + 1) % state_.spec.node_count();
     if (job_monitor_->silence_of(absentee_cursor_) >= state_.timing.silence) {
-      state_.actions.emplace_back(Absent{absentee_cursor_,
-                                         state_.table.incarnations_of(absentee_cursor_),
-                                         state_.table.replaced().latest()});
+      state_.actions.emplace_back(describe_absence(absentee_cursor_));
     }
   }
+}
+
+// A node that was open when it left has been taken out of a stopped roll by `ferry undrain`.
+Absent RootRole::describe_absence(NodeId node) const {
+  const NodeTable::Row* row = state_.table.latest_incarnation(node);
+  const bool was_open = row != nullptr && was_last_open(row->record.report);
+  return {node, state_.table.incarnations_of(node), state_.table.replaced().latest(),
+          was_open ? ledger::RollStep{node} : state_.job_ledger.roll_step(node)};
 }
 
 void RootRole::hold(Question question) {
@@ -236,7 +242,10 @@ std::optional<Answer::Content> RootRole::try_to_answer(const Held& held) {
   };
   const auto cluster_view = [&](const ClusterViewQuery& asked) -> Content {
     if (must_wait(asked.with_roll_call)) return std::nullopt;
-    return state_.overview(rank_table);
+    Overview overview = state_.overview(rank_table);
+    overview.is_settled =
+        asked.with_roll_call && rank_table.complete() && children_.roll_call_answered();
+    return overview;
   };
   const auto place = [&](const placement::Request& asked) -> Content {
     if (must_wait(false)) return std::nullopt;

@@ -25,6 +25,7 @@ class RootRole {
   void hear_of(NodeId node, Finding finding, const std::optional<Ending>& ending);
   void update(const std::vector<Identity>& dead);
   void name_absentees();
+  Absent describe_absence(NodeId node) const;
   void hold(Question question);
   std::vector<Answer> take_answers();
 

@@ -65,6 +65,10 @@ class Slurm:
     def _start(self, host, *command):
         return self.ferry.spawn(*command, inside=self.network.inside(host), env=self._environment)
 
+    def environment(self) -> dict[str, str]:
+        """What a program needs to find this Slurm."""
+        return dict(self._environment)
+
     def command(self, *command):
         return self.ferry.execute(*command, inside=self.network.inside("head"),
                                   env=self._environment)
@@ -107,6 +111,19 @@ class Slurm:
         self.network.reconnect(self.hosts[node])
         slurmd = self._start(self.hosts[node], "slurmd", "-D", "-c", "-N", node)
         slurmd.wait_for(lambda: started() not in (before, "None"), f"slurmd on {node} to register")
+
+    def reboot(self, node: str) -> None:
+        """With a loss of power, for which Slurm takes the node out of its allocations."""
+        self.power_off(node)
+        self.set_state(node, "DOWN")
+        self.boot(node)
+
+    def boot(self, node: str) -> None:
+        """As power_on() with a new boot id, and the node is in service again."""
+        self.network.make_private(self.hosts[node], "/run")
+        self.network.renew_boot_id(self.hosts[node])
+        self.power_on(node)
+        self.set_state(node, "RESUME")
 
     def __enter__(self):
         return self

@@ -82,6 +82,8 @@ void World::carry_out(NodeId node, const Action& action) {
                  [&](const Waiting& waiting) { self.waits.push_back(waiting.length); },
                  [&](const WaitOver&) { self.wait_is_over = true; },
                  [](const Retimed&) {},
+                 [](const MachineReplaced&) {},
+                 [](const TurnOver&) {},
                  [](const Learned&) {},
                  [](const Disconnect&) {},
                  [&](const Released&) {

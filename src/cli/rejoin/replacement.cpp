@@ -1,0 +1,97 @@
+#include "cli/rejoin/replacement.h"
+
+#include <algorithm>
+
+#include "cli/launch/own_host.h"
+#include "cli/launch/slurm_allocation.h"
+#include "cli/status/inquiry.h"
+#include "net/name_cache.h"
+#include "protocol/tree/vacancy.h"
+
+namespace ferry::cli {
+namespace {
+
+using protocol::Launcher;
+using protocol::NodeSpec;
+
+// Debian gives a host's own name a loopback address, which would lead each other node to itself.
+Result<protocol::Address> find_address(const protocol::JobSpec& spec, const Host& host) {
+  if (spec.agents.launcher == Launcher::stand_in)
+    return protocol::Address{"127.0.0.1", 0, "127.0.0.1"};
+  protocol::Address address = host.address;
+  if (spec.agents.launcher == Launcher::slurm) {
+    const auto addresses = slurm::look_up_addresses({&host.name, 1});
+    if (!addresses.contains(host.name)) return fail("Slurm has no node {}", host.name);
+    address.host = addresses.at(host.name);
+  }
+  address.ip_at_launch = FERRY_TRY(net::look_up_now(address.host));
+  const std::string& other_ip = spec.nodes.front().address.ip_at_launch;
+  if (is_loopback_ip(address.ip_at_launch) == is_loopback_ip(other_ip)) return address;
+  if (is_loopback_ip(other_ip))
+    return fail("the job's agents listen only on their own host, where {} cannot reach them",
+                host.name);
+  if (is_loopback(address.host)) address.host = own_host_name();
+  address.ip_at_launch = net::own_ip_towards(other_ip);
+  return address;
+}
+
+// A drain of either node would say that the machine may lose power.
+Result<> check_is_no_other_node(const protocol::JobSpec& spec, NodeId node,
+                                const NodeSpec& machine) {
+  const protocol::Address& own = machine.address;
+  for (NodeId other = 0; other < spec.node_count(); ++other) {
+    const protocol::Address& theirs = spec.nodes[other].address;
+    const bool is_one_agent =
+        own.port != 0 ? own.port == theirs.port
+                      : spec.agents.launcher == Launcher::ssh && !is_loopback_ip(own.ip_at_launch);
+    if (other != node && own.ip_at_launch == theirs.ip_at_launch && is_one_agent)
+      return fail("{} has the address of the job's node {}", machine.name, spec.nodes[other].name);
+  }
+  return {};
+}
+
+Result<> ask_root(const Contact& contact, const protocol::ledger::Replacement& replacement) {
+  const protocol::tree::Overview overview = FERRY_TRY(inquire(contact));
+  const protocol::LaunchRequest request = protocol::Replace{replacement};
+  const Bytes answer =
+      FERRY_TRY(ask_in_touch(contact, overview, net::Topic::launch, encode(request)));
+  const protocol::LaunchReply reply = FERRY_TRY(decode<protocol::LaunchReply>(answer));
+  const auto* declined = std::get_if<protocol::Declined>(&reply);
+  if (declined == nullptr) return {};
+  return fail("cannot replace {}: {}", contact.nodes[replacement.node].name, declined->reason);
+}
+
+}  // namespace
+
+Result<protocol::JobSpec> plan_replacement(const Contact& contact, NodeId node, const Host& host) {
+  protocol::JobSpec spec = FERRY_TRY(fetch_spec(contact));
+  if (spec.native) return fail("the job was started with --native, so its ranks cannot move");
+  const protocol::tree::Overview overview = FERRY_TRY(inquire(contact));
+  NodeSpec machine = spec.nodes[node];
+  if (const auto objection = find_objection(node, host.name, spec.nodes, overview))
+    return fail("cannot replace {}: {}", machine.name, *objection);
+  machine.former.push_back({std::exchange(machine.name, host.name)});
+  machine.address = FERRY_TRY(find_address(spec, host));
+  machine.slots = host.slots.value_or(machine.slots);
+  if (!host.user.empty()) machine.user = host.user;
+  machine.runs_batch_script = false;
+  machine.runs_launcher = was_launched_at(spec.id, machine.address.ip_at_launch);
+  FERRY_TRY(check_is_no_other_node(spec, node, machine));
+  spec.nodes[node] = std::move(machine);
+  return spec;
+}
+
+Result<> enter_machine(Contact& contact, NodeId node, NodeSpec machine,
+                       const protocol::Address& address) {
+  machine.address = address;
+  machine.former.back().until = unix_time();
+  if (Result<> entered = ask_root(contact, {node, machine}); !entered) {
+    std::ignore = ask_agent(address, contact.credentials, protocol::Dismiss{});
+    return entered;
+  }
+  contact.nodes[node] = std::move(machine);
+  agent::update_contact(contact);
+  return {};
+}
+
+}  // namespace ferry::cli

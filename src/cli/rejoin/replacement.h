@@ -1,0 +1,18 @@
+// Gives a node's place to another machine.
+#pragma once
+
+#include "cli/launch/hosts.h"
+#include "cli/reach.h"
+
+namespace ferry::cli {
+
+// The job's spec as it will be, or why the machine cannot have the place. A host without a port
+// gets one when its agent starts.
+Result<protocol::JobSpec> plan_replacement(const Contact& contact, NodeId node, const Host& host);
+
+// Once the machine's agent answers at `address`: has the root enter the machine and offer it the
+// job. An agent that the job turns down is dismissed. Until this call, nothing has changed.
+Result<> enter_machine(Contact& contact, NodeId node, protocol::NodeSpec machine,
+                       const protocol::Address& address);
+
+}  // namespace ferry::cli

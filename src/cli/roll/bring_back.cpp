@@ -1,0 +1,75 @@
+#include "cli/roll/bring_back.h"
+
+#include "cli/moves/dispatch.h"
+#include "cli/rejoin/agent_restart.h"
+#include "cli/rejoin/obstacles.h"
+#include "cli/rejoin/second_allocation.h"
+#include "cli/slurm/query.h"
+
+namespace ferry::cli {
+namespace {
+
+using protocol::JobSpec;
+using protocol::Launcher;
+
+// Slurm also shows a reboot that has been requested, and has not begun.
+Result<> check_is_in_service(const std::string& name) {
+  auto states = slurm::parse_sinfo(FERRY_TRY(slurm::run(slurm::sinfo_arguments({&name, 1}, "%T"))));
+  if (slurm::is_in_service(states[name])) return {};
+  return fail("its state in Slurm is '{}'", states[name]);
+}
+
+Result<protocol::Boot> ask_boot(const Contact& contact, const JobSpec& spec, NodeId node) {
+  const auto reply =
+      FERRY_TRY(ask_agent(spec.nodes[node].address, contact.credentials, protocol::AskBoot{}));
+  if (const auto* boot = std::get_if<protocol::Boot>(&reply)) return *boot;
+  return fail("its agent does not serve the job");
+}
+
+// The agent joins drained, so it does no harm on a node that has yet to reboot.
+Result<> start_agent(const Contact& contact, const JobSpec& spec, NodeId node) {
+  const std::string& name = spec.nodes[node].name;
+  const std::set<std::string> allocated = allocated_nodes(spec);
+  if (spec.agents.launcher == Launcher::slurm && !allocated.contains(name)) {
+    if (!spec.rejoin_config.automatic) FERRY_TRY(slurm::request_machine(spec, node, name));
+    return fail("Slurm has yet to start its allocation");
+  }
+  if (const std::string obstacle = find_obstacle(spec, node, allocated); !obstacle.empty())
+    return fail("it has no agent; {}", obstacle);
+  net::Loop loop;
+  FERRY_TRY(await<pid_t>(loop, [&](auto done) {
+    return restart_agent(loop, spec, contact.credentials, restart_command(spec, node), done);
+  }));
+  return {};
+}
+
+// A stand-in node is no more than its agent.
+bool has_rebooted(const protocol::Boot& boot, const protocol::ledger::RollStep& step,
+                  Launcher launcher) {
+  if (launcher == Launcher::stand_in) return boot.agent != step.agent;
+  return boot.number != step.boot || generation_of(boot.agent) != generation_of(step.agent);
+}
+
+}  // namespace
+
+Result<> bring_back(const Contact& contact, const protocol::roll::Rollout::BringBack& order) {
+  const NodeId node = order.step.node;
+  const JobSpec spec = FERRY_TRY(fetch_spec(contact));
+  if (spec.agents.launcher == Launcher::slurm)
+    FERRY_TRY(check_is_in_service(spec.nodes[node].name));
+  Result<protocol::Boot> boot = ask_boot(contact, spec, node);
+  if (!boot) {
+    FERRY_TRY(start_agent(contact, spec, node));
+    boot = FERRY_TRY(ask_boot(contact, spec, node));
+  }
+  if (boot->ends_soon) return fail("it is about to shut down");
+  if (order.needs_reboot && !has_rebooted(*boot, order.step, spec.agents.launcher))
+    return fail("it has not rebooted");
+  const Contact current{contact.name, contact.credentials, spec.nodes};
+  const move::Completion opened =
+      FERRY_TRY(dispatch(current, {{node, move::UndrainOrder{}}}, never).at(node));
+  if (!opened.failure.empty()) return fail("{}", opened.failure);
+  return {};
+}
+
+}  // namespace ferry::cli

@@ -1,0 +1,23 @@
+// A program that a roll starts, and that neither the roll's end nor Ctrl-C cuts short.
+#pragma once
+
+#include <fcntl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include "base/fd.h"
+#include "base/spawn.h"
+
+namespace ferry::cli {
+
+// Blocks, and returns the status as waitpid() gives it.
+inline Result<int> run_to_its_end(const std::vector<std::string>& arguments, int output) {
+  const Fd nothing = FERRY_TRY(open_file("/dev/null", O_RDONLY));
+  const pid_t pid = FERRY_TRY(spawn({arguments, {nothing.get(), output, STDERR_FILENO}}));
+  int status = 0;
+  if (TEMP_FAILURE_RETRY(waitpid(pid, &status, 0)) < 0)
+    return fail_errno("cannot wait for {}", arguments.front());
+  return status;
+}
+
+}  // namespace ferry::cli

@@ -1,0 +1,37 @@
+#include "cli/roll/job_link.h"
+
+#include "base/timeouts/rejoin.h"
+#include "cli/status/inquiry.h"
+#include "cli/watch/view_poll.h"
+
+namespace ferry::cli {
+
+Result<std::optional<protocol::roll::View>> JobLink::view() {
+  Result<protocol::tree::Overview> overview = inquire_and_update(contact_);
+  if (overview ? overview->facts.ending.has_value() : has_no_contact_file(contact_))
+    return fail("job {} has ended", contact_.name);
+  if (!overview || !overview->is_settled) {
+    if (Clock::now() < viewed_at_ + timeouts::roll_unreachable) return std::nullopt;
+    return fail("some of job {} has been out of reach for {:g} s", contact_.name,
+                to_seconds(timeouts::roll_unreachable));
+  }
+  viewed_at_ = Clock::now();
+  overview_ = std::move(*overview);
+  ledger_ = protocol::ledger::Ledger();
+  ledger_.merge(overview_.ledger_entries);
+  return protocol::roll::View{ledger_, overview_.nodes};
+}
+
+// The next view shows whether the entry has arrived.
+void JobLink::write(const protocol::roll::Write& write) const {
+  const protocol::LaunchRequest request = protocol::NoteRoll{write.entry};
+  std::ignore = ask_in_touch(contact_, overview_, net::Topic::launch, encode(request));
+}
+
+void run_for(net::Loop& loop, Duration length) {
+  net::Timer timer(loop);
+  timer.after(length, [&] { loop.stop(); });
+  loop.run();
+}
+
+}  // namespace ferry::cli

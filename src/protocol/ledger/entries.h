@@ -1,0 +1,92 @@
+// What commands have told the whole job, and what must outlast any of its nodes: which machines
+// have taken the places of others, and how far a roll is.
+//
+// Each entry has a subject and an order, and of two entries on one subject the later counts. So
+// copies may be merged in any order and any number of times.
+#pragma once
+
+#include <tuple>
+#include <variant>
+
+#include "protocol/job_spec.h"
+
+namespace ferry::protocol::ledger {
+
+struct Replacement {
+  NodeId node = 0;
+  NodeSpec machine;
+
+  bool supersedes(const Replacement& other) const { return machine.supersedes(other.machine); }
+};
+
+// One run of `ferry roll`. A later run has a higher term, and takes the roll over.
+using Term = std::uint64_t;
+// The digest of a roll's name, or else of its command. Runs with the same one do one roll.
+using RollId = std::uint64_t;
+
+struct RollLead {
+  Term term = 0;
+  RollId roll = 0;
+  std::uint32_t at_once = 1;
+
+  bool supersedes(const RollLead& other) const { return term > other.term; }
+};
+
+// The last time that a roll has run its command for one node.
+struct RollStep {
+  enum class Phase : std::uint8_t {
+    running,    // written before the command starts
+    withdrawn,  // the command has not started, and never will
+    failed,
+    cut_off,  // it has ended as ssh does when its host reboots, so only a reboot shows success
+    succeeded,
+    returned,  // the node takes ranks again
+  };
+
+  NodeId node = 0;
+  Term term = 0;  // 0 if the node has had no step
+  Phase phase = Phase::withdrawn;
+  std::uint32_t pulse = 0;  // rises while the command runs
+  RollId roll = 0;
+  Incarnation agent = 0;      // the node's, when the command began
+  std::uint64_t boot = 0;     // likewise
+  bool runs_on_node = false;  // so that the node's reboot ends the command
+  std::uint8_t exit_status = 0;
+
+  bool supersedes(const RollStep& other) const {
+    return std::tie(term, phase, pulse) > std::tie(other.term, other.phase, other.pulse);
+  }
+  bool is_unfinished() const { return phase != Phase::withdrawn && phase != Phase::returned; }
+  // Whether a new agent of that machine must join drained: the command may reboot it again.
+  bool holds(Generation machine) const {
+    return is_unfinished() && generation_of(agent) == machine;
+  }
+};
+
+using Entry = std::variant<Replacement, RollLead, RollStep>;
+using Entries = std::vector<Entry>;
+
+// 0 for an entry that is about no node.
+inline NodeId node_of(const Entry& entry) {
+  if (const auto* replacement = std::get_if<Replacement>(&entry)) return replacement->node;
+  const auto* step = std::get_if<RollStep>(&entry);
+  return step != nullptr ? step->node : 0;
+}
+
+// Returns whether it was news to `nodes`.
+inline bool apply(const Replacement& replacement, std::vector<NodeSpec>& nodes) {
+  if (replacement.node >= nodes.size() || !replacement.machine.supersedes(nodes[replacement.node]))
+    return false;
+  nodes[replacement.node] = replacement.machine;
+  return true;
+}
+
+// Takes over the machines of `other` that are later than those of `nodes`. True if there were any.
+inline bool take_later_machines(const std::vector<NodeSpec>& other, std::vector<NodeSpec>& nodes) {
+  bool has_changed = false;
+  for (NodeId node = 0; node < other.size(); ++node)
+    has_changed |= other[node].generation() > 0 && apply({node, other[node]}, nodes);
+  return has_changed;
+}
+
+}  // namespace ferry::protocol::ledger
