@@ -1,8 +1,6 @@
 // ferry roll: drains each node in turn, runs a command for it, and waits until it has returned.
 #include <unistd.h>
 
-#include <thread>
-
 #include "base/hostlist.h"
 #include "base/json.h"
 #include "base/random.h"
@@ -74,9 +72,7 @@ Result<std::vector<NodeId>> find_places(const Contact& contact, const Words& wor
 Result<std::vector<NodeId>> order_all_nodes(JobLink& job) {
   const std::vector<NodeId> own = nodes_on_this_host(job.contact().nodes);
   const std::set<NodeId> last(own.begin(), own.end());
-  for (;; std::this_thread::sleep_for(timeouts::roll_poll_interval)) {
-    if (const auto view = FERRY_TRY(job.view())) return roll::order_all_nodes(view->nodes, last);
-  }
+  return roll::order_all_nodes(FERRY_TRY(job.await_view()).nodes, last);
 }
 
 Result<roll::Settings> plan(const Options& options, const Contact& contact,

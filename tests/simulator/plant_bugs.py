@@ -143,7 +143,7 @@ SCRIPTED_BUGS = [
     ("a root retires just before it would stop the job", "src/protocol/drain/handover.cpp",
      "return duties.close_to_job_exit ?", "return false ?"),
     ("the offer to an absent node names no earlier agent", "src/protocol/tree/root_role.cpp",
-     "state_.table.incarnations_of(absentee_cursor_)", "{}"),
+     "state_.table.incarnations_of(node)", "{}"),
     ("the predecessors of a new agent are ignored", "src/protocol/tree/node_table.cpp",
      "note_replaced({record.report.node, old}, now);", ";"),
     ("the root tells nobody of a replaced agent", "src/protocol/tree/root_role.cpp",

@@ -95,6 +95,9 @@ void RollTrial::start_roll() {
 }
 
 void RollTrial::poll(const auto& process) {
+  if constexpr (requires { process->machine.pulse(); }) {
+    if (process->machine.runs_command()) return process->machine.pulse(), act(process);
+  }
   const auto is_current = [process, events = ++process->events] {
     return process->events == events;
   };

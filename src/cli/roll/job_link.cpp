@@ -1,5 +1,7 @@
 #include "cli/roll/job_link.h"
 
+#include <thread>
+
 #include "base/timeouts/rejoin.h"
 #include "cli/status/inquiry.h"
 #include "cli/watch/view_poll.h"
@@ -20,6 +22,12 @@ Result<std::optional<protocol::roll::View>> JobLink::view() {
   ledger_ = protocol::ledger::Ledger();
   ledger_.merge(overview_.ledger_entries);
   return protocol::roll::View{ledger_, overview_.nodes};
+}
+
+Result<protocol::roll::View> JobLink::await_view() {
+  for (;; std::this_thread::sleep_for(timeouts::roll_poll_interval)) {
+    if (const auto settled = FERRY_TRY(view())) return *settled;
+  }
 }
 
 // The next view shows whether the entry has arrived.

@@ -13,6 +13,7 @@ class JobLink {
   // Nothing while the job gives no settled answer, as when its root changes. An error if the job is
   // over, or has given none for long. A view lasts until the next call.
   Result<std::optional<protocol::roll::View>> view();
+  Result<protocol::roll::View> await_view();
   void write(const protocol::roll::Write& write) const;  // after a view
 
   const Contact& contact() const { return contact_; }

@@ -6,7 +6,6 @@
 #include <algorithm>
 
 #include "base/log.h"
-#include "base/timeouts/rejoin.h"
 #include "cli/launch/own_host.h"
 #include "cli/roll/child.h"
 #include "net/worker.h"
@@ -50,15 +49,16 @@ Result<> take_turn(JobLink& job, protocol::ledger::Term term, NodeId node,
                });
   };
   while (!turn.is_over()) {
-    const auto view = job.view();
-    if (!view && !turn.runs_command()) return tl::unexpected(view.error());
-    const bool has_view = view && *view;
-    if (has_view) turn.on_view(**view);
+    if (turn.runs_command()) {
+      turn.pulse();
+    } else {
+      turn.on_view(FERRY_TRY(job.await_view()));
+    }
     for (const Turn::Action& action : turn.take_actions()) {
       const auto* write = std::get_if<protocol::roll::Write>(&action);
       write != nullptr ? job.write(*write) : run_command();
     }
-    run_for(loop, has_view ? turn.pause() : timeouts::roll_poll_interval);
+    run_for(loop, turn.pause());
   }
   return {};
 }

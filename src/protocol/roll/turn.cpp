@@ -12,10 +12,6 @@ Turn::Turn(ledger::Term term, NodeId node, bool runs_on_node)
 
 void Turn::on_view(const View& view) {
   if (stage_ <= Stage::announcing) announce(view);
-  if (stage_ == Stage::running) {
-    ++step_.pulse;
-    actions_.emplace_back(Write{step_});
-  }
   if (stage_ == Stage::reporting && confirm(view)) stage_ = Stage::over;
 }
 
@@ -36,6 +32,12 @@ void Turn::announce(const View& view) {
   if (!confirm(view)) return;
   stage_ = Stage::running;
   actions_.emplace_back(RunCommand{});
+}
+
+void Turn::pulse() {
+  FERRY_CHECK(stage_ == Stage::running);
+  ++step_.pulse;
+  actions_.emplace_back(Write{step_});
 }
 
 void Turn::on_command_ended(std::optional<std::uint8_t> exit_status) {

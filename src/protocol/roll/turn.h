@@ -22,11 +22,12 @@ class Turn {
   Turn(ledger::Term term, NodeId node, bool runs_on_node);
 
   void on_view(const View& view);
+  void pulse();  // in place of a view, while the command runs
   // No status if a signal has ended the command, as one does when its host shuts down.
   void on_command_ended(std::optional<std::uint8_t> exit_status);
 
   std::vector<Action> take_actions() { return std::exchange(actions_, {}); }
-  Duration pause() const;  // until the next view
+  Duration pause() const;  // until the next view or pulse
   bool runs_command() const { return stage_ == Stage::running; }
   bool is_over() const { return stage_ == Stage::over; }
 
