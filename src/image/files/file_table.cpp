@@ -189,6 +189,12 @@ FileIndex FileTable::add_stand_in(const Mapped& mapped, std::uint64_t size) {
   return known->second;
 }
 
+FileIndex FileTable::add_claimed(File file) {
+  const FileIndex index = std::ranges::find(files_, file.claim, &File::claim) - files_.begin();
+  if (index == files_.size()) files_.push_back(std::move(file));
+  return index;
+}
+
 Result<> FileTable::check_nameless(const AcceptedLosses& accepted) const {
   if (!unknown_linking_.empty()) {
     FERRY_TRY(accepted.check(Loss::nameless_files,
@@ -250,10 +256,10 @@ Result<std::vector<File>> FileTable::describe() const {
   return files;
 }
 
-Result<> FileTable::check_separable(const AcceptedLosses& accepted) const {
+Result<> FileTable::check_separable(HostSurvey& host, const AcceptedLosses& accepted) const {
   std::vector<File> bound;
   std::ranges::copy_if(files_, std::back_inserter(bound), is_shared_only_within_host);
-  return check_unshared(pid_, bound, {}, accepted);
+  return check_unshared(pid_, bound, Travel::with_rank, host, accepted);
 }
 
 Result<> FileTable::sync(WriteErrors& errors, const AcceptedLosses& accepted) const {

@@ -25,6 +25,7 @@
 #include "protocol/move/precopy_time.h"
 #include "protocol/move/source.h"
 #include "protocol/placement/request.h"
+#include "protocol/transfer/source.h"
 
 namespace ferry::protocol::drain {
 
@@ -41,9 +42,10 @@ struct NodeState {
     std::optional<double> link_bytes_per_second;  // once a MeasureLink has been answered
     NodeId destination = 0;
     bool has_destination_answered = false;
-    bool awaits_method = false;      // as in move::Source; implies preparing
-    Duration preparation{};          // as in move::Source
-    std::uint64_t memory_bytes = 0;  // 0 until it is inspected
+    bool awaits_method = false;       // as in move::Source; implies preparing
+    Duration preparation{};           // as in move::Source
+    std::uint64_t memory_bytes = 0;   // 0 until it is inspected
+    bool awaits_inspections = false;  // of its transfer, before which the destination is not asked
 
     bool awaits_freeze() const { return can_freeze || replaying; }
   };
@@ -61,17 +63,22 @@ struct NodeState {
   double link_limit = 0;  // in bytes a second, by the drivers of its interfaces; 0 if unknown
 };
 
+// As far as the transfer's machine knows. Its driver adds the rest.
+NodeState::Move state_of(const transfer::Source& source, Rank rank);
+
 // Each action names the event that answers it, if one does.
 struct RequestPlacement {      // on_placement()
   placement::Request request;  // the driver adds the ticket
 };
-struct StartMove {          // on_move_ended(); until then the rank is in NodeState::leaving
-  move::Source::Plan plan;  // the driver adds the id and probe_cooldown_until
+// on_move_ended() for each rank; until then that rank is in NodeState::leaving.
+struct StartTransfer {
+  move::Source::Plan plan;  // the driver adds the id, probe_cooldown_until and oldest_open
+  std::vector<transfer::Members> groups;
   std::vector<std::string> accepted;
   fence::NodeList node_list;
-  bool is_inseparable = false;  // from the others that start now towards that node and have this
   DeclaredDirectories declared;
 };
+// For the rank's whole transfer, except cut_precopy_short.
 struct SteerMove {
   enum class Kind : std::uint8_t {
     allow_precopy,
@@ -111,7 +118,7 @@ struct Complete {  // once, last
   move::Completion completion;
   std::string summary;  // the failure, with one rank's reason for those who get no outcomes
 };
-using Action = std::variant<RequestPlacement, StartMove, SteerMove, AbortMove, RenewForkGate,
+using Action = std::variant<RequestPlacement, StartTransfer, SteerMove, AbortMove, RenewForkGate,
                             RecordOutcome, ReportProgress, AdvanceHandover, Log, Complete,
                             MeasureLink, StartTwin, EndReplay, AskForStall, ProbePath>;
 
@@ -208,8 +215,9 @@ class DrainTask {
   placement::Request make_request(const NodeState& node, Instant now);
   std::vector<NodeId> find_followed_nodes() const;
   bool is_outdated(const placement::Request& request, const NodeState& node, Instant now) const;
-  void start_move(const placement::PlacedRank& placed, const placement::Placement& answer,
-                  const NodeState& node);
+  transfer::Member begin_attempt(const placement::PlacedRank& placed, const NodeState& node);
+  void start_transfer(std::span<const placement::PlacedRank> ranks,
+                      const placement::Placement& answer, const NodeState& node);
   void lack_room(Rank rank, placement::Lack lack, const placement::Request& request,
                  const NodeState& node, Instant now);
   bool leaves_some_behind(Rank rank, const placement::Request& request) const;
