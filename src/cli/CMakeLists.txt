@@ -1,4 +1,4 @@
-ferry_library(cli USES ferry_agent EXCEPT "^main.cpp$")
+ferry_library(cli USES ferry_agent EXCEPT "^main.cpp$" PRECOMPILE <cli/reach.h>)
 
 # spdlog is compiled in from its headers, like fmt, so that nodes need neither installed.
 find_package(spdlog 1.10 REQUIRED)
