@@ -44,7 +44,7 @@ add_custom_command(TARGET libferry POST_BUILD
 
 find_library(ZYDIS Zydis REQUIRED)
 file(GLOB cpuid_sources CONFIGURE_DEPENDS ../image/cpuid/*.cpp)
-ferry_module(ferry-cpuid ${cpuid_sources})
+ferry_module(ferry-cpuid ${cpuid_sources} ../base/restart.cpp)
 target_include_directories(libferry-cpuid PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(libferry-cpuid PRIVATE ${ZYDIS} ${CMAKE_DL_LIBS})
 

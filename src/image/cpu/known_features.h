@@ -4,12 +4,25 @@
 #include <sys/platform/x86.h>
 
 #include <array>
+#include <cstdlib>
+#include <string>
 #include <string_view>
 
 namespace ferry::image {
 
 // Holds the features of a job with --common-cpu, separated by commas.
 constexpr const char* cpu_limit_variable = "FERRY_CPU_FEATURES";
+
+// See cpuid/loader.h. This much is enough for the libraries of a usual MPI program.
+constexpr std::string_view thread_local_reserve_tunable = "glibc.rtld.optional_static_tls=";
+constexpr std::size_t thread_local_reserve_bytes = 3072;
+
+// The last setting counts. Zero if there is none.
+inline std::size_t thread_local_reserve_in(const std::string& tunables) {
+  const std::size_t at = tunables.rfind(thread_local_reserve_tunable);
+  if (at == tunables.npos) return 0;
+  return std::strtoull(&tunables[at + thread_local_reserve_tunable.size()], nullptr, 0);
+}
 
 struct KnownFeature {
   std::string_view name;

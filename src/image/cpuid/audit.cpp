@@ -11,6 +11,7 @@
 #include "image/cpu/cpuid_report.h"
 #include "image/cpu/known_features.h"
 #include "image/cpuid/answers.h"
+#include "image/cpuid/loader.h"
 #include "image/cpuid/redirect.h"
 
 namespace ferry::image {
@@ -18,6 +19,7 @@ namespace {
 
 CpuidReport* report = nullptr;
 bool hides_features = false;
+bool is_starting = true;  // until the libraries that the program starts with are loaded
 
 bool has_more_than(const char* limit) {
   const std::string list = std::string(",") + limit + ",";
@@ -121,9 +123,11 @@ bool mask_segment(ByteView code, const std::byte* unwind_table, Elf64_Word flags
 bool mask_file(const link_map& file) {
   const Elf64_Ehdr* const header = header_of_file_at(file.l_ld);
   if (header == nullptr) return false;
-  // The dynamic linker has already run CPUID, and GLIBC_TUNABLES limits it.
-  if (header == header_of_file_at(&_r_debug)) return true;
+  const bool is_linker = header == header_of_file_at(&_r_debug);
   const auto segments = segments_of(*header);
+  const auto locals = std::ranges::find(segments, PT_TLS, &Elf64_Phdr::p_type);
+  if (is_starting && locals != segments.end() && *file.l_name != '\0')
+    make_room_for_thread_locals(locals->p_memsz + locals->p_align);
   const auto start_of = [&](const Elf64_Phdr& segment) {
     return reinterpret_cast<const std::byte*>(file.l_addr + segment.p_vaddr);
   };
@@ -137,6 +141,8 @@ bool mask_file(const link_map& file) {
   return std::ranges::all_of(segments, [&](const Elf64_Phdr& segment) {
     if (segment.p_type != PT_LOAD || (segment.p_flags & PF_X) == 0) return true;
     const ByteView code(start_of(segment), segment.p_filesz);
+    // The dynamic linker has already run CPUID, and GLIBC_TUNABLES limits it.
+    if (is_linker) return !is_starting || limit_saved_registers(code);
     std::size_t sites = 0;
     const bool is_masked = mask_segment(code, unwind_table, segment.p_flags, readable, sites);
     if (hides_features && (segment.p_flags & PF_R) != 0 &&
@@ -165,6 +171,10 @@ unsigned la_version(unsigned version) {
 unsigned la_objopen(link_map* file, Lmid_t /*space*/, uintptr_t* /*cookie*/) {
   if (!ferry::image::mask_file(*file)) ferry::image::report_unmasked(file->l_name);
   return 0;
+}
+
+void la_activity(uintptr_t* /*cookie*/, unsigned activity) {
+  if (activity == LA_ACT_CONSISTENT) ferry::image::is_starting = false;
 }
 
 #pragma GCC visibility pop

@@ -7,14 +7,23 @@
 #include <cstring>
 #include <set>
 
+#include "image/cpuid/skimmer.h"
+
 namespace ferry::image {
 namespace {
 
 constexpr std::array opcode{std::byte{0x0f}, std::byte{0xa2}};
 
+// The second byte is rare, and memchr is many times as fast as memmem.
 const std::byte* find_opcode(ByteView code) {
-  return static_cast<const std::byte*>(
-      memmem(code.data(), code.size(), opcode.data(), opcode.size()));
+  const std::byte* const end = code.data() + code.size();
+  for (const std::byte* at = code.data(); end - at > 1;) {
+    at = static_cast<const std::byte*>(
+        std::memchr(at + 1, std::to_integer<int>(opcode[1]), end - at - 1));
+    if (at == nullptr) break;
+    if (at[-1] == opcode[0]) return at - 1;
+  }
+  return nullptr;
 }
 
 using Kind = Instruction::Kind;
@@ -168,11 +177,18 @@ Function function_around(const std::byte* place, ByteView code, const std::byte*
   return {{start_of(next[-1]), end}, function_size(table + next[-1].description)};
 }
 
+// Empty if the function is not within `code`.
+ByteView code_of(const UnwindEntry& entry, ByteView code, const std::byte* table) {
+  const std::byte* const start = table + entry.function;
+  const std::byte* const end = start + function_size(table + entry.description);
+  return start < code.data() || end > code.data() + code.size() ? ByteView() : ByteView(start, end);
+}
+
 template <class Visit>
 void decode_function(const UnwindEntry& entry, ByteView code, const std::byte* table, Visit visit) {
-  const std::byte* next = table + entry.function;
-  const std::byte* const end = next + function_size(table + entry.description);
-  if (next < code.data() || end > code.data() + code.size()) return;
+  const ByteView function = code_of(entry, code, table);
+  const std::byte* next = function.data();
+  const std::byte* const end = next + function.size();
   ZydisDecoder decoder;
   ZydisDecoderInit(&decoder, ZYDIS_MACHINE_MODE_LONG_64, ZYDIS_STACK_WIDTH_64);
   for (ZydisDecodedInstruction found;
@@ -212,19 +228,14 @@ std::optional<std::vector<Site>> find_sites(const Function& function,
   return sites;
 }
 
-// Compilers use TZCNT for any CPU, since older ones take it for BSF.
 std::set<std::string_view> find_instruction_sets(ByteView code, const std::byte* unwind_table) {
-  std::array<bool, ZYDIS_ISA_SET_MAX_VALUE + 1> is_used{};
+  Skimmer skimmer;
   for (const UnwindEntry& entry : entries_of(unwind_table)) {
-    decode_function(entry, code, unwind_table, [&](const ZydisDecodedInstruction& found) {
-      is_used[found.meta.isa_set] |= found.mnemonic != ZYDIS_MNEMONIC_TZCNT;
-    });
+    ByteView rest = skimmer.skip_to_cpuid(code_of(entry, code, unwind_table));
+    while (rest.size() >= opcode.size() && std::ranges::equal(rest.first(opcode.size()), opcode))
+      rest = skimmer.skip_to_cpuid(rest.subspan(opcode.size()));
   }
-  std::set<std::string_view> names;
-  for (std::size_t set = 0; set < is_used.size(); ++set) {
-    if (is_used[set]) names.insert(ZydisISASetGetString(static_cast<ZydisISASet>(set)));
-  }
-  return names;
+  return skimmer.instruction_sets();
 }
 
 // The functions that ask the CPU may come from the compiler's own library. A sample is enough.
@@ -254,8 +265,10 @@ bool is_compiled_for_avx(ByteView code, const std::byte* unwind_table) {
 
 std::vector<Function> find_candidates(ByteView code, const std::byte* unwind_table) {
   std::vector<Function> functions;
+  Skimmer skimmer;
   for (ByteView rest = code; const std::byte* const place = find_opcode(rest);) {
-    const Function& function = functions.emplace_back(function_around(place, code, unwind_table));
+    const Function function = function_around(place, code, unwind_table);
+    if (find_opcode(skimmer.skip_to_cpuid(function.code)) != nullptr) functions.push_back(function);
     rest = {function.code.data() + function.code.size(), code.data() + code.size()};
   }
   return functions;

@@ -45,8 +45,8 @@ std::set<std::string_view> find_instruction_sets(ByteView code, const std::byte*
 // that to all code for such a CPU, while code that chooses by the CPU has functions with SSE's too.
 bool is_compiled_for_avx(ByteView code, const std::byte* unwind_table);
 
-// Those functions in `code` that contain CPUID's two bytes. `unwind_table` is the loaded
-// .eh_frame_hdr, or null.
+// Those functions in `code` that contain CPUID's two bytes, other than within another instruction.
+// `unwind_table` is the loaded .eh_frame_hdr, or null.
 std::vector<Function> find_candidates(ByteView code, const std::byte* unwind_table);
 
 }  // namespace ferry::image
