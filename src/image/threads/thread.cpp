@@ -66,6 +66,19 @@ void drop_capabilities(Calls& calls) {
   calls.add("drop capabilities", SYS_capset, calls.place(header), calls.place(none));
 }
 
+// The kernel makes room for a thread's AMX tiles when the thread first uses one. Until then it
+// refuses to set them.
+Result<> make_room_for_tiles(Tracee& tracee, int host_id, const VectorRegisters& registers) {
+  constexpr std::uint32_t tile_data = 18;
+  constexpr std::int64_t end_of_calls = -1;
+  for (const auto& [index, bytes] : registers.components) {
+    if (index != tile_data) continue;
+    FERRY_TRY(tracee.memory().store(stub::call_table, end_of_calls));
+    FERRY_TRY(tracee.run_calls(host_id, stub::use_tile));
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<int> own_thread_id(int thread) {
@@ -150,6 +163,7 @@ Result<> restore_thread(Tracee& restore_target, int host_id, const Thread& threa
   restore_pending_signals(calls, thread.pending_signals, own_pid, thread.id);
   drop_capabilities(calls);
   FERRY_TRY(calls.run());
+  FERRY_TRY(make_room_for_tiles(restore_target, host_id, thread.vector_registers));
   FERRY_TRY(restore_scheduling(host_id, thread.scheduling));
   restore_target.threads().at(host_id) = {std::bit_cast<Registers>(thread.registers),
                                           thread.blocked_signals};

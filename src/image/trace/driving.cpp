@@ -106,9 +106,9 @@ Result<> Tracee::plant_stub() {
   return memory_.write(stub::code, stub::machine_code());
 }
 
-Result<Address> Tracee::run_calls(int thread) {
+Result<Address> Tracee::run_calls(int thread, Address start) {
   Registers registers = threads_.at(thread).registers;
-  registers.rip = stub::run_calls;
+  registers.rip = start;
   registers.rbx = stub::call_table;
   FERRY_TRY(take_over(thread, registers, ~(1ULL << (stub_done_signal - 1))));
   FERRY_TRY(resume(thread, PTRACE_CONT, stub_done_signal));

@@ -10,6 +10,7 @@ ferry_stub_start:
 
   # run_calls: makes the system calls in the table at %rbx (Calls::Entry), up to a negative number
   # or a failure that is not allowed. It uses no stack.
+.Lferry_run_calls:
 1:mov (%rbx), %rax
   test %rax, %rax
   js 3f
@@ -42,6 +43,22 @@ ferry_stub_start:
   .org ferry_stub_start + 0x80
 )" FERRY_TRAMPOLINE_CODE R"(
   .org ferry_stub_start + 0xc0
+
+  # use_tile: ldtilecfg 4f(%rip); tilezero %tmm0; tilerelease. Not every assembler knows these.
+  .byte 0xc4, 0xe2, 0x78, 0x49, 0x05
+  .long 4f - . - 4
+  .byte 0xc4, 0xe2, 0x7b, 0x49, 0xc0
+  .byte 0xc4, 0xe2, 0x78, 0x49, 0xc0
+  jmp .Lferry_run_calls
+
+  # Palette 1, with one tile that has one row of 4 bytes.
+  .org ferry_stub_start + 0x100
+4:.byte 1
+  .org ferry_stub_start + 0x110
+  .short 4
+  .org ferry_stub_start + 0x130
+  .byte 1
+  .org ferry_stub_start + 0x140
 ferry_stub_end:
   .popsection
 )");

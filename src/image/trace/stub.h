@@ -25,6 +25,7 @@ constexpr Address run_calls = code;
 constexpr Address report_done = code + 0x50;
 constexpr Address system_call = code + 0x80;
 constexpr Address after_trampoline_call = code + 0x82;
+constexpr Address use_tile = code + 0xc0;  // goes on with run_calls
 
 ByteView machine_code();
 

@@ -53,7 +53,7 @@ class Tracee {
   Result<> plant_stub();
 
   // Has a thread work through the stub's table. Returns the address of the entry where it stopped.
-  Result<Address> run_calls(int thread);
+  Result<Address> run_calls(int thread, Address start = stub::run_calls);
 
   // Threads that those calls have made, in order.
   std::vector<int> take_new_threads() { return std::exchange(new_threads_, {}); }
