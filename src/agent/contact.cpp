@@ -16,6 +16,7 @@
 #include "base/json.h"
 #include "base/random.h"
 #include "base/text.h"
+#include "protocol/release.h"
 
 namespace ferry::agent {
 namespace {
@@ -35,6 +36,7 @@ std::string to_text(const Contact& contact) {
   const Json json = {{"job", contact.name},
                      {"id", format_job_id(contact.credentials.job)},
                      {"ticket", contact.credentials.key.ticket().to_hex()},
+                     {"release", protocol::release_name()},
                      {"nodes", nodes}};
   return to_line(json);
 }
@@ -88,7 +90,7 @@ std::string format_job_id(JobId job) {
 
 Result<Contact> parse_contact(std::string_view text) try {
   const Json json = Json::parse(text);
-  Contact contact{.name = json.at("job")};
+  Contact contact{.name = json.at("job"), .release = json.value("release", "")};
   contact.credentials.job = parse_number<JobId>(json.at("id").get<std::string>(), 16).value_or(0);
   contact.credentials.key = FERRY_TRY(net::Key::from_hex(json.at("ticket").get<std::string>()));
   contact.credentials.is_ticket = true;

@@ -16,6 +16,7 @@ struct Contact {
   std::string name;
   net::Credentials credentials;
   std::vector<protocol::NodeSpec> nodes;
+  std::string release;  // of the ferry that wrote the file; empty unless this was read from one
 
   std::vector<NodeId> all_nodes() const;
   std::optional<NodeId> find_node(std::string_view node_name) const;

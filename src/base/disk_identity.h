@@ -9,6 +9,7 @@ struct DiskIdentity {
   std::uint64_t kernel = 0;           // a digest of its boot id; 0 if nothing is known
   std::uint64_t mount_namespace = 0;  // a digest of that, and of the root directory
   std::uint64_t mounts = 0;           // a digest of those that can store files
+  std::uint64_t software = 0;  // a digest of the builds of the kernel and of the agent's libraries
   bool is_known() const { return kernel != 0; }
   bool operator==(const DiskIdentity&) const = default;
 };

@@ -1,6 +1,7 @@
 #include "base/installation.h"
 
 #include <filesystem>
+#include <tuple>
 
 namespace ferry {
 namespace {
@@ -13,11 +14,37 @@ std::string read_own_path() {
   return path;
 }
 
-}  // namespace
-
-std::string own_executable() {
+const std::string& installed_path() {
   static const std::string path = read_own_path();
   return path;
+}
+
+std::string& path_of_copy() {
+  static std::string path;
+  return path;
+}
+
+}  // namespace
+
+bool is_installation_replaced() {
+  std::error_code missing;
+  return !std::filesystem::equivalent(installed_path(), "/proc/self/exe", missing);
+}
+
+void set_copy_of_installation(std::string prefix) {
+  std::ignore = installed_path();  // before anybody can move the installation aside
+  path_of_copy() = std::move(prefix) + "/bin/ferry";
+}
+
+std::string copy_of_installation() {
+  return std::filesystem::path(path_of_copy()).parent_path().parent_path();
+}
+
+std::string own_executable() {
+  std::error_code missing;
+  const bool needs_copy =
+      is_installation_replaced() && std::filesystem::exists(path_of_copy(), missing);
+  return needs_copy ? path_of_copy() : installed_path();
 }
 
 std::string installed_file(std::string_view name) {

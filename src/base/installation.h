@@ -6,6 +6,14 @@
 
 namespace ferry {
 
+// Whether an upgrade has replaced or removed the running program.
+bool is_installation_replaced();
+
+// From then on the two functions below answer from this copy of the installation, if it exists.
+// Call this before any thread starts.
+void set_copy_of_installation(std::string prefix);
+std::string copy_of_installation();
+
 std::string own_executable();
 
 // PREFIX/lib/ferry/NAME, for a program in PREFIX/bin.

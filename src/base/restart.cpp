@@ -31,16 +31,6 @@ std::vector<std::string> read_words(const char* path) {
   return words;
 }
 
-void execute(const char* path, std::vector<std::string>& arguments,
-             std::vector<std::string>& environment) {
-  std::vector<char*> words;
-  for (auto* list : {&arguments, &environment}) {
-    for (std::string& word : *list) words.push_back(word.data());
-    words.push_back(nullptr);
-  }
-  syscall(SYS_execve, path, words.data(), &words[arguments.size() + 1]);
-}
-
 bool is_own_program(const char* path) {
   struct stat named{}, own{};
   return syscall(SYS_stat, path, &named) == 0 && syscall(SYS_stat, own_program, &own) == 0 &&
@@ -60,8 +50,18 @@ std::vector<std::string> own_environment() {
   return settings;
 }
 
+void execute(const std::string& path, std::vector<std::string> arguments,
+             std::vector<std::string> environment) {
+  std::vector<char*> words;
+  for (auto* list : {&arguments, &environment}) {
+    for (std::string& word : *list) words.push_back(word.data());
+    words.push_back(nullptr);
+  }
+  syscall(SYS_execve, path.c_str(), words.data(), &words[arguments.size() + 1]);
+}
+
 // For a script, the kernel has put the interpreter before the script's path.
-void restart_with(std::vector<std::string> environment) {
+void restart_with(const std::vector<std::string>& environment) {
   std::vector<std::string> arguments = own_arguments();
   if (arguments.empty()) return;
   const auto* const path = reinterpret_cast<const char*>(getauxval(AT_EXECFN));

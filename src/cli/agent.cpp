@@ -9,6 +9,7 @@
 #include "agent/contact.h"
 #include "agent/daemon/daemon.h"
 #include "agent/hosting/scratch_directories.h"
+#include "agent/kept_release.h"
 #include "agent/local_scope.h"
 #include "cli/job_signals.h"
 #include "cli/launch/key_request.h"
@@ -30,6 +31,7 @@ struct Options {
   bool one_job = false;
   bool asks_key = false;
   bool background = false;
+  std::string release;
   std::string rejoin;
   std::string permit_digest;
   std::string unless_boot;
@@ -98,6 +100,7 @@ Result<> announce(const Options& options, const net::Address& address) {
 }
 
 Result<int> serve(const Options& options) {
+  FERRY_TRY(agent::switch_to_release(options.release));
   if (!options.command.empty()) {
     const std::vector<std::string> words = FERRY_TRY(split_shell_words(options.command));
     if (words.empty()) return give_up(exit_bad_usage, Error{"--then needs a command"});
@@ -177,6 +180,8 @@ Action declare_agent(Syntax& syntax) {
   // journal/bugs/drain-between-reboot-and-return.md.
   syntax.flag("--was-open", options->was_open,
               "With --unless-boot: fail only in a later boot that has had 'ferry drain --here'");
+  syntax.option("--release", "NAME", options->release,
+                "For launchers: if this is another release, run that one from $FERRY_HOME");
   syntax.option("--name", "NAME", options->name,
                 "Serve only as the node of this name; needed behind NAT or a forwarded port");
   syntax.option("--log-dir", "DIR", options->log_directory,

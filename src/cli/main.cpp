@@ -1,11 +1,16 @@
 #include <csignal>
 
+#include "agent/kept_release.h"
 #include "base/core_dumps.h"
+#include "base/installation.h"
 #include "cli/subcommands.h"
+#include "protocol/release.h"
 
 int main(int count, char** arguments) {
   using namespace ferry::cli;
   ferry::forbid_core_dumps();  // a core would hold keys
+  ferry::set_copy_of_installation(
+      ferry::agent::kept_release_directory(ferry::protocol::release_name()));
   const sigset_t none{};
   pthread_sigmask(SIG_SETMASK, &none, nullptr);  // the caller may have blocked SIGCHLD or SIGTERM
   const std::vector<Subcommand> subcommands = {

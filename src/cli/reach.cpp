@@ -5,6 +5,8 @@
 #include <set>
 
 #include "agent/job_key.h"
+#include "agent/kept_release.h"
+#include "protocol/release.h"
 #include "agent/request.h"
 #include "base/fd.h"
 #include "base/log.h"
@@ -168,7 +170,13 @@ void warn_of_unreachable(const std::vector<Contact>& contacts) {
 Result<Contact> choose_job(const std::string& name, Instant limit) {
   const std::vector<Contact> contacts = contacts_named(name);
   if (contacts.size() == 1) return contacts.front();
-  const auto [answering, unreachable] = probe(contacts, limit);
+  auto [answering, unreachable] = probe(contacts, limit);
+  // Only a job's own release can tell whether it runs.
+  const auto is_foreign = [](const Contact& contact) {
+    return !contact.release.empty() && contact.release != protocol::release_name();
+  };
+  std::ranges::copy_if(unreachable, std::back_inserter(answering), is_foreign);
+  std::erase_if(unreachable, is_foreign);
   if (answering.size() > 1)
     return fail("several jobs run; pick one with --job: {}", list(answering));
   if (answering.empty() && unreachable.size() == 1) return unreachable.front();
@@ -229,6 +237,11 @@ bool job_answers(const std::string& name) {
 
 Result<Contact> find_job(const std::string& name, Instant limit) {
   Contact contact = FERRY_TRY(choose_job(name, limit));
+  FERRY_TRY(agent::switch_to_release(contact.release));
+  return with_key(std::move(contact), limit);
+}
+
+Result<Contact> with_key(Contact contact, Instant limit) {
   if (contact.credentials.is_ticket)
     contact.credentials = {contact.credentials.job, FERRY_TRY(fetch_key(contact, limit))};
   return contact;

@@ -15,8 +15,11 @@ using agent::Contact;
 // Finds a job by name or id. With an empty name, finds the only job that runs. It asks the agents
 // only if several contact files match or this host lacks the key, so the job may still turn out to
 // be over. A job that answers is preferred to unreachable jobs, whose files may be left from a loss
-// of power.
+// of power. If the job belongs to another release of ferry, that release runs the command instead.
 Result<Contact> find_job(const std::string& name, Instant limit = never);
+
+// Asks the job's agents for its key, if the contact has only a ticket.
+Result<Contact> with_key(Contact contact, Instant limit = never);
 
 // An older ferry wrote the key where the ticket is now. By path, their texts in today's form.
 std::map<std::string, std::string> read_older_contact_files();

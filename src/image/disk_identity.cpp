@@ -1,6 +1,7 @@
 #include "image/disk_identity.h"
 
 #include <fcntl.h>
+#include <link.h>
 #include <poll.h>
 #include <sys/stat.h>
 #include <unistd.h>
@@ -8,6 +9,7 @@
 
 #include <algorithm>
 #include <mutex>
+#include <span>
 
 #include "image/files/mounts.h"
 #include "image/proc.h"
@@ -44,6 +46,24 @@ Result<std::uint64_t> digest_namespace() {
   return digest(fmt::format("{} {} {}", name, root.st_dev, root.st_ino));
 }
 
+// The notes hold the build ids, and the vDSO's stands for the kernel. They are read from memory,
+// since the event loop may touch no file.
+std::uint64_t digest_software() {
+  std::string notes;
+  const auto add_notes = [](dl_phdr_info* file, std::size_t, void* all) {
+    for (const Elf64_Phdr& segment : std::span(file->dlpi_phdr, file->dlpi_phnum)) {
+      const auto* const start = reinterpret_cast<const char*>(file->dlpi_addr + segment.p_vaddr);
+      if (segment.p_type == PT_NOTE) static_cast<std::string*>(all)->append(start, segment.p_filesz);
+    }
+    return 0;
+  };
+  dl_iterate_phdr(add_notes, &notes);
+  return digest(notes);
+}
+
+// Taken before main(), since agents differ in the modules that they load later.
+const std::uint64_t software = digest_software();
+
 }  // namespace
 
 DiskIdentity own_disk_identity() {
@@ -56,7 +76,7 @@ DiskIdentity own_disk_identity() {
   if (poll(&change, 1, 0) == 0 && identity.is_known()) return identity;
   const Result<Mounts> mounts = read_mounts(getpid());
   if (!mounts || !mount_namespace || boot_id().empty()) return identity = {};
-  return identity = {digest(boot_id()), *mount_namespace, digest(*mounts)};
+  return identity = {digest(boot_id()), *mount_namespace, digest(*mounts), software};
 }
 
 }  // namespace ferry::image

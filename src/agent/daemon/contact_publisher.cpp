@@ -5,6 +5,7 @@
 #include <utility>
 
 #include "agent/job_key.h"
+#include "agent/kept_release.h"
 #include "base/log.h"
 #include "base/timeouts/job.h"
 #include "net/key_delivery.h"
@@ -47,6 +48,7 @@ void ContactPublisher::write(bool is_restoring) {
         const std::string path = contact_path(state->contact.credentials.job);
         if (is_restoring && access(path.c_str(), F_OK) == 0) return {};
         state->restored |= FERRY_TRY(write_contact(state->contact)) && is_restoring;
+        keep_own_release();
         return {};
       },
       [this](const Result<>& written) {

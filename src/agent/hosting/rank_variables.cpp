@@ -7,7 +7,9 @@
 #include <set>
 
 #include "base/agent_socket.h"
+#include "base/installation.h"
 #include "base/text.h"
+#include "protocol/release.h"
 #include "protocol/mpi_variables.h"
 #include "protocol/rank_messages.h"
 #include "protocol/topic.h"
@@ -58,6 +60,7 @@ Values values_for(const protocol::JobSpec& spec, Rank rank) {
   set(values, {protocol::application_variable}, spec.program_of(rank).application);
   set(values, {protocol::agent_socket_variable}, agent_socket_number);
   set(values, {wire_version_variable}, protocol::wire_version);
+  set(values, {protocol::kept_release_variable}, copy_of_installation());
   set(values, {protocol::link_variable}, spec.native ? "tcp" : spec.link);
   set(values, {protocol::rank_variable, "OMPI_COMM_WORLD_RANK", "PMI_RANK"}, rank);
   set(values, {protocol::size_variable, "OMPI_COMM_WORLD_SIZE", "OMPI_UNIVERSE_SIZE", "PMI_SIZE"},

@@ -2,6 +2,7 @@
 
 #include "agent/contact.h"
 #include "agent/daemon/offering.h"
+#include "agent/kept_release.h"
 #include "base/log.h"
 #include "cli/launch/common_cpu.h"
 #include "cli/launch/node_addresses.h"
@@ -37,6 +38,7 @@ Result<> Launch::start_agents_and_ranks() {
   FERRY_TRY(await_step());
   mark_launchers_host(spec_.nodes);
   const Reminders reminders(loop_, spec_.nodes, credentials_);
+  agent::keep_own_release();  // before the agents, which may share $FERRY_HOME
   agents_.start(on_step_done());
   FERRY_TRY(await_step());
   if (common_cpu_) {

@@ -6,6 +6,7 @@
 
 #include "agent/contact.h"
 #include "base/installation.h"
+#include "protocol/release.h"
 #include "base/text.h"
 #include "cli/launch/shell_words.h"
 #include "net/socket.h"
@@ -47,6 +48,7 @@ std::vector<std::string> agent_arguments(const protocol::Address& listen, std::s
   std::vector<std::string> arguments = agents.prefix;
   arguments.insert(arguments.end(), {own_executable(), "agent", "--listen", net::to_string(listen),
                                      "--ask-key", "--one-job"});
+  arguments.push_back("--release=" + protocol::release_name());
   if (!name.empty()) arguments.insert(arguments.end(), {"--name", std::string(name)});
   if (!agents.log_directory.empty()) arguments.push_back("--log-dir=" + agents.log_directory);
   return arguments;

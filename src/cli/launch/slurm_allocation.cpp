@@ -6,6 +6,7 @@
 
 #include "base/hostlist.h"
 #include "base/installation.h"
+#include "protocol/release.h"
 #include "base/log.h"
 #include "base/text.h"
 #include "cli/launch/shell_words.h"
@@ -93,6 +94,7 @@ net::Key share_secret(std::vector<std::string>& agent, const std::string& munge_
     command += quoted_for_shell(word == "--ask-key" ? "--key=-" : word) + " ";
   agent = {own_executable(), "agent",     "--one-job", "--ask-key",
            "--munged",       *credential, "--then",    command};
+  agent.push_back("--release=" + protocol::release_name());
   if (!munge_socket.empty()) agent.push_back("--munge-socket=" + munge_socket);
   return secret;
 }

@@ -81,7 +81,7 @@ bool has_exited_rank(const move::ClusterView& view) {
 
 // Empty if the job can do without the node.
 Result<std::string> why_it_needs(const SharedNode& shared, Instant limit) {
-  const Contact job = FERRY_TRY(find_job(agent::format_job_id(shared.job->credentials.job), limit));
+  const Contact job = FERRY_TRY(with_key(*shared.job, limit));
   if (FERRY_TRY(fetch_spec(job, limit)).agents.launcher == protocol::Launcher::stand_in) return "";
   const std::string reason = job.nodes[shared.theirs].why_it_must_stay_on();
   if (!reason.empty()) return fmt::format("job {} needs it: {}", job.name, reason);

@@ -101,6 +101,7 @@ std::vector<Room> find_rooms(const Request& request, std::span<const NodeView> n
                          request.source, asking);
     assume(request.assumed, room);
     room.shares_disks = share_every_disk(report.disks, nodes[request.source].report.disks);
+    room.has_other_software = report.disks.software != nodes[request.source].report.disks.software;
     room.followed = std::ranges::count(request.followed, node);
     rooms.push_back(room);
   }

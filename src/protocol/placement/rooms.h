@@ -16,6 +16,7 @@ struct Room {
   std::size_t copies = 0;     // those on their way from other sources, which share the node's link
   std::size_t followed = 0;   // the ranks that the order has sent there
   bool shares_disks = false;  // with the source
+  bool has_other_software = false;
 
   void take(std::uint64_t rank_bytes);
 };

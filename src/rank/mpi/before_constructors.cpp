@@ -10,6 +10,7 @@
 #include <utility>
 
 #include "rank/export.h"
+#include "rank/own_release.h"
 #include "rank/mpi/absent_calls.h"
 #include "rank/mpi/loaded_objects.h"
 #include "rank/symbols.h"
@@ -96,6 +97,7 @@ void bind_to_private_stub(const Object& library) {
 
 // NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
 FERRY_EXPORT void __gmon_start__() {
+  keep_to_release_of_job();
   const Object caller = object_at(__builtin_return_address(0));
   if (!is_hidden && asks_for_mpi(caller)) hide_once();
   if (!is_hidden && calls_dlsym(caller)) hide_absent_calls_from_dlsym();

@@ -1,5 +1,6 @@
 // Threads spin with known values in the general, vector and floating-point control registers.
 #include <fenv.h>
+#include <sys/syscall.h>
 #include <xmmintrin.h>
 
 #include "state.h"
@@ -52,6 +53,19 @@ static void masks(const char* before, char* after) {
   SPIN_WITH("0,1,2,3,4,5,6,7", "kmovw 2*\\n(%[in]), %%k\\n", "kmovw %%k\\n, 2*\\n(%[out])", "xmm0");
 }
 
+// Two tiles of 16 rows of 64 bytes.
+static void tiles(const char* before, char* after) {
+  static const unsigned char shapes[64] = {[0] = 1, [16] = 64, [18] = 64, [48] = 16, [49] = 16};
+  __asm__ volatile("ldtilecfg %0" : : "m"(shapes));
+  SPIN_WITH("0,1", "mov $64, %%r8d\n tileloadd 1024*\\n(%[in],%%r8), %%tmm\\n",
+            "tilestored %%tmm\\n, 1024*\\n(%[out],%%r8)", "r8");
+}
+
+static int may_use_tiles(void) {
+  enum { request_permission = 0x1023, tile_data = 18 };
+  return syscall(SYS_arch_prctl, request_permission, tile_data) == 0;
+}
+
 static void* hold_registers(void* spin) {
   char before[32 * 64], after[32 * 64];
   fill(before, sizeof before, gettid() % 100);
@@ -68,8 +82,8 @@ static void* hold_registers(void* spin) {
 
 int main(void) {
   begin();
-  Spin* const spins[] = {general, x87, sse, avx, avx512, masks};
-  const int count = __builtin_cpu_supports("avx512f") ? 6 : __builtin_cpu_supports("avx") ? 4 : 3;
+  Spin* const spins[] = {general, x87, sse, avx, avx512, masks, tiles};
+  const int count = __builtin_cpu_supports("avx512f") ? 6 + may_use_tiles() : __builtin_cpu_supports("avx") ? 4 : 3;
   pthread_t threads[COUNT(spins)];
   for (int i = 0; i < count; i++) threads[i] = start_thread(hold_registers, spins[i]);
   AWAIT(spinning == count);
