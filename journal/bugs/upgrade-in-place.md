@@ -8,10 +8,10 @@ A drain said that a node may lose power, although a job of the older ferry had r
 **Fix.** The agent sends its `wire_version` with the orders, and a keeper with another refuses by name. A command that finds no job names each contact file of the older form.
 A drain keeps a node on if another job's agent there has another version, or if something listens at the port that such a file gives.
 
-A rank's programs without MPI still check no version, and no fix was tried: they could only refuse to run, which would end every such job at the upgrade.
+A job now [keeps its own release](../kept-releases.md), so these checks act only where no copy could be kept. A rank's program without MPI then warns, and runs.
 
 **Cost.** The first packet to the keeper has changed. A node that has an agent of such a job stays on even if it has none of its ranks.
 
-**Test.** `test_a_keeper_of_another_version_than_the_agent_says_so`, `control/job-of-older-ferry` and `control/drain-beside-older-job`. `control/helper-of-another-version` is expected to fail.
+**Test.** `test_a_keeper_of_another_version_than_the_agent_says_so`, `control/job-of-older-ferry`, `control/drain-beside-older-job`, `control/helper-of-another-version` and `test_upgrades.py`.
 
 **Found by.** Not recorded. It was among the known issues, without a test.

@@ -1,6 +1,8 @@
 // The name of this release of ferry. All processes of a job belong to one.
 #pragma once
 
+#include <fmt/core.h>
+
 #include <string>
 
 #include "protocol/topic.h"
@@ -9,7 +11,7 @@ namespace ferry::protocol {
 
 // The wire version tells apart the builds between two releases.
 inline std::string release_name() {
-  return "ferry-" FERRY_VERSION "-with-wire-version-" + std::to_string(wire_version);
+  return fmt::format("ferry-{}-with-wire-version-{}", FERRY_VERSION, wire_version);
 }
 
 // Ranks have the path of their release's kept copy in this variable. It ends in the release's name.

@@ -68,6 +68,13 @@ TEST_F(Placing, KeepsRanksTogetherOnASpareThatHoldsThemAll) {
   EXPECT_THAT(answer.alternatives, ElementsAre(4, 1));
 }
 
+TEST_F(Placing, PrefersASpareWithEqualSoftwareButNoCrowdedNode) {
+  add_source(), add_node(8, 1), add_node(2), add_node(2);
+  nodes[2].report.disks.software = 1;
+  EXPECT_THAT(ask(drain_of(0)), ElementsAre(3, 3));
+  EXPECT_THAT(answer.alternatives, ElementsAre(2, 1));
+}
+
 TEST_F(Placing, SpreadsRanksWhenNoNodeIsEmpty) {
   add_source(), add_node(8, 2), add_node(8, 2), add_node(8, 5);
   EXPECT_THAT(ask(drain_of(0)), ElementsAre(1, 2));
