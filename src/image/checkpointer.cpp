@@ -158,6 +158,11 @@ Result<> Checkpointer::try_dirty_tracking() {
   return state_->memory().try_dirty_tracking();
 }
 
+Result<> Checkpointer::send_first(Streams streams) {
+  for (const auto& part : state_->parts) FERRY_TRY(part->send_first(streams));
+  return {};
+}
+
 Result<> Checkpointer::send_ahead(Streams streams, PrecopyProgress& precopy_progress,
                                   Tracking tracking) {
   FERRY_CHECK(!state_->freezer.is_stopped() && !streams.empty());

@@ -16,6 +16,7 @@
 #include "image/memory/ranges.h"
 #include "image/process_tree.h"
 #include "image/properties/keyrings.h"
+#include "image/software/copies.h"
 #include "image/threads/signals.h"
 
 namespace ferry::image {
@@ -41,6 +42,7 @@ struct Process::State {
   Mounts first_mounts;  // those that the host has given it
   Keys first_keys = inherited_keys();
   std::shared_ptr<local::Store> store;
+  CarriedSoftware software;
   std::set<Inode> replacements;  // files with which other machines have replaced files that it uses
   WriteErrors write_errors;
   LockGate lock_gate;

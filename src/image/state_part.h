@@ -50,6 +50,9 @@ class SourcePart {
   // Upward, after the inspection that begins a move.
   virtual Result<Needs> needs(const Inspection&) { return {}; }
 
+  // Upward, while the rank runs, with any method: what cannot change. A host may leave this out.
+  virtual Result<> send_first(Streams) { return {}; }
+
   // Downward, while the rank runs, unless the move has no time for it. See send_section().
   virtual Result<> send_ahead(Streams, PrecopyProgress&, Checkpointer::Tracking) { return {}; }
 

@@ -115,6 +115,9 @@ class Checkpointer {
   // Stops the process for a moment. An error says why a pre-copy would have no dirty tracking.
   Result<> try_dirty_tracking();
 
+  // After inspect(), with any method: the programs and libraries that the destination lacks.
+  Result<> send_first(Streams streams);
+
   // While the process still runs: sends what is likely to stay unchanged, for as long as that pays
   // and is not cut short. Without dirty tracking, which older kernels lack, the freeze has to read
   // all those pages once more.

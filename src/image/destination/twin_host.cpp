@@ -39,7 +39,13 @@ TwinHost::TwinHost(Process::State& rank, RestoreTarget& target, Tracer& tracer, 
 Result<> TwinHost::make_room() {
   const OpenMappedFile open = [this](FileIndex index, int) -> Result<Fd> {
     if (index >= snapshot_.files.size()) return fail("the snapshot names a file that it lacks");
-    return open_mapped_file_for_twin(target_.memory().pid(), snapshot_.files[index]);
+    const File& file = snapshot_.files[index];
+    if (const SoftwareCopy* const copy = rank_.software.likely_copy_of(file))
+      return open_file(path_to(copy->contents.get()), O_RDONLY);
+    const int pid = target_.memory().pid();
+    if (file.kind == FileKind::claimed && is_software(file))
+      return rank_.software.open(pid, FERRY_TRY(version_of(pid, file)), O_RDONLY);
+    return open_mapped_file_for_twin(pid, file);
   };
   std::map<FileIndex, bool> has_file;
   Layout layout = snapshot_.image.resources.layout;

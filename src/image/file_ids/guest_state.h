@@ -56,6 +56,7 @@ struct FileUsage {
   std::uint64_t mark = 0;
   Address first_link_map = 0;  // of the dynamic loader
   Address trampoline = 0;      // see trace/trampoline_code.h
+  Address loader_hook = 0;     // see loader_hook/hook.h
   std::uint64_t has_installed_guards = 0;
   // Walks under way in the C library, which keeps real numbers in them.
   std::uint32_t tree_walks = 0;

@@ -178,7 +178,10 @@ bool FileRestorer::is_exclusive(FileIndex index) const {
 
 Result<struct stat> FileRestorer::status_of(FileIndex index) const {
   if (index >= places_.size()) return fail("the image refers to a file that it does not list");
-  return places_[index].entry.status;
+  struct stat status = places_[index].entry.status;
+  if (places_[index].file.kind == FileKind::claimed)
+    fstat(FERRY_TRY(open(index, O_RDONLY)).get(), &status);
+  return status;
 }
 
 Result<struct stat> FileRestorer::status_of_directory(const std::string& path) const {

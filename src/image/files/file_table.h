@@ -68,7 +68,7 @@ class FileTable {
                          bool listing);
   const std::vector<HeldDirectory>& directories() const { return directories_; }
 
-  const std::vector<File>& files() const { return files_; }
+  std::vector<File>& files() { return files_; }
   std::optional<FileIndex> find(const std::string& path) const;
 
   // Returns the list, with digests for the files of which another host may have its own copy.

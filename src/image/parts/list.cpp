@@ -11,6 +11,7 @@ std::vector<StatePart>& state_parts() {
       files_part(),
       processes_part(),
       // Parts that claim descriptors or mappings go between here and memory.
+      software_part(),
       links_part(),
       rdma_part(),
       memory_part(),

@@ -10,6 +10,7 @@ StatePart host_part();
 StatePart local_files_part();
 StatePart files_part();
 StatePart processes_part();
+StatePart software_part();
 StatePart links_part();
 StatePart rdma_part();
 StatePart memory_part();
