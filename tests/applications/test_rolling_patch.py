@@ -72,8 +72,10 @@ class Machines:
         self.ferry, self.site, self.hosts = ferry, site, site.network.hosts
         self.directory, self.images = (ferry.make_directory(ferry.root / name) for name in ("disk", "images"))
         (self.images / "melt.in").write_text(INPUT)
-        self.disks = [Disk(self.hosts[f"host{number}"], self.directory, ferry.make_directory(self.images / str(number)))
-                      for number in range(len(site.names))]
+        self.disks = [
+            Disk(self.hosts[f"host{number}"], self.directory, ferry.make_directory(self.images / str(number)))
+            for number in range(len(site.names))
+        ]
         self.hosts["host0"].shell(f"cp {self.images}/melt.in {self.directory}; sync -f {self.directory}")
         self._services = set(site.network.processes("head"))
 
@@ -113,7 +115,18 @@ class Machines:
 def test_a_roll_of_all_nodes_leaves_the_results_as_they_are(ferry: Ferry, kind: type[SshSite | SlurmSite]) -> None:
     site = kind(ferry, NODES + len(SUCCESSORS))
     machines, turns = Machines(ferry, site), Turns(ferry)
-    job = site.start(machines.directory, "-n", RANKS, "--spares", 1, "--bind-to", "none", "--same-everywhere", machines.images, *lammps(10**9))
+    job = site.start(
+        machines.directory,
+        "-n",
+        RANKS,
+        "--spares",
+        1,
+        "--bind-to",
+        "none",
+        "--same-everywhere",
+        machines.images,
+        *lammps(10**9),
+    )
     launchers: list[Running] = [job]
     command = "roll", "--reboot", "--exec", turns.command
     roll = machines.log_in(*command)

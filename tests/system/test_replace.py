@@ -80,7 +80,9 @@ def test_a_lost_root_that_wakes_after_its_replacement_leaves(ferry: Ferry) -> No
     job.move([0], "local2")
     old = job.node("local0")["pid"]
     send_signal([old], signal.SIGSTOP)
-    job.wait_for(lambda: [node["state"] for node in job.status()["nodes"]] == ["lost", "active", "active"], "a new root")
+    job.wait_for(
+        lambda: [node["state"] for node in job.status()["nodes"]] == ["lost", "active", "active"], "a new root"
+    )
     job.ferry("replace", "local0", "new").ok()
     job.move([1], "new")
     send_signal([old], signal.SIGCONT)
@@ -121,7 +123,9 @@ class TestSsh:
         job.drain("host1")
         hosts.power_off("host1")
         assert job.ferry("replace", "host1", "head:1:2:3").status == 2
-        assert "address of the job's node host0" in job.ferry("replace", "host1", hosts.network.addresses["host0"]).stderr
+        assert (
+            "address of the job's node host0" in job.ferry("replace", "host1", hosts.network.addresses["host0"]).stderr
+        )
         job.ferry("replace", "host1", "host3").ok()
         hosts.power_on("host1")
         outdated = ferry.command("rejoin", inside=hosts.network.inside("host1"))
@@ -138,9 +142,13 @@ class TestSsh:
         for name in hosts.names:
             hosts.network.make_private(name, disk)
         script = f"echo began on $(hostname) >{disk}/result; {CHATTER}; echo ended >>{disk}/result"
-        job = hosts.start("-n", 2, "--host", "host[0-2]", "--spares", 1, "--local-dir", disk, "sh", "-c", script).wait_running()
+        job = hosts.start(
+            "-n", 2, "--host", "host[0-2]", "--spares", 1, "--local-dir", disk, "sh", "-c", script
+        ).wait_running()
         job.drain("host0")
         hosts.power_off("host0")
-        ferry.execute(*hosts.ssh.split(), "host3", f"FERRY_HOME={ferry.home} {FERRY} rejoin --replace host0", inside=job.inside).ok()
+        ferry.execute(
+            *hosts.ssh.split(), "host3", f"FERRY_HOME={ferry.home} {FERRY} rejoin --replace host0", inside=job.inside
+        ).ok()
         assert "host0 was replaced, so its local files are now on host3" in finish_chatter(ferry, job).stderr
         assert hosts.network.hosts["host3"].shell(f"cat {disk}/result") == "began on host0\nended\n"

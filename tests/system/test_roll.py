@@ -139,8 +139,15 @@ def test_the_command_may_replace_its_node(ferry: Ferry) -> None:
 
 def test_bad_usage_changes_nothing(ferry: Ferry) -> None:
     job = start_chatter(ferry)
-    for words in ["", "--exec true local9", "--exec true --at-once 0", "--exec true --grace -1",
-                  "--exec true --reboot --grace 5", "--exec true --except local[0-2]", "--exec true --method x"]:
+    for words in [
+        "",
+        "--exec true local9",
+        "--exec true --at-once 0",
+        "--exec true --grace -1",
+        "--exec true --reboot --grace 5",
+        "--exec true --except local[0-2]",
+        "--exec true --method x",
+    ]:
         assert job.ferry("roll", *words.split()).status == 2, words
     assert job.status()["roll"] is None and states(job) == ["active", "active", "spare"]
     finish_chatter(ferry, job)
@@ -159,7 +166,9 @@ class TestSsh:
     def job(self, hosts: SshHosts) -> Job:
         return hosts.start("-n", 2, "--host", "host[0-2]", "--spares", 1, CHATTER).wait_running()
 
-    def test_a_node_takes_no_rank_between_two_reboots_of_one_command(self, ferry: Ferry, hosts: SshHosts, job: Job) -> None:
+    def test_a_node_takes_no_rank_between_two_reboots_of_one_command(
+        self, ferry: Ferry, hosts: SshHosts, job: Job
+    ) -> None:
         turns = Turns(ferry)
         roll = start_roll(ferry, job, turns, "host1")
         old = job.node(turns.take(roll))["pid"]
@@ -174,7 +183,9 @@ class TestSsh:
         job.move([1], "host1")
         expect_all_chatter(finish_chatter(ferry, job).stdout, 2)
 
-    def test_the_roll_stops_at_a_node_that_does_not_come_back_and_resumes(self, ferry: Ferry, hosts: SshHosts, job: Job) -> None:
+    def test_the_roll_stops_at_a_node_that_does_not_come_back_and_resumes(
+        self, ferry: Ferry, hosts: SshHosts, job: Job
+    ) -> None:
         turns = Turns(ferry)
         roll = start_roll(ferry, job, turns, "--reboot", "--timeout", 0.1, "host2", "host1")
         hosts.power_off(turns.take(roll))
@@ -193,9 +204,13 @@ class TestSsh:
         assert turns.nodes() == ["host2", "host1"]
         expect_all_chatter(finish_chatter(ferry, job).stdout, 2)
 
-    def test_a_scheduled_shutdown_keeps_the_node_drained_beyond_the_grace(self, ferry: Ferry, hosts: SshHosts, job: Job) -> None:
+    def test_a_scheduled_shutdown_keeps_the_node_drained_beyond_the_grace(
+        self, ferry: Ferry, hosts: SshHosts, job: Job
+    ) -> None:
         schedule = "mkdir -p /run/systemd/shutdown; touch /run/systemd/shutdown/scheduled"
-        roll = ferry.spawn(FERRY, "roll", "host2", "--grace", 0, "--exec", f"{hosts.ssh} $FERRY_HOST '{schedule}'", inside=job.inside)
+        roll = ferry.spawn(
+            FERRY, "roll", "host2", "--grace", 0, "--exec", f"{hosts.ssh} $FERRY_HOST '{schedule}'", inside=job.inside
+        )
         roll.wait_for_output("host2: not back yet: it is about to shut down")
         assert job.node("host2")["state"] == "drained"
         hosts.power_off("host2")
@@ -203,7 +218,9 @@ class TestSsh:
         roll.wait().ok()
         finish_chatter(ferry, job)
 
-    def test_a_roll_that_has_rebooted_its_own_host_resumes_elsewhere(self, ferry: Ferry, hosts: SshHosts, job: Job) -> None:
+    def test_a_roll_that_has_rebooted_its_own_host_resumes_elsewhere(
+        self, ferry: Ferry, hosts: SshHosts, job: Job
+    ) -> None:
         turns = Turns(ferry)
         roll = ferry.spawn(FERRY, "roll", "--exec", turns.command, "host2", inside=hosts.network.inside("host2"))
         hosts.power_off(turns.take(roll))

@@ -10,8 +10,10 @@ from harness.chatter import CHATTER, expect_all_chatter, finish_chatter
 from harness.ferry import Job
 from harness.slurm import Slurm
 
-pytestmark = [pytest.mark.skipif(os.geteuid() != 0, reason="slurmd and network namespaces need root"),
-              pytest.mark.privileged]
+pytestmark = [
+    pytest.mark.skipif(os.geteuid() != 0, reason="slurmd and network namespaces need root"),
+    pytest.mark.privileged,
+]
 
 
 @pytest.fixture

@@ -12,8 +12,16 @@ def start_under_salloc(slurm: Slurm, nodes: int, *arguments: object, cwd: Path |
     """`ferry run` on the login node, in an allocation that may lose any of its nodes."""
     ferry, inside = slurm.ferry, slurm.network.inside("head")
     salloc = "salloc", f"--nodes={nodes}", "--ntasks-per-node=2"
-    return ferry.spawn(*salloc, ferry.program, "run", *arguments, inside=inside, cwd=cwd,
-                       env={**slurm.environment(), "SALLOC_NO_KILL": "set"}, kind=functools.partial(Job, ferry.command, inside)).wait_running()
+    return ferry.spawn(
+        *salloc,
+        ferry.program,
+        "run",
+        *arguments,
+        inside=inside,
+        cwd=cwd,
+        env={**slurm.environment(), "SALLOC_NO_KILL": "set"},
+        kind=functools.partial(Job, ferry.command, inside),
+    ).wait_running()
 
 
 class Turns:
