@@ -7,7 +7,6 @@ Halfway through, the host of the launcher and of the roll reboots.
 
 import os
 import re
-import shutil
 import signal
 from pathlib import Path
 
@@ -17,6 +16,7 @@ from harness import FERRY, SOURCE, Ferry, wait_until
 from harness.admin import Turns, start_under_salloc
 from harness.disks import Disk
 from harness.ferry import Job
+from harness.other_c_library import LIBRARIES, unpack_other_c_library
 from harness.processes import Running, is_alive, send_signal
 from harness.slurm import Slurm
 from harness.sshd import SshHosts
@@ -24,7 +24,6 @@ from harness.sshd import SshHosts
 RANKS, NODES = 8, 9
 SUCCESSORS = {2: 9, 5: 10}  # by the numbers of the machines
 LAUNCHER_REBOOTS_AT = 3
-LIBRARIES = Path("/usr/lib/x86_64-linux-gnu")
 MELT = (SOURCE / "tests/programs/applications/melt.lammps").read_text()
 # Each rank appends to a dump of its own.
 INPUT = MELT.replace("label again", "dump own all atom 2000 atoms.%.dump\nlabel again")
@@ -77,20 +76,14 @@ class Machines:
             for number in range(len(site.names))
         ]
         self.hosts["host0"].shell(f"cp {self.images}/melt.in {self.directory}; sync -f {self.directory}")
+        self._mount_c_library = unpack_other_c_library(ferry.make_directory(self.images / "libc"))
         self._services = set(site.network.processes("head"))
 
     def log_in(self, *arguments: object) -> Running:
         return self.ferry.spawn(FERRY, *arguments, inside=self.site.network.inside("head"), env=self.site.environment)
 
     def patch(self, number: int) -> None:
-        """$PATCHED may hold a newer libc6, unpacked by dpkg -x. Without it, libc gets a byte more."""
-        newer = Path(os.environ.get("PATCHED", self.images), "lib/x86_64-linux-gnu")
-        if "PATCHED" not in os.environ and not newer.exists():
-            newer.mkdir(parents=True)
-            with Path(shutil.copy(LIBRARIES / "libc.so.6", newer)).open("ab") as copy:
-                copy.write(b"\n")
-        for file in newer.glob("*.so.*"):
-            self.hosts[f"host{number}"].shell(f"mount --bind {file} {LIBRARIES / file.name}")
+        self.hosts[f"host{number}"].shell(self._mount_c_library)
         assert self.read(number, LIBRARIES / "libc.so.6") != (LIBRARIES / "libc.so.6").read_bytes()
 
     def power_off(self, number: int) -> None:
