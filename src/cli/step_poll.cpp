@@ -59,6 +59,7 @@ void StepPoll::hear(const Result<std::string>& steps) {
 
 // The job may go on in other allocations, so each node must say that it has no agent.
 void StepPoll::look_for_agents() {
+  contact_.nodes = spec_.nodes;
   search_ = reach_any_agent(loop_, contact_, [this](const Result<Reached>& reached) {
     has_found_none_ = failed_as(reached, ErrorKind::job_not_running) && !console_.knows_the_end();
     if (has_found_none_) {
