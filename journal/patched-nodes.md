@@ -14,6 +14,7 @@ After Debian's real update of libc6 or libssl3 a node refused every rank, so a r
 | **A sealed memfd for each file and host** | Chosen. Ranks share its pages, and it goes with its last user |
 
 The source offers digests, and the destination asks for what it lacks. Ranks from one host take turns at asking, so the second finds the first one's copies.
+The first version made that round trip in every move. Now the booking says whether anything differs.
 The freeze offers only what was loaded since, and so usually has no further round trip.
 
 ## What is loaded later

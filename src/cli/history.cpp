@@ -30,6 +30,8 @@ std::string as_text(const History& history) {
     if (entry.at("event") != "move") continue;
     const std::string cause = entry.at("cause");
     text += fmt::format("{:23}{}cause: {}\n", "", phases_of(entry), cause);
+    if (const std::string warning = entry.value("warning", ""); !warning.empty())
+      text += fmt::format("{:23}{}\n", "", warning);
     if (has_failed(entry)) text += fmt::format("{:23}{}\n", "", describe_next_step(entry));
   }
   return text.empty() ? "nothing has happened yet\n" : text;

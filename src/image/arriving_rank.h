@@ -32,6 +32,7 @@ class ArrivingRank {
 
   // These are as in Restorer.
   Bytes disks;
+  bool lacks_software = false;
   std::uint64_t file_memory_bytes = 0;
   std::uint64_t room_for_files = UINT64_MAX;
   bool may_have_run = false;

@@ -81,6 +81,10 @@ Bytes Restorer::disks() const {
   return state_->disks;
 }
 
+bool Restorer::lacks_software() const {
+  return state_->lacks_software;
+}
+
 int Restorer::pid() const {
   return state_->process->main_host_pid;
 }

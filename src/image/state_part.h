@@ -50,7 +50,7 @@ class SourcePart {
   // Upward, after the inspection that begins a move.
   virtual Result<Needs> needs(const Inspection&) { return {}; }
 
-  // Upward, while the rank runs, with any method: what cannot change. A host may leave this out.
+  // Upward, while the rank runs, with any method, if the destination lacks some of its software.
   virtual Result<> send_first(Streams) { return {}; }
 
   // Downward, while the rank runs, unless the move has no time for it. See send_section().

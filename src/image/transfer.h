@@ -115,7 +115,7 @@ class Checkpointer {
   // Stops the process for a moment. An error says why a pre-copy would have no dirty tracking.
   Result<> try_dirty_tracking();
 
-  // After inspect(), with any method: the programs and libraries that the destination lacks.
+  // If Restorer::lacks_software(), with any method: sends those programs and libraries.
   Result<> send_first(Streams streams);
 
   // While the process still runs: sends what is likely to stay unchanged, for as long as that pays
@@ -175,6 +175,7 @@ class Restorer {
 
   // For LocalFiles::inspect(). Empty if the process needs no copy of its local files here.
   Bytes disks() const;
+  bool lacks_software() const;
 
   int pid() const;
   std::uint64_t file_memory_bytes() const;  // what its files will take on tmpfs and in memfds

@@ -31,9 +31,28 @@ using Kind = Instruction::Kind;
 // Data seldom decodes as this many valid instructions.
 constexpr std::size_t convincing_instructions = 64;
 
+// A set of places within one function. It ignores all others.
+class Places {
+ public:
+  explicit Places(ByteView code) : start_(code.data()), marks_(code.size()) {}
+
+  void insert(const std::byte* place) {
+    if (index_of(place) < marks_.size()) marks_[index_of(place)] = true;
+  }
+  bool contains(const std::byte* place) const { return marks_.at(index_of(place)); }
+
+ private:
+  std::size_t index_of(const std::byte* place) const {
+    return reinterpret_cast<std::uintptr_t>(place) - reinterpret_cast<std::uintptr_t>(start_);
+  }
+
+  const std::byte* start_;
+  std::vector<bool> marks_;
+};
+
 struct Listing {
+  Places jump_targets;
   std::vector<Instruction> instructions;
-  std::set<const std::byte*> jump_targets;
   bool has_indirect_jump = false;
   std::set<const std::byte*> addresses;  // that its instructions name
   ByteView undecoded;                    // from the first bytes that are no instruction
@@ -55,7 +74,7 @@ Kind kind_of(const ZydisDecodedInstruction& found) {
 Listing disassemble(ByteView code) {
   ZydisDecoder decoder;
   ZydisDecoderInit(&decoder, ZYDIS_MACHINE_MODE_LONG_64, ZYDIS_STACK_WIDTH_64);
-  Listing listing;
+  Listing listing{Places(code)};
   ZydisDecodedInstruction found;
   while (ZYAN_SUCCESS(
       ZydisDecoderDecodeInstruction(&decoder, nullptr, code.data(), code.size(), &found))) {
@@ -89,7 +108,8 @@ void add_targets_of_table(ByteView table, Listing& listing) {
     std::memcpy(&distance, &table[at], sizeof distance);
     if (at + sizeof address <= table.size())
       std::memcpy(static_cast<void*>(&address), &table[at], sizeof address);
-    listing.jump_targets.insert({table.data() + distance, address});
+    listing.jump_targets.insert(table.data() + distance);
+    listing.jump_targets.insert(address);
   }
 }
 

@@ -2,7 +2,30 @@
 
 #include <Zydis/Zydis.h>
 
+#include <utility>
+
 namespace ferry::image {
+namespace {
+
+// Gives the bytes of an instruction one by one. It sets those bits of a VEX or EVEX prefix that
+// only name registers, with which AVX-512 code would fill the trie.
+class KeyReader {
+ public:
+  explicit KeyReader(std::byte first) {
+    if (first == std::byte{0x62}) ignored_ = 0x0f78f000;
+    if (first == std::byte{0xc4}) ignored_ = 0x0078e000;
+    if (first == std::byte{0xc5}) ignored_ = 0x0000f800;
+  }
+
+  std::uint8_t next(std::byte byte) {
+    return std::to_integer<std::uint8_t>(byte) | std::exchange(ignored_, ignored_ >> 8);
+  }
+
+ private:
+  std::uint32_t ignored_ = 0;
+};
+
+}  // namespace
 
 ByteView Skimmer::skip_to_cpuid(ByteView code) {
   for (;;) {
@@ -20,10 +43,12 @@ std::set<std::string_view> Skimmer::instruction_sets() const {
 }
 
 inline std::size_t Skimmer::recall_length(ByteView code) const {
+  if (code.empty()) return 0;
+  KeyReader reader(code.front());
   const Node* const root = nodes_.data();
   const Node* node = root;
   for (const std::byte byte : code) {
-    const std::uint16_t entry = (*node)[std::to_integer<std::uint8_t>(byte)];
+    const std::uint16_t entry = (*node)[reader.next(byte)];
     if (entry < first_link) return entry;
     node = root + (entry - first_link);
   }
@@ -50,9 +75,10 @@ std::size_t Skimmer::decode_length(ByteView code) {
 }
 
 void Skimmer::remember(ByteView key, std::uint16_t length) {
+  KeyReader reader(key.front());
   std::size_t node = 0;
   for (const std::byte byte : key.first(key.size() - 1)) {
-    const auto index = std::to_integer<std::uint8_t>(byte);
+    const std::uint8_t index = reader.next(byte);
     if (nodes_[node][index] == 0 && nodes_.size() < nodes_max) {
       nodes_[node][index] = first_link + nodes_.size();
       nodes_.emplace_back();
@@ -60,7 +86,7 @@ void Skimmer::remember(ByteView key, std::uint16_t length) {
     if (nodes_[node][index] < first_link) return;
     node = nodes_[node][index] - first_link;
   }
-  nodes_[node][std::to_integer<std::uint8_t>(key.back())] = length;
+  nodes_[node][reader.next(key.back())] = length;
 }
 
 }  // namespace ferry::image

@@ -1,4 +1,4 @@
-// Walks through machine code about ten times as fast as the disassembler, which it asks only about
+// Walks through machine code faster than the disassembler, which it asks only about
 // instructions whose bytes before the constants it has not met before.
 #pragma once
 

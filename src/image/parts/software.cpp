@@ -95,19 +95,15 @@ class SoftwareSource : public SourcePart {
       return local && file.kind == FileKind::named && !is_in_c_library_directory(file) &&
              may_be_carried(found.main_pid(), file) && !local->is_same_everywhere(file.path);
     });
-    return Needs{encode(SoftwareNeeds{boot_id(), kernel_release(), not_yet_offered()})};
+    const SoftwareFiles files = not_yet_offered();
+    offered_.insert(files.begin(), files.end());
+    return Needs{encode(SoftwareNeeds{boot_id(), kernel_release(), files})};
   }
 
+  // Without this call, the destination has all the files that needs() has listed.
   Result<> send_first(Streams streams) override {
-    Stream& stream = *streams.front();
-    FERRY_TRY(offer(stream, {not_yet_offered()}));
-    for (const Linkage& linkage : linkages_) {
-      const bool differs = differing_.contains(linkage.libc) || differing_.contains(linkage.loader);
-      if (!differs || !sent_c_libraries_.insert(linkage.libc.digest).second) continue;
-      const Offer c_library{FERRY_TRY(members_of(linkage.libc)), linkage.libc};
-      FERRY_TRY(offer(stream, c_library));
-    }
-    return {};
+    offered_.clear();
+    return offer_all(*streams.front());
   }
 
   Result<> capture(const Inspection& found) override {
@@ -122,7 +118,7 @@ class SoftwareSource : public SourcePart {
     return {};
   }
 
-  // The rank may have loaded more since send_first().
+  // The rank may have loaded more since needs().
   Result<Bytes> save(Streams streams, TreeImage&) override {
     const auto& local = rank().local_files;
     const std::vector<File>& listed = rank().image->files.files;
@@ -130,7 +126,7 @@ class SoftwareSource : public SourcePart {
       const File& file = listed[each.first];
       return local && file.kind == FileKind::named && local->carries(file.path);
     });
-    FERRY_TRY(send_first(streams));
+    FERRY_TRY(offer_all(*streams.front()));
     SoftwareImage image;
     for (const auto& [index, file] : used_) {
       if (differing_.contains(file)) image.differing.emplace_back(index, file);
@@ -181,6 +177,17 @@ class SoftwareSource : public SourcePart {
       members.push_back(FERRY_TRY(read_software_file(keeper_pid(), path)));
     if (is_installed_for(keeper_pid(), libc)) return members;
     return fail_transient("{} was replaced during the move", libc.path);
+  }
+
+  Result<> offer_all(Stream& stream) {
+    FERRY_TRY(offer(stream, {not_yet_offered()}));
+    for (const Linkage& linkage : linkages_) {
+      const bool differs = differing_.contains(linkage.libc) || differing_.contains(linkage.loader);
+      if (!differs || !sent_c_libraries_.insert(linkage.libc.digest).second) continue;
+      const Offer c_library{FERRY_TRY(members_of(linkage.libc)), linkage.libc};
+      FERRY_TRY(offer(stream, c_library));
+    }
+    return {};
   }
 
   Result<> offer(Stream& stream, const Offer& offer) {
@@ -318,6 +325,7 @@ class SoftwareDestination : public DestinationPart {
   // One warning names them all.
   void report_difference(const SoftwareFile& file) {
     std::set<std::string>& warnings = rank().process->warnings;
+    rank().lacks_software = true;
     warnings.erase(describe_differences());
     differing_names_.insert(base_name(file.path));
     warnings.insert(describe_differences());

@@ -39,6 +39,7 @@ struct Finding {
   std::string warning;        // includes the earlier ones
   std::string twin_obstacle;  // why it should get no twin there; empty if it can
   bool needs_local_files = false;
+  bool lacks_software = false;
 };
 
 // Tells of a drop when no other message is due.

@@ -104,7 +104,7 @@ void IncomingTransfer::act(const Destination::BookExtras& book) {
     ArrivalWork& work = ranks_.at(rank).work();
     Bytes disks = work.state->restorer->disks();
     work.finding = {rank, work.state->restorer->warning(), extras.twin_obstacles[rank],
-                    !disks.empty()};
+                    !disks.empty(), work.state->restorer->lacks_software()};
     work.report_finding();
     if (!disks.empty()) prepared.disks = std::move(disks);
   }

@@ -17,6 +17,10 @@ CargoHold::CargoHold(const TransferContext& transfer, LeavingRanks& ranks)
 }
 
 void CargoHold::send(GroupCargo::Moment moment) {
+  for (const Rank rank : transfer_.machine.roster().going_ranks()) {
+    if (moment == GroupCargo::Moment::ahead && transfer_.machine.finding(rank).lacks_software)
+      send_software(rank);
+  }
   for (const auto& cargo : cargo_) send(*cargo, moment);
   report_if_sent();
 }
@@ -38,6 +42,21 @@ void CargoHold::send(GroupCargo& cargo, GroupCargo::Moment moment) {
         log_info("{}: {} are sent{}", carrier.log.subject(), cargo.name(),
                  moment == GroupCargo::Moment::frozen ? "" : " ahead");
         carriers_.erase(carriers_.find(carrier.rank));
+        report_if_sent();
+      });
+}
+
+// Unlike other cargo it ties no ranks together. Each offers its own, and the destination asks for a
+// file only once.
+void CargoHold::send_software(Rank rank) {
+  carriers_.insert(rank);
+  ranks_.at(rank).work().send(
+      [](RankWork::State& state) -> Result<> {
+        FERRY_TRY(state.checkpointer->send_first(state.streams));
+        return state.end_turn();
+      },
+      [this, rank] {
+        carriers_.erase(carriers_.find(rank));
         report_if_sent();
       });
 }

@@ -17,6 +17,7 @@ class CargoHold {
 
  private:
   void send(GroupCargo& cargo, GroupCargo::Moment moment);
+  void send_software(Rank rank);
   void report_if_sent();
 
   const TransferContext& transfer_;
