@@ -94,7 +94,8 @@ Result<> execute_kept(const std::string& release) {
   for (const fs::path& path : {directory.parent_path(), directory, directory / "bin", program})
     FERRY_TRY(check_private(path));
   std::error_code unknown;
-  if ((fs::status(ferry_home(), unknown).permissions() & fs::perms::others_write) != fs::perms::none)
+  if ((fs::status(ferry_home(), unknown).permissions() & fs::perms::others_write) !=
+      fs::perms::none)
     return fail("anybody may write to {}", ferry_home());
   if (fs::equivalent(program, "/proc/self/exe", unknown))
     return fail("{} is of another release", program.native());

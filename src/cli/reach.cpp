@@ -6,13 +6,13 @@
 
 #include "agent/job_key.h"
 #include "agent/kept_release.h"
-#include "protocol/release.h"
 #include "agent/request.h"
 #include "base/fd.h"
 #include "base/log.h"
 #include "base/refusal.h"
 #include "base/timeouts/commands.h"
 #include "net/key_delivery.h"
+#include "protocol/release.h"
 
 namespace ferry::cli {
 namespace {

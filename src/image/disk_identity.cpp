@@ -53,7 +53,8 @@ std::uint64_t digest_software() {
   const auto add_notes = [](dl_phdr_info* file, std::size_t, void* all) {
     for (const Elf64_Phdr& segment : std::span(file->dlpi_phdr, file->dlpi_phnum)) {
       const auto* const start = reinterpret_cast<const char*>(file->dlpi_addr + segment.p_vaddr);
-      if (segment.p_type == PT_NOTE) static_cast<std::string*>(all)->append(start, segment.p_filesz);
+      if (segment.p_type == PT_NOTE)
+        static_cast<std::string*>(all)->append(start, segment.p_filesz);
     }
     return 0;
   };

@@ -9,9 +9,9 @@
 #include "base/agent_socket.h"
 #include "base/installation.h"
 #include "base/text.h"
-#include "protocol/release.h"
 #include "protocol/mpi_variables.h"
 #include "protocol/rank_messages.h"
+#include "protocol/release.h"
 #include "protocol/topic.h"
 
 namespace ferry::agent {

@@ -6,10 +6,10 @@
 
 #include "agent/contact.h"
 #include "base/installation.h"
-#include "protocol/release.h"
 #include "base/text.h"
 #include "cli/launch/shell_words.h"
 #include "net/socket.h"
+#include "protocol/release.h"
 
 namespace ferry::cli {
 

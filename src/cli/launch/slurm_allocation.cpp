@@ -6,12 +6,12 @@
 
 #include "base/hostlist.h"
 #include "base/installation.h"
-#include "protocol/release.h"
 #include "base/log.h"
 #include "base/text.h"
 #include "cli/launch/shell_words.h"
 #include "cli/slurm/munge.h"
 #include "cli/slurm/query.h"
+#include "protocol/release.h"
 
 namespace ferry::cli::slurm {
 namespace {

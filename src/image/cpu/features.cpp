@@ -43,7 +43,8 @@ void limit_c_library(std::vector<std::string>& environment, const CpuFeatures& f
   // memcpy goes by this preference, which glibc derives from AVX2 before it reads the masks.
   if (!has(features, "AVX")) masks += ",-AVX_Fast_Unaligned_Load";
   append(environment, "GLIBC_TUNABLES", masks);
-  const std::size_t reserve = thread_local_reserve_in(*find_variable(environment, "GLIBC_TUNABLES"));
+  const std::size_t reserve =
+      thread_local_reserve_in(*find_variable(environment, "GLIBC_TUNABLES"));
   append(environment, "GLIBC_TUNABLES",
          fmt::format("{}{}", thread_local_reserve_tunable, reserve + thread_local_reserve_bytes));
 }

@@ -73,7 +73,8 @@ Result<SpaceNeeds> check_files(const FileNeeds& wanted, const Process::State& ta
                 file.usage);
     // A running process may replace a file that it writes, and the new one would look like
     // another's.
-    if (file.kind == FileKind::named && !file.written && !is_software(file) && !(gets_copy && file.carried))
+    if (file.kind == FileKind::named && !file.written && !is_software(file) &&
+        !(gets_copy && file.carried))
       FERRY_TRY(decide(file, list, tree));
   }
   for (const HeldDirectory& held : list.held_directories) {

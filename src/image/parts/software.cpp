@@ -111,8 +111,7 @@ class SoftwareSource : public SourcePart {
     linkages_.clear();
     for (FileIndex index = 0; index < found.files.files.size(); ++index) {
       const File& file = found.files.files[index];
-      if (is_software(file))
-        used_[index] = FERRY_TRY(version_of(found.main_pid(), file));
+      if (is_software(file)) used_[index] = FERRY_TRY(version_of(found.main_pid(), file));
     }
     for (const InspectedProcess& process : found.processes) add_linkage(process);
     return {};

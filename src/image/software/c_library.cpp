@@ -25,15 +25,16 @@ using namespace std::string_view_literals;
 // newer C library. Other makers' modules for name services are not here: they use only public
 // functions, and must match their own host's daemon.
 constexpr std::array beside_libc{
-    "libBrokenLocale.so.1", "libanl.so.1",     "libc.so.6",         "libc_malloc_debug.so.0",
-    "libdl.so.2",           "libgcc_s.so.1",   "libm.so.6",         "libmvec.so.1",
-    "libnsl.so.1",          "libnss_db.so.2",  "libnss_dns.so.2",   "libnss_compat.so.2",
-    "libnss_files.so.2",    "libpthread.so.0", "libresolv.so.2",    "libnss_hesiod.so.2",
+    "libBrokenLocale.so.1", "libanl.so.1",     "libc.so.6",        "libc_malloc_debug.so.0",
+    "libdl.so.2",           "libgcc_s.so.1",   "libm.so.6",        "libmvec.so.1",
+    "libnsl.so.1",          "libnss_db.so.2",  "libnss_dns.so.2",  "libnss_compat.so.2",
+    "libnss_files.so.2",    "libpthread.so.0", "libresolv.so.2",   "libnss_hesiod.so.2",
     "librt.so.1",           "libutil.so.1",    "libthread_db.so.1"};
 
 // Empty if the host has none.
 std::vector<std::string> list_iconv_modules(int pid, const std::string& libraries) {
-  const std::string directory = (libraries.starts_with("/lib") ? "/usr" : "") + libraries + "/gconv";
+  const std::string directory =
+      (libraries.starts_with("/lib") ? "/usr" : "") + libraries + "/gconv";
   std::vector<std::string> paths;
   std::error_code error;
   for (fs::directory_iterator entry(seen_by(pid, directory), error), end; !error && entry != end;
@@ -117,8 +118,7 @@ std::vector<std::string> list_c_library(int pid, const std::string& libc_path) {
   return paths;
 }
 
-Result<> install_c_library(int pid, const SoftwareFile& libc,
-                           const CarriedSoftware& carried) {
+Result<> install_c_library(int pid, const SoftwareFile& libc, const CarriedSoftware& carried) {
   const std::string directory =
       seen_by(pid, fmt::format("{}{:x}", c_library_directory_prefix, libc.digest));
   if (mkdir(directory.c_str(), 0755) != 0) return fail_errno("cannot store its C library");

@@ -15,8 +15,7 @@ std::vector<std::string> list_c_library(int pid, const std::string& libc_path);
 
 // Puts those of its files that this host lacks where loader_hook/hook.h says, in the mounts of
 // the process `pid`, and hides the files that only this host's version has.
-Result<> install_c_library(int pid, const SoftwareFile& libc,
-                           const CarriedSoftware& carried);
+Result<> install_c_library(int pid, const SoftwareFile& libc, const CarriedSoftware& carried);
 
 // Makes the dynamic loader of a stopped process load those files in place of this host's.
 Result<> redirect_loader(const RemoteMemory& memory, Range loader_code, std::uint64_t libc_digest);

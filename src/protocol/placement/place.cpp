@@ -61,11 +61,13 @@ class Chooser {
   // Lower is better. A whole group fills its destination's link, so that link should be idle.
   auto cost_of_group(const Room& room, std::size_t count) const {
     return std::tuple(!is_spare_for(room, count), room.copies,
-                      is_spare_for(room, count) ? 0 : room.load, room.followed == 0, room.has_other_software);
+                      is_spare_for(room, count) ? 0 : room.load, room.followed == 0,
+                      room.has_other_software);
   }
   // A crowded node sets the pace of the whole job.
   auto cost_of_rank(const Room& room) const {
-    return std::tuple(is_spare_for(room, 1) ? 0 : room.load, room.copies, room.followed == 0, room.has_other_software);
+    return std::tuple(is_spare_for(room, 1) ? 0 : room.load, room.copies, room.followed == 0,
+                      room.has_other_software);
   }
 
   std::vector<const Room*> rank_rooms(Ranks ranks, const Terms& terms, std::size_t count) const;

@@ -10,9 +10,9 @@
 #include <utility>
 
 #include "rank/export.h"
-#include "rank/own_release.h"
 #include "rank/mpi/absent_calls.h"
 #include "rank/mpi/loaded_objects.h"
+#include "rank/own_release.h"
 #include "rank/symbols.h"
 
 namespace ferry::rank::mpi {

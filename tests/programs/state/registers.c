@@ -83,7 +83,9 @@ static void* hold_registers(void* spin) {
 int main(void) {
   begin();
   Spin* const spins[] = {general, x87, sse, avx, avx512, masks, tiles};
-  const int count = __builtin_cpu_supports("avx512f") ? 6 + may_use_tiles() : __builtin_cpu_supports("avx") ? 4 : 3;
+  const int count = __builtin_cpu_supports("avx512f") ? 6 + may_use_tiles()
+                    : __builtin_cpu_supports("avx")   ? 4
+                                                      : 3;
   pthread_t threads[COUNT(spins)];
   for (int i = 0; i < count; i++) threads[i] = start_thread(hold_registers, spins[i]);
   AWAIT(spinning == count);
