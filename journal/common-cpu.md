@@ -55,3 +55,27 @@ Without `--common-cpu`, a move to a CPU with wider vectors or FMA used to pass. 
 unless accepted. So is a move to another maker's CPU, even with `--common-cpu`: `RCPPS`, `RSQRTPS` and the x87 functions are only
 specified to an error bound. The emulator has no AVX-512 and computes those alike for all models, so the lab tests the refusals
 and not these differences.
+
+## Programs that did not start, or started slowly
+
+`libmkl_rt` died of `LD_BIND_NOW=1`, a linked MKL took 20 to 34 s to start, and libraries with large thread-local arrays could not be loaded.
+
+**Lazy binding.** The variable was there because the linker's `XSAVE` names all vector registers, and would overrun its space on a larger CPU. Hiding XSAVE from the
+C library would have hidden AVX too. The library now clears, in the linker's code, the bits of the mask that the first CPU lacks. A mask from the common features would be wrong:
+it would lose the arguments of a program that was compiled for the first CPU.
+
+**Thread-local storage.** Under `LD_AUDIT` the linker sizes it before it loads the libraries. A large fixed reserve would come out of every thread's stack, and still have a limit.
+So the reserve is 3 KiB, and a program whose libraries need more is started again with that much, before any of its code has run.
+
+**Time.** CPU seconds to load MKL's three libraries and its kernels, on a busy machine:
+
+| Change | Kernels | All features common | Some hidden |
+|---|---|---|---|
+| Before | AVX2 | 1.0 | 2.4 |
+| A trie of instruction lengths before Zydis, and `memchr` | AVX2 | 0.65 | 1.4 |
+| And a bitmap of jump targets for a `std::set` | Default | 0.19 | 0.30 |
+| The same | AVX-512, with vector mathematics | 0.85 | 1.7 |
+| And no register numbers in the trie's keys | AVX-512, with vector mathematics | 0.53 | 0.90 |
+
+We guessed that the disassembler was the cost, and built the trie first. A whole job with the default kernels then still took 17 s. The bitmap ended that:
+each address that a function with a `CPUID` names adds 4,096 possible targets, nearly all outside the function.

@@ -94,8 +94,10 @@ def test_a_different_program_at_the_destination(ferry, cluster):
         hosts.network.make_private(name, directory)
         hosts.network.hosts[name].shell(f"cp {ENDLESS[0]} {directory}; {change} {directory}/ends")
     job = hosts.start("-n", 1, "--spares", 2, "--same-everywhere", directory, directory / "ends", "never")
-    assert f"{directory}/ends is different" in refusal(job, "host1")
-    job.move([0], "host2")
+    for node, differs in ("host1", True), ("host2", False):
+        (move,) = job.wait_running().move([0], node)["moves"]
+        assert ("keeps its own ends" in move["warning"]) == differs
+        assert Path(f"/proc/{job.rank(0)['pid']}/exe").read_bytes() == Path(ENDLESS[0]).read_bytes()
     finish(ferry, job)
 
 

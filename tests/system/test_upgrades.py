@@ -27,9 +27,10 @@ def upgrade(prefix: Path) -> None:
         old = path.read_bytes()
         new = b"#!/bin/false\n" if name.endswith("keeper") else old.replace(LATER_NAME.lower(), LATER_NAME)
         assert new != old
-        path.unlink()
-        path.write_bytes(new)
-        path.chmod(0o755)
+        draft = prefix / "draft"
+        draft.write_bytes(new)
+        draft.chmod(0o755)
+        draft.rename(path)
 
 
 def start(ferry: Ferry, *command: str | Path) -> Job:
@@ -52,7 +53,7 @@ def test_the_new_command_operates_the_old_job(ferry: Ferry, prefix: Path) -> Non
 
 
 def test_a_program_that_a_rank_starts_later_gets_the_old_library(ferry: Ferry, prefix: Path) -> None:
-    job = start(ferry, "sh", "-c", f"echo waiting; until [ -e go ]; do :; done; {ENDS} never; exit")
+    job = start(ferry, "sh", "-c", f"echo waiting; until [ -e go ]; do sleep 0.05; done; {ENDS} never; exit")
     job.wait_for_output("waiting", 2)
     upgrade(prefix)
     (ferry.directory / "go").touch()
