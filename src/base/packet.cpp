@@ -39,8 +39,12 @@ std::vector<Fd> detach(const msghdr& header) {
 }  // namespace
 
 Result<bool> send_packet(int socket, ByteView bytes, std::span<const int> descriptors) {
-  FERRY_CHECK(!bytes.empty() && bytes.size() <= packet_bytes_max);
-  FERRY_CHECK(descriptors.size() <= packet_descriptors_max);
+  FERRY_CHECK(!bytes.empty());
+  if (bytes.size() > packet_bytes_max || descriptors.size() > packet_descriptors_max) {
+    errno = EMSGSIZE;
+    return fail_errno("cannot send a packet of {} bytes and {} descriptors, of {} and {} at most",
+                      bytes.size(), descriptors.size(), packet_bytes_max, packet_descriptors_max);
+  }
   iovec body{const_cast<std::byte*>(bytes.data()), bytes.size()};
   msghdr header{.msg_iov = &body, .msg_iovlen = 1};
   ControlBuffer control;

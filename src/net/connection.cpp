@@ -2,7 +2,7 @@
 
 #include <sys/socket.h>
 
-#include "base/check.h"
+#include "base/log.h"
 #include "base/timeouts/network.h"
 #include "net/handshake.h"
 
@@ -21,8 +21,8 @@ constexpr std::size_t header_bytes = 5;
 
 }  // namespace
 
-Connection::Connection(Loop& loop, TlsSocket socket)
-    : loop_(loop), socket_(std::move(socket)), watch_(loop, socket_.fd()) {
+Connection::Connection(Loop& loop, TlsSocket socket, std::size_t bytes_max)
+    : loop_(loop), socket_(std::move(socket)), watch_(loop, socket_.fd()), bytes_max_(bytes_max) {
   fail_when_silent(socket_.fd(), timeouts::connection_silence);
 }
 
@@ -59,7 +59,7 @@ bool Connection::deliver_messages(const std::shared_ptr<Connection>& self) {
   ByteView rest = input_;
   while (rest.size() >= header_bytes) {
     const Header header = *decode<Header>(rest.first(header_bytes));
-    if (header.message_bytes > message_bytes_max) {
+    if (header.message_bytes > bytes_max_) {
       break_off({fmt::format("received a message of {} bytes", header.message_bytes)});
       return false;
     }
@@ -74,9 +74,16 @@ bool Connection::deliver_messages(const std::shared_ptr<Connection>& self) {
 }
 
 void Connection::send_bytes(Topic topic, ByteView message) {
-  FERRY_CHECK(message.size() <= message_bytes_max);
   if (broken_) return;
-  if (queued_bytes_ > queued_bytes_max) return break_off({"the other end has stopped reading"});
+  if (message.size() > bytes_max_) {
+    Error error{fmt::format("cannot send a message of {} bytes; the limit is {}", message.size(),
+                            bytes_max_)};
+    log_warning("{}", error.message);
+    return break_off(std::move(error));
+  }
+  if (queued_bytes_ > queued_bytes_max + longest_queued_bytes_)
+    return break_off({"the other end has stopped reading"});
+  longest_queued_bytes_ = std::max(queue_.empty() ? 0 : longest_queued_bytes_, message.size());
   Bytes& frame =
       queue_.emplace_back(encode(Header{static_cast<std::uint32_t>(message.size()), topic}));
   frame.insert(frame.end(), message.begin(), message.end());

@@ -11,7 +11,9 @@ namespace ferry::net {
 
 using protocol::Topic;
 
-constexpr std::size_t message_bytes_max = 16 * mebibyte;
+// The longest messages are a status and the root's table, with about 50 bytes and an obstacle for
+// each rank. A receiver allocates only what has arrived.
+constexpr std::size_t message_bytes_max = gibibyte;
 
 // A connection stays open while any shared_ptr to it exists.
 class Connection : public std::enable_shared_from_this<Connection> {
@@ -19,13 +21,14 @@ class Connection : public std::enable_shared_from_this<Connection> {
   using OnMessage = std::function<void(Topic, ByteView)>;
   using OnBroken = std::function<void(const Error&)>;
 
-  Connection(Loop& loop, TlsSocket socket);
+  // A message of more than `bytes_max` breaks the connection, at whichever end sees it first.
+  Connection(Loop& loop, TlsSocket socket, std::size_t bytes_max = message_bytes_max);
 
   // Starts reading, or replaces the handlers. Neither is called from within a call to this class.
   void start(OnMessage on_message, OnBroken on_broken);
 
-  // The connection breaks if the reader falls 64 MiB behind. Bulk senders must check
-  // queued_bytes().
+  // The connection breaks if the reader falls 64 MiB behind, not counting the longest message.
+  // Bulk senders must check queued_bytes().
   void send_bytes(Topic topic, ByteView message);
   template <class Message>
   void send(Topic topic, const Message& message) {
@@ -45,12 +48,14 @@ class Connection : public std::enable_shared_from_this<Connection> {
   Loop& loop_;
   TlsSocket socket_;
   Watch watch_;
+  std::size_t bytes_max_;
   OnMessage on_message_;
   OnBroken on_broken_;
   Bytes input_;
   std::deque<Bytes> queue_;
   std::size_t front_bytes_written_ = 0;
   std::size_t queued_bytes_ = 0;
+  std::size_t longest_queued_bytes_ = 0;  // of one message, since the queue was last empty
   bool broken_ = false;
 };
 

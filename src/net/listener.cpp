@@ -14,6 +14,9 @@ namespace {
 
 constexpr int accepts_in_one_turn = 16;
 
+// A ticket is less secret than the key, and its holder only asks for that key.
+constexpr std::size_t ticket_message_bytes_max = 16 * mebibyte;
+
 // Unauthenticated connections must never use up the descriptors that the job needs.
 std::size_t unauthenticated_max() {
   rlimit limit{};
@@ -69,9 +72,9 @@ class Listener::Unauthenticated {
     const Handlers& handlers = listener_.handlers_;
     const Introduction& who = caller.other;
     if (tls_acceptor_.callee.by_ticket) {
-      return handlers.on_ticket(
-          tls_acceptor_.callee,
-          std::make_shared<Connection>(listener_.loop_, std::move(caller.socket)));
+      return handlers.on_ticket(tls_acceptor_.callee, std::make_shared<Connection>(
+                                                          listener_.loop_, std::move(caller.socket),
+                                                          ticket_message_bytes_max));
     }
     if (who.role == Introduction::Role::stream) {
       return handlers.on_stream(tls_acceptor_.callee, who.node, who.ticket,

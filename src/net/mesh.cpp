@@ -12,7 +12,7 @@ namespace {
 // A root that misses ranks asks every node in turn, and must not stay connected to them all.
 constexpr std::size_t peers_until_crowded = 48;
 
-constexpr std::size_t backlog_bytes_max = 2 * message_bytes_max;
+constexpr std::size_t backlog_bytes_max = 32 * mebibyte;
 
 }  // namespace
 

@@ -14,13 +14,12 @@
 #include "cli/launch/text_file.h"
 #include "cli/mpi/environment.h"
 #include "cli/mpi/variables.h"
-#include "net/connection.h"
 
 namespace ferry::cli {
 namespace {
 
-// The rest of a message is for the nodes' addresses, and what an offer adds.
-constexpr std::size_t spec_bytes_max = net::message_bytes_max - 2 * mebibyte;
+// Every agent keeps the spec, and each offer carries it.
+constexpr std::size_t spec_bytes_max = 14 * mebibyte;
 
 // A part's list adds to the job's, but its empty one passes nothing.
 bool is_inherited(std::string_view entry, const RunOptions& options, const PartOptions& part) {

@@ -32,6 +32,14 @@
 namespace ferry::image::keeper {
 namespace {
 
+// An error may quote a path of any length, and must fit into one packet. Its cause is at the end.
+Error shortened(Error error) {
+  constexpr std::size_t end_bytes = packet_bytes_max / 4;
+  if (error.message.size() > 3 * end_bytes)
+    error.message.replace(end_bytes, error.message.size() - 2 * end_bytes, "...");
+  return error;
+}
+
 // A host that has gone is noticed at the next read.
 template <class Message>
 void tell_host(const Message& message) {
@@ -60,14 +68,14 @@ class Keeper {
     if (!orders_.identity) {
       prctl(PR_SET_CHILD_SUBREAPER, 1);
     } else if (auto isolated = isolate(); !isolated) {
-      tell_host(Report{CannotIsolate{isolated.error()}});
+      tell_host(Report{CannotIsolate{shortened(isolated.error())}});
       return {};
     }
     const Fd deaths = FERRY_TRY(watch_deaths());
     Result<Child> started = start_child(orders_, std::move(external_fds));
     // Some containers allow namespaces but hide clone3.
     if (!started && orders_.identity && started.error().error_number == ENOSYS) {
-      tell_host(Report{CannotIsolate{started.error()}});
+      tell_host(Report{CannotIsolate{shortened(started.error())}});
       return {};
     }
     const Child child = FERRY_TRY(std::move(started));
@@ -270,7 +278,7 @@ int main(int count, char** arguments) {
   fcntl(host_socket, F_SETFD, FD_CLOEXEC);
   Keeper keeper;
   const ferry::Result<> outcome = keeper.run();
-  if (!outcome) tell_host(Report{outcome.error()});
+  if (!outcome) tell_host(Report{shortened(outcome.error())});
   keeper.clean_up();
   return outcome ? 0 : 1;
 }

@@ -3,6 +3,7 @@
 
 #include <list>
 
+#include "net/handshake.h"
 #include "unit/net/test_node.h"
 
 namespace ferry::net {
@@ -30,6 +31,29 @@ TEST_F(MeshTest, KeepsOrderWhenBothDialAtOnce) {
   run_until(loop, [&] { return first.heard.size() + second->heard.size() == 2 * said.size(); });
   EXPECT_TRUE(first.heard == said && second->heard == said);
   EXPECT_TRUE(first.troubles.empty());
+}
+
+TEST_F(MeshTest, CarriesAMessageThatIsLongerThanItsQueueAndThoseBehindIt) {
+  first.mesh->send(1, Topic::tree, std::string("before"));
+  run_until(loop, [&] { return second->heard.size() == 1; });
+  const std::string table(90 * mebibyte, 'x');
+  first.mesh->send(1, Topic::tree, table);
+  first.mesh->send(1, Topic::tree, std::string("after"));
+  run_until(loop, [&] { return second->heard.size() == 3; });
+  EXPECT_TRUE(second->heard[1] == table && first.troubles.empty());
+}
+
+TEST_F(MeshTest, AMessageOverTheLimitBreaksItsConnectionAndNothingElse) {
+  const auto adopt = [&](Result<TlsSocket> socket) {
+    first.mesh->adopt(1, std::make_shared<Connection>(loop, std::move(socket.value()), kibibyte));
+  };
+  const Pending calling =
+      call(loop, second->address, first.mesh->credentials(), Introduction{}, 60s, adopt);
+  run_until(loop, [&] { return first.mesh->connected_to(1); });
+  first.mesh->send(1, Topic::tree, std::string(kibibyte, 'x'));
+  run_until(loop, [&] { return !first.troubles.empty(); });
+  first.mesh->send(1, Topic::tree, std::string("after"));
+  run_until(loop, [&] { return second->heard == std::vector<std::string>{"after"}; });
 }
 
 TEST_F(MeshTest, DeliversToItselfLater) {
