@@ -124,6 +124,9 @@ constexpr Duration redial_backoff_max = 500ms;
 // work.
 constexpr Duration lookup_interval_min = 5ms;
 constexpr Duration lookup_interval_max = 2s;
+// The mean interval between a node's lookups with holders, after the first few. The root gets the
+// others.
+constexpr Duration holder_lookup_interval = 1s;
 // How long a directory holder remembers an unanswered lookup. The asker repeats its lookup sooner.
 constexpr Duration lookup_remembered = 5s;
 // How long lookups avoid a node that has failed to answer, so that each lookup does not wait for it

@@ -12,6 +12,9 @@ namespace {
 // are answered, so the calls that are really stuck get their lookups.
 constexpr std::size_t few_calls = 8;
 
+// A connect takes a few turns of the agent's loop. One that is always late must still look up.
+constexpr std::uint32_t excuses_max = 3;
+
 Duration pause_after(std::uint32_t failures) {
   return std::min<Duration>(timeouts::redial_backoff_min * (1U << std::min(failures, 10U)),
                             timeouts::redial_backoff_max);
@@ -100,12 +103,25 @@ void Dialer::pause(PendingDial& pending_dial, Instant now) {
   pending_dial.next_attempt_at = now + pause_after(pending_dial.failures++);
 }
 
+// A node that has taken the connection names the rank's new place itself, unless it dies first. It
+// is far more often busy, and three handshakes with holders would add to the load. The root is
+// reached on the tree's connections.
 void Dialer::look_up(PendingDial& pending_dial, Instant now) {
+  const Rank peer = pending_dial.call.callee.rank;
   const Duration interval = interval_after(++pending_dial.lookups);
-  directory_.ask_holders(pending_dial.call.callee.rank, interval / 2, now);
-  if (pending_dial.lookups > 1)
-    directory_.ask_root(pending_dial.call.callee.rank, interval / 2, now);
+  if (!pending_dial.connected) directory_.ask_holders(peer, interval / 2, now);
+  if (pending_dial.lookups > 1) directory_.ask_root(peer, interval / 2, now);
   pending_dial.next_lookup_at = now + interval;
+}
+
+// An agent that runs late may not yet have seen that the connection is made.
+void Dialer::look_up_if_due(PendingDial& pending_dial, Instant now) {
+  const Instant due_at = lookup_due_at(pending_dial);
+  if (now < due_at) return;
+  const bool is_late = now - due_at > timeouts::lookup_if_unconnected;
+  if (!is_late || pending_dial.lookups > 0 || pending_dial.excuses++ >= excuses_max)
+    return look_up(pending_dial, now);
+  pending_dial.next_lookup_at = now + timeouts::lookup_if_unconnected;
 }
 
 Instant Dialer::lookup_due_at(const PendingDial& pending_dial) const {
@@ -234,7 +250,7 @@ void Dialer::on_exit(Rank peer, Instant now, std::uint32_t program) {
 void Dialer::tick(Instant now) {
   for (auto next = active_.begin(); next != active_.end();) {
     auto& [key, pending_dial] = *next++;
-    if (lookup_due_at(pending_dial) <= now) look_up(pending_dial, now);
+    look_up_if_due(pending_dial, now);
     if (now < pending_dial.next_attempt_at) continue;
     hang_up(pending_dial);
     if (turns_.empty()) {

@@ -49,6 +49,7 @@ class Dialer {
     Call call;  // its serial is 0 between attempts, and otherwise a key of attempts_
     std::uint32_t failures = 0;      // sets the pause before the next attempt; news resets it
     std::uint32_t lookups = 0;       // sets the interval between lookups; news resets it
+    std::uint32_t excuses = 0;       // how often its first lookup was put off for a late tick
     Instant next_attempt_at{};       // the end of the current attempt, or of the pause
     Instant next_lookup_at = never;  // never only before the first attempt
     bool connected = false;          // the current attempt has a TCP connection
@@ -63,6 +64,7 @@ class Dialer {
   void hang_up(PendingDial& pending_dial);
   void pause(PendingDial& pending_dial, Instant now);
   void look_up(PendingDial& pending_dial, Instant now);
+  void look_up_if_due(PendingDial& pending_dial, Instant now);
   Instant lookup_due_at(const PendingDial& pending_dial) const;
   void fail(const Call& call, bool peer_exited);
   void finish(const Call& call, Instant now);

@@ -8,6 +8,10 @@ namespace {
 
 constexpr std::size_t waiting_lookups_max = 4096;
 
+// A lookup may cost a handshake with each holder. When all calls are slow, as in the launch of a
+// large job, those handshakes would slow them further. So the root takes the lookups beyond these.
+constexpr int lookups_at_once_max = 8;
+
 // A node that is cut off fails to reach every holder. This limit keeps it from trying all nodes.
 constexpr std::size_t holders_told_max = 4 * holders_per_rank;
 
@@ -34,6 +38,9 @@ std::uint32_t Directory::publish(Rank rank, Instant now) {
 
 void Directory::ask_holders(Rank rank, Duration spacing, Instant now) {
   if (!take_turn(holders_asked_at_, rank, spacing, now)) return;
+  if (budget_full_at_ > now + (lookups_at_once_max - 1) * timeouts::holder_lookup_interval)
+    return ask_root(rank, spacing, now);
+  budget_full_at_ = std::max(budget_full_at_, now) + timeouts::holder_lookup_interval;
   const Location known = locations_.of(rank);
   const auto worth_asking = [&](NodeId node) { return node != known.node && usable(node, now); };
   for (const NodeId holder : holders_of(rank, node_count_, worth_asking)) {

@@ -51,6 +51,7 @@ class Directory {
   std::map<Rank, Instant> holders_asked_at_;  // the last lookup; erased by news of the rank
   std::map<Rank, Instant> root_asked_at_;     // likewise
 
+  Instant budget_full_at_;       // each lookup with the holders moves it on; it never falls
   bool retired_ = false;         // from retire() to rejoin(); the next two are then empty
   std::set<NodeId> publishers_;  // the nodes that use this node as a holder
   // Lookups that have no answer yet, by rank and asker: at most waiting_lookups_max.

@@ -38,8 +38,10 @@ TEST_F(Dialing, ASilentNodeStartsALookupWithTheHoldersAndThenTheRoot) {
 TEST_F(Dialing, ACallParkedAtANodeThatDiesSilentlyRecovers) {
   const Call parked = dial();
   router.on_connected(parked.serial, now);
-  EXPECT_THAT(receivers_of<Lookup>(wait(1s)), SizeIs(3));
-  router.on_message(3, Found{{remote_rank, {9, 1}}}, now);
+  const Actions lookups = wait(1s);
+  EXPECT_THAT(only<AskRoot>(lookups), SizeIs(1));
+  EXPECT_THAT(only<Send>(lookups), IsEmpty());
+  router.on_root_answer(remote_rank, {.location = {9, 1}}, now);
   const Actions actions = router.take_actions();
   EXPECT_EQ(only<HangUp>(actions).at(0).attempt, parked.serial);
   EXPECT_EQ(only<Place>(actions).at(0).call.callee.location.node, 9U);
@@ -145,6 +147,25 @@ TEST_F(Dialing, ACrowdOfSlowCallsCostsNoLookupUntilOneIsLeftBehind) {
   for (const Place& place : std::span(calls).subspan(1))
     router.on_welcome(place.call.serial, 0, now);
   router.tick(now);
+  EXPECT_THAT(only<AskRoot>(router.take_actions()), SizeIs(1));
+}
+
+TEST_F(Dialing, ManySlowConnectsCallOnFewHoldersAndAllReachTheRoot) {
+  for (Rank peer = 100; peer < 200; ++peer) router.dial(local_rank, {peer, {}}, now);
+  const Actions first = wait(1s);
+  EXPECT_LE(receivers_of<Lookup>(first).size(), 27U);
+  std::set<Rank> asked;
+  for (const AskRoot& ask : only<AskRoot>(first)) asked.insert(ask.rank);
+  EXPECT_THAT(asked, SizeIs(100));
+  EXPECT_THAT(receivers_of<Lookup>(wait(1min)).size(),
+              testing::AllOf(testing::Ge(170U), testing::Le(183U)));
+}
+
+TEST_F(Dialing, AnAgentThatRunsLateLooksUpOnlyAfterSomeTurns) {
+  dial();
+  for (int turn = 0; turn < 3; ++turn) router.tick(now += 200ms);
+  EXPECT_THAT(router.take_actions(), IsEmpty());
+  router.tick(now += 200ms);
   EXPECT_THAT(receivers_of<Lookup>(router.take_actions()), SizeIs(3));
 }
 
