@@ -96,6 +96,7 @@ verify: everything
 	$(simulate) cuts 0 400
 	$(simulate) regressions 0 50
 	$(simulate) scale 512 129
+	$(simulate) root 131072 1024
 	$(simulate) storms 0 6 1000
 
 verify-long: everything

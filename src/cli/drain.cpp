@@ -28,8 +28,9 @@ struct DrainOptions : MoveArguments {
 bool all_ranks_are_elsewhere(const move::ClusterView& known, NodeId node) {
   std::set<Rank> found;
   for (const auto& [report, in_touch] : known.nodes) {
-    for (const protocol::RankReport& rank : report.ranks) {
-      if (rank.exited || (in_touch && report.node != node)) found.insert(rank.rank);
+    for (const protocol::RankSpan& span : report.ranks) {
+      if (span.exited || (in_touch && report.node != node))
+        std::ranges::copy(span.ranks(), std::inserter(found, found.end()));
     }
     if (!in_touch) continue;
     for (const protocol::MoveReport& move : report.moves) {
@@ -44,7 +45,7 @@ bool all_ranks_are_elsewhere(const move::ClusterView& known, NodeId node) {
 bool is_drained_already(const Contact& contact, NodeId node, Instant limit, Error& silence) {
   const auto known = fetch_cluster_view(contact, limit);
   if (!known || !all_ranks_are_elsewhere(*known, node)) return false;
-  const protocol::NodeReport& report = known->nodes.at(node).report;
+  const protocol::NodeSummary& report = known->nodes.at(node).report;
   if (report.cordon == protocol::Cordon::open && report.ranks.empty())
     silence.message += "; it has no ranks, but takes some if it comes back: drain it again then";
   return report.cordon == protocol::Cordon::drained;

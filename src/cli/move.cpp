@@ -16,15 +16,19 @@ constexpr int searches_max = 200;
 
 struct HostedRank {
   NodeId node = 0;
-  protocol::RankReport report;
+  Epoch epoch = 0;
+  bool exited = false;
 };
 
 std::map<Rank, HostedRank> locate_ranks(std::span<const protocol::NodeView> nodes) {
   std::map<Rank, HostedRank> ranks;
   for (NodeId node = 0; node < nodes.size(); ++node) {
-    for (const protocol::RankReport& report : nodes[node].report.ranks) {
-      const auto [known, is_new] = ranks.try_emplace(report.rank, HostedRank{node, report});
-      if (known->second.report.epoch < report.epoch) known->second = {node, report};
+    for (const protocol::RankSpan& span : nodes[node].report.ranks) {
+      const HostedRank here{node, span.epoch, span.exited};
+      for (const Rank rank : span.ranks()) {
+        HostedRank& known = ranks.try_emplace(rank, here).first->second;
+        if (known.epoch < here.epoch) known = here;
+      }
     }
   }
   return ranks;
@@ -43,7 +47,7 @@ Result<> ask_sources(const Contact& contact, std::set<Rank>& ranks,
   std::map<NodeId, move::Order> orders;
   for (const auto& [rank, where] : locate_ranks(known.nodes)) {
     if (ranks.erase(rank) == 0) continue;
-    if (where.report.exited) {
+    if (where.exited) {
       summary.add_failure(fmt::format("rank {} has exited", rank));
       continue;
     }

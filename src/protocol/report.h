@@ -122,12 +122,6 @@ struct NodeReport {
   bool operator==(const NodeReport&) const = default;
 };
 
-// The last report of a node, and whether the node is still in touch with the tree.
-struct NodeView {
-  NodeReport report;
-  bool in_touch = false;
-};
-
 // Why the job is over. If there are several, the first one counts.
 struct JobExit {
   std::int32_t exit_status = 0;

@@ -143,7 +143,7 @@ void Agent::locate(Rank rank, std::function<void(const tree::RankView&)> done) {
 
 void Agent::request_cluster_view(std::function<void(const std::vector<NodeView>&)> done) {
   questions_[tree.ask(tree::ClusterViewQuery{}, stage.now())] = [done](const auto& content) {
-    done(std::get<tree::Overview>(content).nodes);
+    done(std::get<std::vector<NodeView>>(content));
   };
 }
 

@@ -23,6 +23,9 @@ bool try_regressions(std::uint64_t first_seed, std::uint64_t count);
 // Counts the control messages of one drain, in a job of this size and in one of 128 ranks.
 bool compare_scale(std::uint32_t rank_count, std::uint32_t node_count);
 
+// Prints the root's work in a job of this size, and checks the size of a view.
+bool measure_root(std::uint32_t rank_count, std::uint32_t node_count);
+
 // Each storm runs on that many nodes, and on an eighth of them.
 bool run_storms(std::uint64_t first_seed, std::uint64_t count, std::uint32_t node_count);
 bool replay_storm(std::uint64_t seed, std::uint32_t node_count);

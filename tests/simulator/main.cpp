@@ -16,6 +16,7 @@ constexpr std::string_view usage = R"(usage: simulate seeds FIRST COUNT [THREADS
        simulate storms FIRST COUNT NODES    (NODES is 256 or more)
        simulate replay-storm SEED NODES
        simulate scale RANKS NODES    (RANKS is a power of two, 128 or more)
+       simulate root RANKS NODES
 )";
 
 }  // namespace
@@ -39,6 +40,7 @@ int main(int argc, char** argv) {
   if (asks("storms", 3)) return run_storms(numbers[0], numbers[1], numbers[2]) ? 0 : 1;
   if (asks("replay-storm", 2)) return replay_storm(numbers[0], numbers[1]) ? 0 : 1;
   if (asks("scale", 2)) return compare_scale(numbers[0], numbers[1]) ? 0 : 1;
+  if (asks("root", 2)) return measure_root(numbers[0], numbers[1]) ? 0 : 1;
   fmt::print(stderr, "{}", usage);
   return 2;
 }

@@ -155,9 +155,9 @@ SCRIPTED_BUGS = [
 # These lose no rank by themselves, so only the promises of storms.cpp show them.
 STORM_BUGS = [
     ("the root forgets what it has promised", "src/protocol/placement/placer.cpp",
-     "place(spec, request, nodes, promised)", "place(spec, request, nodes)"),
+     "place(spec, request, nodes, promised, *share_)", "place(spec, request, nodes)"),
     ("a move counts only once its destination reports it", "src/protocol/placement/rooms.cpp",
-     "if (in_touch && move.source == report.node) enter(move);", ""),
+     "if (in_touch && move.source == report.node) moves.push_back(move);", ""),
     ("a destination that is drained counts as a failure", "src/protocol/drain/attempts.cpp",
      "if (!lacked_room(policy)) {", "{"),
     ("a deadline allows no oversubscription", "src/protocol/drain/placing.cpp",

@@ -61,13 +61,11 @@ CpuClaim claim_listed(const CpuPlace& place) {
 }  // namespace
 
 CpuClaim claim_cpus(const protocol::JobSpec& spec, const CpuTopology& topology, Rank rank,
-                    ClaimFor purpose) {
+                    const protocol::Seat& seat, ClaimFor purpose) {
   const protocol::Binding& binding = spec.part_of(rank).binding;
   if (binding.kind == Kind::none) return {};
-  const std::vector<Rank> local = spec.first_ranks_on(spec.first_nodes[rank]);
-  const std::size_t local_rank = std::ranges::find(local, rank) - local.begin();
-  const std::size_t own = binding.kind == Kind::core_lists ? rank : local_rank;
-  std::vector<CpuPlace> places = find_cpu_places(binding, topology, local.size());
+  const std::size_t own = binding.kind == Kind::core_lists ? rank : seat.local_rank;
+  std::vector<CpuPlace> places = find_cpu_places(binding, topology, seat.neighbours.size());
   // A smaller node can still bind a few of a large node's ranks.
   if (places.empty() && purpose == ClaimFor::move && binding.kind == Kind::by_level) {
     places = find_cpu_places(binding, topology, 1);

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "agent/hosting/cpu_topology.h"
-#include "protocol/job_spec.h"
+#include "protocol/seating.h"
 
 namespace ferry::agent {
 
@@ -22,6 +22,6 @@ enum class ClaimFor : std::uint8_t { launch, move };
 // A rank gets the place that its launcher gave it on its first node, or else the next that is free.
 // Where none is, it is better off unbound than sharing one.
 CpuClaim claim_cpus(const protocol::JobSpec& spec, const CpuTopology& topology, Rank rank,
-                    ClaimFor purpose);
+                    const protocol::Seat& seat, ClaimFor purpose);
 
 }  // namespace ferry::agent

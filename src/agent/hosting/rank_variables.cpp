@@ -4,7 +4,6 @@
 
 #include <algorithm>
 #include <map>
-#include <set>
 
 #include "base/agent_socket.h"
 #include "base/text.h"
@@ -29,12 +28,6 @@ std::optional<std::string_view> find_value(const protocol::Part& part, std::stri
   return std::nullopt;
 }
 
-// Among the nodes that start with ranks.
-std::size_t index_of_node(const protocol::JobSpec& spec, NodeId node) {
-  const std::set<NodeId> nodes(spec.first_nodes.begin(), spec.first_nodes.end());
-  return std::distance(nodes.begin(), nodes.find(node));
-}
-
 // A container's image has its programs and libraries in directories that the launcher has not seen.
 void add_search_paths_of_agent(const protocol::Part& part, Values& values) {
   for (const char* name : {"PATH", "LD_LIBRARY_PATH"}) {
@@ -48,10 +41,8 @@ void add_search_paths_of_agent(const protocol::Part& part, Values& values) {
   }
 }
 
-Values values_for(const protocol::JobSpec& spec, Rank rank) {
+Values values_for(const protocol::JobSpec& spec, Rank rank, const protocol::Seat& seat) {
   const NodeId node = spec.first_nodes[rank];
-  const std::vector<Rank> local = spec.first_ranks_on(node);
-  const auto local_rank = std::ranges::find(local, rank) - local.begin();
   const protocol::Part& part = spec.part_of(rank);
   Values values;
   if (!spec.agents.prefix.empty()) add_search_paths_of_agent(part, values);
@@ -63,23 +54,24 @@ Values values_for(const protocol::JobSpec& spec, Rank rank) {
   set(values, {protocol::size_variable, "OMPI_COMM_WORLD_SIZE", "OMPI_UNIVERSE_SIZE", "PMI_SIZE"},
       spec.rank_count());
   set(values, {"OMPI_COMM_WORLD_LOCAL_RANK", "OMPI_COMM_WORLD_NODE_RANK", "MPI_LOCALRANKID"},
-      local_rank);
-  set(values, {"OMPI_COMM_WORLD_LOCAL_SIZE", "MPI_LOCALNRANKS"}, local.size());
+      seat.local_rank);
+  set(values, {"OMPI_COMM_WORLD_LOCAL_SIZE", "MPI_LOCALNRANKS"}, seat.neighbours.size());
   // Scripts and libraries conclude from the rest that they run under Slurm.
   if (!find_value(part, "SLURM_JOB_ID") && !find_value(part, "SLURM_NTASKS")) return values;
   set(values, {"SLURM_PROCID"}, rank);
-  set(values, {"SLURM_LOCALID"}, local_rank);
-  set(values, {"SLURM_NODEID"}, index_of_node(spec, node));
+  set(values, {"SLURM_LOCALID"}, seat.local_rank);
+  set(values, {"SLURM_NODEID"}, seat.host_index);
   set(values, {"SLURM_NTASKS", "SLURM_NPROCS"}, spec.rank_count());
-  set(values, {"SLURM_GTIDS"}, fmt::format("{}", fmt::join(local, ",")));
+  set(values, {"SLURM_GTIDS"}, fmt::format("{}", fmt::join(seat.neighbours, ",")));
   set(values, {"SLURMD_NODENAME"}, spec.nodes[node].name);
   return values;
 }
 
 }  // namespace
 
-std::vector<std::string> environment_of(const protocol::JobSpec& spec, Rank rank) {
-  const Values values = values_for(spec, rank);
+std::vector<std::string> environment_of(const protocol::JobSpec& spec, Rank rank,
+                                        const protocol::Seat& seat) {
+  const Values values = values_for(spec, rank, seat);
   std::vector<std::string> environment = spec.part_of(rank).environment;
   std::erase_if(environment, [&](std::string_view entry) {
     return values.contains(entry.substr(0, entry.find('=')));

@@ -47,26 +47,15 @@ void report_binding(const std::string& rank, const CpuClaim& claim, const Fd& er
   (void)write_all(errors.get(), as_bytes(fmt::format("ferry: {} {}\n", rank, state)));
 }
 
-image::keeper::Seat seat_of(const protocol::JobSpec& spec, Rank rank) {
-  image::keeper::Seat seat;
-  std::vector<std::uint32_t> ranks_on_node(spec.node_count());
-  for (Rank other = 0; other < spec.rank_count(); ++other) {
-    const NodeId node = spec.first_nodes[other];
-    seat.neighbours = std::max(seat.neighbours, ++ranks_on_node.at(node));
-    if (std::pair(node, other) < std::pair(spec.first_nodes[rank], rank)) ++seat.index;
-  }
-  return seat;
-}
-
-image::Launch launch_for(const protocol::JobSpec& spec, Rank rank) {
+image::Launch launch_for(const protocol::JobSpec& spec, Rank rank, const protocol::Seat& seat) {
   return {.arguments = spec.program_of(rank).arguments,
-          .environment = environment_of(spec, rank),
+          .environment = environment_of(spec, rank, seat),
           .working_directory = spec.part_of(rank).working_directory,
           .umask = spec.part_of(rank).umask,
           .job = spec.id,
           .index = rank,
           .count = spec.rank_count(),
-          .seat = seat_of(spec, rank),
+          .seat = image::keeper::Seat{seat.index, seat.most_neighbours},
           .movable = !spec.native};
 }
 
@@ -76,6 +65,7 @@ Ranks::Ranks(Context& context, Output& output, Handlers handlers)
     : context_(context),
       output_(output),
       handlers_(std::move(handlers)),
+      seating_(context.spec),
       topology_(read_cpu_topology()),
       next_start_(context.loop),
       next_signal_(context.loop),
@@ -111,8 +101,8 @@ void Ranks::start_some() {
 
 Result<> Ranks::start(Rank rank) {
   auto [host_resources, host_ends] = FERRY_TRY(make_host_resources(rank, ClaimFor::launch));
-  auto process =
-      FERRY_TRY(image::Process::start(launch_for(context_.spec, rank), std::move(host_resources)));
+  auto process = FERRY_TRY(image::Process::start(launch_for(context_.spec, rank, seating_.of(rank)),
+                                                 std::move(host_resources)));
   log_info("rank {}: started as pid {}", rank, process->pid());
   adopt({.rank = rank}, std::move(process), std::move(host_ends));
   return {};
@@ -121,7 +111,7 @@ Result<> Ranks::start(Rank rank) {
 Result<std::pair<image::HostResources, HostEnds>> Ranks::make_host_resources(Rank rank,
                                                                              ClaimFor purpose) {
   auto [agent_end, rank_end] = FERRY_TRY(make_socket_pair(SOCK_SEQPACKET));
-  CpuClaim claim = claim_cpus(context_.spec, topology_, rank, purpose);
+  CpuClaim claim = claim_cpus(context_.spec, topology_, rank, seating_.of(rank), purpose);
   HostEnds host_ends{.socket = std::move(agent_end),
                      .socket_of_rank = Fd(fcntl(rank_end.get(), F_DUPFD_CLOEXEC, 0)),
                      .cpus = std::move(claim.token)};

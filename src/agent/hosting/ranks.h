@@ -115,6 +115,7 @@ class Ranks {
   std::map<Rank, std::unique_ptr<Cleanup>> cleanups_;
   std::uint64_t departures_ = 0;
   std::deque<Rank> unstarted_;
+  protocol::Seating seating_;
   CpuTopology topology_;
   net::Timer next_start_;
   Instant grace_ends_at_;

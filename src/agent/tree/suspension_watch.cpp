@@ -28,13 +28,13 @@ std::vector<std::string> suspensions_arguments() {
 // A new root may lack a node's report. But the names of the allocations that `ferry watch` requests
 // begin like that of the job's step.
 bool lists_suspension(std::string_view output, const protocol::JobSpec& spec,
-                      std::span<const protocol::NodeView> nodes) {
+                      std::span<const protocol::NodeStatus> nodes) {
   return std::ranges::any_of(split(output, "\n"), [&](std::string_view line) {
     const std::vector<std::string_view> words = split(line, " ");
     if (words.size() < 2) return false;
     if (words[0] == spec.agents.allocation || words[1].starts_with(spec.agents.step_name))
       return true;
-    return std::ranges::any_of(nodes, [&](const protocol::NodeView& node) {
+    return std::ranges::any_of(nodes, [&](const protocol::NodeStatus& node) {
       return parse_number<std::uint32_t>(words[0]) == node.report.allocation;
     });
   });

@@ -12,7 +12,7 @@ Duration suspension_poll_interval(const protocol::JobSpec& spec);
 // The command that lists the user's suspended allocations, and whether it has named one of the job.
 std::vector<std::string> suspensions_arguments();
 bool lists_suspension(std::string_view output, const protocol::JobSpec& spec,
-                      std::span<const protocol::NodeView> nodes);
+                      std::span<const protocol::NodeStatus> nodes);
 
 class SuspensionWatch {
  public:

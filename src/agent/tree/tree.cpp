@@ -89,7 +89,7 @@ void Tree::leave(net::Task done) {
 
 void Tree::request_cluster_view(std::function<void(std::vector<protocol::NodeView>)> done) {
   ask(tree::ClusterViewQuery{}, [done](const tree::Answer::Content& content) {
-    if (const auto* overview = std::get_if<tree::Overview>(&content)) done(overview->nodes);
+    if (const auto* nodes = std::get_if<std::vector<protocol::NodeView>>(&content)) done(*nodes);
   });
 }
 
@@ -127,7 +127,7 @@ void Tree::collect_status(std::function<void(const protocol::StatusReply&)> done
     const protocol::StatusReply reply{*overview, true};
     must_wait(reply) ? collect_status(done, limit) : done(reply);
   };
-  const auto id = ask(tree::ClusterViewQuery{true}, hear);
+  const auto id = ask(tree::StatusQuery{}, hear);
   timer->every(timeouts::status_from_root, [=, this] {
     const protocol::StatusReply guess{membership_->guess_overview(), false};
     if (must_wait(guess)) return;
@@ -142,7 +142,7 @@ bool Tree::may_be_mistaken(const protocol::StatusReply& reply) const {
   const tree::Overview& overview = reply.overview;
   if (!overview.facts.launched || overview.facts.ending) return false;
   if (!reply.from_root) {
-    return std::ranges::any_of(overview.nodes, [](const protocol::NodeView& node) {
+    return std::ranges::any_of(overview.nodes, [](const protocol::NodeStatus& node) {
       return !node.in_touch && node.report.cordon != protocol::Cordon::drained;
     });
   }

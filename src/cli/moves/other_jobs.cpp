@@ -75,7 +75,7 @@ std::vector<const Contact*> those_that_answer(const std::vector<const Contact*>&
 // No report says on which node such a rank has left its files.
 bool has_exited_rank(const move::ClusterView& view) {
   return std::ranges::any_of(view.nodes, [](const protocol::NodeView& node) {
-    return std::ranges::any_of(node.report.ranks, &protocol::RankReport::exited);
+    return std::ranges::any_of(node.report.ranks, &protocol::RankSpan::exited);
   });
 }
 
@@ -87,7 +87,7 @@ Result<std::string> why_it_needs(const SharedNode& shared, Instant limit) {
   if (!reason.empty()) return fmt::format("job {} needs it: {}", job.name, reason);
   if (shared.is_silent) limit = std::min(limit, Clock::now() + timeouts::agent_ping);
   const move::ClusterView view = FERRY_TRY(fetch_cluster_view(job, limit));
-  const protocol::NodeReport& report = view.nodes[shared.theirs].report;
+  const protocol::NodeSummary& report = view.nodes[shared.theirs].report;
   if (report.cordon == protocol::Cordon::drained) return "";
   if (report.ranks.empty() && report.moves.empty()) {
     if (report.cordon == protocol::Cordon::open && !has_exited_rank(view)) return "";

@@ -46,7 +46,7 @@ struct Node {
   protocol::DrainEstimate drain;
 };
 
-std::string_view node_state(const protocol::NodeView& view, bool has_ranks, bool launched) {
+std::string_view node_state(const protocol::NodeStatus& view, bool has_ranks, bool launched) {
   if (view.report.cordon == Cordon::drained && !has_ranks) return "drained";
   if (!view.in_touch) return launched || view.report.incarnation != 0 ? "lost" : "starting";
   if (view.report.cordon != Cordon::open) return "draining";
@@ -71,7 +71,7 @@ std::vector<Node> describe_nodes(const agent::Contact& job, const Overview& over
 // Each move as its source reports it.
 std::vector<protocol::MoveReport> moves_under_way(const Overview& overview) {
   std::vector<protocol::MoveReport> moves;
-  for (const protocol::NodeView& view : overview.nodes) {
+  for (const protocol::NodeStatus& view : overview.nodes) {
     std::ranges::copy_if(view.report.moves, std::back_inserter(moves), [&](const auto& move) {
       return view.in_touch && move.source == view.report.node &&
              move.destination < overview.nodes.size();
@@ -186,7 +186,7 @@ std::string suspect_lines(const agent::Contact& job, const Overview& overview) {
   return text;
 }
 
-bool has_stopped_draining(const protocol::NodeView& view) {
+bool has_stopped_draining(const protocol::NodeStatus& view) {
   return view.in_touch && view.report.cordon == Cordon::draining && !view.report.drain_under_way;
 }
 
@@ -218,7 +218,7 @@ std::string must_stay_on_lines(const agent::Contact& job, const Overview& overvi
 
 std::map<Rank, std::string> find_obstacles(const Overview& overview) {
   std::map<Rank, std::string> obstacles;
-  for (const protocol::NodeView& view : overview.nodes) {
+  for (const protocol::NodeStatus& view : overview.nodes) {
     for (const protocol::RankReport& rank : view.report.ranks) {
       if (view.in_touch && !rank.exited && !rank.obstacle.empty())
         obstacles[rank.rank] = rank.obstacle;
@@ -242,7 +242,7 @@ std::string obstacle_lines(const Overview& overview) {
 
 std::map<Rank, std::string> find_rdma_ports(const Overview& overview) {
   std::map<Rank, std::string> ports;
-  for (const protocol::NodeView& view : overview.nodes) {
+  for (const protocol::NodeStatus& view : overview.nodes) {
     for (const protocol::RankReport& rank : view.report.ranks) {
       if (view.in_touch && !rank.exited && !rank.rdma_port.empty())
         ports[rank.rank] = rank.rdma_port;
@@ -287,16 +287,16 @@ Json stores_as_json(const protocol::NodeReport& report) {
 }
 
 std::string parting_line(const agent::Contact& job, const Overview& overview) {
-  const std::string text = describe_need_to_part(job.nodes, overview.nodes);
+  const std::string text = describe_need_to_part(job.nodes, summarize(overview.nodes));
   return text.empty() ? "" : text + "\n";
 }
 
 Json nodes_as_json(const agent::Contact& job, const Overview& overview) {
   Json list = Json::array();
   const std::vector<NodeId> need_parting =
-      protocol::placement::find_nodes_that_need_parting(overview.nodes);
+      protocol::placement::find_nodes_that_need_parting(summarize(overview.nodes));
   for (const Node& node : describe_nodes(job, overview)) {
-    const protocol::NodeView& view = overview.nodes[list.size()];
+    const protocol::NodeStatus& view = overview.nodes[list.size()];
     list.push_back({{"name", node.name},
                     {"state", node.state},
                     {"pid", view.report.pid},

@@ -4,7 +4,7 @@
 #include <span>
 
 #include "cli/reach.h"
-#include "protocol/report.h"
+#include "protocol/view.h"
 
 namespace ferry::cli {
 

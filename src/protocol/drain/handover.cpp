@@ -53,7 +53,7 @@ std::optional<NodeId> choose_exited_rank_host(std::span<const NodeView> nodes, N
   std::vector<NodeId> hosts;
   for (NodeId node = 0; node < nodes.size(); ++node) {
     const auto& [report, in_touch] = nodes[node];
-    const bool busy = job_has_ended || !std::ranges::all_of(report.ranks, &RankReport::exited);
+    const bool busy = job_has_ended || report.running() > 0;
     if (node != self && in_touch && busy && report.cordon == Cordon::open) hosts.push_back(node);
   }
   if (hosts.empty()) return std::nullopt;
@@ -64,7 +64,7 @@ bool are_all_hosts_closed(std::span<const NodeView> nodes) {
   bool has_host = false;
   for (const auto& [report, in_touch] : nodes) {
     if (!report.moves.empty()) return false;
-    if (std::ranges::all_of(report.ranks, &RankReport::exited)) continue;
+    if (report.running() == 0) continue;
     if (!in_touch || report.cordon == Cordon::open || report.drain_under_way) return false;
     has_host = true;
   }

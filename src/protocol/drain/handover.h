@@ -4,7 +4,7 @@
 
 #include <span>
 
-#include "protocol/report.h"
+#include "protocol/view.h"
 
 namespace ferry::protocol::drain {
 

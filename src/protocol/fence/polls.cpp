@@ -8,11 +8,10 @@ NodeList node_list_of(std::span<const NodeView> nodes) {
   NodeList node_list;
   std::set<NodeId> destinations;
   for (const auto& [report, in_touch] : nodes) {
-    for (const RankReport& rank : report.ranks) {
-      if (rank.exited) node_list.exited.push_back(rank.rank);
+    for (const RankSpan& span : report.ranks) {
+      if (span.exited) std::ranges::copy(span.ranks(), std::back_inserter(node_list.exited));
     }
-    const bool has_ranks = std::ranges::count(report.ranks, false, &RankReport::exited) > 0;
-    if (has_ranks) node_list.hosts.push_back(report.node);
+    if (report.running() > 0) node_list.hosts.push_back(report.node);
     for (const MoveReport& move : report.moves) destinations.insert(move.destination);
   }
   node_list.destinations.assign(destinations.begin(), destinations.end());

@@ -12,7 +12,7 @@
 #include "base/timeouts/moves.h"
 #include "protocol/fence/messages.h"
 #include "protocol/move/timing.h"
-#include "protocol/report.h"
+#include "protocol/view.h"
 
 namespace ferry::protocol::fence {
 

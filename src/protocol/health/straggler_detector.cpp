@@ -18,8 +18,7 @@ constexpr std::uint64_t stride = 1'000'003;
 
 bool is_spare(const NodeView& node, std::uint32_t slots) {
   return node.in_touch && node.report.cordon == Cordon::open && node.report.moves.empty() &&
-         node.report.free_slots >= slots &&
-         std::ranges::all_of(node.report.ranks, &RankReport::exited);
+         node.report.free_slots >= slots && node.report.running() == 0;
 }
 
 }  // namespace

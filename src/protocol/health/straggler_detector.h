@@ -11,7 +11,7 @@
 #include "protocol/health/diagnosis.h"
 #include "protocol/health/job_extremes.h"
 #include "protocol/health/link_check.h"
-#include "protocol/report.h"
+#include "protocol/view.h"
 
 namespace ferry::protocol::health {
 

@@ -7,7 +7,7 @@
 #include "base/bytes.h"
 #include "base/declared_directories.h"
 #include "protocol/move/outcome.h"
-#include "protocol/report.h"
+#include "protocol/view.h"
 
 namespace ferry::protocol::move {
 

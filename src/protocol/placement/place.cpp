@@ -42,13 +42,12 @@ bool fits(Ranks ranks, const Room& room, const Terms& terms) {
 class Chooser {
  public:
   Chooser(const JobSpec& spec, const Request& request, std::span<const NodeView> nodes,
-          std::span<const MoveReport> promised)
+          std::span<const MoveReport> promised, std::size_t share)
       : spec_(spec),
         request_(request),
         nodes_(nodes),
-        share_(spec.most_ranks_at_launch()),
-        whereabouts_(find_whereabouts(spec, nodes)),
-        rooms_(find_rooms(request, nodes, whereabouts_, promised)) {}
+        share_(share),
+        rooms_(find_rooms(request, nodes, promised)) {}
 
   void add(const LeavingGroup& group);
   Placement finish() &&;
@@ -84,7 +83,6 @@ class Chooser {
   const Request& request_;
   const std::span<const NodeView> nodes_;
   const std::size_t share_;
-  const Whereabouts whereabouts_;
   std::vector<Room> rooms_;  // by rising node, less what placement_ takes
   Placement placement_;
 };
@@ -159,11 +157,10 @@ void Chooser::add(const LeavingGroup& group) {
   std::vector<Rank> ranks;
   ranks.reserve(group.ranks.size());
   for (const LeavingRank& each : group.ranks) ranks.push_back(each.rank);
-  const Terms terms{
-      .may_part = request_.may_part,
-      .needs_same_disks = group.leaves_some_behind ||
-                          is_scattered(spec_, ranks, request_.source, nodes_, whereabouts_),
-      .has_store = group.has_store};
+  const Terms terms{.may_part = request_.may_part,
+                    .needs_same_disks = group.leaves_some_behind ||
+                                        is_scattered(spec_, ranks, request_.source, nodes_),
+                    .has_store = group.has_store};
   const bool is_elsewhere = terms.needs_same_disks && !group.leaves_some_behind;
   add(group.ranks, terms, is_elsewhere ? Lack::scattered : Lack::parting);
 }
@@ -230,14 +227,18 @@ bool is_sound(const JobSpec& spec, const Request& request, std::span<const NodeV
 
 }  // namespace
 
+Placement place(const JobSpec& spec, const Request& request, std::span<const NodeView> nodes) {
+  return place(spec, request, nodes, {}, spec.most_ranks_at_launch());
+}
+
 // The largest groups are the hardest to place, so they choose first.
 Placement place(const JobSpec& spec, const Request& request, std::span<const NodeView> nodes,
-                std::span<const MoveReport> promised) {
+                std::span<const MoveReport> promised, std::size_t share) {
   if (!is_sound(spec, request, nodes)) return {};
   std::vector<LeavingGroup> groups = request.groups;
   std::ranges::stable_sort(groups, std::greater(),
                            [](const LeavingGroup& group) { return group.ranks.size(); });
-  Chooser chooser(spec, request, nodes, promised);
+  Chooser chooser(spec, request, nodes, promised, share);
   for (const LeavingGroup& group : groups) chooser.add(group);
   return std::move(chooser).finish();
 }
@@ -257,7 +258,7 @@ std::vector<NodeId> find_nodes_that_need_parting(std::span<const NodeView> nodes
   std::vector<NodeId> found;
   for (const auto& [source, in_touch] : nodes) {
     if (!in_touch || source.largest_group < 2) continue;
-    const bool has_store = std::ranges::any_of(source.ranks, &RankReport::has_store);
+    const bool has_store = std::ranges::any_of(source.ranks, &RankSpan::has_store);
     std::uint64_t all = 0;
     std::uint64_t on_same_disks = 0;
     std::uint32_t most = 0;

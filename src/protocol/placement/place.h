@@ -11,9 +11,13 @@
 
 namespace ferry::protocol::placement {
 
-// `nodes` is indexed by NodeId. `promised` are moves that may be in no report yet.
+// `nodes` is indexed by NodeId.
+Placement place(const JobSpec& spec, const Request& request, std::span<const NodeView> nodes);
+
+// For the root. `promised` are moves that may be in no report yet. `share` is the spec's
+// most_ranks_at_launch(), which takes too long to count for each request.
 Placement place(const JobSpec& spec, const Request& request, std::span<const NodeView> nodes,
-                std::span<const MoveReport> promised = {});
+                std::span<const MoveReport> promised, std::size_t share);
 
 // Returns a few nodes, in the order in which to invite them. If there are too few, the launcher is
 // added.

@@ -29,7 +29,7 @@ std::vector<MoveReport> moves_of(const Request& request, const Placement& placem
 Placement Placer::answer(const JobSpec& spec, const Request& request,
                          std::span<const NodeView> nodes, Instant now) {
   std::erase_if(promises_, [&](const Promise& promise) {
-    const NodeReport& report = nodes[promise.source].report;
+    const NodeSummary& report = nodes[promise.source].report;
     return now >= promise.until || (report.incarnation == promise.ticket.incarnation &&
                                     report.placements_taken >= promise.ticket.serial);
   });
@@ -39,7 +39,8 @@ Placement Placer::answer(const JobSpec& spec, const Request& request,
       return promise.placement;
     promised.insert(promised.end(), promise.moves.begin(), promise.moves.end());
   }
-  Placement placement = place(spec, request, nodes, promised);
+  if (!share_) share_ = spec.most_ranks_at_launch();
+  Placement placement = place(spec, request, nodes, promised, *share_);
   // The command tells each dry run what those before it have planned.
   if (request.dry_run || placement.placed.empty()) return placement;
   promises_.push_back({request.source, request.ticket, placement, moves_of(request, placement),

@@ -24,7 +24,8 @@ class Placer {
     Instant until;                  // in case the source is lost
   };
 
-  std::vector<Promise> promises_;  // oldest first; at most one for each ticket
+  std::vector<Promise> promises_;     // oldest first; at most one for each ticket
+  std::optional<std::size_t> share_;  // see place(); set by the first request
 };
 
 }  // namespace ferry::protocol::placement

@@ -9,31 +9,53 @@ namespace {
 
 using MovesByRank = std::map<Rank, MoveReport>;
 
-// By destination. A source reports a move, and the root promises it, before it is booked.
-std::map<NodeId, MovesByRank> find_departures(std::span<const NodeView> nodes,
-                                              const Whereabouts& whereabouts,
-                                              std::span<const MoveReport> promised) {
-  MovesByRank latest;
-  const auto enter = [&](const MoveReport& move) {
-    if (move.rank < whereabouts.size() && whereabouts[move.rank] == move.source)
-      latest[move.rank] = move;
-  };
-  for (const auto& [report, in_touch] : nodes) {
-    for (const MoveReport& move : report.moves) {
-      if (in_touch && move.source == report.node) enter(move);
+// Where a rank was last seen. The last report of a lost node may name ranks that have left it.
+struct Sighting {
+  Epoch epoch = 0;
+  std::optional<NodeId> host;  // nothing if the rank has exited or is unknown
+};
+using Whereabouts = std::map<Rank, Sighting>;
+
+// Fills in those ranks that are in the map.
+void find_whereabouts(Whereabouts& whereabouts, std::span<const NodeView> nodes) {
+  for (NodeId node = 0; node < nodes.size(); ++node) {
+    for (const RankSpan& span : nodes[node].report.ranks) {
+      for (auto each = whereabouts.lower_bound(span.first);
+           each != whereabouts.end() && each->first <= span.last(); ++each) {
+        if (span.contains(each->first) && span.epoch >= each->second.epoch)
+          each->second = {span.epoch, span.exited ? std::nullopt : std::optional(node)};
+      }
     }
   }
-  std::ranges::for_each(promised, enter);
+}
+
+// By destination. A source reports a move, and the root promises it, before it is booked.
+std::map<NodeId, MovesByRank> find_departures(std::span<const NodeView> nodes,
+                                              std::span<const MoveReport> promised) {
+  std::vector<MoveReport> moves;
+  for (const auto& [report, in_touch] : nodes) {
+    for (const MoveReport& move : report.moves) {
+      if (in_touch && move.source == report.node) moves.push_back(move);
+    }
+  }
+  moves.insert(moves.end(), promised.begin(), promised.end());
+  Whereabouts whereabouts;
+  for (const MoveReport& move : moves) whereabouts.try_emplace(move.rank);
+  find_whereabouts(whereabouts, nodes);
+  MovesByRank latest;
+  for (const MoveReport& move : moves) {
+    if (whereabouts.at(move.rank).host == move.source) latest[move.rank] = move;
+  }
   std::map<NodeId, MovesByRank> by_destination;
   for (const auto& [rank, move] : latest) by_destination[move.destination][rank] = move;
   return by_destination;
 }
 
 // The report's free slots and memory are those that are left beside its own list of arrivals.
-Room describe(const NodeReport& report, MovesByRank unbooked, NodeId source,
+Room describe(const NodeSummary& report, MovesByRank unbooked, NodeId source,
               const std::map<Rank, std::uint64_t>& asking) {
   Room room{report.node, report.free_slots, report.free_memory_bytes};
-  room.load = std::ranges::count(report.ranks, false, &RankReport::exited);
+  room.load = report.running();
   for (const MoveReport& move : report.moves) {
     if (move.destination != report.node) continue;
     unbooked.erase(move.rank);
@@ -69,33 +91,20 @@ void Room::take(std::uint64_t rank_bytes) {
   load += 1;
 }
 
-Whereabouts find_whereabouts(const JobSpec& spec, std::span<const NodeView> nodes) {
-  Whereabouts whereabouts(spec.rank_count());
-  std::vector<Epoch> epochs(spec.rank_count());
-  for (NodeId node = 0; node < nodes.size(); ++node) {
-    for (const RankReport& rank : nodes[node].report.ranks) {
-      if (rank.rank >= epochs.size() || rank.epoch < epochs[rank.rank]) continue;
-      epochs[rank.rank] = rank.epoch;
-      whereabouts[rank.rank] = rank.exited ? std::nullopt : std::optional(node);
-    }
-  }
-  return whereabouts;
-}
-
 std::vector<Room> find_rooms(const Request& request, std::span<const NodeView> nodes,
-                             const Whereabouts& whereabouts, std::span<const MoveReport> promised) {
+                             std::span<const MoveReport> promised) {
   std::map<Rank, std::uint64_t> asking;
   for (const LeavingGroup& group : request.groups) {
     for (const LeavingRank& each : group.ranks) asking[each.rank] = each.memory_bytes;
   }
   const std::set<NodeId> only(request.only.begin(), request.only.end());
   const std::set<NodeId> draining(request.assumed.draining.begin(), request.assumed.draining.end());
-  std::map<NodeId, MovesByRank> departures = find_departures(nodes, whereabouts, promised);
+  std::map<NodeId, MovesByRank> departures = find_departures(nodes, promised);
   std::vector<Room> rooms;
   for (NodeId node = 0; node < nodes.size(); ++node) {
     if (node == request.source || !is_open(nodes[node]) || draining.contains(node)) continue;
     if (!only.empty() && !only.contains(node)) continue;
-    const NodeReport& report = nodes[node].report;
+    const NodeSummary& report = nodes[node].report;
     const auto arriving = departures.find(node);
     Room room = describe(report, arriving != departures.end() ? arriving->second : MovesByRank(),
                          request.source, asking);
@@ -107,16 +116,29 @@ std::vector<Room> find_rooms(const Request& request, std::span<const NodeView> n
   return rooms;
 }
 
+// Only the nodes on the source's disks are searched, and those are all on one machine.
 bool is_scattered(const JobSpec& spec, std::span<const Rank> ranks, NodeId source,
-                  std::span<const NodeView> nodes, const Whereabouts& whereabouts) {
-  const auto& residents = nodes[source].report.ranks;
-  const auto own = std::ranges::find(residents, ranks.front(), &RankReport::rank);
-  if (own != residents.end() && own->has_store) return false;
+                  std::span<const NodeView> nodes) {
+  const auto is_in_store = [&](const RankSpan& span) {
+    return span.has_store && span.contains(ranks.front());
+  };
+  if (std::ranges::any_of(nodes[source].report.ranks, is_in_store)) return false;
   const NodeId home = spec.first_nodes.at(ranks.front());
-  return std::ranges::any_of(spec.first_ranks_on(home), [&](Rank other) {
-    const std::optional<NodeId> host = whereabouts[other];
-    return host && std::ranges::count(ranks, other) == 0 &&
-           share_every_disk(nodes[*host].report.disks, nodes[source].report.disks);
+  const auto shares_disks = [&](const NodeView& node) {
+    return share_every_disk(node.report.disks, nodes[source].report.disks);
+  };
+  Whereabouts others;
+  for (const NodeView& node : nodes | std::views::filter(shares_disks)) {
+    for (const RankSpan& span : node.report.ranks) {
+      for (const Rank rank : span.ranks()) {
+        if (rank < spec.rank_count() && spec.first_nodes[rank] == home) others.try_emplace(rank);
+      }
+    }
+  }
+  for (const Rank rank : ranks) others.erase(rank);
+  find_whereabouts(others, nodes);
+  return std::ranges::any_of(others | std::views::values, [&](const Sighting& seen) {
+    return seen.host && shares_disks(nodes[*seen.host]);
   });
 }
 

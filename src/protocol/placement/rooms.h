@@ -20,19 +20,15 @@ struct Room {
   void take(std::uint64_t rank_bytes);
 };
 
-// The node on which each rank was last seen to run. Nothing for one that has exited or is unknown.
-using Whereabouts = std::vector<std::optional<NodeId>>;
-Whereabouts find_whereabouts(const JobSpec& spec, std::span<const NodeView> nodes);
-
 // `promised` are moves that may be in no report yet. Earlier moves of the request's ranks are over,
 // so their room counts as free.
 std::vector<Room> find_rooms(const Request& request, std::span<const NodeView> nodes,
-                             const Whereabouts& whereabouts, std::span<const MoveReport> promised);
+                             std::span<const MoveReport> promised);
 
 // Whether `ranks`, which began on one node, would leave others of that node behind on the source's
 // disks. Parting from those that run on other disks has been accepted before.
 bool is_scattered(const JobSpec& spec, std::span<const Rank> ranks, NodeId source,
-                  std::span<const NodeView> nodes, const Whereabouts& whereabouts);
+                  std::span<const NodeView> nodes);
 
 inline bool is_open(const NodeView& node) {
   return node.in_touch && node.report.cordon == Cordon::open;

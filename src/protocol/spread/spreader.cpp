@@ -12,10 +12,10 @@ namespace ferry::protocol::spread {
 namespace {
 
 // The ranks that run on the node, or are on their way there.
-std::vector<Rank> residents_of(const NodeReport& report) {
+std::vector<Rank> residents_of(const NodeSummary& report) {
   std::vector<Rank> ranks;
-  for (const RankReport& rank : report.ranks) {
-    if (!rank.exited) ranks.push_back(rank.rank);
+  for (const RankSpan& span : report.ranks) {
+    if (!span.exited) std::ranges::copy(span.ranks(), std::back_inserter(ranks));
   }
   for (const MoveReport& move : report.moves) {
     if (move.destination == report.node) ranks.push_back(move.rank);
@@ -82,14 +82,14 @@ void Spreader::on_cluster_view(std::span<const NodeView> nodes, const NodeState&
 
 bool Spreader::has_room(const NodeView& view, std::size_t count, std::size_t running,
                         Instant now) const {
-  const NodeReport& report = view.report;
+  const NodeSummary& report = view.report;
   if (!view.in_touch || report.node == self_ || report.node >= spec_.node_count()) return false;
   const auto failure = failures_.find(report.node);
   if (failure != failures_.end() && failure->second.incarnation == report.incarnation &&
       now < failure->second.until)
     return false;
   const std::size_t afterwards = residents_of(report).size() + count;
-  return report.cordon == Cordon::open && report.suspicion.empty() && report.free_slots >= count &&
+  return report.cordon == Cordon::open && !report.is_suspect && report.free_slots >= count &&
          (afterwards <= share_of(report.node) || afterwards < running);
 }
 
@@ -102,15 +102,14 @@ const NodeView* Spreader::choose(std::span<const NodeView> nodes, std::span<cons
   const auto is_of_group = [&](Rank rank) {
     return rank < spec_.rank_count() && spec_.first_nodes[rank] == first_node;
   };
-  const auto cost = [&](const NodeReport& report) {
+  const auto cost = [&](const NodeSummary& report) {
     const std::vector<Rank> residents = residents_of(report);
     return std::tuple(std::max(residents.size() + group.size(), most_at_launch_),
                       std::ranges::none_of(residents, is_of_group), residents.empty(),
                       (report.node + spec_.node_count() - first_node) % spec_.node_count());
   };
   const bool needs_same_disks = !may_part_groups(spec_, spec_.accepted) &&
-                                placement::is_scattered(spec_, group, self_, nodes,
-                                                        placement::find_whereabouts(spec_, nodes));
+                                placement::is_scattered(spec_, group, self_, nodes);
   const NodeView* best = nullptr;
   for (const NodeView& view : nodes) {
     if (needs_same_disks && !share_every_disk(view.report.disks, nodes[self_].report.disks))
@@ -123,7 +122,7 @@ const NodeView* Spreader::choose(std::span<const NodeView> nodes, std::span<cons
 }
 
 void Spreader::propose(const NodeView& view, std::vector<Rank> group, bool is_calm, Instant now) {
-  const NodeReport& report = view.report;
+  const NodeSummary& report = view.report;
   if (!is_calm || !candidate_ || candidate_->incarnation != report.incarnation)
     candidate_ = {report.node, report.incarnation, now};
   next_view_ = now + timeouts::spread_view_interval_min;

@@ -14,7 +14,7 @@
 #include <variant>
 
 #include "protocol/job_spec.h"
-#include "protocol/report.h"
+#include "protocol/view.h"
 
 namespace ferry::protocol::spread {
 

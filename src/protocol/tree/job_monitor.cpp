@@ -69,14 +69,10 @@ std::optional<JobExit> JobMonitor::job_exit_on_exits() const {
   const auto& entries = rank_table_.entries();
   if (rank_table_.exited() == entries.size())
     return job_exit_on_failures(spec_, entries).value_or(JobExit{});
-  if (rank_table_.exited() == 0) return std::nullopt;
+  if (!rank_table_.has_rank_waiting_for_exited()) return std::nullopt;
 
   const auto exited_early = std::ranges::min_element(
       entries, {}, [](const auto& e) { return std::pair(!e.view.exited, e.programs); });
-  const auto waits = [&](const auto& e) {
-    return e.view.stage == RankStage::initialized && e.programs > exited_early->programs;
-  };
-  if (std::ranges::none_of(entries, waits)) return std::nullopt;
   if (auto job_exit = job_exit_on_failures(spec_, entries)) return job_exit;
   return JobExit{1, fmt::format("rank {} on {} exited without calling MPI_Init, in which other "
                                 "ranks wait for it",
@@ -86,22 +82,19 @@ std::optional<JobExit> JobMonitor::job_exit_on_exits() const {
 
 Duration JobMonitor::longest_missing(bool launched) const {
   Duration longest{};
-  if (rank_table_.complete()) return longest;
-  for (const RankTable::Entry& entry : rank_table_.entries()) {
-    if (entry.view.accounted) continue;
-    const Duration allowance = launched || entry.host ? 0s : timing_.launch - timing_.loss;
-    longest = std::max(longest, now_ - entry.missing_since - allowance);
+  for (const auto& [absence, count] : rank_table_.absences()) {
+    const Duration allowance = launched || absence.host ? 0s : timing_.launch - timing_.loss;
+    longest = std::max(longest, now_ - absence.since - allowance);
   }
   return longest;
 }
 
 bool JobMonitor::loss_is_certain() const {
-  if (rank_table_.complete()) return false;
   Instant first_missed = never;
-  for (const RankTable::Entry& entry : rank_table_.entries()) {
-    if (entry.view.accounted || entry.in_doubt) continue;
-    if (!is_host_dead(entry) || entry.claimed) return false;
-    first_missed = std::min(first_missed, entry.missing_since);
+  for (const auto& [absence, count] : rank_table_.absences()) {
+    if (absence.in_doubt) continue;
+    if (!is_host_dead(absence.node, absence.host) || absence.claimed) return false;
+    first_missed = std::min(first_missed, absence.since);
   }
   if (first_missed == never) return false;
   // A node that was lost long before the first rank went missing cannot have received that rank.
@@ -113,16 +106,14 @@ bool JobMonitor::loss_is_certain() const {
 
 // An old report does not count, since the rank may have moved long before its node died.
 bool JobMonitor::has_lost_rank_to_death() const {
-  if (rank_table_.complete()) return false;
-  return std::ranges::any_of(rank_table_.entries(), [this](const RankTable::Entry& entry) {
-    if (entry.view.accounted || !entry.host || entry.in_doubt || entry.claimed) return false;
-    if (now_ - entry.missing_since < timing_.brief_loss || !is_host_dead(entry)) return false;
-    if (entry.moving && !is_dead(entry.move->destination) &&
-        !table_.in_touch(entry.move->destination))
-      return false;
-    const NodeTable::Row* row = table_.find({entry.view.location.node, *entry.host});
+  return std::ranges::any_of(rank_table_.absences(), [this](const auto& counted) {
+    const auto& [node, host, since, in_doubt, claimed, destination] = counted.first;
+    if (!host || in_doubt || claimed) return false;
+    if (now_ - since < timing_.brief_loss || !is_host_dead(node, host)) return false;
+    if (destination && !is_dead(*destination) && !table_.in_touch(*destination)) return false;
+    const NodeTable::Row* row = table_.find({node, *host});
     const auto known_at = row != nullptr ? table_.last_known(*row) : std::nullopt;
-    return known_at && *known_at + timing_.brief_loss > entry.missing_since;
+    return known_at && *known_at + timing_.brief_loss > since;
   });
 }
 
@@ -172,7 +163,7 @@ std::string JobMonitor::describe_loss(NodeId node, const std::vector<Rank>& rank
 std::string JobMonitor::describe_fate(const RankTable::Entry& entry) const {
   if (departures_.proof_for(entry.view.location.node) == Finding::down)
     return "Slurm has set it down";
-  if (is_host_dead(entry)) return "its agent died";
+  if (is_host_dead(entry.view.location.node, entry.host)) return "its agent died";
   const bool has_waited = longest_missing(true) >= timing_.loss;
   return has_waited ? fmt::format("silent for over {:g} s", to_seconds(timing_.timeout)) : "silent";
 }
@@ -281,9 +272,8 @@ bool JobMonitor::is_dead(Identity identity) const {
   return death != deaths_.end() && (row == nullptr || death->second == identity.incarnation);
 }
 
-bool JobMonitor::is_host_dead(const RankTable::Entry& entry) const {
-  const NodeId node = entry.view.location.node;
-  return entry.host ? is_dead(Identity{node, *entry.host}) : is_dead(node);
+bool JobMonitor::is_host_dead(NodeId node, std::optional<Incarnation> host) const {
+  return host ? is_dead(Identity{node, *host}) : is_dead(node);
 }
 
 bool JobMonitor::is_dead(NodeId node) const {

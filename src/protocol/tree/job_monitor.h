@@ -56,7 +56,7 @@ class JobMonitor {
  private:
   bool is_dead(Identity identity) const;
   bool is_dead(NodeId node) const;
-  bool is_host_dead(const RankTable::Entry& entry) const;
+  bool is_host_dead(NodeId node, std::optional<Incarnation> host) const;
   bool is_expected(NodeId node) const;
   bool is_silent_with_output(NodeId node) const;
   std::string describe_fate(const RankTable::Entry& entry) const;

@@ -6,8 +6,8 @@
 #include "protocol/health/job_extremes.h"
 #include "protocol/history/event_history.h"
 #include "protocol/placement/request.h"
-#include "protocol/report.h"
 #include "protocol/tree/signal_log.h"
+#include "protocol/view.h"
 
 namespace ferry::protocol::tree {
 
@@ -135,9 +135,8 @@ struct Offer {
 
 // ---- Questions to the root.
 
-struct ClusterViewQuery {
-  bool with_roll_call = false;
-};
+struct ClusterViewQuery {};  // answered by a NodeView for each node
+struct StatusQuery {};       // answered by an Overview, after a roll call
 struct Locate {
   Rank rank = 0;
 };
@@ -162,7 +161,7 @@ struct RankView {
 };
 
 struct Overview {
-  std::vector<NodeView> nodes;  // a node that has never reported has incarnation 0
+  std::vector<NodeStatus> nodes;  // a node that has never reported has incarnation 0
   std::vector<RankView> ranks;
   Facts facts;
   NodeId root = 0;
@@ -176,14 +175,16 @@ using Route = std::vector<NodeId>;
 constexpr std::size_t route_hops_max = 256;
 
 struct Question {
-  using Subject = std::variant<ClusterViewQuery, Locate, Confirm, StallQuery, placement::Request>;
+  using Subject =
+      std::variant<ClusterViewQuery, Locate, Confirm, StallQuery, placement::Request, StatusQuery>;
   Route route;
   std::uint64_t id = 0;
   Subject subject;
 };
 
 struct Answer {
-  using Content = std::variant<Overview, RankView, Confirmed, StallReadiness, placement::Placement>;
+  using Content = std::variant<Overview, RankView, Confirmed, StallReadiness, placement::Placement,
+                               std::vector<NodeView>>;
   Route route;
   std::uint64_t id = 0;
   Content content;

@@ -49,6 +49,7 @@ NodeTable::Row& NodeTable::learn(const Record& record, Instant now) {
   Row& row = place->second;
   if (is_new || record.version > row.record.version) {
     row.record = record;
+    row.summary = summarize(record.report);
     row.record.in_touch = !row.vouchers.empty();
     row.stamp = ++sequence_;
   }
@@ -123,6 +124,17 @@ const NodeTable::Row* NodeTable::latest_incarnation(NodeId node) const {
 bool NodeTable::in_touch(NodeId node) const {
   const Row* row = latest_incarnation(node);
   return row != nullptr && row->record.in_touch;
+}
+
+std::vector<NodeView> NodeTable::views(NodeId node_count) const {
+  std::vector<NodeView> views;
+  views.reserve(node_count);
+  for (NodeId node = 0; node < node_count; ++node) {
+    const Row* row = latest_incarnation(node);
+    views.push_back(row != nullptr ? NodeView{row->summary, row->record.in_touch}
+                                   : NodeView{.report = {.node = node}});
+  }
+  return views;
 }
 
 bool NodeTable::hosts_ranks() const {

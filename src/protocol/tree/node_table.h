@@ -19,6 +19,7 @@ class NodeTable {
     Instant lost_at;                  // when in_touch last changed, or else when the row was added
     bool in_touch_with_root = false;  // the root's last copy of its table had it in touch
     bool was_in_touch = false;        // it has had a voucher
+    NodeSummary summary;              // of record.report
   };
 
   // Takes changes from a child, or from the member itself. Returns whether in_touch changed in any
@@ -51,6 +52,7 @@ class NodeTable {
   const Row* find(Identity identity) const;
   const Row* latest_incarnation(NodeId node) const;
   bool in_touch(NodeId node) const;
+  std::vector<NodeView> views(NodeId node_count) const;  // incarnation 0 if it has never reported
 
   // Whether any node in touch certainly runs a rank. A rank that is arriving or in a vote does not
   // count.

@@ -210,17 +210,17 @@ void RootRole::name_absentees() {
 
 void RootRole::hold(Question question) {
   if (held_.size() >= held_questions_max) return;
-  const auto* query = std::get_if<ClusterViewQuery>(&question.subject);
-  if (query != nullptr && query->with_roll_call) call_roll();
+  if (std::holds_alternative<StatusQuery>(question.subject)) call_roll();
   held_.push_back({std::move(question), state_.now});
 }
 
 std::vector<Answer> RootRole::take_answers() {
   std::vector<Answer> answers;
   std::erase_if(held_, [&](const Held& held) {
-    const auto content = try_to_answer(held);
-    if (content) answers.push_back({held.question.route, held.question.id, *content});
-    return content || state_.now - held.since >= state_.timing.answer;
+    auto content = try_to_answer(held);
+    if (!content) return state_.now - held.since >= state_.timing.answer;
+    answers.push_back({held.question.route, held.question.id, std::move(*content)});
+    return true;
   });
   return answers;
 }
@@ -234,13 +234,18 @@ std::optional<Answer::Content> RootRole::try_to_answer(const Held& held) {
                          (!with_roll_call || children_.roll_call_answered());
     return !is_calm && state_.now - held.since < state_.timing.answer;
   };
-  const auto cluster_view = [&](const ClusterViewQuery& asked) -> Content {
-    if (must_wait(asked.with_roll_call)) return std::nullopt;
+  const auto cluster_view = [&](ClusterViewQuery) -> Content {
+    if (must_wait(false)) return std::nullopt;
+    return state_.table.views(state_.spec.node_count());
+  };
+  const auto status = [&](StatusQuery) -> Content {
+    if (must_wait(true)) return std::nullopt;
     return state_.overview(rank_table);
   };
   const auto place = [&](const placement::Request& asked) -> Content {
     if (must_wait(false)) return std::nullopt;
-    return placer_.answer(state_.spec, asked, rank_table.overview(state_.table).nodes, state_.now);
+    return placer_.answer(state_.spec, asked, state_.table.views(state_.spec.node_count()),
+                          state_.now);
   };
   const auto locate = [&](const Locate& asked) -> Content {
     if (asked.rank >= state_.spec.rank_count() || !rank_table.entries()[asked.rank].host)
@@ -261,7 +266,8 @@ std::optional<Answer::Content> RootRole::try_to_answer(const Held& held) {
     if (!is_final && state_.now - held.since < state_.timing.answer) return std::nullopt;
     return readiness;
   };
-  return std::visit(Overloaded{cluster_view, locate, confirm, stall, place}, held.question.subject);
+  return std::visit(Overloaded{cluster_view, status, locate, confirm, stall, place},
+                    held.question.subject);
 }
 
 }  // namespace ferry::protocol::tree

@@ -46,7 +46,7 @@ TEST(Handover, StartsAnewAfterItIsUndone) {
 }
 
 TEST(Handover, OffersAnExitedRankToOneBusyOpenNodeAfterAnother) {
-  const NodeView busy{{.ranks = {RankReport{}}}, true};
+  const NodeView busy{{.ranks = {RankSpan{}}}, true};
   std::vector nodes{busy, busy, NodeView{{}, true}, busy, busy, busy};
   nodes[3].in_touch = false;
   nodes[4].report.cordon = Cordon::draining;
@@ -60,7 +60,7 @@ TEST(Handover, OffersAnExitedRankToOneBusyOpenNodeAfterAnother) {
 }
 
 TEST(Handover, KnowsWhenOnlyAPersonCanOpenAHostForAnExitedRank) {
-  const NodeView closed{{.cordon = Cordon::draining, .ranks = {RankReport{}}}, true};
+  const NodeView closed{{.cordon = Cordon::draining, .ranks = {RankSpan{}}}, true};
   const NodeView spare{{}, true};
   EXPECT_TRUE(are_all_hosts_closed(std::vector{closed, spare}));
   EXPECT_FALSE(are_all_hosts_closed(std::vector{spare}));

@@ -124,7 +124,7 @@ class Cluster {
     for (const Node& node : nodes) {
       views.push_back({{.cordon = node.drained ? Cordon::drained : Cordon::open,
                         .free_slots = 8,
-                        .ranks = std::vector<RankReport>(node.work > 0 ? 1 : 0)},
+                        .ranks = std::vector<RankSpan>(node.work > 0 ? 1 : 0)},
                        true});
     }
     return views;

@@ -16,12 +16,12 @@ class Placing : public testing::Test {
  protected:
   NodeId add_node(std::uint32_t free_slots, std::size_t ranks = 0, Cordon cordon = Cordon::open) {
     const NodeId id = nodes.size();
-    NodeReport report{.node = id,
-                      .cordon = cordon,
-                      .free_slots = free_slots,
-                      .free_memory_bytes = 1000,
-                      .disks = {.kernel = has_own_disks ? id + 1 : 1},
-                      .largest_group = static_cast<std::uint32_t>(ranks)};
+    NodeSummary report{.node = id,
+                       .cordon = cordon,
+                       .free_slots = free_slots,
+                       .free_memory_bytes = 1000,
+                       .disks = {.kernel = has_own_disks ? id + 1 : 1},
+                       .largest_group = static_cast<std::uint32_t>(ranks)};
     for (; ranks > 0; --ranks) {
       report.ranks.push_back({spec.rank_count()});
       spec.first_nodes.push_back(id);
@@ -34,8 +34,8 @@ class Placing : public testing::Test {
 
   Request drain_of(NodeId source, std::uint64_t rank_bytes = 100) const {
     Request request{.source = source, .ticket = {0, 1}, .groups = {{}}, .all_or_none = true};
-    for (const RankReport& rank : nodes[source].report.ranks)
-      request.groups[0].ranks.push_back({rank.rank, rank_bytes});
+    for (const RankSpan& rank : nodes[source].report.ranks)
+      request.groups[0].ranks.push_back({rank.first, rank_bytes});
     return request;
   }
 

@@ -198,7 +198,7 @@ void World::drain(NodeId node, NodeId destination) {
 Overview World::cluster_view(NodeId asker) {
   Participant& self = participants_[asker];
   self.answer.reset();
-  apply(asker, [](Member& member, Instant now) { member.ask(ClusterViewQuery{true}, now); });
+  apply(asker, [](Member& member, Instant now) { member.ask(StatusQuery{}, now); });
   EXPECT_TRUE(run_until([&] { return self.answer.has_value(); }, timing.timeout));
   return self.answer ? std::get<Overview>(*self.answer) : Overview{};
 }
