@@ -108,7 +108,7 @@ void ObstacleWatch::take(Finding finding) {
   if (!report || report->epoch != finding.epoch || !ranks_.process(finding.rank)) return;
   Finding& last = findings_[finding.rank];
   const std::string& text = finding.obstacle.message;
-  const bool stays = !text.empty() && text == last.obstacle.message;
+  const bool stays = !text.empty() && finding.obstacle == last.obstacle;
   has_new_obstacle_ |= !text.empty() && !stays;
   finding.since = stays ? last.since : Clock::now();
   last = finding;
