@@ -73,7 +73,9 @@ static const Option table[] = {
 static const Option* const table_end = table + sizeof table / sizeof *table;
 
 _Noreturn static void leave(int status) {
-  MPI_Finalize();
+  int has_mpi;
+  MPI_Initialized(&has_mpi);
+  if (has_mpi) MPI_Finalize();
   exit(status);
 }
 
