@@ -118,8 +118,9 @@ int main(int argc, char** argv) {
   refuse_if(options.wander || options.smooth || options.hubs || options.sinks ||
                 options.mostly_small || options.large_bytes || options.threads > 1,
             "it lacks --wander, --smooth, --hubs, --sinks, --mostly-small, --large and --threads");
-  refuse_if(options.neighbours >= (uint64_t)job.size || 2 * options.late_pairs >= (uint64_t)job.size,
-            "it needs more ranks than --neighbours, and than twice --late-pairs");
+  refuse_if(
+      options.neighbours >= (uint64_t)job.size || 2 * options.late_pairs >= (uint64_t)job.size,
+      "it needs more ranks than --neighbours, and than twice --late-pairs");
 
   ranks = allocate(job.size, sizeof *ranks);
   for (int rank = 0; rank < job.size; rank++) {

@@ -95,7 +95,7 @@ void EventHistory::keep(Event event) {
   mark_of(event.origin).latest = event.serial;
   std::visit([this](const auto& content) { totals_.add(content); }, event.content);
   events_.push_back(std::move(event));
-  if (events_.size() <= events_max) return;
+  if (events_.size() <= capacity_) return;
   Mark& mark = mark_of(events_.front().origin);
   mark.forgotten = std::max(mark.forgotten, events_.front().serial);
   events_.pop_front();

@@ -5,6 +5,7 @@
 // the events that its neighbour lacks. Gossip may be lost, late or repeated.
 #pragma once
 
+#include <algorithm>
 #include <deque>
 #include <optional>
 #include <vector>
@@ -31,8 +32,14 @@ struct Gossip {
 
 class EventHistory {
  public:
-  static constexpr std::size_t events_max = 2000;
+  static constexpr std::size_t events_max = 2000;  // in a job of up to as many ranks
   static constexpr std::size_t text_bytes_max = 500;
+
+  // An event that is forgotten before the next heartbeat never reaches the launcher's log. So there
+  // is room for a move of every rank, within a limit on the agents' memory.
+  EventHistory() = default;
+  explicit EventHistory(std::size_t rank_count)
+      : capacity_(std::clamp(rank_count, events_max, 16 * events_max)) {}
 
   void record(Event event);  // assigns the event's serial number
 
@@ -52,7 +59,8 @@ class EventHistory {
   void skip_forgotten(const Mark& theirs);
   void keep(Event event);
 
-  std::deque<Event> events_;  // at most events_max; those of one origin are in order
+  std::size_t capacity_ = events_max;
+  std::deque<Event> events_;  // at most capacity_; those of one origin are in order
   Marks marks_;               // forgotten <= latest, and neither falls
   Totals totals_;             // over every event that was ever in events_
 };

@@ -159,7 +159,7 @@ void Children::drop(NodeId node) {
 void Children::drop_silent() {
   for (auto place = children_.begin(); place != children_.end();) {
     const auto& [node, child] = *place++;
-    if (state_.now - child.heard > state_.timing.silence) drop(NodeId(node));
+    if (state_.patience.runs_out(node, child.heard, state_.now)) drop(NodeId(node));
   }
 }
 

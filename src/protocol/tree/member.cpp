@@ -32,13 +32,14 @@ void Member::tick(Instant now) {
   last_tick_ = now;
   if (released_) return;
   advance(now);
-  if (state_.parent && state_.now - state_.parent->heard > state_.timing.silence) detach();
+  state_.patience.tick(state_.now);
+  if (state_.parent && state_.patience.runs_out(state_.parent->node, state_.parent->heard, state_.now)) detach();
   children_.drop_silent();
   if (state_.now - last_heartbeat_ > state_.timing.heartbeat - state_.timing.hurry / 2) {
     last_heartbeat_ = state_.now;
     search_.on_heartbeat();
     state_.parent ? beat() : state_.sample();
-    questions_.repeat(state_.timing.heartbeat);
+    questions_.repeat(state_.patience.retry_interval());
     state_.table.prune(state_.now - state_.timing.brief_loss);
     if (state_.is_root()) root_.name_absentees();
   }
@@ -49,6 +50,7 @@ void Member::tick(Instant now) {
 void Member::receive(NodeId from, const Message& message, Instant now) {
   if (released_ || from == state_.self.node) return;
   advance(now);
+  state_.patience.on_message(from, state_.now);
   if (!state_.parent) root_.note_sign_of_life(from);
   std::visit([&](const auto& kind) { handle(from, kind); }, message);
   settle();

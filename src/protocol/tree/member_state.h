@@ -7,6 +7,7 @@
 #include <utility>
 
 #include "protocol/tree/actions.h"
+#include "protocol/tree/patience.h"
 #include "protocol/tree/rank_table.h"
 #include "protocol/tree/timing.h"
 
@@ -55,6 +56,7 @@ struct MemberState {
   const Identity self;
   const std::function<Record()> sampler;
   Timing timing{spec.node_timeout};  // follows facts.node_timeout
+  Patience patience{timing};
   std::minstd_rand random{self.incarnation ^ (self.node * 0x9e37'79b9'7f4a'7c15)};
   std::vector<Action> actions;
   Instant now;  // never goes back, and does not advance while the process is paused
@@ -64,7 +66,7 @@ struct MemberState {
   health::JobExtremes own_extremes;                        // the last note_extremes()
   std::map<Rank, std::pair<Location, Instant>> handovers;  // each is kept for timing.rejoin_timeout
   Facts facts;  // only grow: once there is an ending, it is never removed
-  history::EventHistory event_history;
+  history::EventHistory event_history{spec.rank_count()};
 
   // The path leads from the root to this member, and is this member alone if it has no parent.
   RootBroadcast root_broadcast;

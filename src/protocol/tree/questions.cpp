@@ -33,7 +33,8 @@ void Questions::pose_waiting() {
   std::size_t open = 0;
   for (auto& [id, asked] : asked_) {
     if (!asked.posed) pose(id, asked);
-    if (state_.now - asked.last < state_.timing.heartbeat && ++open == open_questions_max) return;
+    if (state_.now - asked.last < state_.patience.retry_interval() && ++open == open_questions_max)
+      return;
   }
 }
 
@@ -42,7 +43,7 @@ void Questions::repeat(Duration older_than) {
     auto& [id, asked] = *place;
     const bool is_repeated = !std::holds_alternative<Locate>(asked.subject);
     if (is_repeated && state_.now - asked.last >= older_than) pose(id, asked);
-    if (is_repeated || state_.now - asked.first < state_.timing.silence) {
+    if (is_repeated || state_.now - asked.first < state_.patience.silence()) {
       ++place;
     } else {
       state_.actions.emplace_back(Answered{id, std::nullopt});

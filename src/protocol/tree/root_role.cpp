@@ -169,9 +169,11 @@ bool RootRole::may_dismiss() const {
 }
 
 // Whether all other agents have gone, and this part of the job has slept through that or has
-// nothing to tell. A launcher that still runs has found it by then.
+// nothing to tell. A launcher that still runs has found it by then. A part with nothing to tell waits
+// for silent agents only as long as it searches for them.
 bool RootRole::has_outlived_the_job() const {
   const bool is_empty = job_monitor_->rank_table().accounted() == 0;
+  if (is_empty && state_.now - state_.ended_at >= state_.timing.rejoin_timeout) return true;
   return (state_.woke_at || is_empty) && state_.now - state_.ended_at >= state_.timing.silence &&
          job_monitor_->rest_is_gone();
 }
@@ -200,7 +202,7 @@ void RootRole::name_absentees() {
   const std::size_t enough = state_.actions.size() + absent_nodes_per_heartbeat;
   for (NodeId step = 0; step < state_.spec.node_count() && state_.actions.size() < enough; ++step) {
     absentee_cursor_ = (absentee_cursor_ + 1) % state_.spec.node_count();
-    if (job_monitor_->silence_of(absentee_cursor_) >= state_.timing.silence) {
+    if (job_monitor_->silence_of(absentee_cursor_) >= state_.patience.silence()) {
       state_.actions.emplace_back(Absent{absentee_cursor_,
                                          state_.table.incarnations_of(absentee_cursor_),
                                          state_.table.replaced().latest()});

@@ -20,8 +20,8 @@ NodeId stride_for(NodeId node_count) {
 }  // namespace
 
 void ParentSearch::run_round() {
-  const bool is_quiet =
-      state_.now - search_.last_round < state_.timing.hurry / 2 && search_.rounds > 0;
+  const Duration pause = is_starved() ? state_.timing.heartbeat : state_.timing.hurry;
+  const bool is_quiet = state_.now - search_.last_round < pause / 2 && search_.rounds > 0;
   if (is_quiet || state_.dismissed_at || state_.has_given_up()) return;
   search_.last_round = state_.now;
   // In a job on two nodes the launcher is the witness of moves, so it keeps connections to the
@@ -50,7 +50,7 @@ bool ParentSearch::wants_to_search() const {
     return state_.root_broadcast.attended
                ? root_.job_monitor().awaits_output_of_silent_node()
                : state_.now - state_.ended_at < state_.timing.rejoin_timeout;
-  return root_.job_monitor().longest_missing(true) >= state_.timing.silence;
+  return root_.job_monitor().longest_missing(true) >= state_.patience.silence();
 }
 
 bool ParentSearch::probe(NodeId node) {
@@ -80,7 +80,7 @@ void ParentSearch::sweep() {
       std::max<std::int64_t>(state_.timing.brief_timeout / state_.timing.heartbeat / 2, 1);
   const auto count =
       std::max<std::uint32_t>(state_.spec.node_count() / rounds + 1, sweep_probes_min);
-  const std::size_t enough = state_.actions.size() + (is_behind_ ? 1 : count);
+  const std::size_t enough = state_.actions.size() + (is_starved() ? 1 : count);
   const NodeId stride = stride_for(state_.spec.node_count());
   for (NodeId step = 0; step < state_.spec.node_count() && state_.actions.size() < enough; ++step) {
     // Orphans start at different nodes, so that they do not probe the same nodes at the same time.

@@ -31,6 +31,7 @@ class ParentSearch {
     std::vector<NodeId> leads;  // the former path to the root
   };
 
+  bool is_starved() const { return is_behind_ || state_.patience.factor() > 1; }
   bool wants_to_search() const;
   bool probe(NodeId node);  // returns false if the node needs no probe
   void probe_at_random();

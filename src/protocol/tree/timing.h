@@ -18,6 +18,9 @@ struct Timing {
   Duration heartbeat;
   // After this much silence, parent and child drop each other. That costs only time.
   Duration silence;
+  // The most by which starved members multiply that: see Patience. A sixteenth of the timeout does
+  // not much delay the end of a job that has lost a node.
+  int patience_max = static_cast<int>(std::clamp<Duration::rep>(timeout / 16 / silence, 1, 16));
 
   // How long a rank may be missing. It exceeds the timeout because a host that returns just in time
   // still has to rejoin the tree.

@@ -87,5 +87,11 @@ TEST_F(EventHistoryTest, EachEventIsLearnedOnceThoughGossipIsLostLateAndRepeated
   expect_quiet();
 }
 
+TEST(EventHistoryOfALargeJob, KeepsAMoveOfEveryRank) {
+  EventHistory history(16'384);
+  for (int count = 0; count < 16'390; ++count) history.record({.origin = 1});
+  EXPECT_EQ(history.count_forgotten(), 6U);
+}
+
 }  // namespace
 }  // namespace ferry::protocol::history
