@@ -4,7 +4,7 @@ import concurrent.futures
 
 import pytest
 
-from harness import SOURCE, example, wait_until
+from harness import BUILD, SOURCE, example, wait_until
 
 
 def value(run, name):
@@ -46,6 +46,17 @@ def test_generator_digest_covers_state_and_messages_but_not_timing(ferry):
 def test_generator_computes_the_same_digest_without_its_state(ferry, settings):
     command = ["-n", 2, example("traffic"), *settings]
     assert ferry.mpirun(*command, "--digest-only").ok().stdout == ferry.mpirun(*command).ok().stdout
+
+
+@pytest.mark.parametrize("settings", [
+    [],
+    ["--neighbours", 6, "--heavy-ranks", 2, "--heavy-state", "2M", "--rewrite", 0.3,
+     "--busy-ranks", 1, "--messages", 2, "--late-pairs", 3, "--alltoall", "--steps", 23],
+])
+def test_serial_loop_gives_the_digest_of_the_generator(ferry, settings):
+    job = ferry.mpirun("-n", 7, example("traffic"), *settings).ok()
+    loop = ferry.execute(BUILD / "bench/traffic-digest", 7, *settings).ok()
+    assert value(loop, "digest") == value(job, "digest")
 
 
 def test_generator_records_every_message(ferry):

@@ -33,7 +33,9 @@ void Member::tick(Instant now) {
   if (released_) return;
   advance(now);
   state_.patience.tick(state_.now);
-  if (state_.parent && state_.patience.runs_out(state_.parent->node, state_.parent->heard, state_.now)) detach();
+  if (state_.parent &&
+      state_.patience.runs_out(state_.parent->node, state_.parent->heard, state_.now))
+    detach();
   children_.drop_silent();
   if (state_.now - last_heartbeat_ > state_.timing.heartbeat - state_.timing.hurry / 2) {
     last_heartbeat_ = state_.now;

@@ -28,7 +28,7 @@ class Patience {
   std::map<NodeId, Instant> dropped_at_;  // each for a brief timeout at most
   int mistakes_ = 0;                      // does not rise once factor() is at its limit
   Instant changed_at_;                    // when a mistake was last counted or forgotten
-  Instant needed_at_;  // when a neighbour was last silent for longer than usual
+  Instant needed_at_;                     // when a neighbour was last silent for longer than usual
 };
 
 }  // namespace ferry::protocol::tree

@@ -169,8 +169,8 @@ bool RootRole::may_dismiss() const {
 }
 
 // Whether all other agents have gone, and this part of the job has slept through that or has
-// nothing to tell. A launcher that still runs has found it by then. A part with nothing to tell waits
-// for silent agents only as long as it searches for them.
+// nothing to tell. A launcher that still runs has found it by then. A part with nothing to tell
+// waits for silent agents only as long as it searches for them.
 bool RootRole::has_outlived_the_job() const {
   const bool is_empty = job_monitor_->rank_table().accounted() == 0;
   if (is_empty && state_.now - state_.ended_at >= state_.timing.rejoin_timeout) return true;
