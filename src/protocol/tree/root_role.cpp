@@ -109,7 +109,14 @@ void RootRole::call_roll() {
 }
 
 std::optional<Ending> RootRole::check_for_loss() {
-  if (death_is_proved() || (!state_.is_leaf() && job_monitor_->has_lost_rank_to_death())) {
+  // Nodes without ranks that were cut off know nothing of the moves since. A launcher would have
+  // left them for a better root within a brief timeout.
+  const Duration brief = state_.timing.brief_loss;
+  const bool is_informed =
+      job_monitor_->time_with_ranks() >= brief ||
+      (state_.root_broadcast.attended && state_.now - state_.launcher_came_at >= brief);
+  if (death_is_proved() ||
+      (!state_.is_leaf() && is_informed && job_monitor_->has_lost_rank_to_death())) {
     // A launcher that every node refuses may be behind a firewall, while the job goes on.
     const bool may_be_shut_out =
         state_.is_launcher() && job_monitor_->departures().rests_on_refusals();

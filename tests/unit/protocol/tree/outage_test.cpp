@@ -102,6 +102,17 @@ TEST(TreeOutage, ANodeThatDiedAfterItsRanksHadLeftEndsNoPartThatIsCutOff) {
   }
 }
 
+TEST(TreeOutage, ASpareThatWasCutOffDoesNotStopTheJobForANodeThatDiedEmpty) {
+  World world({.hosts = {0, 3}, .node_timeout = by_default});
+  world.separate({1});
+  world.run_for(2min);
+  world.drain(3, 2);
+  world.kill(3);
+  world.apply(1, [](Member& member, Instant now) { member.hear_of(3, Finding::left, {}, now); });
+  world.heal();
+  expect_success(world);
+}
+
 TEST(TreeOutage, BriefRefusalsAreNoProof) {
   World world({.node_timeout = by_default});
   world.pause(2);
