@@ -42,7 +42,7 @@ The price: for up to 12 minutes after starvation, a relay that is stopped is giv
 |---|---|---|---|---|
 | Before* | 5 | none in 60 | 47,837 | 201 |
 | The three changes to lookups, and [the root's](views.md) | 5 | 10.2 | 15,091 | 22 |
-| And patience | 5 | FINAL |
+| And patience, beside builds on the same cores | 5 | 13.0 | 15,183 | 31 |
 | Before* | 2 | none in 90 | 14,228 | 95 |
 | The changes to lookups, and the root's* | 2 | 35, but `ferry status` then failed | 16,699 | 46 |
 
