@@ -17,7 +17,9 @@ std::vector<Rank> ranks_named_in(const Record& record) {
 
 template <class Key>
 void add_to(RankTable::Counts<Key>& counts, const Key& key, int change) {
-  if ((counts[key] += change) == 0) counts.erase(key);
+  std::uint32_t& count = counts[key];
+  count += change;
+  if (count == 0) counts.erase(key);
 }
 
 }  // namespace
