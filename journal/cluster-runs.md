@@ -17,7 +17,7 @@ None of these runs has been made yet. [The scripts](../docs/scale.md#on-your-own
 machines, and destroy them by hand. `bench/scale/cluster/node.py` has a verb for each step, and leaves the order to the operator.
 
 An undisturbed twin took a quarter of the last large run. `traffic-digest` computes the digest by one loop instead, after the machines are given back.
-It is written apart from the generator, so it also checks that.
+It is written apart from the generator, so it also checks that. 500 steps of 16,384 ranks take it 10 s.
 
 ## Rehearsals
 
@@ -26,5 +26,5 @@ In network namespaces on six busy cores, with no Open MPI but the archive's. A m
 | Run | Size | Outcome |
 |---|---|---|
 | `heavy` | 32 ranks on 8 machines and 3 spares | Three drains beside raw copies; right digest |
-| `reclaim` | 50 ranks on 15 machines and 5 spares | One notice, then three at once, with one stall each; a lost destination; three machines cut off for 20 s; right digest |
+| `reclaim` | 50 ranks on 15 machines and 5 spares | One notice, then three at once; a lost destination; three machines cut off for 20 s; right digest |
 | `full` | 128 ranks as 4 nodes on 2 machines, and a spare | An all-to-all and two drains; right digest |

@@ -31,7 +31,7 @@ After the node timeout, that would have stopped a job that was making progress.
 | Wait longer when one's own ticks are late | Only reasoned about. An idle leaf is woken in time while its parent is swamped |
 | **Wait longer after a neighbour that was dropped has spoken again** | Kept, as `tree::Patience`. The first such mistake is free, and each further one doubles the wait, up to a sixteenth of the node timeout and 48 s. Searches and repeated questions slow down with it |
 
-The test has 60 members whose messages take up to 10 s. The first version forgot a mistake after a fixed time. It then dropped a slow parent again, and members wrote to
+The test has 60 members whose messages take up to 10 s. Without patience, each wrote to 58 nodes in 20 s. The first version forgot a mistake after a fixed time. It then dropped a slow parent again, and members wrote to
 5.4 nodes in 20 s, where a tree at rest has 2. A mistake is now forgotten only while no neighbour is slow: 2.1.
 
 The price: for up to 12 minutes after starvation, a relay that is stopped is given up later. A node timeout under 96 s leaves no room, and there nothing changes.
