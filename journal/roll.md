@@ -52,3 +52,12 @@ It found one fault of the design, after 2,152 clean seeds. A node that crashed j
 Such an agent now opens by itself when it learns that its step is over, unless somebody else has drained it since.
 
 The simulator's drains and undrains end with their roll. A real one can outlast a run that was taken over by some seconds. That can leave a finished node drained, and has no test.
+
+## With real jobs
+
+`tests/applications/test_rolling_patch.py` rolls LAMMPS on eight nodes and a spare, from Debian's libc6 2.36-9+deb12u14 to u15. It took 148 s under ssh and 155 s under Slurm, side by side on eight busy cores.
+Writing it showed a gap: under Slurm, `ferry attach` started no watch, since the reboot of the launcher's host was thought to end the allocation. A loss of power does not, and no node would have been requested again.
+It now starts one with `--stand-by`, which gives way to the launcher's own.
+
+128 stand-in nodes, 32 at once and each with its agent killed, took 52 s. A view counts only if its roll call is answered within the 300 ms for which the root holds a question.
+A job whose roll calls are always slower would stop its roll after 20 minutes. No larger job was tried.

@@ -127,12 +127,6 @@ inline bool was_last_open(const NodeReport& report) {
   return report.incarnation != 0 && report.cordon == Cordon::open;
 }
 
-// The last report of a node, and whether the node is still in touch with the tree.
-struct NodeView {
-  NodeReport report;
-  bool in_touch = false;
-};
-
 // Why the job is over. If there are several, the first one counts.
 struct JobExit {
   std::int32_t exit_status = 0;

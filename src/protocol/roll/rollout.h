@@ -27,7 +27,8 @@ struct Settings {
 
 // Empty nodes go first, so that each rank moves once, and only to a node that has had its turn.
 // Nodes that are out of touch may never return, so they go after the others, and `last` after them.
-std::vector<NodeId> order_all_nodes(std::span<const NodeView> nodes, const std::set<NodeId>& last);
+std::vector<NodeId> order_all_nodes(std::span<const NodeStatus> nodes,
+                                    const std::set<NodeId>& last);
 
 class Rollout {
  public:
@@ -93,7 +94,7 @@ class Rollout {
   };
 
   bool take_lead(const View& view);
-  void note_step(NodeId id, Node& node, const NodeView& view);
+  void note_step(NodeId id, Node& node, const NodeStatus& view);
   Standing advance(NodeId id, Node& node);
   Standing follow_command(NodeId id, Node& node);
   Standing follow_cut_off(Node& node);
