@@ -152,7 +152,7 @@ void RollSite::offer(const Agent& root, const tree::Absent& absent) {
 void RollSite::ask_for_overview(std::function<void(const Overview&)> done) {
   const AgentPointer& asked = machines_[stage_.dice.below(node_count())].agent;
   apply(asked, [&](tree::Member& member) {
-    asked->questions[member.ask(tree::ClusterViewQuery{true}, stage_.now())] = done;
+    asked->questions[member.ask(tree::StatusQuery{}, stage_.now())] = done;
   });
 }
 

@@ -11,7 +11,7 @@ namespace {
 using ledger::RollStep;
 using Phase = RollStep::Phase;
 
-bool is_spare(const NodeView& view) {
+bool is_spare(const NodeStatus& view) {
   return view.in_touch && view.report.cordon == Cordon::open && view.report.ranks.empty();
 }
 
@@ -30,7 +30,8 @@ RollStep with_phase(RollStep step, Phase phase) {
 
 }  // namespace
 
-std::vector<NodeId> order_all_nodes(std::span<const NodeView> nodes, const std::set<NodeId>& last) {
+std::vector<NodeId> order_all_nodes(std::span<const NodeStatus> nodes,
+                                    const std::set<NodeId>& last) {
   std::vector<NodeId> order(nodes.size());
   std::iota(order.begin(), order.end(), 0);
   std::ranges::stable_sort(order, {}, [&](NodeId node) {
@@ -94,7 +95,7 @@ bool Rollout::take_lead(const View& view) {
 }
 
 // A shutdown ends the agent some time before the boot, so the grace starts anew then.
-void Rollout::note_step(NodeId id, Node& node, const NodeView& view) {
+void Rollout::note_step(NodeId id, Node& node, const NodeStatus& view) {
   if (std::exchange(node.was_in_touch, view.in_touch) && !view.in_touch) node.quiet_since = clock_;
   const RollStep before = std::exchange(node.step, known_.roll_step(id));
   const RollStep& step = node.step;

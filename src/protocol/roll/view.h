@@ -4,7 +4,7 @@
 #include <span>
 
 #include "protocol/ledger/ledger.h"
-#include "protocol/report.h"
+#include "protocol/view.h"
 
 namespace ferry::protocol::roll {
 
@@ -12,7 +12,7 @@ namespace ferry::protocol::roll {
 // for after the machine's last event.
 struct View {
   const ledger::Ledger& ledger;
-  std::span<const NodeView> nodes;
+  std::span<const NodeStatus> nodes;
 };
 
 // One view that has an entry shows that the root has it, and the next takes it to all other nodes.

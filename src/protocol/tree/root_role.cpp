@@ -109,7 +109,14 @@ void RootRole::call_roll() {
 }
 
 std::optional<Ending> RootRole::check_for_loss() {
-  if (death_is_proved() || (!state_.is_leaf() && job_monitor_->has_lost_rank_to_death())) {
+  // Nodes without ranks that were cut off know nothing of the moves since. A launcher would have
+  // left them for a better root within a brief timeout.
+  const Duration brief = state_.timing.brief_loss;
+  const bool is_informed =
+      job_monitor_->time_with_ranks() >= brief ||
+      (state_.root_broadcast.attended && state_.now - state_.launcher_came_at >= brief);
+  if (death_is_proved() ||
+      (!state_.is_leaf() && is_informed && job_monitor_->has_lost_rank_to_death())) {
     // A launcher that every node refuses may be behind a firewall, while the job goes on.
     const bool may_be_shut_out =
         state_.is_launcher() && job_monitor_->departures().rests_on_refusals();
@@ -169,9 +176,11 @@ bool RootRole::may_dismiss() const {
 }
 
 // Whether all other agents have gone, and this part of the job has slept through that or has
-// nothing to tell. A launcher that still runs has found it by then.
+// nothing to tell. A launcher that still runs has found it by then. A part with nothing to tell
+// waits for silent agents only as long as it searches for them.
 bool RootRole::has_outlived_the_job() const {
   const bool is_empty = job_monitor_->rank_table().accounted() == 0;
+  if (is_empty && state_.now - state_.ended_at >= state_.timing.rejoin_timeout) return true;
   return (state_.woke_at || is_empty) && state_.now - state_.ended_at >= state_.timing.silence &&
          job_monitor_->rest_is_gone();
 }
@@ -200,7 +209,7 @@ void RootRole::name_absentees() {
   const std::size_t enough = state_.actions.size() + absent_nodes_per_heartbeat;
   for (NodeId step = 0; step < state_.spec.node_count() && state_.actions.size() < enough; ++step) {
     absentee_cursor_ = (absentee_cursor_ + 1) % state_.spec.node_count();
-    if (job_monitor_->silence_of(absentee_cursor_) >= state_.timing.silence) {
+    if (job_monitor_->silence_of(absentee_cursor_) >= state_.patience.silence()) {
       state_.actions.emplace_back(describe_absence(absentee_cursor_));
     }
   }
@@ -216,17 +225,17 @@ Absent RootRole::describe_absence(NodeId node) const {
 
 void RootRole::hold(Question question) {
   if (held_.size() >= held_questions_max) return;
-  const auto* query = std::get_if<ClusterViewQuery>(&question.subject);
-  if (query != nullptr && query->with_roll_call) call_roll();
+  if (std::holds_alternative<StatusQuery>(question.subject)) call_roll();
   held_.push_back({std::move(question), state_.now});
 }
 
 std::vector<Answer> RootRole::take_answers() {
   std::vector<Answer> answers;
   std::erase_if(held_, [&](const Held& held) {
-    const auto content = try_to_answer(held);
-    if (content) answers.push_back({held.question.route, held.question.id, *content});
-    return content || state_.now - held.since >= state_.timing.answer;
+    auto content = try_to_answer(held);
+    if (!content) return state_.now - held.since >= state_.timing.answer;
+    answers.push_back({held.question.route, held.question.id, std::move(*content)});
+    return true;
   });
   return answers;
 }
@@ -240,16 +249,20 @@ std::optional<Answer::Content> RootRole::try_to_answer(const Held& held) {
                          (!with_roll_call || children_.roll_call_answered());
     return !is_calm && state_.now - held.since < state_.timing.answer;
   };
-  const auto cluster_view = [&](const ClusterViewQuery& asked) -> Content {
-    if (must_wait(asked.with_roll_call)) return std::nullopt;
+  const auto cluster_view = [&](ClusterViewQuery) -> Content {
+    if (must_wait(false)) return std::nullopt;
+    return state_.table.views(state_.spec.node_count());
+  };
+  const auto status = [&](StatusQuery) -> Content {
+    if (must_wait(true)) return std::nullopt;
     Overview overview = state_.overview(rank_table);
-    overview.is_settled =
-        asked.with_roll_call && rank_table.complete() && children_.roll_call_answered();
+    overview.is_settled = rank_table.complete() && children_.roll_call_answered();
     return overview;
   };
   const auto place = [&](const placement::Request& asked) -> Content {
     if (must_wait(false)) return std::nullopt;
-    return placer_.answer(state_.spec, asked, rank_table.overview(state_.table).nodes, state_.now);
+    return placer_.answer(state_.spec, asked, state_.table.views(state_.spec.node_count()),
+                          state_.now);
   };
   const auto locate = [&](const Locate& asked) -> Content {
     if (asked.rank >= state_.spec.rank_count() || !rank_table.entries()[asked.rank].host)
@@ -270,7 +283,8 @@ std::optional<Answer::Content> RootRole::try_to_answer(const Held& held) {
     if (!is_final && state_.now - held.since < state_.timing.answer) return std::nullopt;
     return readiness;
   };
-  return std::visit(Overloaded{cluster_view, locate, confirm, stall, place}, held.question.subject);
+  return std::visit(Overloaded{cluster_view, status, locate, confirm, stall, place},
+                    held.question.subject);
 }
 
 }  // namespace ferry::protocol::tree

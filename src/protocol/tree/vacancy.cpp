@@ -8,8 +8,8 @@
 namespace ferry::protocol::tree {
 namespace {
 
-bool is_destination(NodeId node, std::span<const NodeView> views) {
-  return std::ranges::any_of(views, [&](const NodeView& view) {
+bool is_destination(NodeId node, std::span<const NodeStatus> views) {
+  return std::ranges::any_of(views, [&](const NodeStatus& view) {
     return view.in_touch &&
            std::ranges::count(view.report.moves, node, &MoveReport::destination) > 0;
   });
