@@ -7,6 +7,7 @@
 #include <cstddef>
 #include <string>
 #include <variant>
+#include <vector>
 
 #include "base/time.h"
 #include "protocol/ids.h"
@@ -17,6 +18,7 @@ namespace ferry::protocol {
 constexpr const char* agent_socket_variable = "FERRY_AGENT_FD";
 constexpr const char* rank_variable = "FERRY_RANK";
 constexpr const char* size_variable = "FERRY_SIZE";
+constexpr const char* group_variable = "FERRY_GROUP";  // the lowest rank of its group
 constexpr const char* link_variable = "FERRY_LINK";  // auto, tcp or rdma
 
 // One attempt to give a channel a link. Only the two ranks interpret these numbers.
@@ -91,8 +93,22 @@ struct RdmaState {
 // Asked by a rank that holds its senders back. FreezeAnswer may never come; ask again.
 struct FreezeQuestion {};
 
-using FromRank = std::variant<Initialized, Finalized, Abort, Dial, Flushed, Resumed,
-                              CounterAddresses, RdmaState, FreezeQuestion>;
+// Asks for new memory that ranks of one group share. Each member asks with the same values, and
+// again after every Resume until it has the GroupMemoryAnswer.
+struct AskForGroupMemory {
+  std::uint64_t id = 0;  // random
+  std::uint64_t bytes = 0;
+  std::vector<Rank> members;
+};
+
+// The rank has unmapped that memory, or has never got it.
+struct ReleaseGroupMemory {
+  std::uint64_t id = 0;
+};
+
+using FromRank =
+    std::variant<Initialized, Finalized, Abort, Dial, Flushed, Resumed, CounterAddresses, RdmaState,
+                 FreezeQuestion, AskForGroupMemory, ReleaseGroupMemory>;
 
 // ---- From the agent. Links come as descriptors: a non-blocking stream socket and, for a peer on
 // the same node, an empty memfd after it. The called rank sizes that before it writes its Welcome.
@@ -130,8 +146,15 @@ struct FreezeAnswer {
   bool amid_freezes = false;  // some rank of the job is between its flush and its resume
 };
 
-using ToRank =
-    std::variant<Incoming, Connected, DialFailed, Flush, Resume, CloseForkGate, FreezeAnswer>;
+// Goes to all members at once, when all run on this node and have asked. A memfd comes with it. The
+// rank maps and closes that before it acts on a later Flush.
+struct GroupMemoryAnswer {
+  std::uint64_t id = 0;
+  std::string failure;  // empty if there is a memfd
+};
+
+using ToRank = std::variant<Incoming, Connected, DialFailed, Flush, Resume, CloseForkGate,
+                            FreezeAnswer, GroupMemoryAnswer>;
 
 // What an MPI program has left unread in the socket must not reach the rank's next one.
 struct Addressed {

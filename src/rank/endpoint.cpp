@@ -70,7 +70,7 @@ Fd agent_socket() {
   return Fd(number);
 }
 
-// The end of a rank is not in the replay log.
+// For the calls that are not in the replay log.
 void end_if_twin() {
   if (is_twin()) end_twin(replay::LogState::diverged);
 }
@@ -142,6 +142,9 @@ template <class Run>
 }
 
 }  // namespace
+
+Endpoint::Endpoint(Engine& engine)
+    : engine_(engine), group_(number_from_environment(protocol::group_variable)) {}
 
 Endpoint& Endpoint::instance() {
   static Endpoint endpoint(join_job());
@@ -226,6 +229,18 @@ void Endpoint::note_kept(Rank sender, std::size_t bytes) {
 
 void Endpoint::note_taken(Rank sender, std::size_t bytes) {
   call_unlogged([&] { engine_.note_taken(sender, bytes); });
+}
+
+Result<> Endpoint::map_group_memory(std::uint64_t id, std::span<const Rank> members,
+                                    MutableByteView place) {
+  end_if_twin();
+  return engine_.map_group_memory({id, place.size(), {members.begin(), members.end()}},
+                                  place.data());
+}
+
+void Endpoint::release_group_memory(std::uint64_t id) {
+  end_if_twin();
+  engine_.report(protocol::ReleaseGroupMemory{id});
 }
 
 void Endpoint::finalize(bool may_fail_alone, bool may_die_alone) {

@@ -74,6 +74,7 @@ class Endpoint {
 
   Rank rank() const;
   std::uint32_t size() const;
+  Rank group() const { return group_; }  // the lowest rank of this one's group; see protocol/group.h
 
   // Never fails. The caller may use the buffer again after the completion. On Lane::tagged it waits
   // while the peer is away and too many sends are open.
@@ -110,6 +111,11 @@ class Endpoint {
   void note_kept(Rank sender, std::size_t bytes);
   void note_taken(Rank sender, std::size_t bytes);
 
+  // For GroupMemory. The first replaces the mapping at `place`, and waits until all `members` have
+  // called it. The second must follow it, also after a failure.
+  Result<> map_group_memory(std::uint64_t id, std::span<const Rank> members, MutableByteView place);
+  void release_group_memory(std::uint64_t id);
+
   // Waits until every peer has all that was sent to it, then tells the agent.
   void finalize(bool may_fail_alone, bool may_die_alone);
   // Whether the program's calls to close leave ferry's descriptors open. While they do, it must
@@ -118,8 +124,9 @@ class Endpoint {
   [[noreturn]] void abort_job(int exit_status, std::string_view reason);
 
  private:
-  explicit Endpoint(Engine& engine) : engine_(engine) {}
+  explicit Endpoint(Engine& engine);
   Engine& engine_;
+  const Rank group_;
 };
 
 // The calling thread has returned from MPI_Wait or the like.

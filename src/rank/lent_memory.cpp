@@ -89,7 +89,7 @@ LentMemory::Block LentMemory::allocate(std::size_t bytes) {
   if (mapping == nullptr) return {};
   void* const start = is_kept ? mapping + offset : mapping;
   blocks_[offset] = bytes;
-  replay_control.lent_windows = blocks_.size();
+  ++replay_control.lent_windows;
   has_file_ = true;
   return {{start, [this, offset](void* memory) { release(memory, offset); }}, offset};
 }
@@ -122,7 +122,7 @@ bool LentMemory::grow_file_to(std::uint64_t bytes) {
 void LentMemory::release(void* start, std::uint64_t offset) {
   const Lock lock(mutex_);
   const std::size_t bytes = blocks_.extract(offset).mapped();
-  replay_control.lent_windows = blocks_.size();
+  --replay_control.lent_windows;
   if (offset + bytes <= kept_bytes) {
     std::memset(start, 0, bytes);  // as new pages are
     return;

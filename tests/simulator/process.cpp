@@ -92,6 +92,7 @@ void Process::hear(const ToRank& message, const SocketPointer& socket) {
                  [&](const DialFailed& failure) { channels_.on_dial_failed(failure); },
                  [](const CloseForkGate&) {},
                  [](const FreezeAnswer&) {},
+                 [](const GroupMemoryAnswer&) {},
                  [&](const Flush&) { channels_.on_flush(); },
                  [&](const Resume&) { channels_.on_resume(); },
              },

@@ -8,6 +8,7 @@
 
 #include "base/agent_socket.h"
 #include "base/text.h"
+#include "protocol/group.h"
 #include "protocol/mpi_variables.h"
 #include "protocol/rank_messages.h"
 #include "protocol/topic.h"
@@ -62,6 +63,8 @@ Values values_for(const protocol::JobSpec& spec, Rank rank) {
   set(values, {protocol::rank_variable, "OMPI_COMM_WORLD_RANK", "PMI_RANK"}, rank);
   set(values, {protocol::size_variable, "OMPI_COMM_WORLD_SIZE", "OMPI_UNIVERSE_SIZE", "PMI_SIZE"},
       spec.rank_count());
+  set(values, {protocol::group_variable},
+      protocol::group_of(spec, rank).only.value_or(local.front()));
   set(values, {"OMPI_COMM_WORLD_LOCAL_RANK", "OMPI_COMM_WORLD_NODE_RANK", "MPI_LOCALRANKID"},
       local_rank);
   set(values, {"OMPI_COMM_WORLD_LOCAL_SIZE", "MPI_LOCALNRANKS"}, local.size());

@@ -5,9 +5,11 @@
 //   waiting.cpp  polling, and what a thread does while nothing arrives
 //   service.cpp  the thread that talks to the agent, and serves links while the program computes
 //   unpolled_orders.cpp  that thread's part in one-sided calls
+//   group_memory.cpp     asking the agent for memory that a group shares
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <thread>
 
 #include "rank/engine/agent_line.h"
@@ -45,6 +47,9 @@ class Engine final : protocol::channel::Host {
 
   // Waits until the message is sent to the agent. During a move, that happens only after the move.
   void report(const protocol::FromRank& message);
+
+  // As in Endpoint.
+  Result<> map_group_memory(const protocol::AskForGroupMemory& question, std::byte* place);
 
   // False if the lock is never released, as when a signal handler has interrupted a call and does
   // not return.
@@ -105,6 +110,15 @@ class Engine final : protocol::channel::Host {
   void serve_unpolled_orders(Lock& lock);
   bool try_to_serve_order(Lock& lock, Instant now);
 
+  // group_memory.cpp
+  struct WantedMemory {
+    const protocol::AskForGroupMemory& question;
+    std::byte* place;
+    std::optional<Result<>> outcome;
+  };
+  void take_group_memory(const protocol::GroupMemoryAnswer& answer, std::vector<Fd> descriptors);
+  void ask_again_for_group_memory();
+
   const Rank rank_;
   const std::uint32_t size_;
   Mutex mutex_;
@@ -114,6 +128,7 @@ class Engine final : protocol::channel::Host {
   Mailbox mailbox_;
   Links links_;
   AgentLine agent_;
+  std::map<std::uint64_t, WantedMemory*> wanted_memory_;  // by id; one for each thread that waits
 
   protocol::WaitingClock waiting_clock_;
   Wakeup program_wakeup_;

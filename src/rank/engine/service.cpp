@@ -57,6 +57,9 @@ bool Engine::answer_agent() {
                           [&](FreezeAnswer answer) {
                             backlog_.note_freezes(Clock::now(), answer.amid_freezes);
                           },
+                          [&](const GroupMemoryAnswer& answer) {
+                            take_group_memory(answer, std::move(call->descriptors));
+                          },
                           [&](Flush) { loans_ = Loans::ending; }, [&](Resume) { resume(); }},
                call->message);
     flush_once_loans_have_ended();
@@ -79,6 +82,7 @@ void Engine::resume() {
   if (channels_.is_flushed()) links_.arrive_on_node();
   channels_.on_resume();
   send_counter_addresses();
+  ask_again_for_group_memory();
   fork_gate::open();
   loans_ = Loans::allowed;
 }

@@ -47,19 +47,21 @@ Datatype::Datatype(LayoutPtr own_layout, std::int64_t own_extent, Element own_el
   if (const Run* const block = layout->only_block()) block_offset = block->offset;
 }
 
-Origin::Origin(std::vector<Address> addresses, int own_rank, Region own_region)
+Origin::Origin(std::vector<Address> addresses, int own_rank, Region own_region,
+               std::vector<Region> shared_regions)
     : orders_(std::move(addresses)),
       own_rank_(own_rank),
       own_job_rank_(orders_.address(own_rank).rank),
-      own_region_(own_region) {}
+      own_region_(own_region),
+      shared_regions_(std::move(shared_regions)) {}
 
 // Each visit begins with a fence, as each message and MPI_Win_sync does. So no later access can
 // pass an earlier one's stores, and a flush needs no fence of its own.
 template <class Work>
 bool Origin::visit(int target, Work work) {
-  if (target == own_rank_) {
+  if (target == own_rank_ || !shared_regions_.empty()) {
     std::atomic_thread_fence(std::memory_order_seq_cst);
-    return work(own_region_);
+    return work(target == own_rank_ ? own_region_ : shared_regions_[target]);
   }
   const Address& address = orders_.address(target);
   if (address.lent_at == Address::not_lent) return false;

@@ -47,9 +47,12 @@ struct Access {
 
 class Origin {
  public:
-  Origin(std::vector<Address> addresses, int own_rank, Region own_region);
+  // `shared_regions` has every rank's region if the window is shared memory, and is otherwise empty.
+  Origin(std::vector<Address> addresses, int own_rank, Region own_region,
+         std::vector<Region> shared_regions = {});
 
   int size() const { return orders_.size(); }
+  std::span<const Region> shared_regions() const { return shared_regions_; }
 
   void access(int target, const Access& access);
   void access_piece(int target, const Action& action, const Piece& piece,
@@ -88,6 +91,7 @@ class Origin {
   const int own_rank_;
   const Rank own_job_rank_;
   const Region own_region_;
+  const std::vector<Region> shared_regions_;
 };
 
 }  // namespace ferry::rank::window

@@ -46,6 +46,11 @@ OwnPart::OwnPart(std::shared_ptr<void> memory, std::uint64_t lent_at, std::optio
 OwnPart::OwnPart(void* base, const Bounds& bounds, int ranks)
     : OwnPart(std::make_shared<RegionHeader>(), Address::not_lent, base, bounds, ranks) {}
 
+OwnPart::OwnPart(const std::shared_ptr<void>& memory, Region region, const Bounds& bounds,
+                 int ranks)
+    : OwnPart({memory, region.header}, Address::not_lent, reinterpret_cast<void*>(region.base),
+              bounds, ranks) {}
+
 // Lent memory starts on a page, and can promise no more.
 std::unique_ptr<OwnPart> OwnPart::allocate(const Bounds& bounds, int ranks, std::size_t alignment) {
   constexpr std::size_t page_bytes = 4 * kibibyte;
@@ -67,10 +72,11 @@ OwnPart::~OwnPart() {
   Target::instance().remove(address_.window);
 }
 
-Window::Window(std::unique_ptr<OwnPart> own_part, std::vector<Address> addresses, int own_rank)
+Window::Window(std::unique_ptr<OwnPart> own_part, std::vector<Address> addresses, int own_rank,
+               std::vector<Region> shared_regions)
     : own_part_(std::move(own_part)),
       own_rank_(own_rank),
-      origin_(std::move(addresses), own_rank, own_part_->region()),
+      origin_(std::move(addresses), own_rank, own_part_->region(), std::move(shared_regions)),
       locks_(size()) {}
 
 void Window::close() {

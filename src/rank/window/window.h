@@ -16,6 +16,8 @@ class OwnPart {
   // Of new memory, which is lent to the ranks on the node if possible. Null if there is no memory.
   static std::unique_ptr<OwnPart> allocate(const Bounds& bounds, int ranks,
                                            std::size_t alignment = 1);
+  // Of memory that all the window's ranks share. This makes the header of `region`.
+  OwnPart(const std::shared_ptr<void>& memory, Region region, const Bounds& bounds, int ranks);
   OwnPart(const OwnPart&) = delete;
   ~OwnPart();
 
@@ -36,7 +38,8 @@ class OwnPart {
 class Window {
  public:
   // Every rank must have made its own part.
-  Window(std::unique_ptr<OwnPart> own_part, std::vector<Address> addresses, int own_rank);
+  Window(std::unique_ptr<OwnPart> own_part, std::vector<Address> addresses, int own_rank,
+         std::vector<Region> shared_regions = {});
   void close();  // collective; only the destructor may follow
 
   int size() const { return origin_.size(); }

@@ -36,6 +36,7 @@ constexpr Library mpich{
     .null_type = 0x0c00'0000,
     .null_group = 0x0800'0000,
     .null_info = 0x1c00'0000,
+    .null_communicator = 0x0400'0000,
     .byte_type = 0x4c00'010d,
 };
 
@@ -90,6 +91,7 @@ void describe_open_mpi() {
   library.null_type = from_fortran("PMPI_Type_f2c", 0);
   library.null_group = from_fortran("PMPI_Group_f2c", 0);
   library.null_info = from_fortran("PMPI_Info_f2c", 0);
+  library.null_communicator = from_fortran("PMPI_Comm_f2c", 2);
   library.byte_type = from_fortran("PMPI_Type_f2c", 1);
   for (int number = 1; number <= last_operation; ++number)
     operations[number] = from_fortran("PMPI_Op_f2c", number);
@@ -146,6 +148,14 @@ std::optional<Operation> operation_of(Handle operation) {
       std::find(operations.begin() + 1, operations.end(), library.handle(operation));
   if (found == operations.end()) return std::nullopt;
   return static_cast<Operation>(found - operations.begin());
+}
+
+std::string value_in(Handle info, const char* key) {
+  if (library.handle(info) == library.null_info || library.handle(info) == 0) return "";
+  std::array<char, 32> text{};
+  int is_set = 0;
+  FERRY_MPI(_Info_get, info, key, int{text.size() - 1}, text.data(), &is_set);
+  return text.data();
 }
 
 void hold_progress() {

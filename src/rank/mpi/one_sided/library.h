@@ -4,6 +4,7 @@
 
 #include <cstdint>
 #include <optional>
+#include <string>
 
 #include "rank/symbols.h"
 #include "rank/window/progress.h"
@@ -29,6 +30,8 @@ struct Errors {
   int sync;
 };
 
+constexpr int undefined = -32766;  // MPI_UNDEFINED
+
 struct Library {
   bool is_open_mpi = false;
   Handle handle_mask;
@@ -46,6 +49,7 @@ struct Library {
   Handle null_type = 0;
   Handle null_group = 0;
   Handle null_info = 0;
+  Handle null_communicator = 0;
   Handle byte_type = 0;
 
   Handle handle(Handle raw) const { return raw & handle_mask; }
@@ -63,6 +67,9 @@ inline Library library;
 
 // Nothing if the operation is not predefined.
 std::optional<window::Operation> operation_of(Handle operation);
+
+// Empty if the key is not set. A long value is cut short.
+std::string value_in(Handle info, const char* key);
 
 // Windows make progress through the library, which must be able to while any window lives.
 void hold_progress();

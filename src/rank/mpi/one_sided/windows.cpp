@@ -3,12 +3,12 @@
 
 #include <dlfcn.h>
 
-#include <array>
 #include <bit>
 #include <string>
 #include <unordered_map>
 
 #include "base/text.h"
+#include "rank/mpi/one_sided/communicators.h"
 #include "rank/mpi/one_sided/datatypes.h"
 #include "rank/pmi/start_up.h"
 
@@ -17,8 +17,6 @@ namespace {
 
 using window::Bounds;
 using window::OwnPart;
-
-constexpr int flavor_allocate = 2;
 
 constinit Mutex mutex;
 constinit std::atomic<std::uint64_t> changes = 0;  // of the table
@@ -43,79 +41,16 @@ struct LastFound {
   return last_found.window;
 }
 
-int size_of(Handle communicator) {
-  int size = 0;
-  FERRY_MPI(_Comm_size, communicator, &size);
-  return size;
-}
-
-// Collective. The library has made the window at `place`.
-int take_over(std::unique_ptr<OwnPart> own_part, Handle communicator, void* place,
-              bool is_allocated = false) {
-  int rank = 0;
-  FERRY_MPI(_Comm_rank, communicator, &rank);
-  std::vector<window::Address> addresses(size_of(communicator));
-  constexpr int bytes = sizeof(window::Address);
-  const int error = FERRY_MPI(_Allgather, &own_part->address(), bytes, library.byte_type,
-                              addresses.data(), bytes, library.byte_type, communicator);
-  if (error != 0) return error;
-  forget_datatypes_of_earlier_starts();
-  hold_progress();
-  auto window = std::make_unique<OwnWindow>(std::move(own_part), std::move(addresses), rank);
-  window->handle = library.load(place);
-  window->is_allocated = is_allocated;
-  const Lock lock(mutex);
-  table()[library.load(place)] = std::move(window);
-  ++changes;
-  return 0;
-}
-
-// `error` is that of the library's call.
-int adopt(int error, void* base, const Bounds& bounds, Handle communicator, void* place) {
-  if (error != 0 || !take_over_windows()) return error;
-  return take_over(std::make_unique<OwnPart>(base, bounds, size_of(communicator)), communicator,
-                   place);
-}
-
-// The library's only memory of this kind is a rank's own.
-int adopt_shared(int error, void** base, const Bounds& bounds, Handle communicator, void* place) {
-  if (error != 0 || !take_over_windows()) return error;
-  if (size_of(communicator) > 1) {
-    pmi::refuse(
-        "MPI_Win_allocate_shared was called for several ranks, but ranks that can move share no "
-        "memory; call it on a communicator from MPI_Comm_split_type");
-  }
-  return adopt(0, *base, bounds, communicator, place);
-}
-
-Bounds bounds_of(Address bytes, Address unit) {
-  return {static_cast<std::uint64_t>(bytes), unit};
-}
-
-// A power of two.
-std::size_t alignment_in(Handle info) {
-  if (library.handle(info) == library.null_info || library.handle(info) == 0) return 1;
-  std::array<char, 32> text{};
-  int is_set = 0;
-  FERRY_MPI(_Info_get, info, "mpi_minimum_memory_alignment", int{text.size() - 1}, text.data(),
-            &is_set);
-  const std::uint32_t asked = parse_number<std::uint32_t>(text.data()).value_or(1);
-  return std::has_single_bit(asked) ? asked : 1;
-}
-
 // The library does not use the unit.
 int allocate(Address bytes, Address unit, Handle info, Handle communicator, void** base,
              void* place) {
   auto own_part =
       OwnPart::allocate(bounds_of(bytes, unit), size_of(communicator), alignment_in(info));
-  if (!own_part) {
-    FERRY_MPI(_Comm_call_errhandler, communicator, library.errors.no_memory);
-    return library.errors.no_memory;
-  }
+  if (!own_part) return fail_for_lack_of_memory(communicator);
   *base = reinterpret_cast<void*>(own_part->region().base);
   const int error =
       FERRY_MPI(_Win_create, *base, bytes, static_cast<int>(unit), info, communicator, place);
-  return error != 0 ? error : take_over(std::move(own_part), communicator, place, true);
+  return error != 0 ? error : take_over(std::move(own_part), communicator, place, flavor_allocate);
 }
 
 // Attributes' destructors may still read the memory, so it outlasts the library's window.
@@ -135,14 +70,49 @@ int free_window(void* place, Next next) {
   return next(place);
 }
 
-int get_flavor(int** value, int* is_set) {
-  static int flavor = flavor_allocate;
-  *value = &flavor;
+int get_flavor(OwnWindow& window, int** value, int* is_set) {
+  *value = &window.flavor;
   *is_set = 1;
   return 0;
 }
 
 }  // namespace
+
+int take_over(std::unique_ptr<OwnPart> own_part, Handle communicator, void* place, Flavor flavor,
+              std::vector<window::Region> shared_regions) {
+  std::vector<window::Address> addresses = gather_from_all(own_part->address(), communicator);
+  forget_datatypes_of_earlier_starts();
+  hold_progress();
+  auto window = std::make_unique<OwnWindow>(std::move(own_part), std::move(addresses),
+                                            rank_in(communicator), std::move(shared_regions));
+  window->handle = library.load(place);
+  window->flavor = flavor;
+  const Lock lock(mutex);
+  table()[library.load(place)] = std::move(window);
+  ++changes;
+  return 0;
+}
+
+int adopt(int error, void* base, const Bounds& bounds, Handle communicator, void* place) {
+  if (error != 0 || !take_over_windows()) return error;
+  return take_over(std::make_unique<OwnPart>(base, bounds, size_of(communicator)), communicator,
+                   place);
+}
+
+Bounds bounds_of(Address bytes, Address unit) {
+  return {static_cast<std::uint64_t>(bytes), unit};
+}
+
+std::size_t alignment_in(Handle info) {
+  const std::uint32_t asked =
+      parse_number<std::uint32_t>(value_in(info, "mpi_minimum_memory_alignment")).value_or(1);
+  return std::has_single_bit(asked) ? asked : 1;
+}
+
+int fail_for_lack_of_memory(Handle communicator) {
+  FERRY_MPI(_Comm_call_errhandler, communicator, library.errors.no_memory);
+  return library.errors.no_memory;
+}
 
 int OwnWindow::fail(int error) const {
   FERRY_MPI(_Win_call_errhandler, handle, error);
@@ -184,12 +154,7 @@ void* find_tool(const char* name) {
              (bytes, unit, info, comm, base, place),                                         \
              return bytes >= 0 && unit > 0 && base != nullptr && take_over_windows()         \
                         ? allocate(bytes, unit, info, comm, base, place)                     \
-                        : next(bytes, unit, info, comm, base, place))                        \
-  FERRY_WRAP(Win_allocate_shared##suffix,                                                    \
-             (Address bytes, Unit unit, Handle info, Handle comm, void** base, void* place), \
-             (bytes, unit, info, comm, base, place),                                         \
-             return adopt_shared(next(bytes, unit, info, comm, base, place), base,           \
-                                 bounds_of(bytes, unit), comm, place))
+                        : next(bytes, unit, info, comm, base, place))
 
 FERRY_WRAP_CREATION(, int)
 FERRY_WRAP_CREATION(_c, Address)
@@ -204,8 +169,8 @@ FERRY_WRAP_WINDOW(Win_detach, (Handle handle, void* base), (handle, base), 0)
 
 FERRY_WRAP_WINDOW(Win_get_attr, (Handle handle, int key, int** value, int* is_set),
                   (handle, key, value, is_set),
-                  window.is_allocated&& key == library.flavor_key
-                      ? get_flavor(value, is_set)
+                  window.flavor != known_to_library && key == library.flavor_key
+                      ? get_flavor(window, value, is_set)
                       : next(handle, key, value, is_set))
 
 // Fortran's calls do not go through C's. Its handles are ints, and MPICH gives it other keys.
@@ -213,7 +178,7 @@ static void mend_fortran_flavor(int handle, int key, Address* value) {
   if (changes == 0 || key != library.flavor_key + (library.is_open_mpi ? 0 : 1)) return;
   const OwnWindow* const window =
       find_window(library.is_open_mpi ? find_next<Handle(int)>("PMPI_Win_f2c")(handle) : handle);
-  if (window != nullptr && window->is_allocated) *value = flavor_allocate;
+  if (window != nullptr && window->flavor != known_to_library) *value = window->flavor;
 }
 
 #define FERRY_WRAP_FORTRAN(name)                                                           \

@@ -10,6 +10,9 @@
 
 namespace ferry::rank::mpi::one_sided {
 
+// MPI_WIN_CREATE_FLAVOR. The library takes ferry's memory for the program's own.
+enum Flavor : int { known_to_library = 0, flavor_allocate = 2, flavor_shared = 4 };
+
 struct OwnWindow : window::Window {
   using Window::Window;
 
@@ -19,11 +22,24 @@ struct OwnWindow : window::Window {
   bool has_rank(int rank) const { return rank >= 0 && rank < size(); }
 
   Handle handle = 0;
-  bool is_allocated = false;
+  int flavor = known_to_library;
 };
 
 // Null if the handle is not that of a window which ferry has taken over.
 OwnWindow* find_window(Handle handle);
+
+// Collective. The library has made the window at `place`.
+int take_over(std::unique_ptr<window::OwnPart> own_part, Handle communicator, void* place,
+              Flavor flavor = known_to_library, std::vector<window::Region> shared_regions = {});
+
+// The same for memory that the library knows. `error` is that of the library's call.
+int adopt(int error, void* base, const window::Bounds& bounds, Handle communicator, void* place);
+
+window::Bounds bounds_of(Address bytes, Address unit);
+std::size_t alignment_in(Handle info);  // a power of two
+
+// Calls the communicator's error handler, and returns MPI_ERR_NO_MEM.
+int fail_for_lack_of_memory(Handle communicator);
 
 void* find_in_library(const std::string& name);
 
