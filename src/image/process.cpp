@@ -186,7 +186,12 @@ void Process::set_main_pid(int own_pid) {
   state_->main_host_pid = find_host_pid(keeper_pid(), own_pid);
 }
 
+std::shared_ptr<GroupMemoryHoldings> Process::group_memory() const {
+  return state_->group_memory;
+}
+
 void Process::forget_main_pid() {
+  state_->group_memory->release_all();
   state_->main_pid = state_->main_host_pid = 0;
 }
 

@@ -15,6 +15,8 @@
 
 namespace ferry::image {
 
+class GroupMemoryHoldings;
+
 // A descriptor that leads to the host. It is not part of the image: each host supplies its own.
 struct ExternalFd {
   int number = 0;  // in the process
@@ -85,6 +87,8 @@ class Process {
 
   // The copy of its local files that it has come with. Null if it sees this host's real paths.
   std::shared_ptr<local::Store> store() const;
+
+  std::shared_ptr<GroupMemoryHoldings> group_memory() const;  // never null
 
   struct State;
   explicit Process(std::unique_ptr<State> state);

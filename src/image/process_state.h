@@ -11,6 +11,7 @@
 #include "image/files/lock_gate.h"
 #include "image/files/mounts.h"
 #include "image/files/write_errors.h"
+#include "image/group_memory/group_memory.h"
 #include "image/host_survey.h"
 #include "image/kept.h"
 #include "image/memory/ranges.h"
@@ -41,6 +42,7 @@ struct Process::State {
   Mounts first_mounts;  // those that the host has given it
   Keys first_keys = inherited_keys();
   std::shared_ptr<local::Store> store;
+  const std::shared_ptr<GroupMemoryHoldings> group_memory = std::make_shared<GroupMemoryHoldings>();
   std::set<Inode> replacements;  // files with which other machines have replaced files that it uses
   std::set<Inode> nameless_mappings;  // as of the last inspection; see check_nameless_mappings()
   WriteErrors write_errors;

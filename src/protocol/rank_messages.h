@@ -19,7 +19,7 @@ constexpr const char* agent_socket_variable = "FERRY_AGENT_FD";
 constexpr const char* rank_variable = "FERRY_RANK";
 constexpr const char* size_variable = "FERRY_SIZE";
 constexpr const char* group_variable = "FERRY_GROUP";  // the lowest rank of its group
-constexpr const char* link_variable = "FERRY_LINK";  // auto, tcp or rdma
+constexpr const char* link_variable = "FERRY_LINK";    // auto, tcp or rdma
 
 // One attempt to give a channel a link. Only the two ranks interpret these numbers.
 struct Greeting {

@@ -45,6 +45,7 @@ struct RankReport {
   MpiProgram program;            // the last that has started
   std::uint8_t exit_status = 0;  // not 0 only if that program may fail alone
   bool has_store = false;        // its local files are in a private store, which no other node sees
+  bool shares_memory = false;    // with ranks of its group, so no move may part those that do
   bool operator==(const RankReport&) const = default;
 };
 

@@ -74,7 +74,9 @@ class Endpoint {
 
   Rank rank() const;
   std::uint32_t size() const;
-  Rank group() const { return group_; }  // the lowest rank of this one's group; see protocol/group.h
+  Rank group() const {
+    return group_;
+  }  // the lowest rank of this one's group; see protocol/group.h
 
   // Never fails. The caller may use the buffer again after the completion. On Lane::tagged it waits
   // while the peer is away and too many sends are open.

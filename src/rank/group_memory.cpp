@@ -12,8 +12,8 @@ namespace ferry::rank {
 Result<std::unique_ptr<GroupMemory>> GroupMemory::reserve(std::size_t bytes,
                                                           std::size_t alignment) {
   const std::size_t reserved_bytes = bytes + std::max(alignment, page_bytes) - page_bytes;
-  void* const mapping = mmap(nullptr, reserved_bytes, PROT_NONE,
-                             MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
+  void* const mapping =
+      mmap(nullptr, reserved_bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0);
   if (mapping == MAP_FAILED) return fail_errno("cannot map {} bytes", bytes);
   const MutableByteView reserved(static_cast<std::byte*>(mapping), reserved_bytes);
   const std::size_t gap_bytes = -reinterpret_cast<std::uintptr_t>(mapping) % alignment;

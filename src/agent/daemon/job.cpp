@@ -8,6 +8,7 @@
 #include "agent/boot.h"
 #include "agent/commands.h"
 #include "agent/daemon/contact_publisher.h"
+#include "agent/group_memory/reunions.h"
 #include "agent/health/drain_on_sigterm.h"
 #include "agent/health/health_command.h"
 #include "agent/health/local_drain_socket.h"
@@ -66,6 +67,8 @@ struct Job::Parts {
         health_command(context, tree, moves),
         suspension_watch(context, tree),
         spreading(context, ranks, tree, moves),
+        group_memory(ranks),
+        reunions(context, ranks, tree, moves, group_memory),
         drain_socket(context, moves),
         contact(loop, {spec.name, credentials, spec.nodes}),
         contact_check(loop),
@@ -148,6 +151,8 @@ struct Job::Parts {
     if (const auto* dial = std::get_if<protocol::Dial>(&message)) link_broker.dial(rank, *dial);
     if (const auto* rdma = std::get_if<protocol::RdmaState>(&message)) note_rdma(rank, *rdma);
     if (std::holds_alternative<protocol::FreezeQuestion>(message)) tell_of_freezes(rank);
+    group_memory.on_rank_message(rank, message);
+    reunions.watch_requests();
     moves.on_rank_message(rank, message);
     slow_node_watch.on_rank_message(rank, message);
   }
@@ -377,6 +382,8 @@ struct Job::Parts {
   HealthCommand health_command;
   SuspensionWatch suspension_watch;
   Spreading spreading;
+  GroupMemoryRequests group_memory;
+  Reunions reunions;
   LocalDrainSocket drain_socket;
   std::optional<DrainOnSigterm> drain_on_sigterm;
   std::map<NodeId, net::Pending> invitations;

@@ -16,6 +16,7 @@
 #include "base/hostlist.h"
 #include "base/log.h"
 #include "base/timeouts/job.h"
+#include "image/group_memory/group_memory.h"
 
 namespace ferry::agent {
 namespace {
@@ -307,11 +308,19 @@ std::size_t Ranks::backlog(Rank rank) const {
   return hosted != nullptr ? hosted->socket->backlog() : 0;
 }
 
+bool Ranks::awaits_resume(Rank rank) const {
+  const Hosted* hosted = alive(rank);
+  return hosted != nullptr && hosted->awaits_resume;
+}
+
 std::vector<protocol::RankReport> Ranks::reports() const {
   std::vector<protocol::RankReport> all;
   all.reserve(hosted_.size());
-  for (const auto& [rank, hosted] : hosted_)
-    all.emplace_back(hosted->report).has_store = hosted->process && hosted->process->store();
+  for (const auto& [rank, hosted] : hosted_) {
+    protocol::RankReport& report = all.emplace_back(hosted->report);
+    report.has_store = hosted->process && hosted->process->store();
+    report.shares_memory = hosted->process && !hosted->process->group_memory()->is_empty();
+  }
   return all;
 }
 

@@ -44,7 +44,8 @@ class Ranks {
   // Messages arrive in order. They are queued while the rank's socket is full.
   void tell(Rank rank, const protocol::ToRank& message, std::vector<Fd> descriptors = {});
   std::size_t backlog(Rank rank) const;
-  void hear_all(Rank rank);  // handles at once whatever the rank has sent
+  bool awaits_resume(Rank rank) const;  // it has been told to flush
+  void hear_all(Rank rank);             // handles at once whatever the rank has sent
 
   void set_obstacle(Rank rank, std::string obstacle);  // for its report
 

@@ -137,7 +137,8 @@ std::shared_ptr<RankPeak> NodeMemory::peak_of(Rank rank) {
   using enum RankPeak::Counts;
   if (!peak) {
     peak = std::make_shared<RankPeak>(process->keeper_pid(), process->pid(),
-                                      is_polled() ? resident_pages : private_pages);
+                                      is_polled() ? resident_pages : private_pages,
+                                      process->group_memory());
   }
   return peak;
 }

@@ -96,15 +96,23 @@ void RankPeak::add_ended_programs(const std::vector<int>& sampled_pids) {
   }
 }
 
+// The kernel counts a page of a group's memory for every rank that has touched it, and its mark
+// keeps that page after the window is freed.
 RankPeak::Use RankPeak::measure(const std::vector<int>& pids) const {
   const bool counts_resident = counts_ == Counts::resident_pages;
-  Use use;
+  const auto holdings = group_memory_.lock();
+  const auto group = holdings ? holdings->size() : image::GroupMemoryHoldings::Size();
+  Use use{.shared_bytes = counts_resident ? 0 : group.share_bytes,
+          .carried_bytes = group.share_bytes};
   for (const int pid : pids) {
     const ProcessSize size = size_of_process(pid);
     const std::uint64_t counted = counts_resident ? size.resident_bytes : size.private_bytes;
     use.bytes += counted;
-    use.shared_bytes += counts_resident ? 0 : size.shared_bytes;
-    use.mark_bytes += counted + less(size.mark_bytes, size.resident_bytes);
+    const std::uint64_t of_group = std::min(size.shared_bytes, group.used_bytes);
+    const std::uint64_t freed = counts_resident ? 0 : less(group.most_mapped_bytes, of_group);
+    use.shared_bytes += counts_resident ? 0 : size.shared_bytes - of_group;
+    use.carried_bytes += less(counted, counts_resident ? of_group : 0);
+    use.mark_bytes += counted + less(size.mark_bytes, size.resident_bytes + freed);
     use.raw_mark_bytes += size.mark_bytes;
   }
   return use;
@@ -119,7 +127,7 @@ RankPeak::Reading RankPeak::update(const Use& use) {
     const bool is_mark_true = use.raw_mark_bytes > false_mark_bytes_;
     bytes_ = std::max(bytes(), is_mark_true ? use.mark_bytes : use.bytes);
   }
-  return {use.bytes, use.shared_bytes, less(bytes_, use.bytes)};
+  return {use.bytes, use.shared_bytes, less(bytes_, use.bytes), use.carried_bytes};
 }
 
 }  // namespace ferry::agent

@@ -4,8 +4,11 @@
 
 #include <atomic>
 #include <cstdint>
+#include <memory>
 #include <mutex>
 #include <vector>
+
+#include "image/group_memory/group_memory.h"
 
 namespace ferry::agent {
 
@@ -16,12 +19,17 @@ class RankPeak {
 
   struct Reading {
     std::uint64_t bytes = 0;
-    std::uint64_t shared_bytes = 0;  // in shared memory, unless `bytes` includes that
-    std::uint64_t growth_bytes = 0;  // how far the rank is below its peak
+    std::uint64_t shared_bytes = 0;   // in shared memory, unless `bytes` includes that
+    std::uint64_t growth_bytes = 0;   // how far the rank is below its peak
+    std::uint64_t carried_bytes = 0;  // by a drain: `bytes`, with its share of its group's memory
   };
 
-  RankPeak(int keeper_pid, int pid, Counts counts)
-      : keeper_pid_(keeper_pid), pid_(pid), counts_(counts) {}
+  RankPeak(int keeper_pid, int pid, Counts counts,
+           std::weak_ptr<const image::GroupMemoryHoldings> group_memory = {})
+      : keeper_pid_(keeper_pid),
+        pid_(pid),
+        counts_(counts),
+        group_memory_(std::move(group_memory)) {}
 
   std::uint64_t bytes() const { return bytes_; }
 
@@ -39,6 +47,7 @@ class RankPeak {
   struct Use {
     std::uint64_t bytes = 0;
     std::uint64_t shared_bytes = 0;
+    std::uint64_t carried_bytes = 0;
     std::uint64_t mark_bytes = 0;      // the most so far, by the kernel
     std::uint64_t raw_mark_bytes = 0;  // with the pages of files; it changes only at a new peak
   };
@@ -52,6 +61,7 @@ class RankPeak {
   const int keeper_pid_;
   const int pid_;
   const Counts counts_;
+  const std::weak_ptr<const image::GroupMemoryHoldings> group_memory_;
   std::atomic<std::uint64_t> bytes_ = 0;
   std::mutex mutex_;  // guards what follows, and changes to bytes_
   bool is_replaying_ = false;

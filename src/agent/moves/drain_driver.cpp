@@ -95,7 +95,9 @@ drain::NodeState DrainDriver::sample() const {
   node.local_files = move_context_.local_files;
   node.link_limit = link_limit_;
   node.memory_bytes = [this](Rank rank) {
-    return private_memory_bytes(move_context_.ranks.find(rank)->pid);
+    const auto process = move_context_.ranks.process(rank);
+    return private_memory_bytes(move_context_.ranks.find(rank)->pid) +
+           (process ? process->group_memory()->size().share_bytes : 0);
   };
   node.profile = [this](Rank rank) { return move_of(rank).profile(); };
   node.free_memory_bytes = [this] { return move_context_.memory.spare_bytes(); };

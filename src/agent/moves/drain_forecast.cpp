@@ -51,7 +51,8 @@ void DrainForecast::look() {
   schedule();
   std::erase_if(memory_bytes_, [&](const auto& each) { return !move_context_.hosts(each.first); });
   for (const auto& [rank, size] : move_context_.memory.last_sample()) {
-    if (is_far_off(memory_bytes_[rank], size.bytes)) memory_bytes_[rank] = size.bytes;
+    if (is_far_off(memory_bytes_[rank], size.carried_bytes))
+      memory_bytes_[rank] = size.carried_bytes;
   }
   const bool is_at_rest = move_context_.cordon == protocol::Cordon::open &&
                           move_context_.leaving.empty() && !move_context_.ended;

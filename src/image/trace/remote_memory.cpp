@@ -19,7 +19,8 @@ Result<> copy_ranges(int pid, std::span<const Range> ranges, View bytes,
     remote.push_back({reinterpret_cast<void*>(range.start), range.size});
   for (std::size_t next = 0; next < ranges.size();) {
     const iovec local{const_cast<std::byte*>(bytes.data()), bytes.size()};
-    std::size_t copied = std::max(0L, fast(pid, &local, 1, &remote[next], ranges.size() - next, 0));
+    std::size_t copied =
+        pid == 0 ? 0 : std::max(0L, fast(pid, &local, 1, &remote[next], ranges.size() - next, 0));
     for (; next < ranges.size() && copied >= ranges[next].size; ++next) {
       copied -= ranges[next].size;
       bytes = bytes.subspan(ranges[next].size);

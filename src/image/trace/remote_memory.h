@@ -17,6 +17,8 @@ struct Range {
 class RemoteMemory {
  public:
   static Result<RemoteMemory> open(int pid);
+  // Memory that no process stands for. Its addresses are the file's offsets, and its pid is 0.
+  static RemoteMemory of_file(Fd file) { return {0, std::move(file)}; }
 
   int pid() const { return pid_; }
 

@@ -28,6 +28,11 @@ std::string how_to_part() {
       local_sharing_name);
 }
 
+std::vector<Rank> those_sharing_memory(std::vector<Rank> ranks, const NodeState& node) {
+  std::erase_if(ranks, [&](Rank rank) { return !node.running.at(rank).shares_memory; });
+  return ranks;
+}
+
 }  // namespace
 
 // Those that run here and began on the same node, with the rank itself.
@@ -63,6 +68,12 @@ placement::Request DrainTask::make_request(const NodeState& node, Instant now) {
         group_here(group.ranks.front().rank, node).size() > group.ranks.size();
     group.has_store = std::ranges::any_of(
         group.ranks, [&](const auto& each) { return node.running.at(each.rank).has_store; });
+    const auto sharers = std::ranges::count_if(
+        group.ranks, [&](const auto& each) { return node.running.at(each.rank).shares_memory; });
+    group.shares_memory = sharers > 0;
+    group.leaves_sharers_behind =
+        sharers > 0 && sharers < std::ssize(those_sharing_memory(
+                                     group_here(group.ranks.front().rank, node), node));
     request.groups.push_back(std::move(group));
   }
   // Ranks return to a suspected node to follow others of this order.
@@ -216,7 +227,17 @@ std::string DrainTask::describe_lack(Rank rank, Lack lack, const NodeState& node
         "--spares, or give --oversubscribe",
         group.size() > 1 ? " for each rank that leaves" : "");
   }
-  if (const std::vector<Rank> staying = left_out_of_order(rank, node); !staying.empty()) {
+  const std::vector<Rank> staying = left_out_of_order(rank, node);
+  const std::vector<Rank> sharers = those_sharing_memory(group, node);
+  const std::size_t staying_sharers = those_sharing_memory(staying, node).size();
+  if (staying_sharers < sharers.size() && (staying_sharers > 0 || staying.empty())) {
+    return fmt::format("{} share memory from MPI_Win_allocate_shared, and cannot be parted; {}",
+                       name_ranks(sharers),
+                       staying.empty()
+                           ? "no node has room for them all: undrain one, or give --oversubscribe"
+                           : "move them together with one command");
+  }
+  if (!staying.empty()) {
     return fmt::format(
         "it began on one node with {}, and they may share that node's files; move "
         "them together with one command; {}",

@@ -18,6 +18,7 @@ struct Terms {
   bool may_part = false;
   bool needs_same_disks = false;  // the ranks are not all of their group
   bool has_store = false;
+  bool shares_memory = false;
   bool oversubscribes = false;
   bool minds_memory = true;
   std::span<const NodeId> avoided;
@@ -124,7 +125,8 @@ Destinations Chooser::spread(Ranks ranks, Terms terms) const {
 
 Destinations Chooser::choose(Ranks ranks, const Terms& terms) const {
   const std::vector<const Room*> best = rank_rooms(ranks, terms, 1);
-  if (ranks.size() > 1 && (best.empty() || !is_spare_for(*best.front(), ranks.size()))) {
+  if (ranks.size() > 1 && !terms.shares_memory &&
+      (best.empty() || !is_spare_for(*best.front(), ranks.size()))) {
     if (Destinations parted = spread(ranks, terms); !parted.empty()) return parted;
   }
   return best.empty() ? Destinations() : Destinations(ranks.size(), best.front()->node);
@@ -159,11 +161,16 @@ void Chooser::add(const LeavingGroup& group) {
   std::vector<Rank> ranks;
   ranks.reserve(group.ranks.size());
   for (const LeavingRank& each : group.ranks) ranks.push_back(each.rank);
+  if (group.leaves_sharers_behind) {
+    for (const Rank rank : ranks) placement_.unplaced.push_back({rank, Lack::parting});
+    return;
+  }
   const Terms terms{
       .may_part = request_.may_part,
       .needs_same_disks = group.leaves_some_behind ||
                           is_scattered(spec_, ranks, request_.source, nodes_, whereabouts_),
-      .has_store = group.has_store};
+      .has_store = group.has_store,
+      .shares_memory = group.shares_memory};
   const bool is_elsewhere = terms.needs_same_disks && !group.leaves_some_behind;
   add(group.ranks, terms, is_elsewhere ? Lack::scattered : Lack::parting);
 }
@@ -179,6 +186,7 @@ void Chooser::add(Ranks ranks, Terms terms, Lack lack_if_parted) {
   }
   Terms parted = terms;
   parted.may_part = true;
+  parted.shares_memory = false;
   bool needs_parting = !choose(ranks, parted).empty();
   if (const auto named = needs_parting ? std::nullopt : find_named_node(ranks, terms))
     return enter(ranks, Destinations(ranks.size(), *named), terms);
@@ -194,7 +202,9 @@ void Chooser::enter(Ranks ranks, const Destinations& destinations, const Terms& 
   for (std::size_t index = 0; index < ranks.size(); ++index) {
     const NodeId node = destinations[index];
     const Rank rank = ranks[index].rank;
-    const bool is_inseparable = !terms.may_part && ranks.size() > 1 && !shares_disks(node, terms);
+    const bool is_inseparable =
+        ranks.size() > 1 &&
+        (terms.shares_memory || (!terms.may_part && !shares_disks(node, terms)));
     placement_.placed.push_back({rank, node, is_inseparable, terms.oversubscribes,
                                  choose_witnesses(rank, request_.source, node, nodes_)});
     if (const auto room = std::ranges::find(rooms_, node, &Room::node); room != rooms_.end()) {

@@ -15,8 +15,10 @@ struct LeavingRank {
 // Ranks that began on one node. They go to one node if they can, even if they may be parted.
 struct LeavingGroup {
   std::vector<LeavingRank> ranks;
-  bool leaves_some_behind = false;  // the source runs others that began on that node
-  bool has_store = false;           // so it shares its disks with no node
+  bool leaves_some_behind = false;     // the source runs others that began on that node
+  bool has_store = false;              // so it shares its disks with no node
+  bool shares_memory = false;          // some of these ranks do, so all go to one node
+  bool leaves_sharers_behind = false;  // and so do others of the group, so none can go
 };
 
 // A node numbers its requests from 1. Its report names the highest whose answer it has acted on.

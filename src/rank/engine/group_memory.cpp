@@ -1,5 +1,5 @@
-// The service thread maps the memory as soon as the answer comes. So a rank that has flushed has the
-// mapping exactly if its agent counts it as a holder, and never has the descriptor.
+// The service thread maps the memory as soon as the answer comes. So a rank that has flushed has
+// the mapping exactly if its agent counts it as a holder, and never has the descriptor.
 #include <sys/mman.h>
 
 #include "rank/engine/engine.h"

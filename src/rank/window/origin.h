@@ -47,7 +47,8 @@ struct Access {
 
 class Origin {
  public:
-  // `shared_regions` has every rank's region if the window is shared memory, and is otherwise empty.
+  // `shared_regions` has every rank's region if the window is shared memory, and is otherwise
+  // empty.
   Origin(std::vector<Address> addresses, int own_rank, Region own_region,
          std::vector<Region> shared_regions = {});
 

@@ -41,7 +41,8 @@ std::vector<Field> list_of(std::span<const Member> members, Field Member::* fiel
   return all;
 }
 
-// Collective. MPI's error code cannot carry the reason, so the first rank that has failed prints it.
+// Collective. MPI's error code cannot carry the reason, so the first rank that has failed prints
+// it.
 template <class Value>
 bool all_succeed(const Result<Value>& own, Handle communicator) {
   const std::vector<char> all = gather_from_all<char>(own ? 1 : 0, communicator);
@@ -67,11 +68,12 @@ int allocate_for_group(const Request& request, std::span<const Member> members) 
   if (!memory) return fail_for_lack_of_memory(request.communicator);
   std::vector<Region> regions = layout->regions_at(memory->start());
   const Region own = regions[rank_in(request.communicator)];
-  auto own_part = std::make_unique<window::OwnPart>(memory, own, bounds_of(request.bytes, request.unit),
-                                                    size_of(request.communicator));
+  auto own_part = std::make_unique<window::OwnPart>(
+      memory, own, bounds_of(request.bytes, request.unit), size_of(request.communicator));
   *request.base = reinterpret_cast<void*>(own.base);
-  const int error = FERRY_MPI(_Win_create, *request.base, request.bytes, static_cast<int>(request.unit),
-                              request.info, request.communicator, request.place);
+  const int error =
+      FERRY_MPI(_Win_create, *request.base, request.bytes, static_cast<int>(request.unit),
+                request.info, request.communicator, request.place);
   if (error != 0) return error;
   return take_over(std::move(own_part), request.communicator, request.place, flavor_shared,
                    std::move(regions));
@@ -104,7 +106,8 @@ int adopt_from_library(int error, const Request& request) {
         "different nodes or the job has --independent-ranks; call it on a communicator from "
         "MPI_Comm_split_type");
   }
-  return adopt(0, *request.base, bounds_of(request.bytes, request.unit), request.communicator, request.place);
+  return adopt(0, *request.base, bounds_of(request.bytes, request.unit), request.communicator,
+               request.place);
 }
 
 template <class InLibrary>
@@ -135,16 +138,16 @@ int query(OwnWindow& window, int rank, Address* bytes, Unit* unit, void** base) 
 
 // With `_c`, the calls take large counts.
 // NOLINTBEGIN(bugprone-macro-parentheses): Unit is a type
-#define FERRY_WRAP_SHARED(suffix, Unit)                                                       \
-  FERRY_WRAP(Win_allocate_shared##suffix,                                                     \
-             (Address bytes, Unit unit, Handle info, Handle comm, void** base, void* place),  \
-             (bytes, unit, info, comm, base, place),                                          \
+#define FERRY_WRAP_SHARED(suffix, Unit)                                                          \
+  FERRY_WRAP(Win_allocate_shared##suffix,                                                        \
+             (Address bytes, Unit unit, Handle info, Handle comm, void** base, void* place),     \
+             (bytes, unit, info, comm, base, place),                                             \
              return allocate_shared((Request{bytes, unit, info, comm, base, place}),             \
                                     [&] { return next(bytes, unit, info, comm, base, place); })) \
-  FERRY_WRAP_WINDOW(Win_shared_query##suffix,                                                 \
-                    (Handle handle, int rank, Address* bytes, Unit* unit, void** base),       \
-                    (handle, rank, bytes, unit, base),                                        \
-                    window.flavor == flavor_shared ? query(window, rank, bytes, unit, base)   \
+  FERRY_WRAP_WINDOW(Win_shared_query##suffix,                                                    \
+                    (Handle handle, int rank, Address* bytes, Unit* unit, void** base),          \
+                    (handle, rank, bytes, unit, base),                                           \
+                    window.flavor == flavor_shared ? query(window, rank, bytes, unit, base)      \
                                                    : next(handle, rank, bytes, unit, base))
 // NOLINTEND(bugprone-macro-parentheses)
 
