@@ -59,9 +59,11 @@ def test_waitany_and_testany_end_each_request_once_across_moves(ferry, build):
 
 
 def test_the_variables_for_wrappers_do_not_tell_mpi_the_placement(ferry, build):
-    runs = [ferry.run("--local", nodes, "-n", 6, build("launch/placement"),
-                      env={"SLURM_JOB_ID": "1"}).ok() for nodes in (2, 6)]
+    runs = [ferry.run(*mode, "--local", nodes, "-n", 6, build("launch/placement"),
+                      env={"SLURM_JOB_ID": "1"}).ok()
+            for mode, nodes in [(["--independent-ranks"], 2), ([], 6), ([], 2)]]
     assert runs[0].lines() == runs[1].lines()
+    assert runs[2].lines() == [line.replace("one of 1", "one of 3") for line in runs[0].lines()]
     assert runs[0].stdout.count("one of 1 on its node") == 6 and runs[0].stderr == ""
 
 

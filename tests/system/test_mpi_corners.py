@@ -35,8 +35,8 @@ def test_native_transports_work_within_and_between_nodes(ferry, name):
     assert (run.stdout, run.stderr) == ("ok\n", "")
 
 
-@pytest.mark.parametrize("mode, expected", [([], 1), (["--native"], 3)])
-def test_ranks_seem_alone_on_their_nodes_unless_native(ferry, mode, expected):
+@pytest.mark.parametrize("mode, expected", [(["--independent-ranks"], 1), ([], 3), (["--native"], 3)])
+def test_ranks_seem_alone_on_their_nodes_only_if_independent(ferry, mode, expected):
     script = "from mpi4py import MPI; print(MPI.COMM_WORLD.Split_type(MPI.COMM_TYPE_SHARED).size)"
     run = ferry.run(*mode, "--local", 2, "-n", 6, "/usr/bin/python3", "-c", script).ok()
     assert run.lines() == [str(expected)] * 6
