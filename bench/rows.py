@@ -145,6 +145,8 @@ ROWS = {
     "uncapped-copy": replace(UNCAPPED, title="Uncapped link, stop-and-copy", median_must="",
                              method="stop-and-copy", least_gb_per_second=10),
     "reallocated": Row("State allocated anew in each step", "", steady(1, "--reallocate")),
+    "shared-window": Row("All state in a shared window, a tenth rewritten", "",
+                         steady(0.1, "--shared-window"), most_sent=1.2),
     "lammps-drain": Row("LAMMPS", "", lammps, chooses_own_size=True),
     "two-nodes": replace(MAIN, title="Two nodes in one command",
                          nodes=Nodes(drained=2, cores=(4, 7, 7, 7, 7))),

@@ -106,5 +106,6 @@ int main(int argc, char** argv) {
   talk_to_far_ranks();
   record_close();
   print_result();
+  state_destroy();
   MPI_Finalize();
 }

@@ -32,6 +32,7 @@ static const Option table[] = {
     {"--smooth", flag, &options.smooth, NULL, "a smooth field instead of incompressible state"},
     {"--huge-pages", flag, &options.huge_pages, NULL, "ask for huge pages for the state"},
     {"--reallocate", flag, &options.reallocate, NULL, "allocate the state anew in each step"},
+    {"--shared-window", flag, &options.shared_window, NULL, "keep the state in a shared window"},
     {"--divisions", count, &options.divisions, "0", "in a chain, amid the rewriting of a step"},
     {"--heavy-work", real, &options.heavy_work, "1", "times as many in the --heavy-ranks"},
     {"--digest-only", flag, &options.digest_only, NULL, "the same output with no state or pacing"},

@@ -17,6 +17,7 @@ typedef struct {
   bool smooth;
   bool huge_pages;
   bool reallocate;
+  bool shared_window;
   uint64_t divisions;
   double heavy_work;
   bool digest_only;

@@ -1,6 +1,7 @@
 // Incompressible or smooth state, of which a share is rewritten each step.
 #include "state.h"
 
+#include <mpi.h>
 #include <string.h>
 #include <sys/mman.h>
 
@@ -14,6 +15,7 @@ static uint64_t* words;
 static size_t word_count;
 static size_t next_word;
 static uint64_t divisions;
+static MPI_Win window = MPI_WIN_NULL;
 
 static void fill_noise(uint64_t seed) {
   for (size_t i = 0; i < word_count; i++) words[i] = mix(seed, i);
@@ -39,6 +41,17 @@ static uint64_t* map_state(void) {
   return mapped;
 }
 
+static uint64_t* share_state(void) {
+  if (options.reallocate) fail("--shared-window and --reallocate exclude each other");
+  MPI_Comm node;
+  uint64_t* own = NULL;
+  MPI_Comm_split_type(MPI_COMM_WORLD, MPI_COMM_TYPE_SHARED, 0, MPI_INFO_NULL, &node);
+  MPI_Win_allocate_shared((MPI_Aint)(word_count * sizeof *words), sizeof *words, MPI_INFO_NULL,
+                          node, (void*)&own, &window);
+  MPI_Comm_free(&node);
+  return own;
+}
+
 // As `a = f(a)` does with a large array in Fortran or NumPy.
 static void reallocate(void) {
   uint64_t* old = words;
@@ -58,7 +71,7 @@ void state_create(void) {
   if (options.digest_only) {
     formula_create(seed, word_count, words_per_step());
   } else {
-    words = map_state();
+    words = options.shared_window ? share_state() : map_state();
     (options.smooth ? fill_wave : fill_noise)(seed);
   }
 }
@@ -108,4 +121,8 @@ uint64_t state_advance(uint64_t key) {
 
 uint64_t state_digest(void) {
   return options.digest_only ? formula_digest() : checksum(words, word_count);
+}
+
+void state_destroy(void) {
+  if (window != MPI_WIN_NULL) MPI_Win_free(&window);
 }

@@ -7,6 +7,7 @@
 static const uint64_t state_multiplier = 0xd1342543de82ef95;
 
 void state_create(void);
+void state_destroy(void);
 
 // Rewrites this step's share, in a way that depends on the key. Returns a sample of the result.
 uint64_t state_advance(uint64_t key);

@@ -113,7 +113,7 @@ void declare_auto_drain_config(Syntax& syntax, Options& options) {
   // on their node would then see different copies. Turn it on if they share nothing there. See
   // journal/groups.md.
   syntax.flag("--independent-ranks", options.independent_ranks,
-              "The ranks share nothing on a node, so any may move without the others");
+              "The ranks share nothing on a node: each seems alone, and may move alone");
   declare_directory_options(syntax, options.directories);
   // Keeps the events beyond the job's end and the 2,000 that agents remember; no gain in speed.
   // Off, since it needs a file. Give one for a long job. See journal/history.md.

@@ -135,6 +135,10 @@ void Checkpointer::set_survey(const std::shared_ptr<HostSurvey>& survey) {
   state_->process.shared_survey = survey;
 }
 
+void Checkpointer::leave_with(std::shared_ptr<GroupMemoryDeparture> group_memory) {
+  state_->group_memory = std::move(group_memory);
+}
+
 Result<Manifest> Checkpointer::inspect() {
   FERRY_TRY(on_side(Side::source, state_->process.identity));
   Result<Inspection> outcome = state_->inspect_running();

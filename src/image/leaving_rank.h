@@ -1,6 +1,7 @@
 // A rank's state parts at its source, and what they have in common.
 #pragma once
 
+#include "image/group_memory/departure.h"
 #include "image/source/freezer.h"
 #include "image/state_part.h"
 
@@ -39,6 +40,7 @@ class LeavingRank {
   std::optional<TreeImage> image;           // from capture() until an abort
   std::optional<FileTable> files;           // those of the image
   std::function<void()> on_files_accepted;  // during send()
+  std::shared_ptr<GroupMemoryDeparture> group_memory = std::make_shared<GroupMemoryDeparture>();
   Freezer freezer{process};
 
  private:

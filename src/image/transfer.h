@@ -97,6 +97,8 @@ struct LockNews {
   std::atomic<bool> is_called_off = false;          // likewise; it then fails if it must wait
 };
 
+class GroupMemoryDeparture;
+
 class Checkpointer {
  public:
   explicit Checkpointer(Process& process, AcceptedLosses accepted = {}, FreeMemory free_memory = {},
@@ -105,6 +107,9 @@ class Checkpointer {
 
   // For inspect(), freeze() and send(). It is used for as long as the caller keeps it.
   void set_survey(const std::shared_ptr<HostSurvey>& survey);
+
+  // Before anything is sent. Processes that are to go on sharing memory need the same one.
+  void leave_with(std::shared_ptr<GroupMemoryDeparture> group_memory);
 
   // While the process runs. An error names what cannot move.
   Result<Manifest> inspect();

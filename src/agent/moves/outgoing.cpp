@@ -34,6 +34,7 @@ Outgoing::Outgoing(MoveContext& move_context, Source::Plan plan, AcceptedLosses 
   worker_state_->process = move_context.ranks.process(rank());
   worker_state_->accepted = std::move(accepted);
   local_ = find_local_transfer();
+  group_memory_ = find_group_memory();
   move_context_.leaving[rank()] = this;
 }
 
@@ -116,6 +117,7 @@ void Outgoing::act(Source::Inspect) {
   checkpointer_ = worker_state_->checkpointer =
       std::make_shared<image::Checkpointer>(*worker_state_->process, worker_state_->accepted,
                                             move_context_.memory.gauge(), local_->files);
+  worker_state_->checkpointer->leave_with(group_memory_);
   worker_.run(
       [worker_state = worker_state_, dry_run = machine().plan().dry_run, ranks = neighbours(),
        writers = file_check_.neighbours()]() -> Result<> {

@@ -136,6 +136,9 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
   void follow_local_transfer();
   void remove_left_store();
   void send_state();
+  std::shared_ptr<image::GroupMemoryDeparture> find_group_memory() const;
+  void tie_sharing_ranks();
+  Result<> check_no_holder_stays() const;
   void report_to_group();
   void wait_for_group(GroupStep step);
   void await_companions_if_sent();
@@ -166,6 +169,7 @@ class Outgoing final : public Driver<move::Source, Pauses::skip> {
   SharedFileCheck file_check_;
   std::shared_ptr<protocol::drain::MoveGroup> group_;
   std::optional<GroupStep> awaited_step_;  // this move does nothing until its companions reach it
+  std::shared_ptr<image::GroupMemoryDeparture> group_memory_;
   std::shared_ptr<LocalTransfer> local_;
   std::optional<std::pair<LocalTransfer::Step, net::Task>> after_local_pass_;
   std::set<Rank> companions_;  // fixed once the rank is packed

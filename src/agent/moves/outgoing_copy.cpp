@@ -47,6 +47,7 @@ void Outgoing::act(Source::Flush) {
 }
 
 void Outgoing::act(Source::Freeze) {
+  tie_sharing_ranks();
   wait_for_group(GroupStep::flushing);
 }
 
@@ -58,6 +59,7 @@ void Outgoing::stop() {
 }
 
 void Outgoing::capture() {
+  if (const Result<> whole = check_no_holder_stays(); !whole) return refuse(whole.error());
   worker_.run(
       [worker_state = worker_state_, ranks = neighbours(),
        writers = file_check_.neighbours()]() -> Result<> {

@@ -1,6 +1,7 @@
 // A leaving rank's part in its drain::MoveGroup.
 #include "agent/moves/outgoing.h"
 #include "base/log.h"
+#include "image/group_memory/departure.h"
 
 namespace ferry::agent {
 
@@ -12,6 +13,34 @@ std::vector<image::NeighbourRank> Outgoing::neighbours() const {
       found.push_back({process->keeper_pid(), other.rank, local_->ranks.count(other.rank)});
   }
   return found;
+}
+
+std::shared_ptr<image::GroupMemoryDeparture> Outgoing::find_group_memory() const {
+  for (const auto& [rank, other] : move_context_.leaving) {
+    if (other->group_ == group_) return other->group_memory_;
+  }
+  return std::make_shared<image::GroupMemoryDeparture>();
+}
+
+// Placement has not seen a window that was made during the move. None is made after the flush.
+void Outgoing::tie_sharing_ranks() {
+  if (worker_state_->process->group_memory()->is_empty()) return;
+  const std::vector<NodeId>& homes = move_context_.context.spec.first_nodes;
+  for (const protocol::RankReport& other : move_context_.ranks.reports()) {
+    if (other.shares_memory && homes[other.rank] == homes[rank()] && group_->is_alive(other.rank))
+      group_->make_inseparable(other.rank);
+  }
+}
+
+Result<> Outgoing::check_no_holder_stays() const {
+  if (worker_state_->process->group_memory()->is_empty()) return {};
+  std::vector<std::shared_ptr<image::GroupMemoryHoldings>> holdings;
+  for (const auto& [each, other] : move_context_.leaving) {
+    const auto process = move_context_.ranks.process(each);
+    if (process && other->group_ == group_ && group_->is_inseparable(each))
+      holdings.push_back(process->group_memory());
+  }
+  return image::check_no_holder_stays(holdings);
 }
 
 void Outgoing::report_to_group() {

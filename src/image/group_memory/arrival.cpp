@@ -16,44 +16,31 @@ Result<> check_room(std::uint64_t bytes, const FreeMemory& free_memory) {
 
 }  // namespace
 
-struct GroupMemoryArrival::Copy {
-  explicit Copy(GroupMemoryPtr new_memory) : memory(std::move(new_memory)) {}
-
-  const GroupMemoryPtr memory;
-  std::atomic<bool> is_complete = false;
-};
-
-// Null if there is none, and no `memory` to add.
-std::shared_ptr<GroupMemoryArrival::Copy> GroupMemoryArrival::find_or_add(std::uint64_t name,
-                                                                          GroupMemoryPtr memory) {
+Result<std::shared_ptr<GroupMemoryArrival>> GroupMemoryArrival::find_or_add(
+    const GroupMemoryState& state) {
   static std::mutex mutex;
-  static std::map<std::uint64_t, std::weak_ptr<Copy>> all;
+  static std::map<std::pair<std::uint64_t, GroupMemoryId>, std::weak_ptr<GroupMemoryArrival>> all;
   const std::scoped_lock lock(mutex);
   std::erase_if(all, [](const auto& entry) { return entry.second.expired(); });
-  std::shared_ptr<Copy> copy = all[name].lock();
-  if (!copy && memory) all[name] = copy = std::make_shared<Copy>(std::move(memory));
-  if (copy) copies_.insert(copy);
-  return copy;
+  auto& known = all[{state.departure, state.id}];
+  if (auto arrival = known.lock()) return arrival;
+  auto arrival = std::make_shared<GroupMemoryArrival>(FERRY_TRY(GroupMemory::create(state.id, state.bytes)));
+  known = arrival;
+  return arrival;
 }
 
-Result<> GroupMemoryArrival::receive(const GroupMemoryPass& pass, Streams streams,
+// The earlier passes are lost if the rank that carried them has been dropped from the move.
+Result<> GroupMemoryArrival::receive(const GroupMemoryState& state, Pass pass, Streams streams,
                                      const FreeMemory& free_memory) {
-  const auto copy = find_or_add(
-      pass.copy, pass.is_first ? FERRY_TRY(GroupMemory::create(pass.id, pass.bytes)) : nullptr);
-  if (!copy || copy->is_complete)
+  if (is_complete_ || state.pass != passes_.load())
     return fail_transient("the pages of its shared window that went ahead are gone");
-  const std::uint64_t used_bytes = copy->memory->used_bytes();
-  FERRY_TRY(check_room(std::max(pass.used_bytes, used_bytes) - used_bytes, free_memory));
-  FERRY_TRY(receive_pages(RemoteMemory::of_file(FERRY_TRY(copy->memory->open())),
-                          NearMemory({}, {}), streams));
-  copy->is_complete = pass.is_last;
-  return pass.wants_receipt ? send_message(*streams.front(), true) : Result<>();
-}
-
-Result<GroupMemoryPtr> GroupMemoryArrival::find_complete(std::uint64_t name) {
-  const auto copy = find_or_add(name);
-  if (!copy || !copy->is_complete) return fail_transient("its shared window has not arrived");
-  return copy->memory;
+  const std::uint64_t used_bytes = memory_->used_bytes();
+  FERRY_TRY(check_room(std::max(state.used_bytes, used_bytes) - used_bytes, free_memory));
+  const RemoteMemory contents = RemoteMemory::of_file(FERRY_TRY(memory_->open()));
+  FERRY_TRY(receive_pages(contents, NearMemory({}, {}), streams));
+  ++passes_;
+  is_complete_ = pass == Pass::last;
+  return pass == Pass::ahead ? send_message(*streams.front(), true) : Result<>();
 }
 
 }  // namespace ferry::image

@@ -1,27 +1,28 @@
-// The copies of a group's memory that one arriving rank takes part in. Each rank of a transfer has
-// one of these, on a thread of its own, and they find the same copy by its name. A copy is freed with
-// the last that has used it.
+// One memory of a group, on its way in. It lasts as long as one of its ranks is arriving or holds it.
 #pragma once
 
-#include <set>
-
-#include "image/group_memory/pass.h"
+#include "image/group_memory/messages.h"
 #include "image/transfer.h"
 
 namespace ferry::image {
 
 class GroupMemoryArrival {
  public:
-  Result<> receive(const GroupMemoryPass& pass, Streams streams, const FreeMemory& free_memory);
+  // Each rank's thread may call this, and all get the same one.
+  static Result<std::shared_ptr<GroupMemoryArrival>> find_or_add(const GroupMemoryState& state);
+  explicit GroupMemoryArrival(GroupMemoryPtr memory) : memory_(std::move(memory)) {}
 
-  // An error unless its last pass has come, through any rank.
-  Result<GroupMemoryPtr> find_complete(std::uint64_t name);
+  enum class Pass : bool { ahead, last };
+  Result<> receive(const GroupMemoryState& state, Pass pass, Streams streams,
+                   const FreeMemory& free_memory);
+
+  const GroupMemoryPtr& memory() const { return memory_; }
+  bool is_complete() const { return is_complete_; }
 
  private:
-  struct Copy;
-  std::shared_ptr<Copy> find_or_add(std::uint64_t name, GroupMemoryPtr memory = nullptr);
-
-  std::set<std::shared_ptr<Copy>> copies_;
+  const GroupMemoryPtr memory_;
+  std::atomic<std::uint32_t> passes_ = 0;  // that have ended well
+  std::atomic<bool> is_complete_ = false;
 };
 
 }  // namespace ferry::image

@@ -33,9 +33,6 @@ class GroupMemory {
   std::size_t holder_count() const { return holder_count_; }
   Result<Fd> open() const;
 
-  // Names the last complete copy that has been sent to another host.
-  std::atomic<std::uint64_t> last_copy = 0;
-
  private:
   friend class GroupMemoryHoldings;
 

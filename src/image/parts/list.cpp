@@ -13,6 +13,7 @@ std::vector<StatePart>& state_parts() {
       // Parts that claim descriptors or mappings go between here and memory.
       links_part(),
       rdma_part(),
+      group_memory_part(),
       memory_part(),
       threads_part(),
       descriptors_part(),

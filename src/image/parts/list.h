@@ -12,6 +12,7 @@ StatePart files_part();
 StatePart processes_part();
 StatePart links_part();
 StatePart rdma_part();
+StatePart group_memory_part();
 StatePart memory_part();
 StatePart threads_part();
 StatePart descriptors_part();

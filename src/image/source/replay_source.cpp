@@ -71,6 +71,8 @@ Result<> ReplaySource::check_limits() const {
 }
 
 Result<> ReplaySource::take_snapshot(const std::optional<Precopy>& precopy, const Layout& early) {
+  if (!rank_.group_memory->is_empty())
+    return fail("other ranks may write to its shared window, which no log records");
   FERRY_TRY(check_limits());
   const Fd pagemap = FERRY_TRY(open_file(proc_path(memory_.pid(), "pagemap"), O_RDONLY));
   const Ranges mappings = FERRY_TRY(anonymous_mappings(memory_.pid()));
