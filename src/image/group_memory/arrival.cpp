@@ -5,6 +5,10 @@
 namespace ferry::image {
 namespace {
 
+std::mutex mutex;
+// By the departure and the memory.
+std::map<std::pair<std::uint64_t, GroupMemoryId>, std::weak_ptr<GroupMemoryArrival>> all;
+
 // It may have grown since it was booked. To kill the new process would not free it, so the kernel
 // would kill others too.
 Result<> check_room(std::uint64_t bytes, const FreeMemory& free_memory) {
@@ -18,15 +22,23 @@ Result<> check_room(std::uint64_t bytes, const FreeMemory& free_memory) {
 
 Result<std::shared_ptr<GroupMemoryArrival>> GroupMemoryArrival::find_or_add(
     const GroupMemoryState& state) {
-  static std::mutex mutex;
-  static std::map<std::pair<std::uint64_t, GroupMemoryId>, std::weak_ptr<GroupMemoryArrival>> all;
   const std::scoped_lock lock(mutex);
   std::erase_if(all, [](const auto& entry) { return entry.second.expired(); });
   auto& known = all[{state.departure, state.id}];
   if (auto arrival = known.lock()) return arrival;
-  auto arrival = std::make_shared<GroupMemoryArrival>(FERRY_TRY(GroupMemory::create(state.id, state.bytes)));
+  auto arrival =
+      std::make_shared<GroupMemoryArrival>(FERRY_TRY(GroupMemory::create(state.id, state.bytes)));
   known = arrival;
   return arrival;
+}
+
+std::uint64_t GroupMemoryArrival::used_bytes_of_all() {
+  const std::scoped_lock lock(mutex);
+  std::uint64_t bytes = 0;
+  for (const auto& [key, known] : all) {
+    if (const auto arrival = known.lock()) bytes += arrival->memory_->used_bytes();
+  }
+  return bytes;
 }
 
 // The earlier passes are lost if the rank that carried them has been dropped from the move.

@@ -38,7 +38,8 @@ Result<> check_no_holder_stays(std::span<const std::shared_ptr<GroupMemoryHoldin
   }
   for (const auto& [memory, count] : leaving_holders) {
     if (count < memory->holder_count())
-      return fail_transient("it now shares memory from MPI_Win_allocate_shared with a rank that stays");
+      return fail_transient(
+          "it now shares memory from MPI_Win_allocate_shared with a rank that stays");
   }
   return {};
 }

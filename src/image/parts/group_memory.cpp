@@ -16,12 +16,13 @@ class GroupMemorySource : public SourcePart {
   using SourcePart::SourcePart;
 
   // The service thread has one open for a moment, and never once the rank has flushed.
-  Result<Claim> claim_descriptor(const Inspection&, const TreeMember&, const FdInfo& seen) override {
+  Result<Claim> claim_descriptor(const Inspection&, const TreeMember&,
+                                 const FdInfo& seen) override {
     return group_memory_id_in(seen.name) ? Claim::leave_out() : Claim();
   }
 
-  // A running main process may have freed the window just now. A child that has outlasted the window
-  // has ordinary shared memory.
+  // A running main process may have freed the window just now. A child that has outlasted the
+  // window has ordinary shared memory.
   Result<Claim> claim_mapping(const Inspection& found, const TreeMember& member,
                               const SmapsEntry& entry) override {
     const std::optional<GroupMemoryId> id = group_memory_id_in(entry.name);
@@ -92,7 +93,8 @@ class GroupMemoryDestination : public DestinationPart {
     return rank().process->group_memory->open(FERRY_TRY(decode<GroupMemoryId>(state)));
   }
 
-  // Each block was compared with its digest when it came, and the part for memory compares mappings.
+  // Each block was compared with its digest when it came, and the part for memory compares
+  // mappings.
   Result<> verify() override { return {}; }
 
   Result<> publish() override {

@@ -59,7 +59,8 @@ static void make_table(void) {
 }
 
 static void free_table(void) {
-  for (long index = local; index < entries; index += locals) EXPECT(table[index] == expected(index));
+  for (long index = local; index < entries; index += locals)
+    EXPECT(table[index] == expected(index));
   MPI_Win_free(&table_window);
   MPI_Win_free(&counter_window);
   table = NULL;

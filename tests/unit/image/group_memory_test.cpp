@@ -36,7 +36,8 @@ class GroupMemoryMove : public testing::Test {
     must(source.write(0, Bytes(used_bytes, std::byte{9})));
     auto received = std::async(std::launch::async, [this] { receive_ahead(); });
     PrecopyProgress progress;
-    for (int rank = 0; rank < 2; ++rank) must(departure.send_ahead(*memory, route.sending, progress));
+    for (int rank = 0; rank < 2; ++rank)
+      must(departure.send_ahead(*memory, route.sending, progress));
     must(send_message(route.first(), Stage(Sections())));
   }
 
@@ -94,7 +95,8 @@ TEST_F(GroupMemoryMove, TheFreezeFailsIfWhatWentAheadHasBeenDiscarded) {
 
 TEST_F(GroupMemoryMove, GrowthBeyondTheFreeMemoryIsRefused) {
   must(source.write(far, Bytes(8 * mebibyte, std::byte{1})));
-  EXPECT_THAT(error_of(finish([] { return 4 * mebibyte; })), testing::HasSubstr("too little memory"));
+  EXPECT_THAT(error_of(finish([] { return 4 * mebibyte; })),
+              testing::HasSubstr("too little memory"));
 }
 
 }  // namespace

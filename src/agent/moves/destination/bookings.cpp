@@ -4,6 +4,7 @@
 #include "agent/moves/move_streams.h"
 #include "agent/moves/rank_profile.h"
 #include "base/loss.h"
+#include "image/group_memory/arrival.h"
 
 namespace ferry::agent {
 
@@ -209,6 +210,7 @@ Bookings::Room Bookings::unused_bookings() const {
     unused.bytes += less(booking.memory_bytes, used);
     unused.bytes_at_peaks += less(booking.memory_bytes + booking.needs.growth_bytes(), used);
   }
+  unused.take(image::GroupMemoryArrival::used_bytes_of_all(), 0);
   return unused;
 }
 

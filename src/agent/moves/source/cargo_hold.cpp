@@ -1,5 +1,8 @@
 #include "agent/moves/source/cargo_hold.h"
 
+#include "agent/moves/source/group_memory_cargo.h"
+#include "protocol/group.h"
+
 namespace ferry::agent {
 
 CargoHold::CargoHold(const TransferContext& transfer, LeavingRanks& ranks)
@@ -14,6 +17,9 @@ CargoHold::CargoHold(const TransferContext& transfer, LeavingRanks& ranks)
     cargo_.push_back(files);
     for (const Rank rank : users) local_files_[rank] = files;
   }
+  for (protocol::Group& group :
+       groups_of(transfer.node.context.spec, transfer.machine.roster().going_ranks()))
+    cargo_.push_back(std::make_shared<GroupMemoryCargo>(transfer, std::move(group.ranks)));
 }
 
 void CargoHold::send(GroupCargo::Moment moment) {

@@ -27,6 +27,7 @@ void LeavingRank::inspect(const NeighbourSurvey::View& survey,
   }
   checkpointer_ = work_.state->checkpointer = std::make_shared<image::Checkpointer>(
       *work_.state->process, work_.transfer.accepted, node_.memory.gauge(), files);
+  work_.state->checkpointer->leave_with(work_.transfer.group_memory);
   replay_.read_counters();
   const auto manifest = std::make_shared<image::Manifest>();
   work_.look(

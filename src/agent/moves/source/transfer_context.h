@@ -3,6 +3,7 @@
 
 #include "agent/moves/move_context.h"
 #include "base/loss.h"
+#include "image/group_memory/departure.h"
 #include "protocol/transfer/source.h"
 
 namespace ferry::agent {
@@ -14,6 +15,8 @@ struct TransferContext {
   const Source& machine;
   AcceptedLosses accepted;
   std::function<void(std::function<void(Source&, Instant now)>)> feed;  // as Driver::feed()
+  std::shared_ptr<image::GroupMemoryDeparture> group_memory =
+      std::make_shared<image::GroupMemoryDeparture>();
 
   NodeId destination() const { return machine.plan().destination; }
 
