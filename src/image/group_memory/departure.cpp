@@ -71,10 +71,9 @@ GroupMemoryState GroupMemoryDeparture::describe(const GroupMemory& memory, bool 
 // The kernel tracks writes for each process, and not for each page. So this goes by contents alone.
 Result<> GroupMemoryDeparture::send_ahead(const GroupMemory& memory, Streams streams,
                                           PrecopyProgress& progress) {
-  if (progress.cut_short || memory.used_bytes() < precopy_bytes_min ||
-      copy_of(memory).has_precopy.exchange(true))
-    return {};
+  if (progress.cut_short || memory.used_bytes() < precopy_bytes_min) return {};
   progress.started = true;
+  if (copy_of(memory).has_precopy.exchange(true)) return {};
   const std::uint64_t other_unsent_bytes = progress.unsent_bytes;
   Ranges pages = FERRY_TRY(used_pages_of(memory));
   Precopy precopy(FERRY_TRY(contents_of(memory)), std::move(pages), std::nullopt);

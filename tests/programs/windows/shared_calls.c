@@ -157,12 +157,15 @@ static void bad_calls_return_errors(void) {
   MPI_Win_free(&window);
 }
 
+// Intel MPI rejects more than a page, under its own launcher too.
 static void the_start_is_aligned_as_asked(void) {
+#ifndef I_MPI_VERSION
   MPI_Info info = info_with("mpi_minimum_memory_alignment", "1048576");
   MPI_Win window = share_longs(1, info, node);
   EXPECT((uintptr_t)part_of(window, 0) % 1048576 == 0);
   MPI_Win_free(&window);
   MPI_Info_free(&info);
+#endif
 }
 
 int main(int count, char** arguments) {

@@ -16,8 +16,6 @@ namespace {
 using window::Region;
 using window::SharedLayout;
 
-constexpr const char* gaps_key = "alloc_shared_noncontig";
-
 // The arguments of MPI_Win_allocate_shared.
 struct Request {
   Address bytes;
@@ -64,21 +62,6 @@ std::shared_ptr<GroupMemory> share_memory(const std::optional<SharedLayout>& lay
   return all_succeed(shared, communicator) ? std::move(*memory) : nullptr;
 }
 
-// Intel MPI rejects the key for gaps on a window that it does not allocate.
-int create_in_library(const Request& request) {
-  const bool has_key = !value_in(request.info, gaps_key).empty();
-  Handle info = has_key ? 0 : request.info;
-  if (has_key) {
-    FERRY_MPI(_Info_dup, request.info, &info);
-    FERRY_MPI(_Info_delete, info, gaps_key);
-  }
-  const int error =
-      FERRY_MPI(_Win_create, *request.base, request.bytes, static_cast<int>(request.unit), info,
-                request.communicator, request.place);
-  if (has_key) FERRY_MPI(_Info_free, &info);
-  return error;
-}
-
 int allocate_for_group(const Request& request, std::span<const Member> members) {
   const auto layout = SharedLayout::of(list_of(members, &Member::part));
   const std::shared_ptr<GroupMemory> memory = share_memory(layout, members, request.communicator);
@@ -88,7 +71,10 @@ int allocate_for_group(const Request& request, std::span<const Member> members) 
   auto own_part = std::make_unique<window::OwnPart>(
       memory, own, bounds_of(request.bytes, request.unit), size_of(request.communicator));
   *request.base = reinterpret_cast<void*>(own.base);
-  if (const int error = create_in_library(request); error != 0) return error;
+  const int error =
+      FERRY_MPI(_Win_create, *request.base, request.bytes, static_cast<int>(request.unit),
+                request.info, request.communicator, request.place);
+  if (error != 0) return error;
   return take_over(std::move(own_part), request.communicator, request.place, flavor_shared,
                    std::move(regions));
 }
@@ -102,7 +88,7 @@ std::vector<Member> find_members(const Request& request) {
   const Endpoint& endpoint = Endpoint::instance();
   const Member own{.part = {static_cast<std::uint64_t>(request.bytes),
                             static_cast<std::uint32_t>(alignment_in(request.info)),
-                            value_in(request.info, gaps_key) == "true"},
+                            value_in(request.info, "alloc_shared_noncontig") == "true"},
                    .id = random_number(),
                    .rank = endpoint.rank(),
                    .group = endpoint.group()};
