@@ -7,7 +7,7 @@ from typing import Any
 
 import pytest
 
-from harness import SOURCE, Cluster, Ferry, HoldPoints, Job, program
+from harness import SOURCE, Cluster, Ferry, Finished, HoldPoints, Job, program
 from harness.other_mpis import PACKAGES, OtherMpi
 
 Build = Callable[[str], Path]
@@ -252,4 +252,25 @@ def test_the_table_moves_between_hosts_with_disks_of_their_own(
     hosts = cluster(2, slots=2, private_directory=ferry.make_directory(ferry.root / "disk"))
     job = wait_for_rounds(hosts.start("--spares", 1, "-n", 2, program(TABLE), 20, "churn")).wait_running()
     job.drain("host0")
+    finish(ferry, job)
+
+
+def test_a_table_is_booked_once_and_leaves_no_peak_when_freed(
+        ferry: Ferry, cluster: Callable[..., Cluster]) -> None:
+    """The destination's control group is a stand-in. Four copies would take 400 MB."""
+    hosts = cluster(2, slots=4)
+    hosts.network.make_private("host1", "/sys/fs/cgroup")
+    job = wait_for_rounds(hosts.start("--spares", 1, "-n", 4, program(TABLE), 100, "late")).wait_running()
+
+    def dry_run(megabytes: int) -> Finished:
+        hosts.network.hosts["host1"].shell(f"echo {megabytes * MEGABYTE} > /sys/fs/cgroup/memory.max")
+        return job.ferry("drain", "host0", "--to", "host1", "--dry-run")
+
+    share(ferry, job)
+    assert "too little memory" in dry_run(90).stderr
+    dry_run(220).ok()
+    (ferry.directory / "share").unlink()
+    job.wait_for_output("freed\n")
+    wait_for_rounds(job)
+    dry_run(220).ok()
     finish(ferry, job)

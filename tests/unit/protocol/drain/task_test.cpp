@@ -478,6 +478,16 @@ TEST_F(Drain, AGroupInAStoreStaysTogetherEvenOnSharedDisks) {
               ElementsAre(Field(&StartTransfer::groups, ElementsAre(SizeIs(2)))));
 }
 
+TEST_F(Drain, RanksThatShareMemoryStayTogetherWhateverIsAccepted) {
+  for (NodeId id = 1; id < 4; ++id) cluster_view.nodes[id].report.ranks = {{id + 1}};
+  for (auto& [rank, report] : node.running) report.shares_memory = true;
+  start({.only = {1}, .accepted = {"local-sharing"}}, {{0}});
+  EXPECT_THAT(completion().outcomes.at(0).reason, HasSubstr("cannot be parted"));
+  start({.accepted = {"local-sharing"}});
+  EXPECT_THAT(take<StartTransfer>(),
+              ElementsAre(Field(&StartTransfer::groups, ElementsAre(SizeIs(2)))));
+}
+
 TEST_F(Drain, ALateRankFollowsItsNeighbour) {
   start();
   end_move(0, Ending::committed);
