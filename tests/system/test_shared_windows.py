@@ -274,3 +274,28 @@ def test_a_table_is_booked_once_and_leaves_no_peak_when_freed(
     wait_for_rounds(job)
     dry_run(220).ok()
     finish(ferry, job)
+
+
+def test_forked_children_go_on_sharing_a_window_that_outlasts_mpi(ferry: Ferry) -> None:
+    script = """if True:
+        import os, time
+        from mpi4py import MPI
+        rank = MPI.COMM_WORLD.rank
+        window = MPI.Win.Allocate_shared(2, comm=MPI.COMM_WORLD)
+        marks = memoryview(window.Shared_query(0)[0])
+        if os.fork() == 0:
+            while not os.path.exists("stop"):
+                time.sleep(0.01)
+            marks[rank] = 1
+            os._exit(0)
+        MPI.Finalize()
+        print("forked", flush=True)
+        while bytes(marks) != bytes([1, 1]):
+            time.sleep(0.01)
+        os.wait()"""
+    job = ferry.start("--local", 2, "--spares", 1, "-n", 2, "/usr/bin/python3", "-c", script)
+    job.wait_for_output("forked", 2)
+    job.drain("local0")
+    assert all(rank["movable"] for rank in job.status()["ranks"])
+    (ferry.directory / "stop").touch()
+    assert job.wait().ok().stderr == ""

@@ -39,6 +39,7 @@ class GroupMemoryMove : public testing::Test {
     for (int rank = 0; rank < 2; ++rank)
       must(departure.send_ahead(*memory, route.sending, progress));
     must(send_message(route.first(), Stage(Sections())));
+    received.get();
   }
 
   void receive_ahead() {
@@ -58,6 +59,7 @@ class GroupMemoryMove : public testing::Test {
     arrival = must(GroupMemoryArrival::find_or_add(state));
     Result<> received = arrival->receive(state, Pass::last, route.receiving, free_memory);
     if (!received) route.first().cancel();
+    sent.wait();
     return received;
   }
 

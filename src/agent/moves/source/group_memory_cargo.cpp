@@ -21,7 +21,7 @@ GroupCargo::Pass GroupMemoryCargo::pass(Moment moment) {
   std::vector<std::shared_ptr<image::GroupMemoryHoldings>> leaving;
   for (const Rank rank : owners())
     leaving.push_back(transfer_.node.ranks.process(rank)->group_memory());
-  const Result<> checked = image::check_no_holder_stays(leaving);
+  Result<> checked = image::check_no_holder_stays(leaving);
   return checked ? Pass() : [checked](image::Streams) { return checked; };
 }
 
