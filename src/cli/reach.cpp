@@ -5,12 +5,14 @@
 #include <set>
 
 #include "agent/job_key.h"
+#include "agent/kept_release.h"
 #include "agent/request.h"
 #include "base/fd.h"
 #include "base/log.h"
 #include "base/refusal.h"
 #include "base/timeouts/commands.h"
 #include "net/key_delivery.h"
+#include "protocol/release.h"
 
 namespace ferry::cli {
 namespace {
@@ -38,6 +40,8 @@ class Search {
  private:
   // Doubles the calls under way, so that a rack of silent nodes costs little time.
   void widen() {
+    // A command that runs for long may have seen every machine of the job replaced.
+    if (gone_ == contact_.nodes.size() && contact_.learn_from_file()) called_ = gone_ = 0;
     const std::size_t wanted = std::clamp<std::size_t>(2 * calls_.size(), 1, calls_max);
     while (calls_.size() < wanted && called_ < candidates_.size()) call(candidates_[called_++]);
     if (calls_.empty()) return finish(failure());
@@ -168,7 +172,13 @@ void warn_of_unreachable(const std::vector<Contact>& contacts) {
 Result<Contact> choose_job(const std::string& name, Instant limit) {
   const std::vector<Contact> contacts = contacts_named(name);
   if (contacts.size() == 1) return contacts.front();
-  const auto [answering, unreachable] = probe(contacts, limit);
+  auto [answering, unreachable] = probe(contacts, limit);
+  // Only a job's own release can tell whether it runs.
+  const auto is_foreign = [](const Contact& contact) {
+    return !contact.release.empty() && contact.release != protocol::release_name();
+  };
+  std::ranges::copy_if(unreachable, std::back_inserter(answering), is_foreign);
+  std::erase_if(unreachable, is_foreign);
   if (answering.size() > 1)
     return fail("several jobs run; pick one with --job: {}", list(answering));
   if (answering.empty() && unreachable.size() == 1) return unreachable.front();
@@ -229,6 +239,11 @@ bool job_answers(const std::string& name) {
 
 Result<Contact> find_job(const std::string& name, Instant limit) {
   Contact contact = FERRY_TRY(choose_job(name, limit));
+  FERRY_TRY(agent::switch_to_release(contact.release));
+  return with_key(std::move(contact), limit);
+}
+
+Result<Contact> with_key(Contact contact, Instant limit) {
   if (contact.credentials.is_ticket)
     contact.credentials = {contact.credentials.job, FERRY_TRY(fetch_key(contact, limit))};
   return contact;
@@ -252,6 +267,16 @@ Result<protocol::JobSpec> fetch_spec(const Contact& contact, Instant limit) {
     }
   }
   return fail("job {} is not running any more", contact.name);
+}
+
+Result<protocol::LaunchReply> ask_agent(const protocol::Address& address,
+                                        const net::Credentials& credentials,
+                                        const protocol::LaunchRequest& request) {
+  net::Loop loop;
+  const auto ask = [&](auto done) {
+    return agent::request(loop, address, credentials, request, timeouts::agent_ping, done);
+  };
+  return FERRY_TRY(await<agent::Response>(loop, ask)).reply;
 }
 
 net::Pending reach_agent(net::Loop& loop, const Contact& contact, std::vector<NodeId> candidates,

@@ -162,6 +162,11 @@ Result<> Checkpointer::try_dirty_tracking() {
   return state_->memory().try_dirty_tracking();
 }
 
+Result<> Checkpointer::send_first(Streams streams) {
+  for (const auto& part : state_->parts) FERRY_TRY(part->send_first(streams));
+  return {};
+}
+
 Result<> Checkpointer::send_ahead(Streams streams, PrecopyProgress& precopy_progress,
                                   Tracking tracking) {
   FERRY_CHECK(!state_->freezer.is_stopped() && !streams.empty());
@@ -210,9 +215,8 @@ SharedFiles Checkpointer::shared_files(NfsWriters& writers) const {
   return files;
 }
 
-Result<> Checkpointer::send(Streams streams, const std::function<void()>& on_files_accepted) {
+Result<> Checkpointer::send(Streams streams) {
   FERRY_CHECK(state_->image && !streams.empty());
-  state_->on_files_accepted = std::cref(on_files_accepted);
   const Stage image = FERRY_TRY(state_->save(streams));
   FERRY_TRY(send_message(*streams.front(), image));
   for (const auto& part : state_->parts) FERRY_TRY(part->send(streams));

@@ -120,6 +120,9 @@ class Checkpointer {
   // Stops the process for a moment. An error says why a pre-copy would have no dirty tracking.
   Result<> try_dirty_tracking();
 
+  // If Restorer::lacks_software(), with any method: sends those programs and libraries.
+  Result<> send_first(Streams streams);
+
   // While the process still runs: sends what is likely to stay unchanged, for as long as that pays
   // and is not cut short. Without dirty tracking, which older kernels lack, the freeze has to read
   // all those pages once more.
@@ -143,7 +146,7 @@ class Checkpointer {
 
   // The frozen process, after any LocalFiles::capture(). When this returns, the streams are free
   // for the host's own use.
-  Result<> send(Streams streams, const std::function<void()>& on_files_accepted = [] {});
+  Result<> send(Streams streams);
 
   // Call this just before the frozen process is dropped. Returns the signals that its image lacks,
   // for Process::deliver() on the new host. Empty if there are none.
@@ -177,6 +180,7 @@ class Restorer {
 
   // For LocalFiles::inspect(). Empty if the process needs no copy of its local files here.
   Bytes disks() const;
+  bool lacks_software() const;
 
   int pid() const;
   std::uint64_t file_memory_bytes() const;  // what its files will take on tmpfs and in memfds

@@ -7,14 +7,23 @@
 #include <cstring>
 #include <set>
 
+#include "image/cpuid/skimmer.h"
+
 namespace ferry::image {
 namespace {
 
 constexpr std::array opcode{std::byte{0x0f}, std::byte{0xa2}};
 
+// The second byte is rare, and memchr is many times as fast as memmem.
 const std::byte* find_opcode(ByteView code) {
-  return static_cast<const std::byte*>(
-      memmem(code.data(), code.size(), opcode.data(), opcode.size()));
+  const std::byte* const end = code.data() + code.size();
+  for (const std::byte* at = code.data(); end - at > 1;) {
+    at = static_cast<const std::byte*>(
+        std::memchr(at + 1, std::to_integer<int>(opcode[1]), end - at - 1));
+    if (at == nullptr) break;
+    if (at[-1] == opcode[0]) return at - 1;
+  }
+  return nullptr;
 }
 
 using Kind = Instruction::Kind;
@@ -22,9 +31,28 @@ using Kind = Instruction::Kind;
 // Data seldom decodes as this many valid instructions.
 constexpr std::size_t convincing_instructions = 64;
 
+// A set of places within one function. It ignores all others.
+class Places {
+ public:
+  explicit Places(ByteView code) : start_(code.data()), marks_(code.size()) {}
+
+  void insert(const std::byte* place) {
+    if (index_of(place) < marks_.size()) marks_[index_of(place)] = true;
+  }
+  bool contains(const std::byte* place) const { return marks_.at(index_of(place)); }
+
+ private:
+  std::size_t index_of(const std::byte* place) const {
+    return reinterpret_cast<std::uintptr_t>(place) - reinterpret_cast<std::uintptr_t>(start_);
+  }
+
+  const std::byte* start_;
+  std::vector<bool> marks_;
+};
+
 struct Listing {
+  Places jump_targets;
   std::vector<Instruction> instructions;
-  std::set<const std::byte*> jump_targets;
   bool has_indirect_jump = false;
   std::set<const std::byte*> addresses;  // that its instructions name
   ByteView undecoded;                    // from the first bytes that are no instruction
@@ -46,7 +74,7 @@ Kind kind_of(const ZydisDecodedInstruction& found) {
 Listing disassemble(ByteView code) {
   ZydisDecoder decoder;
   ZydisDecoderInit(&decoder, ZYDIS_MACHINE_MODE_LONG_64, ZYDIS_STACK_WIDTH_64);
-  Listing listing;
+  Listing listing{Places(code)};
   ZydisDecodedInstruction found;
   while (ZYAN_SUCCESS(
       ZydisDecoderDecodeInstruction(&decoder, nullptr, code.data(), code.size(), &found))) {
@@ -80,7 +108,8 @@ void add_targets_of_table(ByteView table, Listing& listing) {
     std::memcpy(&distance, &table[at], sizeof distance);
     if (at + sizeof address <= table.size())
       std::memcpy(static_cast<void*>(&address), &table[at], sizeof address);
-    listing.jump_targets.insert({table.data() + distance, address});
+    listing.jump_targets.insert(table.data() + distance);
+    listing.jump_targets.insert(address);
   }
 }
 
@@ -168,11 +197,18 @@ Function function_around(const std::byte* place, ByteView code, const std::byte*
   return {{start_of(next[-1]), end}, function_size(table + next[-1].description)};
 }
 
+// Empty if the function is not within `code`.
+ByteView code_of(const UnwindEntry& entry, ByteView code, const std::byte* table) {
+  const std::byte* const start = table + entry.function;
+  const std::byte* const end = start + function_size(table + entry.description);
+  return start < code.data() || end > code.data() + code.size() ? ByteView() : ByteView(start, end);
+}
+
 template <class Visit>
 void decode_function(const UnwindEntry& entry, ByteView code, const std::byte* table, Visit visit) {
-  const std::byte* next = table + entry.function;
-  const std::byte* const end = next + function_size(table + entry.description);
-  if (next < code.data() || end > code.data() + code.size()) return;
+  const ByteView function = code_of(entry, code, table);
+  const std::byte* next = function.data();
+  const std::byte* const end = next + function.size();
   ZydisDecoder decoder;
   ZydisDecoderInit(&decoder, ZYDIS_MACHINE_MODE_LONG_64, ZYDIS_STACK_WIDTH_64);
   for (ZydisDecodedInstruction found;
@@ -212,19 +248,14 @@ std::optional<std::vector<Site>> find_sites(const Function& function,
   return sites;
 }
 
-// Compilers use TZCNT for any CPU, since older ones take it for BSF.
 std::set<std::string_view> find_instruction_sets(ByteView code, const std::byte* unwind_table) {
-  std::array<bool, ZYDIS_ISA_SET_MAX_VALUE + 1> is_used{};
+  Skimmer skimmer;
   for (const UnwindEntry& entry : entries_of(unwind_table)) {
-    decode_function(entry, code, unwind_table, [&](const ZydisDecodedInstruction& found) {
-      is_used[found.meta.isa_set] |= found.mnemonic != ZYDIS_MNEMONIC_TZCNT;
-    });
+    ByteView rest = skimmer.skip_to_cpuid(code_of(entry, code, unwind_table));
+    while (rest.size() >= opcode.size() && std::ranges::equal(rest.first(opcode.size()), opcode))
+      rest = skimmer.skip_to_cpuid(rest.subspan(opcode.size()));
   }
-  std::set<std::string_view> names;
-  for (std::size_t set = 0; set < is_used.size(); ++set) {
-    if (is_used[set]) names.insert(ZydisISASetGetString(static_cast<ZydisISASet>(set)));
-  }
-  return names;
+  return skimmer.instruction_sets();
 }
 
 // The functions that ask the CPU may come from the compiler's own library. A sample is enough.
@@ -254,8 +285,10 @@ bool is_compiled_for_avx(ByteView code, const std::byte* unwind_table) {
 
 std::vector<Function> find_candidates(ByteView code, const std::byte* unwind_table) {
   std::vector<Function> functions;
+  Skimmer skimmer;
   for (ByteView rest = code; const std::byte* const place = find_opcode(rest);) {
-    const Function& function = functions.emplace_back(function_around(place, code, unwind_table));
+    const Function function = function_around(place, code, unwind_table);
+    if (find_opcode(skimmer.skip_to_cpuid(function.code)) != nullptr) functions.push_back(function);
     rest = {function.code.data() + function.code.size(), code.data() + code.size()};
   }
   return functions;
