@@ -1,6 +1,7 @@
 // A rank's state parts at its source, and what they have in common.
 #pragma once
 
+#include "image/group_memory/departure.h"
 #include "image/source/freezer.h"
 #include "image/state_part.h"
 
@@ -38,6 +39,7 @@ class LeavingRank {
   int main_pid = 0;                // on this host, from the first inspection on
   std::optional<TreeImage> image;  // from capture() until an abort
   std::optional<FileTable> files;  // those of the image
+  std::shared_ptr<GroupMemoryDeparture> group_memory = std::make_shared<GroupMemoryDeparture>();
   Freezer freezer{process};
 
  private:

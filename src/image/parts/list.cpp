@@ -14,6 +14,7 @@ std::vector<StatePart>& state_parts() {
       software_part(),
       links_part(),
       rdma_part(),
+      group_memory_part(),
       memory_part(),
       threads_part(),
       descriptors_part(),

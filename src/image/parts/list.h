@@ -13,6 +13,7 @@ StatePart processes_part();
 StatePart software_part();
 StatePart links_part();
 StatePart rdma_part();
+StatePart group_memory_part();
 StatePart memory_part();
 StatePart threads_part();
 StatePart descriptors_part();
