@@ -150,8 +150,8 @@ Result<int> run(const Options& options) {
     for (const std::string& line : verdict.lines) say("{}", line);
     if (verdict.lines.empty())
       say("no node holds files of {}", record.job != 0 ? "job " + record.name : "an ended job");
-    if (verdict.is_complete && !verdict.keeps_store && record.job != 0)
-      agent::home::remove_records(record.job);
+    if (verdict.is_complete && record.job != 0)
+      FERRY_TRY(agent::home::close_records(record.job, verdict.silent_nodes));
     if (!verdict.is_complete) say("if a node will never be back, say so with --gone NODE");
     all_well &= verdict.is_good();
   }

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "agent/home/record.h"
 #include "base/loss.h"
 #include "base/text.h"
 #include "cli/console/standard_input.h"
@@ -304,6 +305,8 @@ int run(Options& options) {
   if (const Result<> set_up = mpi::set_up_environments(plan->spec); !set_up) {
     return give_up(protocol::exit_stopped_by_ferry, set_up.error());
   }
+  if (const Result<> current = agent::home::check_up_to_date(plan->spec); !current)
+    return give_up(protocol::exit_stopped_by_ferry, current.error());
   const std::vector<std::string> notes = launch_notes(options, *plan);
   if (const Result<> shared = share_equal_parts(plan->spec); !shared)
     return give_up(exit_bad_usage, shared.error());

@@ -17,10 +17,6 @@ def expect(found, wanted):
         raise WrongFiles(f"{found!r} in place of {wanted!r}")
 
 
-def open_bug(reason):
-    return pytest.mark.xfail(strict=True, raises=WrongFiles, reason=reason)
-
-
 @pytest.fixture
 def site(ferry, cluster):
     return Standing(ferry, cluster)
@@ -209,15 +205,16 @@ def test_two_jobs_from_a_node_that_is_gone_each_leave_their_own_output(ferry, si
     second = ScriptedRanks(ferry.make_directory(ferry.root / "second-orders"), start_second)
     second.must(0, "open('output', 'w').write('day 1')")
     drain(site)
+    site.ranks.must(0, "os.remove('scrap')")
     second.job.drain("host0")
     site.nodes.power_off("host0")
     second.must(0, "open('output', 'w').write('day 2')")
     site.end().ok()
     second.finish()
     expect(site.run("host1", "cat output"), "day 2")
+    expect(site.run("host1", "ls scrap || true"), "")
 
 
-@open_bug("a rename of a file that was made away from home leaves no trace that is safe to act on")
 def test_a_file_that_a_rank_has_renamed_does_not_come_back_from_a_parted_sibling(site):
     site.launch("-n", 2, "--spares", 2, "--independent-ranks")
     site.job.drain("host0", "--to", "host1")

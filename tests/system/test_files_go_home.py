@@ -8,6 +8,7 @@ from typing import Any
 import pytest
 
 from harness import FERRY, HoldPoints, wait_until
+from harness.cluster import PORT
 from harness.scripted_ranks import ScriptedRanks
 from harness.slurm import Slurm
 from harness.sshd import SshHosts
@@ -170,6 +171,47 @@ def test_a_file_that_a_rank_has_removed_on_the_first_node_stays_removed(site):
     assert site.files("host0") == STAGED
 
 
+@pytest.mark.parametrize("worker", [0, 1])
+def test_a_parted_siblings_duplicates_leave_no_trace(site: Standing, worker: int) -> None:
+    """The sibling's duplicates are older than what the worker has at its last move."""
+    site.launch("-n", 2, "--spares", 2, "--independent-ranks", "--no-spread")
+    site.job.drain("host0", "--to", "host1")
+    site.ranks.must(worker, "os.mkdir('tmp'); os.rename('input', 'taken')\n"
+                            "for name in 'draft', 'page', 'log', 'tmp/part': open(name, 'w').write(name)")
+    site.job.move([worker], "host2")
+    site.ranks.must(worker, "open('page', 'w').write('2'); os.rename('taken', 'input')")
+    site.job.move([worker], "host1")
+    site.job.move([worker], "host2")
+    site.ranks.must(worker, "os.remove('page'); os.rename('draft', 'final'); open('log', 'a').write('2')\n"
+                            "os.remove('tmp/part'); os.rmdir('tmp')")
+    site.end().ok()
+    assert site.files("host0") == {**STAGED, "final": "draft", "log": "log2"}
+    assert site.run("host0", "find . -type d").split() == [".", "./old"]
+
+
+def test_a_file_that_was_removed_on_a_first_node_stays_removed_under_a_new_agent(site: Standing) -> None:
+    site.launch("-n", 2, "--spares", 2, "--independent-ranks")
+    site.ranks.must(0, "open('page', 'w').write('1')")
+    site.job.move([1], "host1")
+    site.ranks.must(0, "os.remove('page')")
+    site.job.drain("host0", "--to", "host2")
+    site.nodes.restart("host0")
+    site.end().ok()
+    assert site.files("host0") == STAGED
+
+
+def test_a_removal_that_only_the_first_node_knows_of_bars_its_drain(site: Standing) -> None:
+    site.launch("-n", 2, "--spares", 2, "--independent-ranks")
+    site.job.move([1], "host1")
+    site.ranks.begin(1, "MPI.Finalize()")
+    site.ranks.begin(0, "os.remove('scrap'); MPI.Finalize(); os._exit(0)")
+    site.job.wait_for(lambda: site.job.rank(0)["state"] == "exited", "rank 0 to exit")
+    refused = site.job.ferry("drain", "host0")
+    assert refused.status == 1 and "--accept exited-files" in refused.stderr
+    site.end().ok()
+    assert "scrap" not in site.files("host0")
+
+
 def test_the_launchers_own_log_on_the_first_node_is_whole(ferry, site):
     ferry.program, program = "sh", ferry.program
     try:
@@ -227,6 +269,46 @@ def test_recover_mends_a_first_node_that_was_only_cut_off(ferry, site):
     assert site.files("host0") == CHANGED
     assert site.files("host1") == {name: text for name, text in CHANGED.items() if name != "input"}
     assert not list(ferry.home.glob("returns/*"))
+
+
+def test_no_job_begins_on_a_node_that_has_missed_its_files(ferry: Any, site: Standing) -> None:
+    site.drain_and_change()
+    site.nodes.power_off("host0")
+    site.end().ok()
+    site.power_on("host0")
+    refused = site.nodes.start("-n", 1, "--spares", 2, "cat", "restart").wait()
+    assert (refused.status, refused.stdout) == (125, "") and "ferry recover" in refused.stderr
+    site.recover().ok()
+    assert site.nodes.start("-n", 1, "--spares", 2, "cat", "restart").wait().ok().stdout.strip() == "day 18"
+    assert not list(ferry.home.glob("returns/*"))
+
+
+def test_the_scripts_own_node_never_counts_as_gone(ferry: Any, site: Standing) -> None:
+    nodes = "--launcher", "none", "--key", ferry.root / "key", "--hostfile", ferry.root / "hostfile"
+    site.start(lambda *words: ferry.start(*nodes, "-n", 1, "--spares", 2, *words, inside=site.network.inside("host0")))
+    site.job.drain("host0", "--to", "host1", "--stay-on")
+    site.ranks.must(0, CHANGE)
+    agent, host = site.job.node("host0")["pid"], site.network.hosts["host0"]
+    host.shell("nft 'add table ip wall; add chain ip wall in { type filter hook input priority 0; }; "
+               f"add rule ip wall in tcp dport {PORT} drop'")
+    os.kill(agent, signal.SIGKILL)
+    ended = site.end()
+    assert ended.status == 125 and "the local files of host0 may be outdated" in ended.stderr
+
+
+@pytest.mark.parametrize("point", ["home.staged", "home.step"])
+def test_a_disk_that_is_wiped_within_the_return_loses_nothing(site: Standing, point: str) -> None:
+    site.launch("-n", 1, "--spares", 2)
+    site.ranks.must(0, "open('early', 'w').write('1')")
+    site.job.drain("host0", "--to", "host1")
+    site.ranks.must(0, "open('late', 'w').write('2')")
+    site.holds.arm(point)
+    (site.orders / "stop").touch()
+    site.holds.wait(point)
+    site.run("host0", "find . -mindepth 1 -delete")
+    site.holds.release(point)
+    site.job.wait().ok()
+    assert site.files("host0") == {**STAGED, "early": "1", "late": "2"}
 
 
 def test_a_first_node_that_has_come_back_empty_gets_all_its_files(site):

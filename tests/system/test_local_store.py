@@ -141,6 +141,18 @@ def test_credentials_stay_behind(nodes):
     ranks.finish()
 
 
+def test_what_stays_behind_does_so_by_every_path(nodes: Nodes) -> None:
+    home = nodes.ferry.make_directory(nodes.ferry.root / "bound-home")
+    for name in nodes.names:
+        nodes.user(name, f"mkdir -p part/.ssh part/tools; echo secret-of-{name} | tee part/.ssh/id part/tools/name")
+        nodes.admin(name, f"mount --bind part {home}")
+    ranks = nodes.ranks("--same-everywhere", home / "tools", "-x", f"HOME={home}")
+    ranks.job.drain("host0", "--to", "host2")
+    assert nodes.admin("host2", "grep -r secret-of-host0 . || true") == ""
+    assert shell(ranks, "cat ~/.ssh/id ~/tools/name part/.ssh/id part/tools/name").split() == ["secret-of-host2"] * 4
+    ranks.finish()
+
+
 def test_files_without_room_are_refused_until_they_are_the_same_everywhere(nodes):
     large = nodes.scratch / "large"
     for name in nodes.names:

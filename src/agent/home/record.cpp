@@ -1,6 +1,7 @@
 #include "agent/home/record.h"
 
 #include <fcntl.h>
+#include <fmt/ranges.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -33,6 +34,16 @@ std::string records_directory() {
   return ferry_home() + "/returns";
 }
 
+std::string outdated_path(JobId job) {
+  return fmt::format("{}/{}.outdated", records_directory(), format_job_id(job));
+}
+
+Result<> write_durably(const std::string& path, const std::string& text) {
+  FERRY_TRY(make_private_directories(records_directory()));
+  FERRY_TRY(replace_file(path, text));
+  return image::sync_files({path, records_directory()});
+}
+
 Result<> update_record(const Record& record, NodeId writer) {
   const std::string path =
       fmt::format("{}/{}.{}.json", records_directory(), format_job_id(record.job),
@@ -41,9 +52,7 @@ Result<> update_record(const Record& record, NodeId writer) {
     unlink(path.c_str());
     return {};
   }
-  FERRY_TRY(make_private_directories(records_directory()));
-  FERRY_TRY(replace_file(path, to_text(record)));
-  return image::sync_files({path, records_directory()});
+  return write_durably(path, to_text(record));
 }
 
 // Checks the owner, because the record names commands to run.
@@ -131,12 +140,32 @@ std::vector<Result<Record>> read_records() {
   return records;
 }
 
-void remove_records(JobId job) {
+Result<> close_records(JobId job, const std::set<std::string>& silent_nodes) {
+  if (!silent_nodes.empty())
+    return write_durably(outdated_path(job), fmt::format("{}\n", fmt::join(silent_nodes, "\n")));
   std::error_code no_directory;
   for (const auto& entry : std::filesystem::directory_iterator(records_directory(), no_directory)) {
     if (entry.path().filename().string().starts_with(format_job_id(job)))
       unlink(entry.path().c_str());
   }
+  return {};
+}
+
+Result<> check_up_to_date(const protocol::JobSpec& spec) {
+  for (const Result<Record>& record : read_records()) {
+    if (!record || record->agents.allocation != spec.agents.allocation) continue;
+    const std::string names = read_file(outdated_path(record->job)).value_or("");
+    for (const std::string_view name : split(names, "\n")) {
+      const auto node = std::ranges::find(spec.nodes, name, &protocol::NodeSpec::name);
+      if (node == spec.nodes.end() || spec.first_ranks_on(node - spec.nodes.begin()).empty())
+        continue;
+      return fail(
+          "{0} did not answer when job {1} ended, so its local files are outdated; `ferry recover "
+          "--job {2}` brings them up to date",
+          name, record->name, format_job_id(record->job));
+    }
+  }
+  return {};
 }
 
 RecordKeeper::RecordKeeper(net::Loop& loop, const protocol::JobSpec& spec, NodeId writer)
@@ -161,17 +190,15 @@ void RecordKeeper::note_holders(std::vector<NodeId> holders, std::vector<std::st
                });
 }
 
-void RecordKeeper::remove_all(const net::Task& done) {
+void RecordKeeper::close(std::set<std::string> silent_nodes, const net::Task& done) {
   deadline_.after(timeouts::home_record_removal, [this, done] {
     worker_.reset();
     done();
   });
   worker().run(
-      [job = record_.job]() -> Result<> {
-        remove_records(job);
-        return {};
-      },
-      [this, done](const Result<>&) {
+      [job = record_.job, nodes = std::move(silent_nodes)] { return close_records(job, nodes); },
+      [this, done](const Result<>& closed) {
+        if (!closed) say("{}", closed.error().message);
         deadline_.cancel();
         done();
       });

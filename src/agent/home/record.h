@@ -3,6 +3,8 @@
 // that directory. It holds no key.
 #pragma once
 
+#include <set>
+
 #include "net/worker.h"
 #include "protocol/job_spec.h"
 
@@ -25,7 +27,13 @@ Result<Record> parse_record(std::string_view text);
 
 // A file that cannot be read is an error in the list.
 std::vector<Result<Record>> read_records();
-void remove_records(JobId job);
+
+// After a return that has left nothing undone, other than for these first nodes. Without any, the
+// records of all writers go. Otherwise ID.outdated names them, beside the records.
+Result<> close_records(JobId job, const std::set<std::string>& silent_nodes);
+// An error if a rank of the new job would begin on such a node, and so could read what an earlier
+// job of the same allocation, or of none, has left outdated there.
+Result<> check_up_to_date(const protocol::JobSpec& spec);
 
 // Keeps one writer's record of a job, without ever waiting for the disk.
 class RecordKeeper {
@@ -38,8 +46,8 @@ class RecordKeeper {
 
   bool has_written() const { return worker_.has_value(); }
 
-  // Removes the records of all writers. `done` is called once, even if the disk hangs.
-  void remove_all(const net::Task& done);
+  // Calls close_records(). `done` is called once, even if the disk hangs.
+  void close(std::set<std::string> silent_nodes, const net::Task& done);
 
  private:
   net::Worker& worker();

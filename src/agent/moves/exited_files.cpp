@@ -13,7 +13,8 @@ namespace {
 Result<std::string> find_only_copy(const image::local::Scope& scope, const StorePtr& store,
                                    const image::local::Disks& other_disks) {
   const auto estimate = FERRY_TRY(image::local::Departure(scope, store).inspect(other_disks));
-  if (estimate.changed_files > 0 || !store) return estimate.changed_example;
+  if (estimate.changed_files > 0) return estimate.changed_example;
+  if (!store) return estimate.root_with_removal;
   for (const image::local::StoredRoot& root : store->roots()) {
     if (store->can_do_without(root)) continue;
     const auto changes = FERRY_TRY(image::local::list_changes(root));

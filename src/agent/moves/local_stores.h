@@ -31,6 +31,7 @@ class LocalStores {
 
   std::vector<StorePtr> stores() const;  // none is null
   std::vector<protocol::StoreReport> reports() const;
+  const std::shared_ptr<image::local::Ledgers>& departures() const { return departures_; }
 
  private:
   StorePtr store_of(Rank rank) const;
@@ -38,6 +39,7 @@ class LocalStores {
   std::map<Rank, StorePtr> stores_;  // of the ranks that have one, until they depart
   std::set<Rank> exited_;
   std::set<Rank> ever_exited_;  // an exit is reported more than once
+  std::shared_ptr<image::local::Ledgers> departures_ = std::make_shared<image::local::Ledgers>();
 };
 
 }  // namespace ferry::agent

@@ -91,6 +91,7 @@ struct MoveContext {
     image::local::Scope scope = agent::local_scope(context, rank, started, accepted);
     scope.declared.add(declared_by_order);
     scope.unused_disks = unused_disks;
+    scope.departures = stores.departures();
     return scope;
   }
 

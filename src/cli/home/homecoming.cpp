@@ -37,8 +37,7 @@ int Homecoming::finish(int job_status) {
   record_.note_holders(holders, directories_of(spec_));
   const Verdict verdict = holders.empty() ? Verdict() : gather(holders);
   for (const std::string& line : verdict.lines) say("{}", line);
-  if (verdict.is_complete && !verdict.keeps_store && (has_predecessor_ || record_.has_written()))
-    remove_records();
+  if (verdict.is_complete && (has_predecessor_ || record_.has_written())) close_records(verdict);
   return exit_status_after(verdict, job_status);
 }
 
@@ -57,9 +56,9 @@ Verdict Homecoming::gather(const std::vector<NodeId>& holders) {
   return judge(*reports, Detail::surprises);
 }
 
-void Homecoming::remove_records() {
+void Homecoming::close_records(const Verdict& verdict) {
   bool is_done = false;
-  record_.remove_all([&] {
+  record_.close(verdict.silent_nodes, [&] {
     is_done = true;
     loop_.stop();
   });

@@ -24,7 +24,7 @@ class Homecoming {
  private:
   CallSetting setting() const;
   protocol::home::Verdict gather(const std::vector<NodeId>& holders);
-  void remove_records();
+  void close_records(const protocol::home::Verdict& verdict);
 
   net::Loop& loop_;
   const protocol::JobSpec& spec_;

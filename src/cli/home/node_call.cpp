@@ -53,15 +53,16 @@ void NodeCall::open_line(std::shared_ptr<net::Connection> connection) {
   done_();
 }
 
-// A refusal shows that the node's kernel runs. But at a loopback address that is this host's
-// kernel, and the node was no more than its agent.
+// A refusal shows that the node's kernel runs, and so does this command's running on it. But at a
+// loopback address that is this host's kernel, and the node was no more than its agent.
 void NodeCall::probe(const Error& why_no_agent) {
   if (setting_.gone.contains(node_.name)) return give_up(why_no_agent);
   const auto go_on = [this, why_no_agent](const Result<Fd>& socket) {
     const protocol::Address& address = node_.address;
     const bool stands_in = is_loopback_ip(address.ip_at_launch) || is_loopback_ip(address.host);
     const bool is_refused = !socket && socket.error().error_number == ECONNREFUSED;
-    is_up_ = socket || (is_refused && !stands_in);
+    const bool is_this_host = std::ranges::count(nodes_on_this_host(setting_.spec.nodes), id_) > 0;
+    is_up_ = socket || ((is_refused || is_this_host) && !stands_in);
     // ssh may get through a firewall that drops the probe. srun would wait for minutes.
     const Launcher launcher = setting_.spec.agents.launcher;
     is_silent_ = !socket && !is_refused;

@@ -203,6 +203,22 @@ class Applier {
   std::set<std::uint64_t> rewritten_;  // inodes
 };
 
+tl::unexpected<Error> fail_wiped(const std::string& path) {
+  auto error = fail_transient("{} was lost while the files came back", path);
+  error.value().error_number = wiped_meanwhile;
+  return error;
+}
+
+// The last look before the only other copy goes. A directory may be closed to its owner by now.
+Result<> check_names(const Plan& plan, const std::string& root) {
+  for (const Step& step : plan.steps) {
+    const std::string path = root + "/" + step.path;
+    if (step.kind == Kind::put && !local::status_at(AT_FDCWD, path) && errno != EACCES)
+      return fail_wiped(path);
+  }
+  return {};
+}
+
 // The first call tells a slow disk from one that hangs, but leaves write errors for others to find.
 Result<> sync_file_system(const std::string& path) {
   const Fd directory = FERRY_TRY(open_file(path, O_RDONLY | O_DIRECTORY));
@@ -237,6 +253,10 @@ Result<Staging> Staging::open(const std::string& root) {
   return staging;
 }
 
+bool Staging::is_intact() const {
+  return local::status_at(AT_FDCWD, directory_ + "/lock").has_value();
+}
+
 void Staging::remove() {
   if (!directory_.empty()) std::ignore = local::remove_stored_root({std::exchange(directory_, "")});
 }
@@ -251,10 +271,12 @@ Result<> apply(const Plan& plan, const std::string& root, const std::string& fil
     after_step();
   }
   const Result<> finished = applier.finish();
+  if (!staging.is_intact()) return fail_wiped(root);
   FERRY_TRY(std::move(outcome));
   FERRY_TRY(Result<>(finished));
   staging.remove();
-  return sync_file_system(root);
+  FERRY_TRY(sync_file_system(root));
+  return check_names(plan, root);
 }
 
 }  // namespace ferry::image::home

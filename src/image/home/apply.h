@@ -1,6 +1,8 @@
 // Carries out a plan on a node's real files. All these calls block.
 #pragma once
 
+#include <cerrno>
+
 #include "image/home/plan.h"
 
 namespace ferry::image::home {
@@ -18,6 +20,7 @@ class Staging {
   ~Staging() { remove(); }
 
   void remove();
+  bool is_intact() const;  // whatever wipes the root takes this directory too
 
   std::string files() const { return directory_ + "/files"; }
   std::string spare_name() const { return directory_ + "/next"; }
@@ -28,6 +31,9 @@ class Staging {
   std::string directory_;
   Fd lock_;
 };
+
+// The number of apply()'s error if the root has lost files during the call.
+constexpr int wiped_meanwhile = ESTALE;
 
 // The plan's files are below `files`, on the root's file system, and stay there. They are synced
 // before any gets its name, and the names before this returns. So after a loss of power each name

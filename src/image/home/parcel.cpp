@@ -9,10 +9,10 @@
 
 #include "base/log.h"
 #include "image/home/apply.h"
+#include "image/home/neighbours.h"
 #include "image/local/changes.h"
 #include "image/local/paths.h"
 #include "image/local/readable_copy.h"
-#include "image/local/seen.h"
 #include "image/local/staging.h"
 #include "image/wire.h"
 
@@ -96,8 +96,7 @@ void open_directories(const std::filesystem::path& top) {
 
 Result<SurveyedRoot> survey_root(const local::StoredRoot& stored) {
   SurveyedRoot root{stored, {.before = FERRY_TRY(local::read_origin(stored))}};
-  auto& [before, after, seen] = root.versions;
-  seen = local::read_seen(stored);
+  auto& [before, after, ledger] = root.versions;
   root.is_settled = access(stored.file(settled_mark).c_str(), F_OK) == 0;
   before.erase(".");
   after = before;
@@ -108,6 +107,10 @@ Result<SurveyedRoot> survey_root(const local::StoredRoot& stored) {
     if (!change.now) after.erase(change.path);
   }
   FERRY_TRY(refresh(stored, after));
+  std::vector<local::Version> found;
+  for (const auto& [path, state] : after) found.push_back(local::version_of(path, state));
+  ledger = FERRY_TRY(local::read_ledger(stored));
+  ledger.merge(ledger.news_from(std::move(found)));
   return root;
 }
 
@@ -115,7 +118,7 @@ Result<> send_root(const SurveyedRoot& root, Stream& stream) {
   FERRY_TRY(send_long(stream, root.stored.record));
   FERRY_TRY(send_states(stream, root.versions.before));
   FERRY_TRY(send_states(stream, root.versions.after));
-  FERRY_TRY(send_states(stream, root.versions.seen));
+  FERRY_TRY(send_long(stream, root.versions.ledger.lines()));
   while (const auto paths = FERRY_TRY(receive_long<Request>(stream)).paths) {
     FERRY_TRY(local::send_files(stream, root.stored, {paths->begin(), paths->end()}));
   }
@@ -146,7 +149,7 @@ Result<Parcel> survey(const std::vector<local::StoredRoot>& roots) {
   Parcel parcel;
   for (const local::StoredRoot& stored : roots) {
     SurveyedRoot root = FERRY_TRY(survey_root(stored));
-    if (root.has_changes || !root.versions.before.empty() || !root.versions.seen.empty())
+    if (root.has_changes || !root.versions.before.empty() || !root.versions.ledger.lines().empty())
       parcel.push_back(std::move(root));
   }
   return parcel;
@@ -176,7 +179,8 @@ Result<Recipient::Plans> Recipient::receive(const Address& address, Stream& stre
     const auto record = FERRY_TRY(receive_long<local::Record>(stream));
     Versions versions{.before = FERRY_TRY(receive_states(stream))};
     versions.after = FERRY_TRY(receive_states(stream));
-    versions.seen = FERRY_TRY(receive_states(stream));
+    versions.ledger =
+        local::Ledger(FERRY_TRY(receive_long<std::vector<local::Ledger::Line>>(stream)));
     const Fetch fetch = [&](const auto& paths, const std::string& staging) -> Result<std::string> {
       FERRY_TRY(send_long(stream, Request{paths}));
       for (const std::string& warning :
@@ -197,8 +201,13 @@ Result<Recipient::Plans> Recipient::take(const Address& address, const Parcel& p
     if (root.is_settled && address.tenure.site == Site::foreign) continue;
     const auto readable = FERRY_TRY(local::ReadableCopy::open(root.stored));
     const Fetch fetch = [&](const auto&, const auto&) { return root.stored.tree(); };
+    if (address.tenure.site == Site::foreign)
+      FERRY_TRY(tell_neighbours(root.stored, root.versions));
+    const Fd lock = FERRY_TRY(local::lock_ledger(root.stored));
+    Versions versions = root.versions;
+    versions.ledger.merge(FERRY_TRY(local::read_ledger(root.stored)));  // a neighbour's news
     plans[root.stored.record.root] =
-        FERRY_TRY(update_root(address, root.stored.record, root.versions, fetch));
+        FERRY_TRY(update_root(address, root.stored.record, versions, fetch));
   }
   return plans;
 }
@@ -207,16 +216,16 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
                                     const Versions& versions, const Fetch& fetch) {
   History& history = histories_[address.job][{address.first_node, record.root}];
   FileStates& own_output = own_output_[address.job][record.root];
-  const Circumstances circumstances{address.tenure.site,
-                                    address.tenure.ranks_left,
-                                    record.started,
-                                    fmt::format("ferry-{:08x}", address.job >> 32),
-                                    history,
-                                    own_output};
+  Circumstances circumstances{address.tenure.site,
+                              address.tenure.ranks_left,
+                              record.started,
+                              fmt::format("ferry-{:08x}", address.job >> 32),
+                              history,
+                              own_output};
   for (int attempt = 1;; ++attempt) {
     Plan plan = FERRY_TRY(make_plan(versions, circumstances, real_files_in(record.root)));
     const bool is_idle =
-        address.tenure.site == Site::kept && plan.steps.empty() && plan.history.changed.empty();
+        circumstances.site == Site::kept && plan.steps.empty() && plan.history.changed.empty();
     const Result<> applied = is_idle ? Result<>() : carry_out(plan, record, fetch);
     if (applied) {
       history = std::move(plan.history);
@@ -224,6 +233,8 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
       return plan;
     }
     if (!applied.error().transient || attempt == plans_max) return tl::unexpected(applied.error());
+    if (applied.error().error_number == wiped_meanwhile && circumstances.site == Site::kept)
+      circumstances.site = Site::regained;
   }
 }
 

@@ -16,6 +16,7 @@ namespace {
 using local::directory_of;
 using local::joined;
 using local::last_name_of;
+using local::version_of;
 using Kind = Step::Kind;
 
 const FileState* find(const FileStates& states, const std::string& path) {
@@ -53,12 +54,14 @@ class Planner {
   Planner(const Versions& versions, const Circumstances& circumstances, const RealFiles& real)
       : before_(versions.before),
         after_(versions.after),
-        seen_(versions.seen),
         given_(circumstances),
-        real_(real) {}
+        real_(real),
+        plan_{.history = circumstances.earlier} {
+    plan_.history.ledger.merge(versions.ledger);
+  }
 
   Result<Plan> run() {
-    plan_.history = given_.earlier;
+    forget_outdated();
     FERRY_TRY(at("."));
     FERRY_TRY(remove_duplicates());
     if (given_.site != Site::foreign) {
@@ -153,6 +156,8 @@ class Planner {
     for (const auto& [path, state] : moved) {
       plan_.history.changed.insert(path);
       before_[renamed(path, rename)] = state;
+      if (after_.contains(renamed(path, rename)))
+        plan_.history.named[renamed(path, rename)] = after_.at(renamed(path, rename));
     }
     if (is_directory(&left)) done_directories_.push_back(rename);
     return {};
@@ -187,33 +192,52 @@ class Planner {
     return {};
   }
 
-  // Takes back what earlier copies have brought, if this one has removed that very version.
-  Result<> remove_duplicates() {
-    std::map<std::pair<std::uint64_t, Duration>, std::set<std::uint64_t>> kept;
-    for (const auto& [path, state] : after_) {
-      if (!seen_.empty()) kept[{state.size, state.modified}].insert(state.contents_digest);
-    }
-    for (const auto& [path, state] : seen_) {
-      if (after_.contains(path)) continue;
-      plan_.history.dropped.emplace(
-          path, Dropped{state.size, state.modified, kept[{state.size, state.modified}]});
-      const FileState* written = find(given_.earlier.written, path);
-      if (written == nullptr || !was_dropped(path, *written)) continue;
-      const FileState* here = FERRY_TRY(at(path));
-      if (here == nullptr || !is_unchanged(*here, written)) continue;
-      plan_.steps.push_back({.kind = Kind::remove, .path = path, .seen = *here});
-      view_[path].reset();
-    }
-    return {};
+  bool is_outdated(const std::string& path, const FileState& state) const {
+    return plan_.history.ledger.is_removed(version_of(path, state));
   }
 
-  bool was_dropped(const std::string& path, const FileState& version) const {
-    const auto [first, end] = plan_.history.dropped.equal_range(path);
-    return std::any_of(first, end, [&](const auto& entry) {
-      const Dropped& dropped = entry.second;
-      return dropped.size == version.size && dropped.modified == version.modified &&
-             !dropped.kept_digests.contains(version.contents_digest);
+  // An earlier copy has given the name up, and did not know of this version.
+  bool is_revived(const std::string& path, const FileState& state) const {
+    const local::Version version = version_of(path, state);
+    return given_.earlier.changed.contains(path) && !given_.earlier.ledger.is_present(version) &&
+           plan_.history.ledger.is_present(version);
+  }
+
+  // This copy has no say about a name of which another copy has later news.
+  void forget_outdated() {
+    std::erase_if(before_, [&](const auto& entry) {
+      return !after_.contains(entry.first) &&
+             plan_.history.ledger.is_present(version_of(entry.first, entry.second));
     });
+    for (auto entry = after_.end(); entry != after_.begin();) {
+      const auto& [path, state] = *--entry;
+      if (!is_outdated(path, state)) continue;
+      const auto below = after_.lower_bound(path + '/');
+      if (below != after_.end() && local::is_within(below->first, path)) continue;
+      before_.erase(path);
+      entry = after_.erase(entry);
+    }
+  }
+
+  // Takes back what earlier copies have brought, if this one has given that very version up.
+  Result<> remove_duplicates() {
+    for (const auto& [path, brought] : given_.earlier.named | std::views::reverse) {
+      if (!is_outdated(path, brought)) continue;
+      const FileState* here = FERRY_TRY(at(path));
+      if (here == nullptr || !have_equal_contents(*here, brought)) continue;
+      const FileState* after = find(after_, path);
+      if (is_directory(here) ? is_directory(after) || !FERRY_TRY(will_be_empty(path))
+                             : after == nullptr && real_.has_writer(path))
+        continue;
+      plan_.history.named.erase(path);
+      if (after != nullptr && !is_directory(after) && !is_directory(here)) {
+        FERRY_TRY(put(path, path, *here));
+      } else {
+        plan_.steps.push_back({.kind = Kind::remove, .path = path, .seen = *here});
+        view_[path].reset();
+      }
+    }
+    return {};
   }
 
   Result<> plan_removal(const std::string& path, const FileState& before) {
@@ -221,7 +245,7 @@ class Planner {
     if (path == "." || (after && is_directory(after) == is_directory(&before))) return {};
     plan_.history.changed.insert(path);
     const FileState* here = FERRY_TRY(at(path));
-    if (here == nullptr) return {};
+    if (here == nullptr || plan_.history.ledger.is_present(version_of(path, *here))) return {};
     const bool is_foreign = given_.site == Site::foreign;
     const bool may_go =
         is_directory(&before)
@@ -249,7 +273,8 @@ class Planner {
   Result<> plan_directory(const std::string& path, const FileState& after) {
     if (path == ".") return {};
     const FileState* before = find(before_, path);
-    if (!is_directory(before)) return provide_directory(path).map([](const auto&) {});
+    if (!is_directory(before) || is_revived(path, after))
+      return provide_directory(path).map([](const auto&) {});
     const bool is_changed = !have_equal_rights(after, *before);
     if (!is_changed && !should_restore(path)) return {};
     const FileState* here = FERRY_TRY(at(path));
@@ -290,6 +315,7 @@ class Planner {
       step.mode = like->mode;
       step.modified = like->modified;
       step.source = source;
+      if (path == source) plan_.history.named[path] = *like;
     }
     plan_.steps.push_back(step);
     view_[path] = like != nullptr ? *like : FileState{.mode = S_IFDIR};
@@ -309,12 +335,11 @@ class Planner {
   }
 
   Result<> plan_file(const std::string& path, const FileState& after) {
-    if (was_dropped(path, after)) return {};
     const FileState* before = find(before_, path);
     const bool is_changed = before == nullptr || !have_equal_contents(after, *before) ||
                             after.attributes_digest != before->attributes_digest ||
                             after.group != before->group;
-    if (is_changed) {
+    if (is_changed || (is_revived(path, after) && !FERRY_TRY(exists(path)))) {
       plan_.history.changed.insert(path);
       plan_.history.restored.erase(path);
       return bring(path, after);
@@ -404,7 +429,9 @@ class Planner {
     if (here.mode == before->mode && after.mode != before->mode) step.mode = after.mode;
     if (here.modified == before->modified && after.modified != before->modified)
       step.modified = after.modified;
-    if (step.mode || step.modified) plan_.steps.push_back(step);
+    if (!step.mode && !step.modified) return;
+    plan_.steps.push_back(step);
+    plan_.history.named[path] = after;
   }
 
   Result<> bring(const std::string& path, const FileState& after) {
@@ -482,6 +509,7 @@ class Planner {
     brought_.insert(path);
     if (target != path) return {};
     brought_inodes_.insert(after_.at(path).inode);
+    plan_.history.named[path] = after_.at(path);
     if (plan_.history.changed.contains(path)) plan_.history.written[path] = after_.at(path);
     return {};
   }
@@ -510,7 +538,8 @@ class Planner {
           !brought_inodes_.contains(after.inode))
         continue;
       const FileState* here = FERRY_TRY(at(path));
-      if (here != nullptr && is_unchanged(*here, &after)) FERRY_TRY(put(path, path, *here));
+      if (here != nullptr && (is_unchanged(*here, &after) || may_replace(path, *here)))
+        FERRY_TRY(put(path, path, *here));
     }
     return {};
   }
@@ -540,8 +569,7 @@ class Planner {
   FileStates before_;                              // by the names that the planned renames give
   std::vector<Rename> done_directories_;           // renames that `before_` has
   std::map<std::string, std::string> real_names_;  // before the steps, by the name after them
-  const FileStates& after_;
-  const FileStates& seen_;
+  FileStates after_;                               // without what is outdated
   const Circumstances& given_;
   const RealFiles& real_;
   std::vector<std::string> missing_;  // removed on the node, and not changed by the group
@@ -566,7 +594,7 @@ std::vector<std::string> Plan::needed_files() const {
 
 Result<Plan> make_plan(const Versions& versions, const Circumstances& circumstances,
                        const RealFiles& real) {
-  for (const FileStates* states : {&versions.before, &versions.after, &versions.seen}) {
+  for (const FileStates* states : {&versions.before, &versions.after}) {
     for (const auto& [path, state] : *states) {
       if (!stays_below_root(path)) return fail("the path '{}' leads out of its root", path);
     }

@@ -17,8 +17,8 @@ using local::FileStates;
 
 struct Versions {
   FileStates before;
-  FileStates after;  // equal inodes are hard links
-  FileStates seen;   // see local/seen.h
+  FileStates after;      // equal inodes are hard links
+  local::Ledger ledger;  // up to `after`
 };
 
 enum class Site : std::uint8_t {
@@ -33,19 +33,13 @@ struct Tenure {
   Duration ranks_left{};  // when the last rank stopped working on the real paths; a Unix time
 };
 
-// A version that one copy has had at a move and has removed since. Another may have its duplicate.
-struct Dropped {
-  std::uint64_t size = 0;
-  Duration modified{};
-  std::set<std::uint64_t> kept_digests;  // of that copy's files like it, which a rename may explain
-};
-
 // What copies of one root have done to a node. Parted ranks have a copy each.
 struct History {
   std::set<std::string> changed;  // names that ranks have changed or removed
   FileStates written;             // the versions that ranks have given those names
   FileStates restored;            // files that were missing, and are as they left the first node
-  std::multimap<std::string, Dropped> dropped;
+  FileStates named;               // all that has got its own name from a copy
+  local::Ledger ledger;           // of all those copies
   std::map<std::string, Duration> directories;  // their times of change, before any step
 };
 

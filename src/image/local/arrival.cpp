@@ -65,9 +65,11 @@ Result<> discard_pass(Stream& stream, const RootPlan& root, bool is_first) {
   if (!root.is_unused)
     return fail_transient("it has begun to use {}, which the destination cannot write", root.path);
   Bytes buffer;
-  for (int files = is_first && root.generation > 1 ? 3 : 0; files > 0;)
+  for (int files = is_first && root.generation > 1 ? 2 : 0; files > 0;)
     files -= FERRY_TRY(receive_block(stream, buffer)).empty() ? 1 : 0;
   while (!FERRY_TRY(receive_message<step::Batch>(stream)).empty()) {
+  }
+  while (!FERRY_TRY(receive_message<LedgerBatch>(stream)).empty()) {
   }
   return {};
 }
@@ -179,6 +181,11 @@ struct Arrival::State {
       stored.record.aliases.push_back(alias);
       views[alias.path] = {
           {joined(stored.tree(), relative_to(alias.original, stored.record.root)), alias.path}};
+      for (const Bind& own : views[stored.record.root]) {
+        if (own.from == own.to && is_within(own.to, alias.original))
+          views[alias.path].push_back(
+              {own.from, joined(alias.path, relative_to(own.to, alias.original))});
+      }
     }
     binds.emplace();
     for (const auto& [path, view] : views) binds->insert(binds->end(), view.begin(), view.end());

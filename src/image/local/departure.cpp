@@ -8,7 +8,6 @@
 #include "image/local/canary.h"
 #include "image/local/paths.h"
 #include "image/local/plan.h"
-#include "image/local/seen.h"
 #include "image/local/tree_sender.h"
 #include "image/local/unused_disks.h"
 #include "image/proc.h"
@@ -24,6 +23,8 @@ struct Source {
   Fd top;
   WalkRules rules;
   std::optional<TreeSender> sender;
+  Ledger ledger;       // as it was before the last walk
+  Ledger sent_ledger;  // as the destination has it
 };
 
 struct Sources {
@@ -85,8 +86,6 @@ Result<Sources> open_sources(const Scope& scope, const Store* store, const Disks
   if (sources.all.empty()) return sources;
   std::ranges::sort(sources.all, {}, &Source::path);
   sources.left_out = sources.roots.staying;
-  for (const std::string& path : scope.own_paths)
-    sources.left_out.insert(original_of(path, sources.roots.aliases));
   for (const StoredRoot& root : stored)
     sources.left_out.insert(root.record.left_out.begin(), root.record.left_out.end());
   for (const Mount& mount : here.mounts) sources.left_out.insert(mount.point);
@@ -159,6 +158,20 @@ KnownNames known_names_in(int top, const std::string& path) {
   for (const Name& name : names.value_or(std::vector<Name>())) known.names.push_back(name.text);
   std::ranges::sort(known.names);
   return known;
+}
+
+bool lacks_a_name_of(const Ledger& ledger, const Tree& tree) {
+  if (ledger.lines().empty()) return false;
+  std::vector<std::uint64_t> paths;
+  for (const Directory& directory : tree) {
+    for (const Entry& entry : directory.entries)
+      paths.push_back(version_of(joined(directory.path, entry.name), FileState()).path_digest);
+  }
+  std::ranges::sort(paths);
+  return std::ranges::any_of(ledger.lines(), [&](const Ledger::Line& line) {
+    return ledger.is_present(line.version) &&
+           !std::ranges::binary_search(paths, line.version.path_digest);
+  });
 }
 
 Result<> send_file_of_store(Stream& stream, const std::string& path) {
@@ -235,18 +248,45 @@ struct Departure::State {
     return plan;
   }
 
-  Result<> send_root(Stream& stream, Source& source, Tree tree, const Writers& writers,
-                     bool is_last) const {
+  Result<Ledger> ledger_of(const Source& source) const {
+    return source.stored != nullptr ? read_ledger(*source.stored)
+                                    : scope.departures->of(source.path);
+  }
+
+  // For the ranks that stay. The file serves only if this agent dies.
+  void keep_news(const Source& source, const Ledger& news) const {
+    if (source.stored == nullptr) return scope.departures->add(source.path, news);
+    source.stored->departures->add(source.path, news);
+    if (const Result<Fd> file = lock_ledger(*source.stored))
+      std::ignore = append_ledger(file->get(), news);
+  }
+
+  Result<> send_ledger(Stream& stream, Source& source) const {
+    const Ledger news = source.ledger.news_from(source.sender->sent_versions());
+    keep_news(source, news);
+    source.ledger.merge(news);
+    const Ledger unsent = source.ledger.news_since(source.sent_ledger);
+    source.sent_ledger = std::exchange(source.ledger, {});
+    constexpr std::size_t batch_lines_max = 4096;
+    for (std::span rest(unsent.lines());;) {
+      const auto batch = rest.first(std::min(rest.size(), batch_lines_max));
+      FERRY_TRY(send_message(stream, LedgerBatch(batch.begin(), batch.end())));
+      if (batch.empty()) return {};
+      rest = rest.subspan(batch.size());
+    }
+  }
+
+  Result<> send_root(Stream& stream, Source& source, Tree tree, const Writers& writers) const {
     if (!source.sender) {
       source.sender.emplace(source.top.get(),
                             TreeSender::Options{source.path, arrived(), scope.accepted});
-      for (const char* name : {"/origin", "/baseline", "/seen"}) {
+      for (const char* name : {"/origin", "/baseline"}) {
         if (source.stored != nullptr)
           FERRY_TRY(send_file_of_store(stream, source.stored->directory + name));
       }
     }
-    if (is_last && source.stored != nullptr) note_seen(*source.stored, tree);
     FERRY_TRY(source.sender->send(stream, std::move(tree), writers));
+    FERRY_TRY(send_ledger(stream, source));
     return source.stored != nullptr ? check_intact(*source.stored) : Result<>();
   }
 
@@ -260,12 +300,15 @@ struct Departure::State {
     FERRY_TRY(check_left_out_disks());
     const Writers writers = sources->all.empty() ? Writers() : Writers(pids, is_last);
     std::vector<Tree> trees;
-    for (Source& source : sources->all) trees.push_back(FERRY_TRY(walk_source(source, room)));
+    for (Source& source : sources->all) {
+      source.ledger = FERRY_TRY(ledger_of(source));
+      trees.push_back(FERRY_TRY(walk_source(source, room)));
+    }
     if (!is_last) FERRY_TRY(check_count(trees));
     const Plan plan = FERRY_TRY(plan_for(trees, pids, is_last));
     FERRY_TRY(send_message(stream, plan));
     for (std::size_t index = 0; index < trees.size(); ++index)
-      FERRY_TRY(send_root(stream, sources->all[index], std::move(trees[index]), writers, is_last));
+      FERRY_TRY(send_root(stream, sources->all[index], std::move(trees[index]), writers));
     if (!is_last && !trees.empty()) FERRY_TRY(receive_message<bool>(stream));
     return {};
   }
@@ -345,7 +388,9 @@ struct Departure::State {
 };
 
 Departure::Departure(Scope scope, std::shared_ptr<const Store> store)
-    : state_(std::make_unique<State>(State{std::move(scope), std::move(store)})) {}
+    : state_(std::make_unique<State>(State{std::move(scope), std::move(store)})) {
+  if (!state_->scope.departures) state_->scope.departures = std::make_shared<Ledgers>();
+}
 
 Departure::~Departure() = default;
 
@@ -362,6 +407,9 @@ Result<Estimate> Departure::inspect(const Disks& destination) const {
     const std::uint64_t files_before = estimate.files;
     trees.push_back(FERRY_TRY(walk_source(source, room)));
     const std::uint64_t bytes = FERRY_TRY(state_->add_to(estimate, source, trees.back()));
+    if (source.stored == nullptr &&
+        lacks_a_name_of(scope.departures->of(source.path), trees.back()))
+      estimate.root_with_removal = source.path;
     estimate.usage.push_back({source.path, {bytes, estimate.files - files_before}});
     if (estimate.files > files_before) by_size.emplace(bytes, source.path);
   }

@@ -23,9 +23,10 @@ struct Estimate {
   std::uint64_t files = 0;
   std::uint64_t changed_files = 0;  // since the job began, or since the store came
   std::string changed_example;
-  std::vector<std::string> roots;                   // that hold any file, the largest first
-  std::vector<RootUsage> usage;                     // of each root
-  Duration walk{};                                  // how long it took to look at them all
+  std::string root_with_removal;   // a real one that has lost a name which a departure has taken
+  std::vector<std::string> roots;  // that hold any file, the largest first
+  std::vector<RootUsage> usage;    // of each root
+  Duration walk{};                 // how long it took to look at them all
   std::shared_ptr<const UnusedDisks> unused_disks;  // among those of the real paths
 };
 

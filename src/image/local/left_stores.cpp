@@ -26,7 +26,7 @@ std::vector<Name> names_in(const std::string& path) {
 // A store without its lock is either just being made, or has been damaged.
 bool is_left(const std::string& directory) {
   const std::optional<Status> status = status_at(AT_FDCWD, directory);
-  if (!status || !S_ISDIR(status->mode) || status->owner != geteuid()) return false;
+  if (!status) return false;
   const Fd lock(open((directory + "/lock").c_str(), O_RDONLY | O_CLOEXEC));
   if (lock) return flock(lock.get(), LOCK_SH | LOCK_NB) == 0;
   return errno == ENOENT && status->times.changed < unix_time() - timeouts::store_creation;
@@ -34,11 +34,8 @@ bool is_left(const std::string& directory) {
 
 std::vector<std::string> left_stores_in(const std::string& root) {
   const WorkingAt working(root);
-  std::vector<std::string> found;
-  for (const Name& name : names_in(root)) {
-    const std::string directory = joined(root, name.text);
-    if (name.text.starts_with(store_prefix) && is_left(directory)) found.push_back(directory);
-  }
+  std::vector<std::string> found = stores_in(root);
+  std::erase_if(found, std::not_fn(is_left));
   return found;
 }
 
@@ -49,6 +46,17 @@ bool is_unfinished(const std::string& directory) {
 }
 
 }  // namespace
+
+std::vector<std::string> stores_in(const std::string& root) {
+  std::vector<std::string> found;
+  for (const Name& name : names_in(root)) {
+    if (!name.text.starts_with(store_prefix)) continue;
+    const std::string directory = joined(root, name.text);
+    const std::optional<Status> status = status_at(AT_FDCWD, directory);
+    if (status && S_ISDIR(status->mode) && status->owner == geteuid()) found.push_back(directory);
+  }
+  return found;
+}
 
 void remove_unfinished_stores(const std::string& root) {
   for (const std::string& directory : left_stores_in(root)) {

@@ -8,7 +8,6 @@
 #include "base/log.h"
 #include "base/random.h"
 #include "image/local/paths.h"
-#include "image/local/seen.h"
 #include "image/wire.h"
 
 namespace ferry::image::local {
@@ -84,7 +83,7 @@ Result<> NewRoot::make_files() {
     return fail_errno("cannot lock {}", stored().directory);
   FERRY_TRY(make_file(stored().file(unfinished_mark)));
   FERRY_TRY(make_file(stored().file("canary")));
-  seen_ = FERRY_TRY(make_file(stored().file("seen")));
+  ledger_ = FERRY_TRY(make_file(stored().file("ledger")));
   origin_ = FERRY_TRY(make_file(stored().file("origin")));
   arrived_ = FERRY_TRY(make_file(stored().file("arrived")));
   if (stored().record.generation > 1) {
@@ -101,14 +100,12 @@ Result<> NewRoot::receive(Stream& stream, const RootPlan& plan, const MetadataPo
   if (!std::exchange(has_received_, true) && !is_first_store) {
     FERRY_TRY(receive_file(stream, origin_.get()));
     FERRY_TRY(receive_file(stream, baseline_.get()));
-    FERRY_TRY(receive_file(stream, seen_.get()));
-    known_ = read_seen(stored());
-    known_.merge(FERRY_TRY(read_states(stored().file("origin"))));
   }
   stored().record.shared_directories = plan.shared_directories;
   stored().record.was_unused = plan.is_unused;
   const TreeReceiver::Changes changes = FERRY_TRY(receiver_->receive(stream, policy));
-  if (!is_first_store) note_seen(stored(), changes.of_copies, known_);
+  for (LedgerBatch news; !(news = FERRY_TRY(receive_message<LedgerBatch>(stream))).empty();)
+    FERRY_TRY(append_ledger(ledger_.get(), Ledger(news)));
   if (is_first_store) FERRY_TRY(append_states(origin_.get(), changes.at_source));
   FERRY_TRY(append_states(arrived_.get(), changes.of_copies));
   FileStates passed;
@@ -118,7 +115,8 @@ Result<> NewRoot::receive(Stream& stream, const RootPlan& plan, const MetadataPo
 }
 
 Result<> NewRoot::sync() {
-  return receiver_->sync({stored().file("origin"), stored().file("arrived")});
+  return receiver_->sync(
+      {stored().file("origin"), stored().file("arrived"), stored().file("ledger")});
 }
 
 Result<> NewRoot::activate() {

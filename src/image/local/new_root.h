@@ -36,8 +36,7 @@ class NewRoot {
   Fd origin_;
   Fd baseline_;
   Fd arrived_;
-  Fd seen_;
-  FileStates known_;  // the versions that "origin" and "seen" came with
+  Fd ledger_;
   std::optional<TreeReceiver> receiver_;
 };
 

@@ -1,8 +1,9 @@
 // What a Departure tells its Arrival at the start of each pass.
 //
 // Before the first plan, the Arrival sends its Disks. After a plan come, for each root, the files
-// "origin", "baseline" and "seen" if it is the first pass from a store, and then the steps. The
-// Arrival answers a pass that has roots and is not the last, when it has synced it.
+// "origin" and "baseline" if it is the first pass from a store, then the steps, and then what is
+// new in the ledger. The Arrival answers a pass that has roots and is not the last, when it has
+// synced it.
 #pragma once
 
 #include "image/local/canary.h"
@@ -16,6 +17,8 @@ struct KnownNames {
   std::string directory;
   std::vector<std::string> names;
 };
+
+using LedgerBatch = std::vector<Ledger::Line>;  // an empty one is the last
 
 struct RootPlan {
   std::string path;

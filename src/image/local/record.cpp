@@ -1,6 +1,7 @@
 #include "image/local/record.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <unistd.h>
 
 #include "base/codec.h"
@@ -23,6 +24,17 @@ Result<> write_piece(int file, ByteView bytes) {
                       digest_of(bytes)};
   FERRY_TRY(write_all(file, encode(header)));
   return write_all(file, bytes);
+}
+
+template <class T>
+Result<> write_pieces(int file, const std::vector<T>& items) {
+  constexpr std::ptrdiff_t piece_count_max = 4096;
+  for (auto first = items.begin(); first != items.end();) {
+    const auto end = first + std::min(piece_count_max, items.end() - first);
+    FERRY_TRY(write_piece(file, encode(std::vector(first, end))));
+    first = end;
+  }
+  return {};
 }
 
 template <class T>
@@ -79,13 +91,7 @@ Result<> write_record(const StoredRoot& root, int directory) {
 }
 
 Result<> append_states(int file, const std::vector<StateChange>& changes) {
-  constexpr std::ptrdiff_t piece_count_max = 65536;
-  for (auto first = changes.begin(); first != changes.end();) {
-    const auto end = first + std::min(piece_count_max, changes.end() - first);
-    FERRY_TRY(write_piece(file, encode(std::vector(first, end))));
-    first = end;
-  }
-  return {};
+  return write_pieces(file, changes);
 }
 
 Result<FileStates> read_states(const std::string& path) {
@@ -101,6 +107,30 @@ Result<FileStates> read_states(const std::string& path) {
     }
   }
   return states;
+}
+
+// The last piece may be under way, or cut short by a loss of power.
+Result<Ledger> read_ledger(const StoredRoot& root) {
+  const std::string path = root.file("ledger");
+  const std::string text = FERRY_TRY(read_file(path));
+  std::vector<Ledger::Line> lines = root.departures->of(root.record.root).lines();
+  for (ByteView rest = as_bytes(text);
+       const auto piece = take_piece<std::vector<Ledger::Line>>(rest, path);)
+    lines.insert(lines.end(), piece->begin(), piece->end());
+  return Ledger(std::move(lines));
+}
+
+Result<Fd> lock_ledger(const StoredRoot& root) {
+  Fd file = FERRY_TRY(open_file(root.file("ledger"), O_WRONLY | O_APPEND));
+  if (flock(file.get(), LOCK_EX) != 0) return fail_errno("cannot lock {}", root.file("ledger"));
+  return file;
+}
+
+Result<> append_ledger(int file, const Ledger& news) {
+  const off_t end = lseek(file, 0, SEEK_END);
+  const Result<> written = write_pieces(file, news.lines());
+  if (!written) std::ignore = ftruncate(file, end);
+  return written;
 }
 
 Result<FileStates> read_passed(const StoredRoot& root) {

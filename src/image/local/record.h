@@ -4,7 +4,7 @@
 //                          record    a Record, once the store may be the only copy
 //                          lock      locked while an agent uses the store
 //                          origin    each file's state as it left its first node
-//                          seen      see seen.h
+//                          ledger    see ledger.h
 //                          baseline  the state of its first copy, which may have another owner
 //                          arrived   the state of its copy here, when that was made
 //                          passed    the state of each stop file in the copy, if there has been one
@@ -19,15 +19,16 @@
 
 #include "base/fd.h"
 #include "base/time.h"
+#include "image/local/ledger.h"
 #include "image/local/store_name.h"
 
 namespace ferry::image::local {
 
-constexpr std::uint32_t store_format_version = 1;
+constexpr std::uint32_t store_format_version = 2;
 
 // What an active store has beside its tree.
 inline constexpr std::array store_files{"canary",  "record", "origin", "baseline",
-                                        "arrived", "seen",   "lock"};
+                                        "arrived", "ledger", "lock"};
 
 // The record's name before the store is active, and again while it is being removed.
 constexpr const char* unfinished_mark = "unfinished";
@@ -46,6 +47,10 @@ struct FileState {
 
   bool operator==(const FileState&) const = default;
 };
+
+inline Version version_of(const std::string& path, const FileState& state) {
+  return version_of(path, state.mode, state.modified, state.contents_digest);
+}
 
 // By the path below the root, such as "run/out.dat". The root itself is ".".
 using FileStates = std::map<std::string, FileState>;
@@ -89,6 +94,7 @@ struct Record {
 struct StoredRoot {
   std::string directory;  // ROOT/.ferry-store-ID
   Record record;
+  std::shared_ptr<Ledgers> departures = std::make_shared<Ledgers>();  // from this copy
 
   std::string file(const char* name) const { return directory + '/' + name; }
   std::string tree() const { return file("tree"); }
@@ -118,6 +124,12 @@ struct StateChange {
 };
 Result<> append_states(int file, const std::vector<StateChange>& changes);
 Result<FileStates> read_states(const std::string& path);
+
+// The file "ledger", with what departures have added in memory.
+Result<Ledger> read_ledger(const StoredRoot& root);
+// Opens that file for appending, once no other thread or process has it open in this way.
+Result<Fd> lock_ledger(const StoredRoot& root);
+Result<> append_ledger(int file, const Ledger& news);  // all of it, or nothing
 
 // The files in the copy that the user has made and not the group; see stop_files.h. The list is
 // replaced all at once, since a departure may be reading it.

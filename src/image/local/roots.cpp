@@ -67,6 +67,38 @@ std::string resolved(const std::string& path, const Mounts& mounts) {
   return real;
 }
 
+// The paths that show the same file or directory, through bind mounts. `path` is among them.
+std::set<std::string> all_paths_to(const std::string& path, const Mounts& mounts) {
+  std::set<std::string> paths{path};
+  const Place place = place_of(path, mounts);
+  for (const Mount& mount : mounts) {
+    if (mount.device != place.device || !is_within(place.path, mount.root)) continue;
+    const std::string other = joined(mount.point, relative_to(place.path, mount.root));
+    if (place_of(other, mounts) == place) paths.insert(other);
+  }
+  return paths;
+}
+
+// The mount points that show a part of it.
+std::set<std::string> mounts_of_parts(const std::string& path, const Mounts& mounts) {
+  std::set<std::string> points;
+  const Place place = place_of(path, mounts);
+  for (const Mount& mount : mounts) {
+    if (mount.device == place.device && is_within(mount.root, place.path))
+      points.insert(mount.point);
+  }
+  return points;
+}
+
+std::vector<std::string> credentials_of(const Scope& scope) {
+  std::vector<std::string> paths{fmt::format("/tmp/krb5cc_{}", geteuid()),
+                                 fmt::format("/tmp/x509up_u{}", geteuid())};
+  for (const char* name : credentials) {
+    if (!scope.home_directory.empty()) paths.push_back(joined(scope.home_directory, name));
+  }
+  return paths;
+}
+
 class RootFinder {
  public:
   RootFinder(const Scope& scope, const Disks& here, const Disks& other)
@@ -263,18 +295,18 @@ Result<Roots> find_roots(const Scope& scope, const Disks& here, const Disks& oth
   return RootFinder(scope, here, other).find(stored);
 }
 
+// A part of a declared directory may be mounted where the job works, as /mnt/tmp at /tmp. That part
+// travels, since the declaration does not name it.
 std::set<std::string> staying_paths(const Scope& scope, const Mounts& mounts) {
-  std::vector<std::string> paths = scope.own_paths;
-  paths.insert(paths.end(), scope.declared.same_everywhere.begin(),
-               scope.declared.same_everywhere.end());
-  paths.push_back(fmt::format("/tmp/krb5cc_{}", geteuid()));
-  paths.push_back(fmt::format("/tmp/x509up_u{}", geteuid()));
-  for (const char* name : credentials) {
-    if (!scope.home_directory.empty()) paths.push_back(joined(scope.home_directory, name));
-  }
+  const std::vector<std::string> secrets = credentials_of(scope);
   std::set<std::string> staying;
-  for (const std::string& path : paths) {
-    if (path.starts_with('/')) staying.insert(resolved(path, mounts));
+  for (const auto* paths : {&secrets, &scope.own_paths, &scope.declared.same_everywhere}) {
+    for (const std::string& path : *paths) {
+      if (!path.starts_with('/')) continue;
+      const std::string real = resolved(path, mounts);
+      staying.merge(all_paths_to(real, mounts));
+      if (paths == &secrets) staying.merge(mounts_of_parts(real, mounts));
+    }
   }
   return staying;
 }

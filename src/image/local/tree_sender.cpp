@@ -92,10 +92,6 @@ class TreeSender::Pass {
     std::optional<step::Finish> finish;  // if it has changed
   };
 
-  static Key key_of(const Entry& entry) {
-    return {entry.status.id, digest_of(as_bytes(entry.target), entry.status.type())};
-  }
-
   static bool is_same_name(const Entry& before, const Entry& now) {
     return before.name == now.name && before.status.type() == now.status.type() &&
            (S_ISDIR(now.status.mode) ||
@@ -293,11 +289,6 @@ class TreeSender::Pass {
     return {};
   }
 
-  static std::uint64_t contents_digest(const Entry& entry, const SentFile& sent) {
-    return entry.target.empty() ? digest_of_contents(sent.blocks)
-                                : digest_of(as_bytes(entry.target));
-  }
-
   step::Finish::Loss loss_of(const Status& status) const {
     const bool is_the_jobs =
         status.owner == geteuid() && status.times.changed >= sender_.options_.job_started;
@@ -385,6 +376,27 @@ Result<> TreeSender::send(Stream& stream, Tree tree, const Writers& writers) {
   walked_ = writers.looked();
   std::erase_if(files_, [&](const auto& each) { return each.second.pass != passes_; });
   return {};
+}
+
+TreeSender::Key TreeSender::key_of(const Entry& entry) {
+  return {entry.status.id, digest_of(as_bytes(entry.target), entry.status.type())};
+}
+
+std::uint64_t TreeSender::contents_digest(const Entry& entry, const SentFile& sent) {
+  return entry.target.empty() ? digest_of_contents(sent.blocks) : digest_of(as_bytes(entry.target));
+}
+
+std::vector<Version> TreeSender::sent_versions() const {
+  std::vector<Version> versions;
+  for (const Directory& directory : tree_) {
+    for (const Entry& entry : directory.entries) {
+      const SentFile plain{entry.status};
+      const SentFile& sent = S_ISDIR(entry.status.mode) ? plain : files_.at(key_of(entry));
+      versions.push_back(version_of(joined(directory.path, entry.name), sent.status.mode,
+                                    sent.status.times.modified, contents_digest(entry, sent)));
+    }
+  }
+  return versions;
 }
 
 bool TreeSender::has_sent(const std::string& path) const {

@@ -27,6 +27,7 @@ class TreeSender {
   Result<> send(Stream& stream, Tree tree, const Writers& writers);
 
   bool has_sent(const std::string& path) const;
+  std::vector<Version> sent_versions() const;  // of all that the receiver has
   std::uint64_t sent_bytes() const { return sent_bytes_; }
 
  private:
@@ -51,6 +52,9 @@ class TreeSender {
     BlockDigests blocks;
     std::uint64_t pass = 0;  // the last that found it
   };
+
+  static Key key_of(const Entry& entry);
+  static std::uint64_t contents_digest(const Entry& entry, const SentFile& sent);
 
   int top_;
   Options options_;

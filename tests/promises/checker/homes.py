@@ -6,7 +6,6 @@ from .base import NEVER, Checks
 
 # The shell's pid, a wrapper's copy of the output, the job's TMPDIR, and what the actors have made.
 UNCOMPARED = re.compile(r"(child|copy)\.\d+|tmp(/|$)|halt|neighbour\.log|filler")
-REMOVED = re.compile(r"closed_files\.\d+/draft\.\d+")
 SET_ASIDE = re.compile(r"\.(before-)?ferry-[\w-]+(/|$)")
 
 
@@ -105,9 +104,9 @@ class Homes(Checks):
                 self.hold(103, not wrong, f"the spare {node}, {event['when']}, has {wrong}")
 
     def is_duplicate(self, home, name):
-        """A moved sibling's outdated copy of a rank's file: beside it, or where that rank has renamed a draft."""
+        """A moved sibling's outdated copy of a rank's file, beside it."""
         owner = re.match(r"[a-z_]+\.(\d+)", name)
-        if not owner or not (SET_ASIDE.search(name) or REMOVED.fullmatch(name)):
+        if not owner or not SET_ASIDE.search(name):
             return False
         rank, homes = int(owner[1]), self.plan["homes"]
         siblings = [self.commits[other] for other in self.record.ranks if other != rank and homes[other] == home]

@@ -66,7 +66,16 @@ class Home : public testing::Test {
     before_ = states_of(home_);
   }
 
-  Plan plan() { return *make_plan({before_, states_of(copy_)}, given_, real_files_in(home_)); }
+  Plan plan() {
+    return *make_plan({before_, states_of(copy_), ledger_}, given_, real_files_in(home_));
+  }
+
+  void update_ledger() {
+    std::vector<local::Version> found;
+    for (const auto& [path, state] : states_of(copy_))
+      found.push_back(local::version_of(path, state));
+    ledger_.merge(ledger_.news_from(found));
+  }
 
   Result<> carry_out(const Plan& steps) {
     return apply(steps, home_, copy_, FERRY_TRY(Staging::open(home_)), [] {});
@@ -83,6 +92,7 @@ class Home : public testing::Test {
 
   fs::path top_, home_, copy_;
   FileStates before_;
+  local::Ledger ledger_;
   Circumstances given_{.tag = "job"};
 };
 
@@ -146,6 +156,13 @@ TEST_F(Home, DirectoriesGetTheGroupsTimes) {
 TEST_F(Home, KeepsHardLinks) {
   leave_after("printf a >a");
   run_in(copy_, "ln a b");
+  bring_back();
+  EXPECT_TRUE(fs::equivalent(home_ / "a", home_ / "b"));
+}
+
+TEST_F(Home, KeepsANewLinkOfAFileWhoseModeHasChanged) {
+  leave_after("touch a");
+  run_in(copy_, "ln a b; chmod 555 a");
   bring_back();
   EXPECT_TRUE(fs::equivalent(home_ / "a", home_ / "b"));
 }
@@ -329,6 +346,39 @@ TEST_F(Home, AReturnThatIsCutShortIsFinishedAndLosesNothing) {
     if (is_disturbed) continue;
     EXPECT_THAT(second.clashes, ElementsAre());
     EXPECT_EQ(tree_of(home_), tree_of(copy_));
+  }
+}
+
+// One rank works, and leaves an idle sibling behind at each of its moves.
+TEST_F(Home, PartedCopiesGiveTheWorkersFilesInAnyOrder) {
+  for (unsigned seed = 0; seed < 150 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    fs::remove_all(home_);
+    fs::create_directory(home_);
+    change_at_random(home_, random, 10);
+    leave();
+    ledger_ = {};
+    update_ledger();
+    std::vector<std::pair<std::string, local::Ledger>> copies;
+    for (const std::string name : {"0", "1", "2"}) {
+      change_at_random(copy_, random, 6);
+      update_ledger();
+      run_in(top_, "cp -a copy " + name);
+      copies.emplace_back(name, ledger_);
+    }
+    const Tree wanted = tree_of(copy_);
+    given_ = {.site = seed % 2 == 0 ? Site::kept : Site::regained, .tag = "job"};
+    std::ranges::shuffle(copies, random);
+    for (const auto& [name, ledger] : copies) {
+      fs::remove_all(copy_);
+      fs::rename(top_ / name, copy_);
+      ledger_ = ledger;
+      const Plan made = plan();
+      ASSERT_TRUE(carry_out(made));
+      given_.earlier = made.history;
+    }
+    EXPECT_EQ(tree_of(home_), wanted);
   }
 }
 

@@ -1,0 +1,31 @@
+# Telling a duplicate from a file of its own
+
+## The problem
+
+Parted ranks each take a copy of all local files, and each copy goes home. A file that one rank had renamed or removed came back from its sibling's copy, with status 0.
+A store listed the last version that it had had under each name. That missed renames, older duplicates, and removals on the first node.
+Two jobs from one node did the same to each other on a spare.
+
+## Options
+
+| Option | Fault |
+|---|---|
+| Drop a duplicate if a sibling has had the name and lacks it now | A sibling's new file of that name is lost |
+| Drop it if a sibling has had that very version and lacks it now | After `mv a b`, a parting and `mv b a`, each copy drops the other's name, and the file is lost |
+| Stamp each name with the move at which it was first seen, and give each copy its list of moves | Two ranks that leave for two nodes at once have no move in common |
+| **Count how often each version of a name has come or gone; the higher count wins** | Chosen (`image/local/ledger.h`) |
+
+An odd count means that the version is there. `a` goes 1, 2, 3 in the copy that renames it back, and stays at 2 in the other. Counts merge by their maximum, so the order of the copies does not matter.
+A line has 20 bytes.
+
+## The corners
+
+- A pass counts what it has sent, not what it has listed. A rank that stays may remove a file in between, and the copy would take that for its own removal.
+- A pass reads the ledger before it walks. Otherwise a file that another departure has just counted would be missing from the older walk, and count as removed.
+- The source keeps its counts in memory, since a full disk must not bar a drain. The first node's real paths have a ledger too, which later departures take along.
+  If its last rank exits after removing a file, only that node knows, and its drain needs `--accept exited-files`.
+- Before a job gives files their names on a foreign node, it writes what it has removed into the other jobs' stores there. A lock on each ledger orders two jobs that end at once.
+
+## What went wrong
+
+`Home.PartedCopiesGiveTheWorkersFilesInAnyOrder` brings three random copies home in a random order. The first plan lost a directory in seed 12: an older copy had removed it, and the latest, which had made it again, took it for unchanged.
