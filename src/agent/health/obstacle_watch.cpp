@@ -18,7 +18,7 @@ constexpr std::size_t announcements_max = 16;
 
 ObstacleWatch::ObstacleWatch(Context& context, Ranks& ranks, Tree& tree)
     : context_(context), ranks_(ranks), tree_(tree), timer_(context.loop), worker_(context.loop) {
-  if (!context.spec.native) schedule(0s);
+  if (!context.spec.native) schedule({});
 }
 
 void ObstacleWatch::on_rank_change(Rank rank) {
@@ -29,8 +29,12 @@ void ObstacleWatch::on_rank_change(Rank rank) {
     announce(rank, movable.error().message);
 }
 
-void ObstacleWatch::schedule(Duration last_cpu_time) {
-  timer_.after(time_to_next_round(last_cpu_time), [this] { check_ranks(); });
+// A new obstacle is confirmed without delay, but obstacles that come and go only double the rounds.
+void ObstacleWatch::schedule(const Round& last) {
+  was_hurried_ = std::exchange(has_new_obstacle_, false) && !was_hurried_;
+  const Duration period = period_of_rounds(timeouts::obstacle_check_interval_min,
+                                           was_hurried_ ? 0s : last.cpu_time, last.findings.size());
+  timer_.after(time_to_next_round(period), [this] { check_ranks(); });
 }
 
 bool ObstacleWatch::has_one_host() const {
@@ -62,8 +66,10 @@ std::map<std::string, image::Neighbours> ObstacleWatch::neighbours_if_alone() co
 
 void ObstacleWatch::check_ranks() {
   Round round;
+  std::vector<image::NeighbourRank> all;  // as if they moved with one copy of their local files
   for (const protocol::RankReport& report : ranks_.reports()) {
     auto process = ranks_.process(report.rank);
+    if (process) all.push_back({process->keeper_pid(), report.rank, 1});
     if (!process || report.stage != protocol::RankStage::initialized || !process->check_start())
       continue;
     round.findings.push_back(
@@ -71,6 +77,7 @@ void ObstacleWatch::check_ranks() {
   }
   worker_.run(
       [round = std::make_shared<Round>(std::move(round)), neighbours = neighbours_if_alone(),
+       host_survey = std::make_shared<image::HostSurvey>(std::move(all)),
        next_mount = has_one_host() ? image::NextMount::same : image::NextMount::another,
        accepted = AcceptedLosses{context_.spec.accepted}]() -> Result<Round> {
         const Duration began = read_clock(CLOCK_THREAD_CPUTIME_ID);
@@ -84,16 +91,17 @@ void ObstacleWatch::check_ranks() {
         for (Finding& finding : round->findings) {
           const auto found = by_pid.find(finding.process->keeper_pid());
           image::NfsWriters& writers = found != by_pid.end() ? *found->second : none;
-          const Result<> checked =
-              finding.check.run(*std::exchange(finding.process, {}), accepted, writers, next_mount);
+          const Result<> checked = finding.check.run(*std::exchange(finding.process, {}), accepted,
+                                                     host_survey, writers, next_mount);
           if (!checked) finding.obstacle = checked.error();
         }
         round->cpu_time = read_clock(CLOCK_THREAD_CPUTIME_ID) - began;
         return std::move(*round);
       },
       [this](const Result<Round>& done) {
-        schedule(done ? done->cpu_time : timeouts::obstacle_check_interval_max);
-        for (const Finding& finding : done.value_or(Round()).findings) take(finding);
+        const Round last = done.value_or(Round{.cpu_time = timeouts::round_period_max});
+        for (const Finding& finding : last.findings) take(finding);
+        schedule(last);
       });
 }
 
@@ -103,7 +111,8 @@ void ObstacleWatch::take(Finding finding) {
   if (!report || report->epoch != finding.epoch || !ranks_.process(finding.rank)) return;
   Finding& last = findings_[finding.rank];
   const std::string& text = finding.obstacle.message;
-  const bool stays = !text.empty() && text == last.obstacle.message;
+  const bool stays = !text.empty() && finding.obstacle == last.obstacle;
+  has_new_obstacle_ |= !text.empty() && !stays;
   finding.since = stays ? last.since : Clock::now();
   last = finding;
   ranks_.set_obstacle(finding.rank, stays ? text : "");

@@ -11,6 +11,8 @@
 
 namespace ferry::image {
 
+class HostSurvey;
+
 // None of those can be forgotten safely, so with that many no file on FUSE moves.
 constexpr std::size_t replacements_max = 4096;
 
@@ -55,6 +57,8 @@ class FileTable {
   // All private mappings of one file get the same one.
   FileIndex add_stand_in(const Mapped& mapped, std::uint64_t size);
 
+  FileIndex add_claimed(File file);
+
   // Once all mappings are added: an error if some process can write to a file that has a stand-in,
   // or if it is unknown whether linkat can name a file.
   Result<> check_nameless(const AcceptedLosses& accepted) const;
@@ -64,6 +68,7 @@ class FileTable {
                          bool listing);
   const std::vector<HeldDirectory>& directories() const { return directories_; }
 
+  const std::vector<File>& files() const { return files_; }
   std::optional<FileIndex> find(const std::string& path) const;
 
   // Returns the list, with digests for the files of which another host may have its own copy.
@@ -71,7 +76,7 @@ class FileTable {
 
   // Checks that the process can be separated from the other processes here, whatever the
   // destination. Which files travel is known only in send().
-  Result<> check_separable(const AcceptedLosses& accepted) const;
+  Result<> check_separable(HostSurvey& host, const AcceptedLosses& accepted) const;
 
   // Syncs the files on file servers that the process has open for writing, and finds failed writes.
   Result<> sync(WriteErrors& errors, const AcceptedLosses& accepted) const;
