@@ -5,6 +5,7 @@ import functools
 import random
 import re
 from pathlib import Path
+from typing import Any
 
 import pytest
 
@@ -45,6 +46,14 @@ class Site:
         has_input = directory == self.directory and not is_spare
         script = "find . -mindepth 1 -delete" + (f"; cp -r {self.input}/. ." if has_input else "")
         self.ferry.execute("sh", "-ec", script, cwd=directory, inside=self.hosts.network.inside(host)).ok()
+
+    def replace_disk(self, job: Any, host: str) -> None:
+        """Not once the job has ended: its results may be on that disk by then. None come while the agent is paused."""
+        answer = job.ferry("status", "--json")
+        self.hosts.pause(host)
+        if answer.status == 0 and any(Path(f"/proc/{rank['pid']}").exists() for rank in answer.json()["ranks"]):
+            self.reset(self.disk, host, is_spare=True)
+        self.hosts.resume(host)
 
     def native_results(self):
         self.reset(self.directory)
@@ -117,7 +126,7 @@ class Drainer:
         if self.order(job, "drain", node["name"], *(["--to", onto] if onto else [])) == len(node["ranks"]):
             self.tally["drains onto ranks" if onto else "drains"] += 1
             if self.random.random() < 0.5:
-                self.site.reset(self.site.disk, node["name"], is_spare=True)
+                self.site.replace_disk(job, node["name"])
         job.ferry("undrain", node["name"])
 
     def order(self, job, *words):

@@ -311,6 +311,26 @@ def test_a_disk_that_is_wiped_within_the_return_loses_nothing(site: Standing, po
     assert site.files("host0") == {**STAGED, "early": "1", "late": "2"}
 
 
+def test_output_gets_its_name_back_in_a_working_directory_that_was_wiped(site: Standing) -> None:
+    site.launch("-n", 1, "--spares", 2)
+    site.ranks.must(0, "os.mkdir('out'); open('out/result', 'w').write('1'); open('log', 'w').write('2')")
+    site.job.drain("host0", "--to", "host1")
+    site.run("host0", "find . -mindepth 1 -delete")
+    site.end().ok()
+    assert site.files("host0") == {"out/result": "1", "log": "2"}
+
+
+def test_changes_go_home_into_a_directory_that_the_job_had_closed(site: Standing) -> None:
+    site.launch("-n", 1, "--spares", 2)
+    site.ranks.must(0, "os.mkdir('closed', 0o600); os.mkdir('again', 0o600)")
+    site.job.drain("host0", "--to", "host1")
+    site.ranks.must(0, "for name in 'closed', 'again': os.chmod(name, 0o700); open(name + '/file', 'w').write('1')")
+    site.ranks.must(0, "os.chmod('again', 0o600)")
+    site.end().ok()
+    assert site.run("host0", "stat -c %a closed again; chmod 700 again").split() == ["700", "600"]
+    assert site.files("host0") == {**STAGED, "closed/file": "1", "again/file": "1"}
+
+
 def test_a_first_node_that_has_come_back_empty_gets_all_its_files(site):
     site.drain_and_change()
     site.nodes.kill("host0")

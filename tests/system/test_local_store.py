@@ -1,6 +1,7 @@
 """The user's local files travel whole, into a store that only the group sees. Each test runs as root and as nobody."""
 
 import json
+from typing import Any
 
 import pytest
 
@@ -150,6 +151,18 @@ def test_what_stays_behind_does_so_by_every_path(nodes: Nodes) -> None:
     ranks.job.drain("host0", "--to", "host2")
     assert nodes.admin("host2", "grep -r secret-of-host0 . || true") == ""
     assert shell(ranks, "cat ~/.ssh/id ~/tools/name part/.ssh/id part/tools/name").split() == ["secret-of-host2"] * 4
+    ranks.finish()
+
+
+def test_a_dry_run_finds_that_the_destination_has_no_home_directory(ferry: Any, namespaces: None) -> None:
+    nodes = ferry.own(Nodes(ferry))
+    homes = ferry.make_directory(ferry.root / "homes")
+    for name in nodes.names:
+        nodes.admin(name, f"mount -t tmpfs -o mode=755 homes {homes}")
+    nodes.admin("host0", f"mkdir {homes}/me; touch {homes}/me/notes; chown -R {NOBODY} {homes}/me")
+    ranks = nodes.ranks("-x", f"HOME={homes}/me")
+    for options in ["--dry-run"], []:
+        assert f"{homes}/me, and the destination cannot store them there" in refusal(ranks, *options)
     ranks.finish()
 
 

@@ -27,6 +27,7 @@ void Service::begin_job(const protocol::JobSpec& spec, NodeId self, const Author
   KnownJob& job = jobs_.try_emplace(spec.id, loop_, spec, self).first->second;
   job.authority = authority;
   job.from_launch = from_launch;
+  job.directories = directories_of(spec);
   // A loss of power may have brought back what an aborted move had removed. The search clears that.
   if (!from_launch && spec.agents.launcher != protocol::Launcher::stand_in) {
     net::Worker(loop_).run([scope = scope_of_search(directories_of(spec))] {
@@ -104,7 +105,7 @@ void Service::note_real_paths(JobId id, bool are_in_use) {
 
 image::home::Tenure Service::tenure_of(JobId job) const {
   if (!knows(job) || !jobs_.at(job).from_launch) return {Site::regained};
-  return {Site::kept, jobs_.at(job).ranks_left};
+  return {Site::kept, jobs_.at(job).ranks_left, jobs_.at(job).directories};
 }
 
 void Service::update_records() {

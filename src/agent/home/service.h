@@ -51,6 +51,7 @@ class Service {
     std::vector<FirstNode> nodes;
     bool from_launch = false;
     Duration ranks_left{};
+    std::vector<std::string> directories;
     // Until then no files are taken. Its ranks may still write here, and its stores would pass new
     // files on to theirs.
     bool is_still = false;

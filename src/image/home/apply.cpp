@@ -15,6 +15,7 @@
 #include "base/random.h"
 #include "image/files/metadata.h"
 #include "image/files/sync.h"
+#include "image/home/open_way.h"
 #include "image/local/changes.h"
 #include "image/local/left_stores.h"
 #include "image/local/paths.h"
@@ -70,7 +71,7 @@ class Applier {
 
   Result<> take(const Step& step) {
     FERRY_TRY(check_not_abandoned());
-    if (step.kind != Kind::adjust) open_parent(step.path);
+    const OpenWay way(root_, local::directory_of(step.path), W_OK | X_OK);
     switch (step.kind) {
       case Kind::remove:
         return remove(step);
@@ -111,16 +112,6 @@ class Applier {
     return error;
   }
 
-  // The job may have made a directory writable for a while.
-  void open_parent(const std::string& path) {
-    const std::string parent = local::directory_of(path);
-    struct stat status{};
-    if (lstat(real(parent).c_str(), &status) != 0 || (status.st_mode & S_IWUSR) != 0) return;
-    if (chmod(real(parent).c_str(), (status.st_mode & ALLPERMS) | S_IWUSR) != 0) return;
-    Step& restoration = last_.try_emplace(parent, Step{.path = parent}).first->second;
-    if (!restoration.mode) restoration.mode = status.st_mode;
-  }
-
   // The time of change does not count, since a step on another hard link alters it.
   Result<> check_as_seen(const std::string& path, const FileState& seen) const {
     struct stat status{};
@@ -143,7 +134,7 @@ class Applier {
 
   // A rename loses nothing, so the file may have changed since the plan, as a log does.
   Result<> move(const Step& step) {
-    open_parent(step.source);
+    const OpenWay way(root_, local::directory_of(step.source), W_OK | X_OK);
     if (local::status_at(AT_FDCWD, real(step.path)))
       return fail_transient("{} keeps changing", real(step.path));
     if (rename(real(step.source).c_str(), real(step.path).c_str()) == 0) return {};
@@ -187,6 +178,7 @@ class Applier {
   }
 
   Result<> set_properties(const Step& step) const {
+    const OpenWay way(root_, local::directory_of(step.path), X_OK);
     const std::string path = real(step.path);
     if (step.mode && !S_ISLNK(*step.mode) && chmod(path.c_str(), *step.mode & ALLPERMS) != 0)
       return failure("set the mode of", step.path);
@@ -230,12 +222,20 @@ Result<> sync_file_system(const std::string& path) {
 }  // namespace
 
 RealFiles real_files_in(const std::string& root) {
-  return {[root](const std::string& path) { return look(root + "/" + path); },
-          [root](const std::string& path) { return list(root + "/" + path); },
+  const auto reaching = [root](auto call) {
+    return [root, call](const std::string& path) {
+      const OpenWay way(root, local::directory_of(path), X_OK);
+      return call(root + "/" + path);
+    };
+  };
+  return {reaching(look),
           [root](const std::string& path) {
-            return local::status_at(AT_FDCWD, root + "/" + path).has_value();
+            const OpenWay way(root, path, R_OK);
+            return list(root + "/" + path);
           },
-          [root](const std::string& path) { return has_writer(root + "/" + path); }, geteuid()};
+          reaching(
+              [](const std::string& path) { return local::status_at(AT_FDCWD, path).has_value(); }),
+          reaching(has_writer), geteuid()};
 }
 
 // It has the name and the lock of a store, and no record. So no walk enters it, and what a loss of

@@ -222,6 +222,10 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
                               fmt::format("ferry-{:08x}", address.job >> 32),
                               history,
                               own_output};
+  for (const std::string& given : address.tenure.work_directories) {
+    if (local::is_within(given, record.root))
+      circumstances.work_directories.push_back(local::relative_to(given, record.root));
+  }
   for (int attempt = 1;; ++attempt) {
     Plan plan = FERRY_TRY(make_plan(versions, circumstances, real_files_in(record.root)));
     const bool is_idle =

@@ -364,16 +364,20 @@ class Planner {
   }
 
   // These were written while the job ran, by the job or by a bystander: no walk can tell. They get
-  // their names back if the group has gone on working in a directory that the node has lost. The
-  // others are saved apart, so that no output is lost and no bystander's lock comes back.
+  // their names back if the group has gone on working in a directory that the node has lost, or if
+  // the job's own directory was wiped. The others are saved apart, so that no output is lost and no
+  // bystander's lock comes back.
   Result<> plan_missing_files() {
-    const std::set<std::string> remade = made_;
+    std::set<std::string> remade = made_;
+    for (const std::string& directory : given_.work_directories) {
+      if (!missing_.empty() && was_wiped(directory)) remade.insert(directory);
+    }
     for (const std::string& path : missing_) {
       if (given_.earlier.changed.contains(path) || was_removed_beside_ranks(path)) continue;
       std::string above = directory_of(path);
       while (above != "." && !remade.contains(above)) above = directory_of(above);
       const FileState& after = after_.at(path);
-      if (above != ".") {
+      if (remade.contains(above)) {
         plan_.history.restored[path] = after;
         FERRY_TRY(bring(path, after));
       } else if (S_ISREG(after.mode) && after.size > 0) {
@@ -381,6 +385,18 @@ class Planner {
       }
     }
     return {};
+  }
+
+  // No file is left of those that it had, and some were older than the job, and so nobody's lock.
+  bool was_wiped(const std::string& directory) const {
+    bool had_old_file = false;
+    for (const auto& [path, state] : before_) {
+      if (is_directory(&state) || (directory != "." && !local::is_within(path, directory)))
+        continue;
+      if (real_.has(real_name(path)) && !given_.earlier.named.contains(path)) return false;
+      had_old_file |= state.changed < given_.job_started;
+    }
+    return had_old_file;
   }
 
   // Ranks that have stayed on the node, or have left it later, remove their own files.

@@ -31,6 +31,7 @@ enum class Site : std::uint8_t {
 struct Tenure {
   Site site = Site::kept;
   Duration ranks_left{};  // when the last rank stopped working on the real paths; a Unix time
+  std::vector<std::string> work_directories;  // that the job has declared, or begins in
 };
 
 // What copies of one root have done to a node. Parted ranks have a copy each.
@@ -50,6 +51,7 @@ struct Circumstances {
   std::string tag;  // ends the name of a second version
   History earlier;
   FileStates own_output;  // what has come home to this node from the ranks that began here
+  std::vector<std::string> work_directories;  // the Tenure's that are in the root, relative to it
 };
 
 // The node's real files. Every parent of a path that is asked for is a directory.

@@ -33,6 +33,16 @@ struct Sources {
   std::set<std::string> left_out;
   Mounts mounts;
   std::vector<const StoredRoot*> failed;  // and empty, so the ranks will see the destination's own
+
+  // The innermost that has what the ranks see at that path, or null.
+  const Source* source_of(const std::string& seen_path) const {
+    const std::string path = original_of(seen_path, roots.aliases);
+    const Source* innermost = nullptr;
+    for (const Source& source : all) {
+      if (is_within(path, source.path)) innermost = &source;
+    }
+    return innermost;
+  }
 };
 
 std::set<std::string> working_directories_of(std::span<const int> ancestors, const Roots& roots) {
@@ -197,14 +207,11 @@ struct Departure::State {
     return store ? store->roots().front().record.activated : scope.started;
   }
 
-  // The innermost that has what the ranks see at that path, or null.
-  const Source* source_of(const std::string& seen_path) const {
-    const std::string path = original_of(seen_path, sources->roots.aliases);
-    const Source* innermost = nullptr;
-    for (const Source& source : sources->all) {
-      if (is_within(path, source.path)) innermost = &source;
-    }
-    return innermost;
+  bool is_unused_root(const Sources& all, const Source& source, const Tree& tree) const {
+    const auto is_in_root = [&](const std::string& path) { return all.source_of(path) == &source; };
+    return (source.stored == nullptr || source.stored->record.was_unused) &&
+           is_unused(tree, arrived()) &&
+           std::ranges::none_of(all.roots.work_directories, is_in_root);
   }
 
   RootPlan plan_for(const Source& source, const Tree& tree) const {
@@ -225,10 +232,7 @@ struct Departure::State {
       ++plan.files;
     });
     plan.oldest = oldest_times_in(tree);
-    const auto is_in_root = [&](const std::string& path) { return source_of(path) == &source; };
-    plan.is_unused = (source.stored == nullptr || source.stored->record.was_unused) &&
-                     is_unused(tree, arrived()) &&
-                     std::ranges::none_of(sources->roots.work_directories, is_in_root);
+    plan.is_unused = is_unused_root(*sources, source, tree);
     return plan;
   }
 
@@ -410,7 +414,9 @@ Result<Estimate> Departure::inspect(const Disks& destination) const {
     if (source.stored == nullptr &&
         lacks_a_name_of(scope.departures->of(source.path), trees.back()))
       estimate.root_with_removal = source.path;
-    estimate.usage.push_back({source.path, {bytes, estimate.files - files_before}});
+    estimate.usage.push_back({source.path,
+                              {bytes, estimate.files - files_before},
+                              state_->is_unused_root(sources, source, trees.back())});
     if (estimate.files > files_before) by_size.emplace(bytes, source.path);
   }
   FERRY_TRY(check_count(trees));
@@ -438,7 +444,7 @@ std::vector<std::string> Departure::roots() const {
 bool Departure::carries(const std::string& seen_path) const {
   if (!state_->sources) return false;
   const std::string path = original_of(seen_path, state_->sources->roots.aliases);
-  const Source* const source = state_->source_of(seen_path);
+  const Source* const source = state_->sources->source_of(seen_path);
   return source != nullptr && source->sender &&
          source->sender->has_sent(relative_to(path, source->path));
 }

@@ -15,6 +15,7 @@ namespace ferry::image::local {
 struct RootUsage {
   std::string root;
   Usage usage;
+  bool is_unused = false;  // see RootPlan
 };
 
 struct Estimate {

@@ -27,7 +27,26 @@ Result<> receive_file(Stream& stream, int file) {
   }
 }
 
+// After a call has failed.
+Result<> refuse_root(const std::string& root) {
+  const int number = errno == ENOENT ? EACCES : errno;
+  return tl::unexpected(Error{
+      fmt::format("its node has files in {0}, and the destination cannot store them there: {1}; "
+                  "let the user write in that directory, or give --same-everywhere {0}",
+                  root, std::strerror(number)),
+      number});
+}
+
 }  // namespace
+
+Result<> check_may_store_in(const std::string& root) {
+  const WorkingAt working(root);
+  for (std::string path = root; faccessat(AT_FDCWD, path.c_str(), W_OK | X_OK, AT_EACCESS) != 0;
+       path = directory_of(path)) {
+    if (errno != ENOENT || path == directory_of(path)) return refuse_root(root);
+  }
+  return {};
+}
 
 NewRoot::NewRoot(const Scope& scope, const RootPlan& plan) {
   const std::string name = fmt::format("{}{:016x}", store_prefix, random_number());
@@ -60,12 +79,7 @@ Result<> NewRoot::create() {
   must_remove_ = true;
   FERRY_TRY(make_missing(root));
   if (mkdir(directory.c_str(), S_IRWXU) != 0 || chmod(directory.c_str(), S_IRWXU) != 0) {
-    const int number = errno == ENOENT ? EACCES : errno;
-    return tl::unexpected(Error{
-        fmt::format("its node has files in {0}, and the destination cannot store them there: {1}; "
-                    "let the user write in that directory, or give --same-everywhere {0}",
-                    root, std::strerror(number)),
-        number});
+    return refuse_root(root);
   }
   held_.locks.push_back(FERRY_TRY(open_file(directory, O_RDONLY | O_DIRECTORY | O_NOFOLLOW)));
   directory_ = held_.locks.back().get();

@@ -8,6 +8,9 @@
 
 namespace ferry::image::local {
 
+// For a dry run: what NewRoot::create() would say of the user's rights. It makes nothing.
+Result<> check_may_store_in(const std::string& root);
+
 class NewRoot {
  public:
   NewRoot(const Scope& scope, const RootPlan& plan);

@@ -24,7 +24,10 @@ bool directory_answers(const std::string& path) {
 bool is_unused(const Tree& tree, Duration since) {
   constexpr std::size_t directories_max = 64;
   const auto has_nothing = [&](const Directory& directory) {
+    // The agent makes names of its own in /tmp, which may be a part of another root.
+    const bool is_like_tmp = (directory.status.mode & (S_ISVTX | S_IWOTH)) == (S_ISVTX | S_IWOTH);
     return (directory.path == "." || directory.is_shared ||
+            (is_like_tmp && directory.status.times.born < since) ||
             directory.status.times.changed < since) &&
            std::ranges::all_of(directory.entries,
                                [](const Entry& entry) { return S_ISDIR(entry.status.mode); });

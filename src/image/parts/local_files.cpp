@@ -4,6 +4,7 @@
 #include "image/arriving_rank.h"
 #include "image/destination/local_copy.h"
 #include "image/leaving_rank.h"
+#include "image/local/new_root.h"
 #include "image/parts/list.h"
 
 namespace ferry::image {
@@ -13,7 +14,7 @@ Result<SpaceBooking> book_local_files(std::span<const local::RootUsage> roots,
                                       const Kept& restore_target, std::uint64_t free_memory_bytes) {
   DirectoryTree tree(restore_target.pid(), {});
   SpaceNeeds needs;
-  for (const auto& [root, usage] : roots) {
+  for (const auto& [root, usage, is_unused] : roots) {
     std::string path = root;
     while (is_missing(tree.open(path))) path = parent_of(path);
     needs.add(FERRY_TRY(tree.open(path)), usage);
@@ -57,6 +58,9 @@ class LocalFilesDestination : public DestinationPart {
   Result<> receive_ahead(ByteView section, Streams streams) override {
     const auto stage = FERRY_TRY(decode<LocalStage>(section));
     if (const auto* trial = std::get_if<LocalTrial>(&stage)) {
+      for (const local::RootUsage& root : trial->roots) {
+        if (!root.is_unused) FERRY_TRY(local::check_may_store_in(root.root));
+      }
       trial_space_ =
           FERRY_TRY(book_local_files(trial->roots, *rank().process->kept, rank().room_for_files));
       return send_message(*streams.front(), true);
