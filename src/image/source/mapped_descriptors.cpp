@@ -14,7 +14,9 @@ namespace {
 // Only such a mapping joins a new one. To copy a page of a private one would unlock that.
 bool is_plain(const Mapping& mapping) {
   const auto has = [&](std::string_view flag) { return has_flag(mapping.vm_flags, flag); };
-  return mapping.contents != Contents::all_pages && mapping.numa_policy.mode == 0 &&
+  // The destination fills a file that is gone through the mapping, so that must be able to write.
+  const bool can_be_filled = mapping.contents != Contents::all_pages || mapping.file_writable;
+  return can_be_filled && mapping.numa_policy.mode == 0 &&
          mapping.guards.empty() && (has("ac") || has("nr") || has("ms") || !has("wr")) &&
          (has("ms") || !has("lo")) &&
          std::ranges::none_of(std::array{"sl", "de", "ht", "gu", "mg", "uw"}, has);
