@@ -39,3 +39,4 @@ One run of the lab's RDMA tests ended with a guest's kernel stuck in a call of S
 
 `tests/promises/run --minutes 4 --seed 20270108` ran 18 jobs on the final sources, beside other load, with 100 drains. They were the first scenarios of the list, so none of the new promises about deadlines, storms or outages was among them; the short form passed.
 17 kept every promise. `--seed 20270117 medley` stopped with 125, since a new process had ended in the resume phase. Whether a fault of the scenario killed it within the commit, which is a known issue, was not traced.
+Its record is gone, and a later run of the seed kept every promise. The seed's plan has locks and the actor `reaper`, which kills a new process 0.3 s after it has been rebuilt. That is the set-up of [the commit window](bugs/commit-window.md), but proves nothing about that run.

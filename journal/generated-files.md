@@ -32,7 +32,7 @@ Five of those last ten were silent, and no hand-written test had come near them.
 - A refusal because the job has closed a directory to itself (mode 600). The walk cannot read it, and the ranks stay.
 - The working directory's own time, while another group's store comes or goes in it. Only its owner could set that back.
 
-## What still fails, aloud
+## What failed aloud
 
 - Seed 131: a file that is removed, mapped and open twice is refused, since ferry cannot tell which descriptor the mapping came from.
 - Seed 108: a directory that the job had closed on the first node, and opened later, bars the return. The status is 125, and the files stay in their store.
@@ -44,3 +44,21 @@ That makes 1,362 programs in the two runs. The 10,000 have not been run: they ta
 
 `make applications` ran beside it for six minutes: 20 passed, and `espresso-staged-nobody` failed with output files missing. The job ended 4 ms after a drain of its first node, and the log
 has 16 files written there 60 ms later. The test wipes half of the drained nodes' disks right after the drain, so it has probably wiped files that had just come home. That is inferred from the times, and not shown.
+
+## How those ended
+
+| Failure | Cause | Fix |
+|---|---|---|
+| Seeds 108 and 1000 | The return opened a directory only for writing, and only the last on the way | `OpenWay` opens each closed one for one call, and closes it again |
+| Seed 131 | The question for a mapping's descriptor was not asked if the file was gone | It is asked if the mapping is shared and can write |
+| Seed 1112 | Not the emptiness: the old name had a new mode, so the plan took it for a stranger's file, and did not link it | A file that is as it left may be linked too |
+| `espresso-staged-nobody` | Three moments of a wipe can give its symptom; see below | |
+
+The four seeds pass now, and so did seeds 2000 to 2071.
+
+The guess about the application was only a third of the truth. Which of these moments that run met is not known, and one more run passed.
+
+- **Before the return,** under the same agent. Output that the group had not touched since the drain came back only below `removed.ferry-ID`, with a notice. A job that ends 4 ms after its drain has touched nothing, so this fits best.
+  Such files now get their names if the working directory has lost every file, and one of those was older than the job (`test_output_gets_its_name_back_in_a_working_directory_that_was_wiped`).
+- **Within the return.** Nothing looked again after the steps, and the store was removed. The recipient now checks its staging directory and each new name last, and plans again as for an empty node (`test_a_disk_that_is_wiped_within_the_return_loses_nothing`).
+- **After the return.** That is the test's fault, as it would be under `mpirun`. It now wipes only while a rank lives, with the node's agent paused.

@@ -68,5 +68,6 @@ Removing that store took up to 150 s on the busy disk, and the drain waited for 
 - A root that the site has given another group, as `chown USER` leaves it, refused every move. A root's own owner and group now may differ.
 - Another user's directory that could be entered but not listed was passed over in silence. It now refuses.
 - ferry's own directory, keys included, travelled if it lay behind a bind mount, such as a `/tmp` that is part of another root. That also made the root count as used (`tests/promises/run --seed 413 decay`).
+- That was not all of seed 413. In a job of root's, the `/tmp` within that root counted as the user's own directory, and the agent's names in it changed its time. A sticky directory that all may write, and that is older than the job, now counts as unused while it is empty.
 - A store's removal was not synced, so an aborted one came back after a loss of power.
 - The tests keep each node's disk image on a tmpfs, which is a root like any other: 128 MiB travelled with every drain. They now declare it.

@@ -166,6 +166,29 @@ def test_a_dry_run_finds_that_the_destination_has_no_home_directory(ferry: Any, 
     ranks.finish()
 
 
+def test_a_removed_file_that_is_mapped_and_open_twice_stays_one_file(nodes: Nodes) -> None:
+    ranks = nodes.ranks()
+    ranks.must(0, "import mmap; one, two = (os.open('file', os.O_RDWR | os.O_CREAT) for _ in range(2))\n"
+                  "os.write(one, b'abc'); view = mmap.mmap(two, 3); os.remove('file')")
+    ranks.job.drain("host0", "--to", "host2")
+    assert ranks.run(0, "view[0] = 65; os.pwrite(one, b'C', 2); result = view[:], os.pread(two, 9, 0)") == str((b"AbC",) * 2)
+    ranks.finish()
+
+
+@pytest.mark.privileged
+def test_a_dead_disk_that_has_only_an_empty_tmp_bars_no_drain(ferry: Any, cluster: Any) -> None:
+    disk = ferry.make_directory(ferry.root / "disk")
+    nodes = cluster(3, disk_directory=disk)
+    nodes.network.hosts["host0"].shell(f"mkdir -m 1777 {disk}/tmp")
+    ranks = ScriptedRanks(ferry.make_directory(ferry.root / "orders"),
+                          lambda *program: nodes.start("-n", 1, "--spares", 2, *program))
+    nodes.network.hosts["host0"].shell(f"touch {disk}/tmp")
+    ranks.job.drain("host0", "--to", "host1")
+    nodes.disks["host1"].die()
+    ranks.job.drain("host1", "--to", "host2")
+    ranks.finish()
+
+
 def test_files_without_room_are_refused_until_they_are_the_same_everywhere(nodes):
     large = nodes.scratch / "large"
     for name in nodes.names:
