@@ -22,6 +22,7 @@ A line has 20 bytes.
 
 - A pass counts what it has sent, not what it has listed. A rank that stays may remove a file in between, and the copy would take that for its own removal.
 - A pass reads the ledger before it walks. Otherwise a file that another departure has just counted would be missing from the older walk, and count as removed.
+- A later pass counts only the names that it has touched, so that the freeze does not hash and sort every name. It counts all again if another departure has added to the ledger meanwhile.
 - The source keeps its counts in memory, since a full disk must not bar a drain. The first node's real paths have a ledger too, which later departures take along.
   If its last rank exits after removing a file, only that node knows, and its drain needs `--accept exited-files`.
 - Before a job gives files their names on a foreign node, it writes what it has removed into the other jobs' stores there. A lock on each ledger orders two jobs that end at once.

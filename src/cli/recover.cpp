@@ -151,7 +151,7 @@ Result<int> run(const Options& options) {
     if (verdict.lines.empty())
       say("no node holds files of {}", record.job != 0 ? "job " + record.name : "an ended job");
     if (verdict.is_complete && record.job != 0)
-      FERRY_TRY(agent::home::close_records(record.job, verdict.silent_nodes));
+      FERRY_TRY(agent::home::close_records(record.job, verdict));
     if (!verdict.is_complete) say("if a node will never be back, say so with --gone NODE");
     all_well &= verdict.is_good();
   }

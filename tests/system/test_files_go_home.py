@@ -283,6 +283,16 @@ def test_no_job_begins_on_a_node_that_has_missed_its_files(ferry: Any, site: Sta
     assert not list(ferry.home.glob("returns/*"))
 
 
+def test_a_node_that_has_missed_only_new_files_takes_the_next_job(site: Standing) -> None:
+    site.launch("-n", 1, "--spares", 2)
+    site.job.drain("host0", "--to", "host1")
+    site.ranks.must(0, "open('result', 'w').write('1')")
+    site.nodes.power_off("host0")
+    site.end().ok()
+    site.power_on("host0")
+    site.nodes.start("-n", 1, "--spares", 2, "true").wait().ok()
+
+
 def test_the_scripts_own_node_never_counts_as_gone(ferry: Any, site: Standing) -> None:
     nodes = "--launcher", "none", "--key", ferry.root / "key", "--hostfile", ferry.root / "hostfile"
     site.start(lambda *words: ferry.start(*nodes, "-n", 1, "--spares", 2, *words, inside=site.network.inside("host0")))

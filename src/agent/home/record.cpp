@@ -15,6 +15,7 @@
 #include "base/text.h"
 #include "base/timeouts/home.h"
 #include "image/files/sync.h"
+#include "image/local/unused_disks.h"
 
 namespace ferry::protocol {
 
@@ -65,6 +66,24 @@ Result<Record> read_record(const std::string& path) {
   if (record) return record;
   return fail("cannot use {}: {}; remove it, and name the job's nodes with --host", path,
               record.error().message);
+}
+
+Result<> check_records(const protocol::JobSpec& spec) {
+  for (const Result<Record>& record : read_records()) {
+    if (!record || record->agents.allocation != spec.agents.allocation) continue;
+    const std::string names = read_file(outdated_path(record->job)).value_or("");
+    for (const std::string_view name : split(names, "\n")) {
+      const auto node = std::ranges::find(spec.nodes, name, &protocol::NodeSpec::name);
+      if (node == spec.nodes.end() || spec.first_ranks_on(node - spec.nodes.begin()).empty())
+        continue;
+      return fail(
+          "{0} did not answer when job {1} ended, so its local files may be outdated; `ferry "
+          "recover "
+          "--job {2}` brings them up to date, also on an empty disk",
+          name, record->name, format_job_id(record->job));
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -140,9 +159,10 @@ std::vector<Result<Record>> read_records() {
   return records;
 }
 
-Result<> close_records(JobId job, const std::set<std::string>& silent_nodes) {
-  if (!silent_nodes.empty())
-    return write_durably(outdated_path(job), fmt::format("{}\n", fmt::join(silent_nodes, "\n")));
+Result<> close_records(JobId job, const protocol::home::Verdict& verdict) {
+  if (verdict.keeps_store)
+    return write_durably(outdated_path(job),
+                         fmt::format("{}\n", fmt::join(verdict.outdated_nodes, "\n")));
   std::error_code no_directory;
   for (const auto& entry : std::filesystem::directory_iterator(records_directory(), no_directory)) {
     if (entry.path().filename().string().starts_with(format_job_id(job)))
@@ -151,21 +171,14 @@ Result<> close_records(JobId job, const std::set<std::string>& silent_nodes) {
   return {};
 }
 
+// A file server that hangs must not cost the job.
 Result<> check_up_to_date(const protocol::JobSpec& spec) {
-  for (const Result<Record>& record : read_records()) {
-    if (!record || record->agents.allocation != spec.agents.allocation) continue;
-    const std::string names = read_file(outdated_path(record->job)).value_or("");
-    for (const std::string_view name : split(names, "\n")) {
-      const auto node = std::ranges::find(spec.nodes, name, &protocol::NodeSpec::name);
-      if (node == spec.nodes.end() || spec.first_ranks_on(node - spec.nodes.begin()).empty())
-        continue;
-      return fail(
-          "{0} did not answer when job {1} ended, so its local files are outdated; `ferry recover "
-          "--job {2}` brings them up to date",
-          name, record->name, format_job_id(record->job));
-    }
-  }
-  return {};
+  const auto outcome = std::make_shared<Result<>>();
+  const bool has_answered = image::local::works_in_time([spec, outcome] {
+    *outcome = check_records(spec);
+    return true;
+  });
+  return has_answered ? *outcome : Result<>();
 }
 
 RecordKeeper::RecordKeeper(net::Loop& loop, const protocol::JobSpec& spec, NodeId writer)
@@ -190,18 +203,17 @@ void RecordKeeper::note_holders(std::vector<NodeId> holders, std::vector<std::st
                });
 }
 
-void RecordKeeper::close(std::set<std::string> silent_nodes, const net::Task& done) {
+void RecordKeeper::close(const protocol::home::Verdict& verdict, const net::Task& done) {
   deadline_.after(timeouts::home_record_removal, [this, done] {
     worker_.reset();
     done();
   });
-  worker().run(
-      [job = record_.job, nodes = std::move(silent_nodes)] { return close_records(job, nodes); },
-      [this, done](const Result<>& closed) {
-        if (!closed) say("{}", closed.error().message);
-        deadline_.cancel();
-        done();
-      });
+  worker().run([job = record_.job, verdict] { return close_records(job, verdict); },
+               [this, done](const Result<>& closed) {
+                 if (!closed) say("{}", closed.error().message);
+                 deadline_.cancel();
+                 done();
+               });
 }
 
 }  // namespace ferry::agent::home

@@ -3,9 +3,8 @@
 // that directory. It holds no key.
 #pragma once
 
-#include <set>
-
 #include "net/worker.h"
+#include "protocol/home/verdict.h"
 #include "protocol/job_spec.h"
 
 namespace ferry::agent::home {
@@ -28,9 +27,9 @@ Result<Record> parse_record(std::string_view text);
 // A file that cannot be read is an error in the list.
 std::vector<Result<Record>> read_records();
 
-// After a return that has left nothing undone, other than for these first nodes. Without any, the
-// records of all writers go. Otherwise ID.outdated names them, beside the records.
-Result<> close_records(JobId job, const std::set<std::string>& silent_nodes);
+// After a complete return. The records of all writers go, unless a store stays for a silent node.
+// Then ID.outdated, beside them, names the nodes whose files are outdated.
+Result<> close_records(JobId job, const protocol::home::Verdict& verdict);
 // An error if a rank of the new job would begin on such a node, and so could read what an earlier
 // job of the same allocation, or of none, has left outdated there.
 Result<> check_up_to_date(const protocol::JobSpec& spec);
@@ -47,7 +46,7 @@ class RecordKeeper {
   bool has_written() const { return worker_.has_value(); }
 
   // Calls close_records(). `done` is called once, even if the disk hangs.
-  void close(std::set<std::string> silent_nodes, const net::Task& done);
+  void close(const protocol::home::Verdict& verdict, const net::Task& done);
 
  private:
   net::Worker& worker();

@@ -58,7 +58,7 @@ Verdict Homecoming::gather(const std::vector<NodeId>& holders) {
 
 void Homecoming::close_records(const Verdict& verdict) {
   bool is_done = false;
-  record_.close(verdict.silent_nodes, [&] {
+  record_.close(verdict, [&] {
     is_done = true;
     loop_.stop();
   });

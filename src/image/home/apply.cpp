@@ -195,20 +195,12 @@ class Applier {
   std::set<std::uint64_t> rewritten_;  // inodes
 };
 
-tl::unexpected<Error> fail_wiped(const std::string& path) {
-  auto error = fail_transient("{} was lost while the files came back", path);
-  error.value().error_number = wiped_meanwhile;
-  return error;
-}
-
 // The last look before the only other copy goes. A directory may be closed to its owner by now.
-Result<> check_names(const Plan& plan, const std::string& root) {
-  for (const Step& step : plan.steps) {
-    const std::string path = root + "/" + step.path;
-    if (step.kind == Kind::put && !local::status_at(AT_FDCWD, path) && errno != EACCES)
-      return fail_wiped(path);
-  }
-  return {};
+bool has_all_names(const Plan& plan, const std::string& root) {
+  return std::ranges::all_of(plan.steps, [&](const Step& step) {
+    return step.kind != Kind::put || local::status_at(AT_FDCWD, root + "/" + step.path) ||
+           errno == EACCES;
+  });
 }
 
 // The first call tells a slow disk from one that hangs, but leaves write errors for others to find.
@@ -261,8 +253,8 @@ void Staging::remove() {
   if (!directory_.empty()) std::ignore = local::remove_stored_root({std::exchange(directory_, "")});
 }
 
-Result<> apply(const Plan& plan, const std::string& root, const std::string& files, Staging staging,
-               const std::function<void()>& after_step) {
+Result<Applied> apply(const Plan& plan, const std::string& root, const std::string& files,
+                      Staging staging, const std::function<void()>& after_step) {
   if (!plan.needed_files().empty()) FERRY_TRY(sync_file_system(root));
   Applier applier(root, files, staging);
   Result<> outcome;
@@ -271,12 +263,12 @@ Result<> apply(const Plan& plan, const std::string& root, const std::string& fil
     after_step();
   }
   const Result<> finished = applier.finish();
-  if (!staging.is_intact()) return fail_wiped(root);
+  if (!staging.is_intact()) return Applied::wiped_meanwhile;
   FERRY_TRY(std::move(outcome));
   FERRY_TRY(Result<>(finished));
   staging.remove();
   FERRY_TRY(sync_file_system(root));
-  return check_names(plan, root);
+  return has_all_names(plan, root) ? Applied::whole : Applied::wiped_meanwhile;
 }
 
 }  // namespace ferry::image::home

@@ -1,8 +1,6 @@
 // Carries out a plan on a node's real files. All these calls block.
 #pragma once
 
-#include <cerrno>
-
 #include "image/home/plan.h"
 
 namespace ferry::image::home {
@@ -32,15 +30,14 @@ class Staging {
   Fd lock_;
 };
 
-// The number of apply()'s error if the root has lost files during the call.
-constexpr int wiped_meanwhile = ESTALE;
+enum class Applied : bool { whole, wiped_meanwhile };
 
 // The plan's files are below `files`, on the root's file system, and stay there. They are synced
 // before any gets its name, and the names before this returns. So after a loss of power each name
 // has its old file or its new one.
 //
 // The error is transient if a file has changed since the plan was made.
-Result<> apply(const Plan& plan, const std::string& root, const std::string& files, Staging staging,
-               const std::function<void()>& after_step);
+Result<Applied> apply(const Plan& plan, const std::string& root, const std::string& files,
+                      Staging staging, const std::function<void()>& after_step);
 
 }  // namespace ferry::image::home

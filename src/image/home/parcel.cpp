@@ -8,7 +8,6 @@
 #include <filesystem>
 
 #include "base/log.h"
-#include "image/home/apply.h"
 #include "image/home/neighbours.h"
 #include "image/local/changes.h"
 #include "image/local/paths.h"
@@ -103,6 +102,7 @@ Result<SurveyedRoot> survey_root(const local::StoredRoot& stored) {
   for (const local::Change& change : FERRY_TRY(local::list_changes(stored))) {
     if (change.path == ".") continue;
     root.has_changes = true;
+    root.outdates_files |= change.origin.has_value();
     if (change.now) after[change.path] = *change.now;
     if (!change.now) after.erase(change.path);
   }
@@ -230,21 +230,22 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
     Plan plan = FERRY_TRY(make_plan(versions, circumstances, real_files_in(record.root)));
     const bool is_idle =
         circumstances.site == Site::kept && plan.steps.empty() && plan.history.changed.empty();
-    const Result<> applied = is_idle ? Result<>() : carry_out(plan, record, fetch);
-    if (applied) {
+    const Result<Applied> applied = is_idle ? Applied::whole : carry_out(plan, record, fetch);
+    if (applied == Applied::whole) {
       history = std::move(plan.history);
       if (address.tenure.site != Site::foreign) own_output = history.written;
       return plan;
     }
-    if (!applied.error().transient || attempt == plans_max) return tl::unexpected(applied.error());
-    if (applied.error().error_number == wiped_meanwhile && circumstances.site == Site::kept)
-      circumstances.site = Site::regained;
+    if (!applied && (!applied.error().transient || attempt == plans_max))
+      return tl::unexpected(applied.error());
+    if (attempt == plans_max) return fail("{} keeps losing the files that come back", record.root);
+    if (applied && circumstances.site == Site::kept) circumstances.site = Site::regained;
   }
 }
 
 // It syncs even after an empty plan, since an agent that was killed may have done the steps.
-Result<> Recipient::carry_out(const Plan& plan, const local::Record& record,
-                              const Fetch& fetch) const {
+Result<Applied> Recipient::carry_out(const Plan& plan, const local::Record& record,
+                                     const Fetch& fetch) const {
   Staging staging = FERRY_TRY(Staging::open(record.root));
   const std::vector<std::string> paths = plan.needed_files();
   const std::string files = paths.empty() ? "" : FERRY_TRY(fetch(paths, staging.files()));

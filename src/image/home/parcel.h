@@ -3,7 +3,7 @@
 #pragma once
 
 #include "base/stream.h"
-#include "image/home/plan.h"
+#include "image/home/apply.h"
 #include "image/local/store.h"
 
 namespace ferry::image::home {
@@ -12,7 +12,8 @@ struct SurveyedRoot {
   local::StoredRoot stored;
   Versions versions;
   bool has_changes = false;
-  bool is_settled = false;  // its files have had their real names on this node
+  bool outdates_files = false;  // some change is to a name that the first node had
+  bool is_settled = false;      // its files have had their real names on this node
 };
 using Parcel = std::vector<SurveyedRoot>;
 
@@ -59,7 +60,8 @@ class Recipient {
 
   Result<Plan> update_root(const Address& address, const local::Record& record,
                            const Versions& versions, const Fetch& fetch);
-  Result<> carry_out(const Plan& plan, const local::Record& record, const Fetch& fetch) const;
+  Result<Applied> carry_out(const Plan& plan, const local::Record& record,
+                            const Fetch& fetch) const;
 
   std::function<void(std::string_view)> at_point_;
   // By job, and then by first node and root.

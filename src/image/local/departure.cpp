@@ -266,7 +266,10 @@ struct Departure::State {
   }
 
   Result<> send_ledger(Stream& stream, Source& source) const {
-    const Ledger news = source.ledger.news_from(source.sender->sent_versions());
+    // So the freeze usually costs no work for a file that has not changed.
+    const bool has_others_news = !source.ledger.news_since(source.sent_ledger).lines().empty();
+    const Ledger news = has_others_news ? source.ledger.news_from(source.sender->sent_versions())
+                                        : source.sender->news_of_last_pass(source.ledger);
     keep_news(source, news);
     source.ledger.merge(news);
     const Ledger unsent = source.ledger.news_since(source.sent_ledger);
@@ -306,6 +309,7 @@ struct Departure::State {
     std::vector<Tree> trees;
     for (Source& source : sources->all) {
       source.ledger = FERRY_TRY(ledger_of(source));
+      FERRY_TRY(room.add_ledger(source.ledger, source.path));
       trees.push_back(FERRY_TRY(walk_source(source, room)));
     }
     if (!is_last) FERRY_TRY(check_count(trees));

@@ -46,13 +46,20 @@ void Ledger::merge(const Ledger& other) {
 }
 
 Ledger Ledger::news_from(std::vector<Version> found) const {
+  std::vector<Version> known;
+  for (const Line& line : lines_) known.push_back(line.version);
+  return news_from(std::move(found), known);
+}
+
+Ledger Ledger::news_from(std::vector<Version> found, const std::vector<Version>& gone) const {
   std::ranges::sort(found);
   std::vector<Line> news;
   for (const Version version : found) {
     const std::uint32_t count = count_of(version);
     if (count % 2 == 0 && count != removed_for_good) news.push_back({version, count + 1});
   }
-  for (const auto& [version, count] : lines_) {
+  for (const Version version : gone) {
+    const std::uint32_t count = count_of(version);
     if (count % 2 == 1 && !std::ranges::binary_search(found, version))
       news.push_back({version, count + 1});
   }
@@ -61,9 +68,7 @@ Ledger Ledger::news_from(std::vector<Version> found) const {
 
 Ledger Ledger::news_since(const Ledger& earlier) const {
   Ledger news;
-  std::ranges::copy_if(lines_, std::back_inserter(news.lines_), [&](const Line& line) {
-    return line.count > earlier.count_of(line.version);
-  });
+  std::ranges::set_difference(lines_, earlier.lines_, std::back_inserter(news.lines_), comes_first);
   return news;
 }
 

@@ -48,6 +48,8 @@ class Ledger {
   // What a look that has found exactly these adds. The look must have begun after this ledger was
   // read, or a file that is newer than the look would count as removed.
   Ledger news_from(std::vector<Version> found) const;
+  // The same for a look that differs from the last one only by these. A version may be in both.
+  Ledger news_from(std::vector<Version> found, const std::vector<Version>& gone) const;
   Ledger news_since(const Ledger& earlier) const;
 
  private:

@@ -33,6 +33,18 @@ Result<> TableRoom::add(const Status& file, std::size_t path_bytes, const std::s
   const std::uint64_t bytes =
       table_bytes_per_file + copies_of_a_path * path_bytes + digest_bytes_of(file);
   ++files_;
+  return book(bytes, root);
+}
+
+Result<> TableRoom::add_ledger(const Ledger& ledger, const std::string& root) {
+  constexpr std::uint64_t copies_of_a_line = 4;
+  const auto is_gone = [](const Ledger::Line& line) { return line.count % 2 == 0; };
+  return book(
+      std::ranges::count_if(ledger.lines(), is_gone) * copies_of_a_line * sizeof(Ledger::Line),
+      root);
+}
+
+Result<> TableRoom::book(std::uint64_t bytes, const std::string& root) {
   const std::uint64_t own = bytes_ += bytes;
   return check(pass_ == Pass::trial ? own : booked_bytes() += bytes, root);
 }

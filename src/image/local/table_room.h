@@ -29,10 +29,13 @@ class TableRoom {
 
   Result<> add(const Status& file, std::size_t path_bytes, const std::string& root);
 
+  // For the lines of versions that are gone. A file's own line is part of table_bytes_per_file.
+  Result<> add_ledger(const Ledger& ledger, const std::string& root);
   // For the bare names of a directory that is being listed.
   Result<> check_listing(std::size_t names, const std::string& root);
 
  private:
+  Result<> book(std::uint64_t bytes, const std::string& root);
   Result<> check(std::uint64_t bytes, const std::string& root);
 
   std::function<std::uint64_t()> free_memory_;

@@ -59,6 +59,7 @@ class TreeSender::Pass {
 
   Result<> run() {
     compare();
+    note_old_versions();
     FERRY_TRY(digest_suspects());
     FERRY_TRY(park());
     for (std::size_t index = 0; index < tree_.size(); ++index) FERRY_TRY(send_entries(index));
@@ -76,7 +77,7 @@ class TreeSender::Pass {
   struct Plan {
     const Directory* before = nullptr;
     bool has_other_names = true;
-    std::vector<std::string> removed;
+    std::vector<const Entry*> removed;
     std::vector<Task> tasks;
   };
 
@@ -118,6 +119,27 @@ class TreeSender::Pass {
     }
   }
 
+  // Of the names that this pass removes, or may change.
+  void note_old_versions() {
+    sender_.came_ = sender_.gone_ = {};
+    const auto note = [&](const Directory& directory, const Entry& entry) {
+      sender_.gone_.push_back(sender_.sent_version(directory, entry));
+    };
+    std::vector<bool> stays(sender_.tree_.size());
+    for (const Plan& plan : plans_) {
+      if (plan.before == nullptr) continue;
+      stays[plan.before - sender_.tree_.data()] = true;
+      for (const Entry* old : plan.removed) note(*plan.before, *old);
+      for (const auto& [entry, is_new_name] : plan.tasks) {
+        if (!is_new_name) note(*plan.before, *entry);
+      }
+    }
+    for (std::size_t index = 0; index < stays.size(); ++index) {
+      if (stays[index]) continue;
+      for (const Entry& entry : sender_.tree_[index].entries) note(sender_.tree_[index], entry);
+    }
+  }
+
   // Gives the entries that are new.
   static std::vector<bool> compare_names(const Directory& directory, Plan& plan) {
     const std::vector<Entry>& entries = directory.entries;
@@ -132,7 +154,7 @@ class TreeSender::Pass {
       if (place != places.end() && is_same_name(old, entries[place->second])) {
         is_new[place->second] = false;
       } else {
-        plan.removed.push_back(old.name);
+        plan.removed.push_back(&old);
       }
     }
     return is_new;
@@ -219,15 +241,17 @@ class TreeSender::Pass {
     Plan& plan = plans_[index];
     if (plan.before != nullptr && plan.has_other_names)
       FERRY_TRY(out_.put(step::Unlock{directory.path}));
-    for (const std::string& name : plan.removed)
-      FERRY_TRY(out_.put(step::Remove{joined(directory.path, name)}));
+    for (const Entry* old : plan.removed)
+      FERRY_TRY(out_.put(step::Remove{joined(directory.path, old->name)}));
     for (const auto& [entry, is_new_name] : plan.tasks) {
       const std::string path = joined(directory.path, entry->name);
       if (S_ISDIR(entry->status.mode)) {
         FERRY_TRY(out_.put(step::Make{path, S_IFDIR}));
       } else if (!FERRY_TRY(send_name(path, *entry, is_new_name))) {
         entry->name.clear();
+        continue;
       }
+      sender_.came_.push_back(sender_.sent_version(directory, *entry));
     }
     std::erase_if(directory.entries, [](const Entry& entry) { return entry.name.empty(); });
     return {};
@@ -386,15 +410,17 @@ std::uint64_t TreeSender::contents_digest(const Entry& entry, const SentFile& se
   return entry.target.empty() ? digest_of_contents(sent.blocks) : digest_of(as_bytes(entry.target));
 }
 
+Version TreeSender::sent_version(const Directory& directory, const Entry& entry) const {
+  const SentFile plain{entry.status};
+  const SentFile& sent = S_ISDIR(entry.status.mode) ? plain : files_.at(key_of(entry));
+  return version_of(joined(directory.path, entry.name), sent.status.mode,
+                    sent.status.times.modified, contents_digest(entry, sent));
+}
+
 std::vector<Version> TreeSender::sent_versions() const {
   std::vector<Version> versions;
   for (const Directory& directory : tree_) {
-    for (const Entry& entry : directory.entries) {
-      const SentFile plain{entry.status};
-      const SentFile& sent = S_ISDIR(entry.status.mode) ? plain : files_.at(key_of(entry));
-      versions.push_back(version_of(joined(directory.path, entry.name), sent.status.mode,
-                                    sent.status.times.modified, contents_digest(entry, sent)));
-    }
+    for (const Entry& entry : directory.entries) versions.push_back(sent_version(directory, entry));
   }
   return versions;
 }

@@ -28,6 +28,7 @@ class TreeSender {
 
   bool has_sent(const std::string& path) const;
   std::vector<Version> sent_versions() const;  // of all that the receiver has
+  Ledger news_of_last_pass(const Ledger& before) const { return before.news_from(came_, gone_); }
   std::uint64_t sent_bytes() const { return sent_bytes_; }
 
  private:
@@ -53,9 +54,12 @@ class TreeSender {
     std::uint64_t pass = 0;  // the last that found it
   };
 
+  Version sent_version(const Directory& directory, const Entry& entry) const;
   static Key key_of(const Entry& entry);
   static std::uint64_t contents_digest(const Entry& entry, const SentFile& sent);
 
+  std::vector<Version> came_;  // in the last pass
+  std::vector<Version> gone_;
   int top_;
   Options options_;
   bool is_in_memory_;

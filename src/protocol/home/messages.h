@@ -67,6 +67,8 @@ struct Outcome {
   std::vector<std::string> copies;  // the store's directories, while it stays
   Summary summary;
   bool keeps_store = false;  // although it is settled, since the first node is only silent
+  bool outdates_files =
+      false;  // with that: the node has files that the group has changed or removed
 
   bool is_done() const { return kind == Kind::returned || kind == Kind::settled; }
 };

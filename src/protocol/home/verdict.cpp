@@ -68,7 +68,8 @@ void add(const Outcome& outcome, const std::string& holder, Detail detail, Verdi
         is_settled ? holder : outcome.first_node, summary.written, summary.removed));
   }
   if (outcome.keeps_store) {
-    verdict.silent_nodes.insert(outcome.first_node);
+    verdict.keeps_store = true;
+    if (outcome.outdates_files) verdict.outdated_nodes.insert(outcome.first_node);
     verdict.lines.push_back(fmt::format(
         "if {0} is only cut off, its local files are outdated; run `ferry recover` when it answers "
         "again, or `ferry recover --gone {0}` to remove the copy that {1} keeps for it",

@@ -15,9 +15,10 @@ struct HolderReport {
 
 struct Verdict {
   std::vector<std::string> lines;
-  bool is_complete = true;             // no store waits to give its files their names
-  bool leaves_outdated = false;        // some first node has another file in place of the job's
-  std::set<std::string> silent_nodes;  // for which a store stays, since they may be only cut off
+  bool is_complete = true;       // no store waits to give its files their names
+  bool leaves_outdated = false;  // some first node has another file in place of the job's
+  bool keeps_store = false;  // for a first node that may be only cut off; so the record must stay
+  std::set<std::string> outdated_nodes;  // those of them whose files the group has changed
 
   bool is_good() const { return is_complete && !leaves_outdated; }
 };

@@ -77,13 +77,13 @@ class Home : public testing::Test {
     ledger_.merge(ledger_.news_from(found));
   }
 
-  Result<> carry_out(const Plan& steps) {
+  Result<Applied> carry_out(const Plan& steps) {
     return apply(steps, home_, copy_, FERRY_TRY(Staging::open(home_)), [] {});
   }
 
   Plan bring_back() {
     Plan made = plan();
-    const Result<> applied = carry_out(made);
+    const Result<Applied> applied = carry_out(made);
     EXPECT_TRUE(applied) << applied.error().message;
     EXPECT_THAT(plan().steps, IsEmpty());
     given_.earlier = made.history;
