@@ -16,9 +16,8 @@ bool is_plain(const Mapping& mapping) {
   const auto has = [&](std::string_view flag) { return has_flag(mapping.vm_flags, flag); };
   // The destination fills a file that is gone through the mapping, so that must be able to write.
   const bool can_be_filled = mapping.contents != Contents::all_pages || mapping.file_writable;
-  return can_be_filled && mapping.numa_policy.mode == 0 &&
-         mapping.guards.empty() && (has("ac") || has("nr") || has("ms") || !has("wr")) &&
-         (has("ms") || !has("lo")) &&
+  return can_be_filled && mapping.numa_policy.mode == 0 && mapping.guards.empty() &&
+         (has("ac") || has("nr") || has("ms") || !has("wr")) && (has("ms") || !has("lo")) &&
          std::ranges::none_of(std::array{"sl", "de", "ht", "gu", "mg", "uw"}, has);
 }
 
