@@ -171,7 +171,8 @@ def test_a_removed_file_that_is_mapped_and_open_twice_stays_one_file(nodes: Node
     ranks.must(0, "import mmap; one, two = (os.open('file', os.O_RDWR | os.O_CREAT) for _ in range(2))\n"
                   "os.write(one, b'abc'); view = mmap.mmap(two, 3); os.remove('file')")
     ranks.job.drain("host0", "--to", "host2")
-    assert ranks.run(0, "view[0] = 65; os.pwrite(one, b'C', 2); result = view[:], os.pread(two, 9, 0)") == str((b"AbC",) * 2)
+    found = ranks.run(0, "view[0] = 65; os.pwrite(one, b'C', 2); result = view[:], os.pread(two, 9, 0)")
+    assert found == str((b"AbC",) * 2)
     ranks.finish()
 
 
