@@ -72,6 +72,8 @@ struct LocalCopy {
                         FERRY_TRY(receiver.receive(stream, {none, warnings}));
                         return receiver.sync();
                       }));
+    ledger.merge(sender.news_of_last_pass(ledger));
+    EXPECT_EQ(ledger.news_from(sender.sent_versions()).lines().size(), 0);
   }
 
   // Gives the bytes that it has sent.
@@ -90,6 +92,7 @@ struct LocalCopy {
   Fd top = must(open_file(source.path, O_PATH));
   TreeSender sender{top.get(), {.root = source.path}};
   TreeReceiver receiver = must(TreeReceiver::create(destination.path, source.path));
+  Ledger ledger;
 };
 
 }  // namespace ferry::image::local
