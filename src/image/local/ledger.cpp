@@ -47,6 +47,7 @@ void Ledger::merge(const Ledger& other) {
 
 Ledger Ledger::news_from(std::vector<Version> found) const {
   std::vector<Version> known;
+  known.reserve(lines_.size());
   for (const Line& line : lines_) known.push_back(line.version);
   return news_from(std::move(found), known);
 }
