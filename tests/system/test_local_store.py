@@ -1,6 +1,7 @@
 """The user's local files travel whole, into a store that only the group sees. Each test runs as root and as nobody."""
 
 import json
+from typing import Any
 
 import pytest
 
@@ -138,6 +139,54 @@ def test_credentials_stay_behind(nodes):
     ranks.job.drain("host0", "--to", "host2")
     assert shell(ranks, "cat .ssh/id") == "secret-of-host2"
     assert nodes.admin("host2", "grep -r secret-of-host0 . || true") == ""
+    ranks.finish()
+
+
+def test_what_stays_behind_does_so_by_every_path(nodes: Nodes) -> None:
+    home = nodes.ferry.make_directory(nodes.ferry.root / "bound-home")
+    for name in nodes.names:
+        nodes.user(name, f"mkdir -p part/.ssh part/tools; echo secret-of-{name} | tee part/.ssh/id part/tools/name")
+        nodes.admin(name, f"mount --bind part {home}")
+    ranks = nodes.ranks("--same-everywhere", home / "tools", "-x", f"HOME={home}")
+    ranks.job.drain("host0", "--to", "host2")
+    assert nodes.admin("host2", "grep -r secret-of-host0 . || true") == ""
+    assert shell(ranks, "cat ~/.ssh/id ~/tools/name part/.ssh/id part/tools/name").split() == ["secret-of-host2"] * 4
+    ranks.finish()
+
+
+def test_a_dry_run_finds_that_the_destination_has_no_home_directory(ferry: Any, namespaces: None) -> None:
+    nodes = ferry.own(Nodes(ferry))
+    homes = ferry.make_directory(ferry.root / "homes")
+    for name in nodes.names:
+        nodes.admin(name, f"mount -t tmpfs -o mode=755 homes {homes}")
+    nodes.admin("host0", f"mkdir {homes}/me; touch {homes}/me/notes; chown -R {NOBODY} {homes}/me")
+    ranks = nodes.ranks("-x", f"HOME={homes}/me")
+    for options in ["--dry-run"], []:
+        assert f"{homes}/me, and the destination cannot store them there" in refusal(ranks, *options)
+    ranks.finish()
+
+
+def test_a_removed_file_that_is_mapped_and_open_twice_stays_one_file(nodes: Nodes) -> None:
+    ranks = nodes.ranks()
+    ranks.must(0, "import mmap; one, two = (os.open('file', os.O_RDWR | os.O_CREAT) for _ in range(2))\n"
+                  "os.write(one, b'abc'); view = mmap.mmap(two, 3); os.remove('file')")
+    ranks.job.drain("host0", "--to", "host2")
+    found = ranks.run(0, "view[0] = 65; os.pwrite(one, b'C', 2); result = view[:], os.pread(two, 9, 0)")
+    assert found == str((b"AbC",) * 2)
+    ranks.finish()
+
+
+@pytest.mark.privileged
+def test_a_dead_disk_that_has_only_an_empty_tmp_bars_no_drain(ferry: Any, cluster: Any) -> None:
+    disk = ferry.make_directory(ferry.root / "disk")
+    nodes = cluster(3, disk_directory=disk)
+    nodes.network.hosts["host0"].shell(f"mkdir -m 1777 {disk}/tmp")
+    ranks = ScriptedRanks(ferry.make_directory(ferry.root / "orders"),
+                          lambda *program: nodes.start("-n", 1, "--spares", 2, *program))
+    nodes.network.hosts["host0"].shell(f"touch {disk}/tmp")
+    ranks.job.drain("host0", "--to", "host1")
+    nodes.disks["host1"].die()
+    ranks.job.drain("host1", "--to", "host2")
     ranks.finish()
 
 

@@ -1,6 +1,7 @@
 #include "agent/home/record.h"
 
 #include <fcntl.h>
+#include <fmt/ranges.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -16,6 +17,7 @@
 #include "base/timeouts/home.h"
 #include "image/files/sync.h"
 #include "protocol/ledger/entries.h"
+#include "image/local/unused_disks.h"
 
 namespace ferry::protocol {
 
@@ -35,6 +37,16 @@ std::string records_directory() {
   return ferry_home() + "/returns";
 }
 
+std::string outdated_path(JobId job) {
+  return fmt::format("{}/{}.outdated", records_directory(), format_job_id(job));
+}
+
+Result<> write_durably(const std::string& path, const std::string& text) {
+  FERRY_TRY(make_private_directories(records_directory()));
+  FERRY_TRY(replace_file(path, text));
+  return image::sync_files({path, records_directory()});
+}
+
 Result<> update_record(const Record& record, NodeId writer) {
   const std::string path =
       fmt::format("{}/{}.{}.json", records_directory(), format_job_id(record.job),
@@ -43,9 +55,7 @@ Result<> update_record(const Record& record, NodeId writer) {
     unlink(path.c_str());
     return {};
   }
-  FERRY_TRY(make_private_directories(records_directory()));
-  FERRY_TRY(replace_file(path, to_text(record)));
-  return image::sync_files({path, records_directory()});
+  return write_durably(path, to_text(record));
 }
 
 // Checks the owner, because the record names commands to run.
@@ -58,6 +68,24 @@ Result<Record> read_record(const std::string& path) {
   if (record) return record;
   return fail("cannot use {}: {}; remove it, and name the job's nodes with --host", path,
               record.error().message);
+}
+
+Result<> check_records(const protocol::JobSpec& spec) {
+  for (const Result<Record>& record : read_records()) {
+    if (!record || record->agents.allocation != spec.agents.allocation) continue;
+    const std::string names = read_file(outdated_path(record->job)).value_or("");
+    for (const std::string_view name : split(names, "\n")) {
+      const auto node = std::ranges::find(spec.nodes, name, &protocol::NodeSpec::name);
+      if (node == spec.nodes.end() || spec.first_ranks_on(node - spec.nodes.begin()).empty())
+        continue;
+      return fail(
+          "{0} did not answer when job {1} ended, so its local files may be outdated; `ferry "
+          "recover "
+          "--job {2}` brings them up to date, also on an empty disk",
+          name, record->name, format_job_id(record->job));
+    }
+  }
+  return {};
 }
 
 }  // namespace
@@ -135,12 +163,26 @@ std::vector<Result<Record>> read_records() {
   return records;
 }
 
-void remove_records(JobId job) {
+Result<> close_records(JobId job, const protocol::home::Verdict& verdict) {
+  if (verdict.keeps_store)
+    return write_durably(outdated_path(job),
+                         fmt::format("{}\n", fmt::join(verdict.outdated_nodes, "\n")));
   std::error_code no_directory;
   for (const auto& entry : std::filesystem::directory_iterator(records_directory(), no_directory)) {
     if (entry.path().filename().string().starts_with(format_job_id(job)))
       unlink(entry.path().c_str());
   }
+  return {};
+}
+
+// A file server that hangs must not cost the job.
+Result<> check_up_to_date(const protocol::JobSpec& spec) {
+  const auto outcome = std::make_shared<Result<>>();
+  const bool has_answered = image::local::works_in_time([spec, outcome] {
+    *outcome = check_records(spec);
+    return true;
+  });
+  return has_answered ? *outcome : Result<>();
 }
 
 RecordKeeper::RecordKeeper(net::Loop& loop, const protocol::JobSpec& spec, NodeId writer)
@@ -174,20 +216,17 @@ void RecordKeeper::write() {
                });
 }
 
-void RecordKeeper::remove_all(const net::Task& done) {
+void RecordKeeper::close(const protocol::home::Verdict& verdict, const net::Task& done) {
   deadline_.after(timeouts::home_record_removal, [this, done] {
     worker_.reset();
     done();
   });
-  worker().run(
-      [job = record_.job]() -> Result<> {
-        remove_records(job);
-        return {};
-      },
-      [this, done](const Result<>&) {
-        deadline_.cancel();
-        done();
-      });
+  worker().run([job = record_.job, verdict] { return close_records(job, verdict); },
+               [this, done](const Result<>& closed) {
+                 if (!closed) say("{}", closed.error().message);
+                 deadline_.cancel();
+                 done();
+               });
 }
 
 }  // namespace ferry::agent::home

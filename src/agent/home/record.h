@@ -4,6 +4,7 @@
 #pragma once
 
 #include "net/worker.h"
+#include "protocol/home/verdict.h"
 #include "protocol/job_spec.h"
 
 namespace ferry::agent::home {
@@ -25,7 +26,13 @@ Result<Record> parse_record(std::string_view text);
 
 // A file that cannot be read is an error in the list.
 std::vector<Result<Record>> read_records();
-void remove_records(JobId job);
+
+// After a complete return. The records of all writers go, unless a store stays for a silent node.
+// Then ID.outdated, beside them, names the nodes whose files are outdated.
+Result<> close_records(JobId job, const protocol::home::Verdict& verdict);
+// An error if a rank of the new job would begin on such a node, and so could read what an earlier
+// job of the same allocation, or of none, has left outdated there.
+Result<> check_up_to_date(const protocol::JobSpec& spec);
 
 // Keeps one writer's record of a job, without ever waiting for the disk.
 class RecordKeeper {
@@ -41,8 +48,8 @@ class RecordKeeper {
 
   bool has_written() const { return worker_.has_value(); }
 
-  // Removes the records of all writers. `done` is called once, even if the disk hangs.
-  void remove_all(const net::Task& done);
+  // Calls close_records(). `done` is called once, even if the disk hangs.
+  void close(const protocol::home::Verdict& verdict, const net::Task& done);
 
  private:
   net::Worker& worker();

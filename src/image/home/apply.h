@@ -18,6 +18,7 @@ class Staging {
   ~Staging() { remove(); }
 
   void remove();
+  bool is_intact() const;  // whatever wipes the root takes this directory too
 
   std::string files() const { return directory_ + "/files"; }
   std::string spare_name() const { return directory_ + "/next"; }
@@ -29,12 +30,14 @@ class Staging {
   Fd lock_;
 };
 
+enum class Applied : bool { whole, wiped_meanwhile };
+
 // The plan's files are below `files`, on the root's file system, and stay there. They are synced
 // before any gets its name, and the names before this returns. So after a loss of power each name
 // has its old file or its new one.
 //
 // The error is transient if a file has changed since the plan was made.
-Result<> apply(const Plan& plan, const std::string& root, const std::string& files, Staging staging,
-               const std::function<void()>& after_step);
+Result<Applied> apply(const Plan& plan, const std::string& root, const std::string& files,
+                      Staging staging, const std::function<void()>& after_step);
 
 }  // namespace ferry::image::home

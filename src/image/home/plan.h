@@ -17,8 +17,8 @@ using local::FileStates;
 
 struct Versions {
   FileStates before;
-  FileStates after;  // equal inodes are hard links
-  FileStates seen;   // see local/seen.h
+  FileStates after;      // equal inodes are hard links
+  local::Ledger ledger;  // up to `after`
 };
 
 enum class Site : std::uint8_t {
@@ -31,13 +31,7 @@ enum class Site : std::uint8_t {
 struct Tenure {
   Site site = Site::kept;
   Duration ranks_left{};  // when the last rank stopped working on the real paths; a Unix time
-};
-
-// A version that one copy has had at a move and has removed since. Another may have its duplicate.
-struct Dropped {
-  std::uint64_t size = 0;
-  Duration modified{};
-  std::set<std::uint64_t> kept_digests;  // of that copy's files like it, which a rename may explain
+  std::vector<std::string> work_directories;  // that the job has declared, or begins in
 };
 
 // What copies of one root have done to a node. Parted ranks have a copy each.
@@ -45,7 +39,8 @@ struct History {
   std::set<std::string> changed;  // names that ranks have changed or removed
   FileStates written;             // the versions that ranks have given those names
   FileStates restored;            // files that were missing, and are as they left the first node
-  std::multimap<std::string, Dropped> dropped;
+  FileStates named;               // all that has got its own name from a copy
+  local::Ledger ledger;           // of all those copies
   std::map<std::string, Duration> directories;  // their times of change, before any step
 };
 
@@ -56,6 +51,7 @@ struct Circumstances {
   std::string tag;  // ends the name of a second version
   History earlier;
   FileStates own_output;  // what has come home to this node from the ranks that began here
+  std::vector<std::string> work_directories;  // the Tenure's that are in the root, relative to it
 };
 
 // The node's real files. Every parent of a path that is asked for is a directory.

@@ -8,7 +8,6 @@
 #include "image/local/canary.h"
 #include "image/local/paths.h"
 #include "image/local/plan.h"
-#include "image/local/seen.h"
 #include "image/local/tree_sender.h"
 #include "image/local/unused_disks.h"
 #include "image/proc.h"
@@ -24,6 +23,8 @@ struct Source {
   Fd top;
   WalkRules rules;
   std::optional<TreeSender> sender;
+  Ledger ledger;       // as it was before the last walk
+  Ledger sent_ledger;  // as the destination has it
 };
 
 struct Sources {
@@ -32,6 +33,16 @@ struct Sources {
   std::set<std::string> left_out;
   Mounts mounts;
   std::vector<const StoredRoot*> failed;  // and empty, so the ranks will see the destination's own
+
+  // The innermost that has what the ranks see at that path, or null.
+  const Source* source_of(const std::string& seen_path) const {
+    const std::string path = original_of(seen_path, roots.aliases);
+    const Source* innermost = nullptr;
+    for (const Source& source : all) {
+      if (is_within(path, source.path)) innermost = &source;
+    }
+    return innermost;
+  }
 };
 
 std::set<std::string> working_directories_of(std::span<const int> ancestors, const Roots& roots) {
@@ -85,8 +96,6 @@ Result<Sources> open_sources(const Scope& scope, const Store* store, const Disks
   if (sources.all.empty()) return sources;
   std::ranges::sort(sources.all, {}, &Source::path);
   sources.left_out = sources.roots.staying;
-  for (const std::string& path : scope.own_paths)
-    sources.left_out.insert(original_of(path, sources.roots.aliases));
   for (const StoredRoot& root : stored)
     sources.left_out.insert(root.record.left_out.begin(), root.record.left_out.end());
   for (const Mount& mount : here.mounts) sources.left_out.insert(mount.point);
@@ -161,6 +170,20 @@ KnownNames known_names_in(int top, const std::string& path) {
   return known;
 }
 
+bool lacks_a_name_of(const Ledger& ledger, const Tree& tree) {
+  if (ledger.lines().empty()) return false;
+  std::vector<std::uint64_t> paths;
+  for (const Directory& directory : tree) {
+    for (const Entry& entry : directory.entries)
+      paths.push_back(version_of(joined(directory.path, entry.name), FileState()).path_digest);
+  }
+  std::ranges::sort(paths);
+  return std::ranges::any_of(ledger.lines(), [&](const Ledger::Line& line) {
+    return ledger.is_present(line.version) &&
+           !std::ranges::binary_search(paths, line.version.path_digest);
+  });
+}
+
 Result<> send_file_of_store(Stream& stream, const std::string& path) {
   const std::string text = FERRY_TRY(read_file(path));
   for (ByteView rest = as_bytes(text);;) {
@@ -184,14 +207,11 @@ struct Departure::State {
     return store ? store->roots().front().record.activated : scope.started;
   }
 
-  // The innermost that has what the ranks see at that path, or null.
-  const Source* source_of(const std::string& seen_path) const {
-    const std::string path = original_of(seen_path, sources->roots.aliases);
-    const Source* innermost = nullptr;
-    for (const Source& source : sources->all) {
-      if (is_within(path, source.path)) innermost = &source;
-    }
-    return innermost;
+  bool is_unused_root(const Sources& all, const Source& source, const Tree& tree) const {
+    const auto is_in_root = [&](const std::string& path) { return all.source_of(path) == &source; };
+    return (source.stored == nullptr || source.stored->record.was_unused) &&
+           is_unused(tree, arrived()) &&
+           std::ranges::none_of(all.roots.work_directories, is_in_root);
   }
 
   RootPlan plan_for(const Source& source, const Tree& tree) const {
@@ -212,10 +232,7 @@ struct Departure::State {
       ++plan.files;
     });
     plan.oldest = oldest_times_in(tree);
-    const auto is_in_root = [&](const std::string& path) { return source_of(path) == &source; };
-    plan.is_unused = (source.stored == nullptr || source.stored->record.was_unused) &&
-                     is_unused(tree, arrived()) &&
-                     std::ranges::none_of(sources->roots.work_directories, is_in_root);
+    plan.is_unused = is_unused_root(*sources, source, tree);
     return plan;
   }
 
@@ -235,18 +252,48 @@ struct Departure::State {
     return plan;
   }
 
-  Result<> send_root(Stream& stream, Source& source, Tree tree, const Writers& writers,
-                     bool is_last) const {
+  Result<Ledger> ledger_of(const Source& source) const {
+    return source.stored != nullptr ? read_ledger(*source.stored)
+                                    : scope.departures->of(source.path);
+  }
+
+  // For the ranks that stay. The file serves only if this agent dies.
+  void keep_news(const Source& source, const Ledger& news) const {
+    if (source.stored == nullptr) return scope.departures->add(source.path, news);
+    source.stored->departures->add(source.path, news);
+    if (const Result<Fd> file = lock_ledger(*source.stored))
+      std::ignore = append_ledger(file->get(), news);
+  }
+
+  Result<> send_ledger(Stream& stream, Source& source) const {
+    // So the freeze usually costs no work for a file that has not changed.
+    const bool has_others_news = !source.ledger.news_since(source.sent_ledger).lines().empty();
+    const Ledger news = has_others_news ? source.ledger.news_from(source.sender->sent_versions())
+                                        : source.sender->news_of_last_pass(source.ledger);
+    keep_news(source, news);
+    source.ledger.merge(news);
+    const Ledger unsent = source.ledger.news_since(source.sent_ledger);
+    source.sent_ledger = std::exchange(source.ledger, {});
+    constexpr std::size_t batch_lines_max = 4096;
+    for (std::span rest(unsent.lines());;) {
+      const auto batch = rest.first(std::min(rest.size(), batch_lines_max));
+      FERRY_TRY(send_message(stream, LedgerBatch(batch.begin(), batch.end())));
+      if (batch.empty()) return {};
+      rest = rest.subspan(batch.size());
+    }
+  }
+
+  Result<> send_root(Stream& stream, Source& source, Tree tree, const Writers& writers) const {
     if (!source.sender) {
       source.sender.emplace(source.top.get(),
                             TreeSender::Options{source.path, arrived(), scope.accepted});
-      for (const char* name : {"/origin", "/baseline", "/seen"}) {
+      for (const char* name : {"/origin", "/baseline"}) {
         if (source.stored != nullptr)
           FERRY_TRY(send_file_of_store(stream, source.stored->directory + name));
       }
     }
-    if (is_last && source.stored != nullptr) note_seen(*source.stored, tree);
     FERRY_TRY(source.sender->send(stream, std::move(tree), writers));
+    FERRY_TRY(send_ledger(stream, source));
     return source.stored != nullptr ? check_intact(*source.stored) : Result<>();
   }
 
@@ -260,12 +307,16 @@ struct Departure::State {
     FERRY_TRY(check_left_out_disks());
     const Writers writers = sources->all.empty() ? Writers() : Writers(pids, is_last);
     std::vector<Tree> trees;
-    for (Source& source : sources->all) trees.push_back(FERRY_TRY(walk_source(source, room)));
+    for (Source& source : sources->all) {
+      source.ledger = FERRY_TRY(ledger_of(source));
+      FERRY_TRY(room.add_ledger(source.ledger, source.path));
+      trees.push_back(FERRY_TRY(walk_source(source, room)));
+    }
     if (!is_last) FERRY_TRY(check_count(trees));
     const Plan plan = FERRY_TRY(plan_for(trees, pids, is_last));
     FERRY_TRY(send_message(stream, plan));
     for (std::size_t index = 0; index < trees.size(); ++index)
-      FERRY_TRY(send_root(stream, sources->all[index], std::move(trees[index]), writers, is_last));
+      FERRY_TRY(send_root(stream, sources->all[index], std::move(trees[index]), writers));
     if (!is_last && !trees.empty()) FERRY_TRY(receive_message<bool>(stream));
     return {};
   }
@@ -345,7 +396,9 @@ struct Departure::State {
 };
 
 Departure::Departure(Scope scope, std::shared_ptr<const Store> store)
-    : state_(std::make_unique<State>(State{std::move(scope), std::move(store)})) {}
+    : state_(std::make_unique<State>(State{std::move(scope), std::move(store)})) {
+  if (!state_->scope.departures) state_->scope.departures = std::make_shared<Ledgers>();
+}
 
 Departure::~Departure() = default;
 
@@ -362,7 +415,12 @@ Result<Estimate> Departure::inspect(const Disks& destination) const {
     const std::uint64_t files_before = estimate.files;
     trees.push_back(FERRY_TRY(walk_source(source, room)));
     const std::uint64_t bytes = FERRY_TRY(state_->add_to(estimate, source, trees.back()));
-    estimate.usage.push_back({source.path, {bytes, estimate.files - files_before}});
+    if (source.stored == nullptr &&
+        lacks_a_name_of(scope.departures->of(source.path), trees.back()))
+      estimate.root_with_removal = source.path;
+    estimate.usage.push_back({source.path,
+                              {bytes, estimate.files - files_before},
+                              state_->is_unused_root(sources, source, trees.back())});
     if (estimate.files > files_before) by_size.emplace(bytes, source.path);
   }
   FERRY_TRY(check_count(trees));
@@ -390,7 +448,7 @@ std::vector<std::string> Departure::roots() const {
 bool Departure::carries(const std::string& seen_path) const {
   if (!state_->sources) return false;
   const std::string path = original_of(seen_path, state_->sources->roots.aliases);
-  const Source* const source = state_->source_of(seen_path);
+  const Source* const source = state_->sources->source_of(seen_path);
   return source != nullptr && source->sender &&
          source->sender->has_sent(relative_to(path, source->path));
 }

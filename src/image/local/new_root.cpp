@@ -8,7 +8,6 @@
 #include "base/log.h"
 #include "base/random.h"
 #include "image/local/paths.h"
-#include "image/local/seen.h"
 #include "image/wire.h"
 
 namespace ferry::image::local {
@@ -28,7 +27,26 @@ Result<> receive_file(Stream& stream, int file) {
   }
 }
 
+// After a call has failed.
+Result<> refuse_root(const std::string& root) {
+  const int number = errno == ENOENT ? EACCES : errno;
+  return tl::unexpected(Error{
+      fmt::format("its node has files in {0}, and the destination cannot store them there: {1}; "
+                  "let the user write in that directory, or give --same-everywhere {0}",
+                  root, std::strerror(number)),
+      number});
+}
+
 }  // namespace
+
+Result<> check_may_store_in(const std::string& root) {
+  const WorkingAt working(root);
+  for (std::string path = root; faccessat(AT_FDCWD, path.c_str(), W_OK | X_OK, AT_EACCESS) != 0;
+       path = directory_of(path)) {
+    if (errno != ENOENT || path == directory_of(path)) return refuse_root(root);
+  }
+  return {};
+}
 
 NewRoot::NewRoot(const Scope& scope, const RootPlan& plan) {
   const std::string name = fmt::format("{}{:016x}", store_prefix, random_number());
@@ -61,12 +79,7 @@ Result<> NewRoot::create() {
   must_remove_ = true;
   FERRY_TRY(make_missing(root));
   if (mkdir(directory.c_str(), S_IRWXU) != 0 || chmod(directory.c_str(), S_IRWXU) != 0) {
-    const int number = errno == ENOENT ? EACCES : errno;
-    return tl::unexpected(Error{
-        fmt::format("its node has files in {0}, and the destination cannot store them there: {1}; "
-                    "let the user write in that directory, or give --same-everywhere {0}",
-                    root, std::strerror(number)),
-        number});
+    return refuse_root(root);
   }
   held_.locks.push_back(FERRY_TRY(open_file(directory, O_RDONLY | O_DIRECTORY | O_NOFOLLOW)));
   directory_ = held_.locks.back().get();
@@ -84,7 +97,7 @@ Result<> NewRoot::make_files() {
     return fail_errno("cannot lock {}", stored().directory);
   FERRY_TRY(make_file(stored().file(unfinished_mark)));
   FERRY_TRY(make_file(stored().file("canary")));
-  seen_ = FERRY_TRY(make_file(stored().file("seen")));
+  ledger_ = FERRY_TRY(make_file(stored().file("ledger")));
   origin_ = FERRY_TRY(make_file(stored().file("origin")));
   arrived_ = FERRY_TRY(make_file(stored().file("arrived")));
   if (stored().record.generation > 1) {
@@ -101,14 +114,12 @@ Result<> NewRoot::receive(Stream& stream, const RootPlan& plan, const MetadataPo
   if (!std::exchange(has_received_, true) && !is_first_store) {
     FERRY_TRY(receive_file(stream, origin_.get()));
     FERRY_TRY(receive_file(stream, baseline_.get()));
-    FERRY_TRY(receive_file(stream, seen_.get()));
-    known_ = read_seen(stored());
-    known_.merge(FERRY_TRY(read_states(stored().file("origin"))));
   }
   stored().record.shared_directories = plan.shared_directories;
   stored().record.was_unused = plan.is_unused;
   const TreeReceiver::Changes changes = FERRY_TRY(receiver_->receive(stream, policy));
-  if (!is_first_store) note_seen(stored(), changes.of_copies, known_);
+  for (LedgerBatch news; !(news = FERRY_TRY(receive_message<LedgerBatch>(stream))).empty();)
+    FERRY_TRY(append_ledger(ledger_.get(), Ledger(news)));
   if (is_first_store) FERRY_TRY(append_states(origin_.get(), changes.at_source));
   FERRY_TRY(append_states(arrived_.get(), changes.of_copies));
   FileStates passed;
@@ -118,7 +129,8 @@ Result<> NewRoot::receive(Stream& stream, const RootPlan& plan, const MetadataPo
 }
 
 Result<> NewRoot::sync() {
-  return receiver_->sync({stored().file("origin"), stored().file("arrived")});
+  return receiver_->sync(
+      {stored().file("origin"), stored().file("arrived"), stored().file("ledger")});
 }
 
 Result<> NewRoot::activate() {

@@ -8,6 +8,9 @@
 
 namespace ferry::image::local {
 
+// For a dry run: what NewRoot::create() would say of the user's rights. It makes nothing.
+Result<> check_may_store_in(const std::string& root);
+
 class NewRoot {
  public:
   NewRoot(const Scope& scope, const RootPlan& plan);
@@ -36,8 +39,7 @@ class NewRoot {
   Fd origin_;
   Fd baseline_;
   Fd arrived_;
-  Fd seen_;
-  FileStates known_;  // the versions that "origin" and "seen" came with
+  Fd ledger_;
   std::optional<TreeReceiver> receiver_;
 };
 

@@ -68,6 +68,8 @@ struct Outcome {
   Summary summary;
   bool keeps_store = false;  // although it is settled, since the first node is only silent
   std::string successor;     // the machine that has replaced the first node, and has got its files
+  bool outdates_files =
+      false;  // with that: the node has files that the group has changed or removed
 
   bool is_done() const { return kind == Kind::returned || kind == Kind::settled; }
 };

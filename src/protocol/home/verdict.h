@@ -1,6 +1,8 @@
 // What the user is told about the return of a job's files, and whether the job may count as done.
 #pragma once
 
+#include <set>
+
 #include "protocol/home/messages.h"
 
 namespace ferry::protocol::home {
@@ -16,6 +18,7 @@ struct Verdict {
   bool is_complete = true;       // no store waits to give its files their names
   bool leaves_outdated = false;  // some first node has another file in place of the job's
   bool keeps_store = false;  // for a first node that may be only cut off; so the record must stay
+  std::set<std::string> outdated_nodes;  // those of them whose files the group has changed
 
   bool is_good() const { return is_complete && !leaves_outdated; }
 };
