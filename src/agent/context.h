@@ -1,6 +1,7 @@
 // What every part of an agent knows about the job it serves. All parts run on the loop's thread.
 #pragma once
 
+#include "image/local/system_changes.h"
 #include "net/mesh.h"
 #include "protocol/job_spec.h"
 
@@ -14,6 +15,8 @@ struct Context {
   NodeId self = 0;
   Incarnation incarnation = 0;
   bool on_tunnel = false;  // then no message of a rank may take another way
+  std::shared_ptr<image::local::SystemChanges> system_changes =
+      std::make_shared<image::local::SystemChanges>();
 };
 
 }  // namespace ferry::agent

@@ -23,7 +23,10 @@
 #include "base/scratch_variable.h"
 #include "base/spawn.h"
 #include "base/timeouts/image.h"
+#include "image/files/fuse_mounts.h"
 #include "image/files/leftovers.h"
+#include "image/local/roots.h"
+#include "image/local/system_changes.h"
 #include "image/namespace_advice.h"
 #include "protocol/topic.h"
 
@@ -63,6 +66,18 @@ Result<int> pid_behind(int pidfd) {
   return std::max(0, std::atoi(info.c_str() + label + 5));  // -1 if it has ended already
 }
 
+Result<> order_watches(keeper::Orders& orders, const HostResources& host_resources) {
+  if (!orders.identity || (!host_resources.system_changes && !host_resources.watches_fuse))
+    return {};
+  const Mounts mounts = FERRY_TRY(local::describe_disks()).mounts;
+  if (host_resources.system_changes) orders.system_mounts = local::system_mount_points(mounts);
+  for (const Mount& mount : mounts) {
+    if (host_resources.watches_fuse && is_writable_fuse(mount))
+      orders.fuse_mounts.push_back(mount.point);
+  }
+  return {};
+}
+
 Error with_advice(const Error& error) {
   return {fmt::format("{}; {}", error.message, namespace_advice(error)), no_namespaces_error};
 }
@@ -100,10 +115,13 @@ Result<std::unique_ptr<Kept>> Kept::start(keeper::Orders orders,
   const auto& scratch = orders.identity ? orders.identity->scratch_path : orders.scratch_directory;
   set_variable(orders.environment, scratch_variable, scratch);
   if (!has_own_tmpdir(orders.environment)) set_variable(orders.environment, "TMPDIR", scratch);
+  FERRY_TRY(order_watches(orders, host_resources));
   FERRY_TRY(kept->spawn(settings));
   FERRY_TRY(kept->send_orders(orders, host_resources));
   const WorkingAt working(kept->scratch_directory_);  // which the keeper makes
   FERRY_TRY(kept->await_start());
+  if (!orders.system_mounts.empty())
+    FERRY_TRY(kept->report_changes_to(*host_resources.system_changes));
   return kept;
 }
 
@@ -198,13 +216,30 @@ void Kept::set_leftovers(keeper::SetLeftovers leftovers) {
   leftovers_ = std::move(leftovers);
 }
 
-Result<keeper::PidCounter> Kept::access_pid_counter(const keeper::AccessPidCounter& request) const {
+Result<> Kept::report_changes_to(local::SystemChanges& changes) const {
+  const auto [records, line] = FERRY_TRY(changes.add_keeper());
+  const std::array descriptors{records.get(), line.get()};
+  FERRY_TRY(send_packet(socket(), encode(keeper::Request(keeper::ReportChanges{})), descriptors));
+  return {};
+}
+
+Result<std::string> Kept::ask_and_wait(const keeper::Request& request) const {
   Pipe pipe = FERRY_TRY(make_pipe());
   const std::array descriptors{pipe.write_end.get()};
-  FERRY_TRY(send_packet(socket(), encode(keeper::Request(request)), descriptors));
+  FERRY_TRY(send_packet(socket(), encode(request), descriptors));
   pipe.write_end.reset();
-  const std::string text = FERRY_TRY(read_to_end(pipe.read_end.get()));
+  std::string text = FERRY_TRY(read_to_end(pipe.read_end.get()));
   if (text.empty()) return fail("ferry-keeper has ended");
+  return text;
+}
+
+Result<std::vector<std::string>> Kept::unused_fuse_mounts() const {
+  const std::string text = FERRY_TRY(ask_and_wait(keeper::ListUnusedMounts{}));
+  return decode<std::vector<std::string>>(as_bytes(text));
+}
+
+Result<keeper::PidCounter> Kept::access_pid_counter(const keeper::AccessPidCounter& request) const {
+  const std::string text = FERRY_TRY(ask_and_wait(request));
   const auto reply = FERRY_TRY(decode<keeper::PidCounterReply>(as_bytes(text)));
   if (const auto* error = std::get_if<Error>(&reply)) return tl::unexpected(*error);
   return std::get<keeper::PidCounter>(reply);

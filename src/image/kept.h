@@ -44,7 +44,12 @@ class Kept {
   Result<keeper::PidCounter> pid_counter() const { return access_pid_counter({}); }
   Result<> set_last_pid(std::int32_t pid) const;
 
+  // The points of the FUSE mounts that the rank, which must be stopped, has not used on this host.
+  Result<std::vector<std::string>> unused_fuse_mounts() const;
+
  private:
+  Result<std::string> ask_and_wait(const keeper::Request& request) const;
+  Result<> report_changes_to(local::SystemChanges& changes) const;
   Result<> spawn(std::optional<keeper::ExecSettings> settings);
   Result<keeper::PidCounter> access_pid_counter(const keeper::AccessPidCounter& request) const;
   Result<> send_orders(const keeper::Orders& orders, const HostResources& host_resources) const;

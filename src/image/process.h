@@ -32,6 +32,9 @@ struct HostResources {
   FreeMemory free_memory;                // if the host can tell
   local::Scope local_scope;              // for an arrival
   std::string cpu_warning;  // for an arrival, why it cannot be bound as the user has asked
+  // What its keeper watches, if the job has other hosts.
+  std::shared_ptr<local::SystemChanges> system_changes;  // for a job of root's
+  bool watches_fuse = false;
 };
 
 struct Launch {

@@ -120,12 +120,29 @@ def visit():
     while not os.path.exists("leave"):
         time.sleep(0.005)
     return 1
-ctypes.CDLL(None).nftw(b".", ctypes.CFUNCTYPE(ctypes.c_int)(visit), 1, 0)
+libc = ctypes.CDLL(None)
+"""
+NFTW = WALK + 'assert libc.nftw(b".", ctypes.CFUNCTYPE(ctypes.c_int)(visit), 1, 0) == 1'
+FTS = WALK + """libc.fts_open.restype = ctypes.c_void_p
+walk = ctypes.c_void_p(libc.fts_open((ctypes.c_char_p * 2)(b"."), 16, None))
+visit()
+libc.fts_close(walk)
 """
 
 
-def test_a_rank_inside_nftw_moves_once_it_has_left(ferry):
-    steps = Steps(ferry, None, "pass", WALK, "pass")
+def test_a_rank_moves_inside_nftw(ferry):
+    steps = Steps(ferry, None, "pass", NFTW, "pass")
+    steps.begin_next()
+    steps.job.wait_for_output("inside")
+    steps.job.move([0], "local1")
+    (ferry.directory / "leave").touch()
+    steps.job.wait_for_output("step 1 done")
+    steps.move("local0")
+    steps.finish()
+
+
+def test_a_rank_inside_fts_moves_once_it_has_left(ferry):
+    steps = Steps(ferry, None, "pass", FTS, "pass")
     steps.begin_next()
     steps.job.wait_for_output("inside")
     refused = steps.job.ferry("move", "--json", 0, "--to", "local1")

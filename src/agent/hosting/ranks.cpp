@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <csignal>
+#include <ranges>
 
 #include "agent/hosting/endings.h"
 #include "agent/hosting/hosted.h"
@@ -128,6 +129,15 @@ Result<std::pair<image::HostResources, HostEnds>> Ranks::make_host_resources(Ran
   if (!host_ends.socket_of_rank) return fail_errno("cannot duplicate a socket");
   image::HostResources host_resources{
       .cpus = claim.cpus, .scratch_directory = name_scratch_directory(context_.spec.id, rank)};
+  const auto is_elsewhere = [&](NodeId node) {
+    return !context_.spec.share_a_host(node, context_.self);
+  };
+  if (std::ranges::any_of(std::views::iota(NodeId{0}, NodeId(context_.spec.nodes.size())),
+                          is_elsewhere)) {
+    if (geteuid() == 0) host_resources.system_changes = context_.system_changes;
+    host_resources.watches_fuse =
+        std::ranges::count(context_.spec.accepted, name_of(Loss::fuse)) == 0;
+  }
   if (!claim.warning.empty())
     host_resources.cpu_warning = "it is not bound to CPUs: " + claim.warning;
   host_resources.external_fds.push_back(

@@ -153,4 +153,8 @@ constexpr Duration pid_counter_reset = 10s;
 constexpr Duration time_for_each_pid = 50us;
 constexpr Duration pid_counter_look_min = 100ms;
 
+// The keeper of a rank of root's hears of each name that anyone changes on the system's disks. It
+// lets the events gather for this long, so that a busy disk wakes it only a few times a second.
+constexpr Duration change_events_rest = 250ms;
+
 }  // namespace ferry::timeouts

@@ -189,7 +189,7 @@ Result<std::optional<KnownFiles>> capture_known_files(const Process::State& rank
   const std::optional<GuestMemory> guest = GuestMemory::find(memory);
   if (!guest) return check_no_library(pid).map([] { return std::optional<KnownFiles>(); });
   if (guest->usage().tree_walks > 0)
-    return fail_transient("it is walking a directory tree with ftw, nftw, fts or scandir");
+    return fail_transient("it is walking a directory tree with fts");
   const IdMap map = FERRY_TRY(guest->read_map([&] { return rank.share_of_free_memory(); }));
   Collector collector(FERRY_TRY(PlaceReader::open(pid)), map);
   collector.add_with_parents(working_directory);

@@ -66,7 +66,7 @@ Result<> record_listing_order(int pid, std::span<const local::CopiedFile> copied
   }
   if (order.empty() && earlier.empty()) return {};
   std::ranges::stable_sort(order, {}, &ListedName::directory);
-  const Fd file = FERRY_TRY(open_file(path, O_WRONLY | O_CREAT | O_TRUNC, S_IRUSR | S_IWUSR));
+  const Fd file = FERRY_TRY(open_file(path, O_WRONLY | O_CREAT | O_TRUNC, 0644));
   return write_all(file.get(), std::as_bytes(std::span(order)));
 }
 

@@ -48,7 +48,8 @@ Extent next_extent(int descriptor, off_t from, off_t size) {
   return {std::min(start, size), end > start ? std::min(end, size) : size};
 }
 
-Result<> send_contents(Stream& stream, int descriptor, const File& file) {
+Result<> send_contents(Stream& stream, int descriptor, const File& file,
+                       const AcceptedLosses& accepted) {
   keep_access_time(descriptor);
   const auto size = static_cast<off_t>(file.stamp.size);
   Bytes buffer;
@@ -56,6 +57,7 @@ Result<> send_contents(Stream& stream, int descriptor, const File& file) {
     FERRY_TRY(send_extent(stream, descriptor, extent, buffer, file.path));
   FERRY_TRY(send_message(stream, Offset()));
   for (const Extent extent : reserved_extents(descriptor)) FERRY_TRY(send_message(stream, extent));
+  FERRY_TRY(check_reserved_space(descriptor, file.path, accepted));
   return send_message(stream, Extent());
 }
 

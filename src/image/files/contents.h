@@ -1,6 +1,7 @@
 // Sends and receives a file's contents on a stream. Holes stay holes.
 #pragma once
 
+#include "base/loss.h"
 #include "base/stream.h"
 #include "image/files/file.h"
 
@@ -17,7 +18,8 @@ struct Extent {
 // The first extent at or after `from`, in a file of that size. Empty if there is none.
 Extent next_extent(int descriptor, off_t from, off_t size);
 
-Result<> send_contents(Stream& stream, int descriptor, const File& file);
+Result<> send_contents(Stream& stream, int descriptor, const File& file,
+                       const AcceptedLosses& accepted);
 
 // Into an empty file, which gets the size and times of `file`.
 Result<> receive_contents(Stream& stream, int descriptor, const File& file);

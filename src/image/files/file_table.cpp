@@ -268,11 +268,12 @@ Result<> FileTable::sync(WriteErrors& errors, const AcceptedLosses& accepted) co
   return errors.check(files_, accepted);
 }
 
-Result<> FileTable::send(Stream& stream, const std::vector<FileIndex>& wanted) const {
+Result<> FileTable::send(Stream& stream, const std::vector<FileIndex>& wanted,
+                         const AcceptedLosses& accepted) const {
   for (const FileIndex index : wanted) {
     if (index >= files_.size()) return fail("the destination asks for a file that is not listed");
     const Fd source = FERRY_TRY(open_source(index, O_RDONLY));
-    FERRY_TRY(send_contents(stream, source.get(), files_[index]));
+    FERRY_TRY(send_contents(stream, source.get(), files_[index], accepted));
   }
   return {};
 }

@@ -77,7 +77,8 @@ class FileTable {
   Result<> sync(WriteErrors& errors, const AcceptedLosses& accepted) const;
 
   // The contents of the files that the destination has asked for.
-  Result<> send(Stream& stream, const std::vector<FileIndex>& wanted) const;
+  Result<> send(Stream& stream, const std::vector<FileIndex>& wanted,
+                const AcceptedLosses& accepted) const;
 
   // An error if somebody has renamed one of the directories since they were listed, or has changed
   // a file of which the destination has a copy, or if that copy proves to differ.

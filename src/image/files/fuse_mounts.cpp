@@ -14,12 +14,6 @@
 namespace ferry::image {
 namespace {
 
-// In a container, lxcfs serves some of the kernel's own files.
-bool is_writable_fuse(const Mount& mount) {
-  return is_fuse(mount) && mount.is_writable && !is_at_or_below(mount.point, "/proc") &&
-         !is_at_or_below(mount.point, "/sys");
-}
-
 std::optional<Mount> fuse_mount_at(const std::string& path, const Mounts& mounts) {
   const Mount* const mount = path.starts_with('/') ? mount_at(path, mounts) : nullptr;
   return mount != nullptr && is_writable_fuse(*mount) ? std::optional(*mount) : std::nullopt;
@@ -47,7 +41,13 @@ void visit_noted_uses(int pid, const auto& add) {
 
 }  // namespace
 
-std::vector<FuseUse> list_fuse_uses(int pid) {
+// In a container, lxcfs serves some of the kernel's own files.
+bool is_writable_fuse(const Mount& mount) {
+  return is_fuse(mount) && mount.is_writable && !is_at_or_below(mount.point, "/proc") &&
+         !is_at_or_below(mount.point, "/sys");
+}
+
+std::vector<FuseUse> list_fuse_uses(int pid, const std::optional<MountPoints>& unused) {
   const Mounts mounts = read_mounts(pid).value_or(Mounts());
   if (std::ranges::none_of(mounts, is_writable_fuse)) return {};
   std::map<Mount, bool> used;
@@ -57,6 +57,9 @@ std::vector<FuseUse> list_fuse_uses(int pid) {
   // The keeper comes first, and does not move.
   for (const int each : with_descendants(pid) | std::views::drop(1)) visit_present_uses(each, add);
   visit_noted_uses(pid, add);
+  for (const Mount& mount : mounts) {
+    if (unused && std::ranges::count(*unused, mount.point) == 0) add(mount.point, false);
+  }
   std::vector<FuseUse> uses;
   uses.reserve(used.size());
   for (const auto& [mount, holds_or_writes] : used) uses.push_back({mount, holds_or_writes});

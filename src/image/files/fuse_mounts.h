@@ -16,8 +16,12 @@ struct FuseUse {
   bool holds_or_writes = false;  // or else the rank only works there, or has read there
 };
 
-// The mounts that the rank of the keeper `pid` works in or has used.
-std::vector<FuseUse> list_fuse_uses(int pid);
+bool is_writable_fuse(const Mount& mount);
+
+// The mounts that the rank of the keeper `pid` works in or has used. While it runs, only its calls
+// of the C library tell of the past. Once it is stopped, its keeper knows which are `unused`.
+using MountPoints = std::vector<std::string>;
+std::vector<FuseUse> list_fuse_uses(int pid, const std::optional<MountPoints>& unused = {});
 
 // A process that keeps its mount keeps that mount's caches too. It can then lose only what belongs
 // to an open file.

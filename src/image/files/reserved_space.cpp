@@ -4,6 +4,7 @@
 #include <linux/fs.h>
 #include <linux/magic.h>
 #include <sys/ioctl.h>
+#include <sys/mman.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 
@@ -98,6 +99,39 @@ std::vector<Extent> reserved_extents(int descriptor) {
   const off_t allocated = status.st_blocks * S_BLKSIZE;
   if (allocated <= count_data_bytes(descriptor, size)) return {};
   return {{0, std::max(size, allocated)}};
+}
+
+// Without cachestat only a fault tells a reserved page from a hole: it turns the one into data, and
+// adds a block for the other. So the search ends at the first hole.
+Result<> check_reserved_space(int descriptor, const std::string& name,
+                              const AcceptedLosses& accepted) {
+  struct statfs kind{};
+  struct stat first{};
+  if (std::vector<Extent> unused; accepted.has(Loss::file_attributes) ||
+                                  fstatfs(descriptor, &kind) != 0 || kind.f_type != TMPFS_MAGIC ||
+                                  add_cached(descriptor, {0, page_size_bytes}, unused) ||
+                                  fstat(descriptor, &first) != 0)
+    return {};
+  off_t unfound = first.st_blocks * S_BLKSIZE - count_data_bytes(descriptor, first.st_size);
+  struct stat now = first;
+  // The last huge page may reach beyond the end.
+  for (off_t at = 0; unfound >= first.st_blksize;
+       unfound -= page_size_bytes, at += page_size_bytes) {
+    at = lseek(descriptor, at, SEEK_HOLE);
+    const bool is_inside = at >= 0 && at < first.st_size;
+    if (is_inside)
+      munmap(mmap(nullptr, 1, PROT_READ, MAP_SHARED | MAP_POPULATE, descriptor, at), 1);
+    if (is_inside && fstat(descriptor, &now) == 0 && now.st_blocks == first.st_blocks) continue;
+    // A writer may have filled some of them meanwhile.
+    if (fstat(descriptor, &now) == 0 &&
+        now.st_blocks * S_BLKSIZE - count_data_bytes(descriptor, offset_max) < now.st_blksize)
+      break;
+    return accepted.check(Loss::file_attributes,
+                          "{} has space reserved that may lie beyond its end, and a tmpfs before "
+                          "Linux 6.5 does not tell where",
+                          name);
+  }
+  return {};
 }
 
 }  // namespace ferry::image

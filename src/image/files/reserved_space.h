@@ -11,4 +11,8 @@ namespace ferry::image {
 // that has more blocks than data, and otherwise nothing.
 std::vector<Extent> reserved_extents(int descriptor);
 
+// Fails if reserved_extents() could miss some of that space.
+Result<> check_reserved_space(int descriptor, const std::string& name,
+                              const AcceptedLosses& accepted);
+
 }  // namespace ferry::image

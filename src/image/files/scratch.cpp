@@ -86,7 +86,8 @@ Usage measure_scratch(int pid, const std::string& scratch_path) {
   return usage;
 }
 
-Result<> send_scratch(Stream& stream, int pid, const std::string& scratch_path) {
+Result<> send_scratch(Stream& stream, int pid, const std::string& scratch_path,
+                      const AcceptedLosses& accepted) {
   std::vector<ScratchItem> items;
   FERRY_TRY(add_items(pid, scratch_path, items));
   FERRY_TRY(add_items(pid, notes_directory, items));
@@ -94,7 +95,7 @@ Result<> send_scratch(Stream& stream, int pid, const std::string& scratch_path) 
   for (const ScratchItem& item : items) {
     if (!item.has_contents()) continue;
     const Fd file = FERRY_TRY(open_file(seen_by(pid, item.file.path), O_RDONLY));
-    FERRY_TRY(send_contents(stream, file.get(), item.file));
+    FERRY_TRY(send_contents(stream, file.get(), item.file, accepted));
   }
   return {};
 }

@@ -18,7 +18,8 @@ struct ScratchItem {
 // Leaves out what a running process removes meanwhile.
 Usage measure_scratch(int pid, const std::string& scratch_path);
 
-Result<> send_scratch(Stream& stream, int pid, const std::string& scratch_path);
+Result<> send_scratch(Stream& stream, int pid, const std::string& scratch_path,
+                      const AcceptedLosses& accepted);
 
 // The list of items comes first, as a message. Everything that this creates is writable by the user
 // until restrict_scratch().

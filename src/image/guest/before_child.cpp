@@ -36,23 +36,25 @@ std::int32_t last_pid() {
 }
 
 // The range does not hold for a pid namespace that the program has made.
-bool has_reached_reserve() {
+bool is_true_of_range(const auto& test) {
   Line text = target_of(keeper::pid_range_path);
   char* rest = text.data();
   const auto next = [&] { return static_cast<std::int32_t>(std::strtol(rest, &rest, 10)); };
   const keeper::PidRange range{next(), next(), next()};
-  const std::int32_t last = range.count > 0 ? last_pid() : 0;
-  return last > 0 && !range.is_before_reserve(last + 1) &&
+  return range.count > 0 && test(range) &&
          std::strcmp(rest + 1, target_of("/proc/self/ns/pid").data()) == 0;
 }
 
-// The pipe is opened only if need be, since a rank cannot move while it has that open.
-bool ask_keeper() {
-  if (kill(1, SIGCHLD) == 0) return true;
+bool has_reached_reserve(const keeper::PidRange& range) {
+  const std::int32_t last = last_pid();
+  return last > 0 && !range.is_before_reserve(last + 1);
+}
+
+bool write_to_keeper(char request) {
   const long pipe =
       syscall(SYS_openat, AT_FDCWD, keeper::pid_request_path, O_WRONLY | O_NONBLOCK | O_CLOEXEC);
   if (pipe < 0) return false;
-  syscall(SYS_write, pipe, "", 1);
+  syscall(SYS_write, pipe, &request, 1);
   syscall(SYS_close, pipe);
   return true;
 }
@@ -64,11 +66,18 @@ void before_child() {
   before_new_pid();
 }
 
+void check_child(int pid) {
+  const KeptErrno kept;
+  if (is_true_of_range([&](const keeper::PidRange& range) { return !range.contains(pid); }))
+    write_to_keeper(keeper::process_beyond_range);
+}
+
 void before_new_pid() {
   const KeptErrno kept;
   constexpr int looks_max = timeouts::pid_counter_reset / timeouts::fork_gate_poll_interval;
-  for (int look = 0; look < looks_max && has_reached_reserve(); ++look) {
-    if (!ask_keeper()) return;
+  for (int look = 0; look < looks_max && is_true_of_range(has_reached_reserve); ++look) {
+    // The pipe is opened only if need be, since a rank cannot move while it has that open.
+    if (kill(1, SIGCHLD) != 0 && !write_to_keeper(0)) return;
     // Unlike the C library's sleep, this is no cancellation point.
     const timespec pause = to_timespec(timeouts::fork_gate_poll_interval);
     syscall(SYS_nanosleep, &pause, nullptr);

@@ -8,4 +8,7 @@ void before_child();
 // The part of that which a new thread needs too.
 void before_new_pid();
 
+// Has the job stopped if that new process has a pid that is not its rank's to give.
+void check_child(int pid);
+
 }  // namespace ferry::image

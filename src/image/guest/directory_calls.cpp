@@ -3,19 +3,15 @@
 // listing only if both hosts see the directory.
 #include <dirent.h>
 #include <fts.h>
-#include <ftw.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include <cstdlib>
 #include <cstring>
-#include <utility>
 
 #include "image/guest/kept_errno.h"
 #include "image/guest/next.h"
 #include "image/guest/ordered_listing.h"
 #include "image/guest/state.h"
-#include "image/guest/tree_walk.h"
 #include "image/local/store_name.h"
 
 using namespace ferry::image;
@@ -72,62 +68,22 @@ void end_listing(DIR* listing) {
   if (unknown != nullptr) OrderedListing::end(listing);
 }
 
-template <class Entry, class Scan>
-int scan_translated(int directory, const char* name, Entry*** entries, bool is_sorted, Scan scan) {
-  const FreshPath fresh(directory, name);
-  const int count = scan();
-  int kept = std::min(count, 0);
-  for (int i = 0; i < count; ++i) {
-    Entry* const entry = (*entries)[i];
-    if (is_store(entry)) {
-      std::free(entry);
-    } else {
-      (*entries)[kept++] = translated(directory, name, entry);
-    }
-  }
-  if (!is_sorted && kept > 0)
-    sort_listing(directory, name, {reinterpret_cast<dirent64**>(*entries), std::size_t(kept)});
-  return kept;
+int compare_entries(const void* one, const void* other) {
+  const FTSENT& first = **static_cast<FTSENT* const*>(one);
+  const FTSENT& second = **static_cast<FTSENT* const*>(other);
+  const FileId directory{first.fts_parent->fts_dev, first.fts_parent->fts_ino};
+  return known_position(directory, first.fts_name) - known_position(directory, second.fts_name);
 }
 
-// ftw and nftw pass no context to their callback.
-template <class Status, class... Rest>
-struct Visitor {
-  using Function = int (*)(const char*, const Status*, Rest...);
-  static inline thread_local Function current = nullptr;
-
-  static int visit(const char* path, const Status* real, Rest... rest) {
-    if (is_in_store(path)) return 0;
-    Status status = *real;
-    const FileId id = to_virtual({status.st_dev, status.st_ino});
-    status.st_dev = id.device;
-    status.st_ino = id.inode;
-    const Function own = current;
-    const int result = own(path, &status, rest...);
-    current = own;  // an exception may have ended an inner walk
-    return result;
-  }
-};
-
-template <class Status, class... Rest, class Walk>
-int walk_translated(const char* root, int (*visit)(const char*, const Status*, Rest...),
-                    Walk walk) {
-  using Translator = Visitor<Status, Rest...>;
-  const auto outer = std::exchange(Translator::current, visit);
-  const int result = in_tree_walk([&] {
-    const FreshPath fresh(root);
-    return walk(&Translator::visit);
-  });
-  Translator::current = outer;
-  return result;
-}
-
+// The order is set after the open, so that the roots keep theirs.
 template <class Open>
 auto* open_walk(char* const* roots, Open open) {
   begin_tree_walk();
   for (char* const* root = roots; *root != nullptr; ++root) revalidate_if_needed(AT_FDCWD, *root);
   auto* const walk = open();
   if (walk == nullptr) end_tree_walk();
+  if (walk != nullptr && walk->fts_compar == nullptr && move_count() != 0)
+    walk->fts_compar = compare_entries;
   return walk;
 }
 
@@ -147,54 +103,32 @@ Entry* with_virtual_id(int options, Entry* entry) {
 
 }  // namespace
 
-#define FERRY_DIRECTORY_CALLS(size)                                                                \
-  dirent##size* readdir##size(DIR* listing) {                                                      \
-    return reinterpret_cast<dirent##size*>(next_entry(listing));                                   \
-  }                                                                                                \
-  int readdir##size##_r(DIR* listing, dirent##size* room, dirent##size** entry) {                  \
-    if (OrderedListing* const ordered = OrderedListing::begin(listing, read_entry))                \
-      return *entry = copy_entry(ordered->next(), room), 0;                                        \
-    int error = FERRY_NEXT(readdir##size##_r)(listing, room, entry);                               \
-    while (error == 0 && is_store(*entry))                                                         \
-      error = FERRY_NEXT(readdir##size##_r)(listing, room, entry);                                 \
-    if (error == 0) translated(dirfd(listing), "", *entry);                                        \
-    return error;                                                                                  \
-  }                                                                                                \
-  int scandirat##size(int directory, const char* name, dirent##size*** entries,                    \
-                      int (*filter)(const dirent##size*),                                          \
-                      int (*order)(const dirent##size**, const dirent##size**)) {                  \
-    return in_tree_walk([&] {                                                                      \
-      return scan_translated(directory, name, entries, order != nullptr, [&] {                     \
-        return FERRY_NEXT(scandirat##size)(directory, name, entries, filter, order);               \
-      });                                                                                          \
-    });                                                                                            \
-  }                                                                                                \
-  int scandir##size(const char* name, dirent##size*** entries, int (*filter)(const dirent##size*), \
-                    int (*order)(const dirent##size**, const dirent##size**)) {                    \
-    return scandirat##size(AT_FDCWD, name, entries, filter, order);                                \
-  }                                                                                                \
-  int ftw##size(const char* root, __ftw##size##_func_t visit, int depth) {                         \
-    return walk_translated(root, visit,                                                            \
-                           [&](auto own) { return FERRY_NEXT(ftw##size)(root, own, depth); });     \
-  }                                                                                                \
-  int nftw##size(const char* root, __nftw##size##_func_t visit, int depth, int flags) {            \
-    return walk_translated(root, visit, [&](auto own) {                                            \
-      return FERRY_NEXT_VERSION(nftw##size, "GLIBC_2.3.3")(root, own, depth, flags);               \
-    });                                                                                            \
-  }                                                                                                \
-  FTS##size* fts##size##_open(char* const* roots, int options,                                     \
-                              int (*order)(const FTSENT##size**, const FTSENT##size**)) {          \
-    return open_walk(roots, [&] { return FERRY_NEXT(fts##size##_open)(roots, options, order); });  \
-  }                                                                                                \
-  FTSENT##size* fts##size##_read(FTS##size* walk) {                                                \
-    FTSENT##size* entry = FERRY_NEXT(fts##size##_read)(walk);                                      \
-    while (entry != nullptr && is_in_store(entry->fts_path))                                       \
-      entry = FERRY_NEXT(fts##size##_read)(walk);                                                  \
-    return with_virtual_id(walk->fts_options, entry);                                              \
-  }                                                                                                \
-  int fts##size##_close(FTS##size* walk) {                                                         \
-    end_tree_walk();                                                                               \
-    return FERRY_NEXT(fts##size##_close)(walk);                                                    \
+#define FERRY_DIRECTORY_CALLS(size)                                                               \
+  dirent##size* readdir##size(DIR* listing) {                                                     \
+    return reinterpret_cast<dirent##size*>(next_entry(listing));                                  \
+  }                                                                                               \
+  int readdir##size##_r(DIR* listing, dirent##size* room, dirent##size** entry) {                 \
+    if (OrderedListing* const ordered = OrderedListing::begin(listing, read_entry))               \
+      return *entry = copy_entry(ordered->next(), room), 0;                                       \
+    int error = FERRY_NEXT(readdir##size##_r)(listing, room, entry);                              \
+    while (error == 0 && is_store(*entry))                                                        \
+      error = FERRY_NEXT(readdir##size##_r)(listing, room, entry);                                \
+    if (error == 0) translated(dirfd(listing), "", *entry);                                       \
+    return error;                                                                                 \
+  }                                                                                               \
+  FTS##size* fts##size##_open(char* const* roots, int options,                                    \
+                              int (*order)(const FTSENT##size**, const FTSENT##size**)) {         \
+    return open_walk(roots, [&] { return FERRY_NEXT(fts##size##_open)(roots, options, order); }); \
+  }                                                                                               \
+  FTSENT##size* fts##size##_read(FTS##size* walk) {                                               \
+    FTSENT##size* entry = FERRY_NEXT(fts##size##_read)(walk);                                     \
+    while (entry != nullptr && is_in_store(entry->fts_path))                                      \
+      entry = FERRY_NEXT(fts##size##_read)(walk);                                                 \
+    return with_virtual_id(walk->fts_options, entry);                                             \
+  }                                                                                               \
+  int fts##size##_close(FTS##size* walk) {                                                        \
+    end_tree_walk();                                                                              \
+    return FERRY_NEXT(fts##size##_close)(walk);                                                   \
   }
 
 #pragma GCC diagnostic ignored "-Wdeprecated-declarations"  // readdir_r

@@ -32,9 +32,16 @@ const char* find_own_path() {
 }
 const char* const own_path = find_own_path();
 
+// A child of vfork is first seen at its exec, and one of system() or popen() after that. The rank's
+// first process, which is the keeper's child, has a pid in no range.
+[[gnu::constructor]] void check_own_pid() {
+  if (getppid() > 1) ferry::image::check_child(getpid());
+}
+
 // All on the stack, as the caller may be a child of vfork.
 template <class Start>
 int preloaded(const char* path, Words environment, Start start) {
+  check_own_pid();
   ferry::image::refresh_program(path);
   std::size_t count = 0;
   const char* libraries = "";
@@ -98,14 +105,18 @@ int with_arguments(const char* first, va_list rest, Start start) {
     return result;                                                                                 \
   }
 
-#define FERRY_SPAWN(name, directories)                                              \
-  int name(pid_t* pid, const char* path, const posix_spawn_file_actions_t* actions, \
-           const posix_spawnattr_t* attributes, Words words, Words environment) {   \
-    ferry::image::before_search(path, directories);                                 \
-    ferry::image::before_child();                                                   \
-    return preloaded(path, environment, [&](Words mended) {                         \
-      return FERRY_NEXT(name)(pid, path, actions, attributes, words, mended);       \
-    });                                                                             \
+#define FERRY_SPAWN(name, directories)                                                     \
+  int name(pid_t* pid, const char* path, const posix_spawn_file_actions_t* actions,        \
+           const posix_spawnattr_t* attributes, Words words, Words environment) {          \
+    ferry::image::before_search(path, directories);                                        \
+    ferry::image::before_child();                                                          \
+    return preloaded(path, environment, [&](Words mended) {                                \
+      pid_t own = 0;                                                                       \
+      pid_t* const child = pid != nullptr ? pid : &own;                                    \
+      const int error = FERRY_NEXT(name)(child, path, actions, attributes, words, mended); \
+      if (error == 0) ferry::image::check_child(*child);                                   \
+      return error;                                                                        \
+    });                                                                                    \
   }
 
 #pragma GCC visibility push(default)

@@ -9,7 +9,7 @@
 namespace {
 
 [[gnu::constructor]] void gate_fork() {
-  pthread_atfork(ferry::image::before_child, nullptr, nullptr);
+  pthread_atfork(ferry::image::before_child, nullptr, [] { ferry::image::check_child(getpid()); });
 }
 
 }  // namespace

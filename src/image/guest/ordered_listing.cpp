@@ -40,16 +40,14 @@ std::vector<ListedName> read_names(long file, std::uint64_t directory) {
 }
 
 // Empty if the kernel's order is the one that the ranks know. A move writes the file anew.
-std::vector<ListedName> known_order(int directory, const char* name) {
+std::vector<ListedName> known_order(const auto& find_real_id) {
   const KeptErrno kept;
   std::vector<ListedName> names;
   for (std::uint64_t moves = 0; moves != move_count();) {
     moves = move_count();
     const long file = syscall(SYS_openat, AT_FDCWD, listing_order_path, O_RDONLY | O_CLOEXEC);
     if (file < 0) continue;
-    struct statx status{};
-    syscall(SYS_statx, directory, name, AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status);
-    names = read_names(file, hash_of(to_virtual(id_of(status))));
+    names = read_names(file, hash_of(to_virtual(find_real_id())));
     syscall(SYS_close, file);
   }
   if (!names.empty()) names.insert(names.begin(), {{0, note_hash(".")}, {0, note_hash("..")}});
@@ -72,7 +70,11 @@ OrderedListing* OrderedListing::begin(DIR* listing, Read read) {
   if (OrderedListing* const begun = of(listing)) return begun;
   if (move_count() == 0 || slot_of(listing) == nullptr || FERRY_NEXT(telldir)(listing) != 0)
     return nullptr;
-  const std::vector<ListedName> known = known_order(dirfd(listing), "");
+  const std::vector<ListedName> known = known_order([&] {
+    struct statx status{};
+    syscall(SYS_statx, dirfd(listing), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_INO, &status);
+    return id_of(status);
+  });
   if (known.empty()) return nullptr;
   auto* const made = new OrderedListing;
   made->listing_ = listing;
@@ -101,9 +103,17 @@ dirent64* OrderedListing::next() {
   return entry;
 }
 
-void sort_listing(int directory, const char* name, std::span<dirent64*> entries) {
-  const std::vector<ListedName> known = known_order(directory, name);
-  if (!known.empty()) sort_as_known(entries, known, hash_of_name);
+int known_position(FileId real_directory, const char* name) {
+  static thread_local std::pair<FileId, std::uint64_t> last_asked;
+  static thread_local std::unordered_map<std::uint64_t, int> positions;
+  if (const std::pair asked(real_directory, move_count()); asked != last_asked) {
+    last_asked = asked;
+    positions.clear();
+    for (const ListedName& each : known_order([&] { return real_directory; }))
+      positions.emplace(each.name, positions.size());
+  }
+  const auto found = positions.find(note_hash(name));
+  return found != positions.end() ? found->second : static_cast<int>(positions.size());
 }
 
 }  // namespace ferry::image

@@ -3,8 +3,9 @@
 
 #include <dirent.h>
 
-#include <span>
 #include <vector>
+
+#include "image/files/file_id.h"
 
 namespace ferry::image {
 
@@ -31,7 +32,7 @@ class OrderedListing {
   std::size_t position_ = 0;
 };
 
-// For scandir without an order of its own. The directory is named as in fstatat.
-void sort_listing(int directory, const char* name, std::span<dirent64*> entries);
+// A name's place in the order that the ranks know. New names share the last one.
+int known_position(FileId real_directory, const char* name);
 
 }  // namespace ferry::image

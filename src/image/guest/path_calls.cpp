@@ -33,13 +33,22 @@ using ferry::image::FreshPath;
     return FERRY_NEXT(function)(directory, name, __VA_ARGS__); \
   }
 
-// Revalidates the path up to the first wildcard. glob opens the directories below that, which
-// revalidates them.
-#define FERRY_GLOB(size)                                                               \
-  int glob##size(const char* name, int flags, int (*on_error)(const char*, int),       \
-                 glob##size##_t* found) noexcept {                                     \
-    const FreshPath fresh(name);                                                       \
-    return FERRY_NEXT_VERSION(glob##size, "GLIBC_2.27")(name, flags, on_error, found); \
+// After a move glob lists through the wrappers, which revalidate each directory and keep its order.
+#define FERRY_GLOB(size)                                                                         \
+  int glob##size(const char* name, int flags, int (*on_error)(const char*, int),                 \
+                 glob##size##_t* found) noexcept {                                               \
+    const FreshPath fresh(name);                                                                 \
+    const auto next = FERRY_NEXT_VERSION(glob##size, "GLIBC_2.27");                              \
+    if (ferry::image::move_count() == 0 || found == nullptr || (flags & GLOB_ALTDIRFUNC) != 0)   \
+      return next(name, flags, on_error, found);                                                 \
+    found->gl_opendir = [](const char* path) -> void* { return opendir(path); };                 \
+    found->gl_readdir = [](void* listing) { return readdir##size(static_cast<DIR*>(listing)); }; \
+    found->gl_closedir = [](void* listing) { closedir(static_cast<DIR*>(listing)); };            \
+    found->gl_stat = stat##size;                                                                 \
+    found->gl_lstat = lstat##size;                                                               \
+    const int result = next(name, flags | GLOB_ALTDIRFUNC, on_error, found);                     \
+    found->gl_flags &= ~GLOB_ALTDIRFUNC;                                                         \
+    return result;                                                                               \
   }
 
 #pragma GCC visibility push(default)

@@ -21,8 +21,11 @@
 #include "base/directories.h"
 #include "base/overloaded.h"
 #include "base/packet.h"
+#include "base/timeouts/image.h"
 #include "image/files/leftovers.h"
+#include "image/keeper/change_watch.h"
 #include "image/keeper/child.h"
+#include "image/keeper/mount_use.h"
 #include "image/keeper/namespaces.h"
 #include "image/keeper/owner_service.h"
 #include "image/keeper/pid_counter.h"
@@ -82,6 +85,8 @@ class Keeper {
   void clean_up() {
     do kill_children();
     while (wait(nullptr) > 0);
+    if (changes_) changes_->record_events();
+    change_requests_.reset();
     if (!scratch_lock_ || fchdir(host_root_.get()) != 0) return;
     const auto& [fate, directory, temporary] = leftovers_;
     clear_scratch_directory("." + (directory.empty() ? orders_.scratch_directory : directory), fate,
@@ -142,7 +147,9 @@ class Keeper {
     FERRY_TRY(publish_owner_service(owner_service_));
     pid_range_ = FERRY_TRY(publish_pid_range(*orders_.identity));
     pid_requests_ = FERRY_TRY(open_pid_requests());
+    if (!orders_.system_mounts.empty()) changes_.emplace(orders_.system_mounts);
     if (orders_.arguments.empty()) return {};
+    mount_use_.watch(std::exchange(orders_.fuse_mounts, {}));
     watch_for_overrun();
     return start_pid_counter(*pid_range_);
   }
@@ -152,18 +159,30 @@ class Keeper {
     if (orders_.identity->seat.neighbours > 1) overrun_watch_.emplace(*pid_range_);
   }
 
+  void end_for_overrun() {
+    if (std::exchange(child_, 0) != 0) tell_host(wait_status_of_pid_overrun);
+    kill_children();
+  }
+
+  // A process may also have its pid from a host whose ranges are cut otherwise.
+  void take_pid_requests() {
+    for (char request = 0; read(pid_requests_.get(), &request, 1) == 1;) {
+      if (request == process_beyond_range && overrun_watch_ && overrun_watch_->has_been_full())
+        end_for_overrun();
+    }
+  }
+
   // The preloaded library asks for this by SIGCHLD, or by a request.
   void look_at_pid_counter() {
-    if (overrun_watch_ && overrun_watch_->has_overrun()) {
-      if (std::exchange(child_, 0) != 0) tell_host(wait_status_of_pid_overrun);
-      kill_children();
-    }
+    if (overrun_watch_ && overrun_watch_->has_overrun()) end_for_overrun();
     if (pid_range_) std::ignore = keep_pid_counter_in(*pid_range_);
   }
 
-  // A counter that comes from another host may lie in a range that was cut otherwise.
+  // A counter that comes from another host may lie in a range that was cut otherwise. It is
+  // set once the host has made the rank's mounts, which must not count as their use.
   void access(const AccessPidCounter& request, const Fd& pipe) {
     if (overrun_watch_) look_at_pid_counter();
+    if (request.new_last_pid) mount_use_.watch(std::exchange(orders_.fuse_mounts, {}));
     answer(request, pipe);
     if (!request.new_last_pid || !pid_range_) return;
     std::ignore = keep_pid_counter_in(*pid_range_);
@@ -171,21 +190,40 @@ class Keeper {
   }
 
   void serve(const Fd& deaths) {
-    std::array<pollfd, 3> events{
-        {{host_socket, POLLIN}, {deaths.get(), POLLIN}, {pid_requests_.get(), POLLIN}}};
-    for (;;) {
-      const auto wait_ms = overrun_watch_ ? static_cast<int>(overrun_watch_->interval() / 1ms) : -1;
-      const int ready = poll(events.data(), events.size(), wait_ms);
-      if (ready == 0) look_at_pid_counter();
-      if (ready <= 0) continue;
-      if (events[0].revents != 0 && !execute()) return;
-      signalfd_siginfo death{};
-      if (read(deaths.get(), &death, sizeof death) <= 0 &&
-          (events[2].revents == 0 || read(pid_requests_.get(), &death, sizeof death) <= 0))
-        continue;
+    for (Instant next_changes;;) {
+      const bool rests = Clock::now() < next_changes;
+      std::array<pollfd, 6> events{{{host_socket, POLLIN},
+                                    {deaths.get(), POLLIN},
+                                    {pid_requests_.get(), POLLIN},
+                                    {changes_ && !rests ? changes_->notice() : -1, POLLIN},
+                                    {change_requests_.get(), POLLIN},
+                                    {mount_use_.notice(), POLLPRI}}};
+      if (poll(events.data(), events.size(), wait_ms(rests)) < 0) continue;
+      const auto& [order, death, pid_request, change, change_request, new_mounts] = events;
+      if (order.revents != 0 && !execute()) return;
+      if (new_mounts.revents != 0) mount_use_.follow_host();
+      if (changes_ && (change.revents | change_request.revents) != 0) {
+        changes_->record_events();
+        next_changes = Clock::now() + timeouts::change_events_rest;
+      }
+      if (change_request.revents != 0) answer_change_request();
+      signalfd_siginfo notice{};
+      std::ignore = read(deaths.get(), &notice, sizeof notice);
       look_at_pid_counter();
+      take_pid_requests();
       reap();
     }
+  }
+
+  int wait_ms(bool rests) const {
+    Duration wait = rests ? timeouts::change_events_rest : Duration::max();
+    if (overrun_watch_) wait = std::min(wait, overrun_watch_->interval());
+    return wait == Duration::max() ? -1 : static_cast<int>(wait / 1ms);
+  }
+
+  void answer_change_request() {
+    const int line = change_requests_.get();
+    if (!receive_packet(line) || !send_packet(line, as_bytes("done"))) change_requests_.reset();
   }
 
   // A host that closes its end with the wait status unread causes a reset, which the kernel reports
@@ -193,12 +231,20 @@ class Keeper {
   Result<> execute() {
     auto received = receive_packet(host_socket);
     if (!received && received.error().error_number == ECONNRESET) return {};
-    const Packet packet = *FERRY_TRY(std::move(received));
+    Packet packet = *FERRY_TRY(std::move(received));
     std::visit(Overloaded{[&](const AccessPidCounter& request) {
                             access(request, packet.descriptors.at(0));
                           },
                           [&](const Signal& signal) { signal_child(signal.number); },
-                          [&](const SetLeftovers& request) { leftovers_ = request; }},
+                          [&](const SetLeftovers& request) { leftovers_ = request; },
+                          [&](const ReportChanges&) {
+                            if (changes_) changes_->report_to(std::move(packet.descriptors.at(0)));
+                            change_requests_ = std::move(packet.descriptors.at(1));
+                          },
+                          [&](const ListUnusedMounts&) {
+                            std::ignore = write_all(packet.descriptors.at(0).get(),
+                                                    encode(mount_use_.list_unused()));
+                          }},
                FERRY_TRY(decode<Request>(packet.bytes)));
     return {};
   }
@@ -245,6 +291,9 @@ class Keeper {
   std::optional<OverrunWatch> overrun_watch_;
   Fd pid_requests_;
   Fd owner_service_;
+  std::optional<ChangeWatch> changes_;
+  Fd change_requests_;
+  MountUse mount_use_;
 };
 
 // The host checks the layout that results.

@@ -65,8 +65,9 @@ Result<> mount_memory(const char* path, const std::string& options) {
   return fail_errno("cannot mount {}", path);
 }
 
+// A process that has become another user's still needs the order of listings.
 Result<> mount_notes() {
-  FERRY_TRY(mount_memory(notes_directory, fmt::format("mode=700,nr_inodes={},size={}",
+  FERRY_TRY(mount_memory(notes_directory, fmt::format("mode=711,nr_inodes={},size={}",
                                                       note_count_max, note_pages_bytes_max)));
   constexpr mode_t mode = S_IRUSR | S_IWUSR;
   if (mknod(lock_gate_path, S_IFREG, 0) == 0 && chmod(lock_gate_path, mode) == 0) return {};

@@ -30,6 +30,13 @@ Result<> write_last_pid(std::int32_t pid) {
   return fail_errno("cannot write {} to {}", pid, last_pid_path);
 }
 
+// Only such a process reports a child whose pid lies beyond the range. One that is ending has no
+// mappings, and starts no child.
+bool has_library(const std::filesystem::path& process) {
+  const std::string maps = read_file(process / "maps").value_or("");
+  return maps.empty() || maps.find("/libferry.so") != maps.npos;
+}
+
 // A directory of tasks has a link for each, and two of its own.
 std::int32_t count_further_threads() {
   std::int32_t threads = 0;
@@ -38,8 +45,9 @@ std::int32_t count_further_threads() {
   for (; !error && entry != decltype(entry)(); entry.increment(error)) {
     struct stat tasks{};
     if (std::isdigit(entry->path().filename().native().front()) != 0 &&
-        stat((entry->path() / "task").c_str(), &tasks) == 0)
-      threads += std::max(0, static_cast<std::int32_t>(tasks.st_nlink) - 3);
+        stat((entry->path() / "task").c_str(), &tasks) == 0 && tasks.st_nlink > 3 &&
+        has_library(entry->path()))
+      threads += static_cast<std::int32_t>(tasks.st_nlink) - 3;
   }
   return threads;
 }
@@ -76,6 +84,7 @@ Result<> keep_pid_counter_in(const PidRange& range) {
 bool OverrunWatch::has_overrun() {
   const std::int32_t last = read_number(last_pid_path).value_or(range_.first);
   if (range_.is_before_reserve(last + 1)) return false;
+  has_been_full_ = true;
   threads_max_ = std::max(threads_max_, count_further_threads());
   return range_.offset_of(last) >= std::max(range_.count, threads_max_ + range_.reserve());
 }

@@ -22,10 +22,12 @@ class OverrunWatch {
   // Call this before the counter is set back.
   bool has_overrun();
 
+  bool has_been_full() const { return has_been_full_; }
   Duration interval() const;
 
  private:
   PidRange range_;
+  bool has_been_full_ = false;    // the counter has been seen in the reserve, or beyond
   std::int32_t threads_max_ = 0;  // seen alive at once, without each process's first
 };
 

@@ -101,6 +101,9 @@ constexpr const char* pid_range_path = "/var/local/ferry-guest/pids";
 // A named pipe there. A byte in it asks the keeper to look at the counter, as SIGCHLD does. It is
 // for a process that has become another user's, and may not signal the keeper.
 constexpr const char* pid_request_path = "/var/local/ferry-guest/pid-requests";
+// This byte in it says that a new process has a pid beyond the range. The counter cannot tell that
+// from the ids of threads that do not all fit into the range.
+constexpr char process_beyond_range = '!';
 constexpr const char* last_pid_path = "/proc/sys/kernel/ns_last_pid";
 
 }  // namespace ferry::image::keeper

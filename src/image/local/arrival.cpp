@@ -153,6 +153,15 @@ struct Arrival::State {
                 more, free_memory());
   }
 
+  Result<> check_views(const Plan& next) {
+    for (std::size_t index = 0; NewRoot & root : roots) {
+      FERRY_TRY(
+          check_view(root.stored(), plan->roots[index].known_names, next.roots[index].known_names));
+      ++index;
+    }
+    return {};
+  }
+
   Result<> prepare_binds() {
     std::set<std::string> inner_roots;
     for (const RootPlan& root : plan->roots) inner_roots.insert(root.path);
@@ -209,6 +218,7 @@ Result<> Arrival::receive(Stream& stream) {
   for (std::size_t index = state.roots.size(); index < plan.roots.size(); ++index)
     FERRY_TRY(state.roots.emplace_back(state.scope, plan.roots[index]).create());
   FERRY_TRY(state.receive_roots(stream, all));
+  if (state.plan) FERRY_TRY(state.check_views(plan));
   state.plan = std::move(plan);
   if (all.roots.empty()) return {};
   if (!state.binds) FERRY_TRY(state.prepare_binds());

@@ -6,6 +6,7 @@
 #include "base/hang_watch.h"
 #include "base/log.h"
 #include "image/local/canary.h"
+#include "image/local/outside_roots.h"
 #include "image/local/paths.h"
 #include "image/local/plan.h"
 #include "image/local/seen.h"
@@ -32,6 +33,7 @@ struct Sources {
   std::set<std::string> left_out;
   Mounts mounts;
   std::vector<const StoredRoot*> failed;  // and empty, so the ranks will see the destination's own
+  std::unique_ptr<OutsideRoots> outside;
 };
 
 std::set<std::string> working_directories_of(std::span<const int> ancestors, const Roots& roots) {
@@ -65,7 +67,15 @@ WalkRules rules_for_real(const std::string& root, const Sources& sources, const 
   return rules;
 }
 
-Result<Sources> open_sources(const Scope& scope, const Store* store, const Disks& destination) {
+std::set<std::string> settled_paths(const Sources& sources) {
+  std::set<std::string> paths = sources.roots.staying;
+  for (const Source& source : sources.all) paths.insert(source.path);
+  for (const Alias& alias : sources.roots.aliases) paths.insert(alias.path);
+  return paths;
+}
+
+Result<Sources> open_sources(const Scope& scope, const Store* store, const Disks& destination,
+                             Duration arrived) {
   static const std::vector<StoredRoot> none;
   const std::vector<StoredRoot>& stored = store != nullptr ? store->roots() : none;
   Disks here = FERRY_TRY(describe_disks());
@@ -82,6 +92,8 @@ Result<Sources> open_sources(const Scope& scope, const Store* store, const Disks
     sources.all.push_back({root.record.root, &root});
     for (const Alias& alias : root.record.aliases) sources.roots.aliases.push_back(alias);
   }
+  sources.outside =
+      std::make_unique<OutsideRoots>(scope, here, destination, settled_paths(sources), arrived);
   if (sources.all.empty()) return sources;
   std::ranges::sort(sources.all, {}, &Source::path);
   sources.left_out = sources.roots.staying;
@@ -204,7 +216,7 @@ struct Departure::State {
     for (const Directory& directory : tree) {
       if (!directory.is_shared) continue;
       plan.shared_directories.push_back(directory.path);
-      if (!source.sender && may_remove_any_name(source.top.get(), directory))
+      if (may_remove_any_name(source.top.get(), directory))
         plan.known_names.push_back(known_names_in(source.top.get(), directory.path));
     }
     for_each_file(tree, [&](const Directory&, const Entry& entry) {
@@ -254,9 +266,10 @@ struct Departure::State {
     TableRoom room(scope.free_memory, sources ? TableRoom::Pass::later : TableRoom::Pass::first);
     if (!sources) {
       const auto destination = FERRY_TRY(receive_message<Disks>(stream));
-      sources = FERRY_TRY(open_sources(scope, store.get(), destination));
+      sources = FERRY_TRY(open_sources(scope, store.get(), destination, arrived()));
     }
     FERRY_TRY(check_unchanged(sources->roots.writable_outside, arrived(), scope.accepted));
+    FERRY_TRY(sources->outside->check());
     FERRY_TRY(check_left_out_disks());
     const Writers writers = sources->all.empty() ? Writers() : Writers(pids, is_last);
     std::vector<Tree> trees;
@@ -351,9 +364,11 @@ Departure::~Departure() = default;
 
 Result<Estimate> Departure::inspect(const Disks& destination) const {
   const Scope& scope = state_->scope;
-  Sources sources = FERRY_TRY(open_sources(scope, state_->store.get(), destination));
+  Sources sources =
+      FERRY_TRY(open_sources(scope, state_->store.get(), destination, state_->arrived()));
   FERRY_TRY(check_unchanged(sources.roots.writable_outside, state_->arrived(), scope.accepted));
   const Instant start = Clock::now();
+  FERRY_TRY(sources.outside->check());
   Estimate estimate;
   std::multimap<std::uint64_t, std::string, std::greater<>> by_size;
   std::vector<Tree> trees;

@@ -27,7 +27,7 @@ struct RootPlan {
   std::uint64_t bytes = 0;  // that the whole copy takes
   std::uint64_t files = 0;
   OldestTimes oldest;
-  std::vector<KnownNames> known_names;  // in the first pass
+  std::vector<KnownNames> known_names;
   bool is_unused = false;  // so a destination that cannot store it may show its own instead
   std::vector<StateChange> passed;  // see read_passed()
 };

@@ -160,22 +160,19 @@ class RootFinder {
       found_.insert(path);
       return {};
     }
-    return is_named && is_system_top ? Result<>() : search(path, *status);
+    return is_root_user_ || (is_named && is_system_top) ? Result<>() : search(path, *status);
   }
 
   Result<> search(const std::string& path, const Status& status) {
     FERRY_TRY(check_not_abandoned());
     const bool is_system = is_the_systems(path);
-    if (is_root_user_ && (is_system || status.owner != 0)) return {};
-    if (!is_root_user_ && path != "/" && may(path, R_OK | X_OK) &&
-        (status.owner == geteuid() || may(path, W_OK))) {
+    if (path != "/" && may(path, R_OK | X_OK) && (status.owner == geteuid() || may(path, W_OK))) {
       found_.insert(path);
       return {};
     }
     const Fd directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
     const auto names = directory ? list_names(directory.get()) : std::nullopt;
     if (!names) return is_system || has_vanished(errno) ? Result<>() : check_hides_nothing(path);
-    if (is_root_user_) roots_.writable_outside.push_back(path);
     for (const Name& name : *names) {
       if ((name.may_be_directory || !is_system) && !is_own_name(name.text))
         FERRY_TRY(look_at(joined(path, name.text), is_system));
@@ -279,16 +276,30 @@ std::set<std::string> staying_paths(const Scope& scope, const Mounts& mounts) {
   return staying;
 }
 
+std::vector<std::string> system_mount_points(const Mounts& mounts) {
+  std::vector<std::string> points;
+  for (const Mount& mount : mounts) {
+    if (mount.is_writable && (mount.point == "/" || is_the_systems(mount.point)) &&
+        !is_within_any(mount.point, std::array{"/proc", "/sys"}) &&
+        (is_on_local_disk(mount.point, mounts) || mount.type == "devtmpfs"))
+      points.push_back(mount.point);
+  }
+  return points;
+}
+
+Result<> refuse_changed_outside(const std::string& path, const AcceptedLosses& accepted) {
+  return accepted.check(Loss::local_files,
+                        "{0} on its node's own disk has changed during the job, and is in no "
+                        "directory that travels; {1}give --same-everywhere {0} if the job does "
+                        "not use it",
+                        path, geteuid() == 0 ? "name its directory with --local-dir, or " : "");
+}
+
 Result<> check_unchanged(const std::vector<std::string>& writable_outside, Duration since,
                          const AcceptedLosses& accepted) {
   for (const std::string& path : writable_outside) {
     const std::optional<Status> status = status_at(AT_FDCWD, path);
-    if (!status || status->times.changed < since) continue;
-    return accepted.check(Loss::local_files,
-                          "{0} on its node's own disk has changed during the job, and is in no "
-                          "directory that travels; {1}give --same-everywhere {0} if the job does "
-                          "not use it",
-                          path, geteuid() == 0 ? "name its directory with --local-dir, or " : "");
+    if (status && status->times.changed >= since) return refuse_changed_outside(path, accepted);
   }
   return {};
 }

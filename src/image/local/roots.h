@@ -14,7 +14,8 @@ struct Roots {
   std::vector<std::string> paths;  // each comes before those below it
   std::vector<Alias> aliases;
   std::vector<std::string> searched;  // where the search has started
-  // What the user may change outside the roots and the system's directories. It does not travel.
+  // What an ordinary user may change outside the roots and the system's directories. It does not
+  // travel. For root, see outside_roots.h.
   std::vector<std::string> writable_outside;
   std::set<std::string> staying;           // see staying_paths()
   std::set<std::string> work_directories;  // the job's, without symbolic links
@@ -29,6 +30,11 @@ Result<Roots> find_roots(const Scope& scope, const Disks& here, const Disks& oth
 // What each host has for itself, though it is the user's and may lie in a root: credentials,
 // ferry's own files, and what is the same everywhere.
 std::set<std::string> staying_paths(const Scope& scope, const Mounts& mounts);
+
+// The mounts on which root's job can change what is in none of its roots.
+std::vector<std::string> system_mount_points(const Mounts& mounts);
+
+Result<> refuse_changed_outside(const std::string& path, const AcceptedLosses& accepted);
 
 // Fails if one of them has changed since that Unix time.
 Result<> check_unchanged(const std::vector<std::string>& writable_outside, Duration since,

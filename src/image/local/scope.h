@@ -12,6 +12,7 @@
 
 namespace ferry::image::local {
 
+class SystemChanges;
 class UnusedDisks;
 
 // Each end of a move fills in its own. All paths are absolute, or empty if there is none.
@@ -29,6 +30,7 @@ struct Scope {
   AcceptedLosses accepted;             // likewise
   std::shared_ptr<const UnusedDisks> unused_disks;  // from an earlier Estimate, if there is one
   std::function<std::uint64_t()> free_memory;       // limits a source's tables, if it is set
+  std::shared_ptr<SystemChanges> system_changes;    // for a source
 };
 
 }  // namespace ferry::image::local

@@ -316,7 +316,7 @@ class TreeSender::Pass {
       }
     }
     for (const Extent extent : reserved_extents(file)) FERRY_TRY(out_.put(step::Reserve{extent}));
-    return {};
+    return check_reserved_space(file, name, sender_.options_.accepted);
   }
 
   static std::set<off_t> differing_blocks(const BlockDigests& before, const BlockDigests& now) {

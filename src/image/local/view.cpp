@@ -144,6 +144,24 @@ Result<std::vector<Bind>> prepare_view(StoredRoot& root, const std::vector<Known
   return maker.take();
 }
 
+Result<> check_view(const StoredRoot& root, const std::vector<KnownNames>& before,
+                    const std::vector<KnownNames>& now) {
+  for (const auto& [directory, names] : now) {
+    const auto earlier = std::ranges::find(before, directory, &KnownNames::directory);
+    if (earlier == before.end()) continue;
+    std::vector<std::string> lost;
+    std::ranges::set_difference(earlier->names, names, std::back_inserter(lost));
+    for (const std::string& name : lost) {
+      const std::string path = joined(directory, name);
+      const std::optional<Status> shown = status_at(AT_FDCWD, joined(root.tree(), path));
+      if (shown && std::ranges::count(root.record.placeholders,
+                                      Placeholder{shown->id.inode, shown->times.born}) > 0)
+        return fail_transient("{} was removed during the move", joined(root.record.root, path));
+    }
+  }
+  return {};
+}
+
 // Only a process with one thread can enter another's namespaces.
 Result<> bind_for(int pid, const std::vector<Bind>& binds) {
   if (binds.empty()) return {};

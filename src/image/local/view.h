@@ -20,6 +20,11 @@ Result<std::vector<Bind>> prepare_view(StoredRoot& root, const std::vector<Known
                                        const std::set<std::string>& left_out,
                                        const std::set<std::string>& inner_roots);
 
+// After a later pass. Fails if the view shows an entry of this host's under a name that the source
+// has lost since the pass `before`. Another attempt makes a view without it.
+Result<> check_view(const StoredRoot& root, const std::vector<KnownNames>& before,
+                    const std::vector<KnownNames>& now);
+
 // In the mount namespace of that process.
 Result<> bind_for(int pid, const std::vector<Bind>& binds);
 

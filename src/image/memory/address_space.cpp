@@ -120,11 +120,7 @@ void map_whole(Calls& calls, Range whole, const Mapping& first, int descriptor) 
 void map_from_whole(Calls& calls, Range whole, std::span<const Mapping> parts, int descriptor) {
   map_whole(calls, whole, parts.front(), descriptor);
   Ranges wanted;
-  for (const Mapping& part : parts) {
-    append(wanted, part.range);
-    for (const int advice : part.advice)
-      calls.attempt(SYS_madvise, part.range.start, part.range.size, advice);
-  }
+  for (const Mapping& part : parts) append(wanted, part.range);
   for (const auto [start, size] : difference({whole}, wanted))
     calls.add("unmap memory", SYS_munmap, start, size);
 }
@@ -178,13 +174,17 @@ Result<> map_joinable(Calls& calls, Range whole, const Layout& layout, const Ran
   if (overlaps(whole, kept)) {
     for (Mapping part : parts) {
       part.protection = protection_of_whole(part);
+      part.advice.clear();
       map(calls, part, -1);
     }
   } else {
     map_from_whole(calls, whole, parts, FERRY_TRY(lender.lend(parts.front())));
   }
-  for (const Mapping& part : parts)
-    calls.add("protect memory", SYS_mprotect, part.range.start, part.range.size, part.protection);
+  for (const Mapping& part : parts) {
+    const auto [start, size] = part.range;
+    for (const int advice : part.advice) calls.attempt(SYS_madvise, start, size, advice);
+    calls.add("protect memory", SYS_mprotect, start, size, part.protection);
+  }
   return {};
 }
 

@@ -33,7 +33,8 @@ Range largest_part_in(const Layout& early, const Mapping& mapping) {
 struct Survivor {
   Range whole;
   Range kept;
-  Address chain = 0;  // where the mappings begin that are known to join its own
+  Range chain;  // the mappings that may join its own
+  bool has_advice = false;
 };
 
 // A new part between two kept parts may merge with the wrong neighbour, and so split its own
@@ -49,7 +50,25 @@ bool would_stay_apart(const Survivor& lower, const Survivor& upper, const Ranges
   const auto holds_both = [&](Range each) {
     return each.contains(both.start) && each.contains(both.end() - 1);
   };
-  return lower.chain == upper.chain && std::ranges::none_of(ancestries, holds_both);
+  return lower.chain.start == upper.chain.start && std::ranges::none_of(ancestries, holds_both);
+}
+
+// New parts get their chain's ancestry by joining a kept part before they get their advice. A kept
+// part that has advice joins none, so it goes if no other adjoins them. Either may be null.
+bool leaves_new_parts_alone(const Survivor* lower, const Survivor* upper) {
+  if (lower == nullptr) return upper->has_advice && upper->whole.start != upper->chain.start;
+  if (upper == nullptr) return lower->has_advice && lower->whole.end() != lower->chain.end();
+  return lower->has_advice && upper->has_advice && lower->whole.end() != upper->whole.start;
+}
+
+void add_chain(std::span<const Survivor> chain, Ranges& kept) {
+  while (!chain.empty() && leaves_new_parts_alone(&chain.back(), nullptr))
+    chain = chain.first(chain.size() - 1);
+  for (const Survivor* lower = nullptr; const Survivor& next : chain) {
+    if (leaves_new_parts_alone(lower, &next)) continue;
+    append(kept, next.kept);
+    lower = &next;
+  }
 }
 
 }  // namespace
@@ -72,11 +91,12 @@ Ranges still_mapped(const Layout& early, const Layout& layout) {
   Ranges ancestries = joinable_of(early);
   for (const Mapping& mapping : early.mappings) ancestries.push_back(mapping.range);
   std::vector<Survivor> survivors;
-  Address chain = 0;
+  const std::vector<Range> chains = find_joinable(layout.mappings);
   for (const Mapping& mapping : layout.mappings) {
-    if (mapping.joint != Joint::joins) chain = mapping.range.start;
-    const Survivor next{mapping.range,
-                        is_plain(mapping) ? largest_part_in(early, mapping) : Range(), chain};
+    const auto chain = std::ranges::upper_bound(chains, mapping.range.start, {}, &Range::end);
+    const bool is_in_chain = chain != chains.end() && chain->contains(mapping.range.start);
+    const Survivor next{mapping.range, is_plain(mapping) ? largest_part_in(early, mapping) : Range(),
+                        is_in_chain ? *chain : mapping.range, !mapping.advice.empty()};
     const auto conflicts = [&] {
       return !survivors.empty() && (would_split(survivors.back(), next) ||
                                     would_stay_apart(survivors.back(), next, ancestries));
@@ -87,7 +107,11 @@ Ranges still_mapped(const Layout& early, const Layout& layout) {
     survivors.push_back(next);
   }
   Ranges kept;
-  for (const Survivor& survivor : survivors) append(kept, survivor.kept);
+  for (auto first = survivors.begin(); first != survivors.end();) {
+    const auto is_beyond = [&](const Survivor& it) { return it.chain.start != first->chain.start; };
+    const auto end = std::find_if(first, survivors.end(), is_beyond);
+    add_chain({std::exchange(first, end), end}, kept);
+  }
   return kept;
 }
 

@@ -410,8 +410,11 @@ SharedFiles Checkpointer::shared_files(Neighbours neighbours) const {
   NfsWriters writers(std::move(neighbours), NfsAttributes::current);
   SharedFiles files{.unlocked_nfs_writes = writers.unlocked_shared_files(
                         process.kept->keeper_pid(), process.identity->started)};
-  if (!process.accepted.has(Loss::fuse))
-    files.fuse_uses = list_fuse_uses(process.kept->keeper_pid());
+  if (!process.accepted.has(Loss::fuse)) {
+    std::optional<MountPoints> unused;
+    if (state_->image) unused = process.kept->unused_fuse_mounts().value_or(MountPoints());
+    files.fuse_uses = list_fuse_uses(process.kept->keeper_pid(), unused);
+  }
   files.has_forgotten_writes = writers.may_have_forgotten(process.kept->keeper_pid());
   files.nameless =
       state_->image ? nameless_network_files(state_->image->files.files) : state_->nameless;
@@ -435,10 +438,11 @@ Result<> Checkpointer::send(Streams streams, const std::function<void()>& on_fil
   FERRY_TRY(state_->sync_frozen());
   FERRY_TRY(state_->mark_carried_files());
   FERRY_TRY(send_message(stream, Stage(*state_->image)));
-  FERRY_TRY(send_scratch(stream, pid, state_->process.identity->scratch_path));
+  FERRY_TRY(
+      send_scratch(stream, pid, state_->process.identity->scratch_path, state_->process.accepted));
   const auto request = FERRY_TRY(receive_message<FileRequest>(stream));
   on_files_accepted();
-  FERRY_TRY(state_->files->send(stream, request.wanted));
+  FERRY_TRY(state_->files->send(stream, request.wanted, state_->process.accepted));
   const Ranges given_up =
       FERRY_TRY(state_->send_memory(processes.front(), std::move(held), streams));
   for (const Image& other : std::span(processes).subspan(1))

@@ -42,6 +42,35 @@ TEST(OldKernel, WithoutCachestatAFileThatIsPartlyReservedIsReservedWhole) {
   });
 }
 
+// Gives the verdict on a file of 1 MiB with one written page.
+Result<> check_without_cachestat(Extent reserved, const AcceptedLosses& accepted = {}) {
+  constexpr int cachestat_number = 451;
+  const Fd file(memfd_create("sparse", MFD_CLOEXEC));
+  EXPECT_EQ(ftruncate(file.get(), mebibyte), 0);
+  EXPECT_EQ(pwrite(file.get(), "data", 4, mebibyte / 4), 4);
+  if (reserved.size() > 0) {
+    EXPECT_EQ(fallocate(file.get(), FALLOC_FL_KEEP_SIZE, reserved.start, reserved.size()), 0);
+  }
+  Result<> verdict;
+  with_failing_call(cachestat_number, ENOSYS,
+                    [&] { verdict = check_reserved_space(file.get(), "sparse", accepted); });
+  return verdict;
+}
+
+TEST(OldKernel, WithoutCachestatSpaceThatMayLieBeyondTheEndRefusesTheMove) {
+  constexpr off_t size = mebibyte;
+  for (const Extent beyond :
+       {Extent{size, 2 * size - 4096}, Extent{9 * size, 9 * size + 4096}, Extent{0, size + 4096}}) {
+    const Result<> verdict = check_without_cachestat(beyond);
+    ASSERT_FALSE(verdict);
+    EXPECT_TRUE(verdict.error().message.ends_with("--accept file-attributes"));
+    EXPECT_TRUE(check_without_cachestat(beyond, {{"file-attributes"}}));
+  }
+  EXPECT_TRUE(check_without_cachestat({}));
+  EXPECT_TRUE(check_without_cachestat({0, size}));
+  EXPECT_TRUE(check_without_cachestat({0, size / 2}));
+}
+
 TEST(OldKernel, AThreadCannotMoveIfItsRestartableSequencesAreUnknown) {
   const RemoteMemory memory = *RemoteMemory::open(getpid());
   with_failing_call(SYS_ptrace, EIO, [&] {

@@ -1,0 +1,114 @@
+#include "image/local/outside_roots.h"
+
+#include <fcntl.h>
+#include <sys/inotify.h>
+#include <unistd.h>
+
+#include "base/hang_watch.h"
+#include "image/keeper/change_records.h"
+#include "image/local/events.h"
+#include "image/local/paths.h"
+#include "image/local/system_changes.h"
+#include "image/local/walk.h"
+
+namespace ferry::image::local {
+
+OutsideRoots::OutsideRoots(const Scope& scope, const Disks& here, const Disks& other,
+                           std::set<std::string> settled, Duration since)
+    : scope_(scope),
+      mounts_(here.mounts),
+      unshared_(unshared_points(here, other)),
+      settled_(std::move(settled)),
+      since_(since) {
+  for (const Mount& mount : here.mounts) points_.insert(mount.point);
+  for (const Mount& mount : other.mounts) points_.insert(mount.point);
+  for (const std::string& path : settled_) settled_places_.push_back(place_of(path, mounts_));
+}
+
+// A file that the rank has only opened for writing, as Fortran opens its input, has its old time.
+// The removal of a name shows in the time of the nearest directory above it.
+Result<> OutsideRoots::check() {
+  if (!scope_.system_changes || scope_.accepted.has(Loss::local_files)) return {};
+  const SystemChanges::Report report = FERRY_TRY(scope_.system_changes->collect());
+  for (const std::string& path : report.changed) {
+    if (!is_left_behind(path)) continue;
+    const WorkingAt working(path);
+    std::string nearest = path;
+    while (nearest != "/" && !status_at(AT_FDCWD, nearest)) nearest = directory_of(nearest);
+    FERRY_TRY(nearest == path ? scan(path)
+                              : check_time(path, status_at(AT_FDCWD, nearest).value_or(Status())));
+  }
+  FERRY_TRY(scan_again());
+  for (const std::string& point : system_mount_points(mounts_)) {
+    if (report.has_keepers && !report.unwatched.contains(point)) continue;
+    if (is_left_behind(point) && scanned_.insert(point).second) FERRY_TRY(scan(point));
+  }
+  return {};
+}
+
+// A bind mount may show a root at a second path.
+bool OutsideRoots::is_left_behind(const std::string& path) const {
+  std::string point = path;
+  for (; point != "/" && !points_.contains(point); point = directory_of(point)) {
+    if (is_own_name(last_name_of(point))) return false;
+  }
+  const Place place = place_of(path, mounts_);
+  const auto holds_it = [&](const Place& each) {
+    return each.device == place.device && is_within(place.path, each.path);
+  };
+  return std::ranges::binary_search(unshared_, point) &&
+         !is_within_any(path, scope_.declared.same_everywhere) &&
+         std::ranges::none_of(settled_places_, holds_it);
+}
+
+Result<> OutsideRoots::scan(const std::string& path) {
+  FERRY_TRY(check_not_abandoned());
+  if (!events_) events_.reset(inotify_init1(IN_NONBLOCK | IN_CLOEXEC));
+  constexpr std::uint32_t changes =
+      IN_MODIFY | IN_CLOSE_WRITE | IN_ATTRIB | IN_CREATE | IN_DELETE | IN_MOVE | IN_DONT_FOLLOW;
+  watches_.emplace(inotify_add_watch(events_.get(), path.c_str(), changes), path);
+  return scan_entries(path, true);
+}
+
+// The entries come first, so that a refusal names the file and not its directory.
+Result<> OutsideRoots::scan_entries(const std::string& directory, bool descends) {
+  const WorkingAt working(directory);
+  const Fd opened(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+  const auto names = opened ? list_names(opened.get()) : std::nullopt;
+  if (!names && !has_vanished(errno) && errno != EACCES)
+    return refuse_unreadable(directory, scope_.accepted);
+  for (const Name& name : names.value_or(std::vector<Name>())) {
+    const std::string path = joined(directory, name.text);
+    if (points_.contains(path) || settled_.contains(path) || is_own_name(name.text) ||
+        keeper::is_in_cache(path))
+      continue;
+    const Status status = status_at(opened.get(), name.text).value_or(Status());
+    if (S_ISREG(status.mode) || S_ISLNK(status.mode)) FERRY_TRY(check_time(path, status));
+    if (S_ISDIR(status.mode) && descends && is_left_behind(path)) FERRY_TRY(scan(path));
+  }
+  return check_time(directory, status_at(AT_FDCWD, directory).value_or(Status()));
+}
+
+Result<> OutsideRoots::scan_again() {
+  std::set<int> changed{-1};
+  bool has_lost_events = false;
+  for_each_event(events_.get(), [&](const Event& event) {
+    changed.insert(event.watch);
+    has_lost_events |= (event.mask & IN_Q_OVERFLOW) != 0;
+  });
+  for (const auto& [watch, path] : watches_) {
+    if (has_lost_events || changed.contains(watch)) FERRY_TRY(scan_entries(path, false));
+  }
+  return {};
+}
+
+// Python's making of a cache sets the time of its directory, within a tick of the cache's birth.
+Result<> OutsideRoots::check_time(const std::string& path, const Status& status) const {
+  if (status.times.changed < since_) return {};
+  const std::optional<Status> cache = status_at(AT_FDCWD, joined(path, keeper::python_cache));
+  if (cache && cache->times.born >= since_ && cache->times.changed >= status.times.changed)
+    return {};
+  return refuse_changed_outside(path, scope_.accepted);
+}
+
+}  // namespace ferry::image::local

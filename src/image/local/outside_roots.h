@@ -1,0 +1,40 @@
+// Refuses to leave behind what a job of root's has changed outside its roots. Where the kernel does
+// not tell who has made a change, as in a container, every change counts as the job's.
+#pragma once
+
+#include <map>
+
+#include "image/local/roots.h"
+#include "image/local/status.h"
+
+namespace ferry::image::local {
+
+class OutsideRoots {
+ public:
+  // `settled` are the paths that travel, or that stay by rule. `since` is a Unix time.
+  OutsideRoots(const Scope& scope, const Disks& here, const Disks& other,
+               std::set<std::string> settled, Duration since);
+
+  // Only the first call walks. Later ones look at the directories that have changed since.
+  Result<> check();
+
+ private:
+  bool is_left_behind(const std::string& path) const;
+  Result<> scan(const std::string& path);
+  Result<> scan_entries(const std::string& directory, bool descends);
+  Result<> scan_again();
+  Result<> check_time(const std::string& path, const Status& status) const;
+
+  const Scope& scope_;
+  Mounts mounts_;
+  std::set<std::string> points_;       // both hosts'
+  std::vector<std::string> unshared_;  // sorted
+  std::set<std::string> settled_;
+  std::vector<Place> settled_places_;
+  Duration since_;
+  std::set<std::string> scanned_;  // mount points
+  Fd events_;
+  std::multimap<int, std::string> watches_;  // -1 for the directories that could get none
+};
+
+}  // namespace ferry::image::local
