@@ -7,6 +7,10 @@ if(NOT FERRY_SANITIZE)
   add_compile_options("$<$<NOT:$<CONFIG:Debug>>:-U_FORTIFY_SOURCE;-D_FORTIFY_SOURCE=2>")
 endif()
 
+add_library(ferry_fmt STATIC ${PROJECT_SOURCE_DIR}/cmake/fmt.cpp)
+target_include_directories(ferry_fmt SYSTEM PUBLIC
+  $<TARGET_PROPERTY:fmt::fmt-header-only,INTERFACE_INCLUDE_DIRECTORIES>)
+
 # From the bottom layer up. A layer includes only from those before it.
 foreach(layer base protocol link net image rank agent cli)
   add_subdirectory(${layer})
