@@ -80,7 +80,9 @@ struct Restorer::State {
     if (requirements.lineage.empty()) return fail("the manifest has no process");
     auto [ours, theirs] = FERRY_TRY(make_socket_pair(SOCK_SEQPACKET));
     HostResources bare{.cpus = host_resources.cpus,
-                       .scratch_directory = host_resources.scratch_directory};
+                       .scratch_directory = host_resources.scratch_directory,
+                       .system_changes = host_resources.system_changes,
+                       .watches_fuse = host_resources.watches_fuse};
     bare.external_fds.push_back({0, std::move(theirs)});
     process->kept = FERRY_TRY(
         Kept::start({.identity = *process->identity}, bare,

@@ -8,16 +8,6 @@
 namespace ferry::image {
 namespace {
 
-// Splits lines such as "n0:/ /home nfs4 rw,acregmax=600 0 0" into words.
-std::vector<std::vector<std::string_view>> caching_mounts(std::string_view mounts) {
-  std::vector<std::vector<std::string_view>> found;
-  for (const std::string_view line : lines_of(mounts)) {
-    auto words = words_of(line);
-    if (words.size() > 3 && has_client_cache(words[2])) found.push_back(std::move(words));
-  }
-  return found;
-}
-
 Duration option_in(std::string_view options, std::string_view label) {
   const std::size_t start = options.find(label);
   if (start == options.npos) return timeouts::default_attribute_cache;
@@ -45,7 +35,9 @@ bool is_held_at_server(const File& file) {
 Result<Duration> client_cache_lifetime(int pid) {
   const std::string mounts = FERRY_TRY(read_proc(pid, "mounts"));
   Duration lifetime{};
-  for (const auto& words : caching_mounts(mounts)) {
+  for (const std::string_view line : lines_of(mounts)) {
+    const auto words = words_of(line);  // such as "n0:/ /home nfs4 rw,acregmax=600 0 0"
+    if (words.size() <= 3 || !has_client_cache(words[2])) continue;
     lifetime =
         std::max({lifetime, timeouts::attribute_cache_margin + option_in(words[3], "acregmax="),
                   timeouts::attribute_cache_margin + option_in(words[3], "acdirmax=")});

@@ -17,8 +17,13 @@ Result<DirectoryEntry> with_status(Fd descriptor, const std::string& path) {
   DirectoryEntry entry{std::move(descriptor)};
   if (!entry.descriptor || fstat(entry.descriptor.get(), &entry.status) != 0)
     return fail_errno("the destination cannot reach {}", path);
-  FERRY_TRY(check_descriptors_left(entry.descriptor.get(), path));
-  return entry;
+  // The host needs some for the ranks that it has. The kernel gives out the lowest free number.
+  const long limit = sysconf(_SC_OPEN_MAX);
+  if (entry.descriptor.get() <= limit - limit / 8) return entry;
+  return fail(
+      "each arriving file, such as {}, takes a descriptor, and the destination has only {}; "
+      "raise `ulimit -Hn` there, or remove files",
+      path, limit);
 }
 
 Fd open_name(const Directory& directory, const std::string& name, int flags) {
@@ -37,16 +42,6 @@ std::string read_link(const DirectoryEntry& link) {
   const ssize_t size = readlinkat(link.descriptor.get(), "", target.data(), target.size());
   target.resize(std::max<ssize_t>(size, 0));
   return target;
-}
-
-// The kernel gives out the lowest free number.
-Result<> check_descriptors_left(int newest, const std::string& path) {
-  const long limit = sysconf(_SC_OPEN_MAX);
-  if (newest <= limit - limit / 8) return {};
-  return fail(
-      "each arriving file, such as {}, takes a descriptor, and the destination has only {}; "
-      "raise `ulimit -Hn` there, or remove files",
-      path, limit);
 }
 
 std::string parent_of(const std::string& path) {

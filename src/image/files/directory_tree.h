@@ -42,10 +42,6 @@ Result<DirectoryEntry> open_entry(const Directory& directory, const std::string&
 // Empty if the entry is not a symbolic link.
 std::string read_link(const DirectoryEntry& link);
 
-// An error if the host has few descriptors left. It needs those for the ranks that it already
-// hosts.
-Result<> check_descriptors_left(int newest, const std::string& path);
-
 std::string parent_of(const std::string& path);
 std::string base_name(const std::string& path);
 

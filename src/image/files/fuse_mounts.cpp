@@ -31,14 +31,6 @@ void visit_present_uses(int pid, const auto& add) {
   for (const auto& [path, executed] : is_executed) add(std::string(path), !executed);
 }
 
-void visit_noted_uses(int pid, const auto& add) {
-  for (const auto& note : list_notes(pid).value_or(std::vector<std::filesystem::path>())) {
-    const bool has_written = note.native().ends_with(first_write_note_suffix);
-    if (has_written || note.native().ends_with(served_note_suffix))
-      add(read_link(note).value_or(""), has_written);
-  }
-}
-
 }  // namespace
 
 // In a container, lxcfs serves some of the kernel's own files.
@@ -56,7 +48,8 @@ std::vector<FuseUse> list_fuse_uses(int pid, const std::optional<MountPoints>& u
   };
   // The keeper comes first, and does not move.
   for (const int each : with_descendants(pid) | std::views::drop(1)) visit_present_uses(each, add);
-  visit_noted_uses(pid, add);
+  for (const std::string& path : noted_paths(pid, {first_write_note_suffix})) add(path, true);
+  for (const std::string& path : noted_paths(pid, {served_note_suffix})) add(path, false);
   for (const Mount& mount : mounts) {
     if (unused && std::ranges::count(*unused, mount.point) == 0) add(mount.point, false);
   }

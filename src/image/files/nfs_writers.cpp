@@ -160,12 +160,7 @@ bool has_overflowed(int pid) {
 }  // namespace
 
 std::set<std::string> noted_network_paths(int pid) {
-  std::set<std::string> paths;
-  for (const auto& note : list_notes(pid).value_or(std::vector<std::filesystem::path>())) {
-    if (!is_network_note(note.native())) continue;
-    if (const Result<std::string> path = read_link(note)) paths.insert(*path);
-  }
-  return paths;
+  return noted_paths(pid, {updated_file_notes.suffix, new_file_notes.suffix});
 }
 
 const std::multimap<std::string, int>& NfsWriters::pids_by_path() {

@@ -21,4 +21,13 @@ Result<std::vector<std::filesystem::path>> list_notes(int pid) {
   return fail("cannot list ferry's notes of it: {}", error.message());
 }
 
+std::set<std::string> noted_paths(int pid, std::initializer_list<std::string_view> suffixes) {
+  std::set<std::string> paths;
+  for (const auto& note : list_notes(pid).value_or(std::vector<std::filesystem::path>())) {
+    if (std::ranges::count(suffixes, note.extension().native()) == 0) continue;
+    if (const Result<std::string> path = read_link(note)) paths.insert(*path);
+  }
+  return paths;
+}
+
 }  // namespace ferry::image

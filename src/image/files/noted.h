@@ -2,6 +2,7 @@
 #pragma once
 
 #include <filesystem>
+#include <set>
 #include <vector>
 
 #include "base/result.h"
@@ -10,5 +11,8 @@ namespace ferry::image {
 
 // An error if the process has had no room for a note.
 Result<std::vector<std::filesystem::path>> list_notes(int pid);
+
+// The paths in the notes of those kinds.
+std::set<std::string> noted_paths(int pid, std::initializer_list<std::string_view> suffixes);
 
 }  // namespace ferry::image

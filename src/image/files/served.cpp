@@ -7,8 +7,6 @@
 #include "base/timeouts/image.h"
 #include "image/files/file_decision.h"
 #include "image/files/file_id.h"
-#include "image/files/noted.h"
-#include "image/files/notes.h"
 #include "image/proc.h"
 #include "image/threads/clocks.h"
 
@@ -76,15 +74,6 @@ bool is_busy(const ServedFile& served) {
 }
 
 }  // namespace
-
-std::set<std::string> noted_served_paths(int pid) {
-  std::set<std::string> paths;
-  for (const auto& note : list_notes(pid).value_or(std::vector<std::filesystem::path>())) {
-    if (note.extension() != served_note_suffix) continue;
-    if (const Result<std::string> path = read_link(note)) paths.insert(*path);
-  }
-  return paths;
-}
 
 ServedFile describe_served(int pid, const std::string& path, Duration oldest) {
   ServedFile served{path, nearest_directory(pid, path)};

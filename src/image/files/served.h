@@ -20,9 +20,6 @@ struct ServedFile {
   std::vector<ChangeTime> others;  // of the file, and of quiet files near a busy directory
 };
 
-// One for each such file system that the process has opened a file on.
-std::set<std::string> noted_served_paths(int pid);
-
 // For another host, to tell whether it sees the same. No quiet file that it chooses is older than
 // `oldest`.
 ServedFile describe_served(int pid, const std::string& path, Duration oldest = {});

@@ -60,10 +60,6 @@ void SpaceNeeds::add(DirectoryPtr directory, Usage usage) {
   items_.push_back({std::move(directory), usage});
 }
 
-Result<std::uint64_t> SpaceNeeds::check() const {
-  return check({});
-}
-
 Result<std::uint64_t> SpaceNeeds::check(const std::map<dev_t, Usage>& promised) const {
   std::map<dev_t, Item> sums;
   for (const Item& item : items_) {

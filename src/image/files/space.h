@@ -20,7 +20,7 @@ class SpaceNeeds {
   void add(DirectoryPtr directory, Usage usage);
 
   // An error if a file system lacks the room. Returns the bytes that would be in memory.
-  Result<std::uint64_t> check() const;
+  Result<std::uint64_t> check(const std::map<dev_t, Usage>& promised = {}) const;
 
   // As check(), but counts what earlier bookings have been promised.
   Result<SpaceBooking> book() const;
@@ -30,7 +30,6 @@ class SpaceNeeds {
     DirectoryPtr directory;
     Usage usage;
   };
-  Result<std::uint64_t> check(const std::map<dev_t, Usage>& promised) const;
 
   std::vector<Item> items_;
   std::uint64_t memory_bytes_ = 0;

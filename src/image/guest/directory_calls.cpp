@@ -30,14 +30,14 @@ bool is_in_store(std::string_view path) {
 }
 
 template <class Entry>
-Entry* translated(int directory, const char* name, Entry* entry) {
+Entry* translated(int directory, Entry* entry) {
   if (entry == nullptr) return entry;
   const KeptErrno kept;
   const std::uint64_t real_inode = entry->d_ino;
   for (std::uint64_t moves = 0; moves != move_count();) {
     moves = move_count();
     struct statx status{};
-    syscall(SYS_statx, directory, name, AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &status);
+    syscall(SYS_statx, directory, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &status);
     entry->d_ino = to_virtual({id_of(status).device, real_inode}).inode;
   }
   return entry;
@@ -48,7 +48,7 @@ dirent64* read_entry(DIR* listing) {
   static_assert(sizeof(dirent) == sizeof(dirent64));
   dirent64* entry = FERRY_NEXT(readdir64)(listing);
   while (is_store(entry)) entry = FERRY_NEXT(readdir64)(listing);
-  return entry != nullptr ? translated(dirfd(listing), "", entry) : nullptr;
+  return entry != nullptr ? translated(dirfd(listing), entry) : nullptr;
 }
 
 dirent64* next_entry(DIR* listing) {
@@ -113,7 +113,7 @@ Entry* with_virtual_id(int options, Entry* entry) {
     int error = FERRY_NEXT(readdir##size##_r)(listing, room, entry);                              \
     while (error == 0 && is_store(*entry))                                                        \
       error = FERRY_NEXT(readdir##size##_r)(listing, room, entry);                                \
-    if (error == 0) translated(dirfd(listing), "", *entry);                                       \
+    if (error == 0) translated(dirfd(listing), *entry);                                           \
     return error;                                                                                 \
   }                                                                                               \
   FTS##size* fts##size##_open(char* const* roots, int options,                                    \
@@ -168,7 +168,7 @@ ssize_t getdents64(int directory, void* buffer, size_t capacity) noexcept {
       size -= bytes;
       std::memmove(entry, reinterpret_cast<char*>(entry) + bytes, size - offset);
     } else {
-      translated(directory, "", entry);
+      translated(directory, entry);
       offset += bytes;
     }
   }

@@ -31,11 +31,7 @@ void note_opened(int descriptor, int flags) {
   drop_outdated_pages(descriptor);
   note_use(descriptor);
   if (in_mpi_file_open) note_mpi_file(descriptor);
-  if ((flags & (O_ACCMODE | O_TRUNC | O_APPEND | O_EXCL)) == O_RDWR) {
-    note_open_for_update(descriptor);
-  } else if ((flags & O_ACCMODE) != O_RDONLY) {
-    note_open_for_write(descriptor, (flags & O_APPEND) != 0);
-  }
+  if ((flags & O_ACCMODE) != O_RDONLY) note_open_for_write(descriptor, flags);
 }
 
 // A move before the mark takes the file for one that can be named, so the open is made again.
@@ -64,7 +60,7 @@ int naming(int directory, const char* name, int flags, Link link) {
   const int result = link();
   if (result != 0 || !is_nameless || !look()) return result;  // a move changes the numbers
   const KeptErrno kept;
-  for_each_descriptor_of(status, [](int descriptor) { mark_tmpfile(descriptor, true); });
+  for_each_descriptor_of(id_of(status), [](int descriptor) { mark_tmpfile(descriptor, true); });
   return result;
 }
 

@@ -8,8 +8,8 @@
 
 #include "base/kernel_time.h"
 #include "image/files/revalidate.h"
+#include "image/guest/descriptors_of_file.h"
 #include "image/guest/kept_errno.h"
-#include "image/guest/open_descriptors.h"
 #include "image/guest/path_buffer.h"
 #include "image/guest/state.h"
 
@@ -55,27 +55,11 @@ FileId pages_of(const struct statx& status) {
   return {hash_of(id_of(status)), 0};
 }
 
-// -1 if the process does not have the file open.
-int find_descriptor(FileId id) {
-  int found = -1;
-  for_each_descriptor([&](int descriptor) {
-    struct statx status{};
-    if (is_cached_file(descriptor, "", status) && id_of(status) == id &&
-        (syscall(SYS_fcntl, descriptor, F_GETFL) & O_PATH) == 0)
-      found = descriptor;
-  });
-  return found;
-}
-
 }  // namespace
 
-bool cache_may_be_outdated() {
-  if (move_count() == 0) return false;
-  return read_clock(CLOCK_MONOTONIC) < guest_state()->ids.header.revalidate_until;
-}
-
 void revalidate_if_needed(int directory, const char* name) {
-  if (cache_may_be_outdated()) revalidate(directory, name);
+  if (move_count() != 0 && read_clock(CLOCK_MONOTONIC) < guest_state()->ids.header.revalidate_until)
+    revalidate(directory, name);
 }
 
 // An NFS client keeps outdated pages if any process on its host has the file open for writing, and
@@ -103,8 +87,9 @@ void refresh_program(const char* name) {
       Revalidated().contains(pages_of(status)))
     return;
   // To close another descriptor of the file would end the process's POSIX locks on it.
-  if (const int known = find_descriptor(id_of(status)); known >= 0)
-    return drop_outdated_pages(known);
+  int known = -1;
+  for_each_descriptor_of(id_of(status), [&](int descriptor) { known = descriptor; });
+  if (known >= 0) return drop_outdated_pages(known);
   const long file = syscall(SYS_openat, AT_FDCWD, name, O_RDONLY | O_NONBLOCK | O_CLOEXEC);
   if (file < 0) return;
   drop_outdated_pages(static_cast<int>(file));

@@ -34,25 +34,16 @@ void note_use(int descriptor) {
     write_note(ShortPath().append("{}/{:x}{}", notes_directory, device, served_note_suffix), path);
 }
 
-void note_open_for_write(int descriptor, bool appends) {
+void note_open_for_write(int descriptor, int flags) {
   const KeptErrno kept;
   Path path;
   struct stat status{};
   if (!find_on_network(descriptor, path, status)) return;
   refresh_status(descriptor, status);
   note_file_system(path, status.st_dev);
-  if (!in_mpi_file_open) note_network_write(path, status.st_size == 0 && !appends);
-}
-
-void note_open_for_update(int descriptor) {
-  const KeptErrno kept;
-  Path path;
-  struct stat status{};
-  if (!find_on_network(descriptor, path, status)) return;
-  refresh_status(descriptor, status);
-  note_file_system(path, status.st_dev);
-  if (!in_mpi_file_open && !watch_for_change(descriptor, status))
-    note_network_write(path, status.st_size == 0);
+  const bool only_allows = (flags & (O_ACCMODE | O_TRUNC | O_APPEND | O_EXCL)) == O_RDWR;
+  if (!in_mpi_file_open && !(only_allows && watch_for_change(descriptor, status)))
+    note_network_write(path, status.st_size == 0 && (flags & O_APPEND) == 0);
 }
 
 void note_close(int descriptor, bool has_buffered_output) {

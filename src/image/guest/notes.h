@@ -8,8 +8,7 @@ namespace ferry::image {
 
 // These leave no note for a file on the host's own disks.
 void note_use(int descriptor);  // after any open
-void note_open_for_write(int descriptor, bool appends);
-void note_open_for_update(int descriptor);  // it allows writing, but changes nothing itself
+void note_open_for_write(int descriptor, int flags);
 
 // Before the descriptor is closed.
 void note_close(int descriptor, bool has_buffered_output);

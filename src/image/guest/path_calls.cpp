@@ -57,6 +57,10 @@ extern "C" {
 using Name = const char*;
 
 // clang-format off
+FERRY_PATH_CALL(int, access, (Name name, int mode) noexcept, name, mode)
+FERRY_PATH_CALL(int, eaccess, (Name name, int mode) noexcept, name, mode)
+FERRY_PATH_CALL(int, euidaccess, (Name name, int mode) noexcept, name, mode)
+FERRY_PATH_CALL_AT(int, faccessat, (int directory, Name name, int mode, int flags) noexcept, mode, flags)
 FERRY_PATH_CALL(int, chdir, (Name name) noexcept, name)
 FERRY_PATH_CALL(int, mknod, (Name name, mode_t mode, dev_t device) noexcept, name, mode, device)
 FERRY_PATH_CALL(char*, canonicalize_file_name, (Name name) noexcept, name)

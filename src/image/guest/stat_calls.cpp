@@ -1,5 +1,5 @@
 // Preloaded into the program: the C library's stat functions, with virtual device and inode
-// numbers, and its access functions.
+// numbers.
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -90,12 +90,6 @@ int translated(const Location& location, Status* status, Ask ask) {
   }
 }
 
-template <class Ask>
-int accessing(int directory, const char* name, Ask ask) {
-  const FreshPath fresh(directory, name);
-  return ask();
-}
-
 }  // namespace
 
 // Programs built before glibc 2.33 call the __xstat variants, whose first argument is always the
@@ -137,23 +131,6 @@ extern "C" {
 
 FERRY_STAT_CALLS()
 FERRY_STAT_CALLS(64)
-
-int access(const char* name, int mode) noexcept {
-  return accessing(AT_FDCWD, name, [&] { return FERRY_NEXT(access)(name, mode); });
-}
-
-int eaccess(const char* name, int mode) noexcept {
-  return accessing(AT_FDCWD, name, [&] { return FERRY_NEXT(eaccess)(name, mode); });
-}
-
-int euidaccess(const char* name, int mode) noexcept {
-  return eaccess(name, mode);
-}
-
-int faccessat(int directory, const char* name, int mode, int flags) noexcept {
-  return accessing(directory, name,
-                   [&] { return FERRY_NEXT(faccessat)(directory, name, mode, flags); });
-}
 
 int statx(int directory, const char* name, int flags, unsigned mask,
           struct statx* status) noexcept {

@@ -29,9 +29,6 @@ struct Location {
 // Records a file, so that the next move keeps its id.
 void record_seen(FileId virtual_id, mode_t mode, const Location& location);
 
-// Whether this host may still have cached what is older than the process's arrival.
-bool cache_may_be_outdated();
-
 // Drops the outdated names and attributes that this host may have cached for the path.
 void revalidate_if_needed(int directory, const char* name);
 

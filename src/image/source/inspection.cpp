@@ -11,6 +11,7 @@
 #include "image/files/nameless_sharing.h"
 #include "image/files/names.h"
 #include "image/files/noted.h"
+#include "image/files/notes.h"
 #include "image/lent_memfd.h"
 #include "image/memory/guards.h"
 #include "image/proc.h"
@@ -158,7 +159,7 @@ class TreeInspector {
     list.held_directories = table.directories();
     if (!frozen_) forget_removed(pid_, list.held_directories);
     list.owners = owners_of(pid_, list);
-    std::set<std::string> served = noted_served_paths(pid_);
+    std::set<std::string> served = noted_paths(pid_, {served_note_suffix});
     for (const HeldDirectory& held : list.held_directories) {
       if (held.working && held.file.networked) served.insert(held.file.path);
     }

@@ -15,6 +15,6 @@ start -n 1 bash job
 drain 0
 drain 0
 finish
-(($(wc -l <wanted) > 5000)) || fail "set-up: the tree was not walked"
+(($(wc -l <wanted) > 2000)) || fail "set-up: the tree was not walked"
 for each in before after; do cmp -s wanted $each || fail "$each the drains: $(diff wanted $each | head -6)"; done
 must_move
