@@ -45,7 +45,7 @@ So a collision is not prevented in every case, but the job does not end with 0 a
 The keeper cannot tell afterwards whether a thread or a process took a pid. Threads were free to run beyond the range, which would now have stopped the job. So `pthread_create` asks too.
 On a busy machine, to start and join a thread took 22 to 37 µs before, and 28 to 108 µs with that, in three runs each.
 
-A rank with more live threads than its range has pids must give them ids beyond it, and is not stopped for that. A child that it starts just then gets such a pid as well, unnoticed.
+A rank with more live threads than its range has pids must give them ids beyond it, and is not stopped for that. A child that it starts just then gets such a pid as well, which [stops the job](rare-wrong-results.md#pids).
 That needs a `pid_max` of 32,768, and over 200 threads in one of 128 ranks.
 
 ## Moves

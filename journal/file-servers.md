@@ -15,7 +15,7 @@ They still missed raw calls and locks that were free just then, and they refused
 | Refuse for every writable FUSE mount that the user can reach | Exact, but a desktop's gvfs or an unused sshfs would bar every job |
 | **Refuse for the mounts that the rank works in, has open or mapped, or has opened a file on** | Kept, as `--accept fuse`. The three mechanisms are deleted |
 
-So a mount that only raw calls have used, and on which nothing is open at the move, does not count. Neither does a read-only one.
+A read-only mount does not count. Raw calls were missed at first; now [the kernel tells of them](rare-wrong-results.md#fuse).
 
 A wrong guess was that stand-in nodes, which share one mount, have nothing to lose. They keep its caches. But the new process opens each file anew, which drops a lock at the
 server, and `process/fuse-close-in-the-gap` runs on stand-in nodes. So there the refusal holds for a rank that has a file open on the mount, or has written one.

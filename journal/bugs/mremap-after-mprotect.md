@@ -8,8 +8,8 @@ At the source, dirty tracking marked only the writable parts.
 **Fix.** `memory/joinable.h` finds the neighbours that may have been one mapping. The destination maps them as one, writes to it, and then gives each part its advice and protection.
 The tracker registers a mapping together with all that adjoins it.
 
-Of the parts that [a probe](mremap-over-strangers.md) shows to join, the destination keeps only those that it had made from one mapping in the pre-copy. The others are sent again.
-That rule was not extended to parts that differ in their advice: an array that fills the gap between two others could then cost their pre-copy. If such a mapping took the place of several during the pre-copy, a later `mremap` of the whole can fail with `EFAULT`.
+Of the parts that may join, the destination keeps only those that it had made from one mapping in the pre-copy. The others are sent again.
+At first that held only for parts that [a probe](mremap-over-strangers.md) shows to join, and [not for those that differ in their advice](../rare-wrong-results.md#mremap).
 
 **Cost.** A few more system calls for each such mapping; not measured.
 

@@ -8,7 +8,7 @@
 is a warning. The reserved extents follow a file's contents, also those beyond its end. They come from `FIEMAP`, and on tmpfs from `cachestat`.
 
 Where neither answers, as on tmpfs before Linux 6.5, a file that has more blocks than data is reserved whole. That can take more room than at the source, and so refuse a move.
-Space beyond the end counts there only as far as the file has more blocks than length. `mincore` and `SEEK_DATA` both pass over a reserved page.
+Space that may lie beyond the end [refuses the move there](../rare-wrong-results.md#reserved-space). `mincore` and `SEEK_DATA` both pass over a reserved page.
 
 **Cost.** An `open` and an `ioctl` more for each local file at each inspection. The image and the stream of contents have changed.
 

@@ -9,6 +9,7 @@
 **Cost.** A walk that a coroutine abandons, or leaves by `longjmp`, counts for good, so that rank's moves are refused by name.
 
 **Test.** `process/walk-in-abandoned-coroutine`.
-`process/move-after-abandoned-walk` is expected to fail.
+
+**Ended.** The library [has its own `nftw`](../rare-wrong-results.md#listings), which needs no hook and bars no move: `process/move-after-abandoned-walk`.
 
 **Found by.** A tester of recent fixes.
