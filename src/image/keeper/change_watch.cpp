@@ -70,7 +70,7 @@ bool ChangeWatch::watch(const std::string& point) {
 
 void ChangeWatch::report_to(Fd records) {
   records_ = std::move(records);
-  for (const std::string& point : unwatched_) append(ChangeRecord::unwatched, point);
+  for (const std::string& point : unwatched_) append(local::ChangeRecord::unwatched, point);
 }
 
 // Only those that wait now are read, since others may add more without end. The kernel counts them
@@ -103,7 +103,7 @@ void ChangeWatch::record(const fanotify_event_info_fid& event) {
       if (directory && !directory->empty()) record(*directory, name);
       ++each;
     } else {
-      append(ChangeRecord::unwatched, point);
+      append(local::ChangeRecord::unwatched, point);
       each = points_.erase(each);
     }
   }
@@ -111,17 +111,17 @@ void ChangeWatch::record(const fanotify_event_info_fid& event) {
 
 void ChangeWatch::record(const std::string& directory, const std::string& name) {
   std::string path = local::joined(directory, name);
-  if (is_in_cache(path)) return;
+  if (local::is_in_cache(path)) return;
   for (std::string above = path;; above = local::directory_of(above)) {
     if (recorded_.contains(above)) return;
     if (above == local::directory_of(above)) break;
   }
   if (++names_recorded_[directory] > names_of_a_directory_max) path = directory;
   recorded_.insert(path);
-  append(ChangeRecord::changed, path);
+  append(local::ChangeRecord::changed, path);
 }
 
-void ChangeWatch::append(ChangeRecord kind, const std::string& path) const {
+void ChangeWatch::append(local::ChangeRecord kind, const std::string& path) const {
   std::ignore = write_all(records_.get(), as_bytes(static_cast<char>(kind) + path + '\0'));
 }
 

@@ -7,7 +7,7 @@
 #include <vector>
 
 #include "base/fd.h"
-#include "image/keeper/change_records.h"
+#include "image/local/change_records.h"
 
 struct fanotify_event_info_fid;
 
@@ -33,7 +33,7 @@ class ChangeWatch {
   bool watch(const std::string& point);
   void record(const fanotify_event_info_fid& event);
   void record(const std::string& directory, const std::string& name);
-  void append(ChangeRecord kind, const std::string& path) const;
+  void append(local::ChangeRecord kind, const std::string& path) const;
 
   Fd events_;
   Fd records_;

@@ -5,7 +5,7 @@
 #include <unistd.h>
 
 #include "base/hang_watch.h"
-#include "image/keeper/change_records.h"
+#include "image/local/change_records.h"
 #include "image/local/events.h"
 #include "image/local/paths.h"
 #include "image/local/system_changes.h"
@@ -80,7 +80,7 @@ Result<> OutsideRoots::scan_entries(const std::string& directory, bool descends)
   for (const Name& name : names.value_or(std::vector<Name>())) {
     const std::string path = joined(directory, name.text);
     if (points_.contains(path) || settled_.contains(path) || is_own_name(name.text) ||
-        keeper::is_in_cache(path))
+        is_in_cache(path))
       continue;
     const Status status = status_at(opened.get(), name.text).value_or(Status());
     if (S_ISREG(status.mode) || S_ISLNK(status.mode)) FERRY_TRY(check_time(path, status));
@@ -105,7 +105,7 @@ Result<> OutsideRoots::scan_again() {
 // Python's making of a cache sets the time of its directory, within a tick of the cache's birth.
 Result<> OutsideRoots::check_time(const std::string& path, const Status& status) const {
   if (status.times.changed < since_) return {};
-  const std::optional<Status> cache = status_at(AT_FDCWD, joined(path, keeper::python_cache));
+  const std::optional<Status> cache = status_at(AT_FDCWD, joined(path, python_cache));
   if (cache && cache->times.born >= since_ && cache->times.changed >= status.times.changed)
     return {};
   return refuse_changed_outside(path, scope_.accepted);

@@ -9,7 +9,7 @@
 
 #include "base/packet.h"
 #include "image/files/file.h"
-#include "image/keeper/change_records.h"
+#include "image/local/change_records.h"
 
 namespace ferry::image::local {
 
@@ -39,7 +39,7 @@ Result<SystemChanges::Report> SystemChanges::collect() {
   std::istringstream records(FERRY_TRY(read_file(path_to(records_.get()))));
   Report report{.has_keepers = true};
   for (std::string record; std::getline(records, record, '\0') && !records.eof();) {
-    const bool is_change = keeper::ChangeRecord{record[0]} == keeper::ChangeRecord::changed;
+    const bool is_change = ChangeRecord{record[0]} == ChangeRecord::changed;
     (is_change ? report.changed : report.unwatched).insert(record.substr(1));
   }
   return report;

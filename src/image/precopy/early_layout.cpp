@@ -95,7 +95,8 @@ Ranges still_mapped(const Layout& early, const Layout& layout) {
   for (const Mapping& mapping : layout.mappings) {
     const auto chain = std::ranges::upper_bound(chains, mapping.range.start, {}, &Range::end);
     const bool is_in_chain = chain != chains.end() && chain->contains(mapping.range.start);
-    const Survivor next{mapping.range, is_plain(mapping) ? largest_part_in(early, mapping) : Range(),
+    const Survivor next{mapping.range,
+                        is_plain(mapping) ? largest_part_in(early, mapping) : Range(),
                         is_in_chain ? *chain : mapping.range, !mapping.advice.empty()};
     const auto conflicts = [&] {
       return !survivors.empty() && (would_split(survivors.back(), next) ||

@@ -4,7 +4,7 @@
 
 #include <string>
 
-namespace ferry::image::keeper {
+namespace ferry::image::local {
 
 enum class ChangeRecord : char {
   changed = 'c',    // the rank has changed this file, or something below this directory
@@ -20,4 +20,4 @@ inline bool is_in_cache(const std::string& path) {
          whole.find('/' + std::string(python_cache) + '/') != whole.npos;
 }
 
-}  // namespace ferry::image::keeper
+}  // namespace ferry::image::local
