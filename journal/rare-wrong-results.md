@@ -46,6 +46,7 @@ To abort for any lost name would have barred drains beside a busy `/tmp`.
 
 The rule that kept parts need one ancestry now holds for all parts that may join. The guess was that this would do, but the case still failed: a new part got its advice as it was mapped, and so the next one could not join it.
 Now all are mapped first. A kept part that has advice can pass on no ancestry, so it is sent again if new parts adjoin no other.
+With `MADV_HUGEPAGE` that cost a NumPy program 40% of what its twin had predicted (15 MB were left of 25), so that advice is exempt.
 
 An array that fills the gap between two others during the pre-copy can therefore cost their pre-copy, as it already did for arrays without advice. That cost was not measured.
 
@@ -75,4 +76,5 @@ excuse nothing any more. The job stops with 125, which is no fix.
 | A static program sees other groups as 65534 | Without privilege a user namespace maps one group. To stop at each `exec` of a static program would end the jobs of nearly all users who have one, although few such programs ask about groups |
 | Root's `truncate` on a path, or a new time of modification alone | Only `FAN_MODIFY` on the whole file system reports them, which made every write on that disk 30 times slower with 32 ranks |
 | Root's change on a newer mount; a removal beside Python's new cache on an overlay | To walk every newer mount would refuse for the `/run/user` of the login that orders the drain. A directory has one time of change for both causes |
+| `mremap` fails after a new part has joined one with `MADV_HUGEPAGE` | See [above](#mremap). The destination could move the kept part aside while it maps the new one. That was not built |
 | `mremap` succeeds where it would have failed | An undisturbed run can show that too. Three adjacent mappings grew as one if the outer two were first touched after the middle one was made, and failed if before, so two threads' timing decides. It loses no data |

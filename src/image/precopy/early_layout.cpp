@@ -30,6 +30,11 @@ Range largest_part_in(const Layout& early, const Mapping& mapping) {
   return largest;
 }
 
+// NumPy asks for huge pages for each array, and to send those again would undo most pre-copies.
+bool has_rare_advice(const Mapping& mapping) {
+  return std::ranges::any_of(mapping.advice, [](int advice) { return advice != MADV_HUGEPAGE; });
+}
+
 struct Survivor {
   Range whole;
   Range kept;
@@ -97,7 +102,7 @@ Ranges still_mapped(const Layout& early, const Layout& layout) {
     const bool is_in_chain = chain != chains.end() && chain->contains(mapping.range.start);
     const Survivor next{mapping.range,
                         is_plain(mapping) ? largest_part_in(early, mapping) : Range(),
-                        is_in_chain ? *chain : mapping.range, !mapping.advice.empty()};
+                        is_in_chain ? *chain : mapping.range, has_rare_advice(mapping)};
     const auto conflicts = [&] {
       return !survivors.empty() && (would_split(survivors.back(), next) ||
                                     would_stay_apart(survivors.back(), next, ancestries));
