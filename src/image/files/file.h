@@ -114,11 +114,6 @@ bool is_on_fuse(const std::string& path);
 // changed.
 std::string path_to(int descriptor);
 
-// Whether a look at a path that has failed with this error shows that nothing is there.
-inline bool means_removed(int error_number) {
-  return error_number == ENOENT || error_number == ENOTDIR;
-}
-
 template <class T>
 bool is_missing(const Result<T>& result) {
   return !result && result.error().error_number == ENOENT;

@@ -47,7 +47,7 @@ FileKind FileTable::kind_at(const std::string& path) const {
 // for one that was.
 bool FileTable::look_at(const std::string& path, struct stat& status) {
   if (stat(seen_by(pid_, path).c_str(), &status) == 0) return true;
-  if (!means_removed(errno) && errno != ESTALE && errno != EACCES && all_readable_)
+  if (errno != ENOENT && errno != ENOTDIR && errno != ESTALE && errno != EACCES && all_readable_)
     all_readable_ = fail_errno("cannot read {}, which it has used", path);
   return false;
 }

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include <algorithm>
+#include <filesystem>
 
 #include "base/timeouts/image.h"
 #include "image/files/file_decision.h"

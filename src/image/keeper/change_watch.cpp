@@ -1,7 +1,6 @@
 #include "image/keeper/change_watch.h"
 
 #include <fcntl.h>
-#include <sys/fanotify.h>
 #include <sys/ioctl.h>
 #include <sys/vfs.h>
 #include <unistd.h>

@@ -2,14 +2,14 @@
 // process by its pid in the reader's namespace, so the keeper reads 0 for all but the rank's.
 #pragma once
 
+#include <sys/fanotify.h>
+
 #include <map>
 #include <set>
 #include <vector>
 
 #include "base/fd.h"
 #include "image/local/change_records.h"
-
-struct fanotify_event_info_fid;
 
 namespace ferry::image::keeper {
 
