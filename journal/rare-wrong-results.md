@@ -22,6 +22,7 @@ Only a mark on a whole file system reports names, so each rank's group hears of 
 | 0 | 8.9 µs | 0.52 µs |
 | 4 | 16 µs | 0.62 µs |
 | 32 | 86 µs | 0.66 µs |
+| 120 | 301 µs | 0.55 µs |
 | 32, with `FAN_MODIFY` | 88 µs | 20 µs |
 
 So contents are watched by `FAN_CLOSE_WRITE` on the rank's own mount, and not by `FAN_MODIFY`. Only jobs of root's with several hosts pay, and only on the file systems that hold the system's directories.

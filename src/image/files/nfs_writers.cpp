@@ -108,19 +108,6 @@ void take_conflicts(std::map<Inode, NfsWrite>& ours, const std::map<Inode, NfsWr
   }
 }
 
-// This process and its ranks'. It may have inherited other children, in its own pid namespace.
-std::set<int> hosted_processes() {
-  const auto namespace_of = [](int pid) {
-    return read_link(proc_path(pid, "ns/pid")).value_or("");
-  };
-  const std::string own = namespace_of(getpid());
-  std::set<int> hosted{getpid()};
-  for (const int pid : with_descendants(getpid())) {
-    if (namespace_of(pid) != own) hosted.insert(pid);
-  }
-  return hosted;
-}
-
 // Asks no server.
 std::optional<Inode> cached_inode_at(const std::string& link) {
   struct statx status{};
@@ -164,27 +151,32 @@ std::set<std::string> noted_network_paths(int pid) {
 }
 
 const std::multimap<std::string, int>& NfsWriters::pids_by_path() {
-  if (pids_by_path_) return *pids_by_path_;
-  auto& found = pids_by_path_.emplace();
-  for (const int pid : neighbours_.pids) {
-    for (const std::string& path : noted_network_paths(pid)) found.emplace(path, pid);
-    for (const int each : with_descendants(pid)) {
-      for (const auto& [path, link] : open_for_writing(each)) found.emplace(path, pid);
+  return pids_by_path_.get([this] {
+    std::multimap<std::string, int> found;
+    for (const int pid : neighbours_.pids) {
+      for (const std::string& path : noted_network_paths(pid)) found.emplace(path, pid);
+      for (const int each : with_descendants(pid)) {
+        for (const auto& [path, link] : open_for_writing(each)) found.emplace(path, pid);
+      }
     }
-  }
-  return found;
+    return found;
+  });
 }
 
-const std::vector<NfsWriters::OutsiderWrite>& NfsWriters::outsider_writes() {
-  if (outsider_writes_) return *outsider_writes_;
-  auto& found = outsider_writes_.emplace();
-  if (!neighbours_.includes_outsiders) return found;
-  const std::set<int> hosted = hosted_processes();
-  for (const int pid : list_proc(getpid(), "..").value_or(std::vector<int>())) {
-    if (hosted.contains(pid)) continue;
-    for (const auto& [path, link] : open_for_writing(pid)) found.push_back({pid, path, link});
-  }
-  return found;
+const std::multimap<std::uint64_t, int>& NfsWriters::pids_by_open_inode() {
+  return pids_by_open_inode_.get([this] {
+    std::multimap<std::uint64_t, int> found;
+    for (const int pid : neighbours_.pids) {
+      const NfsWrites open(pid, NfsAttributes::cached);
+      for (const auto& [inode, write] : open.files) found.emplace(inode.second, pid);
+    }
+    return found;
+  });
+}
+
+const std::vector<OutsiderWrite>& NfsWriters::outsider_writes() {
+  static const std::vector<OutsiderWrite> none;
+  return neighbours_.includes_outsiders ? outsiders_.get(list_outsider_writes) : none;
 }
 
 // A closed file is looked up only if another process writes the same path.
@@ -213,9 +205,14 @@ std::vector<SharedWrite> NfsWriters::unlocked_shared_files(int pid, Duration sta
     if (inode && ours.files.contains(*inode))
       paths.push_back({ours.files.extract(*inode).mapped().path, outsider});
   }
-  for (const int neighbour : neighbours_.pids) {
+  std::set<int> writers;
+  for (const auto& [inode, write] : ours.files) {
+    for (const int each : writers_of(write.path)) writers.insert(each);
+    for (auto [each, end] = pids_by_open_inode().equal_range(inode.second); each != end; ++each)
+      writers.insert(each->second);
+  }
+  for (const int neighbour : writers | std::views::filter(is_other)) {
     if (ours.files.empty()) break;
-    if (!is_other(neighbour)) continue;
     NfsWrites theirs(neighbour, NfsAttributes::cached);
     for (const auto& [inode, write] : ours.files) {
       if (std::ranges::count(writers_of(write.path), neighbour) > 0) theirs.add_noted(write.path);
@@ -225,13 +222,18 @@ std::vector<SharedWrite> NfsWriters::unlocked_shared_files(int pid, Duration sta
   return paths;
 }
 
-bool NfsWriters::may_have_forgotten(int pid) const {
-  const auto hides_from = [](int one, int other) {
-    return has_overflowed(one) &&
-           (has_overflowed(other) || !read_table(other, updated_file_notes).empty());
+bool NfsWriters::may_have_forgotten(int pid) {
+  const std::vector<int>& overflowed = overflowed_.get([this] {
+    std::vector<int> found = neighbours_.pids;
+    std::erase_if(found, std::not_fn(has_overflowed));
+    return found;
+  });
+  const auto has_updated = [](int one) {
+    return has_overflowed(one) || !read_table(one, updated_file_notes).empty();
   };
-  return std::ranges::any_of(neighbours_.pids, [&](int neighbour) {
-    return neighbour != pid && (hides_from(pid, neighbour) || hides_from(neighbour, pid));
+  const bool is_full = has_overflowed(pid);
+  return std::ranges::any_of(is_full ? neighbours_.pids : overflowed, [&](int neighbour) {
+    return neighbour != pid && has_updated(is_full ? neighbour : pid);
   });
 }
 
