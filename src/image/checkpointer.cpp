@@ -201,8 +201,11 @@ SharedFiles Checkpointer::shared_files(NfsWriters& writers) const {
   const Process::State& process = state_->process;
   SharedFiles files{.unlocked_nfs_writes = writers.unlocked_shared_files(
                         process.kept->keeper_pid(), process.identity->started)};
-  if (!process.accepted.has(Loss::fuse))
-    files.fuse_uses = list_fuse_uses(process.kept->keeper_pid());
+  if (!process.accepted.has(Loss::fuse)) {
+    std::optional<MountPoints> unused;
+    if (state_->image) unused = process.kept->unused_fuse_mounts().value_or(MountPoints());
+    files.fuse_uses = list_fuse_uses(process.kept->keeper_pid(), unused);
+  }
   files.has_forgotten_writes = writers.may_have_forgotten(process.kept->keeper_pid());
   files.nameless =
       state_->image ? nameless_network_files(state_->image->files.files) : state_->nameless;

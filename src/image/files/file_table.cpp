@@ -47,7 +47,7 @@ FileKind FileTable::kind_at(const std::string& path) const {
 // for one that was.
 bool FileTable::look_at(const std::string& path, struct stat& status) {
   if (stat(seen_by(pid_, path).c_str(), &status) == 0) return true;
-  if (!means_removed(errno) && errno != ESTALE && errno != EACCES && all_readable_)
+  if (errno != ENOENT && errno != ENOTDIR && errno != ESTALE && errno != EACCES && all_readable_)
     all_readable_ = fail_errno("cannot read {}, which it has used", path);
   return false;
 }
@@ -275,11 +275,12 @@ Result<> FileTable::sync(WriteErrors& errors, const AcceptedLosses& accepted) co
   return errors.check(files_, accepted);
 }
 
-Result<> FileTable::send(Stream& stream, const std::vector<FileIndex>& wanted) const {
+Result<> FileTable::send(Stream& stream, const std::vector<FileIndex>& wanted,
+                         const AcceptedLosses& accepted) const {
   for (const FileIndex index : wanted) {
     if (index >= files_.size()) return fail("the destination asks for a file that is not listed");
     const Fd source = FERRY_TRY(open_source(index, O_RDONLY));
-    FERRY_TRY(send_contents(stream, source.get(), files_[index]));
+    FERRY_TRY(send_contents(stream, source.get(), files_[index], accepted));
   }
   return {};
 }

@@ -14,12 +14,6 @@
 namespace ferry::image {
 namespace {
 
-// In a container, lxcfs serves some of the kernel's own files.
-bool is_writable_fuse(const Mount& mount) {
-  return is_fuse(mount) && mount.is_writable && !is_at_or_below(mount.point, "/proc") &&
-         !is_at_or_below(mount.point, "/sys");
-}
-
 std::optional<Mount> fuse_mount_at(const std::string& path, const Mounts& mounts) {
   const Mount* const mount = path.starts_with('/') ? mount_at(path, mounts) : nullptr;
   return mount != nullptr && is_writable_fuse(*mount) ? std::optional(*mount) : std::nullopt;
@@ -37,17 +31,15 @@ void visit_present_uses(int pid, const auto& add) {
   for (const auto& [path, executed] : is_executed) add(std::string(path), !executed);
 }
 
-void visit_noted_uses(int pid, const auto& add) {
-  for (const auto& note : list_notes(pid).value_or(std::vector<std::filesystem::path>())) {
-    const bool has_written = note.native().ends_with(first_write_note_suffix);
-    if (has_written || note.native().ends_with(served_note_suffix))
-      add(read_link(note).value_or(""), has_written);
-  }
-}
-
 }  // namespace
 
-std::vector<FuseUse> list_fuse_uses(int pid) {
+// In a container, lxcfs serves some of the kernel's own files.
+bool is_writable_fuse(const Mount& mount) {
+  return is_fuse(mount) && mount.is_writable && !is_at_or_below(mount.point, "/proc") &&
+         !is_at_or_below(mount.point, "/sys");
+}
+
+std::vector<FuseUse> list_fuse_uses(int pid, const std::optional<MountPoints>& unused) {
   const Mounts mounts = read_mounts(pid).value_or(Mounts());
   if (std::ranges::none_of(mounts, is_writable_fuse)) return {};
   std::map<Mount, bool> used;
@@ -56,7 +48,11 @@ std::vector<FuseUse> list_fuse_uses(int pid) {
   };
   // The keeper comes first, and does not move.
   for (const int each : with_descendants(pid) | std::views::drop(1)) visit_present_uses(each, add);
-  visit_noted_uses(pid, add);
+  for (const std::string& path : noted_paths(pid, {first_write_note_suffix})) add(path, true);
+  for (const std::string& path : noted_paths(pid, {served_note_suffix})) add(path, false);
+  for (const Mount& mount : mounts) {
+    if (unused && std::ranges::count(*unused, mount.point) == 0) add(mount.point, false);
+  }
   std::vector<FuseUse> uses;
   uses.reserve(used.size());
   for (const auto& [mount, holds_or_writes] : used) uses.push_back({mount, holds_or_writes});

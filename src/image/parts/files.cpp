@@ -129,10 +129,10 @@ class FilesSource : public SourcePart {
   // After the scratch directory the destination says which files' contents it needs.
   Result<> send(Streams streams) override {
     Stream& stream = *streams.front();
-    FERRY_TRY(
-        send_scratch(stream, rank().process.kept->pid(), rank().process.identity->scratch_path));
+    FERRY_TRY(send_scratch(stream, rank().process.kept->pid(),
+                           rank().process.identity->scratch_path, rank().process.accepted));
     request_ = FERRY_TRY(receive_message<FileRequest>(stream));
-    return rank().files->send(stream, request_.wanted);
+    return rank().files->send(stream, request_.wanted, rank().process.accepted);
   }
 
   Result<> confirm() override { return rank().files->check_unchanged(request_); }
@@ -157,7 +157,7 @@ class FilesSource : public SourcePart {
     list.held_directories = found.table.directories();
     if (!found.is_frozen()) forget_removed(pid, list.held_directories);
     list.owners = owners_of(pid, list);
-    std::set<std::string> served = noted_served_paths(pid);
+    std::set<std::string> served = noted_paths(pid, {served_note_suffix});
     for (const HeldDirectory& held : list.held_directories) {
       if (held.working && held.file.networked) served.insert(held.file.path);
     }

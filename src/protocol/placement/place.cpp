@@ -168,7 +168,8 @@ void Chooser::add(const LeavingGroup& group) {
   const Terms terms{.may_part = request_.may_part,
                     .needs_same_disks = group.leaves_some_behind ||
                                         is_scattered(spec_, ranks, request_.source, nodes_),
-                    .has_store = group.has_store};
+                    .has_store = group.has_store,
+                    .shares_memory = group.shares_memory};
   const bool is_elsewhere = terms.needs_same_disks && !group.leaves_some_behind;
   add(group.ranks, terms, is_elsewhere ? Lack::scattered : Lack::parting);
 }
