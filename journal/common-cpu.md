@@ -79,3 +79,4 @@ So the reserve is 3 KiB, and a program whose libraries need more is started agai
 
 We guessed that the disassembler was the cost, and built the trie first. A whole job with the default kernels then still took 17 s. The bitmap ended that:
 each address that a function with a `CPUID` names adds 4,096 possible targets, nearly all outside the function.
+That job now takes 0.6 to 0.8 s, and 0.13 s without the option. With emulators running on the same cores it took 1.7 s and 0.3 s.
