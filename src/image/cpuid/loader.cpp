@@ -72,7 +72,7 @@ void make_room_for_thread_locals(std::size_t bytes) {
     setting.append(":").append(thread_local_reserve_tunable);
     setting += std::to_string(needed_bytes + thread_local_reserve_bytes);
   }
-  restart_with(std::move(environment));
+  restart_with(environment);
 }
 
 }  // namespace ferry::image
