@@ -63,6 +63,7 @@ and not these differences.
 **Lazy binding.** The variable was there because the linker's `XSAVE` names all vector registers, and would overrun its space on a larger CPU. Hiding XSAVE from the
 C library would have hidden AVX too. The library now clears, in the linker's code, the bits of the mask that the first CPU lacks. A mask from the common features would be wrong:
 it would lose the arguments of a program that was compiled for the first CPU.
+The mask alone was not enough: in the lab a rank died on Nehalem, which has no `XSAVE`. So where AVX is hidden, XSAVE is hidden too.
 
 **Thread-local storage.** Under `LD_AUDIT` the linker sizes it before it loads the libraries. A large fixed reserve would come out of every thread's stack, and still have a limit.
 So the reserve is 3 KiB, and a program whose libraries need more is started again with that much, before any of its code has run.

@@ -42,6 +42,8 @@ void limit_c_library(std::vector<std::string>& environment, const CpuFeatures& f
   }
   // memcpy goes by this preference, which glibc derives from AVX2 before it reads the masks.
   if (!has(features, "AVX")) masks += ",-AVX_Fast_Unaligned_Load";
+  // Lazy binding would use XSAVE, which a CPU without AVX may lack.
+  if (!has(features, "AVX")) masks += ",-XSAVE,-XSAVEC";
   append(environment, "GLIBC_TUNABLES", masks);
   const std::size_t reserve =
       thread_local_reserve_in(*find_variable(environment, "GLIBC_TUNABLES"));
