@@ -24,6 +24,7 @@ const char* hold_point_of(const protocol::transfer::Message& message) {
 
 const char* hold_point_of(Step step) {
   if (step == Step::receive) return "destination.copy";
+  if (step == Step::check) return "arrival.check";
   return step == Step::run ? "destination.resume" : "";
 }
 
@@ -104,7 +105,7 @@ void IncomingTransfer::act(const Destination::BookExtras& book) {
     ArrivalWork& work = ranks_.at(rank).work();
     Bytes disks = work.state->restorer->disks();
     work.finding = {rank, work.state->restorer->warning(), extras.twin_obstacles[rank],
-                    !disks.empty()};
+                    !disks.empty(), work.state->restorer->lacks_software()};
     work.report_finding();
     if (!disks.empty()) prepared.disks = std::move(disks);
   }
