@@ -7,6 +7,7 @@ from .emergencies import Emergencies
 from .endgames import Endgames
 from .homes import Homes
 from .launchers import Launchers
+from .maintenance import Maintenance
 from .nodes import Nodes
 from .outcome import Outcome
 from .ranks import Ranks
@@ -16,6 +17,7 @@ from .trials import Trials
 
 
 class Checker(
-    Outcome, Ranks, Commands, Answers, Endgames, Refusals, Nodes, Homes, Emergencies, Launchers, Site, Trials, Clauses
+    Outcome, Ranks, Commands, Answers, Endgames, Refusals, Nodes, Homes, Emergencies, Launchers, Site, Trials, Clauses,
+    Maintenance,
 ):
     """Runs every method whose name begins with check_."""

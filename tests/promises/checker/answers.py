@@ -98,7 +98,12 @@ class Answers(Checks):
             for move in commits_of(history):
                 holds = (move["rank"], move["epoch"]) in {*told, *spreads} or move["from"] in unasked
                 holds = holds or any(self.may_have_made(order, move) for order in self.orders)
+                holds = holds or self.is_reunion(move) or self.is_of_a_roll(move)
                 self.hold(23, holds, f"no command told of {move}")
+
+    def is_of_a_roll(self, move: dict) -> bool:
+        rolls = self.record.of("roll")
+        return any(move["from"] in roll["nodes"] and roll["time"] < move["time"] < roll["end"] for roll in rolls)
 
     @staticmethod
     def may_have_made(order, move):

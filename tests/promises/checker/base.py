@@ -124,12 +124,17 @@ class Checks:
         found += [event for event in self.record.of("sick") if event["time"] < end and event.get("end", NEVER) > start]
         found += [
             event
-            for event in self.record.commands("drain", "move", "cancel", "undrain")
+            for event in self.record.commands("drain", "move", "cancel", "undrain", "roll")
             if event is not but
             and event["time"] < end
             and event["end"] + 20 * (event.get("killed") or "--no-wait" in event["words"]) > start
         ]
-        return found + [event for event in self.history if is_spread(event) and start < event["time"] < end + 10]
+        unasked = [event for event in self.history if is_spread(event) or self.is_reunion(event)]
+        return found + [event for event in unasked if start < event["time"] < end + 10]
+
+    def is_reunion(self, move: dict) -> bool:
+        may_be_parted = self.plan["parting"] and "tables" in self.plan["load"]["with"]
+        return bool(may_be_parted) and "MPI_Win_allocate_shared" in move.get("cause", "")
 
     def longest_silence(self, rank, start, end):
         """Between that rank's heartbeats."""

@@ -17,6 +17,8 @@ PROMISE_OF_VALUE = {
     "window-letter": 61,
     "window-sum": 62,
     "held": 83,
+    **dict.fromkeys(["table", "table-offset", "table-ticks-lost"], 116),
+    "library": 123,
     "mpi-io": 64,
     "giant": 64,
     "session": 64,
@@ -80,7 +82,7 @@ class Ranks(Checks):
             doubles = [ticket for ticket, count in Counter(drawn).items() if count > 1]
             gapless = max(drawn) + 1 == len(drawn) == ends.get(counter, len(drawn))
             self.hold(
-                84 if counter.startswith("lock") else 62,
+                84 if counter.startswith("lock") else 116 if counter.startswith("table") else 62,
                 not doubles and (gapless or not self.complete),
                 f"{counter}: {len(drawn)} tickets up to {max(drawn)}, twice: {doubles[:3]}",
                 len(drawn),

@@ -44,6 +44,8 @@ class Refusals(Checks):
         if SHARING in move["reason"]:
             self.totals["moves refused that would part a group"] += 1
             return not self.plan["parting"] and self.would_part(order, move, alone)
+        if "MPI_Win_allocate_shared" in move["reason"]:
+            return "tables" in self.plan["load"]["with"] and self.would_part(order, move, alone)
         reaped = [event for event in self.record.of("power-off") if event.get("only_arrival")]
         if "--accept local-files" in move["reason"]:  # every file of the program's can travel
             return False

@@ -20,6 +20,7 @@
 //   K STEP PID                        the pid of that step's shell
 //   N NAME=DEVICE:INODE...            the numbers of files that exist at one time
 //   O GREETING CPU...                 a variable from the launcher, and its CPUs
+//   H FIRST SIZE                      the ranks that MPI_Comm_split_type puts on its node
 //   W                                 it has seen a file `halt` in its working directory
 //   X WHAT                            a call has failed
 //   Q LINES                           it fails on request, after so many lines of standard output
@@ -122,6 +123,7 @@ void file_traits(void), project(void), job_tmpdir(void), common_log(void);
 void process_state(void), oddity(void), note_launch(void), stay_aloof(void);
 u64 churn_memory(void), hash_memory(void);
 void tend_estate(void);
+void share_table(void), close_table(void), note_library(void);
 void give_advice(void), exchange_cards(void), run_shell(void);
 void keep_ledgers(void), close_ledgers(void), start_locking(void), stop_locking(void);
 

@@ -181,6 +181,8 @@ int run_step(void) {
   if (step % 4 == 0) collectives();
   if (with("windows")) one_sided();
   if (with("passive")) passive_targets();
+  if (with("tables")) share_table();
+  if (with("library")) note_library();
   use_files();
   if (with("children")) children();
   if (with("input") && rank == 0) input();
@@ -208,6 +210,7 @@ void end_run(void) {
   if (with("ledgers")) close_ledgers();
   if (with("churn")) digest = mix(digest, hash_memory());
   if (with("windows")) close_windows();
+  close_table();
   if (with("children")) end_children();
   step = -1;
   collectives();  // only ends the one that is pending

@@ -8,8 +8,9 @@ import threading
 import time
 from pathlib import Path
 
-from .lab import DISK, ROOT, shell
+from .lab import DISK, ROOT, Host, shell
 
+C_LIBRARY = Path("/usr/lib/x86_64-linux-gnu/libc.so.6")
 NAME_SERVERS = ["10.90.0.253", "10.90.0.254"]
 CACHES = ",kernel_cache,attr_timeout=600,entry_timeout=600,negative_timeout=600"
 TMPDIRS = {"shared": ROOT / "work/tmp", "local": DISK / "user/tmp", "server": ROOT / "project/tmp"}
@@ -66,7 +67,19 @@ class Site:
             lines += ["mknod -m 666 /run/full c 1 7", "mount --bind /run/full /dev/full"]
         if self.plan["tmpdir"] == "local":
             lines.append(stage_input(self.tmpdir))
+        if "library" in self.plan["load"]["with"] and (host.boots > 1 or host.name not in ["head", *self.plan["homes"]]):
+            lines.append(f"mount --bind -o ro {self._patched_library(host)} {C_LIBRARY}")
         return "\n".join(lines)
+
+    @staticmethod
+    def _patched_library(host: Host) -> Path:
+        """A C library whose gnu_get_libc_release names this host and boot."""
+        path, original = ROOT / f"images/libc.{host.name}.{host.boots}", C_LIBRARY.read_bytes()
+        if b"\0stable\0" not in original:
+            raise RuntimeError("the C library has no release to change")
+        path.write_bytes(original.replace(b"\0stable\0", b"\0%03d%03d\0" % (host.number, host.boots)))
+        path.chmod(0o755)
+        return path
 
     def _start_name_servers(self, lab):
         (ROOT / "no-hosts").write_text("127.0.0.1 localhost\n")

@@ -6,7 +6,7 @@ A forgery that the record has no material for raises LookupError or StopIteratio
 import copy
 
 from .. import Checker
-from . import answers, clauses, launchers, moves, refusals, site, trials, whole_nodes  # they fill FORGERIES
+from . import answers, clauses, launchers, maintenance, moves, refusals, site, trials, whole_nodes  # they fill FORGERIES
 from .common import FORGERIES
 
 

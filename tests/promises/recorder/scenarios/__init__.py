@@ -2,7 +2,7 @@
 
 import random
 
-from . import clauses, endurance, launchers, moves, site, trials, whole_nodes  # they fill SCENARIOS
+from . import clauses, endurance, launchers, maintenance, moves, site, trials, whole_nodes  # they fill SCENARIOS
 from .common import SCENARIOS
 
 MPIS = ["openmpi4", "mpich", "intel", "openmpi5"]
