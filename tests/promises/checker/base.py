@@ -134,7 +134,7 @@ class Checks:
 
     def is_reunion(self, move: dict) -> bool:
         may_be_parted = self.plan["parting"] and "tables" in self.plan["load"]["with"]
-        return bool(may_be_parted) and "MPI_Win_allocate_shared" in move.get("cause", "")
+        return bool(may_be_parted) and "shared window" in move.get("cause", "")
 
     def longest_silence(self, rank, start, end):
         """Between that rank's heartbeats."""
