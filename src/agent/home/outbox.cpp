@@ -217,16 +217,16 @@ void Outbox::leave_for_later(Item& item, const Result<Summary>& summary) {
   if (!summary) return keep(item, Kind::failed, summary.error().message);
   log_info("files: those of {} have their real names here, and their store stays",
            item.outcome.first_node);
-  worker().run(
-      [parcel = item.parcel] { return image::home::mark_settled(*parcel); },
-      [this, &item, summary = *summary](const Result<>& marked) {
-        if (!marked) log_warning("files: {}", marked.error().message);
-        const Outcome& was = item.outcome;
-        const bool outdates =
-            std::ranges::any_of(*item.parcel, &image::home::SurveyedRoot::outdates_files);
-        item = {{Kind::settled, was.job, was.first_node, "", was.copies, summary, true, outdates}};
-        take_next();
-      });
+  worker().run([parcel = item.parcel] { return image::home::mark_settled(*parcel); },
+               [this, &item, summary = *summary](const Result<>& marked) {
+                 if (!marked) log_warning("files: {}", marked.error().message);
+                 const Outcome& was = item.outcome;
+                 const bool outdates =
+                     std::ranges::any_of(*item.parcel, &image::home::SurveyedRoot::outdates_files);
+                 item = {{Kind::settled, was.job, was.first_node, "", was.copies, summary, true,
+                          was.successor, outdates}};
+                 take_next();
+               });
 }
 
 void Outbox::keep(Item& item, Kind kind, std::string reason) {

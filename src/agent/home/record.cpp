@@ -16,8 +16,8 @@
 #include "base/text.h"
 #include "base/timeouts/home.h"
 #include "image/files/sync.h"
-#include "protocol/ledger/entries.h"
 #include "image/local/unused_disks.h"
+#include "protocol/ledger/entries.h"
 
 namespace ferry::protocol {
 

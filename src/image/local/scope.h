@@ -32,7 +32,7 @@ struct Scope {
   std::shared_ptr<const UnusedDisks> unused_disks;  // from an earlier Estimate, if there is one
   std::function<std::uint64_t()> free_memory;       // limits a source's tables, if it is set
   std::shared_ptr<Ledgers> departures;  // from this host's real paths, if there can be several
-  std::shared_ptr<SystemChanges> system_changes;    // for a source
+  std::shared_ptr<SystemChanges> system_changes;  // for a source
 };
 
 }  // namespace ferry::image::local

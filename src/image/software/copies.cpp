@@ -79,7 +79,7 @@ SoftwareCopyPtr find_copy(const SoftwareFile& file) {
 }
 
 Result<> send_copy(Stream& stream, const Fd& source, const SoftwareFile& file) {
-  return send_contents(stream, source.get(), as_memfd(file));
+  return send_contents(stream, source.get(), as_memfd(file), {});
 }
 
 Result<SoftwareCopyPtr> receive_copy(Stream& stream, const SoftwareFile& file) {
