@@ -107,3 +107,40 @@ A second AI model, which also wrote none of them, read the differences from c66f
 |---|---|---|
 | `start_own_nodes` in `tests/reproducers/lib.sh` | An agent's 10 s begin when its node has been set up. The case's 120 s stay | Staging 270,000 files took most of those 10 s, and on a full machine all of them |
 | `test_a_file_that_travels_from_a_private_directory_stays_private` | Another user finds no such file at the real path, where it was denied the link. The look into the store stays | The links are gone |
+
+A second reader passed both. The first does lengthen a wait, but only that for the case's own staging: the agent has its 10 s and the case its 120 s, as before.
+The second no longer waits, and still proves that the other user reads nothing by either path.
+
+## With transfers, shared windows, rolls and patched nodes
+
+A reader who wrote none of it read the whole difference of the 68 files in `tests/` and `spec/` that changed or went between feda7731 and 380f16a0.
+No seed, time limit or count of runs changed. Files that only gained tests, or followed a renamed type, are left out.
+
+### Lost, and restored
+
+| Test | What was lost | Restored by |
+|---|---|---|
+| `ASourceThatCannotLearnTheResult...SaysSo` | It asked the machine's state in place of its report, so no unit test read `in_doubt` from a source | `Transfer.ASourceThatCannotLearnTheResultReportsEachRankInDoubt` |
+| `MoveSource.PassesOnARefusal` | That a refused rank was never frozen. The agent now takes that time | P24 demands `freeze_seconds` of 0 for every refusal in a real job, with a forgery |
+| The forgery `removal_not_applied`, not passed above | It skipped jobs that may part their ranks | It no longer does |
+
+### Passed
+
+| Test | Change | Verdict |
+|---|---|---|
+| `group.pml`, `group_commit_test.cpp`, `move_group_test.cpp` | Deleted with their subjects | `transfer.pml` and `transfer_test.cpp` have the joint commit and the failure of one rank. `simulate transfers` has the order of stops and reads |
+| `test_ranks_of_a_drain_freeze_together` | 6 ranks on 3 nodes, in place of 2 on 2 | Another workload, of need: only two transfers can be held apart. Same holds, and it asserts that there are two |
+| `aborted-commit-restores-copy` | A later hold point, and a killed process in place of a replaced file | Another fault, in the same state and with the same checks. The groups' fault matrix has a lost file. The kill stays within the case's own pid namespace |
+| `test_continuous_drains.py` | A disk is wiped with its agent paused, and not after the job's end | The test was wrong. The wipes that it loses, within the return, have tests with hold points |
+| `test_a_different_program_at_the_destination` | A refusal became a move | Stricter: it compares the program's bytes on both nodes |
+| `test_a_rank_inside_nftw_...` | The same body with `fts`, and a new test for `nftw` | As strict |
+| `test_every_mpi.py`, `test_mpi_corners.py` | The old expectations need `--independent-ranks` | They stay, and the default has its own |
+| `witness_test.cpp` | One vote for each rank became a bound by the oldest open transfer | The same 100 lost closes, and more late invitations |
+| `dialer_test.cpp`, two tests | A connected call asks the root, and no holders | The same instants and the same recovery |
+| `task_test.cpp`, `fence_test.cpp` | Transfers and groups in place of single moves | The same scenarios and seeds |
+| The simulator's moves | They run the transfer's machines | The same steps can fail, and two checks are new. A seed draws other dice now, so it is another run |
+| `simulate transfers`, "a group is parted" | A rank that is still frozen counts for neither side | Right, since ranks now start one by one. The end still demands all |
+| `plant_bugs.py` | Four bugs went with their sources | Their successors are planted in the transfer and its model |
+| P104, `test_files_beside_others.py`, `test_demo.py`, `local_copy.h` | An excuse and an expected failure are gone; assertions are added | Stricter |
+| `nine_days/run`, `registers.c` | A roll before round 3; a thread with AMX tiles | These add to the workload |
+| `open-bugs` | Two cases left it, unedited. Four new cases are in it | No case that passed is now excused |

@@ -47,6 +47,8 @@ class Commands(Checks):
             self.hold(24, MOVE_FIELDS <= move.keys(), f"{what} lacks {MOVE_FIELDS - move.keys()}")
             if move["outcome"] in ("aborted", "refused"):
                 self.hold(15, move["reason"] and move["phase"], f"{what} gives no reason")
+            if move["outcome"] == "refused":
+                self.hold(24, move["freeze_seconds"] == 0, f"{what} froze rank {move['rank']}, which it refused")
         if order["status"] == 1:
             self.hold(15, order["errors"].startswith("ferry"), f"{what} failed in silence")
 

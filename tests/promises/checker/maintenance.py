@@ -65,7 +65,7 @@ class Maintenance(Checks):
             for patch in patches:
                 away = {other["node"] for other in patches if other["time"] <= patch["time"] < other.get("end", NEVER)}
                 self.hold(120, len(away) <= roll["at_once"], f"{what} had {away} away at once")
-            if roll.get("end", NEVER) > self.end:
+            if not self.complete:
                 continue
             self.hold(119, roll["status"] == 0, f"{what} never ended well: {roll['errors'][-400:]}")
             if roll["status"] == 0:
@@ -78,7 +78,7 @@ class Maintenance(Checks):
         """A killed roll's command can fail, and it is the next roll that says so."""
         since = 0.0
         for order in self.record.commands("roll"):
-            if order.get("killed") or order["end"] > self.end:
+            if order.get("killed") or not self.complete:
                 continue
             failed = [p for p in self.record.of("patch") if p["how"] == "fail" and since < p["time"] < order["end"]]
             has_cause = failed or self.faults_near(order | {"time": since})
@@ -86,7 +86,7 @@ class Maintenance(Checks):
             since = order["time"]
 
     def check_successions(self) -> None:
-        events = [event for event in self.record.of("succession") if event.get("end", NEVER) < self.end]
+        events = self.record.of("succession") if self.complete else []
         for event in events:
             what, states = f"{event['old']} was replaced by {event['new']} {self.at(event['time'])}", event["states"]
             self.hold(121, event["status"] == 0, f"{what}: {event['errors'][-300:]}")

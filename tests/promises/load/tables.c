@@ -25,7 +25,7 @@ static u64 own_ticks;
 // window and all its ranks in one instant.
 static void* tick(void* unused) {
   for (; ticking; nap(300))
-    for (int i = 0; i < 200; i++) head->ticks++, own_ticks++;
+    for (int i = 0; i < 200; i++, own_ticks++) head->ticks++;
   return unused;
 }
 

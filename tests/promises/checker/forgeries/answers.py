@@ -226,6 +226,10 @@ FORGED = {
     "narrow_path_unnamed": (42, lambda r: r.events.append({"kind": "narrows stay", "node": "other", "time": 0})),
     "command_crashed": (44, lambda r: _alone(r, ("status", -11, None))),
     "commit_without_a_freeze": (24, lambda r: _moved(r, "move 0 --to n1", freeze_seconds=0)),
+    "refusal_with_a_freeze": (
+        24,
+        lambda r: _alone(r, _order("move 0 --to n1", _move(outcome="refused", reason="no room"), status=1)),
+    ),
     "outdated_file_at_home": (104, _outdated_at_home),
     "field_missing": (24, lambda r: _moved(r, "move 0 --to n1", reason=None)),
     "ok_but_failed": (24, lambda r: _alone(r, _order("move 0 --to n1", _move(), status=1, ok=True))),

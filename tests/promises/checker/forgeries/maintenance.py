@@ -6,13 +6,8 @@ from .common import breaks, repeat_ticket, spoil_value
 from .site import _undisturbed_moves
 
 
-def _done(record: Record, kind: str) -> dict:
-    end = Checker(record).end
-    return next(event for event in record.of(kind) if event["end"] < end)
-
-
 def _patch(record: Record) -> dict:
-    name = _done(record, "roll")["name"]
+    name = record.of("roll")[0]["name"]
     return next(patch for patch in record.of("patch") if patch["roll"] == name and patch["how"] != "fail")
 
 
@@ -29,8 +24,8 @@ def _require_group(record: Record) -> None:
 @breaks(113)
 def rank_ran_ahead_of_its_group(record: Record) -> None:
     _require_group(record)
-    for beat in record.beats[0][: record.beats[0].index(record.beats[0][200])]:
-        beat[2] = record.plan["nodes"][-1]
+    for beat in record.beats[0]:
+        beat[2] = "elsewhere"
 
 
 @breaks(114)
@@ -90,7 +85,7 @@ def failed_command_taken_for_done(record: Record) -> None:
 
 @breaks(119)
 def roll_never_ended(record: Record) -> None:
-    _done(record, "roll")["status"] = 1
+    record.of("roll")[0]["status"] = 1
 
 
 @breaks(119)
@@ -106,29 +101,29 @@ def too_many_nodes_away(record: Record) -> None:
 
 @breaks(120)
 def node_left_drained(record: Record) -> None:
-    _done(_without_faults(record), "roll")["states"]["n0"] = "drained"
+    _without_faults(record).of("roll")[0]["states"]["n0"] = "drained"
 
 
 @breaks(121)
 def successor_refused(record: Record) -> None:
-    _done(record, "succession")["status"] = 1
+    record.of("succession")[0]["status"] = 1
 
 
 @breaks(121)
 def old_machine_still_listed(record: Record) -> None:
-    event = _done(_without_faults(record), "succession")
+    event = _without_faults(record).of("succession")[0]
     event["states"][event["old"]] = "spare"
 
 
 @breaks(121)
 def replacement_not_in_the_history(record: Record) -> None:
-    _done(record, "succession")
+    record.of("succession")[0]
     record.commands("history")[-1]["answer"]["events"].clear()
 
 
 @breaks(122)
 def rank_on_the_old_machine(record: Record) -> None:
-    _done(record, "succession")["old_ranks"] = [1]
+    record.of("succession")[0]["old_ranks"] = [1]
 
 
 @breaks(123)

@@ -53,8 +53,6 @@ def old_copy_kept(record):
 
 @breaks(104)
 def removal_not_applied(record):
-    if record.plan["parting"]:
-        raise LookupError
     _tree(record, "at the end")["out.0/dump.0"] = "directory"
 
 

@@ -182,6 +182,16 @@ TEST_F(Transfer, EndsThroughTheRootOnlyWhenThatHasEveryRank) {
   EXPECT_TRUE(source.done());
 }
 
+TEST_F(Transfer, ASourceThatCannotLearnTheResultReportsEachRankInDoubt) {
+  is_cut_by_the_run = true;
+  settle();
+  for (const Rank rank : {0, 1, 2}) EXPECT_FALSE(source.report(rank).in_doubt);
+  source.abort({"cancelled", none}, now);
+  settle();
+  for (const Rank rank : {0, 1, 2}) EXPECT_TRUE(source.report(rank).in_doubt);
+  EXPECT_TRUE(retired.empty() && !source.done());
+}
+
 TEST(APrepare, OpensNoTransferOfUnknownOrRepeatedRanks) {
   const auto opens = [](std::vector<Members> groups) {
     return opens_transfer(
