@@ -67,6 +67,8 @@ class Site:
             lines += ["mknod -m 666 /run/full c 1 7", "mount --bind /run/full /dev/full"]
         if self.plan["tmpdir"] == "local":
             lines.append(stage_input(self.tmpdir))
+        if "syslog" in self.plan["actors"]:
+            lines.append(f"install -d {DISK}/log; mount --bind {DISK}/log /var/log")
         if "library" in self.plan["load"]["with"] and (host.boots > 1 or host.name not in ["head", *self.plan["homes"]]):
             lines.append(f"mount --bind -o ro {self._patched_library(host)} {C_LIBRARY}")
         return "\n".join(lines)

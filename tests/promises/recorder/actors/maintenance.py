@@ -120,3 +120,10 @@ def replacer(job: Driver, rng: Random) -> None:
         old.power_off()
     with contextlib.suppress(KeyError):
         job.services.pop(old.name).wait()
+
+
+def syslog(job: Driver, _rng: Random) -> None:
+    """A daemon of root's, which has nothing to do with the job, appends to each node's own log."""
+    for name in job.nodes:
+        with contextlib.suppress(OSError):  # the host may be off
+            job.hosts[name].spawn("sh", "-c", "date >>/var/log/syslog", uid=0).wait()

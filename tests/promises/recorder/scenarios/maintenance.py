@@ -71,3 +71,17 @@ def rolls(rng: Random) -> dict:
 def successions(rng: Random) -> dict:
     """New machines, with another C library, take the places of drained ones"""
     return _site(rng) | {"actors": ["replacer", *some(rng, "pauser", "cutter", "ambusher")]}
+
+
+@scenario
+def daemons(_rng: Random) -> dict:
+    """Drains of nodes on which a daemon writes to /var/log"""
+    return _GROUPS | {
+        "per_node": 2,
+        "spares": 1,
+        "racy": False,
+        "ragged": False,
+        "power_off": 0,
+        "seconds": 12,
+        "actors": ["reclaimer", "syslog"],
+    }
