@@ -24,6 +24,10 @@ std::string& path_of_copy() {
   return path;
 }
 
+std::string file_beside(const std::filesystem::path& program, std::string_view name) {
+  return program.parent_path().parent_path() / "lib/ferry" / name;
+}
+
 }  // namespace
 
 bool is_installation_replaced() {
@@ -48,7 +52,12 @@ std::string own_executable() {
 }
 
 std::string installed_file(std::string_view name) {
-  return std::filesystem::path(own_executable()).parent_path().parent_path() / "lib/ferry" / name;
+  return file_beside(own_executable(), name);
+}
+
+std::string installed_search_path(std::string_view name) {
+  const std::string installed = file_beside(installed_path(), name);
+  return path_of_copy().empty() ? installed : installed + ':' + file_beside(path_of_copy(), name);
 }
 
 }  // namespace ferry

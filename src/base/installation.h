@@ -19,4 +19,7 @@ std::string own_executable();
 // PREFIX/lib/ferry/NAME, for a program in PREFIX/bin.
 std::string installed_file(std::string_view name);
 
+// That directory and its copy, as a part of PATH. Unlike the two above, this touches no disk.
+std::string installed_search_path(std::string_view name);
+
 }  // namespace ferry

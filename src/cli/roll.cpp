@@ -162,6 +162,24 @@ Outcome roll_nodes(JobLink& job, roll::Settings settings, const Options& options
   return outcome;
 }
 
+// A turn ends by opening its node, which somebody may have drained for a fault. A roll that resumes
+// has passed this check, and may have drained nodes itself.
+Result<> check_none_is_closed(JobLink& job, const roll::Settings& settings) {
+  const roll::View view = FERRY_TRY(job.await_view());
+  if (view.ledger.roll_lead().roll == settings.roll) return {};
+  Words names;
+  for (const NodeId node : settings.nodes) {
+    if (view.nodes[node].report.cordon != protocol::Cordon::open &&
+        !view.ledger.roll_step(node).is_unfinished())
+      names.push_back(job.name_of(node));
+  }
+  if (names.empty()) return {};
+  return fail(
+      "{0} has been drained, and would take ranks again after its turn; give --except {0}, or "
+      "name the nodes to roll",
+      compress_hostlist(names));
+}
+
 Result<int> run_turn(JobLink& job, const Options& options) {
   const auto term = parse_number<protocol::ledger::Term>(options.turn, 16);
   if (!term || options.operands.size() != 1)
@@ -181,6 +199,7 @@ Result<int> run(const Options& options, Instant began) {
       plan(options, job.contact(), spec.agents.launcher, all_nodes);
   if (!settings) return give_up(exit_bad_usage, settings.error());
   if (settings->nodes.empty()) return give_up(exit_bad_usage, {"--except leaves no node"});
+  if (options.operands.empty()) FERRY_TRY(check_none_is_closed(job, *settings));
   return print(roll_nodes(job, *settings, options), options, began);
 }
 

@@ -37,7 +37,8 @@ void restart_from(const std::string& kept) {
   static bool has_looked = false;
   if (std::exchange(has_looked, true)) return;
   const char* const kept = std::getenv(protocol::kept_release_variable);
-  if (kept != nullptr && !std::string_view(kept).ends_with(protocol::release_name()))
+  const fmt::memory_buffer own = protocol::release_name_on_stack();
+  if (kept != nullptr && !std::string_view(kept).ends_with({own.data(), own.size()}))
     restart_from(std::string(kept) + "/lib/ferry");
   // To stop here would end a job for the sake of a helper. A program that starts MPI does stop.
   const char* const agents = std::getenv(wire_version_variable);

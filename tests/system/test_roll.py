@@ -137,6 +137,19 @@ def test_the_command_may_replace_its_node(ferry: Ferry) -> None:
     ferry.check_nothing_left()
 
 
+def test_a_roll_opens_no_drained_node_unless_it_is_named(ferry: Ferry) -> None:
+    job = start_chatter(ferry, nodes=4, spares=2)
+    job.drain("local3")
+    command = "roll", "--grace", 0, "--exec", "true"
+    refused = job.ferry(*command)
+    assert refused.status == 1 and "--except local3" in refused.stderr
+    job.ferry(*command, "--except", "local3").ok()
+    assert job.node("local3")["state"] == "drained"
+    job.ferry(*command, "local3").ok()
+    assert job.node("local3")["state"] == "spare"
+    finish_chatter(ferry, job)
+
+
 def test_bad_usage_changes_nothing(ferry: Ferry) -> None:
     job = start_chatter(ferry)
     for words in [

@@ -24,7 +24,7 @@ void HealthCommand::run() {
   program_ = run_program(
       context_.loop,
       {"/bin/sh", "-c", script, "sh", spec.parts.front().working_directory,
-       spec.auto_drain_config.health_command, installed_file("health"), spec.name,
+       spec.auto_drain_config.health_command, installed_search_path("health"), spec.name,
        spec.nodes[context_.self].name},
       [this](const Result<std::string>& output) { handle_result(output); },
       [this] { start_clock(); });
