@@ -48,8 +48,8 @@ image::local::Scope local_scope(const Context& context, Rank rank, Duration star
                             .own_paths = own_files(),
                             .declared = spec.declared,
                             .accepted = accepted,
-                            .free_memory = memory_gauge(context),
-                            .system_changes = context.system_changes};
+                            .free_memory = memory_gauge(context)};
+  if (geteuid() == 0) scope.system_changes = context.system_changes;
   if (const std::string home = absolute(ferry_home());
       !image::local::is_within(part.working_directory, home))
     scope.own_paths.push_back(home);

@@ -26,6 +26,20 @@
 #include <sys/xattr.h>
 #include <termios.h>
 
+#include <mpi.h>
+#include <pthread.h>
+
+// Open MPI changes the environment as it ends, so a system() at that time can fail with EFAULT.
+static pthread_mutex_t environment_mutex = PTHREAD_MUTEX_INITIALIZER;
+
+static int finalize_between_children(void) {
+  pthread_mutex_lock(&environment_mutex);
+  const int error = MPI_Finalize();
+  pthread_mutex_unlock(&environment_mutex);
+  return error;
+}
+
+#define MPI_Finalize finalize_between_children
 #include "openmp_stepper.c"
 
 #pragma GCC diagnostic ignored "-Wunused-result"
@@ -282,7 +296,9 @@ static void start_child(void) {
   const pid_t child = fork();
   if (child == 0) _exit(has_replay_mapping());
   if (waitpid(child, &status, 0) != child || status != 0) abort();
+  pthread_mutex_lock(&environment_mutex);
   if (system("exit 5") != W_EXITCODE(5, 0)) exit(66);
+  pthread_mutex_unlock(&environment_mutex);
 }
 
 static volatile int signals;
