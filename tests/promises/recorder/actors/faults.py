@@ -69,7 +69,7 @@ def ambusher(job, rng):
     )
     agents = {name: job.hosts[name].having("agent") for name in job.nodes}
     logger, match = await_log_line(job, rf"rank \d+ (?:to|from) (\w+): .*(?:{cue})", 5)
-    if not match:
+    if not match or not {logger, match[1]} <= agents.keys():  # a machine may have joined meanwhile
         return
     parties = [logger, match[1]]
     victim = rng.choice(parties)

@@ -7,7 +7,7 @@ SHORT_SHARE = 0.4  # of each scenario's time, in the short form
 # Longest first. The others take a minute or more, however briefly they are troubled.
 SHORT = ["throng", "weather", "twin_weather", "casualty", "exile", "cleft", "snuffed", "hangups", "local_disks",
          "pauses", "rivals", "shells", "summons", "reclaims", "orderly", "races", "relay", "advice",
-         "lost_destinations", "orphaned", "handovers", "interrupts", "usage", "fringes"]
+         "lost_destinations", "orphaned", "handovers", "interrupts", "daemons", "usage", "fringes"]
 _PROGRAM = ["sparse", "churn", "windows", "ledgers", "loud", "keys"]
 _WEATHER = ["hasty_mover", "hasty_drainer", "eager_watcher", "network_breaker", "node_pauser", "resetter", "rebooter"]
 
