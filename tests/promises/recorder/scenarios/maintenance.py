@@ -83,5 +83,6 @@ def daemons(_rng: Random) -> dict:
         "ragged": False,
         "power_off": 0,
         "seconds": 12,
+        "finale": "drain_each",
         "actors": ["reclaimer", "syslog"],
     }
