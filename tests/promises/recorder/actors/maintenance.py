@@ -6,12 +6,12 @@ import time
 from pathlib import Path
 from random import Random
 
-from ..driver import PATIENCE, Driver
+from ..driver import Driver
 from ..lab import PORT, ROOT, Host
 from .common import await_return, switch_off, switch_on
 
 MOST_ATTEMPTS = 12  # of one roll or one replacement
-# The roll's command names its node in a link on the head, and exits with the status that the driver gives it in another.
+# The roll's command names its node in a link on the head, and exits with the status that it finds in another.
 _PATCH = 'ln -s "$FERRY_NODE" /tmp/patch.$$; until s=$(readlink /tmp/patched.$$); do sleep 0.05; done; exit $s'
 
 
