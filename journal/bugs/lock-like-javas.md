@@ -4,10 +4,10 @@
 
 **Cause.** Java locks that file, maps it and closes it. Only the mapping holds the lock then, and without a descriptor ferry can neither release it nor take it along.
 
-**Fix.** None was tried. The refusal now names `-XX:-UsePerfData`, with which Java makes no such file.
+**Fix.** The destination maps the file from a descriptor that it keeps, and queues for the lock with that. See [the decision](../daemons-and-runtimes.md).
 
 **Cost.** None.
 
-**Test.** `process/lock-like-javas`, which is expected to fail.
+**Test.** `process/lock-like-javas`.
 
 **Found by.** A tester of the core promises.

@@ -41,6 +41,7 @@ constexpr std::array table{
     Row{Loss::unsynced_mounts, "unsynced-mounts"},
     Row{Loss::fuse, "fuse"},
     Row{Loss::old_pages, "old-pages"},
+    Row{Loss::connections, "connections"},
 };
 
 // Earlier versions refused moves under these names. Scripts that give them keep working.

@@ -35,6 +35,7 @@ enum class Loss : std::uint8_t {
   unsynced_mounts,
   fuse,
   old_pages,
+  connections,
 };
 
 std::string_view name_of(Loss loss);

@@ -42,6 +42,19 @@ Result<std::vector<int>> list_proc(int pid, std::string_view directory) {
   return numbers;
 }
 
+Result<std::vector<int>> list_threads(int pid) {
+  constexpr std::uint64_t io_worker_flag = 0x10;
+  constexpr std::size_t flags_word = 6;  // after the name
+  std::vector<int> threads = FERRY_TRY(list_proc(pid, "task"));
+  std::erase_if(threads, [&](int thread) {
+    if (thread == pid) return false;
+    const std::string text = read_proc(pid, fmt::format("task/{}/stat", thread)).value_or("");
+    const auto words = words_of(std::string_view(text).substr(text.rfind(')') + 1));
+    return words.size() > flags_word && (leading_number(words[flags_word]) & io_worker_flag) != 0;
+  });
+  return threads;
+}
+
 std::vector<int> children_of(int pid) {
   std::vector<int> children;
   for (const int thread : list_proc(pid, "task").value_or(std::vector<int>())) {

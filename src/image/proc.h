@@ -19,6 +19,9 @@ std::string seen_by(int pid, std::string_view path);
 // The numbers in a directory such as "fd" or "task", in ascending order.
 Result<std::vector<int>> list_proc(int pid, std::string_view directory);
 
+// Leaves out the threads that the kernel adds for io_uring, which run none of the program's code.
+Result<std::vector<int>> list_threads(int pid);
+
 // In the order of their birth, for each thread. A list of running processes may have gaps.
 std::vector<int> children_of(int pid);
 // `pid` comes first, and each parent before its children.

@@ -122,8 +122,7 @@ bool Process::is_ending() const {
   // One that ends during the listing hides its children, which are listed the second time.
   const auto all_are_ending = [this] {
     return std::ranges::all_of(descendants_of(keeper_pid()), [](int pid) {
-      return std::ranges::all_of(list_proc(pid, "task").value_or(std::vector{pid}),
-                                 is_thread_ending);
+      return std::ranges::all_of(list_threads(pid).value_or(std::vector{pid}), is_thread_ending);
     });
   };
   if (!all_are_ending()) return false;

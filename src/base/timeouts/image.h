@@ -91,6 +91,8 @@ constexpr Duration lock_sample_interval = 1ms;
 constexpr Duration listing_sample_interval = 2ms;
 // For a passing listing to end. In the freeze the other ranks wait meanwhile.
 constexpr Duration listing_end = 1s;
+// For a packet from a node to itself, which the kernel usually delivers within the call.
+constexpr Duration loopback_packet = 2s;
 // To catch a rank without its locks. A lock that is held for longer is moved with the rank.
 constexpr Duration lock_release = 1s;
 // The same for a lock that another process waits for. After this, the move is refused.

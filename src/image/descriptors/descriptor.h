@@ -93,6 +93,7 @@ struct Epoll {
     std::int32_t number = 0;
     std::uint32_t events = 0;
     std::uint64_t data = 0;
+    bool is_reported = false;  // its file is ready, and it has no event for that any more
   };
   std::vector<Watch> watches;
 };

@@ -1,7 +1,6 @@
 #include "image/descriptors/events.h"
 
 #include <linux/kcmp.h>
-#include <poll.h>
 #include <sched.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
@@ -124,18 +123,6 @@ Result<Target> capture_epoll(const FdInfo& seen, bool frozen) {
   return epoll;
 }
 
-// The kernel adds EPOLLHUP to every watch, and removes it from a one-shot watch that has fired.
-Result<bool> may_repeat_event(int pidfd, const Epoll::Watch& watch) {
-  const bool has_fired = (watch.events & EPOLLHUP) == 0;
-  if (!has_fired && (watch.events & EPOLLET) == 0) return false;
-  const Fd file = FERRY_TRY(borrow(pidfd, watch.number));
-  struct stat status{};
-  fstat(file.get(), &status);
-  if (has_fired) return S_ISFIFO(status.st_mode) || S_ISSOCK(status.st_mode);  // these can hang up
-  pollfd ready{file.get(), static_cast<short>(watch.events)};
-  return poll(&ready, 1, 0) != 0;
-}
-
 }  // namespace
 
 Result<Target> capture_event_source(const FdInfo& seen, bool frozen) {
@@ -177,22 +164,6 @@ Result<Fd> make_event_source(const SignalReader& reader) {
 
 Result<Fd> make_event_source(const Epoll&) {
   return made(epoll_create1(EPOLL_CLOEXEC), "an epoll descriptor");
-}
-
-Result<> check_watches(int pidfd, const std::vector<Descriptor>& descriptors,
-                       const AcceptedLosses& accepted) {
-  for (const Descriptor& descriptor : descriptors) {
-    const auto* epoll = std::get_if<Epoll>(&descriptor.target);
-    if (epoll == nullptr) continue;
-    for (const Epoll::Watch& watch : epoll->watches) {
-      if (!FERRY_TRY(may_repeat_event(pidfd, watch))) continue;
-      FERRY_TRY(accepted.check(Loss::epoll_events,
-                               "its epoll descriptor {} could report an event of descriptor {} "
-                               "twice after a move",
-                               descriptor.number, watch.number));
-    }
-  }
-  return {};
 }
 
 void restore_watches(Calls& calls, int number, const Epoll& epoll) {

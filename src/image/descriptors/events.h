@@ -1,7 +1,6 @@
 // Captures and restores eventfd, timerfd, signalfd and epoll descriptors.
 #pragma once
 
-#include "base/loss.h"
 #include "image/descriptors/descriptor.h"
 
 namespace ferry::image {
@@ -14,10 +13,7 @@ Result<Fd> make_event_source(const SignalReader& reader);
 Result<Fd> make_event_source(const Epoll& epoll);
 
 // A watch belongs to a descriptor's number, so the process itself must add it. A newly added watch
-// reports all events that its file has ready. check_watches() fails if that could repeat an event.
-Result<> check_watches(int pidfd, const std::vector<Descriptor>& descriptors,
-                       const AcceptedLosses& accepted);
-
+// reports all events that its file has ready, which edges.h corrects.
 void restore_watches(Calls& calls, int number, const Epoll& epoll);
 
 }  // namespace ferry::image

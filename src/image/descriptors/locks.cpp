@@ -126,10 +126,7 @@ Result<> check_no_lock_through_mapping(int pid, const std::vector<File>& mapped,
   for (std::size_t i = 0; i < mapped.size(); ++i) {
     const File& file = mapped[i];
     if (held[i] > count_description_locks(descriptors, file))
-      return fail("it holds a lock on {} through a mapping alone; {}", file.path,
-                  file.path.find("/hsperfdata_") != std::string::npos
-                      ? "start Java with -XX:-UsePerfData"
-                      : "keep the file open");
+      return fail("it holds a lock on {} through a mapping alone; keep the file open", file.path);
   }
   return {};
 }

@@ -5,9 +5,6 @@
 #include <linux/rtnetlink.h>
 #include <linux/sock_diag.h>
 #include <linux/unix_diag.h>
-#include <netdb.h>
-#include <poll.h>
-#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
@@ -15,7 +12,7 @@
 
 #include "base/transient.h"
 #include "image/borrow.h"
-#include "image/files/notes.h"
+#include "image/descriptors/socket_state.h"
 #include "image/keeper/owner_requests.h"
 #include "image/proc.h"
 #include "image/process.h"
@@ -23,52 +20,6 @@
 
 namespace ferry::image {
 namespace {
-
-template <class Value = int>
-Value option_of(int socket, int name) {
-  Value value{};
-  socklen_t size = sizeof value;
-  getsockopt(socket, SOL_SOCKET, name, &value, &size);
-  return value;
-}
-
-template <class Value>
-void set_option(int socket, int name, Value value) {
-  setsockopt(socket, SOL_SOCKET, name, &value, sizeof value);
-}
-
-// Such as " to 10.0.0.7 port 80".
-std::string describe_address(int socket) {
-  sockaddr_storage storage{};
-  auto* address = reinterpret_cast<sockaddr*>(&storage);
-  socklen_t size = sizeof storage;
-  const bool connected = getpeername(socket, address, &size) == 0;
-  if (!connected) getsockname(socket, address, &size);
-  std::array<char, NI_MAXHOST> host{};
-  std::array<char, NI_MAXSERV> port{};
-  if (address->sa_family == AF_UNIX ||
-      getnameinfo(address, size, host.data(), host.size(), port.data(), port.size(),
-                  NI_NUMERICHOST | NI_NUMERICSERV) != 0) {
-    return "";
-  }
-  return fmt::format(" {} {} port {}", connected ? "to" : "on", host.data(), port.data());
-}
-
-// Nothing unless the socket is a Unix socket that has this address. Empty if that has no name.
-std::optional<std::string> unix_name(int socket, decltype(&getsockname) ask) {
-  sockaddr_un address{};
-  socklen_t size = sizeof address;
-  if (ask(socket, reinterpret_cast<sockaddr*>(&address), &size) != 0 ||
-      address.sun_family != AF_UNIX)
-    return std::nullopt;
-  if (size == sizeof(sa_family_t)) return "";
-  if (address.sun_path[0] == 0) return "@";  // in the abstract namespace, which the node shares
-  return std::string(address.sun_path, strnlen(address.sun_path, sizeof address.sun_path));
-}
-
-bool is_in_scratch(const std::string& path) {
-  return path.starts_with(scratch_mount + std::string("/")) && path.find("/../") == path.npos;
-}
 
 // An accepted connection has its listener's name at one end.
 bool is_half_of_a_pair(int socket) {
@@ -144,12 +95,6 @@ Result<Target> capture_listener(const FdInfo& seen, int socket, const std::strin
                          to_duration(option_of<timeval>(socket, SO_RCVTIMEO))};
 }
 
-int unread_bytes(int socket) {
-  int bytes = 0;
-  ioctl(socket, FIONREAD, &bytes);
-  return bytes;
-}
-
 // Stops at the last byte, because beyond it even a peek would consume a pending error.
 std::vector<Bytes> peek_into_stream(int socket) {
   std::vector<Bytes> pieces;
@@ -163,11 +108,6 @@ std::vector<Bytes> peek_into_stream(int socket) {
   }
   set_option(socket, SO_PEEK_OFF, peek_offset);
   return pieces;
-}
-
-bool has_pending_error(int socket) {
-  pollfd state{socket};
-  return poll(&state, 1, 0) == 1 && (state.revents & POLLERR) != 0;
 }
 
 std::vector<Bytes> read_messages(int socket, std::size_t size_max) {

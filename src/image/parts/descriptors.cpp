@@ -4,7 +4,7 @@
 
 #include "image/arriving_rank.h"
 #include "image/borrow.h"
-#include "image/descriptors/events.h"
+#include "image/descriptors/edges.h"
 #include "image/descriptors/table.h"
 #include "image/leaving_rank.h"
 #include "image/parts/each_process.h"
@@ -86,11 +86,13 @@ class DescriptorsSource : public SourcePart {
   }
 
   Result<> capture(const Inspection& found) override {
-    FERRY_TRY(rank().for_each_frozen(
-        found, [](Frozen& frozen, const InspectedProcess& each, Image& image) {
-          descriptors_of(image) = each.resources.descriptors;
-          return read_peer_pids(frozen.tracee(), descriptors_of(image));
-        }));
+    FERRY_TRY(rank().for_each_frozen(found, [](Frozen& frozen, const InspectedProcess& each,
+                                               Image& image) {
+      descriptors_of(image) = each.resources.descriptors;
+      return capture_edges(frozen.tracee(), frozen.pidfd(), descriptors_of(image)).and_then([&] {
+        return read_peer_pids(frozen.tracee(), descriptors_of(image));
+      });
+    }));
     return rank().freezer.trace([&] {
       return find_mapped_descriptors(rank().freezer.tree(), *rank().image, found.accepted);
     });
@@ -155,7 +157,10 @@ class DescriptorsDestination : public DestinationPart {
     }));
     rank().tree.descriptors() = {};
     rank().host.external_fds.clear();
-    return {};
+    // Filling and closing a pipe wakes its watches, so this comes after both.
+    return rank().for_each([](RestoreTarget& target, const Image& each) {
+      return restore_edges(target.tracee(), each.resources.descriptors);
+    });
   }
 
  private:

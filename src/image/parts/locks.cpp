@@ -8,6 +8,7 @@
 #include "image/files/notes.h"
 #include "image/leaving_rank.h"
 #include "image/lent_memfd.h"
+#include "image/parts/java_counters.h"
 #include "image/parts/list.h"
 
 namespace ferry::image {
@@ -26,6 +27,7 @@ std::vector<File> mapped_data_files(const Layout& layout, const FileList& list) 
     const File& file = list.files.at(*mapping.file);
     const bool can_be_opened =
         !travels_as_pages(file) && file.kind != FileKind::claimed && file.path != lent_memfd_path;
+    if (holds_java_counters(mapping, file)) continue;
     if (can_be_opened && !file.executed && !file.path.starts_with("/usr/"))
       found.emplace(*mapping.file, file);
   }

@@ -63,7 +63,7 @@ class PropertiesSource : public SourcePart {
 
   // A move checks them when it captures them. A thread that is ending has lost its namespaces.
   Result<> check_other_threads(int pid, const AcceptedLosses& accepted) const {
-    for (const int thread : FERRY_TRY(list_proc(pid, "task"))) {
+    for (const int thread : FERRY_TRY(list_threads(pid))) {
       if (thread == pid) continue;
       const Result<Properties> properties = read_properties(thread, pid, keeper_pid());
       if (properties && read_link(proc_path(thread, "exe")))

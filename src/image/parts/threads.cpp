@@ -17,7 +17,7 @@ class ThreadsSource : public SourcePart {
   Result<> inspect(Inspection& found) override {
     if (found.purpose != Purpose::glance) return {};
     return found.for_each([](const InspectedProcess& each) -> Result<> {
-      for (const int thread : FERRY_TRY(list_proc(each.member.host_pid, "task")))
+      for (const int thread : FERRY_TRY(list_threads(each.member.host_pid)))
         FERRY_TRY(capture_scheduling(thread));
       return {};
     });
@@ -69,7 +69,7 @@ class ThreadsDestination : public DestinationPart {
   Result<> verify() override {
     for (const Image& each : rank().image.processes) {
       const int pid = rank().tree.process(each).tracee().pid();
-      const std::size_t count = FERRY_TRY(list_proc(pid, "task")).size();
+      const std::size_t count = FERRY_TRY(list_threads(pid)).size();
       if (count != each.threads.size())
         return fail("its process {} has {} threads, and would have {} at the destination", each.pid,
                     each.threads.size(), count);

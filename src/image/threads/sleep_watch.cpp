@@ -66,7 +66,7 @@ void SleepWatch::observe(std::span<const int> pids) {
 
 void SleepWatch::add_threads_of(int pid) {
   constexpr std::size_t processor_field = 39;
-  for (const int thread : list_proc(pid, "task").value_or(std::vector<int>())) {
+  for (const int thread : list_threads(pid).value_or(std::vector<int>())) {
     const Schedule before = schedule_of(thread);
     if (before.last_ran == 0s || !sleeps_unwatched(thread)) continue;
     const auto stat = read_stat(thread);

@@ -90,7 +90,7 @@ Result<int> own_thread_id(int thread) {
 
 Result<int> highest_thread_id(int pid) {
   int highest = 0;
-  for (const int thread : FERRY_TRY(list_proc(pid, "task")))
+  for (const int thread : FERRY_TRY(list_threads(pid)))
     highest = std::max(highest, own_thread_id(thread).value_or(0));  // it may just have ended
   return highest;
 }

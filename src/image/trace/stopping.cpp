@@ -108,7 +108,7 @@ Result<> Tracee::stop() {
 
 Result<std::vector<int>> Tracee::seize_new_threads(Instant began) const {
   std::vector<int> seized;
-  for (const int thread : FERRY_TRY(list_proc(pid_, "task"))) {
+  for (const int thread : FERRY_TRY(list_threads(pid_))) {
     if (threads_.contains(thread)) continue;
     // Threads that are seized must be awaited first.
     if (seized.empty()) FERRY_TRY(await_end_of_close(thread, began));

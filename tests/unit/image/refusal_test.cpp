@@ -57,16 +57,20 @@ INSTANTIATE_TEST_SUITE_P(
              "os._exit(0)\n"
              "os.wait()",
              "as a daemon is"},
-        Case{"ReportedEdge",
-             "e = select.epoll(); e.register(os.eventfd(1), select.EPOLLIN | select.EPOLLET); "
+        Case{"ReportedEdgeOfDatagrams",
+             "a, b = socket.socketpair(type=socket.SOCK_DGRAM); b.send(b'x')\n"
+             "e = select.epoll(); e.register(a, select.EPOLLIN | select.EPOLLET); "
              "e.poll()",
              "--accept epoll-events"},
         Case{"FiredOneShot",
-             "e = select.epoll(); e.register(os.pipe()[1], select.EPOLLOUT | select.EPOLLONESHOT); "
-             "e.poll()",
+             "r, w = os.pipe(); os.write(w, b'x'); e = select.epoll()\n"
+             "e.register(r, select.EPOLLIN | select.EPOLLONESHOT); e.poll(); os.read(r, 1)",
              "--accept epoll-events"},
         Case{"Terminal", "os.close(os.openpty()[0])", "a terminal"},
-        Case{"Inotify", "ctypes.CDLL(None).inotify_init()", "inotify"},
+        Case{"UnreadInotifyEvent",
+             "c = ctypes.CDLL(None); p = os.environb[b'TMPDIR']\n"
+             "c.inotify_add_watch(c.inotify_init(), p, 0x100); os.mkdir(p + b'/new')",
+             "inotify"},
         Case{"NamedPipe", "p = os.environ['TMPDIR'] + '/p'; os.mkfifo(p); os.open(p, os.O_RDWR)",
              "named pipe"},
         Case{"SystemVMemory",
@@ -181,7 +185,8 @@ TEST(Status, ADaemonsMappedCacheIsAnObstacle) {
 
 TEST(Refusals, HaveAKindALossAndASide) {
   const Hosted hosted = python(
-      "e = select.epoll(); e.register(os.eventfd(1), select.EPOLLIN | select.EPOLLET)\n"
+      "a, b = socket.socketpair(type=socket.SOCK_DGRAM); b.send(b'x')\n"
+      "e = select.epoll(); e.register(a, select.EPOLLIN | select.EPOLLET)\n"
       "if os.fork() == 0: signal.pause()\n"
       "e.close()" +
       runs_on);

@@ -1,0 +1,151 @@
+#include "image/descriptors/edges.h"
+
+#include <poll.h>
+#include <sys/epoll.h>
+
+#include <algorithm>
+#include <set>
+
+#include "image/borrow.h"
+#include "image/descriptors/of_kind.h"
+#include "image/descriptors/socket_state.h"
+#include "image/proc.h"
+#include "image/trace/calls.h"
+
+namespace ferry::image {
+namespace {
+
+// The kernel adds EPOLLHUP to every watch, and removes it from a one-shot watch that has fired.
+bool has_fired(const Epoll::Watch& watch) {
+  return (watch.events & EPOLLHUP) == 0;
+}
+
+// The destination supplies another file, whose readiness is news.
+bool is_replaced(const std::vector<Descriptor>& descriptors, int number) {
+  const auto found = std::ranges::find(descriptors, number, &Descriptor::number);
+  if (found == descriptors.end()) return true;
+  if (const auto* duplicate = std::get_if<Duplicate>(&found->target))
+    return is_replaced(descriptors, duplicate->original);
+  return std::holds_alternative<Section>(found->target) ||
+         std::holds_alternative<OpenExternalFd>(found->target);
+}
+
+enum class Edge : std::uint8_t { none, can_be_read, unknown };
+
+// Timers and signals make events during a move. So does the capture of datagrams, and that of an
+// eventfd before Linux 6.5.
+Result<Edge> edge_of(int pidfd, const std::vector<Descriptor>& descriptors, const Epoll& epoll,
+                     const Epoll::Watch& watch) {
+  const bool is_edge = (watch.events & (EPOLLET | EPOLLONESHOT)) == EPOLLET;
+  if (!has_fired(watch) && (!is_edge || is_replaced(descriptors, watch.number))) return Edge::none;
+  const Fd file = FERRY_TRY(borrow(pidfd, watch.number));
+  struct stat status{};
+  fstat(file.get(), &status);
+  const bool is_pipe = S_ISFIFO(status.st_mode);
+  pollfd ready{file.get(), static_cast<short>(has_fired(watch) ? POLLIN | POLLOUT : watch.events)};
+  const bool is_ready = poll(&ready, 1, 0) != 0;
+  if (has_fired(watch)) {
+    if (!is_pipe && !S_ISSOCK(status.st_mode)) return Edge::none;  // no other can hang up
+    return is_ready ? Edge::can_be_read : Edge::unknown;
+  }
+  if (!is_ready) return Edge::none;
+  const bool is_quiet =
+      is_pipe || option_of(file.get(), SO_TYPE) == SOCK_STREAM ||
+      !value_after(FERRY_TRY(read_own_fdinfo(file.get())), "eventfd-semaphore").empty();
+  const bool is_unique = std::ranges::count(epoll.watches, watch.data, &Epoll::Watch::data) == 1;
+  return is_quiet && is_unique ? Edge::can_be_read : Edge::unknown;
+}
+
+// Returns their data.
+Result<std::set<std::uint64_t>> take_events(int pidfd, int number, const Epoll& epoll) {
+  const Fd events = FERRY_TRY(borrow(pidfd, number));
+  std::vector<epoll_event> taken(epoll.watches.size());
+  const int count = epoll_wait(events.get(), taken.data(), static_cast<int>(taken.size()), 0);
+  if (count < 0) return fail_errno("cannot read its epoll descriptor {}", number);
+  std::set<std::uint64_t> data;
+  for (int i = 0; i < count; ++i) data.insert(std::uint64_t{taken[i].data.u64});
+  return data;
+}
+
+// The kernel then queues an event if the file is ready.
+void renew(Calls& calls, int number, const Epoll::Watch& watch, std::uint32_t more = 0) {
+  const epoll_event event{watch.events | more, {.u64 = watch.data}};
+  calls.add(fmt::format("watch descriptor {}", watch.number), SYS_epoll_ctl, number, EPOLL_CTL_MOD,
+            watch.number, calls.place(event));
+}
+
+Result<> put_events_back(Tracee& tracee, int number, const Epoll& epoll) {
+  Calls calls(tracee);
+  for (const Epoll::Watch& watch : epoll.watches) {
+    if (!watch.is_reported && !has_fired(watch) && (watch.events & (EPOLLET | EPOLLONESHOT)) != 0)
+      renew(calls, number, watch);
+  }
+  FERRY_TRY(calls.run());
+  return {};
+}
+
+// The kernel does not renew an exclusive watch.
+bool can_put_events_back(const Epoll& epoll) {
+  return std::ranges::none_of(epoll.watches, [](const Epoll::Watch& watch) {
+    return (watch.events & EPOLLEXCLUSIVE) != 0 && (watch.events & EPOLLET) != 0;
+  });
+}
+
+}  // namespace
+
+Result<> check_watches(int pidfd, const std::vector<Descriptor>& descriptors,
+                       const AcceptedLosses& accepted) {
+  for (const Descriptor& descriptor : descriptors) {
+    const auto* epoll = std::get_if<Epoll>(&descriptor.target);
+    if (epoll == nullptr) continue;
+    for (const Epoll::Watch& watch : epoll->watches) {
+      const Edge edge = FERRY_TRY(edge_of(pidfd, descriptors, *epoll, watch));
+      if (edge == Edge::none || (edge == Edge::can_be_read && can_put_events_back(*epoll)))
+        continue;
+      FERRY_TRY(accepted.check(Loss::epoll_events,
+                               "its epoll descriptor {} could report an event of descriptor {} "
+                               "twice after a move",
+                               descriptor.number, watch.number));
+    }
+  }
+  return {};
+}
+
+Result<> capture_edges(Tracee& frozen, int pidfd, std::vector<Descriptor>& descriptors) {
+  for (Descriptor& descriptor : descriptors) {
+    auto* const epoll = std::get_if<Epoll>(&descriptor.target);
+    if (epoll == nullptr || !can_put_events_back(*epoll)) continue;
+    std::vector<Epoll::Watch*> ready;
+    for (Epoll::Watch& watch : epoll->watches) {
+      if (FERRY_TRY(edge_of(pidfd, descriptors, *epoll, watch)) == Edge::can_be_read)
+        ready.push_back(&watch);
+    }
+    if (ready.empty()) continue;
+    const auto pending = FERRY_TRY(take_events(pidfd, descriptor.number, *epoll));
+    for (Epoll::Watch* watch : ready)
+      watch->is_reported = has_fired(*watch) || !pending.contains(watch->data);
+    FERRY_TRY(put_events_back(frozen, descriptor.number, *epoll));
+  }
+  return {};
+}
+
+Result<> restore_edges(Tracee& restore_target, const std::vector<Descriptor>& descriptors) {
+  for (const Descriptor& descriptor : descriptors) {
+    const auto* epoll = std::get_if<Epoll>(&descriptor.target);
+    if (epoll == nullptr || std::ranges::none_of(epoll->watches, &Epoll::Watch::is_reported))
+      continue;
+    // Only firing disables a one-shot watch altogether.
+    Calls calls(restore_target);
+    for (const Epoll::Watch& watch : epoll->watches) {
+      if (watch.is_reported && has_fired(watch))
+        renew(calls, descriptor.number, watch, EPOLLIN | EPOLLOUT);
+    }
+    FERRY_TRY(calls.run());
+    const Fd pidfd = FERRY_TRY(open_pidfd(restore_target.pid()));
+    FERRY_TRY(take_events(pidfd.get(), descriptor.number, *epoll));
+    FERRY_TRY(put_events_back(restore_target, descriptor.number, *epoll));
+  }
+  return {};
+}
+
+}  // namespace ferry::image

@@ -1,0 +1,49 @@
+// What the kernel tells of a socket that the host has borrowed, and stand-ins for a broken one.
+#pragma once
+
+#include <sys/socket.h>
+
+#include <optional>
+#include <vector>
+
+#include "base/fd.h"
+
+namespace ferry::image {
+
+template <class Value = int>
+Value option_of(int socket, int name) {
+  Value value{};
+  socklen_t size = sizeof value;
+  getsockopt(socket, SOL_SOCKET, name, &value, &size);
+  return value;
+}
+
+template <class Value>
+void set_option(int socket, int name, Value value) {
+  setsockopt(socket, SOL_SOCKET, name, &value, sizeof value);
+}
+
+// Such as " to 10.0.0.7 port 80" or " on /run/x". Empty if it has no address.
+std::string describe_address(int socket);
+
+// Nothing unless the socket is a Unix socket that has this address. Empty if that has no name. A
+// name in the abstract namespace begins with "@".
+std::optional<std::string> unix_name(int socket, decltype(&getsockname) ask);
+bool is_in_scratch(const std::string& path);
+
+int unread_bytes(int descriptor);
+bool has_pending_error(int socket);
+
+// What a new socket needs to be like an old one, apart from its peer and its data.
+struct SocketShape {
+  std::int32_t family = 0;
+  std::int32_t type = 0;
+  std::vector<Bytes> options;
+};
+SocketShape shape_of_socket(int socket);
+Result<Fd> make_socket(const SocketShape& shape);
+
+// A connection whose peer has gone. If `reports_reset`, its next call fails with ECONNRESET.
+Result<Fd> make_broken_connection(const SocketShape& shape, bool reports_reset = true);
+
+}  // namespace ferry::image

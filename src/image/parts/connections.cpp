@@ -1,0 +1,86 @@
+// Connections to the outside, which refuse a move unless the user accepts that they are reset.
+#include <netinet/in.h>
+#include <poll.h>
+
+#include "image/borrow.h"
+#include "image/descriptors/socket_state.h"
+#include "image/keeper/owner_requests.h"
+#include "image/parts/list.h"
+#include "image/wire.h"
+
+namespace ferry::image {
+namespace {
+
+struct Connection {
+  SocketShape shape;
+  bool reports_reset = true;
+  Bytes udp_peer;  // UDP has no connection to reset, so such a socket only gets another port
+};
+
+// Empty unless it is a socket of TCP or UDP that has had a peer.
+Bytes internet_peer_of(int socket) {
+  const int family = option_of(socket, SO_DOMAIN);
+  const int protocol = option_of(socket, SO_PROTOCOL);
+  if ((family != AF_INET && family != AF_INET6) || option_of(socket, SO_TYPE) == SOCK_RAW ||
+      (protocol != IPPROTO_TCP && protocol != IPPROTO_UDP))
+    return {};
+  socklen_t size = family == AF_INET ? sizeof(sockaddr_in) : sizeof(sockaddr_in6);
+  Bytes peer(size);
+  return getsockopt(socket, SOL_SOCKET, SO_PEERNAME, peer.data(), &size) == 0 ? peer : Bytes();
+}
+
+bool leads_to_outside_path(int socket) {
+  const std::string path = unix_name(socket, getpeername).value_or("");
+  return !path.empty() && !is_in_scratch(path) && path != keeper::owner_service_path;
+}
+
+class ConnectionsSource : public SourcePart {
+ public:
+  using SourcePart::SourcePart;
+
+  Result<Claim> claim_descriptor(const Inspection& found, const TreeMember&,
+                                 const FdInfo& seen) override {
+    if (!S_ISSOCK(seen.status.st_mode)) return {};
+    const Fd socket = FERRY_TRY(borrow(seen.pidfd, seen.number));
+    Bytes peer = internet_peer_of(socket.get());
+    if (peer.empty() && !leads_to_outside_path(socket.get())) return {};
+    Connection connection{shape_of_socket(socket.get())};
+    const bool is_stream = connection.shape.type == SOCK_STREAM;
+    // A connection that has ended has nothing left to lose.
+    if (pollfd state{socket.get()}; is_stream && poll(&state, 1, 0) == 1 &&
+                                    (state.revents & POLLHUP) != 0 &&
+                                    unread_bytes(socket.get()) == 0) {
+      connection.reports_reset = has_pending_error(socket.get());
+    } else {
+      FERRY_TRY(found.accepted.check(Loss::connections, "it has a foreign socket{} (descriptor {})",
+                                     describe_address(socket.get()), seen.number));
+    }
+    if (!is_stream) connection.udp_peer = std::move(peer);
+    return Claim::take(encode(connection));
+  }
+};
+
+class ConnectionsDestination : public DestinationPart {
+ public:
+  using DestinationPart::DestinationPart;
+
+  Result<Fd> open(ByteView state, int) override {
+    const auto [shape, reports_reset, peer] = FERRY_TRY(decode<Connection>(state));
+    if (peer.empty()) return make_broken_connection(shape, reports_reset);
+    Fd socket = FERRY_TRY(make_socket(shape));
+    if (connect(socket.get(), reinterpret_cast<const sockaddr*>(peer.data()), peer.size()) != 0)
+      return fail_errno("the destination cannot reach the peer of its UDP socket");
+    return socket;
+  }
+
+  // The sockets are meant to differ from the old ones, in all but their type and flags.
+  Result<> verify() override { return {}; }
+};
+
+}  // namespace
+
+StatePart connections_part() {
+  return make_part<ConnectionsSource, ConnectionsDestination>("connections");
+}
+
+}  // namespace ferry::image

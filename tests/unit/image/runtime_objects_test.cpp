@@ -1,0 +1,182 @@
+// What asynchronous runtimes hold: epoll's edges, inotify, io_uring, and connections.
+#include "unit/image/kernel_features.h"
+#include "unit/image/moving.h"
+
+namespace ferry::image {
+namespace {
+
+using testing::HasSubstr;
+
+// A dry run and two moves, so that the source is seen to be unharmed, and the copy to move on.
+std::string output_after_moves(const std::string& script) {
+  Hosted hosted = python(script);
+  must(Checkpointer(*hosted.process).try_capture());
+  move(hosted);
+  move(hosted);
+  return finish(hosted);
+}
+
+std::string refusal_of(const std::string& script) {
+  const Hosted hosted = python(script + "\nready(); input()");
+  return error_of(Checkpointer(*hosted.process).try_capture());
+}
+
+TEST(Edges, EachEventComesOnce) {
+  EXPECT_EQ(output_after_moves(R"(
+e, names, edge = select.epoll(), {}, select.EPOLLIN | select.EPOLLET
+def watch(name, events, ends):
+  names[ends[0]] = name; e.register(ends[0], events); os.write(ends[1], b'x'); return ends[1]
+seen = watch('seen', edge, [s.detach() for s in socket.socketpair()])
+os.close(watch('closed', edge, os.pipe()))
+fired = watch('fired', select.EPOLLIN | select.EPOLLONESHOT, os.pipe())
+watch('level', select.EPOLLIN, os.pipe())
+e.poll()
+watch('new', edge, os.pipe())
+watch('armed', select.EPOLLIN | select.EPOLLONESHOT, os.pipe())
+def show(): print(*sorted(names[number] for number, _ in e.poll(0)))
+ready(); input()
+show(); os.close(fired); os.write(seen, b'x'); show())"),
+            "armed level new\nlevel seen\n");
+}
+
+const std::string watching = R"(
+import struct
+c = ctypes.CDLL(None); events = c.inotify_init1(os.O_NONBLOCK); created, opened = 0x100, 0x20
+def watch(path, mask): return c.inotify_add_watch(events, path.encode(), mask)
+def show():
+  data = os.read(events, 4096)
+  print(*[(wd, mask, name.strip(b'\0')) for wd, mask, name in struct.iter_unpack('iI8x16s', data)])
+)";
+
+TEST(Inotify, WatchesKeepTheirNumbersAndMasksAndFollowARename) {
+  Hosted hosted = python(watching + R"(
+os.chdir(os.environ['TMPDIR'])
+for name in 'abc': os.mkdir(name); watch(name, created)
+watch('c', created | opened); os.rename('a', 'd')
+c.inotify_rm_watch(events, 2); os.read(events, 4096)
+ready(); input()
+for name in 'dbc': os.open(name + '/x', os.O_CREAT)
+show())");
+  move(hosted);
+  move(hosted);
+  EXPECT_EQ(finish(hosted), "(1, 256, b'x') (3, 256, b'x') (3, 32, b'x')\n");
+}
+
+TEST(Inotify, AChangeIsReportedWheneverItComesInAMove) {
+  const TemporaryDirectory directory;
+  Hosted hosted =
+      python(watching + fmt::format("os.chdir('{}'); watch('.', created)\n", directory.path) +
+             "ready(); input(); show(); input(); show()");
+  {
+    Move attempt(hosted);
+    must(attempt.prepare());
+    must(attempt.checkpointer.freeze());
+    directory.write("early", "");
+    EXPECT_THAT(error_of(Route().copy(attempt.checkpointer, *attempt.restorer)),
+                HasSubstr("inotify"));
+  }
+  must(write_all(hosted.input.get(), as_bytes("\n")));
+  EXPECT_EQ(hosted.read_line(), "(1, 256, b'early')");
+  Move attempt(hosted);
+  must(attempt.copy(Route()));
+  directory.write("late", "");
+  must(attempt.commit());
+  EXPECT_EQ(finish(hosted), "(1, 256, b'late')\n");
+}
+
+const std::string with_ring = R"(
+import struct
+c = ctypes.CDLL(None)
+def setup(flags):
+  global p, ring, words, requests, tail
+  p, tail = (ctypes.c_uint * 30)(0, 0, flags, 0, 10), 0
+  ring = c.syscall(425, 8, p)
+  if ring < 0: return setup(0)
+  words = memoryview(mmap.mmap(ring, 4096)).cast('I')
+  requests = mmap.mmap(ring, 512, offset=0x10000000)
+def submit(operation, file=-1, mask=0, wait=1):
+  global tail
+  slot = 7 - tail % 8 if p[16] else tail % 8
+  if p[16]: words[p[16] // 4 + tail % 8] = slot
+  struct.pack_into('B3xi20xIQ', requests, 64 * slot, operation, file, mask, 100 + tail)
+  words[p[11] // 4] = tail = tail + 1
+  c.syscall(426, ring, 1, wait, 3, None, None)
+def reap():
+  head = words[p[20] // 4]; data = words[p[25] // 4 + 4 * (head % 16)]; words[p[20] // 4] += 1
+  return data
+)";
+
+TEST(IoUring, AnIdleRingGoesOnWithItsUnreadCompletion) {
+  if (!kernel_has_io_uring()) GTEST_SKIP() << "the kernel has no io_uring";
+  constexpr int polling_thread = 2;
+  constexpr int no_index_array = 1 << 16;
+  for (const int flags : {0, polling_thread, no_index_array}) {
+    EXPECT_EQ(output_after_moves(with_ring + fmt::format("setup({})", flags) + R"(
+for _ in range(21): submit(0); reap()
+submit(0); ready(); input()
+print(reap()); submit(0); print(reap()))"),
+              "121\n122\n");
+  }
+}
+
+TEST(IoUring, WhatItCannotKeepIsRefused) {
+  if (!kernel_has_io_uring()) GTEST_SKIP() << "the kernel has no io_uring";
+  EXPECT_THAT(refusal_of(with_ring + "setup(0); submit(6, os.pipe()[0], 1, 0)"),
+              HasSubstr("requests under way"));
+  EXPECT_THAT(refusal_of(with_ring +
+                         "setup(0); c.syscall(427, ring, 4, struct.pack('i', os.eventfd(0)), 1)"),
+              HasSubstr("an eventfd registered"));
+  EXPECT_THAT(refusal_of(with_ring + "setup(1 << 10)"), HasSubstr("double size"));
+  EXPECT_THAT(refusal_of(with_ring + "setup(1 << 11)"), HasSubstr("double size"));
+  EXPECT_THAT(refusal_of(with_ring + "setup(1 << 12)"), HasSubstr("tied to one thread"));
+  EXPECT_THAT(refusal_of(with_ring +
+                         "setup(0); c.syscall(427, ring, 20, struct.pack('iIQ', -1, 0, ring), 1)"),
+              HasSubstr("registered the descriptor"));
+  EXPECT_THAT(
+      refusal_of(with_ring + "setup(0); m = mmap.mmap(-1, 4096)\n"
+                             "at = ctypes.addressof(ctypes.c_char.from_buffer(m))\n"
+                             "c.syscall(427, ring, 22, struct.pack('QIH26x', at, 1, 77), 1)"),
+      HasSubstr("provided buffers"));
+}
+
+TEST(Connections, AreRefusedByTheirPeersOrResetIfThatIsAccepted) {
+  const TemporaryDirectory directory;
+  Hosted server = python(fmt::format(R"(
+t = socket.create_server(('127.0.0.1', 0)); u = socket.create_server('{}/s', family=socket.AF_UNIX)
+ready(); print(t.getsockname()[1]); input())",
+                                     directory.path));
+  const std::string port = server.read_line();
+  for (const auto& [peer, name] : std::map<std::string, std::string>{
+           {fmt::format("socket.AF_INET, ('127.0.0.1', {})", port), "to 127.0.0.1 port " + port},
+           {fmt::format("socket.AF_UNIX, '{}/s'", directory.path),
+            "to " + directory.path + "/s"}}) {
+    Hosted hosted = python("family, peer = " + peer + R"(
+s = socket.socket(family); s.connect(peer); ready(); input()
+try: s.recv(1)
+except ConnectionResetError: print('reset', s.family == family, s.recv(1)))");
+    const Result<Manifest> refused = Checkpointer(*hosted.process).inspect();
+    EXPECT_THAT(error_of(refused),
+                testing::AllOf(HasSubstr(name), HasSubstr("--accept connections")));
+    {
+      Move attempt(hosted, {{"connections"}});
+      must(attempt.copy(Route()));
+      must(attempt.commit());
+    }
+    move(hosted);
+    EXPECT_EQ(finish(hosted), "reset True b''\n");
+  }
+}
+
+TEST(JavaCounters, StayLockedThroughTheirMapping) {
+  EXPECT_EQ(output_after_moves(R"(
+os.chdir(os.environ['TMPDIR']); os.mkdir('hsperfdata_user'); path = 'hsperfdata_user/1'
+with open(path, 'w+') as f:
+  f.truncate(4096); fcntl.flock(f, fcntl.LOCK_EX); ctypes.CDLL(None).mmap(None, 4096, 3, 1, f.fileno(), None)
+ready(); input()
+try: fcntl.flock(open(path), fcntl.LOCK_SH | fcntl.LOCK_NB)
+except BlockingIOError: print('locked'))"),
+            "locked\n");
+}
+
+}  // namespace
+}  // namespace ferry::image
