@@ -61,6 +61,7 @@ libc.syscall(execve, path, (ctypes.c_char_p * 2)(path), ctypes.c_void_p.in_dll(l
 
 @pytest.mark.parametrize("command, words", [
     ([program("defects/spawn")], "MPI_Comm_spawn"),
+    (["/usr/bin/python3", "-c", "import ctypes; ctypes.CDLL(None).shmem_init()"], "OpenSHMEM"),
     ([program("strangers/on_debians_mpich")], "was built for ch4:ucx"),
     ([program("strangers/on_lonely_mpi")], "a job of its own"),
     ([program("strangers/on_static_mpi")], "linked in statically"),
