@@ -27,13 +27,14 @@ class Opener {
   Opener(int pid, std::int32_t own_pid, const DescriptorSources& sources)
       : pid_(pid), own_pid_(own_pid), sources_(sources), tree_(sources.tree) {}
 
+  // Empty if a state part has already put the descriptor in its place.
   Result<Fd> open(const Descriptor& descriptor) {
     number_ = descriptor.number;
     flags_ = descriptor.flags & lasting_flags;
     all_flags_ = descriptor.flags & (lasting_flags | opening_flags);
     Fd opened = FERRY_TRY(std::visit(
         [this](const auto& target) { return this->open_target(target); }, descriptor.target));
-    fcntl(opened.get(), F_SETFL, flags_);
+    if (opened) fcntl(opened.get(), F_SETFL, flags_);
     return opened;
   }
 
@@ -110,8 +111,7 @@ Result<> restore_descriptors(Tracee& restore_target, std::int32_t own_pid,
   for (const Descriptor& descriptor : descriptors) {
     if (const auto* duplicate = std::get_if<Duplicate>(&descriptor.target)) {
       fd_passer.duplicate(calls, duplicate->original, descriptor.number);
-    } else {
-      const Fd opened = FERRY_TRY(opener.open(descriptor));
+    } else if (const Fd opened = FERRY_TRY(opener.open(descriptor))) {
       fd_passer.renumber(calls, FERRY_TRY(fd_passer.pass(calls, opened.get())), descriptor.number);
     }
     calls.add(fmt::format("open descriptor {} (see ulimit -n)", descriptor.number), SYS_fcntl,

@@ -1,18 +1,15 @@
 #include "image/inotify/watches.h"
 
 #include <sys/inotify.h>
-#include <sys/mman.h>
+#include <sys/ioctl.h>
 #include <sys/stat.h>
-#include <unistd.h>
 
 #include <algorithm>
-#include <array>
 #include <deque>
 #include <filesystem>
 #include <map>
 
 #include "image/descriptors/of_kind.h"
-#include "image/files/file.h"
 #include "image/files/noted.h"
 #include "image/files/notes.h"
 #include "image/proc.h"
@@ -23,6 +20,7 @@ namespace {
 
 constexpr std::uint32_t no_events = IN_UNMOUNT;  // which every watch has
 constexpr std::uint32_t reading_events = IN_OPEN | IN_ACCESS | IN_CLOSE_NOWRITE;
+constexpr unsigned long set_next_number = _IOW('I', 0, std::int32_t);
 constexpr std::size_t searched_names_max = 20'000;
 
 Result<Fd> make_inotify() {
@@ -41,18 +39,6 @@ Result<> set_mask(int events, int pid, const FileWatch& watch, std::uint32_t mas
   if (number == watch.number) return {};
   return fail_transient("{}, which it watches with inotify, has changed during the move",
                         watch.path);
-}
-
-// The kernel numbers watches in sequence, and does not reuse a number.
-Result<> skip_numbers(int events, int count) {
-  if (count == 0) return {};
-  const Fd file(memfd_create("ferry-watched", MFD_CLOEXEC));
-  const std::string path = path_to(file.get());
-  for (int i = 0; i < count; ++i) {
-    if (inotify_rm_watch(events, inotify_add_watch(events, path.c_str(), no_events)) != 0)
-      return fail_errno("cannot number its inotify watches");
-  }
-  return {};
 }
 
 class PathFinder {
@@ -143,16 +129,11 @@ Result<bool> find_watched_paths(int pid, const std::set<std::string>& likely,
 
 Result<Fd> watch_for_changes(int pid, const FileWatches& watches) {
   Fd events = FERRY_TRY(make_inotify());
-  int last = 0;
   for (const FileWatch& watch : watches) {
-    FERRY_TRY(skip_numbers(events.get(), watch.number - std::exchange(last, watch.number) - 1));
-    FERRY_TRY(set_mask(events.get(), pid, watch, 0));
-  }
-  // Each skipped number has left an event.
-  for (std::array<char, 4096> buffer{}; read(events.get(), buffer.data(), buffer.size()) > 0;)
-    continue;
-  for (const FileWatch& watch : watches)
+    if (ioctl(events.get(), set_next_number, watch.number) != 0)
+      return fail_errno("cannot number its inotify watches");
     FERRY_TRY(set_mask(events.get(), pid, watch, watch.mask & ~reading_events));
+  }
   return events;
 }
 

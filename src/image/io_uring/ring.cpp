@@ -241,7 +241,7 @@ Result<> check_no_registered_rings(Tracee& frozen) {
 }
 
 // The new ring always has an index array. One that counts up is as good as none.
-Result<Fd> make_ring(Tracee& restore_target, const IdleRing& captured) {
+Result<int> make_ring(Tracee& restore_target, const IdleRing& captured) {
   constexpr std::uint32_t polling_milliseconds = 10;  // the kernel does not tell; this is libuv's
   io_uring_params layout = parameters_of(captured);
   if (captured.has_polling_thread) layout.flags |= IORING_SETUP_SQPOLL;
@@ -253,9 +253,7 @@ Result<Fd> make_ring(Tracee& restore_target, const IdleRing& captured) {
   const auto number = static_cast<int>(FERRY_TRY(calls.run()));
   layout = calls.fetch<io_uring_params>(placed);
   const Fd pidfd = FERRY_TRY(open_pidfd(restore_target.pid()));
-  Fd ring = FERRY_TRY(borrow(pidfd.get(), number));
-  calls.add("close a descriptor", SYS_close, number);
-  FERRY_TRY(calls.run());
+  const Fd ring = FERRY_TRY(borrow(pidfd.get(), number));
 
   const Area queues = FERRY_TRY(Area::map(ring.get(), IORING_OFF_SQ_RING, queue_bytes(layout)));
   const Area requests = FERRY_TRY(map_requests(ring.get(), layout));
@@ -271,7 +269,7 @@ Result<Fd> make_ring(Tracee& restore_target, const IdleRing& captured) {
     const auto indices = queues.array<std::uint32_t>(layout.sq_off.array, layout.sq_entries);
     std::iota(indices.begin(), indices.end(), 0);
   }
-  return ring;
+  return number;
 }
 
 Result<> check_within_ring(const IdleRing& ring, const RingMapping& mapping) {

@@ -25,8 +25,8 @@ Result<IdleRing> capture_ring(int ring);
 Result<> check_no_registered_rings(Tracee& frozen);
 
 // The process makes the ring, so that it is charged for it and gets its polling thread. The result
-// is the only descriptor.
-Result<Fd> make_ring(Tracee& restore_target, const IdleRing& captured);
+// is its descriptor there.
+Result<int> make_ring(Tracee& restore_target, const IdleRing& captured);
 
 struct RingMapping {
   std::int32_t pid = 0;     // as the rank sees it

@@ -73,6 +73,7 @@ class IoUringSource : public SourcePart {
     rings_ = {};
     if (holders_.empty()) return {};
     for (const auto& [inode, holders] : holders_) {
+      if (holders.size() > 1) return fail_transient("two of its processes share an io_uring");
       const auto [pid, number] = *holders.begin();
       const Fd pidfd = FERRY_TRY(open_pidfd(pid));
       const Fd file = FERRY_TRY(borrow(pidfd.get(), number));
@@ -115,17 +116,20 @@ class IoUringDestination : public DestinationPart {
         const Section claim{"io-uring", encode(inode)};
         for (const Descriptor& descriptor : each.resources.descriptors) {
           const auto* its = std::get_if<Section>(&descriptor.target);
-          if (its != nullptr && *its == claim)
-            made_[inode] = FERRY_TRY(make_ring(target.tracee(), ring));
+          if (its == nullptr || *its != claim) continue;
+          const int number = FERRY_TRY(make_ring(target.tracee(), ring));
+          Calls calls(target.tracee());
+          calls.attempt(SYS_fcntl, number, F_SETFL, descriptor.flags);
+          target.as_socket_owner().fd_passer.renumber(calls, number, descriptor.number);
+          FERRY_TRY(calls.run());
         }
       }
       return {};
     });
   }
 
-  Result<Fd> open(ByteView state, int) override {
-    return std::move(made_.at(FERRY_TRY(decode<std::uint64_t>(state))));
-  }
+  // No socket can pass a ring, so restore() has put each in its place.
+  Result<Fd> open(ByteView, int) override { return Fd(); }
 
   // The mappings need the descriptors, and the memory part must not find them in its comparison.
   // map_ring() compares their addresses, as make_ring() has compared the layout.
@@ -141,7 +145,6 @@ class IoUringDestination : public DestinationPart {
 
  private:
   Rings rings_;
-  std::map<std::uint64_t, Fd> made_;
 };
 
 }  // namespace

@@ -16,6 +16,8 @@ using Names = std::initializer_list<std::string_view>;
 const Names ignored = {
     // The host's view: the process sees the ids in NStgid and NSpid.
     "State", "Tgid", "Ngid", "Pid", "PPid", "TracerPid",
+    // It includes the workers of io_uring. The threads part counts the others.
+    "Threads",
     // Counters.
     "FDSize", "SigQ", "voluntary_ctxt_switches", "nonvoluntary_ctxt_switches",
     // Restored with the registers. Pending signals may grow at any time.
@@ -28,9 +30,8 @@ const Names affecting_only_speed = {"scheduling policy", "nice value", "I/O prio
                                     "oom_score_adj", "THP_enabled"};
 
 // A thread may change these, because the destination sets them.
-const Names restored = {"Name",   "Umask",      "NStgid",      "NSpid",
-                        "NSpgid", "NSsid",      "Threads",     "SigIgn",
-                        "SigCgt", "NoNewPrivs", "personality", "coredump_filter"};
+const Names restored = {"Name",   "Umask",  "NStgid",     "NSpid",       "NSpgid",         "NSsid",
+                        "SigIgn", "SigCgt", "NoNewPrivs", "personality", "coredump_filter"};
 
 bool is_among(std::string_view name, Names names) {
   return std::ranges::count(names, name) > 0;

@@ -49,6 +49,7 @@ void FdPasser::duplicate(Calls& calls, int from, int to) {
 }
 
 void FdPasser::renumber(Calls& calls, int from, int to) {
+  open_.insert(to);
   if (from == to) return;
   duplicate(calls, from, to);
   close(calls, from);

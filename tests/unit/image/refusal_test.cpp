@@ -67,10 +67,6 @@ INSTANTIATE_TEST_SUITE_P(
              "e.register(r, select.EPOLLIN | select.EPOLLONESHOT); e.poll(); os.read(r, 1)",
              "--accept epoll-events"},
         Case{"Terminal", "os.close(os.openpty()[0])", "a terminal"},
-        Case{"UnreadInotifyEvent",
-             "c = ctypes.CDLL(None); p = os.environb[b'TMPDIR']\n"
-             "c.inotify_add_watch(c.inotify_init(), p, 0x100); os.mkdir(p + b'/new')",
-             "inotify"},
         Case{"NamedPipe", "p = os.environ['TMPDIR'] + '/p'; os.mkfifo(p); os.open(p, os.O_RDWR)",
              "named pipe"},
         Case{"SystemVMemory",

@@ -49,8 +49,8 @@ def show():
 )";
 
 TEST(Inotify, WatchesKeepTheirNumbersAndMasksAndFollowARename) {
-  Hosted hosted = python(watching + R"(
-os.chdir(os.environ['TMPDIR'])
+  const TemporaryDirectory directory;
+  Hosted hosted = python(watching + fmt::format("os.chdir('{}')", directory.path) + R"(
 for name in 'abc': os.mkdir(name); watch(name, created)
 watch('c', created | opened); os.rename('a', 'd')
 c.inotify_rm_watch(events, 2); os.read(events, 4096)
@@ -74,6 +74,7 @@ TEST(Inotify, AChangeIsReportedWheneverItComesInAMove) {
     directory.write("early", "");
     EXPECT_THAT(error_of(Route().copy(attempt.checkpointer, *attempt.restorer)),
                 HasSubstr("inotify"));
+    attempt.checkpointer.thaw();
   }
   must(write_all(hosted.input.get(), as_bytes("\n")));
   EXPECT_EQ(hosted.read_line(), "(1, 256, b'early')");
@@ -82,6 +83,18 @@ TEST(Inotify, AChangeIsReportedWheneverItComesInAMove) {
   directory.write("late", "");
   must(attempt.commit());
   EXPECT_EQ(finish(hosted), "(1, 256, b'late')\n");
+}
+
+TEST(Inotify, AnEventThatStaysUnreadIsAnObstacle) {
+  Hosted hosted = python(watching +
+                         "os.chdir(os.environ['TMPDIR']); watch('.', created); os.mkdir('x')\n"
+                         "ready(); input(); show()");
+  ObstacleCheck check;
+  Result<> status;
+  for (int run = 0; run < 4 && status; ++run) status = status_of(hosted, check);
+  EXPECT_THAT(error_of(status), HasSubstr("inotify"));
+  EXPECT_THAT(error_of(Checkpointer(*hosted.process).freeze()), HasSubstr("inotify"));
+  EXPECT_EQ(finish(hosted), "(1, 1073742080, b'x')\n");
 }
 
 const std::string with_ring = R"(
