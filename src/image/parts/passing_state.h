@@ -35,7 +35,8 @@ class LastingStates {
   // Call it once in each inspection, after the claims. It asks for another look while in doubt.
   void end_look(Inspection& found) {
     if (found.purpose == Purpose::status) earlier_ = std::exchange(present_, {});
-    if (found.purpose == Purpose::glance && !earlier_.empty()) found.note(std::to_string(++glances_));
+    if (found.purpose == Purpose::glance && !earlier_.empty())
+      found.note(std::to_string(++glances_));
   }
 
   bool has_lasted(const Inspection& found, const std::string& state) {
