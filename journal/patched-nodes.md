@@ -48,3 +48,12 @@ It only breaks ties: a crowded equal node would slow the job for good.
 ## The kernel
 
 The gateway for another vDSO [existed](process-capture.md), and is unchanged. A move now reports that the kernel has changed.
+
+## A second version beside the carried one
+
+The loader finds a loaded library by its name, or else by the id of the file that it has opened. After a move a carried library had the id of its memfd.
+So `dlopen` through a link or by the real path loaded the node's version beside it, with globals of its own. That happened even to `libc.so.6`.
+
+The destination now gives each carried library the id of the file that the loader finds in its place. The field's offset is found from the ids of installed libraries, and
+a process that carries nearly all of its own has too few of those. So the process keeps the offset from the first move that carried one.
+The loader's hook could not have done this, since only a process with another C library has it.

@@ -120,3 +120,29 @@ def test_an_installed_file_that_is_open_keeps_its_bytes_offset_and_inode(ferry: 
     for node in "host1", "host2", "host0", "host1":
         job.move([0], node)
     assert "b'second' True" in finish(ferry, job)
+
+
+def test_another_path_to_a_loaded_library_loads_no_second_version(ferry: Ferry, hosts: Cluster) -> None:
+    """Each turn spells the path anew, since the loader remembers the spellings that it has seen."""
+    for name, version in ("host0", 1), ("host1", 2):
+        hosts.network.make_private(name, "/usr/local")
+        hosts.network.hosts[name].shell(
+            f"cd /usr/local; echo 'int version = {version};' | cc -shared -xc - -o own.so.{version}\n"
+            f"ln -s own.so.{version} own.so; mount -o remount,ro /usr/local")
+    script = """if True:
+        import ctypes, os, time
+        from mpi4py import MPI
+        paths = '/usr/lib/x86_64-linux-gnu/libc.so.6', '/usr/local/own.so'
+        first = [ctypes.CDLL(path)._handle for path in paths]
+        print('loaded', flush=True)
+        for turn in 1, 2, 3:
+            while not os.path.exists(f'turn{turn}'): time.sleep(0.01)
+            print('same:', [ctypes.CDLL('/.' * turn + path)._handle for path in paths] == first, flush=True)"""
+    job = hosts.start("-n", 1, "--spares", 2, "/usr/bin/python3", "-c", script)
+    job.wait_for_output("loaded")
+    for turn, way in enumerate([["host1"], ["host0"], ["host2", "host1"]], 1):
+        for node in way:
+            job.move([0], node)
+        (ferry.directory / f"turn{turn}").touch()
+        job.wait_for_output("same:", turn)
+    assert job.wait().ok().stdout.count("same: True") == 3

@@ -3,6 +3,7 @@
 #include <link.h>
 
 #include <array>
+#include <climits>
 #include <map>
 #include <optional>
 #include <set>
@@ -19,7 +20,16 @@ Result<std::vector<Address>> list_link_maps(const RemoteMemory& memory, Address 
   return maps;
 }
 
-namespace {
+// Stops at the end of the string, or of the memory.
+std::string read_path(const RemoteMemory& memory, Address address) {
+  std::string path;
+  while (path.size() < PATH_MAX && path.find('\0') == path.npos) {
+    std::string part(page_bytes - (address + path.size()) % page_bytes, '\0');
+    if (!memory.read(address + path.size(), std::as_writable_bytes(std::span(part)))) break;
+    path += part;
+  }
+  return path.substr(0, path.find('\0'));
+}
 
 // The field is private, and its offset differs between versions of the C library. So this finds the
 // offset at which most of the first libraries have the id of an executable file. Other ids, such as
@@ -42,8 +52,6 @@ std::optional<std::size_t> find_id_offset(const RemoteMemory& memory, std::span<
   if (*best < 2) return std::nullopt;  // the C library and ferry's are always there
   return (best - matches.data()) * sizeof(std::uint64_t);
 }
-
-}  // namespace
 
 Result<> update_loader_ids(const RemoteMemory& memory, Address first_link_map, const FileList& list,
                            const std::vector<IdPair>& pairs) {

@@ -11,6 +11,10 @@ namespace ferry::image {
 // The program's comes first.
 Result<std::vector<Address>> list_link_maps(const RemoteMemory& memory, Address first);
 
+std::string read_path(const RemoteMemory& memory, Address address);
+std::optional<std::size_t> find_id_offset(const RemoteMemory& memory, std::span<const Address> maps,
+                                          const FileList& list);
+
 Result<> update_loader_ids(const RemoteMemory& memory, Address first_link_map, const FileList& list,
                            const std::vector<IdPair>& pairs);
 

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <climits>
 #include <map>
 #include <ranges>
 
@@ -51,17 +50,6 @@ class Matcher {
   PlaceReader reader_;
   bool on_source_machine_;
 };
-
-// Stops at the end of the string, or of the memory.
-std::string read_path(const RemoteMemory& memory, Address address) {
-  std::string path;
-  while (path.size() < PATH_MAX && path.find('\0') == path.npos) {
-    std::string part(page_bytes - (address + path.size()) % page_bytes, '\0');
-    if (!memory.read(address + path.size(), std::as_writable_bytes(std::span(part)))) break;
-    path += part;
-  }
-  return path.substr(0, path.find('\0'));
-}
 
 // A call that was about to enter the kernel has already passed the library's own check.
 Result<> revalidate_pending_paths(int pid, const RemoteMemory& memory, const GuestMemory& guest,

@@ -17,6 +17,7 @@ constexpr const char* origin_suffix = ".origin";
 struct LoaderHook {
   std::uint64_t after_open = 0;   // the address of the function to call
   std::uint64_t libc_digest = 0;  // 0 until the loader has been changed
+  std::uint64_t id_offset = 0;    // of a file's id in a link_map; 0 until a library is carried
 };
 
 }  // namespace ferry::image

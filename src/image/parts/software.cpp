@@ -15,6 +15,7 @@
 #include "image/parts/list.h"
 #include "image/proc.h"
 #include "image/software/c_library.h"
+#include "image/software/library_ids.h"
 
 namespace ferry::image {
 namespace {
@@ -278,6 +279,11 @@ class SoftwareDestination : public DestinationPart {
       const RemoteMemory* const memory = FERRY_TRY(memory_of(linkage));
       FERRY_TRY(redirect_loader(*memory, linkage.loader_code, linkage.libc.digest));
     }
+    for (const Image& each : rank().image.processes) {
+      const RemoteMemory& memory = rank().tree.process(each).memory();
+      library_ids_[each.pid] = FERRY_TRY(
+          ids_for_carried_libraries(memory, each.resources.layout.mappings, rank().image.files));
+    }
     return {};
   }
 
@@ -287,6 +293,15 @@ class SoftwareDestination : public DestinationPart {
       const RemoteMemory* const memory = FERRY_TRY(memory_of(linkage));
       if (FERRY_TRY(redirection_of(*memory)) != linkage.libc.digest)
         return fail("its process {} would load parts of another C library", linkage.pid);
+    }
+    return {};
+  }
+
+  // Only now, since the part for file ids rewrites the loader's ids in restore().
+  Result<> seal() override {
+    for (const Image& each : rank().image.processes) {
+      for (const auto& [place, id] : library_ids_[each.pid])
+        FERRY_TRY(rank().tree.process(each).memory().store(place, id));
     }
     return {};
   }
@@ -342,6 +357,7 @@ class SoftwareDestination : public DestinationPart {
 
   std::shared_ptr<std::mutex> turn_;  // from fit() on
   SoftwareImage image_;
+  std::map<std::int32_t, LibraryIds> library_ids_;  // by pid
   std::set<std::string> differing_names_;
 };
 

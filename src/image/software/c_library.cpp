@@ -150,7 +150,7 @@ Result<> redirect_loader(const RemoteMemory& memory, Range loader_code, std::uin
   }
   for (const std::size_t offset : offsets)
     FERRY_TRY(replace_by_call(memory, loader_code.start + offset, hook.after_open));
-  return memory.store(place, LoaderHook{hook.after_open, libc_digest});
+  return memory.store(place, LoaderHook{hook.after_open, libc_digest, hook.id_offset});
 }
 
 Result<std::uint64_t> redirection_of(const RemoteMemory& memory) {
