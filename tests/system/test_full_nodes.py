@@ -59,6 +59,14 @@ def test_ranks_whose_new_processes_are_killed_cost_the_others_nothing(ferry: Fer
     trial.finish()
 
 
+def test_a_forced_replay_leaves_a_lane_to_the_ranks_without_twins(ferry: Ferry) -> None:
+    trial = start_full_nodes(ferry, 1, RANKS, messages_per_second=26)
+    answer = trial.job.drain("local0", "--method", "replay")
+    assert outcomes(answer) == [(rank, "committed") for rank in range(RANKS)]
+    assert "replay" in {move["method"] for move in answer["moves"]}
+    trial.finish()
+
+
 def test_a_freeze_is_reported_by_the_wall_clock(ferry: Ferry) -> None:
     trial = start_full_nodes(ferry, 1, 2)
     agent = trial.job.node("local0")["pid"]

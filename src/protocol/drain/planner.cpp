@@ -110,7 +110,9 @@ void Planner::choose_for_link(double bytes_per_second) {
   explain(fmt::format("the link carries {:.0f} MB/s, and the node has {}spare CPUs",
                       bytes_per_second / 1e6, node_.has_spare_cpus ? "" : "no "));
   if (is_forced()) {
-    for (const auto& [rank, profile] : ranks_) waiting_.push_back(rank);
+    for (const auto& [rank, profile] : ranks_) {
+      if (profile.has_lane_for_twin) waiting_.push_back(rank);
+    }
     catch_up_ = true;
     return explain("replay of every rank: --method is replay");
   }

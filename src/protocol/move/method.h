@@ -35,6 +35,7 @@ struct RankProfile {
   double cpus_used = 0;
   std::uint64_t memory_bytes = 0;  // that the freeze would have to digest after a replay
   std::string replay_obstacle;     // why a twin cannot follow it; empty if none is known
+  bool has_lane_for_twin = true;   // without one, not even --method replay may start a twin
 };
 
 struct TwinPlan {

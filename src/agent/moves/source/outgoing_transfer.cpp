@@ -81,7 +81,8 @@ protocol::drain::NodeState::Move OutgoingTransfer::state_of(Rank rank) const {
 move::RankProfile OutgoingTransfer::profile_of(Rank rank) const {
   const LeavingRank& leaving = ranks_.at(rank);
   move::RankProfile profile = leaving.replay().profile(leaving.memory_bytes());
-  if (profile.replay_obstacle.empty() && !link_.has_lane_for_twin(rank))
+  profile.has_lane_for_twin = link_.has_lane_for_twin(rank);
+  if (profile.replay_obstacle.empty() && !profile.has_lane_for_twin)
     profile.replay_obstacle = "its transfer has no stream to spare";
   return profile;
 }

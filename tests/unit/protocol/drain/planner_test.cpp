@@ -137,6 +137,14 @@ TEST(Planner, FreezesTheRankThatNoTwinCanFollowAndReplaysTheRest) {
   EXPECT_THAT(drain.started, ElementsAre(3, 2, 0));
 }
 
+TEST(Planner, ForcesNoTwinOnARankWithoutALane) {
+  RankProfiles ranks = equal_ranks(3);
+  ranks[2].has_lane_for_twin = false;
+  Drain drain(ranks, Method::replay);
+  drain.run();
+  EXPECT_THAT(drain.started, ElementsAre(0, 1));
+}
+
 TEST(Planner, StartsNoTwinWithoutMemoryForTheSnapshot) {
   Drain drain(equal_ranks(4));
   drain.input.free_memory_bytes = [] { return state_bytes; };
