@@ -144,4 +144,5 @@ No seed, time limit or count of runs changed. Files that only gained tests, or f
 | P104, `test_files_beside_others.py`, `test_demo.py`, `local_copy.h` | An excuse and an expected failure are gone; assertions are added | Stricter |
 | `nine_days/run`, `registers.c` | A roll before round 3; a thread with AMX tiles | These add to the workload |
 | `openmp_hostile.c`, a later change | Its `system()` and `MPI_Finalize` exclude each other | The test was wrong: it raced with the library's change of the environment. Until the rank ends, it starts children as often, and must get the same status |
+| `refusal_test.cpp`, a later change | The case of inotify is gone, and three with epoll use state that is still refused | Same assertions. What now moves has its tests in `runtime_objects_test.cpp` |
 | `open-bugs` | Two cases left it, unedited. Four new cases are in it | No case that passed is now excused |
