@@ -28,6 +28,8 @@ The first was found by accident: the recorder appends a new machine to `/etc/hos
 so no daemon had ever written there. The first guess was that the job was root's, for which a like refusal is documented. It was `nobody`'s.
 Those jobs' drains even succeeded, so it took `daemons` to show a refusal.
 
+`--seed 413 decay`, which the last audit left broken, passes on 5f8e49ee.
+
 ## The audit's own faults
 
 - The checker skipped what ended within 3 s of the launcher, which was every last roll. P119 showed 0 checks, and P121 gave one false alarm.

@@ -145,4 +145,11 @@ No seed, time limit or count of runs changed. Files that only gained tests, or f
 | `nine_days/run`, `registers.c` | A roll before round 3; a thread with AMX tiles | These add to the workload |
 | `openmp_hostile.c`, a later change | Its `system()` and `MPI_Finalize` exclude each other | The test was wrong: it raced with the library's change of the environment. Until the rank ends, it starts children as often, and must get the same status |
 | `refusal_test.cpp`, a later change | The case of inotify is gone, and three with epoll use state that is still refused | Same assertions. What now moves has its tests in `runtime_objects_test.cpp` |
+| `harness/slurm.py`, `hosts_test.cpp`, `key_request_test.cpp`, `system_disks.bash`, later changes | Hooks, a namespace's name, and a shared mount | No check changed |
 | `open-bugs` | Two cases left it, unedited. Four new cases are in it | No case that passed is now excused |
+
+### Not settled
+
+| Test | What remains |
+|---|---|
+| `test_slurm_reboots.py`, a new test | Its draft failed, since an open file was "different at the destination", and its program was changed from `chatter` to `traffic`. That node had a new boot id and its source's very disk, as no real node has, so the harness is the likely cause. The reader did not reproduce it. `rolls` in `tests/promises` moves open files to rebooted nodes with their own disks, but not under Slurm |
