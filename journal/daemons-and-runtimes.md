@@ -49,3 +49,11 @@ Four things had no direct call.
 
 Java's lock is held by a mapping alone. A general handover would have to unmap the file at the source, and pass the fence that other locks use. This lock guards no data,
 so the destination simply queues for it. Other locks through a mapping stay refused.
+
+## What failed, and what was measured
+
+- The first version made a ring's descriptor in the agent's usual way, and passed it over a socket. The kernel refuses that for a ring, so it now stays in the process that made it.
+- Unit tests with empty requests passed while a real program was refused: its buffered writes had started a worker, and the thread count in `status` differed.
+- A rank whose ring of 8 entries had served 10 million requests was frozen for 1.6 to 1.8 s, on a loaded machine. Hence the limit of 30 million. Counting up ahead of the freeze would lift it.
+- Two threads in each of two ranks looked up names without end. No answer was wrong and no drain refused: with sssd 2.8.2 in 12 drains with its cache and 20 without, and with nscd 2.36 in 4.
+  The ranks ended with a node's real caches mapped again. The automated tests use mocks, since the real daemons would change the machine's name service.

@@ -26,8 +26,8 @@ constexpr unsigned enter_registered_ring = 1U << 4;
 constexpr unsigned register_buffer_ring = 22;
 constexpr unsigned register_buffer_status = 26;
 
-// The kernel's counters can only be counted up, in the freeze.
-constexpr std::uint32_t served_max = 100'000'000;
+// The kernel's counters can only be counted up, in the freeze. This many take about 5 s.
+constexpr std::uint32_t served_max = 30'000'000;
 
 std::uint32_t field(std::string_view info, std::string_view label) {
   const std::string_view value = value_after(info, label);
