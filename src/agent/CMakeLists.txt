@@ -1,2 +1,2 @@
-ferry_library(agent USES ferry_net ferry_image ferry_link
+ferry_library(agent USES ferry_scheduler ferry_net ferry_image ferry_link
   PRECOMPILE <agent/hosting/ranks.h> <agent/tree/tree.h>)

@@ -17,8 +17,9 @@
 #include "cli/launch/shell_words.h"
 #include "cli/logging/logging.h"
 #include "cli/rejoin/drained_boot.h"
-#include "cli/slurm/munge.h"
 #include "cli/subcommands.h"
+#include "scheduler/allocation.h"
+#include "scheduler/munge.h"
 
 namespace ferry::cli {
 namespace {
@@ -43,14 +44,13 @@ struct Options {
 
 // srun gives every agent the same arguments.
 std::string node_name(const Options& options) {
-  const char* slurm_name = options.one_job ? std::getenv("SLURMD_NODENAME") : nullptr;
-  return options.name.empty() && slurm_name != nullptr ? slurm_name : options.name;
+  return options.name.empty() && options.one_job ? scheduler::own_node_name() : options.name;
 }
 
 Result<net::Key> read_key(const Options& options) {
   net::Key secret;
   if (!options.munged_secret.empty())
-    secret = FERRY_TRY(slurm::unmunge(options.munged_secret, options.munge_socket));
+    secret = FERRY_TRY(scheduler::unmunge(options.munged_secret, options.munge_socket));
   if (options.asks_key) return request_key(node_name(options), secret);
   if (options.key_file != "-") return agent::load_root_key(options.key_file);
   Bytes digits(net::Key().to_hex().size());

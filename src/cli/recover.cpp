@@ -9,10 +9,9 @@
 #include "cli/home/gathering.h"
 #include "cli/launch/plan.h"
 #include "cli/reach.h"
-#include "cli/slurm/munge.h"
-#include "cli/slurm/query.h"
-#include "cli/slurm/steps.h"
 #include "cli/subcommands.h"
+#include "scheduler/allocation.h"
+#include "scheduler/cluster.h"
 
 namespace ferry::cli {
 namespace {
@@ -84,9 +83,10 @@ std::vector<Record> find_records(const std::string& job, bool& all_well) {
 // The job's own allocation is probably over.
 void use_present_allocation(CallSetting& setting) {
   AgentOptions& agents = setting.spec.agents;
-  if (slurm::in_allocation()) agents.allocation = slurm::variable("SLURM_JOB_ID");
-  agents.step_name = slurm::step_name_of(setting.spec.id);
-  agents.munge_socket = slurm::munge_socket_in(slurm::query({"scontrol", "show", "config"}));
+  if (scheduler::in_allocation()) agents.allocation = scheduler::own_allocation();
+  agents.step_name = step_name_of(setting.spec.id);
+  agents.munge_socket =
+      scheduler::ask(scheduler::settings()).value_or(scheduler::Settings()).munge_socket;
   setting.unstarted = nodes_outside_allocation(setting.spec);
 }
 

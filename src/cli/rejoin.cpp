@@ -10,9 +10,9 @@
 #include "cli/moves/summary.h"
 #include "cli/rejoin/agent_restart.h"
 #include "cli/rejoin/replacement.h"
-#include "cli/slurm/query.h"
 #include "cli/status/inquiry.h"
 #include "cli/subcommands.h"
+#include "scheduler/allocation.h"
 
 namespace ferry::cli {
 namespace {
@@ -30,7 +30,7 @@ Result<NodeId> find_own_node(const Contact& contact, const Options& options) {
   }
   const std::string host = own_host_name();
   for (const std::string& name :
-       {slurm::variable("SLURMD_NODENAME"), host, host.substr(0, host.find('.'))}) {
+       {scheduler::own_node_name(), host, host.substr(0, host.find('.'))}) {
     if (const auto node = contact.find_node(name)) return *node;
   }
   return fail(
@@ -43,14 +43,14 @@ Result<Host> describe_this_host(const Options& options) {
   if (options.operands.size() > 1)
     return fail("give this host one name, not {}", options.operands.size());
   std::string name =
-      options.operands.empty() ? slurm::variable("SLURMD_NODENAME") : options.operands.front();
+      options.operands.empty() ? scheduler::own_node_name() : options.operands.front();
   return parse_one_host(name.empty() ? own_host_name() : name, Ports::none);
 }
 
 Result<pid_t> start_agent(const protocol::JobSpec& spec, const Contact& contact, NodeId node,
                           const Options& options, Introduce introduce = {}) {
   if (spec.native) return fail("the job was started with --native, so its ranks cannot move");
-  const bool as_child = options.foreground || slurm::in_allocation();
+  const bool as_child = options.foreground || scheduler::in_allocation();
   AgentCommand command{as_child ? AgentCommand::Kind::agent : AgentCommand::Kind::messenger,
                        rejoin_arguments(spec, node),
                        {node}};

@@ -55,8 +55,8 @@ Result<> await_standing_agent(const Contact& contact, const protocol::NodeSpec& 
 // The allocation's own `ferry rejoin` enters the machine.
 Result<> await_allocation(Contact& contact, const JobSpec& spec, NodeId node,
                           const std::string& machine) {
-  FERRY_TRY(slurm::request_machine(spec, node, machine));
-  const std::string request = slurm::name_of_request(spec, node);
+  FERRY_TRY(request_machine(spec, node, machine));
+  const std::string request = name_of_request(spec, node);
   for (Duration pause = timeouts::rejoin_poll_interval;;
        pause = std::min(2 * pause, timeouts::watch_poll_interval)) {
     std::this_thread::sleep_for(pause);
@@ -64,7 +64,8 @@ Result<> await_allocation(Contact& contact, const JobSpec& spec, NodeId node,
     if (contact.nodes[node].name == machine && serves(contact, node)) return {};
     if (contact.nodes[node].name != machine && contact.nodes[node].name != spec.nodes[node].name)
       return fail("{} has taken the place meanwhile", contact.nodes[node].name);
-    if (const auto queue = slurm::read_queue(spec); queue && !queue->names.contains(request))
+    if (const auto queue = scheduler::ask(scheduler::queue_with(spec.agents.allocation));
+        queue && !queue->names.contains(request))
       return fail("Slurm's job {} has ended, and {} has not joined", request, machine);
   }
 }
@@ -79,7 +80,7 @@ Result<> bring_in(Contact& contact, const JobSpec& current, NodeId node, const H
     introduce = std::bind_front(enter_machine, std::ref(contact), node, spec.nodes[node]);
   if (spec.agents.launcher == Launcher::none)
     return await_standing_agent(contact, spec.nodes[node], node, introduce);
-  const std::set<std::string> allocated = allocated_nodes(spec);
+  const std::set<std::string> allocated = FERRY_TRY(allocated_nodes(spec));
   if (spec.agents.launcher == Launcher::slurm && !allocated.contains(host.name))
     return await_allocation(contact, current, node, host.name);
   if (const std::string obstacle = find_obstacle(spec, node, allocated); !obstacle.empty())

@@ -22,12 +22,12 @@
 #include "cli/logging/logging.h"
 #include "cli/mpi/environment.h"
 #include "cli/reach.h"
-#include "cli/rejoin/second_allocation.h"
 #include "cli/seconds.h"
-#include "cli/slurm/needed_nodes.h"
 #include "cli/status/parting.h"
 #include "cli/subcommands.h"
 #include "net/interfaces.h"
+#include "scheduler/allocation.h"
+#include "scheduler/needed_nodes.h"
 
 namespace ferry::cli {
 namespace {
@@ -240,7 +240,7 @@ Result<Plan> plan_job(const Options& options) {
   }
   Plan plan = FERRY_TRY(make_plan(options.job));
   plan.spec.rejoin_config = FERRY_TRY(plan_rejoin_config(options, plan.launcher));
-  if (plan.launcher == Launcher::slurm) slurm::note_terms_of_allocation(plan.spec);
+  if (plan.launcher == Launcher::slurm) scheduler::note_terms_of_allocation(plan.spec);
   FERRY_TRY(plan_streams(options, plan.spec));
   plan.spec.auto_drain_config = FERRY_TRY(plan_auto_drain_config(options));
   plan.spec.interfaces = FERRY_TRY(plan_interfaces(options));
@@ -292,7 +292,7 @@ int launch_and_follow(const Options& options, Plan plan, EventLog log, net::Task
   if (const Result<> started = launch.start(); !started) {
     return give_up(failure_status, started.error());
   }
-  slurm::warn_of_needed_nodes(launch.spec().nodes);
+  scheduler::warn_of_needed_nodes(launch.spec().nodes);
   warn_of_launchers_host(launch.spec());
   warn_of_fuse(launch.spec());
   launch.start_watch();

@@ -5,21 +5,17 @@
 #include <csignal>
 #include <thread>
 
-#include "agent/run_program.h"
 #include "base/log.h"
 #include "base/refusal.h"
 #include "base/timeouts/commands.h"
-#include "cli/slurm/query.h"
-#include "cli/slurm/steps.h"
+#include "scheduler/allocation.h"
 
 namespace ferry::cli {
 namespace {
 
 // A host that is cut off from the nodes may be cut off from the controller too.
-bool may_have_agents(const Result<std::string>& steps, const protocol::JobSpec& spec) {
-  if (steps) return slurm::lists_agents(*steps, spec);
-  return steps.error().error_number == 0 &&
-         steps.error().message.find("Invalid job id") == std::string::npos;
+bool may_have_agents(const Result<scheduler::Steps>& steps, const protocol::JobSpec& spec) {
+  return steps ? steps->has(spec.agents.step_name) : !scheduler::lacks_commands(steps.error());
 }
 
 }  // namespace
@@ -39,22 +35,25 @@ void StepPoll::poll() {
   if (console_.sees_every_rank()) {
     in_touch_at_ = Clock::now();
     has_warned_ = false;
-    squeue_.reset();
+    question_.reset();
     return console_.keep_waiting(true);
   }
-  if (squeue_) return;
-  squeue_ = agent::run_program(loop_, slurm::steps_arguments(spec_.agents.allocation),
-                               [this](const Result<std::string>& steps) { hear(steps); });
+  if (question_) return;
+  question_ = scheduler::steps_of(spec_.agents.allocation)(
+      loop_, [this](const auto& steps) { hear(steps); });
 }
 
-void StepPoll::hear(const Result<std::string>& steps) {
-  const bool waits = may_have_agents(steps, spec_);
+void StepPoll::hear(const Result<scheduler::Steps>& steps) {
+  const bool is_listed = may_have_agents(steps, spec_);
+  // A list that is in doubt counts once every node has said that it has no agent.
+  const bool waits =
+      is_listed || (steps && steps->is_in_doubt && !has_found_none_ && !console_.knows_the_end());
   console_.keep_waiting(waits);
   if (waits && Clock::now() > in_touch_at_ + spec_.node_timeout &&
       !std::exchange(has_warned_, true))
     say("the job's ranks are out of reach; waiting for as long as Slurm may still run them");
-  if (!waits && !search_ && !has_found_none_ && !console_.knows_the_end()) look_for_agents();
-  squeue_.reset();
+  if (!is_listed && !search_ && !has_found_none_ && !console_.knows_the_end()) look_for_agents();
+  question_.reset();
 }
 
 // The job may go on in other allocations, so each node must say that it has no agent.
@@ -72,23 +71,25 @@ void StepPoll::look_for_agents() {
 
 // Slurm's controller is asked only while no agent answers.
 void hold_allocation(const protocol::JobSpec& spec, const net::Credentials& credentials) {
-  const bool is_inside = slurm::variable("SLURM_JOB_ID") == spec.agents.allocation;
+  const bool is_inside = scheduler::own_allocation() == spec.agents.allocation;
   if (spec.agents.launcher != protocol::Launcher::slurm || !is_inside) return;
   std::signal(SIGPIPE, SIG_IGN);
   say("this command stays until the job is over, since its exit could end the allocation");
   const Contact contact{spec.name, credentials, spec.nodes};
   net::Loop loop;
   const auto reach = [&](auto done) { return reach_any_agent(loop, contact, done); };
-  const auto ask_slurm = [&](auto done) {
-    return agent::run_program(loop, slurm::steps_arguments(spec.agents.allocation), done);
-  };
   const auto is_left_over = [&] {
     return access(agent::contact_path(spec.id).c_str(), F_OK) != 0 && errno == ENOENT &&
-           slurm::has_rebooted_node(spec);
+           scheduler::has_rebooted_node(spec).value_or(false);
   };
-  while (await<Reached>(loop, reach) ||
-         (may_have_agents(await<std::string>(loop, ask_slurm), spec) && !is_left_over()))
-    std::this_thread::sleep_for(timeouts::slurm_step_poll_interval);
+  const auto may_run = [&] {
+    const Result<Reached> reached = await<Reached>(loop, reach);
+    if (reached) return true;
+    const auto steps = scheduler::ask(scheduler::steps_of(spec.agents.allocation));
+    if (steps && steps->is_in_doubt) return !failed_as(reached, ErrorKind::job_not_running);
+    return may_have_agents(steps, spec) && !is_left_over();
+  };
+  while (may_run()) std::this_thread::sleep_for(timeouts::slurm_step_poll_interval);
 }
 
 }  // namespace ferry::cli

@@ -4,6 +4,7 @@
 
 #include "cli/console/console.h"
 #include "cli/reach.h"
+#include "scheduler/steps.h"
 
 namespace ferry::cli {
 
@@ -14,7 +15,7 @@ class StepPoll {
 
  private:
   void poll();
-  void hear(const Result<std::string>& steps);
+  void hear(const Result<scheduler::Steps>& steps);
   void look_for_agents();
 
   net::Loop& loop_;
@@ -24,7 +25,7 @@ class StepPoll {
   Instant in_touch_at_ = Clock::now();
   bool has_warned_ = false;  // since in_touch_at_
   bool has_found_none_ = false;
-  net::Pending squeue_;
+  net::Pending question_;
   net::Pending search_;
   net::Timer timer_;
 };

@@ -41,9 +41,12 @@ void restart_unreached(const Contact& contact, Completions& completions) {
   if (nodes.empty()) return;
   const Result<protocol::JobSpec> spec = fetch_spec(contact);
   if (!spec || spec->native) return;
-  const std::set<std::string> allocated = allocated_nodes(*spec);
+  const auto allocated = allocated_nodes(*spec);
   std::erase_if(nodes, [&](NodeId node) {
-    const std::string obstacle = find_obstacle(*spec, node, allocated);
+    const std::string obstacle =
+        allocated
+            ? find_obstacle(*spec, node, *allocated)
+            : "cannot learn whether it is in the job's allocation: " + allocated.error().message;
     if (!obstacle.empty()) completions.at(node).error().message += "; " + obstacle;
     return !obstacle.empty();
   });

@@ -6,12 +6,11 @@
 #include "base/timeouts/rejoin.h"
 #include "cli/job_signals.h"
 #include "cli/logging/logging.h"
-#include "cli/slurm/query.h"
-#include "cli/slurm/steps.h"
 #include "cli/subcommands.h"
-#include "cli/watch/slurm_watch.h"
+#include "cli/watch/scheduler_watch.h"
 #include "cli/watch/suspension_relay.h"
 #include "cli/watch/watch_claim.h"
+#include "scheduler/steps.h"
 
 namespace ferry::cli {
 namespace {
@@ -25,10 +24,11 @@ Result<protocol::JobSpec> await_spec(const Contact& contact) {
   }
 }
 
-// Slurm may suspend a job for hours.
-bool is_listed_by_slurm(const protocol::JobSpec& spec) {
-  return spec.agents.launcher == protocol::Launcher::slurm &&
-         slurm::lists_agents(slurm::query(slurm::steps_arguments(spec.agents.allocation)), spec);
+// A scheduler may suspend a job for hours.
+bool is_listed_by_scheduler(const protocol::JobSpec& spec) {
+  if (spec.agents.launcher != protocol::Launcher::slurm) return false;
+  const auto steps = scheduler::ask(scheduler::steps_of(spec.agents.allocation));
+  return steps && (steps->is_in_doubt || steps->has(spec.agents.step_name));
 }
 
 void follow_replacements(std::uint64_t count, Contact& contact, protocol::JobSpec& spec) {
@@ -52,29 +52,30 @@ Result<int> watch(const Options& options) {
   const Logging logging(FERRY_TRY(read_log_options(spec->agents.log_directory)), "watch");
   net::Loop loop;
   Returns returns(loop, *spec, contact->credentials);
-  std::optional<SlurmWatch> slurm_watch;
+  std::optional<SchedulerWatch> scheduler_watch;
   // Under Slurm the launcher's watch speaks to the user, so it never gives way to a later one.
   const bool is_slurm = spec->agents.launcher == protocol::Launcher::slurm;
   const bool takes_over = is_slurm && !options.stands_by;
   WatchClaim claim(loop, *contact, takes_over, [&] { loop.stop(); });
   const auto follow_claim = [&] {
-    if (!is_slurm || !(takes_over || claim.is_granted())) return slurm_watch.reset();
-    if (!slurm_watch) slurm_watch.emplace(loop, *spec, contact->credentials, returns);
+    if (!is_slurm || !(takes_over || claim.is_granted())) return scheduler_watch.reset();
+    if (!scheduler_watch) scheduler_watch.emplace(loop, *spec, contact->credentials, returns);
   };
   follow_claim();
   const auto on_view = [&](std::span<const protocol::NodeView> nodes) {
     returns.update(nodes);
     follow_claim();
-    if (slurm_watch) return slurm_watch->report_down_nodes(nodes);
+    if (scheduler_watch) return scheduler_watch->update(nodes);
     if (!claim.is_granted()) return;
     for (const NodeId node : returns.due()) returns.restart(node);
   };
   const auto cancel_requests = [&](bool signalled = false) {
-    if (slurm_watch) slurm_watch->cancel_requests(signalled);
+    if (scheduler_watch) scheduler_watch->cancel_requests(signalled);
   };
   const ViewPoll poll(
       loop, *contact,
-      {on_view, cancel_requests, [&] { loop.stop(); }, [&] { return is_listed_by_slurm(*spec); },
+      {on_view, cancel_requests, [&] { loop.stop(); },
+       [&] { return is_listed_by_scheduler(*spec); },
        [&](std::uint64_t replacements) { follow_replacements(replacements, *contact, *spec); }});
   SuspensionRelay suspension_relay(loop, *spec, *contact);
   bool signalled = false;

@@ -1,7 +1,7 @@
 find_package(GTest REQUIRED)
 
 # One test program for each layer, from the directory of the same name.
-foreach(layer base protocol link net image rank agent cli)
+foreach(layer base protocol link net image rank scheduler agent cli)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${layer}/*.cpp)
   if(sources)
     add_executable(${layer}_test ${sources})

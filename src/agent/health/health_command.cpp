@@ -1,9 +1,9 @@
 #include "agent/health/health_command.h"
 
 #include "agent/health/health_output.h"
-#include "agent/run_program.h"
 #include "base/installation.h"
 #include "base/timeouts/health.h"
+#include "net/run_program.h"
 
 namespace ferry::agent {
 
@@ -21,7 +21,7 @@ HealthCommand::HealthCommand(Context& context, Tree& tree, Moves& moves)
 
 void HealthCommand::run() {
   const protocol::JobSpec& spec = context_.spec;
-  program_ = run_program(
+  program_ = net::run_program(
       context_.loop,
       {"/bin/sh", "-c", script, "sh", spec.parts.front().working_directory,
        spec.auto_drain_config.health_command, installed_file("health"), spec.name,

@@ -9,11 +9,6 @@ namespace ferry::agent {
 std::uint32_t own_allocation();  // 0 outside Slurm
 Duration suspension_poll_interval(const protocol::JobSpec& spec);
 
-// The command that lists the user's suspended allocations, and whether it has named one of the job.
-std::vector<std::string> suspensions_arguments();
-bool lists_suspension(std::string_view output, const protocol::JobSpec& spec,
-                      std::span<const protocol::NodeStatus> nodes);
-
 class SuspensionWatch {
  public:
   SuspensionWatch(Context& context, Tree& tree);
@@ -27,7 +22,7 @@ class SuspensionWatch {
   Tree& tree_;
   bool missed_ranks_ = false;  // at the last poll
   bool has_told_ = false;
-  net::Pending squeue_;
+  net::Pending question_;
   net::Timer timer_;
 };
 

@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "cli/slurm/query.h"
+#include "scheduler/queue.h"
 
 namespace ferry::cli {
 namespace {
@@ -91,11 +91,11 @@ void Gathering::finish_step() {
 
 std::set<std::string> nodes_outside_allocation(const protocol::JobSpec& spec) {
   if (spec.agents.launcher != protocol::Launcher::slurm) return {};
-  const std::set<std::string> allocated =
-      slurm::parse_nodes(slurm::query(slurm::nodes_arguments(spec.agents.allocation)));
+  const auto allocated = scheduler::ask(scheduler::nodes_of(spec.agents.allocation));
+  if (!allocated || allocated->empty()) return {};
   std::set<std::string> outside;
   for (const protocol::NodeSpec& node : spec.nodes) {
-    if (!allocated.empty() && !allocated.contains(node.name)) outside.insert(node.name);
+    if (!allocated->contains(node.name)) outside.insert(node.name);
   }
   return outside;
 }

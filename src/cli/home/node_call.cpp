@@ -9,7 +9,7 @@
 #include "base/timeouts/home.h"
 #include "cli/launch/own_host.h"
 #include "cli/rejoin/agent_restart.h"
-#include "cli/slurm/steps.h"
+#include "scheduler/steps.h"
 
 namespace ferry::cli {
 namespace {
@@ -101,7 +101,7 @@ void NodeCall::note_start(const Result<>& started) {
     is_up_ |= is_ssh && WIFEXITED(status) && WEXITSTATUS(status) != ssh_unconnected;
     return give_up(started.error());
   }
-  if (command_.kind == AgentCommand::Kind::supervisor) slurm::leave_step(pid_);
+  if (command_.kind == AgentCommand::Kind::supervisor) scheduler::leave_step(pid_);
   is_up_ = true;
   node_.address.port = announced_[0].address.port;
   dial([this](const Error& error) { give_up(error); });

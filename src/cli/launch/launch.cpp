@@ -8,7 +8,7 @@
 #include "cli/launch/node_addresses.h"
 #include "cli/launch/own_host.h"
 #include "cli/launch/reminders.h"
-#include "cli/slurm/steps.h"
+#include "scheduler/steps.h"
 
 namespace ferry::cli {
 
@@ -66,7 +66,7 @@ void Launch::start_watch() {
 void Launch::await_agents() {
   agents_.await_exit([this] { on_step_done()({}); });
   (void)await_step();
-  if (spec_.agents.launcher == Launcher::slurm) slurm::await_steps(spec_);
+  if (spec_.agents.launcher == Launcher::slurm) std::ignore = scheduler::await_steps(spec_);
 }
 
 std::function<void(Result<>)> Launch::on_step_done() {

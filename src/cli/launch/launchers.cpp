@@ -10,6 +10,8 @@
 #include "cli/launch/shell_words.h"
 #include "net/socket.h"
 #include "protocol/release.h"
+#include "scheduler/cluster.h"
+#include "scheduler/steps.h"
 
 namespace ferry::cli {
 
@@ -99,6 +101,28 @@ std::vector<AgentCommand> ssh_commands(std::span<Host> hosts, const AgentOptions
     }
   }
   return commands;
+}
+
+// A node's name need not resolve, so it serves as the address only if the scheduler does not
+// answer.
+AgentCommand step_command(std::span<Host> hosts, const AgentOptions& agents) {
+  std::vector<std::string> names;
+  std::vector<NodeId> nodes;
+  for (const Host& host : hosts) {
+    nodes.push_back(names.size());
+    names.push_back(host.name);
+  }
+  const auto addresses = scheduler::ask(scheduler::addresses_of(names));
+  for (Host& host : hosts) {
+    if (addresses && addresses->contains(host.name)) host.address.host = addresses->at(host.name);
+  }
+  auto [arguments, secret] =
+      scheduler::step_command(names, agents, agent_arguments({"0.0.0.0"}, "", agents));
+  return {AgentCommand::Kind::supervisor, std::move(arguments), std::move(nodes), secret};
+}
+
+std::string step_name_of(JobId job) {
+  return "ferry-" + agent::format_job_id(job);
 }
 
 }  // namespace ferry::cli

@@ -32,6 +32,10 @@ std::vector<Host> stand_in_hosts(std::uint32_t count);
 std::vector<AgentCommand> stand_in_commands(std::span<const Host> hosts,
                                             const AgentOptions& agents);
 
+// A step of the allocation. Also sets each host's address to the one that the scheduler has for it.
+AgentCommand step_command(std::span<Host> hosts, const AgentOptions& agents);
+std::string step_name_of(JobId job);
+
 std::vector<AgentCommand> ssh_commands(std::span<Host> hosts, const AgentOptions& agents);
 
 // The command that starts an agent with these arguments on that host, in the background.
@@ -42,7 +46,7 @@ std::vector<std::string> ssh_arguments(const std::string& user, const std::strin
 bool is_loopback(std::string_view host);
 
 // The arguments of `ferry agent`, which follow those of ssh or srun. Without a name, the agent uses
-// Slurm's name for its node.
+// the scheduler's name for its node.
 std::vector<std::string> agent_arguments(const protocol::Address& listen, std::string_view name,
                                          const AgentOptions& agents);
 

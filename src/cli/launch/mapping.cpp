@@ -4,7 +4,7 @@
 #include <map>
 
 #include "cli/launch/launchers.h"
-#include "cli/slurm/query.h"
+#include "scheduler/allocation.h"
 
 namespace ferry::cli {
 namespace {
@@ -146,7 +146,7 @@ class Mapper {
   std::uint32_t share_of(const Host& host, const PartOptions& part) const {
     if (is(Dialect::srun)) {
       if (part.mapping.distribution == Distribution::by_slot) return host.slots.value_or(1);
-      return slurm::variable("SLURM_NTASKS").empty() ? 1 : host.usual_ranks.value_or(1);
+      return scheduler::has_task_count() ? host.usual_ranks.value_or(1) : 1;
     }
     if (host.slots || host.usual_ranks || options_.stand_ins || !counts_cores(part))
       return host.share();

@@ -9,19 +9,19 @@
 #include "base/hostlist.h"
 #include "base/text.h"
 #include "cli/launch/launchers.h"
-#include "cli/launch/slurm_allocation.h"
 #include "cli/launch/text_file.h"
-#include "cli/slurm/query.h"
+#include "scheduler/allocation.h"
+#include "scheduler/granted_nodes.h"
 
 namespace ferry::cli {
 namespace {
 
 constexpr std::uint32_t stand_ins_max = 10'000;
 
-// Where PBS and LSF list a job's nodes, and where users tell mpirun and mpiexec of theirs.
+// Where users tell mpirun and mpiexec of their nodes.
 std::string default_host_file() {
-  for (const char* name : {"HYDRA_HOST_FILE", "I_MPI_HYDRA_HOST_FILE",
-                           "OMPI_MCA_orte_default_hostfile", "PBS_NODEFILE", "LSB_DJOB_HOSTFILE"}) {
+  for (const char* name :
+       {"HYDRA_HOST_FILE", "I_MPI_HYDRA_HOST_FILE", "OMPI_MCA_orte_default_hostfile"}) {
     if (const char* path = std::getenv(name); path != nullptr && *path != '\0') return path;
   }
   return "";
@@ -67,27 +67,59 @@ Result<> read_named_hosts(const RunOptions& options, Ports ports, Nodes& nodes) 
     add_hosts(listed, own);
   }
   const bool lists_only_choose =
-      options.dialect == Dialect::srun && (options.stand_ins || slurm::in_allocation());
+      options.dialect == Dialect::srun && (options.stand_ins || scheduler::in_allocation());
   if (files.empty() && !lists_only_choose) nodes.hosts = std::move(listed);
   return {};
+}
+
+Result<std::vector<Host>> allocated_hosts(Ports ports,
+                                          std::optional<std::uint32_t> step_cpus_per_task) {
+  std::vector<Host> hosts;
+  for (const scheduler::AllocatedNode& node : FERRY_TRY(scheduler::own_nodes(step_cpus_per_task))) {
+    Result<Host> host = parse_one_host(node.name, ports);
+    if (!host) return fail("bad node in the allocation: {}", host.error().message);
+    host->slots = node.slots;
+    host->usual_ranks = node.tasks;
+    hosts.push_back(std::move(*host));
+  }
+  if (hosts.empty()) return fail("the allocation names no node");
+  return hosts;
+}
+
+Result<std::vector<Host>> read_shares(const scheduler::Shares& shares, Ports ports) {
+  std::string lines;
+  for (const auto& [host, slots] : shares) lines += fmt::format("{} slots={}\n", host, slots);
+  auto hosts = parse_host_file(lines, ports);
+  if (!hosts) return fail("bad list of nodes from the scheduler: {}", hosts.error().message);
+  return hosts;
 }
 
 Result<std::vector<Host>> unnamed_hosts(const RunOptions& options, Ports ports,
                                         std::span<const RankFileEntry> rank_file) {
   if (options.stand_ins) return std::vector<Host>();
-  if (slurm::in_allocation()) {
+  if (scheduler::in_allocation()) {
     const bool is_step = options.dialect == Dialect::srun && options.parts.size() == 1;
-    return slurm::allocated_hosts(
+    return allocated_hosts(
         ports, is_step ? options.parts[0].mapping.binding.units_per_rank : std::nullopt);
   }
   if (const std::string file = default_host_file(); !file.empty()) {
     return read_host_file(file, ports);
   }
+  const Result<scheduler::Grant> grant = scheduler::granted_nodes();
+  if (grant) {
+    if (const auto* file = std::get_if<scheduler::HostFile>(&*grant))
+      return read_host_file(file->path, ports);
+    if (const auto* shares = std::get_if<scheduler::Shares>(&*grant))
+      return read_shares(*shares, ports);
+  }
   std::vector<std::string> names;
   for (const RankFileEntry& entry : rank_file) {
     if (!entry.host.starts_with('+')) names.push_back(entry.host);
   }
-  return names.empty() ? std::vector<Host>() : read_host_lists(names, ports);
+  if (!names.empty()) return read_host_lists(names, ports);
+  if (grant) return std::vector<Host>();
+  return fail("{}; name them with --hostfile, or give --local 1 to run all ranks on this host",
+              grant.error().message);
 }
 
 Result<Launcher> choose_launcher(const RunOptions& options, bool has_hosts) {
@@ -96,8 +128,8 @@ Result<Launcher> choose_launcher(const RunOptions& options, bool has_hosts) {
     return fail("--local makes its own nodes: drop it, or --host, --hostfile and --launcher");
   }
   if (options.stand_ins) return Launcher::stand_in;
-  if (asked == "slurm" || (asked.empty() && slurm::in_allocation())) {
-    if (slurm::in_allocation()) return Launcher::slurm;
+  if (asked == "slurm" || (asked.empty() && scheduler::in_allocation())) {
+    if (scheduler::in_allocation()) return Launcher::slurm;
     return fail("--launcher slurm needs an allocation; run ferry under sbatch or salloc");
   }
   if (has_hosts && asked == "fork") {
@@ -111,7 +143,7 @@ Result<Launcher> choose_launcher(const RunOptions& options, bool has_hosts) {
 
 // A host file that the script wrote earlier still lists them.
 std::vector<std::string> drop_gone_nodes(Nodes& nodes) {
-  std::vector<std::string> gone = slurm::gone_nodes();
+  std::vector<std::string> gone = scheduler::gone_nodes();
   const auto is_gone = [&](const Host& host) { return std::ranges::count(gone, host.name) > 0; };
   if (std::ranges::all_of(nodes.hosts, is_gone)) return {};
   std::erase_if(nodes.hosts, is_gone);
@@ -165,9 +197,12 @@ Result<> exclude(const std::string& list, Nodes& nodes) {
 Result<Nodes> find_nodes_of_job(const RunOptions& options,
                                 std::span<const RankFileEntry> rank_file) {
   const Ports ports = options.launcher == "none" ? Ports::allowed : Ports::none;
-  if (slurm::in_allocation() && !options.stand_ins) {
-    for (const auto& [name, value] : slurm::find_current_variables())
-      setenv(name.c_str(), value.c_str(), 1);  // for the ranks and for srun too
+  if (scheduler::in_allocation() && !options.stand_ins) {
+    // Without an answer the variables stand, and the step fails if they name a node that is gone.
+    if (const auto variables = scheduler::find_current_variables()) {
+      for (const auto& [name, value] : *variables)
+        setenv(name.c_str(), value.c_str(), 1);  // for the ranks and for srun too
+    }
   }
   Nodes nodes;
   FERRY_TRY(read_named_hosts(options, ports, nodes));

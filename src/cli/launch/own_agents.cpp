@@ -7,7 +7,7 @@
 #include "agent/request.h"
 #include "base/spawn.h"
 #include "base/timeouts/job.h"
-#include "cli/slurm/steps.h"
+#include "scheduler/steps.h"
 
 namespace ferry::cli {
 namespace {
@@ -75,7 +75,7 @@ void OwnAgents::relay_log() {
 
 void OwnAgents::leave_steps() {
   for (const auto& [pid, command] : children_) {
-    if (command->kind == AgentCommand::Kind::supervisor) slurm::leave_step(pid);
+    if (command->kind == AgentCommand::Kind::supervisor) scheduler::leave_step(pid);
   }
 }
 

@@ -13,14 +13,12 @@
 #include "cli/launch/binding_rules.h"
 #include "cli/launch/programs.h"
 #include "cli/launch/shell_words.h"
-#include "cli/launch/slurm_allocation.h"
 #include "cli/launch/text_file.h"
 #include "cli/mpi/variables.h"
 #include "cli/seconds.h"
-#include "cli/slurm/munge.h"
-#include "cli/slurm/needed_nodes.h"
-#include "cli/slurm/query.h"
-#include "cli/slurm/steps.h"
+#include "scheduler/allocation.h"
+#include "scheduler/cluster.h"
+#include "scheduler/needed_nodes.h"
 
 namespace ferry::cli {
 namespace {
@@ -37,7 +35,7 @@ Result<std::vector<RankFileEntry>> read_rank_file(const std::string& path) {
 std::vector<AgentCommand> agent_commands(const AgentOptions& agents, Nodes& nodes) {
   if (nodes.launcher == Launcher::none) return {};
   if (nodes.launcher == Launcher::stand_in) return stand_in_commands(nodes.hosts, agents);
-  if (nodes.launcher == Launcher::slurm) return {slurm::srun_command(nodes.hosts, agents)};
+  if (nodes.launcher == Launcher::slurm) return {step_command(nodes.hosts, agents)};
   return ssh_commands(nodes.hosts, agents);
 }
 
@@ -82,9 +80,10 @@ Result<> describe_job(const RunOptions& options, const Nodes& nodes, const Mappi
   if (options.node_timeout_seconds) {
     spec.node_timeout = FERRY_TRY(checked_seconds("--node-timeout", *options.node_timeout_seconds));
   }
-  if (slurm::in_allocation() && nodes.launcher != Launcher::stand_in && !options.native) {
-    slurm::mark_needed_nodes(spec.nodes, options.assume_no_kill);
-    spec.slurm_polls_memory = slurm::may_poll_memory();
+  if (scheduler::in_allocation() && nodes.launcher != Launcher::stand_in && !options.native) {
+    scheduler::mark_needed_nodes(spec.nodes, options.assume_no_kill);
+    spec.slurm_polls_memory =
+        scheduler::ask(scheduler::settings()).value_or(scheduler::Settings()).polls_memory;
   }
   return {};
 }
@@ -150,11 +149,12 @@ Result<AgentOptions> describe_agents(const RunOptions& options, Launcher launche
   const char* usual_ssh = std::getenv("FERRY_SSH");
   if (agents.ssh.empty())
     agents.ssh = usual_ssh != nullptr && *usual_ssh != '\0' ? usual_ssh : "ssh";
-  agents.allocation = slurm::variable("SLURM_JOB_ID");
+  agents.allocation = scheduler::own_allocation();
   agents.step_options = options.step_options;
-  agents.step_name = slurm::step_name_of(job);
+  agents.step_name = step_name_of(job);
   if (launcher == Launcher::slurm)
-    agents.munge_socket = slurm::munge_socket_in(slurm::query({"scontrol", "show", "config"}));
+    agents.munge_socket =
+        scheduler::ask(scheduler::settings()).value_or(scheduler::Settings()).munge_socket;
   if (!options.key_file.empty()) agents.key_file = std::filesystem::absolute(options.key_file);
   return agents;
 }

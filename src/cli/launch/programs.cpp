@@ -10,10 +10,10 @@
 #include "base/fd.h"
 #include "base/hostlist.h"
 #include "cli/launch/multi_prog.h"
-#include "cli/launch/slurm_allocation.h"
 #include "cli/launch/text_file.h"
 #include "cli/mpi/environment.h"
 #include "cli/mpi/variables.h"
+#include "scheduler/variables.h"
 
 namespace ferry::cli {
 namespace {
@@ -48,7 +48,7 @@ void describe_step(const protocol::JobSpec& spec, const PartOptions& part,
   };
   set({"SLURM_NTASKS", "SLURM_STEP_NUM_TASKS"}, std::to_string(spec.rank_count()));
   set({"SLURM_NNODES", "SLURM_STEP_NUM_NODES"}, std::to_string(names.size()));
-  set({"SLURM_TASKS_PER_NODE", "SLURM_STEP_TASKS_PER_NODE"}, slurm::compress_counts(tasks));
+  set({"SLURM_TASKS_PER_NODE", "SLURM_STEP_TASKS_PER_NODE"}, scheduler::compress_counts(tasks));
   set({"SLURM_STEP_NODELIST"}, compress_hostlist(names));
   if (const auto cpus = part.mapping.binding.units_per_rank) {
     set({"SLURM_CPUS_PER_TASK"}, std::to_string(*cpus));

@@ -1,17 +1,17 @@
 // What the launchers read from their environment.
+#include "scheduler/variables.h"
+
 #include <algorithm>
 #include <numeric>
 
 #include "base/hostlist.h"
 #include "base/text.h"
-#include "cli/launch/slurm_allocation.h"
 #include "cli/launch_line/tables.h"
-#include "cli/slurm/query.h"
 
 namespace ferry::cli {
 namespace {
 
-using slurm::variable;
+using scheduler::variable;
 
 // sbatch and salloc set these too. Their own numbers count the spares, and are the default anyway.
 void add_changed_counts(std::vector<std::string>& words) {
@@ -22,8 +22,8 @@ void add_changed_counts(std::vector<std::string>& words) {
       words.push_back(fmt::format("{}={}", option, value));
     }
   };
-  const auto tasks =
-      slurm::expand_counts(variable("SLURM_TASKS_PER_NODE")).value_or(std::vector<std::uint32_t>());
+  const auto tasks = scheduler::expand_counts(variable("SLURM_TASKS_PER_NODE"))
+                         .value_or(std::vector<std::uint32_t>());
   const auto nodes = expand_hostlist(variable("SLURM_JOB_NODELIST"));
   add("--ntasks", {"SLURM_NPROCS", "SLURM_NTASKS"}, std::reduce(tasks.begin(), tasks.end()));
   add("--nodes", {"SLURM_NNODES", "SLURM_JOB_NUM_NODES"}, nodes ? nodes->size() : 0);

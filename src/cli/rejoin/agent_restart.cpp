@@ -11,9 +11,8 @@
 #include "base/timeouts/commands.h"
 #include "base/timeouts/network.h"
 #include "base/timeouts/rejoin.h"
-#include "cli/launch/slurm_allocation.h"
 #include "cli/rejoin/drained_boot.h"
-#include "cli/slurm/steps.h"
+#include "scheduler/steps.h"
 
 namespace ferry::cli {
 namespace {
@@ -45,7 +44,7 @@ class AgentRestart {
     const Fd nothing = FERRY_TRY(open_file("/dev/null", O_WRONLY));
     start_.emplace(loop_, command_, announced_, [this](const Result<>& listens) {
       if (!listens) return finish(tl::unexpected(listens.error()));
-      if (command_.kind == AgentCommand::Kind::supervisor) slurm::leave_step(pid_);
+      if (command_.kind == AgentCommand::Kind::supervisor) scheduler::leave_step(pid_);
       node_.address.port = announced_.front().address.port;
       listens_since_ = Clock::now();
       ping();
@@ -128,9 +127,8 @@ AgentCommand restart_command(const protocol::JobSpec& spec, NodeId node,
   if (unless_boot) agent.push_back(fmt::format("--unless-boot={:x}", *unless_boot));
   if (was_open) agent.emplace_back("--was-open");
   if (spec.agents.launcher == protocol::Launcher::slurm) {
-    AgentCommand command = slurm::step_command({&target.name, 1}, spec.agents, agent);
-    command.nodes = {node};
-    return command;
+    auto [arguments, secret] = scheduler::step_command({&target.name, 1}, spec.agents, agent);
+    return {AgentCommand::Kind::supervisor, std::move(arguments), {node}, secret};
   }
   if (unless_boot > 0U && !spec.agents.prefix.empty()) {
     const std::vector<std::string> check = unless_boot_is_drained(*unless_boot);

@@ -2,7 +2,7 @@
 
 #include "agent/contact.h"
 #include "cli/launch/own_host.h"
-#include "cli/slurm/query.h"
+#include "scheduler/queue.h"
 
 namespace ferry::cli {
 namespace {
@@ -21,9 +21,9 @@ std::string find_obstacle_to_srun(const protocol::JobSpec& spec, NodeId node) {
 
 }  // namespace
 
-std::set<std::string> allocated_nodes(const protocol::JobSpec& spec) {
+Result<std::set<std::string>> allocated_nodes(const protocol::JobSpec& spec) {
   if (spec.agents.launcher != protocol::Launcher::slurm) return {};
-  return slurm::parse_nodes(slurm::query(slurm::nodes_arguments(spec.agents.allocation)));
+  return scheduler::ask(scheduler::nodes_of(spec.agents.allocation));
 }
 
 std::string find_obstacle(const protocol::JobSpec& spec, NodeId node,

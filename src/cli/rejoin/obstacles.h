@@ -3,12 +3,13 @@
 
 #include <set>
 
+#include "base/result.h"
 #include "protocol/job_spec.h"
 
 namespace ferry::cli {
 
-// The nodes that the job's first allocation has now. None if Slurm has not started its agents.
-std::set<std::string> allocated_nodes(const protocol::JobSpec& spec);
+// The nodes that the job's first allocation has now. None if no scheduler has started its agents.
+Result<std::set<std::string>> allocated_nodes(const protocol::JobSpec& spec);
 
 // Empty if nothing does.
 std::string find_obstacle(const protocol::JobSpec& spec, NodeId node,

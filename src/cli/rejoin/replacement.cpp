@@ -2,11 +2,12 @@
 
 #include <algorithm>
 
+#include "cli/launch/launchers.h"
 #include "cli/launch/own_host.h"
-#include "cli/launch/slurm_allocation.h"
 #include "cli/status/inquiry.h"
 #include "net/name_cache.h"
 #include "protocol/tree/vacancy.h"
+#include "scheduler/cluster.h"
 
 namespace ferry::cli {
 namespace {
@@ -20,7 +21,7 @@ Result<protocol::Address> find_address(const protocol::JobSpec& spec, const Host
     return protocol::Address{"127.0.0.1", 0, "127.0.0.1"};
   protocol::Address address = host.address;
   if (spec.agents.launcher == Launcher::slurm) {
-    const auto addresses = slurm::look_up_addresses({&host.name, 1});
+    const auto addresses = FERRY_TRY(scheduler::ask(scheduler::addresses_of({&host.name, 1})));
     if (!addresses.contains(host.name)) return fail("Slurm has no node {}", host.name);
     address.host = addresses.at(host.name);
   }

@@ -4,7 +4,7 @@
 #include "cli/rejoin/agent_restart.h"
 #include "cli/rejoin/obstacles.h"
 #include "cli/rejoin/second_allocation.h"
-#include "cli/slurm/query.h"
+#include "scheduler/cluster.h"
 
 namespace ferry::cli {
 namespace {
@@ -14,9 +14,10 @@ using protocol::Launcher;
 
 // Slurm also shows a reboot that has been requested, and has not begun.
 Result<> check_is_in_service(const std::string& name) {
-  auto states = slurm::parse_sinfo(FERRY_TRY(slurm::run(slurm::sinfo_arguments({&name, 1}, "%T"))));
-  if (slurm::is_in_service(states[name])) return {};
-  return fail("its state in Slurm is '{}'", states[name]);
+  const auto states = FERRY_TRY(scheduler::ask(scheduler::states_of({&name, 1})));
+  if (!states.contains(name)) return fail("Slurm has no node {}", name);
+  if (states.at(name).in_service) return {};
+  return fail("its state in Slurm is '{}'", states.at(name).text);
 }
 
 Result<protocol::Boot> ask_boot(const Contact& contact, const JobSpec& spec, NodeId node) {
@@ -29,9 +30,9 @@ Result<protocol::Boot> ask_boot(const Contact& contact, const JobSpec& spec, Nod
 // The agent joins drained, so it does no harm on a node that has yet to reboot.
 Result<> start_agent(const Contact& contact, const JobSpec& spec, NodeId node) {
   const std::string& name = spec.nodes[node].name;
-  const std::set<std::string> allocated = allocated_nodes(spec);
+  const std::set<std::string> allocated = FERRY_TRY(allocated_nodes(spec));
   if (spec.agents.launcher == Launcher::slurm && !allocated.contains(name)) {
-    if (!spec.rejoin_config.automatic) FERRY_TRY(slurm::request_machine(spec, node, name));
+    if (!spec.rejoin_config.automatic) FERRY_TRY(request_machine(spec, node, name));
     return fail("Slurm has yet to start its allocation");
   }
   if (const std::string obstacle = find_obstacle(spec, node, allocated); !obstacle.empty())

@@ -1,18 +1,13 @@
 #include "cli/watch/allocations.h"
 
-#include <fmt/format.h>
-#include <unistd.h>
-
 #include <algorithm>
 
 #include "agent/request.h"
 #include "base/hostlist.h"
 #include "base/log.h"
-#include "base/text.h"
 #include "base/timeouts/commands.h"
 #include "base/timeouts/job.h"
 #include "base/timeouts/rejoin.h"
-#include "cli/slurm/query.h"
 
 namespace ferry::cli {
 
@@ -20,9 +15,9 @@ Allocations::Allocations(net::Loop& loop, const protocol::JobSpec& spec,
                          const net::Credentials& credentials, Returns& returns)
     : loop_(loop), spec_(spec), credentials_(credentials), returns_(returns), programs_(loop) {
   // The first allocation may be gone by the time of the first request.
-  if (spec.rejoin_config.automatic)
-    ends_at_ =
-        slurm::parse_queue(slurm::query(slurm::queue_arguments()), spec).ends_at.value_or(never);
+  if (!spec.rejoin_config.automatic) return;
+  if (const auto queue = scheduler::ask(scheduler::queue_with(spec.agents.allocation)))
+    ends_at_ = queue->ends_at.value_or(never);
 }
 
 void Allocations::advance(std::vector<NodeId> wanted, std::vector<NodeId> to_replace) {
@@ -32,20 +27,22 @@ void Allocations::advance(std::vector<NodeId> wanted, std::vector<NodeId> to_rep
     return;
   const Guard guard = std::make_shared<bool>();
   advancing_ = guard;
-  programs_.run(slurm::queue_arguments(), [=, this](const Result<std::string>& output) {
-    if (!output) return log_warning("slurm: squeue failed: {}", output.error().message);
-    const Queue queue = slurm::parse_queue(*output, spec_);
-    ends_at_ = queue.ends_at.value_or(ends_at_);
-    give_up_nodes(queue, guard);
-    const auto ask_for = [&](NodeId node, bool takes_any) {
-      returns_.postpone(node);
-      if (!queue.names.contains(slurm::name_of_request(spec_, node)))
-        request(node, takes_any, guard);
-    };
-    for (const NodeId node : wanted)
-      queue.first.contains(spec_.nodes[node].name) ? returns_.restart(node) : ask_for(node, false);
-    for (const NodeId node : to_replace) ask_for(node, true);
-  });
+  programs_.ask(
+      scheduler::queue_with(spec_.agents.allocation), [=, this](const Result<Queue>& answer) {
+        if (!answer)
+          return log_warning("scheduler: cannot read the queue: {}", answer.error().message);
+        const Queue& queue = *answer;
+        ends_at_ = queue.ends_at.value_or(ends_at_);
+        give_up_nodes(queue, guard);
+        const auto ask_for = [&](NodeId node, bool takes_any) {
+          returns_.postpone(node);
+          if (!queue.names.contains(name_of_request(spec_, node))) request(node, takes_any, guard);
+        };
+        for (const NodeId node : wanted)
+          queue.first.contains(spec_.nodes[node].name) ? returns_.restart(node)
+                                                       : ask_for(node, false);
+        for (const NodeId node : to_replace) ask_for(node, true);
+      });
 }
 
 // The agents exit first. Slurm may end them only after it has given their nodes to other jobs, and
@@ -56,7 +53,8 @@ void Allocations::give_up_nodes(const Queue& queue, const Guard& guard) {
   for (const auto& [node, hand_back] : std::map(to_hand_back_)) {
     const std::string& name = spec_.nodes[node].name;
     const bool is_in_first = queue.first.contains(name);
-    if (is_in_first && (spec_.nodes[node].runs_batch_script || left == 1)) {
+    if (is_in_first &&
+        (spec_.nodes[node].runs_batch_script || (left == 1 && !hand_back.even_if_last))) {
       say("{} stays in the allocation, since {}", name,
           spec_.nodes[node].runs_batch_script ? "Slurm ends a job that loses its batch script"
                                               : "it is the last node there");
@@ -102,21 +100,14 @@ void Allocations::spare_other_steps(Shrinking shrinking) {
   });
 }
 
-// Slurm refuses until its accounting has recorded the last change. Without slurmdbd, version 22.05
-// therefore lets a job shrink only once.
 void Allocations::shrink(const Shrinking& shrinking) {
-  const Names kept(shrinking.kept.begin(), shrinking.kept.end());
-  // scontrol leaves two scripts in its working directory, if it can write there.
-  const Names scontrol = {"env",
-                          "--chdir=/proc",
-                          "scontrol",
-                          "update",
-                          "JobId=" + slurm::job_argument(spec_.agents.allocation),
-                          "NodeList=" + compress_hostlist(kept)};
-  programs_.run(scontrol, [this, shrinking](const Result<std::string>& output) {
-    if (output) return note_handed_back(shrinking.given);
-    for (const NodeId node : shrinking.given) note_failure(node, output.error().message);
-  });
+  has_ended_first_ = shrinking.kept.empty();
+  programs_.ask(scheduler::shrink(spec_.agents.allocation, shrinking.kept),
+                [this, shrinking](const Result<>& outcome) {
+                  if (outcome) return note_handed_back(shrinking.given);
+                  for (const NodeId node : shrinking.given)
+                    note_failure(node, outcome.error().message);
+                });
 }
 
 void Allocations::note_failure(NodeId node, std::string_view why) {
@@ -137,12 +128,12 @@ void Allocations::note_handed_back(const std::vector<NodeId>& nodes) {
 
 void Allocations::request(NodeId node, bool takes_any, const Guard& guard) {
   if (Clock::now() + timeouts::second_allocation_warning >= ends_at_) return;
-  requested_.insert(slurm::name_of_request(spec_, node));
+  requested_.insert(name_of_request(spec_, node));
   const std::string& name = spec_.nodes[node].name;
   const std::string wish = takes_any ? "a node in place of " + name : name + " again";
-  const Names sbatch = slurm::sbatch_arguments(
-      spec_, node, takes_any ? std::nullopt : std::optional(name), ends_at_);
-  programs_.run(sbatch, [this, wish, guard](const Result<std::string>& output) {
+  const auto terms =
+      request_for(spec_, node, takes_any ? std::nullopt : std::optional(name), ends_at_);
+  programs_.ask(scheduler::submit(terms), [this, wish, guard](const Result<std::string>& output) {
     const std::string failure = output ? "" : output.error().message;
     const bool is_news = std::exchange(last_failure_, failure) != failure;
     if (output) return say("asked Slurm for {}, as job {}", wish, *output);
@@ -152,18 +143,12 @@ void Allocations::request(NodeId node, bool takes_any, const Guard& guard) {
 
 void Allocations::cancel_requests(bool signalled) const {
   if (requested_.empty()) return;
-  const std::string state =
-      slurm::query({"squeue", "--noheader", "--format=%T", "--states=all",
-                    "--jobs=" + slurm::job_argument(spec_.agents.allocation)});
+  using scheduler::Fate;
+  const Result<Fate> fate = scheduler::ask(scheduler::fate_of(spec_.agents.allocation));
   const bool is_cancelled =
-      state == "CANCELLED" || state == "TIMEOUT" || (signalled && state == "COMPLETING");
-  const std::string ids = slurm::query(
-      {"squeue", "--all", "--noheader", "--format=%A", fmt::format("--user={}", getuid()),
-       is_cancelled ? "--states=PENDING,RUNNING" : "--states=PENDING",
-       fmt::format("--name={}", fmt::join(requested_, ","))});
-  Names scancel = {"scancel"};
-  for (const std::string_view id : split(ids, "\n")) scancel.emplace_back(id);
-  if (scancel.size() > 1) slurm::query(std::move(scancel));
+      !has_ended_first_ && (fate == Fate::was_cancelled || (signalled && fate == Fate::is_ending));
+  if (const Result<> outcome = scheduler::cancel_by_name(requested_, is_cancelled); !outcome)
+    log_warning("scheduler: cannot cancel the requests for nodes: {}", outcome.error().message);
 }
 
 }  // namespace ferry::cli

@@ -17,8 +17,11 @@ class Allocations {
   Allocations(net::Loop& loop, const protocol::JobSpec& spec, const net::Credentials& credentials,
               Returns& returns);
 
-  // The node is drained. advance() tries to give it up, until keep().
-  void hand_back(NodeId node) { to_hand_back_.try_emplace(node); }
+  // The node is drained. advance() tries to give it up, until keep(). The first allocation ends
+  // with its last node, which therefore stays unless `even_if_last`.
+  void hand_back(NodeId node, bool even_if_last) {
+    to_hand_back_[node].even_if_last = even_if_last;
+  }
   void keep(NodeId node) { to_hand_back_.erase(node); }
 
   // Whether the node was given up since the last call for it.
@@ -38,7 +41,7 @@ class Allocations {
   using Names = std::vector<std::string>;
   using Guard = std::shared_ptr<void>;  // advance() is under way for as long as a copy exists
 
-  using Queue = slurm::Queue;
+  using Queue = scheduler::Queue;
 
   // One change of the first allocation.
   struct Shrinking {
@@ -49,6 +52,7 @@ class Allocations {
 
   struct HandBack {
     Instant next_attempt;
+    bool even_if_last = false;
     bool has_failed = false;  // and that has been said
   };
 
@@ -64,7 +68,8 @@ class Allocations {
   const protocol::JobSpec& spec_;
   net::Credentials credentials_;
   Returns& returns_;
-  Instant ends_at_ = never;  // the first allocation's limit, as last read
+  Instant ends_at_ = never;       // the first allocation's limit, as last read
+  bool has_ended_first_ = false;  // by handing back its last node
   std::map<NodeId, HandBack> to_hand_back_;
   std::set<NodeId> handed_back_;
   std::set<std::string> requested_;  // the names of all requests so far

@@ -4,8 +4,8 @@
 
 #include "agent/contact.h"
 #include "agent/request.h"
-#include "agent/run_program.h"
 #include "base/timeouts/job.h"
+#include "cli/launch/launchers.h"
 
 namespace ferry::cli {
 namespace {
@@ -27,21 +27,22 @@ OtherSteps::OtherSteps(net::Loop& loop, const protocol::JobSpec& spec, Names nod
       own_step_(spec.agents.step_name),
       nodes_(std::move(nodes)),
       done_(std::move(done)) {
-  calls_.push_back(agent::run_program(loop, slurm::steps_arguments(spec.agents.allocation),
-                                      [this](const Result<std::string>& output) {
-                                        if (!output)
-                                          return std::exchange(
-                                              done_, nullptr)(tl::unexpected(output.error()));
-                                        examine(slurm::parse_steps(*output));
-                                      }));
+  const auto hear = [this](const Result<scheduler::Steps>& steps) {
+    if (!steps) return std::exchange(done_, nullptr)(tl::unexpected(steps.error()));
+    if (steps->is_in_doubt)
+      return std::exchange(
+          done_, nullptr)(fail("the node that manages the allocation's steps lists none"));
+    examine(steps->listed);
+  };
+  calls_.push_back(scheduler::steps_of(spec.agents.allocation)(loop, hear));
 }
 
 // Only of another ferry job can it be known that it has left a node: its agent there is gone.
-void OtherSteps::examine(const std::vector<slurm::Step>& steps) {
+void OtherSteps::examine(const std::vector<scheduler::Step>& steps) {
   const std::vector<agent::Contact> jobs = agent::read_contacts();
-  for (const slurm::Step& step : steps) {
+  for (const scheduler::Step& step : steps) {
     const auto job = std::ranges::find(jobs, step.name, [](const agent::Contact& contact) {
-      return slurm::step_name_of(contact.credentials.job);
+      return step_name_of(contact.credentials.job);
     });
     for (const std::string& name : nodes_) {
       if (step.name == own_step_ || !step.nodes.contains(name)) continue;

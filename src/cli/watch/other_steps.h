@@ -4,7 +4,7 @@
 
 #include <list>
 
-#include "cli/slurm/steps.h"
+#include "scheduler/steps.h"
 
 namespace ferry::cli {
 
@@ -17,7 +17,7 @@ class OtherSteps {
              std::function<void(Result<Names>)> done);
 
  private:
-  void examine(const std::vector<slurm::Step>& steps);
+  void examine(const std::vector<scheduler::Step>& steps);
   void finish_if_answered();
 
   net::Loop& loop_;

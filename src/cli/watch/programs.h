@@ -3,7 +3,7 @@
 
 #include <map>
 
-#include "agent/run_program.h"
+#include "scheduler/question.h"
 
 namespace ferry::cli {
 
@@ -13,14 +13,19 @@ class Programs {
 
   explicit Programs(net::Loop& loop) : loop_(loop) {}
 
-  // As agent::run_program(). Destroying this object kills the programs.
-  void run(Arguments arguments, std::function<void(Result<std::string>)> done) {
+  // Destroying this object kills the programs.
+  template <class T, class Done>
+  void ask(const scheduler::Question<T>& question, Done done) {
     const std::uint64_t number = started_++;
     running_[number] =
-        agent::run_program(loop_, std::move(arguments), [=, this](Result<std::string> output) {
+        question(loop_, [this, number, done = std::move(done)](const Result<T>& answer) {
           running_.erase(number);
-          done(std::move(output));
+          done(answer);
         });
+  }
+
+  void run(Arguments arguments, scheduler::Hear<std::string> done) {
+    ask(scheduler::output_of(std::move(arguments)), std::move(done));
   }
 
  private:

@@ -1,7 +1,6 @@
 #include "cli/watch/suspension_relay.h"
 
 #include "agent/request.h"
-#include "agent/run_program.h"
 #include "agent/tree/suspension_watch.h"
 #include "base/timeouts/commands.h"
 #include "cli/status/inquiry.h"
@@ -16,18 +15,17 @@ SuspensionRelay::SuspensionRelay(net::Loop& loop, const protocol::JobSpec& spec,
 }
 
 void SuspensionRelay::poll() {
-  if (squeue_) return;
-  squeue_ = agent::run_program(loop_, agent::suspensions_arguments(),
-                               [this](const Result<std::string>& output) {
-                                 if (output && !output->empty()) tell_root(*output);
-                                 squeue_.reset();
-                               });
+  if (question_) return;
+  question_ = scheduler::suspended_allocations()(loop_, [this](const auto& suspended) {
+    if (suspended && !suspended->empty()) tell_root(*suspended);
+    question_.reset();
+  });
 }
 
-void SuspensionRelay::tell_root(const std::string& suspensions) {
+void SuspensionRelay::tell_root(std::span<const scheduler::Suspended> suspensions) {
   const auto overview = inquire(contact_);
   if (!overview || overview->root >= contact_.nodes.size() ||
-      !agent::lists_suspension(suspensions, spec_, overview->nodes))
+      !scheduler::includes_job(suspensions, spec_, overview->nodes))
     return;
   call_ = agent::request(loop_, contact_.nodes[overview->root].address, contact_.credentials,
                          protocol::Stay{}, timeouts::agent_ping, [](const auto&) {});

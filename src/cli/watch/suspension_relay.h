@@ -2,6 +2,7 @@
 #pragma once
 
 #include "cli/reach.h"
+#include "scheduler/queue.h"
 
 namespace ferry::cli {
 
@@ -11,12 +12,12 @@ class SuspensionRelay {
 
  private:
   void poll();
-  void tell_root(const std::string& suspensions);
+  void tell_root(std::span<const scheduler::Suspended> suspensions);
 
   net::Loop& loop_;
   const protocol::JobSpec& spec_;
   const Contact& contact_;
-  net::Pending squeue_;
+  net::Pending question_;
   net::Pending call_;
   net::Timer timer_;
 };

@@ -23,7 +23,7 @@ class Slurm:
         self._directory = ferry.make_directory(ferry.root / "slurm")
         self._environment = {"SLURM_CONF": str(self._configure(hardware, binds or not cores)), "SLURM_TEST": str(self._directory)}
         self._start_munge()
-        self._start("head", "slurmctld", "-D")
+        self._start_controller()
         for node, host in self.hosts.items():
             self._start(host, "slurmd", "-D", "-N", node)
         wait_until(lambda: self.command("sinfo", "-hNo", "%T").stdout.split() == count * ["idle"],
@@ -61,6 +61,9 @@ class Slurm:
         munged = self._start("head", "munged", "--foreground", "--force",
                              f"--socket={directory}/munge", *files)
         munged.wait_for((directory / "munge").exists, "munged")
+
+    def _start_controller(self) -> None:
+        self._start("head", "slurmctld", "-D")
 
     def _start(self, host, *command):
         return self.ferry.spawn(*command, inside=self.network.inside(host), env=self._environment)
@@ -102,14 +105,14 @@ class Slurm:
         self.network.isolate(self.hosts[node])
         send_signal(self.processes_on(node), signal.SIGKILL)
 
-    def power_on(self, node):
+    def power_on(self, node, *options):
         """A node that was set to DOWN stays out of service until it is set to RESUME."""
         def started():
             return self.command("scontrol", "show", "node", node).ok().stdout.split("SlurmdStartTime=")[1].split()[0]
         before = started()
         wait_until(lambda: time.strftime("%FT%T") != before, "the next second")
         self.network.reconnect(self.hosts[node])
-        slurmd = self._start(self.hosts[node], "slurmd", "-D", "-c", "-N", node)
+        slurmd = self._start(self.hosts[node], "slurmd", "-D", "-c", "-N", node, *options)
         slurmd.wait_for(lambda: started() not in (before, "None"), f"slurmd on {node} to register")
 
     def reboot(self, node: str) -> None:

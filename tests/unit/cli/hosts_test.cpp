@@ -2,7 +2,7 @@
 
 #include <gmock/gmock.h>
 
-#include "cli/launch/slurm_allocation.h"
+#include "scheduler/variables.h"
 
 namespace ferry::cli {
 namespace {
@@ -65,9 +65,9 @@ TEST(HostList, RejectsWhatCouldHarmOrMislead) {
 }
 
 TEST(SlurmCounts, ExpandRuns) {
-  EXPECT_THAT(slurm::expand_counts("72(x2),36").value(), ElementsAre(72, 72, 36));
+  EXPECT_THAT(scheduler::expand_counts("72(x2),36").value(), ElementsAre(72, 72, 36));
   for (const char* text : {"x", "4(xy)", "1(x4000000000)"}) {
-    EXPECT_FALSE(slurm::expand_counts(text)) << text;
+    EXPECT_FALSE(scheduler::expand_counts(text)) << text;
   }
 }
 

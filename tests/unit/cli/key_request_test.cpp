@@ -8,7 +8,7 @@
 
 #include "base/fd.h"
 #include "base/text.h"
-#include "cli/slurm/munge.h"
+#include "scheduler/munge.h"
 
 namespace ferry::cli {
 namespace {
@@ -48,7 +48,7 @@ TEST(KeyRequest, AShortRequestGetsNoAnswer) {
 }
 
 TEST(KeyRequest, MungesSocketIsThatOfSlurm) {
-  using slurm::munge_socket_in;
+  using scheduler::munge_socket_in;
   EXPECT_EQ(munge_socket_in("AuthInfo = (null)\nAuthType = auth/munge\n"), "");
   EXPECT_EQ(munge_socket_in("AuthInfo = ttl=60,socket=/run/m\nAuthType = auth/munge\n"), "/run/m");
   EXPECT_EQ(munge_socket_in("AuthInfo = /run/m\nAuthType = auth/munge\n"), "/run/m");

@@ -7,7 +7,7 @@
 
 #include "net/key.h"
 
-namespace ferry::cli::slurm {
+namespace ferry::scheduler {
 
 // From the text of `scontrol show config`. Empty for MUNGE's default; nothing if Slurm does not use
 // MUNGE.
@@ -17,4 +17,4 @@ std::optional<std::string> munge_socket_in(std::string_view settings);
 Result<std::string> munge(const net::Key& secret, const std::string& socket);
 Result<net::Key> unmunge(const std::string& credential, const std::string& socket);
 
-}  // namespace ferry::cli::slurm
+}  // namespace ferry::scheduler

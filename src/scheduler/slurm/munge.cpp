@@ -1,4 +1,4 @@
-#include "cli/slurm/munge.h"
+#include "scheduler/munge.h"
 
 #include <dlfcn.h>
 #include <unistd.h>
@@ -7,7 +7,7 @@
 
 #include "base/text.h"
 
-namespace ferry::cli::slurm {
+namespace ferry::scheduler {
 namespace {
 
 // The library is loaded on demand, so that no host needs it but those of Slurm. These numbers are
@@ -84,4 +84,4 @@ Result<net::Key> unmunge(const std::string& credential, const std::string& socke
   return net::Key::from_hex({static_cast<const char*>(digits), static_cast<std::size_t>(count)});
 }
 
-}  // namespace ferry::cli::slurm
+}  // namespace ferry::scheduler

@@ -1,4 +1,4 @@
-#include "agent/run_program.h"
+#include "net/run_program.h"
 
 #include <fcntl.h>
 #include <sys/wait.h>
@@ -12,21 +12,8 @@
 #include "base/spawn.h"
 #include "net/worker.h"
 
-namespace ferry::agent {
+namespace ferry::net {
 namespace {
-
-// A default in the user's profile, such as SQUEUE_PARTITION, would hide the job from the command.
-std::vector<std::string> environment_for(const std::vector<std::string>& arguments) {
-  constexpr std::pair<std::string_view, std::string_view> defaults[] = {
-      {"squeue", "SQUEUE_"}, {"sinfo", "SINFO_"}, {"scancel", "SCANCEL_"}};
-  std::vector<std::string> environment;
-  for (char** entry = environ; *entry != nullptr; ++entry) environment.emplace_back(*entry);
-  for (const auto& [program, prefix] : defaults) {
-    if (std::ranges::count(arguments, program) == 0) continue;
-    std::erase_if(environment, [&](const std::string& entry) { return entry.starts_with(prefix); });
-  }
-  return environment;
-}
 
 // Starting a program and waiting for its end can both wait for a file system, so a worker does
 // them.
@@ -34,8 +21,7 @@ class Child {
  public:
   Result<> start(const std::vector<std::string>& arguments, int out) {
     const Fd nothing = FERRY_TRY(open_file("/dev/null", O_RDONLY));
-    const pid_t pid =
-        FERRY_TRY(spawn({arguments, {nothing.get(), out, out}, environment_for(arguments)}));
+    const pid_t pid = FERRY_TRY(spawn({arguments, {nothing.get(), out, out}}));
     const std::scoped_lock lock(mutex_);
     pid_ = pid;
     return {};
@@ -64,8 +50,8 @@ class Child {
 
 class RunningProgram {
  public:
-  RunningProgram(net::Loop& loop, std::vector<std::string> arguments,
-                 std::function<void(Result<std::string>)> done, net::Task on_first_output)
+  RunningProgram(Loop& loop, std::vector<std::string> arguments,
+                 std::function<void(Result<std::string>)> done, Task on_first_output)
       : done_(std::move(done)), on_first_output_(std::move(on_first_output)), worker_(loop) {
     worker_.run(
         [child = child_, arguments = std::move(arguments)]() -> Result<Fd> {
@@ -109,20 +95,20 @@ class RunningProgram {
   void finish(Result<std::string> outcome) { std::exchange(done_, nullptr)(std::move(outcome)); }
 
   std::function<void(Result<std::string>)> done_;
-  net::Task on_first_output_;
+  Task on_first_output_;
   std::shared_ptr<Child> child_ = std::make_shared<Child>();
   Fd output_;
-  std::optional<net::Watch> watch_;
+  std::optional<Watch> watch_;
   std::string text_;
-  net::Worker worker_;
+  Worker worker_;
 };
 
 }  // namespace
 
-net::Pending run_program(net::Loop& loop, std::vector<std::string> arguments,
-                         std::function<void(Result<std::string>)> done, net::Task on_first_output) {
+Pending run_program(Loop& loop, std::vector<std::string> arguments,
+                    std::function<void(Result<std::string>)> done, Task on_first_output) {
   return std::make_shared<RunningProgram>(loop, std::move(arguments), std::move(done),
                                           std::move(on_first_output));
 }
 
-}  // namespace ferry::agent
+}  // namespace ferry::net

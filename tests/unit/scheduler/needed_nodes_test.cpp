@@ -1,8 +1,8 @@
-#include "cli/slurm/needed_nodes.h"
+#include "scheduler/needed_nodes.h"
 
 #include <gtest/gtest.h>
 
-namespace ferry::cli::slurm {
+namespace ferry::scheduler {
 namespace {
 
 TEST(NoKill, IsFoundInAnySpelling) {
@@ -33,4 +33,4 @@ TEST(NoKill, ACommandLineMayTurnNoKillOff) {
 }
 
 }  // namespace
-}  // namespace ferry::cli::slurm
+}  // namespace ferry::scheduler

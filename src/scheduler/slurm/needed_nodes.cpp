@@ -1,4 +1,4 @@
-#include "cli/slurm/needed_nodes.h"
+#include "scheduler/needed_nodes.h"
 
 #include <sys/utsname.h>
 #include <unistd.h>
@@ -8,10 +8,11 @@
 
 #include "base/log.h"
 #include "base/text.h"
-#include "cli/slurm/query.h"
 #include "image/proc.h"
+#include "scheduler/slurm/commands.h"
+#include "scheduler/variables.h"
 
-namespace ferry::cli::slurm {
+namespace ferry::scheduler {
 namespace {
 
 bool is_on(std::string_view value) {
@@ -31,12 +32,20 @@ std::vector<std::string_view> directives_of(std::string_view script) {
   return directives;
 }
 
-// Empty if the allocation has no batch script.
-std::string find_batch_host() {
-  const std::string output = query({"squeue", "--noheader", "--Format=BatchFlag,BatchHost:256",
-                                    "--jobs=" + job_argument(variable("SLURM_JOB_ID"))});
-  const std::vector<std::string_view> words = split(output, " \n");
-  return std::string(words.size() >= 2 && words[0] == "1" ? words[1] : "");
+// Every allocation has one, even without a batch script.
+struct BatchHost {
+  std::string name;
+  bool runs_script = false;
+  bool manages_steps = false;  // and no other node takes that over if it is lost
+};
+
+Result<BatchHost> find_batch_host() {
+  const std::string job = FERRY_TRY(ask(
+      slurm::command({"scontrol", "show", "job", slurm::job_argument(variable("SLURM_JOB_ID"))})));
+  const auto names = slurm::values_in(job, "BatchHost");
+  const auto flags = slurm::values_in(job, "BatchFlag");
+  if (names.empty() || flags.empty()) return fail("Slurm names no batch host");
+  return BatchHost{std::string(names.front()), flags.front() != "0", slurm::has_step_manager(job)};
 }
 
 // The nearest salloc among this process's ancestors.
@@ -71,12 +80,14 @@ bool finds_no_kill(bool is_batch_job) {
   const bool is_asked_for =
       value != nullptr
           ? is_on(value)
-          : is_batch_job &&
-                script_has_no_kill(query({"scontrol", "write", "batch_script", job, "-"}));
+          : is_batch_job && script_has_no_kill(
+                                ask(slurm::command({"scontrol", "write", "batch_script", job, "-"}))
+                                    .value_or(""));
   if (!is_asked_for) return false;
-  const std::string line = query({"sacct", "--noheader", "--parsable2", "--allocations",
-                                  "--format=SubmitLine", "--jobs=" + job});
-  return line.find(is_batch_job ? "sbatch" : "salloc") != line.npos && !may_turn_off_no_kill(line);
+  const auto line = ask(slurm::command({"sacct", "--noheader", "--parsable2", "--allocations",
+                                        "--format=SubmitLine", "--jobs=" + job}));
+  return line && line->find(is_batch_job ? "sbatch" : "salloc") != line->npos &&
+         !may_turn_off_no_kill(*line);
 }
 
 std::string without_domain(const std::string& name) {
@@ -109,8 +120,9 @@ bool may_turn_off_no_kill(std::string_view command_line) {
 }
 
 void mark_needed_nodes(std::span<protocol::NodeSpec> nodes, bool assume_no_kill) {
-  const std::string batch_host = find_batch_host();
-  const bool no_kill = assume_no_kill || finds_no_kill(!batch_host.empty());
+  const BatchHost host = find_batch_host().value_or(BatchHost());
+  const std::string batch_host = host.runs_script || host.manages_steps ? host.name : "";
+  const bool no_kill = assume_no_kill || finds_no_kill(host.runs_script);
   // This host has the script too, or salloc's shell. A host file may know it by its own name.
   utsname own{};
   uname(&own);
@@ -131,11 +143,18 @@ void warn_of_needed_nodes(std::span<const protocol::NodeSpec> nodes) {
         "that it has --no-kill; if the job has that option, give --assume-no-kill");
   }
   for (const protocol::NodeSpec& node : nodes) {
-    if (node.runs_batch_script)
+    if (!node.runs_batch_script) continue;
+    if (const auto host = find_batch_host();
+        host && host->manages_steps && host->name == node.name) {
+      say("{} must stay on, even when drained: Slurm manages the job's steps there "
+          "(enable_stepmgr)",
+          node.name);
+    } else {
       say("{} must stay on, even when drained: {}; with salloc on a login node, any node may lose "
           "power: see ferry-run(1)",
           node.name, node.why_it_must_stay_on());
+    }
   }
 }
 
-}  // namespace ferry::cli::slurm
+}  // namespace ferry::scheduler

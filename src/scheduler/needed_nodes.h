@@ -5,7 +5,7 @@
 
 #include "protocol/job_spec.h"
 
-namespace ferry::cli::slurm {
+namespace ferry::scheduler {
 
 // Slurm does not report whether a job has --no-kill. Unless the user says so, ferry must find the
 // option in the environment or in the batch script, and must know the job's command line.
@@ -18,4 +18,4 @@ bool script_has_no_kill(std::string_view script);
 
 bool may_turn_off_no_kill(std::string_view command_line);
 
-}  // namespace ferry::cli::slurm
+}  // namespace ferry::scheduler

@@ -1,4 +1,4 @@
-#include "cli/watch/slurm_watch.h"
+#include "cli/watch/scheduler_watch.h"
 
 #include <numeric>
 
@@ -9,14 +9,9 @@
 #include "base/text.h"
 #include "base/timeouts/commands.h"
 #include "base/timeouts/rejoin.h"
-#include "cli/slurm/query.h"
 
 namespace ferry::cli {
 namespace {
-
-bool is_wanted_back(std::string_view state) {
-  return state.starts_with("drain") || state.starts_with("fail");
-}
 
 void relay(const Result<std::string>& output) {
   const std::string text = output ? *output : output.error().message;
@@ -28,8 +23,8 @@ void relay(const Result<std::string>& output) {
 
 }  // namespace
 
-SlurmWatch::SlurmWatch(net::Loop& loop, const protocol::JobSpec& spec,
-                       const net::Credentials& credentials, Returns& returns)
+SchedulerWatch::SchedulerWatch(net::Loop& loop, const protocol::JobSpec& spec,
+                               const net::Credentials& credentials, Returns& returns)
     : loop_(loop),
       spec_(spec),
       credentials_(credentials),
@@ -41,30 +36,74 @@ SlurmWatch::SlurmWatch(net::Loop& loop, const protocol::JobSpec& spec,
   next_poll_.after(timeouts::watch_poll_interval, [this] { poll(); });
 }
 
-void SlurmWatch::poll() {
+void SchedulerWatch::poll() {
   Nodes all(nodes_.size());
   std::iota(all.begin(), all.end(), 0);
-  programs_.run(slurm::sinfo_arguments(names_of(all), "%T"),
-                [this](const Result<std::string>& output) {
-                  react(slurm::parse_sinfo(output.value_or("")));
-                  next_poll_.after(timeouts::watch_poll_interval, [this] { poll(); });
-                });
+  programs_.ask(scheduler::states_of(names_of(all)), [this](const auto& states) {
+    if (states) react(*states);
+    next_poll_.after(timeouts::watch_poll_interval, [this] { poll(); });
+  });
 }
 
-void SlurmWatch::react(const std::map<std::string, std::string>& states) {
+// A reboot needs the node out of the allocation, and the job needs it back afterwards.
+bool SchedulerWatch::leaves_for_reboot(NodeId id) const {
+  return nodes_[id].state.awaits_reboot && spec_.rejoin_config.hand_back &&
+         spec_.rejoin_config.automatic;
+}
+
+bool SchedulerWatch::is_wanted_back(NodeId id) const {
+  return nodes_[id].state.is_draining || nodes_[id].state.is_failing ||
+         (leaves_for_reboot(id) && !spec_.nodes[id].runs_batch_script);
+}
+
+Standing SchedulerWatch::standing_of(NodeId id) const {
+  const Node& node = nodes_[id];
+  const auto& [report, in_touch] = views_[id];
+  const bool can_leave = !spec_.nodes[id].runs_batch_script;
+  if (report.ranks.empty()) {
+    if (!in_touch || !node.state.in_service) return can_leave ? Standing::returns : Standing::stays;
+    return report.cordon == protocol::Cordon::open ? Standing::spare : Standing::stays;
+  }
+  if (node.actions.next_drain == never) return Standing::leaves;
+  const bool is_due = can_leave && leaves_for_reboot(id) && Clock::now() >= node.actions.next_drain;
+  return is_due ? Standing::waits : Standing::stays;
+}
+
+// An empty node needs no room. One that cannot leave the allocation would keep its spare for good,
+// so it comes last.
+SchedulerWatch::Nodes SchedulerWatch::find_reboot_turns() const {
+  std::vector<Standing> standings;
+  bool others_are_done = true;
+  for (NodeId id = 0; id < views_.size(); ++id) {
+    standings.push_back(standing_of(id));
+    others_are_done &= !leaves_for_reboot(id) || spec_.nodes[id].runs_batch_script;
+  }
+  Nodes turns = choose_reboot_turns(standings);
+  for (NodeId id = 0; id < views_.size(); ++id) {
+    if (spec_.nodes[id].runs_batch_script ? others_are_done : views_[id].report.ranks.empty())
+      turns.push_back(id);
+  }
+  return turns;
+}
+
+void SchedulerWatch::react(const scheduler::ByNode<scheduler::NodeState>& states) {
+  for (NodeId id = 0; id < nodes_.size(); ++id) {
+    if (const auto state = states.find(spec_.nodes[id].name); state != states.end())
+      note_state(id, state->second);
+  }
+  const Nodes turns = find_reboot_turns();
   Nodes wanted;
   Nodes resumed;
   for (NodeId id = 0; id < nodes_.size(); ++id) {
-    const auto state = states.find(spec_.nodes[id].name);
-    if (state == states.end()) continue;
-    note_state(id, state->second);
     const NodeActions& actions = nodes_[id].actions;
-    if (nodes_[id].in_service && Clock::now() >= actions.next_undrain) resumed.push_back(id);
-    if (!is_wanted_back(state->second) || Clock::now() < actions.next_drain) continue;
+    if (nodes_[id].state.in_service && Clock::now() >= actions.next_undrain) resumed.push_back(id);
+    if (!is_wanted_back(id) || Clock::now() < actions.next_drain) continue;
     if (returns_.is_absent(id)) {
       give_up_absent(id);
       continue;
     }
+    const bool can_wait = leaves_for_reboot(id) && !nodes_[id].state.is_failing;
+    if (can_wait && std::ranges::count(turns, id) == 0) continue;
     // After a failure, each node is drained separately. Otherwise one node that cannot be emptied
     // would block the others.
     actions.tried ? drain({id}) : wanted.push_back(id);
@@ -74,11 +113,11 @@ void SlurmWatch::react(const std::map<std::string, std::string>& states) {
   request_absent_nodes();
 }
 
-void SlurmWatch::request_absent_nodes() {
+void SchedulerWatch::request_absent_nodes() {
   Nodes wanted;
   Nodes to_replace;
   for (const NodeId id : returns_.due()) {
-    if (nodes_[id].in_service) {
+    if (nodes_[id].state.in_service) {
       wanted.push_back(id);
     } else if (Clock::now() - nodes_[id].last_of_use >= spec_.rejoin_config.replace_after) {
       to_replace.push_back(id);
@@ -87,25 +126,27 @@ void SlurmWatch::request_absent_nodes() {
   allocations_.advance(std::move(wanted), std::move(to_replace));
 }
 
-void SlurmWatch::note_state(NodeId id, std::string_view state) {
+void SchedulerWatch::note_state(NodeId id, const scheduler::NodeState& state) {
   Node& node = nodes_[id];
   const Incarnation before = std::exchange(node.incarnation, returns_.incarnation(id));
   if (before != 0 && before != node.incarnation) node.actions = {};
-  node.is_down = state.starts_with("down");
-  const bool was_in_service = std::exchange(node.in_service, slurm::is_in_service(state));
-  if (node.in_service || returns_.is_in_touch(id)) node.last_of_use = Clock::now();
-  if (!node.in_service) return;
+  const scheduler::NodeState last = std::exchange(node.state, state);
+  // The allocation may have kept the node as its last.
+  if (!last.awaits_reboot && leaves_for_reboot(id) && node.actions.is_empty) hand_back(id);
+  if (state.in_service || returns_.is_in_touch(id)) node.last_of_use = Clock::now();
+  if (!state.in_service) return;
   allocations_.keep(id);
-  if (!was_in_service) returns_.release(id);
+  if (!last.in_service) returns_.release(id);
   // `ferry undrain` cannot start an agent outside the allocation, and must not race with Returns.
   const bool returns = spec_.rejoin_config.automatic && returns_.is_absent(id);
   if (allocations_.take_handed_back(id) || returns) node.actions = {};
 }
 
-void SlurmWatch::report_down_nodes(std::span<const protocol::NodeView> views) {
+void SchedulerWatch::update(std::span<const protocol::NodeView> views) {
+  views_.assign(views.begin(), views.end());
   protocol::NodesDown down;
   for (NodeId id = 0; id < views.size(); ++id) {
-    if (nodes_[id].is_down && !views[id].in_touch) down.nodes.push_back(id);
+    if (nodes_[id].state.is_down && !views[id].in_touch) down.nodes.push_back(id);
   }
   const auto root = std::ranges::find_if(views, [](const protocol::NodeView& view) {
     return view.in_touch && view.report.cordon != protocol::Cordon::drained;
@@ -116,14 +157,19 @@ void SlurmWatch::report_down_nodes(std::span<const protocol::NodeView> views) {
 }
 
 // A node without an agent cannot be drained. It is, should the agent come back.
-void SlurmWatch::give_up_absent(NodeId id) {
+void SchedulerWatch::give_up_absent(NodeId id) {
   NodeActions& actions = nodes_[id].actions;
   if (std::exchange(actions.found_absent, true)) return;
   actions.next_undrain = Clock::now();
-  if (spec_.rejoin_config.hand_back) allocations_.hand_back(id);
+  hand_back(id);
 }
 
-void SlurmWatch::drain(const Nodes& nodes) {
+void SchedulerWatch::hand_back(NodeId id) {
+  nodes_[id].actions.is_empty = true;
+  if (spec_.rejoin_config.hand_back) allocations_.hand_back(id, leaves_for_reboot(id));
+}
+
+void SchedulerWatch::drain(const Nodes& nodes) {
   say("Slurm wants {} back, so its ranks move away", compress_hostlist(names_of(nodes)));
   for (const NodeId node : nodes) nodes_[node].actions = {.tried = true, .next_drain = never};
   Programs::Arguments arguments = ferry_arguments("drain", nodes);
@@ -134,15 +180,14 @@ void SlurmWatch::drain(const Nodes& nodes) {
     for (const NodeId node : nodes) {
       nodes_[node].actions = {true, output ? never : Clock::now() + timeouts::slurm_drain_retry,
                               Clock::now()};
-      if (output && spec_.rejoin_config.hand_back && !nodes_[node].in_service)
-        allocations_.hand_back(node);
+      if (output && !nodes_[node].state.in_service) hand_back(node);
     }
     if (!output) return say("trying again in {:g} s", to_seconds(timeouts::slurm_drain_retry));
     allocations_.advance({});
   });
 }
 
-void SlurmWatch::undrain(const Nodes& nodes) {
+void SchedulerWatch::undrain(const Nodes& nodes) {
   for (const NodeId node : nodes) nodes_[node].actions = {true, never, never};
   programs_.run(
       ferry_arguments("undrain", nodes), [this, nodes](const Result<std::string>& output) {
@@ -154,13 +199,13 @@ void SlurmWatch::undrain(const Nodes& nodes) {
       });
 }
 
-std::vector<std::string> SlurmWatch::names_of(const Nodes& nodes) const {
+std::vector<std::string> SchedulerWatch::names_of(const Nodes& nodes) const {
   std::vector<std::string> names;
   for (const NodeId node : nodes) names.push_back(spec_.nodes[node].name);
   return names;
 }
 
-Programs::Arguments SlurmWatch::ferry_arguments(const char* command, const Nodes& nodes) const {
+Programs::Arguments SchedulerWatch::ferry_arguments(const char* command, const Nodes& nodes) const {
   Programs::Arguments arguments = names_of(nodes);
   arguments.insert(arguments.begin(),
                    {own_executable(), command, "--job", agent::format_job_id(spec_.id)});

@@ -1,0 +1,71 @@
+// Empties the nodes that the scheduler wants back, and lets them take ranks again when it no longer
+// does.
+//
+// It polls, which any user may; triggers need the scheduler's own account. It acts through
+// `ferry drain` and `ferry undrain`, as an operator would.
+#pragma once
+
+#include "cli/watch/allocations.h"
+#include "cli/watch/reboot_turns.h"
+#include "scheduler/cluster.h"
+
+namespace ferry::cli {
+
+class SchedulerWatch {
+ public:
+  SchedulerWatch(net::Loop& loop, const protocol::JobSpec& spec,
+                 const net::Credentials& credentials, Returns& returns);
+
+  // Also tells the root which of the silent nodes the scheduler has set down, so that the job does
+  // not wait for them.
+  void update(std::span<const protocol::NodeView> views);
+
+  void cancel_requests(bool signalled) const { allocations_.cancel_requests(signalled); }
+
+ private:
+  using Nodes = std::vector<NodeId>;
+
+  // What this watch has done with one node's agent.
+  struct NodeActions {
+    bool tried = false;
+    Instant next_drain;
+    Instant next_undrain = never;
+    bool found_absent = false;  // when the scheduler wanted the node back
+    bool is_empty = false;      // it was drained, or found absent
+  };
+
+  struct Node {
+    Incarnation incarnation = 0;  // of the agent that `actions` are about
+    NodeActions actions;
+    scheduler::NodeState state{.in_service = true};  // in the last answer
+    Instant last_of_use = Clock::now();              // when it was last in service, or in the job
+  };
+
+  void poll();
+  void react(const scheduler::ByNode<scheduler::NodeState>& states);
+  void note_state(NodeId id, const scheduler::NodeState& state);
+  bool leaves_for_reboot(NodeId id) const;
+  bool is_wanted_back(NodeId id) const;
+  Standing standing_of(NodeId id) const;
+  Nodes find_reboot_turns() const;
+  void hand_back(NodeId id);
+  void give_up_absent(NodeId id);
+  void request_absent_nodes();
+  void drain(const Nodes& nodes);
+  void undrain(const Nodes& nodes);
+  std::vector<std::string> names_of(const Nodes& nodes) const;
+  Programs::Arguments ferry_arguments(const char* command, const Nodes& nodes) const;
+
+  net::Loop& loop_;
+  const protocol::JobSpec& spec_;
+  net::Credentials credentials_;
+  Returns& returns_;
+  Allocations allocations_;
+  std::vector<Node> nodes_;
+  std::vector<protocol::NodeView> views_;  // none while the job does not answer
+  Programs programs_;
+  net::Pending report_;
+  net::Timer next_poll_;
+};
+
+}  // namespace ferry::cli

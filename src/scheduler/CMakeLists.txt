@@ -1,0 +1,1 @@
+ferry_library(scheduler USES ferry_net ferry_image)

@@ -1,0 +1,33 @@
+// The allocation that this process runs in, under a scheduler that also starts the job's agents.
+// granted_nodes.h is about the other schedulers.
+#pragma once
+
+#include <map>
+
+#include "base/result.h"
+#include "protocol/job_spec.h"
+
+namespace ferry::scheduler {
+
+bool in_allocation();
+std::string own_allocation();  // this and the next are empty outside one
+std::string own_node_name();
+bool has_task_count();  // whether the user has asked for a number of tasks
+
+struct AllocatedNode {
+  std::string name;
+  std::optional<std::uint32_t> slots;  // one for each task that its CPUs can hold
+  std::optional<std::uint32_t> tasks;  // those that the scheduler has given it
+};
+Result<std::vector<AllocatedNode>> own_nodes(std::optional<std::uint32_t> step_cpus_per_task);
+
+// At the launch: notes in the spec what a second allocation has to ask for.
+void note_terms_of_allocation(protocol::JobSpec& spec);
+
+// The variables that describe the allocation and are outdated, because nodes have left it.
+Result<std::map<std::string, std::string>> find_current_variables();
+
+// The nodes that the allocation has had, and that its variables no longer list.
+std::vector<std::string> gone_nodes();
+
+}  // namespace ferry::scheduler

@@ -1,0 +1,35 @@
+// What the scheduler says of its nodes and of its own settings.
+#pragma once
+
+#include <map>
+#include <span>
+
+#include "scheduler/question.h"
+
+namespace ferry::scheduler {
+
+struct NodeState {
+  bool in_service = false;     // jobs may start there, now or when their turn comes
+  bool is_down = false;        // the scheduler has given it up, and taken it out of its allocations
+  bool is_draining = false;    // it is to get no further job
+  bool is_failing = false;     // it is expected to fail soon
+  bool awaits_reboot = false;  // the scheduler reboots it once no allocation has it
+  std::string text;            // only for people
+};
+
+// A node that the scheduler does not know is left out of the answer.
+template <class T>
+using ByNode = std::map<std::string, T>;
+Question<ByNode<NodeState>> states_of(std::span<const std::string> nodes);
+Question<ByNode<std::string>> addresses_of(std::span<const std::string> nodes);
+
+NodeState parse_state(std::string_view text);
+
+// The defaults are the cautious choice for when the scheduler does not answer.
+struct Settings {
+  bool polls_memory = true;  // it kills a job whose resident sizes add up to more than its limit
+  std::optional<std::string> munge_socket = "";  // see munge.h
+};
+Question<Settings> settings();
+
+}  // namespace ferry::scheduler

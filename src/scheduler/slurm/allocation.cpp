@@ -1,0 +1,136 @@
+#include "scheduler/allocation.h"
+
+#include <algorithm>
+#include <numeric>
+
+#include "base/hostlist.h"
+#include "base/text.h"
+#include "scheduler/queue.h"
+#include "scheduler/variables.h"
+
+namespace ferry::scheduler {
+namespace {
+
+// JOB_ID:NODELIST. The id is there because a job that a script submits inherits the variable.
+constexpr const char* gone_variable = "FERRY_GONE_NODES";
+
+// Nothing if the variable is missing, or stale because the allocation has shrunk.
+std::vector<std::uint32_t> count_for_each_node(const char* name, std::size_t node_count) {
+  auto counts = expand_counts(variable(name));
+  return counts && counts->size() == node_count ? *counts : std::vector<std::uint32_t>();
+}
+
+std::vector<std::uint32_t> counts_of_kept(const char* name, std::span<const std::string> listed,
+                                          const std::set<std::string>& kept) {
+  const std::vector<std::uint32_t> all = count_for_each_node(name, listed.size());
+  std::vector<std::uint32_t> counts;
+  for (std::size_t node = 0; node < all.size(); ++node) {
+    if (kept.contains(listed[node])) counts.push_back(all[node]);
+  }
+  return counts;
+}
+
+std::vector<std::string> options_of_this_allocation() {
+  constexpr std::pair<const char*, const char*> inherited[] = {
+      {"SLURM_JOB_PARTITION", "--partition="},
+      {"SLURM_JOB_ACCOUNT", "--account="},
+      {"SLURM_JOB_QOS", "--qos="},
+      {"SLURM_JOB_RESERVATION", "--reservation="},
+      {"SLURM_MEM_PER_NODE", "--mem="},
+      {"SLURM_MEM_PER_CPU", "--mem-per-cpu="}};
+  std::vector<std::string> options;
+  for (const auto& [name, option] : inherited) {
+    if (!variable(name).empty()) options.push_back(option + variable(name));
+  }
+  return options;
+}
+
+std::map<std::string, std::uint32_t> cpus_of_this_allocation() {
+  const auto nodes = expand_hostlist(variable("SLURM_JOB_NODELIST"));
+  const auto counts = expand_counts(variable("SLURM_JOB_CPUS_PER_NODE"));
+  std::map<std::string, std::uint32_t> cpus;
+  if (!nodes || !counts || nodes->size() != counts->size()) return cpus;
+  for (std::size_t index = 0; index < nodes->size(); ++index)
+    cpus[(*nodes)[index]] = (*counts)[index];
+  return cpus;
+}
+
+}  // namespace
+
+bool in_allocation() {
+  return !variable("SLURM_JOB_ID").empty() && !variable("SLURM_JOB_NODELIST").empty();
+}
+
+std::string own_allocation() {
+  return variable("SLURM_JOB_ID");
+}
+
+std::string own_node_name() {
+  return variable("SLURMD_NODENAME");
+}
+
+bool has_task_count() {
+  return !variable("SLURM_NTASKS").empty();
+}
+
+Result<std::vector<AllocatedNode>> own_nodes(std::optional<std::uint32_t> step_cpus_per_task) {
+  const auto names = expand_hostlist(variable("SLURM_JOB_NODELIST"));
+  if (!names) return fail("bad SLURM_JOB_NODELIST: {}", names.error().message);
+  const auto tasks = count_for_each_node("SLURM_TASKS_PER_NODE", names->size());
+  const auto cpus = count_for_each_node("SLURM_JOB_CPUS_PER_NODE", names->size());
+  const auto cpus_per_task =
+      std::max(parse_number<std::uint32_t>(variable("SLURM_CPUS_PER_TASK")).value_or(1), 1U);
+  std::vector<AllocatedNode> nodes(names->size());
+  for (std::size_t index = 0; index < nodes.size(); ++index) {
+    AllocatedNode& node = nodes[index];
+    node.name = (*names)[index];
+    if (!tasks.empty()) node.tasks = tasks[index];
+    if (cpus.empty()) continue;
+    node.slots = step_cpus_per_task ? cpus[index] / *step_cpus_per_task
+                                    : std::max(cpus[index] / cpus_per_task, node.tasks.value_or(1));
+  }
+  return nodes;
+}
+
+// The user's own options come last, and so override the others.
+void note_terms_of_allocation(protocol::JobSpec& spec) {
+  std::vector<std::string>& options = spec.rejoin_config.sbatch_options;
+  const std::vector<std::string> inherited = options_of_this_allocation();
+  options.insert(options.begin(), inherited.begin(), inherited.end());
+  std::map<std::string, std::uint32_t> cpus = cpus_of_this_allocation();
+  for (protocol::NodeSpec& node : spec.nodes) node.allocated_cpus = cpus[node.name];
+}
+
+Result<std::map<std::string, std::string>> find_current_variables() {
+  const auto listed = expand_hostlist(variable("SLURM_JOB_NODELIST"));
+  const auto current = FERRY_TRY(ask(nodes_of(own_allocation())));
+  std::vector<std::string> gone = gone_nodes();
+  std::vector<std::string> kept;
+  std::map<std::string, std::string> variables;
+  if (!listed) return variables;
+  for (const std::string& node : *listed) (current.contains(node) ? kept : gone).push_back(node);
+  if (kept.empty() || kept.size() == listed->size()) return variables;
+
+  variables[gone_variable] = variable("SLURM_JOB_ID") + ":" + compress_hostlist(gone);
+  variables["SLURM_JOB_NODELIST"] = variables["SLURM_NODELIST"] = compress_hostlist(kept);
+  variables["SLURM_JOB_NUM_NODES"] = variables["SLURM_NNODES"] = std::to_string(kept.size());
+  const auto cpus = counts_of_kept("SLURM_JOB_CPUS_PER_NODE", *listed, current);
+  if (!cpus.empty()) variables["SLURM_JOB_CPUS_PER_NODE"] = compress_counts(cpus);
+  const auto tasks = counts_of_kept("SLURM_TASKS_PER_NODE", *listed, current);
+  if (tasks.empty()) return variables;
+  variables["SLURM_TASKS_PER_NODE"] = compress_counts(tasks);
+  for (const char* name : {"SLURM_NTASKS", "SLURM_NPROCS"}) {
+    if (!variable(name).empty())
+      variables[name] = std::to_string(std::reduce(tasks.begin(), tasks.end()));
+  }
+  return variables;
+}
+
+std::vector<std::string> gone_nodes() {
+  const std::string text = variable(gone_variable);
+  const std::string prefix = variable("SLURM_JOB_ID") + ":";
+  if (!text.starts_with(prefix)) return {};
+  return expand_hostlist(text.substr(prefix.size())).value_or(std::vector<std::string>());
+}
+
+}  // namespace ferry::scheduler

@@ -1,0 +1,70 @@
+#include "scheduler/cluster.h"
+
+#include <strings.h>
+
+#include <algorithm>
+
+#include "base/hostlist.h"
+#include "base/text.h"
+#include "scheduler/munge.h"
+#include "scheduler/slurm/commands.h"
+
+namespace ferry::scheduler {
+namespace {
+
+bool has_any(std::span<const std::string_view> words, std::initializer_list<const char*> names) {
+  return std::ranges::any_of(words, [&](std::string_view word) {
+    return std::ranges::any_of(
+        names, [&](const char* name) { return strcasecmp(std::string(word).c_str(), name) == 0; });
+  });
+}
+
+template <class T, class Parse>
+Question<ByNode<T>> field_of(std::span<const std::string> nodes, std::string_view field,
+                             Parse parse) {
+  const auto sinfo = slurm::command({"sinfo", "--all", "--noheader", "--Node",
+                                     "--nodes=" + compress_hostlist(nodes),
+                                     fmt::format("--Format=NodeList:0 ,{}:0", field)});
+  return read_as<ByNode<T>>(sinfo, [parse](std::string_view output) {
+    ByNode<T> fields;
+    for (const std::string_view line : split(output, "\n")) {
+      const std::vector<std::string_view> words = split(line, " ");
+      if (words.size() == 2) fields.emplace(words[0], parse(words[1]));
+    }
+    return fields;
+  });
+}
+
+}  // namespace
+
+// A base state and its flags, as in "idle+reserved". The one word of sinfo's "%T" shows only one of
+// them.
+NodeState parse_state(std::string_view text) {
+  const std::vector<std::string_view> words = split(text, "+");
+  const bool is_held_back = has_any(
+      words, {"drain", "fail", "maintenance", "not_responding", "invalid_reg", "reboot_requested",
+              "reboot_issued", "power_down", "powering_down", "powering_up"});
+  return {.in_service = has_any(words, {"idle", "allocated", "mixed"}) && !is_held_back,
+          .is_down = has_any(words, {"down"}),
+          .is_draining = has_any(words, {"drain"}),
+          .is_failing = has_any(words, {"fail"}),
+          .awaits_reboot = has_any(words, {"reboot_requested"}),
+          .text = std::string(text)};
+}
+
+Question<ByNode<NodeState>> states_of(std::span<const std::string> nodes) {
+  return field_of<NodeState>(nodes, "StateComplete", parse_state);
+}
+
+Question<ByNode<std::string>> addresses_of(std::span<const std::string> nodes) {
+  return field_of<std::string>(nodes, "NodeAddr", std::identity());
+}
+
+Question<Settings> settings() {
+  return read_as<Settings>(
+      slurm::command({"scontrol", "show", "config"}), [](std::string_view text) {
+        return Settings{has_any(split(text, " ,\n"), {"OverMemoryKill"}), munge_socket_in(text)};
+      });
+}
+
+}  // namespace ferry::scheduler

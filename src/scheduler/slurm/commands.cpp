@@ -1,0 +1,85 @@
+#include "scheduler/slurm/commands.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "base/hostlist.h"
+#include "base/text.h"
+#include "scheduler/variables.h"
+
+namespace ferry::scheduler::slurm {
+
+Question<std::string> command(const std::vector<std::string>& arguments) {
+  std::vector<std::string> line = {"env"};
+  // A default such as SQUEUE_PARTITION would hide the job from the command.
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    const std::string_view text = *entry;
+    if (text.starts_with("SQUEUE_") || text.starts_with("SINFO_") || text.starts_with("SCANCEL_"))
+      line.push_back(fmt::format("--unset={}", text.substr(0, text.find('='))));
+  }
+  // When a job shrinks, scontrol leaves two scripts in its working directory, if it can write
+  // there.
+  if (arguments.at(1) == "update") line.emplace_back("--chdir=/proc");
+  line.emplace_back("SLURM_TIME_FORMAT=%s");
+  line.insert(line.end(), arguments.begin(), arguments.end());
+  return output_of(std::move(line));
+}
+
+Question<> order(const std::vector<std::string>& arguments) {
+  return read_as<void>(command(arguments), [](std::string_view) { return Result<>(); });
+}
+
+// squeue fails alike for an id that Slurm has forgotten, and when the controller is out of reach.
+// The list of all jobs tells the two apart.
+Question<std::string> squeue_about(const std::string& allocation,
+                                   std::vector<std::string> options) {
+  options.insert(options.begin(),
+                 {"squeue", "--all", "--noheader", "--jobs=" + job_argument(allocation)});
+  return follow_up(command(options), [allocation](const Result<std::string>& answer) {
+    if (answer) return Question<std::string>();
+    return read_as<std::string>(
+        command({"squeue", "--all", "--noheader", "--states=all", "--format=%A"}),
+        [=](std::string_view ids) {
+          return std::ranges::count(split(ids, "\n"), allocation) > 0 ? answer : std::string();
+        });
+  });
+}
+
+std::string job_argument(const std::string& allocation) {
+  const bool names_array =
+      allocation == variable("SLURM_JOB_ID") && allocation == variable("SLURM_ARRAY_JOB_ID");
+  return names_array ? allocation + "_" + variable("SLURM_ARRAY_TASK_ID") : allocation;
+}
+
+std::string user_option() {
+  return fmt::format("--user={}", getuid());
+}
+
+std::vector<std::string_view> values_in(std::string_view output, std::string_view name) {
+  std::vector<std::string_view> values;
+  for (const std::string_view word : split(output, " \n")) {
+    if (word.starts_with(name) && word.substr(name.size()).starts_with('='))
+      values.push_back(word.substr(name.size() + 1));
+  }
+  return values;
+}
+
+std::vector<std::vector<std::string_view>> rows_of_jobs(std::string_view output) {
+  std::vector<std::vector<std::string_view>> rows;
+  for (const std::string_view line : split(output, "\n")) {
+    if (line.front() >= '0' && line.front() <= '9') rows.push_back(split(line, " "));
+  }
+  return rows;
+}
+
+std::set<std::string> parse_nodes(std::string_view list) {
+  const auto names = expand_hostlist(list).value_or(std::vector<std::string>());
+  return {names.begin(), names.end()};
+}
+
+bool has_step_manager(std::string_view job) {
+  return std::ranges::count(values_in(job, "StepMgrEnabled"), "Yes") > 0;
+}
+
+}  // namespace ferry::scheduler::slurm

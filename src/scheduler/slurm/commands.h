@@ -1,0 +1,33 @@
+// What the files of this directory share: how to run Slurm's commands, and read their output.
+#pragma once
+
+#include <set>
+
+#include "scheduler/question.h"
+
+namespace ferry::scheduler::slurm {
+
+// Times are in Unix seconds, and the defaults in the user's profile do not apply.
+Question<std::string> command(const std::vector<std::string>& arguments);
+Question<> order(const std::vector<std::string>& arguments);
+
+// squeue with these options, about one allocation. The output is empty if Slurm has forgotten that.
+Question<std::string> squeue_about(const std::string& allocation, std::vector<std::string> options);
+
+// How Slurm's commands are to name an allocation. One task of an array has the array's own id,
+// which they would take for all its tasks.
+std::string job_argument(const std::string& allocation);
+std::string user_option();
+
+// The value of NAME= in the output of `scontrol show`, once for each record.
+std::vector<std::string_view> values_in(std::string_view output, std::string_view name);
+
+// The words of each line that begins with a job's id. A command's warnings are left out.
+std::vector<std::vector<std::string_view>> rows_of_jobs(std::string_view output);
+
+std::set<std::string> parse_nodes(std::string_view list);
+
+// Whether, by `scontrol show job`, the job's batch host keeps its steps in place of the controller.
+bool has_step_manager(std::string_view job);
+
+}  // namespace ferry::scheduler::slurm

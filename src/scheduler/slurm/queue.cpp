@@ -1,0 +1,134 @@
+#include "scheduler/queue.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/hostlist.h"
+#include "base/shell_quoting.h"
+#include "base/text.h"
+#include "base/timeouts/rejoin.h"
+#include "scheduler/slurm/commands.h"
+
+namespace ferry::scheduler {
+namespace {
+
+Instant parse_time_limit(std::string_view unix_seconds) {
+  const auto end = parse_number<std::int64_t>(unix_seconds);
+  return end ? Clock::now() + (std::chrono::seconds(*end) - unix_time()) : never;
+}
+
+Question<std::string> own_jobs(std::vector<std::string> options) {
+  options.insert(options.begin(), {"squeue", "--all", "--noheader", slurm::user_option()});
+  return slurm::command(options);
+}
+
+}  // namespace
+
+Question<std::set<std::string>> nodes_of(const std::string& allocation) {
+  const auto squeue = slurm::squeue_about(allocation, {"--format=%A %N", "--states=RUNNING"});
+  return read_as<std::set<std::string>>(squeue, [](std::string_view output) {
+    std::set<std::string> nodes;
+    for (const auto& words : slurm::rows_of_jobs(output)) {
+      if (words.size() == 2) nodes.merge(slurm::parse_nodes(words[1]));
+    }
+    return nodes;
+  });
+}
+
+Question<Fate> fate_of(const std::string& allocation) {
+  const auto squeue = slurm::squeue_about(allocation, {"--format=%A %T", "--states=all"});
+  return read_as<Fate>(squeue, [](std::string_view output) {
+    const auto rows = slurm::rows_of_jobs(output);
+    const std::string_view state = rows.empty() ? "" : rows.front().back();
+    if (state == "CANCELLED" || state == "TIMEOUT") return Fate::was_cancelled;
+    return state == "COMPLETING" ? Fate::is_ending : Fate::other;
+  });
+}
+
+Question<Queue> queue_with(const std::string& first_allocation) {
+  const auto squeue =
+      own_jobs({"--format=%A %e %j %N", "--states=PENDING,CONFIGURING,RUNNING,SUSPENDED"});
+  return read_as<Queue>(squeue, [first_allocation](std::string_view output) {
+    Queue queue;
+    for (const auto& words : slurm::rows_of_jobs(output)) {
+      if (words.size() < 3) continue;
+      queue.names.emplace(words[2]);
+      if (words[0] != first_allocation) continue;
+      queue.first = slurm::parse_nodes(words.back());
+      queue.ends_at = parse_time_limit(words[1]);
+    }
+    return queue;
+  });
+}
+
+Question<std::vector<Suspended>> suspended_allocations() {
+  const auto squeue = own_jobs({"--states=SUSPENDED", "--format=%A %j"});
+  return read_as<std::vector<Suspended>>(squeue, [](std::string_view output) {
+    std::vector<Suspended> allocations;
+    for (const auto& words : slurm::rows_of_jobs(output)) {
+      if (words.size() >= 2) allocations.push_back({std::string(words[0]), std::string(words[1])});
+    }
+    return allocations;
+  });
+}
+
+// A new root may lack a node's report. But the names of the allocations that `ferry watch` requests
+// begin like that of the job's step.
+bool includes_job(std::span<const Suspended> allocations, const protocol::JobSpec& spec,
+                  std::span<const protocol::NodeStatus> nodes) {
+  return std::ranges::any_of(allocations, [&](const Suspended& one) {
+    if (one.id == spec.agents.allocation || one.name.starts_with(spec.agents.step_name))
+      return true;
+    return std::ranges::any_of(nodes, [&](const protocol::NodeStatus& node) {
+      return parse_number<std::uint32_t>(one.id) == node.report.allocation;
+    });
+  });
+}
+
+Question<std::string> submit(const Request& request) {
+  std::vector<std::string> arguments = {"sbatch",
+                                        "--parsable",
+                                        "--job-name=" + request.name,
+                                        request.machine
+                                            ? "--nodelist=" + *request.machine
+                                            : "--exclude=" + compress_hostlist(request.excluded),
+                                        "--nodes=1",
+                                        "--ntasks=1",
+                                        "--no-requeue",
+                                        "--export=ALL",
+                                        "--output=/dev/null"};
+  if (request.cpus > 0) arguments.push_back(fmt::format("--cpus-per-task={}", request.cpus));
+  if (request.ends_at != never) {
+    const auto left = std::chrono::ceil<std::chrono::minutes>(request.ends_at - Clock::now());
+    arguments.push_back(fmt::format("--time={}", left.count()));
+  }
+  // The first allocation may yet be extended, or the partition may set a limit of its own.
+  arguments.push_back(
+      fmt::format("--signal=B:TERM@{:g}", to_seconds(timeouts::second_allocation_warning)));
+  std::ranges::copy(request.options, std::back_inserter(arguments));
+  arguments.emplace_back("--wrap=exec");
+  for (const std::string& word : request.command) arguments.back() += " " + quoted_for_shell(word);
+  return output_of(std::move(arguments));
+}
+
+// Slurm refuses until its accounting has recorded the last change. Without slurmdbd, version 22.05
+// therefore lets a job shrink only once.
+Question<> shrink(const std::string& allocation, const std::set<std::string>& kept) {
+  const std::string job = slurm::job_argument(allocation);
+  if (kept.empty()) return slurm::order({"scancel", job});
+  const std::vector<std::string> names(kept.begin(), kept.end());
+  return slurm::order(
+      {"scontrol", "update", "JobId=" + job, "NodeList=" + compress_hostlist(names)});
+}
+
+Result<> cancel_by_name(const std::set<std::string>& names, bool running_ones_too) {
+  const std::string ids = FERRY_TRY(ask(
+      own_jobs({"--format=%A", running_ones_too ? "--states=PENDING,RUNNING" : "--states=PENDING",
+                fmt::format("--name={}", fmt::join(names, ","))})));
+  std::vector<std::string> scancel = {"scancel"};
+  for (const auto& words : slurm::rows_of_jobs(ids)) scancel.emplace_back(words[0]);
+  return scancel.size() > 1 ? ask(slurm::order(scancel)) : Result<>();
+}
+
+}  // namespace ferry::scheduler

@@ -1,0 +1,109 @@
+#include <algorithm>
+#include <cmath>
+
+#include "base/hostlist.h"
+#include "base/installation.h"
+#include "base/log.h"
+#include "base/shell_quoting.h"
+#include "base/text.h"
+#include "protocol/release.h"
+#include "scheduler/munge.h"
+#include "scheduler/slurm/commands.h"
+#include "scheduler/steps.h"
+#include "scheduler/variables.h"
+
+namespace ferry::scheduler {
+namespace {
+
+using slurm::values_in;
+
+// Slurm writes a size as in 250M or 1.50G.
+std::uint64_t mebibytes_in(std::string_view size) {
+  const std::size_t unit = size.empty() ? size.npos : std::string_view("MGT").find(size.back());
+  if (unit == size.npos) return 0;
+  const double count = std::strtod(std::string(size).c_str(), nullptr);
+  return static_cast<std::uint64_t>(std::ldexp(count, 10 * static_cast<int>(unit)));
+}
+
+// Threads that the job does not use count among its CPUs, but bring no memory. The details show
+// that, as in "CPU_IDs=0-3,8 Mem=500".
+std::uint64_t mebibytes_per_cpu(std::string_view job, std::uint64_t asked) {
+  const auto lists = values_in(job, "CPU_IDs");
+  const auto sizes = values_in(job, "Mem");
+  for (std::size_t index = 0; index < std::min(lists.size(), sizes.size()); ++index) {
+    const auto cpus = expand_hostlist(fmt::format("cpu[{}]", lists[index]));
+    const auto size = parse_number<std::uint64_t>(sizes[index]).value_or(0);
+    if (cpus && !cpus->empty() && size >= cpus->size())
+      asked = std::min(asked, size / cpus->size());
+  }
+  return asked;
+}
+
+// Agents take the job's limit from Slurm's variables. salloc sets none for a site's default, and a
+// shell outside the allocation has none.
+std::vector<std::string> memory_variables(const std::string& allocation) {
+  if (!variable("SLURM_MEM_PER_NODE").empty() && variable("SLURM_JOB_ID") == allocation) return {};
+  const auto answer = ask(
+      slurm::command({"scontrol", "show", "job", slurm::job_argument(allocation), "--details"}));
+  if (!answer) return {};
+  const std::string& job = *answer;
+  if (const auto sizes = values_in(job, "MinMemoryNode"); !sizes.empty())
+    return {fmt::format("FERRY_SLURM_MEM_PER_NODE={}", mebibytes_in(sizes.front()))};
+  const auto sizes = values_in(job, "MinMemoryCPU");
+  if (sizes.empty()) return {};
+  // One limit for all nodes is exact, whatever the site counts as a CPU.
+  if (const auto limits = values_in(job, "Mem");
+      !limits.empty() && std::ranges::count(limits, limits.front()) == std::ssize(limits))
+    return {fmt::format("FERRY_SLURM_MEM_PER_NODE={}", limits.front())};
+  return {fmt::format("FERRY_SLURM_MEM_PER_CPU={}",
+                      mebibytes_per_cpu(job, mebibytes_in(sizes.front())))};
+}
+
+// A container may have no way to MUNGE. So a first ferry asks for the key outside it, and then
+// becomes the agent's command.
+net::Key share_secret(std::vector<std::string>& agent, const std::string& munge_socket) {
+  const net::Key secret = net::Key::random();
+  const Result<std::string> credential = munge(secret, munge_socket);
+  if (!credential) {
+    say("the agents cannot prove their requests for the key: {}", credential.error().message);
+    return {};
+  }
+  std::string command;
+  for (const std::string& word : agent)
+    command += quoted_for_shell(word == "--ask-key" ? "--key=-" : word) + " ";
+  agent = {own_executable(), "agent",     "--one-job", "--ask-key",
+           "--munged",       *credential, "--then",    command};
+  agent.push_back("--release=" + protocol::release_name());
+  if (!munge_socket.empty()) agent.push_back("--munge-socket=" + munge_socket);
+  return secret;
+}
+
+}  // namespace
+
+StepCommand step_command(std::span<const std::string> names, const protocol::AgentOptions& agents,
+                         std::vector<std::string> agent) {
+  const net::Key secret =
+      agents.munge_socket ? share_secret(agent, *agents.munge_socket) : net::Key();
+  std::vector<std::string> arguments = {"env"};
+  // They describe the ranks. srun would take them for the agent, and confine it to one rank's CPUs,
+  // take its streams away, or refuse --ntasks-per-node.
+  for (const char* name : {"SLURM_CPUS_PER_TASK", "SRUN_CPUS_PER_TASK", "SLURM_TRES_PER_TASK",
+                           "SLURM_DISTRIBUTION", "SLURM_STDOUTMODE", "SLURM_STDERRMODE",
+                           "SLURM_LABELIO", "SLURM_NTASKS_PER_GPU", "SLURM_NTASKS_PER_TRES"}) {
+    arguments.push_back(fmt::format("--unset={}", name));
+  }
+  std::ranges::move(memory_variables(agents.allocation), std::back_inserter(arguments));
+  arguments.insert(
+      arguments.end(),
+      {"SLURM_JOB_ID=" + agents.allocation, "srun", "--job-name=" + agents.step_name,
+       "--nodelist=" + compress_hostlist(names), fmt::format("--nodes={}", names.size()),
+       fmt::format("--ntasks={}", names.size()), "--ntasks-per-node=1", "--cpu-bind=none",
+       "--overlap", "--mpi=none", "--export=ALL", "--input=all", "--quiet",
+       // The step must outlast any one of its nodes and agents.
+       "--no-kill", "--kill-on-bad-exit=0", "--wait=0"});
+  arguments.insert(arguments.end(), agents.step_options.begin(), agents.step_options.end());
+  arguments.insert(arguments.end(), agent.begin(), agent.end());
+  return {std::move(arguments), secret};
+}
+
+}  // namespace ferry::scheduler

@@ -1,0 +1,95 @@
+#include "scheduler/steps.h"
+
+#include <algorithm>
+#include <csignal>
+#include <thread>
+
+#include "base/hostlist.h"
+#include "base/text.h"
+#include "base/timeouts/job.h"
+#include "scheduler/slurm/commands.h"
+
+namespace ferry::scheduler {
+namespace {
+
+Steps parse_steps(std::string_view output) {
+  Steps steps;
+  for (const auto& words : slurm::rows_of_jobs(output)) {
+    if (words.size() < 2 || words[0].ends_with(".batch") || words[0].ends_with(".extern")) continue;
+    steps.listed.push_back({std::string(words.size() > 2 ? words[2] : words[0]),
+                            slurm::parse_nodes(words[1]), std::string(words[0])});
+  }
+  return steps;
+}
+
+// The text of `scontrol show job`. Empty once the allocation has ended.
+Question<std::string> description_of(const std::string& allocation) {
+  return follow_up(
+      slurm::squeue_about(allocation, {"--states=RUNNING,SUSPENDED", "--format=%A"}),
+      [allocation](const Result<std::string>& row) {
+        if (!row || slurm::rows_of_jobs(*row).empty()) return Question<std::string>();
+        return slurm::command({"scontrol", "show", "job", slurm::job_argument(allocation)});
+      });
+}
+
+Question<std::optional<std::int64_t>> latest_time(const char* kind, const std::string& which,
+                                                  const char* field) {
+  return read_as<std::optional<std::int64_t>>(
+      slurm::command({"scontrol", "show", kind, which}), [field](std::string_view output) {
+        std::optional<std::int64_t> time;
+        for (const std::string_view value : slurm::values_in(output, field))
+          time = std::max(time, parse_number<std::int64_t>(value));
+        return time;
+      });
+}
+
+}  // namespace
+
+bool Steps::has(std::string_view name) const {
+  return std::ranges::count(listed, name, &Step::name) > 0;
+}
+
+Question<Steps> steps_of(const std::string& allocation) {
+  const auto squeue = slurm::squeue_about(allocation, {"--steps", "--format=%i %N %j"});
+  return follow_up(read_as<Steps>(squeue, parse_steps), [allocation](const Result<Steps>& steps) {
+    // The controller lists the shell of salloc by itself.
+    const auto is_shell = [](const Step& step) { return step.id.ends_with(".interactive"); };
+    if (!steps || !std::ranges::all_of(steps->listed, is_shell)) return Question<Steps>();
+    return read_as<Steps>(description_of(allocation),
+                          [listed = steps->listed](std::string_view job) {
+                            return Steps{listed, slurm::has_step_manager(job)};
+                          });
+  });
+}
+
+Result<bool> has_rebooted_node(const protocol::JobSpec& spec) {
+  std::vector<std::string> names;
+  names.reserve(spec.nodes.size());
+  for (const protocol::NodeSpec& node : spec.nodes) names.push_back(node.name);
+  const auto start =
+      FERRY_TRY(ask(latest_time("job", slurm::job_argument(spec.agents.allocation), "StartTime")));
+  const auto boot = FERRY_TRY(ask(latest_time("node", compress_hostlist(names), "BootTime")));
+  return start && boot > start;
+}
+
+// A child of srun cancels the step when srun dies, so both must stop before either does.
+void leave_step(pid_t srun) {
+  kill(-srun, SIGSTOP);
+  kill(-srun, SIGKILL);
+}
+
+Result<> await_steps(const protocol::JobSpec& spec) {
+  const Instant limit = Clock::now() + timeouts::agent_sigkill;
+  for (;; std::this_thread::sleep_for(timeouts::step_end_poll_interval)) {
+    const Steps steps = FERRY_TRY(ask(steps_of(spec.agents.allocation)));
+    if (!steps.has(spec.agents.step_name)) return {};
+    if (Clock::now() <= limit) continue;
+    std::vector<std::string> cancel = {"scancel", "--quiet", "--signal=KILL"};
+    for (const Step& step : steps.listed) {
+      if (step.name == spec.agents.step_name) cancel.push_back(step.id);
+    }
+    return ask(slurm::order(cancel));
+  }
+}
+
+}  // namespace ferry::scheduler
