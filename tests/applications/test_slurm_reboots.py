@@ -2,9 +2,8 @@
 
 import pytest
 
-from harness import Ferry, wait_until
+from harness import Ferry, example, wait_until
 from harness.admin import start_under_salloc
-from harness.chatter import CHATTER, expect_all_chatter, finish_chatter
 from harness.slurm_sites import SlurmWithAccounting
 
 NODES, RANKS = 4, 6
@@ -14,7 +13,8 @@ NODES, RANKS = 4, 6
 @pytest.mark.parametrize("urgency", [["ASAP"], []], ids=["asap", "when-idle"])
 def test_slurm_reboots_every_node_and_the_job_lives(ferry: Ferry, urgency: list[str]) -> None:
     slurm = ferry.own(SlurmWithAccounting(ferry, NODES))
-    job = start_under_salloc(slurm, NODES, "-n", RANKS, "--spares", 1, "--hand-back", "--rejoin", "auto", CHATTER)
+    options = "-n", RANKS, "--spares", 1, "--hand-back", "--rejoin", "auto"
+    job = start_under_salloc(slurm, NODES, *options, example("traffic"), "--rate", 2000, "--until", "stop")
     slurm.command("scontrol", "reboot", *urgency, "nextstate=RESUME", "ALL").ok()
     rebooted: list[str] = []
     while len(rebooted) < NODES:
@@ -28,7 +28,9 @@ def test_slurm_reboots_every_node_and_the_job_lives(ferry: Ferry, urgency: list[
 
     job.wait_for(lambda: states() == ["active", "active", "active", "spare"], "every node to be back")
     assert "REBOOT" not in slurm.command("scontrol", "show", "nodes").ok().stdout
-    finished = finish_chatter(ferry, job)
-    expect_all_chatter(finished.stdout, RANKS)
+    (ferry.directory / "stop").touch()
+    finished = job.wait().ok()
+    steps = finished.stdout.split("steps ")[1].split()[0]
+    assert finished.stdout == ferry.mpirun("-n", RANKS, example("traffic"), "--steps", steps).ok().stdout
     assert "trying again" not in finished.stderr
     wait_until(lambda: slurm.command("squeue", "-h").ok().stdout == "", "every allocation to end")

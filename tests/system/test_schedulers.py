@@ -84,7 +84,7 @@ def test_a_serial_job_of_grid_engine_runs_on_its_host(ferry: Ferry) -> None:
 def test_a_job_with_tasks_per_gpu_starts(ferry: Ferry) -> None:
     slurm = ferry.own(SlurmWithGpus(ferry, 2, "CPUs=2 Gres=gpu:1"))
     script = f"{FERRY} run sh -c 'echo $(hostname) $CUDA_VISIBLE_DEVICES'"
-    batch = slurm.submit("--gpus=2", "--ntasks-per-gpu=2", "--wrap", script)
+    batch = slurm.submit("--nodes=2", "--ntasks=4", "--gres=gpu:1", "--ntasks-per-gpu=2", "--wrap", script)
     assert batch.wait().status == 0, (ferry.directory / "err").read_text()
     assert sorted((ferry.directory / "out").read_text().splitlines()) == 2 * ["host0 0"] + 2 * ["host1 0"]
 

@@ -74,11 +74,15 @@ Standing SchedulerWatch::standing_of(NodeId id) const {
 SchedulerWatch::Nodes SchedulerWatch::find_reboot_turns() const {
   std::vector<Standing> standings;
   bool others_are_done = true;
+  std::size_t ranks = 0;
   for (NodeId id = 0; id < views_.size(); ++id) {
     standings.push_back(standing_of(id));
+    ranks += views_[id].report.ranks.size();
     others_are_done &= !leaves_for_reboot(id) || spec_.nodes[id].runs_batch_script;
   }
-  Nodes turns = choose_reboot_turns(standings);
+  // The nodes' reports differ in age, so one that has just taken ranks may still seem to be a
+  // spare.
+  Nodes turns = ranks == spec_.rank_count() ? choose_reboot_turns(standings) : Nodes();
   for (NodeId id = 0; id < views_.size(); ++id) {
     if (spec_.nodes[id].runs_batch_script ? others_are_done : views_[id].report.ranks.empty())
       turns.push_back(id);
