@@ -52,4 +52,5 @@ What failed on the way, with a real slurmdbd:
 
 ## Other schedulers
 
-None was run. Their variables and formats are as documented. For Flux, an instance that is not itself a job is refused, since it may be the whole cluster.
+Grid Engine 8.1.9 was run once by hand, in the network namespaces of the tests. `qsub -pe mpi 3` gave two slots on one host and one on another, and the ranks ran there. A serial job ran on its host.
+PBS, LSF and Flux were not run. Their variables and formats are as documented. For Flux, an instance that is not itself a job is refused, since it may be the whole cluster.
