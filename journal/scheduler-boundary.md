@@ -46,7 +46,8 @@ That happens only for a reboot, and only with both `--hand-back` and `--rejoin a
 What failed on the way, with a real slurmdbd:
 
 - I took the root's view of the nodes for a snapshot. It is not: a drained node reported no ranks while its destination still reported none either. The next drain
-  began at once, found no room, and waited a minute. Turns are now chosen only when the reports add up to the job's ranks.
+  began at once, found no room, and waited a minute. My first fix waited until the reports added up to the job's ranks, and stalled for good, since that view has only summaries.
+  Turns are now chosen from a settled status, as `ferry status` gets it.
 - The first test ran a program whose rank 0 keeps a file open. The test's hosts share one disk, but a rebooted one has a new boot id, and there the move was refused
   for a different file at that path. The test now runs `traffic`, and compares its output with mpirun's.
 

@@ -65,7 +65,7 @@ Result<int> watch(const Options& options) {
   const auto on_view = [&](std::span<const protocol::NodeView> nodes) {
     returns.update(nodes);
     follow_claim();
-    if (scheduler_watch) return scheduler_watch->update(nodes);
+    if (scheduler_watch) return scheduler_watch->report_down_nodes(nodes);
     if (!claim.is_granted()) return;
     for (const NodeId node : returns.due()) returns.restart(node);
   };

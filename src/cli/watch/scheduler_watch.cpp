@@ -1,6 +1,7 @@
 #include "cli/watch/scheduler_watch.h"
 
 #include <numeric>
+#include <ranges>
 
 #include "agent/request.h"
 #include "base/hostlist.h"
@@ -9,6 +10,7 @@
 #include "base/text.h"
 #include "base/timeouts/commands.h"
 #include "base/timeouts/rejoin.h"
+#include "cli/status/inquiry.h"
 
 namespace ferry::cli {
 namespace {
@@ -56,12 +58,13 @@ bool SchedulerWatch::is_wanted_back(NodeId id) const {
          (leaves_for_reboot(id) && !spec_.nodes[id].runs_batch_script);
 }
 
-Standing SchedulerWatch::standing_of(NodeId id) const {
+Standing SchedulerWatch::standing_of(NodeId id, const protocol::NodeStatus& status) const {
   const Node& node = nodes_[id];
-  const auto& [report, in_touch] = views_[id];
+  const protocol::NodeReport& report = status.report;
   const bool can_leave = !spec_.nodes[id].runs_batch_script;
   if (report.ranks.empty()) {
-    if (!in_touch || !node.state.in_service) return can_leave ? Standing::returns : Standing::stays;
+    if (!status.in_touch || !node.state.in_service)
+      return can_leave ? Standing::returns : Standing::stays;
     return report.cordon == protocol::Cordon::open ? Standing::spare : Standing::stays;
   }
   if (node.actions.next_drain == never) return Standing::leaves;
@@ -72,19 +75,25 @@ Standing SchedulerWatch::standing_of(NodeId id) const {
 // An empty node needs no room. One that cannot leave the allocation would keep its spare for good,
 // so it comes last.
 SchedulerWatch::Nodes SchedulerWatch::find_reboot_turns() const {
+  if (std::ranges::none_of(std::views::iota(NodeId{0}, spec_.node_count()), [this](NodeId id) {
+        return leaves_for_reboot(id) && is_wanted_back(id) &&
+               Clock::now() >= nodes_[id].actions.next_drain;
+      }))
+    return {};
+  // In the root's usual view the reports differ in age, so a node that has just taken ranks may
+  // still seem to be a spare.
+  const auto overview = inquire({spec_.name, credentials_, spec_.nodes});
+  if (!overview || !overview->is_settled || overview->nodes.size() != nodes_.size()) return {};
   std::vector<Standing> standings;
   bool others_are_done = true;
-  std::size_t ranks = 0;
-  for (NodeId id = 0; id < views_.size(); ++id) {
-    standings.push_back(standing_of(id));
-    ranks += views_[id].report.ranks.size();
+  for (NodeId id = 0; id < nodes_.size(); ++id) {
+    standings.push_back(standing_of(id, overview->nodes[id]));
     others_are_done &= !leaves_for_reboot(id) || spec_.nodes[id].runs_batch_script;
   }
-  // The nodes' reports differ in age, so one that has just taken ranks may still seem to be a
-  // spare.
-  Nodes turns = ranks == spec_.rank_count() ? choose_reboot_turns(standings) : Nodes();
-  for (NodeId id = 0; id < views_.size(); ++id) {
-    if (spec_.nodes[id].runs_batch_script ? others_are_done : views_[id].report.ranks.empty())
+  Nodes turns = choose_reboot_turns(standings);
+  for (NodeId id = 0; id < nodes_.size(); ++id) {
+    if (spec_.nodes[id].runs_batch_script ? others_are_done
+                                          : overview->nodes[id].report.ranks.empty())
       turns.push_back(id);
   }
   return turns;
@@ -146,8 +155,7 @@ void SchedulerWatch::note_state(NodeId id, const scheduler::NodeState& state) {
   if (allocations_.take_handed_back(id) || returns) node.actions = {};
 }
 
-void SchedulerWatch::update(std::span<const protocol::NodeView> views) {
-  views_.assign(views.begin(), views.end());
+void SchedulerWatch::report_down_nodes(std::span<const protocol::NodeView> views) {
   protocol::NodesDown down;
   for (NodeId id = 0; id < views.size(); ++id) {
     if (nodes_[id].state.is_down && !views[id].in_touch) down.nodes.push_back(id);

@@ -16,9 +16,9 @@ class SchedulerWatch {
   SchedulerWatch(net::Loop& loop, const protocol::JobSpec& spec,
                  const net::Credentials& credentials, Returns& returns);
 
-  // Also tells the root which of the silent nodes the scheduler has set down, so that the job does
+  // Tells the root which of the silent nodes the scheduler has set down, so that the job does
   // not wait for them.
-  void update(std::span<const protocol::NodeView> views);
+  void report_down_nodes(std::span<const protocol::NodeView> views);
 
   void cancel_requests(bool signalled) const { allocations_.cancel_requests(signalled); }
 
@@ -46,7 +46,7 @@ class SchedulerWatch {
   void note_state(NodeId id, const scheduler::NodeState& state);
   bool leaves_for_reboot(NodeId id) const;
   bool is_wanted_back(NodeId id) const;
-  Standing standing_of(NodeId id) const;
+  Standing standing_of(NodeId id, const protocol::NodeStatus& status) const;
   Nodes find_reboot_turns() const;
   void hand_back(NodeId id);
   void give_up_absent(NodeId id);
@@ -62,7 +62,6 @@ class SchedulerWatch {
   Returns& returns_;
   Allocations allocations_;
   std::vector<Node> nodes_;
-  std::vector<protocol::NodeView> views_;  // none while the job does not answer
   Programs programs_;
   net::Pending report_;
   net::Timer next_poll_;
