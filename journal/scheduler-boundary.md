@@ -35,7 +35,7 @@ that test `Launcher::slurm`. A second scheduler that starts agents would have to
   So the list is "in doubt": no node is handed back on it, and the launcher ends only once every node has said that it has no agent.
   Only 22.05 was at hand, so the tests add `StepMgrEnabled=Yes` to the output of a real `scontrol`.
 - The step manager's node shares the mark of the batch script's node, which left the job's spec unchanged. The price is that `ferry drain` gives the wrong reason.
-- For `--ntasks-per-gpu`, two more variables are unset. A list of variables to keep would drop what a site sets for `srun` on purpose, such as its network.
+- A real `sbatch --ntasks-per-gpu` made `srun` refuse the step of the agents, as the source had suggested. Two more variables are unset. A list of variables to keep would drop what a site sets for `srun` on purpose, such as its network.
 
 ## Reboots
 
