@@ -1,0 +1,227 @@
+#include "cli/watch/scheduler_watch.h"
+
+#include <numeric>
+#include <ranges>
+
+#include "agent/request.h"
+#include "base/hostlist.h"
+#include "base/installation.h"
+#include "base/log.h"
+#include "base/text.h"
+#include "base/timeouts/commands.h"
+#include "base/timeouts/rejoin.h"
+#include "cli/status/inquiry.h"
+
+namespace ferry::cli {
+namespace {
+
+void relay(const Result<std::string>& output) {
+  const std::string text = output ? *output : output.error().message;
+  for (std::string_view line : split(text, "\n")) {
+    constexpr std::string_view prefix = "ferry: ";
+    say("{}", line.starts_with(prefix) ? line.substr(prefix.size()) : line);
+  }
+}
+
+}  // namespace
+
+SchedulerWatch::SchedulerWatch(net::Loop& loop, const protocol::JobSpec& spec,
+                               const net::Credentials& credentials, Returns& returns)
+    : loop_(loop),
+      spec_(spec),
+      credentials_(credentials),
+      returns_(returns),
+      allocations_(loop, spec, credentials, returns),
+      nodes_(spec.node_count()),
+      programs_(loop),
+      next_poll_(loop) {
+  next_poll_.after(timeouts::watch_poll_interval, [this] { poll(); });
+}
+
+void SchedulerWatch::poll() {
+  Nodes all(nodes_.size());
+  std::iota(all.begin(), all.end(), 0);
+  programs_.ask(scheduler::states_of(names_of(all)), [this](const auto& states) {
+    if (states) react(*states);
+    next_poll_.after(timeouts::watch_poll_interval, [this] { poll(); });
+  });
+}
+
+// A reboot needs the node out of the allocation, and the job needs it back afterwards.
+bool SchedulerWatch::leaves_for_reboot(NodeId id) const {
+  return nodes_[id].state.awaits_reboot && spec_.rejoin_config.hand_back &&
+         spec_.rejoin_config.automatic;
+}
+
+bool SchedulerWatch::is_wanted_back(NodeId id) const {
+  return nodes_[id].state.is_draining || nodes_[id].state.is_failing ||
+         (leaves_for_reboot(id) && !spec_.nodes[id].runs_batch_script);
+}
+
+Standing SchedulerWatch::standing_of(NodeId id, const protocol::NodeStatus& status) const {
+  const Node& node = nodes_[id];
+  const protocol::NodeReport& report = status.report;
+  const bool can_leave = !spec_.nodes[id].runs_batch_script;
+  if (report.ranks.empty()) {
+    if (!status.in_touch || !node.state.in_service)
+      return can_leave ? Standing::returns : Standing::stays;
+    return report.cordon == protocol::Cordon::open ? Standing::spare : Standing::stays;
+  }
+  if (node.actions.next_drain == never) return Standing::leaves;
+  const bool is_due = can_leave && leaves_for_reboot(id) && Clock::now() >= node.actions.next_drain;
+  return is_due ? Standing::waits : Standing::stays;
+}
+
+// An empty node needs no room. One that cannot leave the allocation would keep its spare for good,
+// so it comes last.
+SchedulerWatch::Nodes SchedulerWatch::find_reboot_turns() const {
+  if (std::ranges::none_of(std::views::iota(NodeId{0}, spec_.node_count()), [this](NodeId id) {
+        return leaves_for_reboot(id) && is_wanted_back(id) &&
+               Clock::now() >= nodes_[id].actions.next_drain;
+      }))
+    return {};
+  // In the root's usual view the reports differ in age, so a node that has just taken ranks may
+  // still seem to be a spare.
+  const auto overview = inquire({spec_.name, credentials_, spec_.nodes});
+  if (!overview || !overview->is_settled || overview->nodes.size() != nodes_.size()) return {};
+  std::vector<Standing> standings;
+  bool others_are_done = true;
+  for (NodeId id = 0; id < nodes_.size(); ++id) {
+    standings.push_back(standing_of(id, overview->nodes[id]));
+    others_are_done &= !leaves_for_reboot(id) || spec_.nodes[id].runs_batch_script;
+  }
+  Nodes turns = choose_reboot_turns(standings);
+  for (NodeId id = 0; id < nodes_.size(); ++id) {
+    if (spec_.nodes[id].runs_batch_script ? others_are_done
+                                          : overview->nodes[id].report.ranks.empty())
+      turns.push_back(id);
+  }
+  return turns;
+}
+
+void SchedulerWatch::react(const scheduler::ByNode<scheduler::NodeState>& states) {
+  for (NodeId id = 0; id < nodes_.size(); ++id) {
+    if (const auto state = states.find(spec_.nodes[id].name); state != states.end())
+      note_state(id, state->second);
+  }
+  const Nodes turns = find_reboot_turns();
+  Nodes wanted;
+  Nodes resumed;
+  for (NodeId id = 0; id < nodes_.size(); ++id) {
+    const NodeActions& actions = nodes_[id].actions;
+    if (nodes_[id].state.in_service && Clock::now() >= actions.next_undrain) resumed.push_back(id);
+    if (!is_wanted_back(id) || Clock::now() < actions.next_drain) continue;
+    if (returns_.is_absent(id)) {
+      give_up_absent(id);
+      continue;
+    }
+    const bool can_wait = leaves_for_reboot(id) && !nodes_[id].state.is_failing;
+    if (can_wait && std::ranges::count(turns, id) == 0) continue;
+    // After a failure, each node is drained separately. Otherwise one node that cannot be emptied
+    // would block the others.
+    actions.tried ? drain({id}) : wanted.push_back(id);
+  }
+  if (!wanted.empty()) drain(wanted);
+  if (!resumed.empty()) undrain(resumed);
+  request_absent_nodes();
+}
+
+void SchedulerWatch::request_absent_nodes() {
+  Nodes wanted;
+  Nodes to_replace;
+  for (const NodeId id : returns_.due()) {
+    if (nodes_[id].state.in_service) {
+      wanted.push_back(id);
+    } else if (Clock::now() - nodes_[id].last_of_use >= spec_.rejoin_config.replace_after) {
+      to_replace.push_back(id);
+    }
+  }
+  allocations_.advance(std::move(wanted), std::move(to_replace));
+}
+
+void SchedulerWatch::note_state(NodeId id, const scheduler::NodeState& state) {
+  Node& node = nodes_[id];
+  const Incarnation before = std::exchange(node.incarnation, returns_.incarnation(id));
+  if (before != 0 && before != node.incarnation) node.actions = {};
+  const scheduler::NodeState last = std::exchange(node.state, state);
+  // The allocation may have kept the node as its last.
+  if (!last.awaits_reboot && leaves_for_reboot(id) && node.actions.is_empty) hand_back(id);
+  if (state.in_service || returns_.is_in_touch(id)) node.last_of_use = Clock::now();
+  if (!state.in_service) return;
+  allocations_.keep(id);
+  if (!last.in_service) returns_.release(id);
+  // `ferry undrain` cannot start an agent outside the allocation, and must not race with Returns.
+  const bool returns = spec_.rejoin_config.automatic && returns_.is_absent(id);
+  if (allocations_.take_handed_back(id) || returns) node.actions = {};
+}
+
+void SchedulerWatch::report_down_nodes(std::span<const protocol::NodeView> views) {
+  protocol::NodesDown down;
+  for (NodeId id = 0; id < views.size(); ++id) {
+    if (nodes_[id].state.is_down && !views[id].in_touch) down.nodes.push_back(id);
+  }
+  const auto root = std::ranges::find_if(views, [](const protocol::NodeView& view) {
+    return view.in_touch && view.report.cordon != protocol::Cordon::drained;
+  });
+  if (down.nodes.empty() || root == views.end()) return;
+  report_ = agent::request(loop_, spec_.nodes[root - views.begin()].address, credentials_, down,
+                           timeouts::agent_ping, [](const auto&) {});
+}
+
+// A node without an agent cannot be drained. It is, should the agent come back.
+void SchedulerWatch::give_up_absent(NodeId id) {
+  NodeActions& actions = nodes_[id].actions;
+  if (std::exchange(actions.found_absent, true)) return;
+  actions.next_undrain = Clock::now();
+  hand_back(id);
+}
+
+void SchedulerWatch::hand_back(NodeId id) {
+  nodes_[id].actions.is_empty = true;
+  if (spec_.rejoin_config.hand_back) allocations_.hand_back(id, leaves_for_reboot(id));
+}
+
+void SchedulerWatch::drain(const Nodes& nodes) {
+  say("Slurm wants {} back, so its ranks move away", compress_hostlist(names_of(nodes)));
+  for (const NodeId node : nodes) nodes_[node].actions = {.tried = true, .next_drain = never};
+  Programs::Arguments arguments = ferry_arguments("drain", nodes);
+  arguments.insert(arguments.end(), {"--stay-on", "--reason", "Slurm wants the node back"});
+  programs_.run(std::move(arguments), [this, nodes](const Result<std::string>& output) {
+    relay(output);
+    // A drain that fails also leaves its node cordoned.
+    for (const NodeId node : nodes) {
+      nodes_[node].actions = {true, output ? never : Clock::now() + timeouts::slurm_drain_retry,
+                              Clock::now()};
+      if (output && !nodes_[node].state.in_service) hand_back(node);
+    }
+    if (!output) return say("trying again in {:g} s", to_seconds(timeouts::slurm_drain_retry));
+    allocations_.advance({});
+  });
+}
+
+void SchedulerWatch::undrain(const Nodes& nodes) {
+  for (const NodeId node : nodes) nodes_[node].actions = {true, never, never};
+  programs_.run(
+      ferry_arguments("undrain", nodes), [this, nodes](const Result<std::string>& output) {
+        relay(output);
+        for (const NodeId node : nodes)
+          nodes_[node].actions = {.next_undrain = output || returns_.is_absent(node)
+                                                      ? never
+                                                      : Clock::now() + timeouts::slurm_drain_retry};
+      });
+}
+
+std::vector<std::string> SchedulerWatch::names_of(const Nodes& nodes) const {
+  std::vector<std::string> names;
+  for (const NodeId node : nodes) names.push_back(spec_.nodes[node].name);
+  return names;
+}
+
+Programs::Arguments SchedulerWatch::ferry_arguments(const char* command, const Nodes& nodes) const {
+  Programs::Arguments arguments = names_of(nodes);
+  arguments.insert(arguments.begin(),
+                   {own_executable(), command, "--job", agent::format_job_id(spec_.id)});
+  return arguments;
+}
+
+}  // namespace ferry::cli
