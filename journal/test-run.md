@@ -16,7 +16,7 @@ All on one virtual machine with 32 cores, one run each.
 | Four shards of each layer's unit tests | The longest layer took 281 s on a full machine; not timed on an idle one | 24 s for all |
 | clang-tidy's verdicts kept by the hash of the preprocessed text | 72 CPU-minutes | 35 with half of the sources unchanged; 0.4 s for an unchanged one |
 
-## Where it stands
+## The first whole run
 
 The one whole run that passed took **17 minutes**, from a fresh clone. Half of clang-tidy's verdicts and most of the plain build were cached, and the sanitized builds were not.
 **The goal of 15 minutes from nothing is missed,** and three runs in a row have not been made.
@@ -32,6 +32,19 @@ The one whole run that passed took **17 minutes**, from a fresh clone. Half of c
 With nothing cached the sum is about 400 CPU-minutes, or 12.5 minutes on 32 cores that never idle. No order of the stages gets that under 15 with room to spare.
 The two sanitized builds are the place to cut: about 110 CPU-minutes, nearly all in clang's code generation, which a precompiled header does not shorten.
 Unity builds are untried; many files have equal names in their unnamed namespaces.
+
+## Compiling less
+
+The guess that the sanitized builds were bound by code generation was half right: much of that code was fmt's, whose header-only form is compiled into every source.
+
+| Change | Alone, in CPU seconds for one source |
+|---|---|
+| fmt is compiled once, in `cmake/fmt.cpp` | `image/memory/mappings.cpp`: 5.3 to 2.4 with GCC, and 6.4 to 3.0 with clang and ASan |
+| clang-tidy 22, which skips the system's headers, for 19 | That source: 7.8 to 2.4. `agent/health/slow_node.cpp`: 16.2 to 8.9. All of `src` took 25 CPU-minutes with both changes, and 72 before |
+| The sanitized builds precompile the agent's and the commands' own large headers | Not timed alone. clang spent half of `slow_node.cpp`'s 13 s in those headers, instantiating variants. The TSan build took 21 CPU-minutes with this and fmt |
+| `-O0` for the sanitized builds | 16 to 48% less. Not taken, since their tests with deadlines would run slower |
+
+Debian has fmt only as a shared library, which nodes should not need. So our file names the five templates that the library must hold.
 
 ## What failed
 
