@@ -26,6 +26,7 @@
 #include "base/timeouts/image.h"
 #include "image/files/fuse_mounts.h"
 #include "image/files/leftovers.h"
+#include "image/keeper/pid_behind.h"
 #include "image/local/roots.h"
 #include "image/local/system_changes.h"
 #include "image/namespace_advice.h"
@@ -60,21 +61,10 @@ void set_variable(std::vector<std::string>& environment, const std::string& name
   environment.push_back(name + '=' + value);
 }
 
-Result<int> pid_behind(int pidfd) {
-  const std::string info = FERRY_TRY(read_file(fmt::format("/proc/self/fdinfo/{}", pidfd)));
-  const std::size_t label = info.find("\nPid:");
-  if (label == std::string::npos) return fail("the kernel does not name a pidfd's process");
-  return std::max(0, std::atoi(info.c_str() + label + 5));  // -1 if it has ended already
-}
-
-Result<> order_watches(keeper::Orders& orders, const HostResources& host_resources) {
-  if (!orders.identity || (!host_resources.system_changes && !host_resources.watches_fuse))
-    return {};
+Result<> add_fuse_mounts(keeper::Orders& orders) {
   const Mounts mounts = FERRY_TRY(local::describe_disks()).mounts;
-  if (host_resources.system_changes) orders.system_mounts = local::system_mount_points(mounts);
   for (const Mount& mount : mounts) {
-    if (host_resources.watches_fuse && is_writable_fuse(mount))
-      orders.fuse_mounts.push_back(mount.point);
+    if (is_writable_fuse(mount)) orders.fuse_mounts.push_back(mount.point);
   }
   return {};
 }
@@ -117,13 +107,13 @@ Result<std::unique_ptr<Kept>> Kept::start(keeper::Orders orders,
   const auto& scratch = orders.identity ? orders.identity->scratch_path : orders.scratch_directory;
   set_variable(orders.environment, scratch_variable, scratch);
   if (!has_own_tmpdir(orders.environment)) set_variable(orders.environment, "TMPDIR", scratch);
-  FERRY_TRY(order_watches(orders, host_resources));
+  if (orders.identity && host_resources.watches_fuse) FERRY_TRY(add_fuse_mounts(orders));
+  if (orders.identity && host_resources.system_changes)
+    kept->watch_ = FERRY_TRY(host_resources.system_changes->watch());
   FERRY_TRY(kept->spawn(settings));
   FERRY_TRY(kept->send_orders(orders, host_resources));
   const WorkingAt working(kept->scratch_directory_);  // which the keeper makes
   FERRY_TRY(kept->await_start());
-  if (!orders.system_mounts.empty())
-    FERRY_TRY(kept->report_changes_to(*host_resources.system_changes));
   return kept;
 }
 
@@ -151,11 +141,12 @@ Result<> Kept::spawn(std::optional<keeper::ExecSettings> settings) {
   static_assert(keeper::host_socket == 3);
   // A restore target is a fork of the keeper. The kernel must not write to the rseq area of a C
   // library that is no longer there.
-  const auto keeper =
-      ferry::spawn({.arguments = arguments,
-                    .descriptors = {nothing.get(), nothing.get(), nothing.get(), theirs.get()},
-                    .environment = std::vector<std::string>{"GLIBC_TUNABLES=glibc.pthread.rseq=0"},
-                    .blocks_signals = true});
+  const Spawning spawning{
+      .arguments = arguments,
+      .descriptors = {nothing.get(), nothing.get(), nothing.get(), theirs.get()},
+      .environment = std::vector<std::string>{"GLIBC_TUNABLES=glibc.pthread.rseq=0"},
+      .blocks_signals = true};
+  const auto keeper = watch_ ? watch_->spawn(spawning) : ferry::spawn(spawning);
   // The error number is dropped, because it would be mistaken for that of a missing program.
   if (!keeper) return fail("{}", keeper.error().message);
   keeper_pid_ = *keeper;
@@ -170,6 +161,7 @@ Result<> Kept::send_orders(const keeper::Orders& orders,
   std::vector<int> descriptors{text.get()};
   for (const ExternalFd& external_fd : host_resources.external_fds)
     descriptors.push_back(external_fd.descriptor.get());
+  if (watch_) descriptors.push_back(watch_->lease.get());
   FERRY_TRY(send_packet(socket(), as_bytes(std::to_string(protocol::wire_version)), descriptors));
   return {};
 }
@@ -189,7 +181,7 @@ Result<> Kept::await_start() {
   pid_ = std::get<keeper::Started>(report).pid;
   if ((*packet)->descriptors.empty()) return {};
   pidfd_ = std::move((*packet)->descriptors.front());
-  pid_ = FERRY_TRY(pid_behind(pidfd()));
+  pid_ = FERRY_TRY(keeper::pid_behind(pidfd()));
   return {};
 }
 
@@ -216,13 +208,6 @@ void Kept::ask(const keeper::Request& request) const {
 void Kept::set_leftovers(keeper::SetLeftovers leftovers) {
   ask(leftovers);
   leftovers_ = std::move(leftovers);
-}
-
-Result<> Kept::report_changes_to(local::SystemChanges& changes) const {
-  const auto [records, line] = FERRY_TRY(changes.add_keeper());
-  const std::array descriptors{records.get(), line.get()};
-  FERRY_TRY(send_packet(socket(), encode(keeper::Request(keeper::ReportChanges{})), descriptors));
-  return {};
 }
 
 Result<std::string> Kept::ask_and_wait(const keeper::Request& request) const {

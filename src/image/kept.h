@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "image/keeper/orders.h"
+#include "image/local/system_changes.h"
 #include "image/process.h"
 
 namespace ferry::image {
@@ -49,12 +50,12 @@ class Kept {
 
  private:
   Result<std::string> ask_and_wait(const keeper::Request& request) const;
-  Result<> report_changes_to(local::SystemChanges& changes) const;
   Result<> spawn(std::optional<keeper::ExecSettings> settings);
   Result<keeper::PidCounter> access_pid_counter(const keeper::AccessPidCounter& request) const;
   Result<> send_orders(const keeper::Orders& orders, const HostResources& host_resources) const;
   Result<> await_start();
 
+  std::shared_ptr<const local::SystemChanges::Watch> watch_;  // for a job of root's
   Fd socket_;
   Fd pidfd_;
   int keeper_pid_ = 0;

@@ -1,7 +1,11 @@
 #include "image/keeper/change_watch.h"
 
 #include <fcntl.h>
+#include <poll.h>
+#include <sched.h>
+#include <sys/fanotify.h>
 #include <sys/ioctl.h>
+#include <sys/prctl.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 
@@ -9,7 +13,13 @@
 #include <bit>
 #include <cstring>
 #include <filesystem>
+#include <map>
+#include <set>
 
+#include "base/packet.h"
+#include "base/timeouts/image.h"
+#include "image/keeper/orders.h"
+#include "image/local/change_records.h"
 #include "image/local/paths.h"
 
 namespace ferry::image::keeper {
@@ -41,50 +51,99 @@ bool can_name_directories(const std::string& point) {
          path_of(point, handle) == point;
 }
 
-}  // namespace
+class ChangeWatch {
+ public:
+  ChangeWatch(const std::vector<std::string>& mount_points, Fd records);
 
-ChangeWatch::ChangeWatch(const std::vector<std::string>& mount_points)
+  // Until nobody holds the other end of the lease.
+  void serve(const Fd& lease);
+
+ private:
+  struct Watched {
+    std::string point;
+    bool can_name_directories = false;  // an overlay's events tell only that it has changed
+  };
+
+  bool mark(unsigned action, std::uint64_t events, const std::string& point) const;
+  bool watch(const std::string& point);
+  void record_replaced_mounts();
+  void record_events();
+  void record(const fanotify_event_info_fid& event);
+  void record(const std::string& directory, const std::string& name);
+  void append(local::ChangeRecord kind, const std::string& path) const;
+
+  Fd events_;
+  Fd records_;
+  std::multimap<std::uint64_t, Watched> points_;  // by the id of their file system
+  std::set<std::string> recorded_;
+  std::map<std::string, int> names_recorded_;  // by directory
+};
+
+ChangeWatch::ChangeWatch(const std::vector<std::string>& mount_points, Fd records)
     : events_(fanotify_init(FAN_REPORT_DFID_NAME | FAN_UNLIMITED_QUEUE | FAN_NONBLOCK | FAN_CLOEXEC,
-                            O_RDONLY)) {
+                            O_RDONLY)),
+      records_(std::move(records)) {
   for (const std::string& point : mount_points) {
-    if (!watch(point)) unwatched_.push_back(point);
+    if (!watch(point)) append(local::ChangeRecord::unwatched, point);
   }
 }
 
-// Only a whole file system can be watched for names and attributes. Contents are watched on the
-// rank's own mount and at the close, so that a write costs nothing. A device has no contents.
+bool ChangeWatch::mark(unsigned action, std::uint64_t events, const std::string& point) const {
+  return fanotify_mark(events_.get(), action | FAN_MARK_FILESYSTEM, events, AT_FDCWD,
+                       point.c_str()) == 0;
+}
+
+// A store to a mapping shows only at the close. A device has no contents.
 bool ChangeWatch::watch(const std::string& point) {
-  const auto mark = [&](unsigned kind, std::uint64_t events) {
-    return fanotify_mark(events_.get(), FAN_MARK_ADD | kind, events, AT_FDCWD, point.c_str()) == 0;
-  };
+  const std::uint64_t contents = point != "/dev" ? FAN_MODIFY | FAN_CLOSE_WRITE : 0;
   struct statfs disk{};
-  if (!events_ || statfs(point.c_str(), &disk) != 0 ||
-      !mark(FAN_MARK_FILESYSTEM, FAN_CREATE | FAN_DELETE | FAN_MOVE | FAN_ATTRIB | FAN_ONDIR) ||
-      (point != "/dev" && !mark(FAN_MARK_MOUNT, FAN_CLOSE_WRITE)))
+  if (statfs(point.c_str(), &disk) != 0 ||
+      !mark(FAN_MARK_ADD, FAN_CREATE | FAN_DELETE | FAN_MOVE | FAN_ATTRIB | FAN_ONDIR | contents,
+            point))
     return false;
   points_.emplace(std::bit_cast<std::uint64_t>(disk.f_fsid),
                   Watched{point, can_name_directories(point)});
   return true;
 }
 
-void ChangeWatch::report_to(Fd records) {
-  records_ = std::move(records);
-  for (const std::string& point : unwatched_) append(local::ChangeRecord::unwatched, point);
+void ChangeWatch::serve(const Fd& lease) {
+  int line = host_socket;
+  for (bool rests = false;;) {
+    std::array<pollfd, 3> events{
+        {{lease.get(), POLLIN}, {line, POLLIN}, {rests ? -1 : events_.get(), POLLIN}}};
+    poll(events.data(), events.size(), rests ? timeouts::change_events_rest / 1ms : -1);
+    const auto& [end, request, change] = events;
+    record_events();
+    if (end.revents != 0) return;
+    rests = change.revents != 0;
+    if (request.revents == 0) continue;
+    record_replaced_mounts();
+    if (!receive_packet(line) || !send_packet(line, as_bytes("done"))) line = -1;
+  }
+}
+
+// To take from a mark an event that it lacks fails only if the file system has no mark.
+void ChangeWatch::record_replaced_mounts() {
+  std::erase_if(points_, [&](const auto& each) {
+    if (mark(FAN_MARK_REMOVE, FAN_ACCESS, each.second.point)) return false;
+    append(local::ChangeRecord::unwatched, each.second.point);
+    return true;
+  });
 }
 
 // Only those that wait now are read, since others may add more without end. The kernel counts them
 // by their headers alone.
 void ChangeWatch::record_events() {
   int header_bytes = 0;
-  ioctl(notice(), FIONREAD, &header_bytes);
+  ioctl(events_.get(), FIONREAD, &header_bytes);
   alignas(fanotify_event_metadata) std::array<char, 16 * kibibyte> room{};
   while (header_bytes > 0) {
-    const ssize_t size = read(notice(), room.data(), room.size());
+    const ssize_t size = read(events_.get(), room.data(), room.size());
     if (size <= 0) return;
     fanotify_event_metadata event{};
     for (ssize_t at = 0; at < size; at += event.event_len, header_bytes -= sizeof event) {
       std::memcpy(&event, &room[at], sizeof event);
-      if (event.pid > 1 && event.event_len > sizeof event)
+      if (event.pid != 0 && event.event_len > sizeof event)
         record(*reinterpret_cast<const fanotify_event_info_fid*>(&room[at + sizeof event]));
     }
   }
@@ -122,6 +181,24 @@ void ChangeWatch::record(const std::string& directory, const std::string& name) 
 
 void ChangeWatch::append(local::ChangeRecord kind, const std::string& path) const {
   std::ignore = write_all(records_.get(), as_bytes(static_cast<char>(kind) + path + '\0'));
+}
+
+}  // namespace
+
+// The first process only makes the namespace. The other name keeps the init from being taken for a
+// rank's keeper.
+Result<> watch_changes(const std::vector<std::string>& mount_points) {
+  Packet packet = *FERRY_TRY(receive_packet(host_socket));
+  if (packet.descriptors.size() != 2) return fail("the watch got no orders");
+  if (chdir("/") != 0 || unshare(CLONE_NEWPID) != 0)
+    return fail_errno("cannot make a pid namespace");
+  if (fork() != 0) return {};
+  prctl(PR_SET_NAME, "ferry-watch");
+  ChangeWatch watch(mount_points, std::move(packet.descriptors[0]));
+  const Fd pids = FERRY_TRY(open_file("/proc/self/ns/pid", O_RDONLY));
+  FERRY_TRY(send_packet(host_socket, as_bytes("ready"), std::array{pids.get()}));
+  watch.serve(packet.descriptors[1]);
+  return {};
 }
 
 }  // namespace ferry::image::keeper

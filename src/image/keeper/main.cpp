@@ -28,8 +28,10 @@
 #include "image/keeper/mount_use.h"
 #include "image/keeper/namespaces.h"
 #include "image/keeper/owner_service.h"
+#include "image/keeper/pid_behind.h"
 #include "image/keeper/pid_counter.h"
 #include "image/keeper/probe_target.h"
+#include "image/local/change_records.h"
 #include "protocol/topic.h"
 
 namespace ferry::image::keeper {
@@ -93,8 +95,6 @@ class Keeper {
   void clean_up() {
     do kill_children();
     while (wait(nullptr) > 0);
-    if (changes_) changes_->record_events();
-    change_requests_.reset();
     if (!scratch_lock_ || fchdir(host_root_.get()) != 0) return;
     const auto& [fate, directory, temporary] = leftovers_;
     clear_scratch_directory("." + (directory.empty() ? orders_.scratch_directory : directory), fate,
@@ -115,6 +115,10 @@ class Keeper {
     const std::string text = FERRY_TRY(read_to_end(descriptors.front().get()));
     orders_ = FERRY_TRY(decode<Orders>(as_bytes(text)));
     descriptors.erase(descriptors.begin());
+    if (descriptors.size() > orders_.external_fd_numbers.size()) {
+      lease_ = std::move(descriptors.back());
+      descriptors.pop_back();
+    }
     return std::move(descriptors);
   }
 
@@ -142,10 +146,12 @@ class Keeper {
     owner_service_ = FERRY_TRY(start_owner_service());
     FERRY_TRY(make_namespaces(*orders_.identity));
     Pipe turn = FERRY_TRY(make_pipe());
-    const long init = syscall(SYS_clone, CLONE_PARENT | SIGCHLD, 0, 0, 0, 0);
+    int pidfd = -1;
+    const long init = syscall(SYS_clone, CLONE_PARENT | CLONE_PIDFD | SIGCHLD, 0, &pidfd, 0, 0);
     if (init < 0) return fail_errno("cannot start a namespace's init");
     if (init > 0) {
-      tell_host(Report{Isolated{static_cast<int>(init)}});
+      // Under a watch of changes, this process's pids are not the host's. Its /proc still is.
+      tell_host(Report{Isolated{FERRY_TRY(pid_behind(pidfd))}});
       _exit(0);
     }
     turn.write_end.reset();
@@ -155,7 +161,6 @@ class Keeper {
     FERRY_TRY(publish_owner_service(owner_service_));
     pid_range_ = FERRY_TRY(publish_pid_range(*orders_.identity));
     pid_requests_ = FERRY_TRY(open_pid_requests());
-    if (!orders_.system_mounts.empty()) changes_.emplace(orders_.system_mounts);
     if (orders_.arguments.empty()) return {};
     mount_use_.watch(std::exchange(orders_.fuse_mounts, {}));
     watch_for_overrun();
@@ -198,40 +203,22 @@ class Keeper {
   }
 
   void serve(const Fd& deaths) {
-    for (Instant next_changes;;) {
-      const bool rests = Clock::now() < next_changes;
-      std::array<pollfd, 6> events{{{host_socket, POLLIN},
+    for (;;) {
+      std::array<pollfd, 4> events{{{host_socket, POLLIN},
                                     {deaths.get(), POLLIN},
                                     {pid_requests_.get(), POLLIN},
-                                    {changes_ && !rests ? changes_->notice() : -1, POLLIN},
-                                    {change_requests_.get(), POLLIN},
                                     {mount_use_.notice(), POLLPRI}}};
-      if (poll(events.data(), events.size(), wait_ms(rests)) < 0) continue;
-      const auto& [order, death, pid_request, change, change_request, new_mounts] = events;
+      const int wait_ms = overrun_watch_ ? static_cast<int>(overrun_watch_->interval() / 1ms) : -1;
+      if (poll(events.data(), events.size(), wait_ms) < 0) continue;
+      const auto& [order, death, pid_request, new_mounts] = events;
       if (order.revents != 0 && !execute()) return;
       if (new_mounts.revents != 0) mount_use_.follow_host();
-      if (changes_ && (change.revents | change_request.revents) != 0) {
-        changes_->record_events();
-        next_changes = Clock::now() + timeouts::change_events_rest;
-      }
-      if (change_request.revents != 0) answer_change_request();
       signalfd_siginfo notice{};
       std::ignore = read(deaths.get(), &notice, sizeof notice);
       look_at_pid_counter();
       take_pid_requests();
       reap();
     }
-  }
-
-  int wait_ms(bool rests) const {
-    Duration wait = rests ? timeouts::change_events_rest : Duration::max();
-    if (overrun_watch_) wait = std::min(wait, overrun_watch_->interval());
-    return wait == Duration::max() ? -1 : static_cast<int>(wait / 1ms);
-  }
-
-  void answer_change_request() {
-    const int line = change_requests_.get();
-    if (!receive_packet(line) || !send_packet(line, as_bytes("done"))) change_requests_.reset();
   }
 
   // A host that closes its end with the wait status unread causes a reset, which the kernel reports
@@ -245,10 +232,6 @@ class Keeper {
                           },
                           [&](const Signal& signal) { signal_child(signal.number); },
                           [&](const SetLeftovers& request) { leftovers_ = request; },
-                          [&](const ReportChanges&) {
-                            if (changes_) changes_->report_to(std::move(packet.descriptors.at(0)));
-                            change_requests_ = std::move(packet.descriptors.at(1));
-                          },
                           [&](const ListUnusedMounts&) {
                             std::ignore = write_all(packet.descriptors.at(0).get(),
                                                     encode(mount_use_.list_unused()));
@@ -299,8 +282,7 @@ class Keeper {
   std::optional<OverrunWatch> overrun_watch_;
   Fd pid_requests_;
   Fd owner_service_;
-  std::optional<ChangeWatch> changes_;
-  Fd change_requests_;
+  Fd lease_;
   MountUse mount_use_;
 };
 
@@ -320,6 +302,8 @@ void execute_again(const char* program, const ExecSettings& settings) {
 // The host has blocked every signal, and put /dev/null on the standard descriptors.
 int main(int count, char** arguments) {
   using namespace ferry::image::keeper;
+  if (count > 1 && arguments[1] == ferry::image::local::watch_argument)
+    return watch_changes({arguments + 2, arguments + count}) ? 0 : 1;
   if (count == 3) {
     execute_again(arguments[0], {static_cast<std::uint32_t>(std::stoul(arguments[1])),
                                  std::stoull(arguments[2])});

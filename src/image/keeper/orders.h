@@ -43,7 +43,7 @@ struct ExecSettings {
 };
 
 // The orders are too long for a packet, so they come in a memfd. The external descriptors follow
-// that memfd.
+// that memfd. Last may come the lease of local/change_records.h, which the keeper holds to its end.
 struct Orders {
   std::optional<Identity> identity;    // none: no namespaces
   std::vector<std::string> arguments;  // none: a restore target, which sleeps until it is traced
@@ -53,10 +53,9 @@ struct Orders {
   std::string scratch_directory;
   std::vector<std::int32_t> external_fd_numbers;
   std::vector<std::int32_t> cpus;
-  std::uint64_t descriptor_limit = 0;      // for a program
-  std::optional<std::uint32_t> umask;      // likewise
-  std::vector<std::string> system_mounts;  // see change_watch.h
-  std::vector<std::string> fuse_mounts;    // see mount_use.h
+  std::uint64_t descriptor_limit = 0;    // for a program
+  std::optional<std::uint32_t> umask;    // likewise
+  std::vector<std::string> fuse_mounts;  // see mount_use.h
 };
 
 // ---- Later, from the host.
@@ -85,15 +84,10 @@ struct PidCounter {
 
 using PidCounterReply = std::variant<PidCounter, Error>;
 
-// Comes with the file of change_records.h, and a socket. The keeper answers each packet on that
-// once its records are up to date.
-struct ReportChanges {};
-
 // Comes with the write end of a pipe, which gets those `fuse_mounts` that the rank has not used.
 struct ListUnusedMounts {};
 
-using Request =
-    std::variant<AccessPidCounter, Signal, SetLeftovers, ReportChanges, ListUnusedMounts>;
+using Request = std::variant<AccessPidCounter, Signal, SetLeftovers, ListUnusedMounts>;
 
 // ---- From the keeper: Isolated if there are to be namespaces, then Started, then a wait status.
 

@@ -1,10 +1,17 @@
-// What the keepers of a job of root's tell their host about changes in the system's directories.
-// They append records to one file in memory: a kind, a path and a zero byte.
+// What the watch of a job of root's tells its host about changes in the system's directories. It
+// appends records to one file in memory: a kind, a path and a zero byte.
+//
+// The host's first packet has that file and the read end of a pipe, the lease. The reply has the
+// watch's pid namespace. The watch answers each later packet once its records are up to date. Its
+// end kills all in that namespace, so it stays until the lease has no writer.
 #pragma once
 
 #include <string>
 
 namespace ferry::image::local {
+
+// The first argument of a ferry-keeper that is to be a watch. The mount points follow.
+constexpr std::string_view watch_argument = "watch";
 
 enum class ChangeRecord : char {
   changed = 'c',    // the rank has changed this file, or something below this directory

@@ -2,45 +2,102 @@
 
 #include <fcntl.h>
 #include <poll.h>
+#include <sched.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
+#include <sys/wait.h>
+#include <unistd.h>
 
+#include <algorithm>
+#include <future>
 #include <sstream>
 
+#include "base/catching.h"
+#include "base/installation.h"
 #include "base/packet.h"
 #include "image/files/file.h"
 #include "image/local/change_records.h"
+#include "image/local/roots.h"
 
 namespace ferry::image::local {
 
-Result<std::pair<Fd, Fd>> SystemChanges::add_keeper() {
+// A thread that has entered a pid namespace can start no more threads, so a new one does that.
+Result<pid_t> SystemChanges::Watch::spawn(const Spawning& spawning) const {
+  if (!pid_namespace) return ferry::spawn(spawning);
+  const auto enter_and_spawn = [&]() -> Result<pid_t> {
+    if (setns(pid_namespace.get(), CLONE_NEWPID) != 0)
+      return fail_errno("cannot enter the pid namespace of ferry-watch");
+    return ferry::spawn(spawning);
+  };
+  return catching([&] { return std::async(std::launch::async, enter_and_spawn).get(); });
+}
+
+Result<Fd> SystemChanges::open_records() {
   const std::scoped_lock lock(mutex_);
   if (!records_) records_.reset(memfd_create("system-changes", MFD_CLOEXEC));
   if (!records_) return fail_errno("cannot make a file in memory");
-  std::erase_if(lines_, [](const auto& line) {
-    pollfd closed{line->get()};
-    return poll(&closed, 1, 0) == 1;
-  });
-  Fd appender = FERRY_TRY(open_file(path_to(records_.get()), O_WRONLY | O_APPEND));
-  auto [ours, theirs] = FERRY_TRY(make_socket_pair(SOCK_SEQPACKET));
-  lines_.push_back(std::make_shared<const Fd>(std::move(ours)));
-  return std::pair(std::move(appender), std::move(theirs));
+  return open_file(path_to(records_.get()), O_WRONLY | O_APPEND);
 }
 
-// A keeper that ends records the rest before its line closes, so a closed line is an answer too.
+void SystemChanges::add_line(Fd line, const std::vector<std::string>& points) {
+  const std::scoped_lock lock(mutex_);
+  std::erase_if(lines_, [](const auto& each) {
+    pollfd closed{each->get()};
+    return poll(&closed, 1, 0) == 1;
+  });
+  lines_.push_back(std::make_shared<const Fd>(std::move(line)));
+  if (!points_) points_.emplace(points.begin(), points.end());
+  std::erase_if(*points_, [&](const auto& each) { return std::ranges::count(points, each) == 0; });
+}
+
+Result<std::shared_ptr<const SystemChanges::Watch>> SystemChanges::watch() {
+  const std::scoped_lock alone(starting_);
+  if (auto running = watch_.lock()) return running;
+  std::vector<std::string> points = system_mount_points(FERRY_TRY(describe_disks()).mounts);
+  std::vector<std::string> arguments{installed_file("ferry-keeper"), std::string(watch_argument)};
+  arguments.insert(arguments.end(), points.begin(), points.end());
+  const Fd records = FERRY_TRY(open_records());
+  const Fd nothing = FERRY_TRY(open_file("/dev/null", O_RDWR));
+  Pipe lease = FERRY_TRY(make_pipe());
+  auto [ours, theirs] = FERRY_TRY(make_socket_pair(SOCK_SEQPACKET));
+  const std::array descriptors{records.get(), lease.read_end.get()};
+  FERRY_TRY(send_packet(ours.get(), as_bytes("watch"), descriptors));
+  const auto starter =
+      spawn({.arguments = arguments,
+             .descriptors = {nothing.get(), nothing.get(), nothing.get(), theirs.get()},
+             .environment = std::vector<std::string>(),
+             .blocks_signals = true});
+  // The error number is dropped, because it would be mistaken for that of a missing program.
+  if (!starter) return fail("{}", starter.error().message);
+  theirs.reset();
+  TEMP_FAILURE_RETRY(waitpid(*starter, nullptr, 0));
+  Watch started{.lease = std::move(lease.write_end)};
+  if (auto ready = receive_packet(ours.get()); ready && !(*ready)->descriptors.empty())
+    started.pid_namespace = std::move((*ready)->descriptors.front());
+  if (!started.pid_namespace) points.clear();
+  add_line(std::move(ours), points);
+  auto running = std::make_shared<const Watch>(std::move(started));
+  watch_ = running;
+  return running;
+}
+
+// A watch that ends records the rest before its line closes, so a closed line is an answer too.
 Result<SystemChanges::Report> SystemChanges::collect() {
   const std::scoped_lock alone(collecting_);
   std::unique_lock lock(mutex_);
-  if (!records_) return Report();
+  if (!points_) return Report();
+  Report report{.watched = *points_};
   const auto lines = lines_;
   lock.unlock();
   for (const auto& line : lines) std::ignore = send_packet(line->get(), as_bytes("?"));
   for (const auto& line : lines) std::ignore = receive_packet(line->get());
   std::istringstream records(FERRY_TRY(read_file(path_to(records_.get()))));
-  Report report{.has_keepers = true};
   for (std::string record; std::getline(records, record, '\0') && !records.eof();) {
-    const bool is_change = ChangeRecord{record[0]} == ChangeRecord::changed;
-    (is_change ? report.changed : report.unwatched).insert(record.substr(1));
+    if (ChangeRecord{record[0]} == ChangeRecord::changed) {
+      report.changed.insert(record.substr(1));
+    } else {
+      report.watched.erase(record.substr(1));
+    }
   }
   return report;
 }

@@ -1,34 +1,49 @@
-// What the ranks of one job of root's have changed on this host's system disks, as their keepers
-// report it. It outlasts the ranks. Any thread may call it.
+// What the ranks of one job of root's have changed on this host's system disks, as its watch
+// reports it. It outlasts the ranks. Any thread may call it.
 #pragma once
 
 #include <memory>
 #include <mutex>
+#include <optional>
 #include <set>
 #include <vector>
 
 #include "base/fd.h"
+#include "base/spawn.h"
 
 namespace ferry::image::local {
 
 class SystemChanges {
  public:
   struct Report {
-    bool has_keepers = false;         // or else nothing has been watched
-    std::set<std::string> changed;    // each stands for all below it too
-    std::set<std::string> unwatched;  // mount points
+    std::set<std::string> changed;  // each stands for all below it too
+    std::set<std::string> watched;  // the mount points on which no change can have been missed
   };
 
-  // Gives the descriptors of a keeper::ReportChanges.
-  Result<std::pair<Fd, Fd>> add_keeper();
+  // See keeper/change_watch.h. It runs for as long as this, or a copy of the lease, exists.
+  struct Watch {
+    Fd pid_namespace;  // none if the host may not make one, and then nothing is watched
+    Fd lease;
 
-  // Waits until each keeper has recorded all that has happened so far.
+    Result<pid_t> spawn(const Spawning& spawning) const;  // in that namespace
+  };
+
+  // Starts one, unless it runs already.
+  Result<std::shared_ptr<const Watch>> watch();
+
+  // Waits until the watch has recorded all that has happened so far.
   Result<Report> collect();
 
  private:
+  Result<Fd> open_records();
+  void add_line(Fd line, const std::vector<std::string>& points);
+
   std::mutex collecting_;
-  std::mutex mutex_;  // for the two below, and never held during a wait
+  std::mutex starting_;  // for `watch_`
+  std::weak_ptr<const Watch> watch_;
+  std::mutex mutex_;  // for all below, and never held during a wait
   Fd records_;
+  std::optional<std::set<std::string>> points_;  // those that every watch so far has been given
   std::vector<std::shared_ptr<const Fd>> lines_;
 };
 

@@ -11,6 +11,7 @@ set_up_node() {
   else
     mount -t tmpfs -o mode=755 system /var/mail
   fi
+  mount --make-shared /var/mail
   mkdir /var/mail/{app,log,others,python}
   chown 4321 /var/mail/others
   touch /var/mail/app/{written,removed,input,mode,late} /var/mail/log/daemon
