@@ -16,6 +16,8 @@ constexpr Address guest_state_address = stub::end;
 
 // In `guest_mount`, for the programs that the process starts after a move.
 constexpr const char* id_table_path = "/var/local/ferry-guest/file-ids";
+// Exists if this host may have cached an older state of a file server than the rank has seen.
+constexpr const char* old_cache_path = "/var/local/ferry-guest/old-cache";
 
 constexpr std::size_t device_rules_max = 512;
 

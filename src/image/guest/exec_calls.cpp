@@ -42,7 +42,7 @@ const char* const own_path = find_own_path();
 template <class Start>
 int preloaded(const char* path, Words environment, Start start) {
   check_own_pid();
-  ferry::image::refresh_program(path);
+  ferry::image::before_exec(path);
   std::size_t count = 0;
   const char* libraries = "";
   for (; environment != nullptr && environment[count] != nullptr; ++count) {

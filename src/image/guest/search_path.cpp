@@ -54,7 +54,7 @@ void before_search(const char* name, const char* directories) {
   for (const char* next = directories; !is_found; ++next) {
     const std::string_view directory(next, std::strcspn(next, ":"));
     visit_in(directory, name, [&](const char* path) {
-      refresh_program(path);
+      before_exec(path);
       struct stat status{};
       is_found = syscall(SYS_stat, path, &status) == 0 && S_ISREG(status.st_mode) &&
                  syscall(SYS_access, path, X_OK) == 0;

@@ -1,10 +1,21 @@
 // The device and inode numbers that a rank knows, which ferry's library keeps the same on every
 // host.
 
+#include <fcntl.h>
+#include <sys/stat.h>
+#include <unistd.h>
+
+#include <algorithm>
+
 #include "image/arriving_rank.h"
+#include "image/file_ids/guest_state.h"
+#include "image/files/client_cache.h"
+#include "image/files/mounts.h"
+#include "image/files/nfs_writers.h"
 #include "image/leaving_rank.h"
 #include "image/parts/each_process.h"
 #include "image/parts/list.h"
+#include "image/proc.h"
 
 namespace ferry::image {
 namespace {
@@ -31,6 +42,44 @@ class FileIdsSource : public SourcePart {
   }
 };
 
+// Stand-in nodes share one cache. A static program's use of NFS leaves no note.
+bool may_have_old_cache(const FileList& list, const Mounts& mounts) {
+  const bool is_other_machine = list.boot_id != boot_id();
+  const auto is_nfs = [](const Mount& mount) {
+    return mount.type == "nfs" || mount.type == "nfs4";
+  };
+  const auto has_own_cache = [&](const ServedFile& served) {
+    struct stat here{};
+    return has_client_cache(type_at(served.path, mounts)) &&
+           (is_other_machine || stat(served.directory.path.c_str(), &here) != 0 ||
+            here.st_dev != served.directory.device);
+  };
+  return (is_other_machine && std::ranges::any_of(mounts, is_nfs)) ||
+         std::ranges::any_of(list.served, has_own_cache);
+}
+
+// The library revalidates a path before its use. The loader and raw system calls go past it, so
+// what the rank has written is revalidated now. A static program must not run on an old cache.
+Result<> guard_against_old_cache(const Process::State& rank, const TreeImage& image) {
+  if (!may_have_old_cache(image.files, FERRY_TRY(read_mounts(getpid())))) return {};
+  for (const Image& process : image.processes) {
+    if (process.known_files) continue;
+    Result<> checked = rank.accepted.check(
+        Loss::old_pages,
+        "its process {} runs without ferry's library, as a static program does, and could see a "
+        "file server's outdated cache at the destination",
+        process.pid);
+    if (checked) continue;
+    checked.error().transient = true;
+    return checked;
+  }
+  const int pid = rank.kept->pid();
+  Revalidator revalidator;
+  for (const std::string& path : noted_network_paths(pid)) revalidator.revalidate(path);
+  FERRY_TRY(open_file(seen_by(pid, old_cache_path), O_WRONLY | O_CREAT, 0644));
+  return {};
+}
+
 class FileIdsDestination : public DestinationPart {
  public:
   using DestinationPart::DestinationPart;
@@ -42,7 +91,8 @@ class FileIdsDestination : public DestinationPart {
   Result<> restore() override {
     ids_ = FERRY_TRY(
         restore_file_ids(*rank().process, memories(), *rank().files, rank().group, rank().image));
-    return {};
+    const bool has_library = ids_.own_rules != nullptr;
+    return has_library ? guard_against_old_cache(*rank().process, rank().image) : Result<>();
   }
 
   // The rules were made from the files that the rebuilt processes have, and the kernel holds none.
