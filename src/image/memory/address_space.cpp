@@ -163,20 +163,49 @@ class FileLender {
   int number_ = -1;
 };
 
-// A part beside kept memory joins that for a moment, and so gets its ancestry.
+// How far from its place the range is free. At that distance huge pages stay whole.
+std::uint64_t distance_to_free_place(Range range, const Layout& layout) {
+  const Ranges gaps =
+      difference({{0, stub::code}, {stub::end, user_space_end - stub::end}}, ranges_of(layout));
+  const Range widest = std::ranges::max(gaps, {}, &Range::size);
+  return (widest.start + widest.size / 2 - range.start) / huge_page_bytes * huge_page_bytes;
+}
+
+// The new parts join a kept one without advice for a moment, and so get its ancestry. Kept parts
+// with advice could be in their way, so plain memory stands in for those meanwhile.
+void map_beside_kept(Calls& calls, Range whole, const Layout& layout, std::vector<Mapping> parts,
+                     const Ranges& kept) {
+  std::erase_if(parts,
+                [&](const Mapping& it) { return overlaps(it.range, kept) && it.advice.empty(); });
+  std::vector<Range> advised;
+  for (const Mapping& part : parts) {
+    if (overlaps(part.range, kept)) advised.push_back(part.range);
+  }
+  const std::uint64_t aside = advised.empty() ? 0 : distance_to_free_place(whole, layout);
+  const auto shift = [&](std::uint64_t from, std::uint64_t to) {
+    for (const auto [start, size] : advised)
+      calls.add("move memory", SYS_mremap, start + from, size, size, MREMAP_MAYMOVE | MREMAP_FIXED,
+                start + to);
+  };
+  shift(0, aside);
+  for (Mapping& part : parts) {
+    part.protection = advised.empty() ? protection_of_whole(part) : PROT_READ | PROT_WRITE;
+    part.advice.clear();
+    map(calls, part, -1);
+  }
+  shift(aside, 0);
+}
+
 Result<> map_joinable(Calls& calls, Range whole, const Layout& layout, const Ranges& kept,
                       FileLender& lender) {
   const auto start_of = [](const Mapping& mapping) { return mapping.range.start; };
   std::vector<Mapping> parts(std::ranges::lower_bound(layout.mappings, whole.start, {}, start_of),
                              std::ranges::lower_bound(layout.mappings, whole.end(), {}, start_of));
+  const std::vector<Mapping> all = parts;
   std::erase_if(parts, [&](const Mapping& part) { return overlaps(part.range, kept); });
   if (parts.empty()) return {};
   if (overlaps(whole, kept)) {
-    for (Mapping part : parts) {
-      part.protection = protection_of_whole(part);
-      part.advice.clear();
-      map(calls, part, -1);
-    }
+    map_beside_kept(calls, whole, layout, all, kept);
   } else {
     map_from_whole(calls, whole, parts, FERRY_TRY(lender.lend(parts.front())));
   }

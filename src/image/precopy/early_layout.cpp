@@ -30,11 +30,6 @@ Range largest_part_in(const Layout& early, const Mapping& mapping) {
   return largest;
 }
 
-// NumPy asks for huge pages for each array, and to send those again would undo most pre-copies.
-bool has_rare_advice(const Mapping& mapping) {
-  return std::ranges::any_of(mapping.advice, [](int advice) { return advice != MADV_HUGEPAGE; });
-}
-
 struct Survivor {
   Range whole;
   Range kept;
@@ -59,21 +54,12 @@ bool would_stay_apart(const Survivor& lower, const Survivor& upper, const Ranges
 }
 
 // New parts get their chain's ancestry by joining a kept part before they get their advice. A kept
-// part that has advice joins none, so it goes if no other adjoins them. Either may be null.
-bool leaves_new_parts_alone(const Survivor* lower, const Survivor* upper) {
-  if (lower == nullptr) return upper->has_advice && upper->whole.start != upper->chain.start;
-  if (upper == nullptr) return lower->has_advice && lower->whole.end() != lower->chain.end();
-  return lower->has_advice && upper->has_advice && lower->whole.end() != upper->whole.start;
-}
-
+// part that has advice joins none. So if all have, they stay only in a chain without new parts.
 void add_chain(std::span<const Survivor> chain, Ranges& kept) {
-  while (!chain.empty() && leaves_new_parts_alone(&chain.back(), nullptr))
-    chain = chain.first(chain.size() - 1);
-  for (const Survivor* lower = nullptr; const Survivor& next : chain) {
-    if (leaves_new_parts_alone(lower, &next)) continue;
-    append(kept, next.kept);
-    lower = &next;
-  }
+  std::uint64_t new_bytes = chain.front().chain.size;
+  for (const Survivor& each : chain) new_bytes -= each.whole.size;
+  if (new_bytes > 0 && std::ranges::all_of(chain, &Survivor::has_advice)) return;
+  for (const Survivor& each : chain) append(kept, each.kept);
 }
 
 }  // namespace
@@ -102,7 +88,7 @@ Ranges still_mapped(const Layout& early, const Layout& layout) {
     const bool is_in_chain = chain != chains.end() && chain->contains(mapping.range.start);
     const Survivor next{mapping.range,
                         is_plain(mapping) ? largest_part_in(early, mapping) : Range(),
-                        is_in_chain ? *chain : mapping.range, has_rare_advice(mapping)};
+                        is_in_chain ? *chain : mapping.range, !mapping.advice.empty()};
     const auto conflicts = [&] {
       return !survivors.empty() && (would_split(survivors.back(), next) ||
                                     would_stay_apart(survivors.back(), next, ancestries));
