@@ -30,6 +30,25 @@ std::string seen_by(int pid, std::string_view path) {
   return fmt::format("/proc/{}/root{}", pid, path);
 }
 
+Result<FilePaths> list_directory(const std::string& path) {
+  FilePaths paths;
+  std::error_code error;
+  std::filesystem::directory_iterator entry(path, error);
+  for (; !error && entry != decltype(entry)(); entry.increment(error)) paths.push_back(*entry);
+  if (!error) return paths;
+  errno = error.value();
+  return fail_errno("cannot list {}", path);
+}
+
+std::vector<std::string> list_tree(int pid, const std::string& directory, std::error_code& error) {
+  std::vector<std::string> paths{directory};
+  const std::string source = seen_by(pid, directory);
+  std::filesystem::recursive_directory_iterator entry(source, error);
+  for (; !error && entry != decltype(entry)(); entry.increment(error))
+    paths.push_back(directory + entry->path().native().substr(source.size()));
+  return paths;
+}
+
 Result<std::vector<int>> list_proc(int pid, std::string_view directory) {
   std::vector<int> numbers;
   std::error_code error;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <cstdint>
+#include <filesystem>
 #include <string>
 #include <vector>
 
@@ -15,6 +16,12 @@ Result<std::string> read_link(const std::string& path);
 
 // A path as the process sees it, made usable by the host.
 std::string seen_by(int pid, std::string_view path);
+
+using FilePaths = std::vector<std::filesystem::path>;
+Result<FilePaths> list_directory(const std::string& path);
+
+// As the process knows them, each directory before what is in it. It stops at the first error.
+std::vector<std::string> list_tree(int pid, const std::string& directory, std::error_code& error);
 
 // The numbers in a directory such as "fd" or "task", in ascending order.
 Result<std::vector<int>> list_proc(int pid, std::string_view directory);

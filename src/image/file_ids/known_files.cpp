@@ -3,7 +3,6 @@
 #include <fcntl.h>
 
 #include <cstring>
-#include <filesystem>
 #include <set>
 
 #include "image/file_ids/guest_memory.h"
@@ -127,13 +126,9 @@ void add_deleted_mapped_files(const FileList& list, Collector& collector) {
 }
 
 void add_scratch_directory(int pid, Collector& collector) {
-  const std::string root = seen_by(pid, scratch_mount);
-  std::error_code error;
-  std::filesystem::recursive_directory_iterator entry(root, error);
-  for (; !error && entry != decltype(entry)(); entry.increment(error)) {
-    const std::string path = scratch_mount + entry->path().native().substr(root.size());
+  std::error_code ignored;
+  for (const auto& path : list_tree(pid, scratch_mount, ignored))
     collector.add(place_of(path), false);
-  }
 }
 
 // One directory is enough to find a whole networked file system again.

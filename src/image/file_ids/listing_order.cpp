@@ -7,7 +7,6 @@
 #include <ranges>
 
 #include "base/fd.h"
-#include "image/files/directory_tree.h"
 #include "image/files/listing_order.h"
 #include "image/proc.h"
 

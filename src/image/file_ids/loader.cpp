@@ -8,6 +8,7 @@
 #include <set>
 
 namespace ferry::image {
+namespace {
 
 Result<std::vector<Address>> list_link_maps(const RemoteMemory& memory, Address first) {
   constexpr std::size_t libraries_max = 16384;
@@ -18,8 +19,6 @@ Result<std::vector<Address>> list_link_maps(const RemoteMemory& memory, Address 
   }
   return maps;
 }
-
-namespace {
 
 // The field is private, and its offset differs between versions of the C library. So this finds the
 // offset at which most of the first libraries have the id of an executable file. Other ids, such as

@@ -8,9 +8,6 @@
 
 namespace ferry::image {
 
-// The program's comes first.
-Result<std::vector<Address>> list_link_maps(const RemoteMemory& memory, Address first);
-
 Result<> update_loader_ids(const RemoteMemory& memory, Address first_link_map, const FileList& list,
                            const std::vector<IdPair>& pairs);
 

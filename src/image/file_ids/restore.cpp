@@ -66,14 +66,14 @@ std::string read_path(const RemoteMemory& memory, Address address) {
 // A call that was about to enter the kernel has already passed the library's own check.
 Result<> revalidate_pending_paths(int pid, const RemoteMemory& memory, const GuestMemory& guest,
                                   const std::string& working_directory) {
-  Revalidator revalidator;
+  std::set<FileId> done;
   for (const PendingPath& pending : FERRY_TRY(guest.pending_paths())) {
     const std::string name = read_path(memory, pending.name);
     const std::string directory =
         pending.directory == AT_FDCWD
             ? working_directory
             : read_link(proc_path(pid, fmt::format("fd/{}", pending.directory))).value_or("");
-    revalidator.revalidate(name.starts_with('/') ? name : fmt::format("{}/{}", directory, name));
+    revalidate(name.starts_with('/') ? name : fmt::format("{}/{}", directory, name), done);
   }
   return {};
 }

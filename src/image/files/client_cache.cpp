@@ -45,18 +45,18 @@ Result<Duration> client_cache_lifetime(int pid) {
   return lifetime;
 }
 
-void Revalidator::revalidate(const std::string& path) {
-  PathRevalidation(AT_FDCWD, path.c_str(), done_).run();
+void revalidate(const std::string& path, std::set<FileId>& done) {
+  PathRevalidation(AT_FDCWD, path.c_str(), done).run();
 }
 
 void revalidate_paths(const FileList& list) {
   if (client_cache_lifetime(getpid()) == Duration()) return;
-  Revalidator revalidator;
+  std::set<FileId> done;
   for (const File& file : list.files) {
-    if (file.kind == FileKind::named || is_held_at_server(file)) revalidator.revalidate(file.path);
+    if (file.kind == FileKind::named || is_held_at_server(file)) revalidate(file.path, done);
     if (is_held_at_server(file)) drop_pages(file.path);
   }
-  for (const HeldDirectory& held : list.held_directories) revalidator.revalidate(held.file.path);
+  for (const HeldDirectory& held : list.held_directories) revalidate(held.file.path, done);
 }
 
 }  // namespace ferry::image

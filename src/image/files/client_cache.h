@@ -18,14 +18,8 @@ bool is_held_at_server(const File& file);
 // How long the mounts of a process may answer from their cache. Zero if none does.
 Result<Duration> client_cache_lifetime(int pid);
 
-// At the destination. Asks the server about each file or directory once.
-class Revalidator {
- public:
-  void revalidate(const std::string& path);
-
- private:
-  std::set<FileId> done_;
-};
+// At the destination. Asks the server about no file or directory that is `done` already.
+void revalidate(const std::string& path, std::set<FileId>& done);
 
 // Call this before the destination looks at any of these paths.
 void revalidate_paths(const FileList& list);

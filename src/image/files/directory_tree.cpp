@@ -4,9 +4,9 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <climits>
 #include <filesystem>
 
+#include "image/local/status.h"
 #include "image/proc.h"
 
 namespace ferry::image {
@@ -37,42 +37,29 @@ Result<DirectoryEntry> open_entry(const Directory& directory, const std::string&
   return with_status(open_name(directory, name, 0), path);
 }
 
-std::string read_link(const DirectoryEntry& link) {
-  std::string target(PATH_MAX, '\0');
-  const ssize_t size = readlinkat(link.descriptor.get(), "", target.data(), target.size());
-  target.resize(std::max<ssize_t>(size, 0));
-  return target;
-}
-
 std::string parent_of(const std::string& path) {
   const std::size_t slash = path.rfind('/');
   return slash == 0 || slash == path.npos ? "/" : path.substr(0, slash);
 }
 
-std::string base_name(const std::string& path) {
-  return path.substr(path.rfind('/') + 1);
-}
-
 Result<DirectoryPtr> DirectoryTree::open(const std::string& path, int links_followed) {
   if (const auto known = opened_.find(path); known != opened_.end()) return known->second;
-  if (path == "/") return opened_[path] = FERRY_TRY(open_root());
+  if (path == "/") {
+    Fd top = FERRY_TRY(open_file(seen_by(pid_, "/"), O_PATH));
+    auto [root, status] = FERRY_TRY(with_status(std::move(top), "/"));
+    return opened_[path] = std::make_shared<Directory>(Directory{"/", std::move(root), status});
+  }
   DirectoryPtr parent = FERRY_TRY(open(parent_of(path), links_followed));
-  if (base_name(path).empty()) return parent;
+  if (local::last_name_of(path).empty()) return parent;
   DirectoryPtr child = FERRY_TRY(open_child(*parent, path, links_followed));
   return opened_[path] = std::move(child);
-}
-
-Result<DirectoryPtr> DirectoryTree::open_root() const {
-  Fd opened = FERRY_TRY(open_file(seen_by(pid_, "/"), O_PATH));
-  DirectoryEntry root = FERRY_TRY(with_status(std::move(opened), "/"));
-  return std::make_shared<Directory>(Directory{"/", std::move(root.descriptor), root.status});
 }
 
 // Symbolic links are followed here and not by the kernel. The kernel would resolve an absolute link
 // in the host's mounts, and would not show who owns the directories on the way.
 Result<DirectoryPtr> DirectoryTree::open_child(const Directory& parent, const std::string& path,
                                                int links_followed) {
-  const std::string name = base_name(path);
+  const std::string name = local::last_name_of(path);
   Fd found = open_name(parent, name, O_DIRECTORY);  // this also triggers an automounter
   if (!found && errno == ENOTDIR) found = open_name(parent, name, 0);
   DirectoryEntry entry = FERRY_TRY(with_status(std::move(found), path));
@@ -81,7 +68,7 @@ Result<DirectoryPtr> DirectoryTree::open_child(const Directory& parent, const st
     errno = ENOTDIR;
     if (!S_ISLNK(entry.status.st_mode)) return fail_errno("the destination cannot reach {}", path);
     if (links_followed == links_followed_max) return fail("{} has too many links", path);
-    const std::string text = read_link(entry);
+    const std::string text = local::link_target_at(entry.descriptor.get(), "");
     if (text.empty()) return fail_errno("cannot read the link {}", path);
     const std::string target_path = text.starts_with('/') ? text : parent_of(path) + "/" + text;
     const auto target = FERRY_TRY(open(target_path, links_followed + 1));

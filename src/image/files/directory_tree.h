@@ -4,7 +4,6 @@
 
 #include <sys/stat.h>
 
-#include <functional>
 #include <map>
 #include <memory>
 #include <set>
@@ -12,6 +11,7 @@
 
 #include "base/fd.h"
 #include "image/files/file.h"
+#include "image/local/paths.h"
 
 namespace ferry::image {
 
@@ -39,11 +39,7 @@ struct DirectoryEntry {
 // Does not follow a symbolic link. A missing name gives the error number ENOENT.
 Result<DirectoryEntry> open_entry(const Directory& directory, const std::string& name);
 
-// Empty if the entry is not a symbolic link.
-std::string read_link(const DirectoryEntry& link);
-
 std::string parent_of(const std::string& path);
-std::string base_name(const std::string& path);
 
 struct PathOwner {
   std::string path;
@@ -80,7 +76,6 @@ class DirectoryTree {
 
  private:
   Result<DirectoryPtr> open(const std::string& path, int links_followed);
-  Result<DirectoryPtr> open_root() const;
   Result<DirectoryPtr> open_child(const Directory& parent, const std::string& path,
                                   int links_followed);
 

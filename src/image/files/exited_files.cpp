@@ -5,7 +5,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <filesystem>
 
 #include "base/kernel_time.h"
 #include "base/timeouts/image.h"
@@ -29,13 +28,11 @@ std::vector<File> samples_below(const std::string& top, const std::string& notes
   std::vector<File> samples;
   struct stat directory{};
   if (stat(top.c_str(), &directory) != 0) return samples;
-  std::error_code error;
-  std::filesystem::directory_iterator note(notes, error);
-  for (; !error && note != decltype(note)() && samples.size() < files_max; note.increment(error)) {
-    const std::string path =
-        is_network_note(note->path().native()) ? read_link(note->path()).value_or("") : "";
+  for (const auto& note : list_directory(notes).value_or(FilePaths())) {
+    if (samples.size() == files_max) break;
+    const std::string path = is_network_note(note.native()) ? read_link(note).value_or("") : "";
     struct stat status{};
-    if (is_at_or_below(path, top) && lstat(path.c_str(), &status) == 0 &&
+    if (local::is_within(path, top) && lstat(path.c_str(), &status) == 0 &&
         status.st_dev == directory.st_dev)
       samples.push_back(file_from(path, status));
   }

@@ -133,8 +133,7 @@ bool is_networked(const std::string& path) {
 }
 
 bool is_networked(int descriptor) {
-  struct statfs status{};
-  return fstatfs(descriptor, &status) == 0 && !is_local_file_system(status.f_type);
+  return is_networked(path_to(descriptor));
 }
 
 bool is_on_fuse(const std::string& path) {

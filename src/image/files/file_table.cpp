@@ -54,9 +54,8 @@ bool FileTable::look_at(const std::string& path, struct stat& status) {
 
 FileIndex FileTable::add(const std::string& path, FileKind kind, const struct stat& status,
                          std::string source) {
-  const auto known = std::ranges::find_if(files_, [&](const File& file) {
-    return file.stamp.inode == status.st_ino && file.device == status.st_dev;
-  });
+  const auto known =
+      std::ranges::find_if(files_, [&](const File& it) { return is_same_inode(it, status); });
   if (known != files_.end()) return known - files_.begin();
   File& file = files_.emplace_back(file_from(path, status));
   file.kind = kind;
@@ -100,7 +99,7 @@ Result<FileIndex> FileTable::add_open(const Opened& opened) {
   // The destination looks for that name among the local files that have travelled.
   const bool has_other_name = !reachable && status.st_nlink > (is_hidden_by_nfs(path) ? 1 : 0);
   if (has_other_name &&
-      (!is_unlinked(path) || is_networked(source) || is_at_or_below(path, scratch_mount)))
+      (!is_unlinked(path) || is_networked(source) || local::is_within(path, scratch_mount)))
     return with_another_name(path);
   const FileKind kind = reachable || has_other_name   ? kind_at(path)
                         : path.starts_with("/memfd:") ? FileKind::memfd

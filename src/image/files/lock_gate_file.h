@@ -10,7 +10,6 @@
 
 #include <fcntl.h>
 
-#include <array>
 #include <cstdint>
 
 namespace ferry::image {

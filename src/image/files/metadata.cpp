@@ -8,10 +8,8 @@
 #include <algorithm>
 #include <cstring>
 
-#include "base/fd.h"
 #include "base/kernel_time.h"
 #include "base/text.h"
-#include "image/files/file.h"
 #include "image/files/file_flags.h"
 
 namespace ferry::image {
@@ -51,9 +49,10 @@ Result<std::vector<ExtendedAttribute>> read_attributes(const std::string& path) 
 // Gives the group and all others only the rights that both had. With an ACL they get none, because
 // the group bits then do not show the group's rights.
 void narrow_access(Metadata& metadata) {
-  const mode_t common = metadata.has_access_acl() ? 0 : metadata.mode & (metadata.mode >> 3) & 07;
+  const bool had_acl = std::erase_if(metadata.attributes,
+                                     [](const auto& each) { return each.name == access_acl; }) > 0;
+  const mode_t common = had_acl ? 0 : metadata.mode & (metadata.mode >> 3) & 07;
   metadata.mode = (metadata.mode & (S_ISVTX | S_IRWXU)) | common << 3 | common;
-  std::erase_if(metadata.attributes, [](const auto& each) { return each.name == access_acl; });
 }
 
 Result<> apply_ownership(const MetadataTarget& copy, const Metadata& present, Metadata& wanted,
@@ -113,10 +112,6 @@ Result<> apply_label(const MetadataTarget& copy, const std::string& present,
 }
 
 }  // namespace
-
-bool Metadata::has_access_acl() const {
-  return std::ranges::count(attributes, access_acl, &ExtendedAttribute::name) > 0;
-}
 
 Metadata metadata_of(const struct stat& status) {
   return {status.st_mode & ALLPERMS, status.st_uid, status.st_gid};

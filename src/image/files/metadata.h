@@ -33,7 +33,6 @@ struct Metadata {
     return mode == other.mode && owner == other.owner && group == other.group &&
            attributes == other.attributes && restrictions == other.restrictions;
   }
-  bool has_access_acl() const;
 };
 
 // Without the attributes.

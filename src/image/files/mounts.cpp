@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "image/files/notes.h"
+#include "image/local/paths.h"
 #include "image/proc.h"
 
 namespace ferry::image {
@@ -31,17 +32,13 @@ std::string unescape(std::string_view text) {
   return plain;
 }
 
-bool is_within(const std::string& path, const std::string& directory) {
-  return directory == "/" || (path + '/').starts_with(directory + '/');
-}
-
 bool is_network(const Mount& mount) {
   return std::ranges::count(network_types, mount.type) > 0;
 }
 
 bool is_made_by_keeper(const Mount& mount) {
   return mount.point == "/proc" ||
-         is_within(mount.point, std::filesystem::path(scratch_mount).parent_path());
+         local::is_within(mount.point, local::directory_of(scratch_mount));
 }
 
 // The automounter, or a server that exports several file systems, may mount the point at its first
@@ -50,7 +47,7 @@ bool is_made_by_keeper(const Mount& mount) {
 bool is_available(const std::string& point, const Mounts& mounts) {
   const auto provides = [&](const Mount& mount) {
     if (mount.point == point) return true;
-    return mount.point != "/" && is_within(point, mount.point) &&
+    return mount.point != "/" && local::is_within(point, mount.point) &&
            (mount.type == "autofs" || is_network(mount));
   };
   std::error_code missing;
@@ -128,9 +125,8 @@ Result<WritableMounts> writable_mounts() {
   WritableMounts writable;
   const Mounts mounts = FERRY_TRY(read_mounts(getpid()));
   for (const Mount& mount : mounts) {
-    const auto holds_it = [&](const char* top) { return is_within(mount.point, top); };
     if (!mount.is_writable || mount.type == "autofs" ||
-        std::ranges::any_of(std::array{"/proc", "/sys"}, holds_it))
+        local::is_within_any(mount.point, std::array{"/proc", "/sys"}))
       continue;
     auto& others = is_fuse(mount) ? writable.fuse : writable.others;
     (std::ranges::count(local_types, mount.type) > 0 ? writable.local : others).insert(mount.point);

@@ -10,7 +10,9 @@
 #include "image/files/client_cache.h"
 #include "image/files/mounts.h"
 #include "image/files/notes.h"
+#include "image/files/sharers.h"
 #include "image/proc.h"
+#include "image/trace/smaps.h"
 
 namespace ferry::image {
 namespace {
@@ -37,24 +39,20 @@ std::set<dev_t> network_devices(int pid) {
 
 void add_inodes_in_use(int pid, std::set<Inode>& inodes) {
   for (const int number : list_proc(pid, "fd").value_or(std::vector<int>())) {
-    struct statx status{};
-    if (statx(AT_FDCWD, proc_path(pid, fmt::format("fd/{}", number)).c_str(), AT_STATX_DONT_SYNC,
-              STATX_INO, &status) == 0)
-      inodes.emplace(makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino);
+    const std::string link = proc_path(pid, fmt::format("fd/{}", number));
+    if (const auto inode = inode_at(link, AT_STATX_DONT_SYNC)) inodes.insert(*inode);
   }
   const std::string maps = read_proc(pid, "maps").value_or("");
-  for (const std::string_view line : lines_of(maps)) {
-    if (const auto words = words_of(line); words.size() > 5 && words[1].ends_with('s'))
-      inodes.emplace(parse_device(words[3], 16), leading_number(words[4]));
+  for (const SmapsEntry& entry : parse_smaps(maps)) {
+    if (entry.shared()) inodes.emplace(entry.device, entry.inode);
   }
 }
 
 // The kernel tells that only to root.
 std::optional<nlink_t> count_links(int pid, const File& file) {
-  std::error_code error;
-  std::filesystem::directory_iterator link(proc_path(pid, "map_files"), error);
-  for (struct stat status{}; !error && link != decltype(link)(); link.increment(error)) {
-    if (read_link(link->path()) == file.path && stat(link->path().c_str(), &status) == 0 &&
+  struct stat status{};
+  for (const auto& link : list_directory(proc_path(pid, "map_files")).value_or(FilePaths())) {
+    if (read_link(link) == file.path && stat(link.c_str(), &status) == 0 &&
         status.st_ino == file.stamp.inode)
       return status.st_nlink;
   }

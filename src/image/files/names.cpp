@@ -1,8 +1,11 @@
 #include "image/files/names.h"
 
+#include <fcntl.h>
+
 #include <filesystem>
 
 #include "image/files/file.h"
+#include "image/files/sharers.h"
 #include "image/proc.h"
 
 namespace ferry::image {
@@ -23,12 +26,10 @@ bool was_on_file_server(int pid, std::filesystem::path path, dev_t device) {
 
 // sem_open maps a new semaphore under a temporary name, links the real name, and removes the first.
 std::optional<std::string> name_of_semaphore(int pid, dev_t device, ino_t inode) {
-  std::error_code error;
-  std::filesystem::directory_iterator entry(seen_by(pid, "/dev/shm"), error);
-  for (struct stat status{}; !error && entry != decltype(entry)(); entry.increment(error)) {
-    std::string path = "/dev/shm/" + entry->path().filename().native();
-    if (path.starts_with(semaphore_prefix) && lstat(entry->path().c_str(), &status) == 0 &&
-        inode_of(status) == Inode{device, inode})
+  for (const auto& entry : list_directory(seen_by(pid, "/dev/shm")).value_or(FilePaths())) {
+    std::string path = "/dev/shm/" + entry.filename().native();
+    if (path.starts_with(semaphore_prefix) &&
+        inode_at(entry, AT_SYMLINK_NOFOLLOW) == Inode{device, inode})
       return path;
   }
   return std::nullopt;

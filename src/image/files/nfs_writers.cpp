@@ -108,18 +108,10 @@ void take_conflicts(std::map<Inode, NfsWrite>& ours, const std::map<Inode, NfsWr
   }
 }
 
-// Asks no server.
-std::optional<Inode> cached_inode_at(const std::string& link) {
-  struct statx status{};
-  if (statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, STATX_INO, &status) != 0)
-    return std::nullopt;
-  return Inode{makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino};
-}
-
 // By the time of their last use.
 std::multimap<Duration, std::string> read_table(int pid, const NoteTable& table) {
   std::multimap<Duration, std::string> paths;
-  for (const auto& note : list_notes(pid).value_or(std::vector<std::filesystem::path>())) {
+  for (const auto& note : list_notes(pid).value_or(FilePaths())) {
     struct stat status{};
     if (!note.native().ends_with(table.suffix) || lstat(note.c_str(), &status) != 0) continue;
     if (const Result<std::string> path = read_link(note))
@@ -201,7 +193,7 @@ std::vector<SharedWrite> NfsWriters::unlocked_shared_files(int pid, Duration sta
   std::vector<SharedWrite> paths;
   if (ours.files.empty()) return paths;
   for (const auto& [outsider, path, link] : outsider_writes()) {
-    const std::optional<Inode> inode = cached_inode_at(link);
+    const std::optional<Inode> inode = inode_at(link, AT_STATX_DONT_SYNC);
     if (inode && ours.files.contains(*inode))
       paths.push_back({ours.files.extract(*inode).mapped().path, outsider});
   }

@@ -13,17 +13,13 @@ Result<std::vector<std::filesystem::path>> list_notes(int pid) {
       stat(directory.c_str(), &status) == 0 && (status.st_mode & notes_lost_mode) != 0)
     return fail("ferry's notes of what it uses have overflowed ({} notes, or {} MiB of long paths)",
                 note_count_max, note_pages_bytes_max / mebibyte);
-  std::vector<std::filesystem::path> notes;
-  std::error_code error;
-  std::filesystem::directory_iterator note(directory, error);
-  for (; !error && note != decltype(note)(); note.increment(error)) notes.push_back(note->path());
-  if (!error || error == std::errc::no_such_file_or_directory) return notes;
-  return fail("cannot list ferry's notes of it: {}", error.message());
+  const Result<FilePaths> notes = list_directory(directory);
+  return !notes && notes.error().error_number == ENOENT ? FilePaths() : notes;
 }
 
 std::set<std::string> noted_paths(int pid, std::initializer_list<std::string_view> suffixes) {
   std::set<std::string> paths;
-  for (const auto& note : list_notes(pid).value_or(std::vector<std::filesystem::path>())) {
+  for (const auto& note : list_notes(pid).value_or(FilePaths())) {
     if (std::ranges::count(suffixes, note.extension().native()) == 0) continue;
     if (const Result<std::string> path = read_link(note)) paths.insert(*path);
   }

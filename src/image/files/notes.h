@@ -12,6 +12,7 @@
 #include <string_view>
 
 #include "base/bytes.h"
+#include "image/local/paths.h"
 
 namespace ferry::image {
 
@@ -63,11 +64,6 @@ inline bool is_network_note(std::string_view name) {
 // host's own.
 constexpr std::string_view served_note_suffix = ".served";
 
-inline bool is_at_or_below(std::string_view path, std::string_view directory) {
-  return path.starts_with(directory) &&
-         (path.size() == directory.size() || path[directory.size()] == '/');
-}
-
 // Programs recreate cache files, and every node has its own under the same names.
 inline bool is_cache(std::string_view path) {
   return path.find("/__pycache__") != path.npos || path.find("/.cache/") != path.npos;
@@ -75,14 +71,13 @@ inline bool is_cache(std::string_view path) {
 
 // What describes the node, and its installed software, but for the user's own directories there.
 inline bool is_system_path(std::string_view path, bool is_users) {
-  const auto holds_it = [&](std::string_view top) { return is_at_or_below(path, top); };
   constexpr std::array<std::string_view, 7> kernels_and_ours{
       "/proc", "/sys", "/dev", "/run", scratch_mount, notes_directory, "/var/local/ferry-guest"};
   constexpr std::array<std::string_view, 12> installed{
       "/usr",  "/etc",  "/bin",     "/sbin",      "/lib",     "/lib64",
       "/boot", "/snap", "/var/lib", "/var/cache", "/var/log", "/var/spool"};
-  return (std::ranges::any_of(kernels_and_ours, holds_it) && !holds_it("/dev/shm")) ||
-         (!is_users && std::ranges::any_of(installed, holds_it));
+  return (local::is_within_any(path, kernels_and_ours) && !local::is_within(path, "/dev/shm")) ||
+         (!is_users && local::is_within_any(path, installed));
 }
 
 // Has a link for each System V object that the process has looked up. Its target is the letter of

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <filesystem>
 #include <map>
 #include <ranges>
 
@@ -22,20 +21,10 @@ bool is_mount_point(const std::string& path) {
   return parent_of(path) == scratch_mount || path == notes_directory;
 }
 
-// As the process knows them, each directory before what is in it.
-std::vector<std::string> list_paths(int pid, const std::string& directory, std::error_code& error) {
-  std::vector<std::string> paths{directory};
-  const std::string source = seen_by(pid, directory);
-  std::filesystem::recursive_directory_iterator entry(source, error);
-  for (; !error && entry != decltype(entry)(); entry.increment(error))
-    paths.push_back(directory + entry->path().native().substr(source.size()));
-  return paths;
-}
-
 Result<> add_items(int pid, const std::string& directory, std::vector<ScratchItem>& items) {
   std::map<ino_t, std::string> first_names;
   std::error_code error;
-  for (struct stat status{}; const std::string& path : list_paths(pid, directory, error)) {
+  for (struct stat status{}; const std::string& path : list_tree(pid, directory, error)) {
     const std::string source = seen_by(pid, path);
     if (lstat(source.c_str(), &status) != 0) return fail_errno("cannot read {}", path);
     ScratchItem item{file_from(path, status), status.st_mode & S_IFMT};
@@ -63,7 +52,7 @@ Result<> sync_items(const std::vector<ScratchItem>& items, int pid) {
   std::set<std::string> directories;
   for (const ScratchItem& item : items) {
     const std::string& path = item.file.path;
-    if (is_mount_point(path) || !is_at_or_below(path, scratch_mount)) continue;
+    if (is_mount_point(path) || !local::is_within(path, scratch_mount)) continue;
     directories.insert(parent_of(path));
     if (item.has_contents()) files.insert(seen_by(pid, path));
   }
@@ -77,7 +66,7 @@ Usage measure_scratch(int pid, const std::string& scratch_path) {
   Usage usage;
   std::set<ino_t> counted;
   std::error_code ignored;
-  for (struct stat status{}; const std::string& path : list_paths(pid, scratch_path, ignored)) {
+  for (struct stat status{}; const std::string& path : list_tree(pid, scratch_path, ignored)) {
     const std::string source = seen_by(pid, path);
     if (!is_mount_point(path) && lstat(source.c_str(), &status) == 0 &&
         counted.insert(status.st_ino).second)

@@ -1,6 +1,7 @@
 #include "image/files/sharers.h"
 
-#include <unistd.h>
+#include <fcntl.h>
+#include <sys/sysmacros.h>
 
 #include <map>
 
@@ -13,12 +14,6 @@
 
 namespace ferry::image {
 namespace {
-
-std::optional<Inode> inode_at(const std::string& path) {
-  struct stat status{};
-  if (stat(path.c_str(), &status) != 0) return std::nullopt;
-  return Inode{status.st_dev, status.st_ino};
-}
 
 using Files = std::map<Inode, const File*>;
 using FileObstacles = std::map<std::string, Error>;
@@ -91,6 +86,13 @@ void find_mappings(int other, const Files& ours, const AcceptedLosses& accepted,
 }
 
 }  // namespace
+
+std::optional<Inode> inode_at(const std::string& path, int statx_flags) {
+  struct statx status{};
+  if (statx(AT_FDCWD, path.c_str(), statx_flags | AT_NO_AUTOMOUNT, STATX_INO, &status) != 0)
+    return std::nullopt;
+  return Inode{makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino};
+}
 
 HostPaths open_for_writing(int pid) {
   HostPaths ways;

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <map>
-#include <set>
 #include <vector>
 
 #include "base/loss.h"
@@ -16,6 +15,7 @@ namespace ferry::image {
 using HostPaths = std::multimap<std::string, std::string>;
 
 HostPaths open_for_writing(int pid);
+std::optional<Inode> inode_at(const std::string& path, int statx_flags = 0);
 
 // An error if a process outside the tree of `pid` has one open for writing, or shares its pages
 // while either may write. For files `in_copy` of the local files, ranks that get the same copy do

@@ -1,7 +1,5 @@
 #include "image/files/written_file_systems.h"
 
-#include <filesystem>
-
 #include "base/log.h"
 #include "base/refusal.h"
 #include "image/files/mounts.h"
@@ -45,13 +43,9 @@ Result<std::set<std::string>> written_file_systems(int pid, const FileList& list
 
 Result<std::set<std::string>> noted_file_systems(const std::string& notes) {
   std::set<std::string> paths;
-  std::error_code error;
-  std::filesystem::directory_iterator note(notes, error);
-  for (; !error && note != decltype(note)(); note.increment(error)) {
-    if (note->path().native().ends_with(file_system_note_suffix))
-      paths.insert(FERRY_TRY(read_link(note->path())));
+  for (const auto& note : FERRY_TRY(list_directory(notes))) {
+    if (note.extension() == file_system_note_suffix) paths.insert(FERRY_TRY(read_link(note)));
   }
-  if (error) return fail("cannot list the file systems that it has written: {}", error.message());
   return paths;
 }
 

@@ -17,7 +17,6 @@
 #include "image/guest/next.h"
 #include "image/guest/peak_note.h"
 #include "image/guest/search_path.h"
-#include "image/guest/state.h"
 
 namespace {
 

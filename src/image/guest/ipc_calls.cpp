@@ -7,7 +7,6 @@
 #include <sys/shm.h>
 
 #include <cstdarg>
-#include <cstring>
 
 #include "image/guest/kept_errno.h"
 #include "image/guest/next.h"

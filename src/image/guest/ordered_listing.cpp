@@ -4,7 +4,6 @@
 #include <unistd.h>
 
 #include <atomic>
-#include <cstring>
 #include <ranges>
 
 #include "image/files/listing_order.h"

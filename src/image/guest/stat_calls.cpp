@@ -1,7 +1,6 @@
 // Preloaded into the program: the C library's stat functions, with virtual device and inode
 // numbers.
 #include <sys/stat.h>
-#include <unistd.h>
 
 #include "base/hidden_rdma_devices.h"
 #include "image/guest/next.h"

@@ -74,8 +74,8 @@ Result<> guard_against_old_cache(const Process::State& rank, const TreeImage& im
     return checked;
   }
   const int pid = rank.kept->pid();
-  Revalidator revalidator;
-  for (const std::string& path : noted_network_paths(pid)) revalidator.revalidate(path);
+  std::set<FileId> done;
+  for (const std::string& path : noted_network_paths(pid)) revalidate(path, done);
   FERRY_TRY(open_file(seen_by(pid, old_cache_path), O_WRONLY | O_CREAT, 0644));
   return {};
 }
