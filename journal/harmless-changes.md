@@ -1,4 +1,4 @@
-# Four changes that a move makes, and that are limits
+# Five changes that a move makes, and that are limits
 
 These were listed among the wrong results. None loses data, or changes the result of a program that gives the same result in any two runs and does not rely on
 a call's failure. To refuse the moves that they can affect would bar nearly all moves. So the manual lists them under "What a move does not keep".
@@ -26,6 +26,11 @@ recall of a write lease. The holder of a lease must already cope with that at an
 `--method pre-copy` starts no twin.
 
 `test_a_twins_read_shows_as_any_readers_would_and_changes_nothing` checks that the read shows, that the file is unchanged, and that the job's result is right.
+
+## `mremap` succeeds over mappings that were apart
+
+The destination [may join neighbours](bugs/mremap-over-strangers.md) that the source's kernel had kept apart. An `mremap` over both then does what the program asked for, and moves the right bytes.
+An undisturbed run can show that too. Three adjacent mappings grew as one if the outer two were first touched after the middle one was made, and failed if before, so two threads' timing decides.
 
 ## Guard pages from a raw system call, on Linux 6.13 to 6.18
 

@@ -1,6 +1,6 @@
 # Nine wrong results of rare programs
 
-[The 32 wrong results](wrong-results.md) left nine remainders, none with a test. Four have ended, three have ended in part, and two are open.
+[The 32 wrong results](wrong-results.md) left nine remainders, none with a test. Five have ended, three have ended in part, and one is open.
 The cases are those of `tests/reproducers/run @rare-programs`. Times are from Linux 7.3 on a busy machine, one run each.
 
 ## What a job of root's changes outside its roots
@@ -13,7 +13,9 @@ The job wrote in `/opt`, the drain exited 0, and the file stayed behind. The dif
 | Take the changed directories along | One `mkdir` in `/var/lib` or `/etc` would carry the node's databases and keys |
 | Mount them read-only | Breaks jobs that never move |
 | One fanotify group for each agent | An event names a pid, and a `mkdir` has ended before anyone can ask whose it was |
-| **One fanotify group for each keeper** | The keeper reads pids in its own namespace, so every outsider is 0 |
+| One fanotify group for each keeper | The keeper reads pids in its own namespace, so every outsider is 0. Built first, and replaced for the cost below. A user has only 128 groups |
+| One group for each agent, where an ended process counts as the job's | Safe, but each `logrotate` or package upgrade would refuse the drain |
+| **One group, read by the init of a pid namespace around all of a job's keepers on a host** | An event holds the kernel's `struct pid`, which keeps its number in each namespace after the process has ended. So outsiders are still 0 |
 
 Only a mark on a whole file system reports names, so each rank's group hears of everybody's. On a tmpfs, with nobody reading the events:
 
@@ -25,10 +27,26 @@ Only a mark on a whole file system reports names, so each rank's group hears of 
 | 120 | 301 µs | 0.55 µs |
 | 32, with `FAN_MODIFY` | 88 µs | 20 µs |
 
-So contents are watched by `FAN_CLOSE_WRITE` on the rank's own mount, and not by `FAN_MODIFY`. Only jobs of root's with several hosts pay, and only on the file systems that hold the system's directories.
-In the freeze the agent asks each keeper once. Where it must walk, it does so before the freeze and leaves an inotify watch on each directory. The freeze looks only at those with events.
+A group for each keeper could not afford `FAN_MODIFY`, and so missed `truncate` and a new time of modification. The one group has it. Only jobs of root's with several hosts pay, and only on the file systems that hold the system's directories.
+In the freeze the agent asks the watch once. Where it must walk, it does so before the freeze and leaves an inotify watch on each directory. The freeze looks only at those with events.
 
 `__pycache__` and `/var/cache` are exempt, or root's Python would not drain without an option. At first a restore target got no watch, so nothing was seen after a first move. The case for FUSE showed that.
+
+The end of an init kills its namespace, so each keeper holds a pipe to the watch until it has cleaned up. A keeper's pids are no longer its host's, so it reads its init's from a pidfd.
+
+A mount that the watch has not marked is walked, as is one that has replaced a marked one. Only `/run/user/*` is exempt, or the login that orders a drain would refuse it.
+
+## A file server's outdated cache
+
+The library revalidates each path before its use, but static programs, raw calls and the loader go past it. Three measures close most of that.
+
+| Measure | Case | Price |
+|---|---|---|
+| The destination revalidates the files in the rank's notes of what it has written | `process/old-cache-of-loader` | Requests in the freeze for up to 128 new and 4,096 updated files. Not measured on NFS |
+| A process without the library refuses the move, with `old-pages` | `process/old-cache-of-running-static-program` | A static wrapper needs the option on NFS |
+| The `exec` of a static program waits until the cache has expired | The same | Up to 61 s, once after a move. A child of `vfork` holds up the next move meanwhile |
+
+Stand-in nodes that share a mount pay nothing. The cases use FUSE. None ran on NFS.
 
 ## FUSE
 
@@ -46,8 +64,12 @@ To abort for any lost name would have barred drains beside a busy `/tmp`.
 ## mremap
 
 The rule that kept parts need one ancestry now holds for all parts that may join. The guess was that this would do, but the case still failed: a new part got its advice as it was mapped, and so the next one could not join it.
-Now all are mapped first. A kept part that has advice can pass on no ancestry, so it is sent again if new parts adjoin no other.
-With `MADV_HUGEPAGE` that cost a NumPy program 40% of what its twin had predicted (15 MB were left of 25), so that advice is exempt.
+Now all are mapped first. A kept part that has advice can pass on no ancestry, so at first it was sent again if new parts adjoined no other.
+With `MADV_HUGEPAGE` that cost a NumPy program 40% of what its twin had predicted (15 MB were left of 25). To exempt that advice left `mremap` failing (`limits/mremap-beside-huge-pages`).
+
+`smaps` showed that program's heap as a plain part, the arrays with huge pages, and a plain top. So the plain part has the ancestry, and the arrays are only in the way.
+Now the destination moves advised parts aside, maps plain memory in their place and for the new parts, and moves them back (`limits/mremap-across-huge-pages`). A moved mapping keeps its ancestry and its offset.
+They are sent again only if the chain has new parts and no plain one is kept. For that moment they count twice against `ulimit -v`.
 
 An array that fills the gap between two others during the pre-copy can therefore cost their pre-copy, as it already did for arrays without advice. That cost was not measured.
 
@@ -72,10 +94,7 @@ excuse nothing any more. The job stops with 125, which is no fix.
 
 | Remainder | Why it is open |
 |---|---|
-| A static program, a raw call or the loader sees a server's outdated cache | We found no call by which an ordinary user drops a mount's cached names. Revalidating whole directories has no bound, since the next path is unknown. Waiting takes 60 s in the freeze. To refuse would bar every move on NFS, since any program may make a raw call later. Only stopping each call by ptrace or seccomp for that minute would be exact. That was not built |
-| `getdents` lists in another order on ext4 | The order follows a seed of the whole disk. The two orders can be compared, but they always differ, and whether a rank will list again is the future. So that refusal would bar every move between ext4 disks. A program that lists once gets what `mpirun` could give it on that node. One that compares two listings does not |
-| A static program sees other groups as 65534 | Without privilege a user namespace maps one group. To stop at each `exec` of a static program would end the jobs of nearly all users who have one, although few such programs ask about groups |
-| Root's `truncate` on a path, or a new time of modification alone | Only `FAN_MODIFY` on the whole file system reports them, which made every write on that disk 30 times slower with 32 ranks |
-| Root's change on a newer mount; a removal beside Python's new cache on an overlay | To walk every newer mount would refuse for the `/run/user` of the login that orders the drain. A directory has one time of change for both causes |
-| `mremap` fails after a new part has joined one with `MADV_HUGEPAGE` | See [above](#mremap). The destination could move the kept part aside while it maps the new one. That was not built |
-| `mremap` succeeds where it would have failed | An undisturbed run can show that too. Three adjacent mappings grew as one if the outer two were first touched after the middle one was made, and failed if before, so two threads' timing decides. It loses no data |
+| A dynamic program's raw call or its loader sees a server's outdated cache, for a name that is not in the rank's notes | We found no call by which an ordinary user drops a mount's cached names. Revalidating whole directories has no bound, since the next path is unknown. Waiting takes 60 s in the freeze. To refuse would bar every move on NFS, since any program may make a raw call later. Only stopping each call by ptrace or seccomp for that minute would be exact. That was not built |
+| `getdents` lists in another order on ext4 | The order follows a seed of the whole disk. The two orders can be compared, but they always differ, and whether a rank will list again is the future. So that refusal would bar every move between ext4 disks. A program that lists once gets what `mpirun` could give it on that node. One that compares two listings does not. Unlike the cache, the difference never expires, so no wait helps. To answer `getdents` from outside needs a filter, as in the next row |
+| A static program sees other groups as 65534 | Without privilege a user namespace maps one group. To stop at each `exec` of a static program would end the jobs of nearly all users who have one, although few such programs ask about groups. A seccomp filter from that `exec` on could pass `chown` and `getgroups` to the owner service. It was not built: no filter can be taken off, and one bars each later move of the program and its children, which is the whole rank behind a static wrapper. It would also have to stop every `stat` |
+| Root's change in a newer `/run/user/*`; a removal beside Python's new cache where ferry walks | To walk the first would refuse for the login that orders the drain. A directory has one time of change for both causes |

@@ -93,7 +93,7 @@ Result<> check_no_own_mounts(int pid, const Mounts& first_mounts, const Accepted
 const Mount* mount_at(const std::string& path, const Mounts& mounts) {
   const Mount* nearest = nullptr;
   for (const Mount& mount : mounts) {
-    if (is_within(path, mount.point) &&
+    if (local::is_within(path, mount.point) &&
         (nearest == nullptr || mount.point.size() >= nearest->point.size()))
       nearest = &mount;
   }

@@ -3,11 +3,10 @@
 #include <sys/stat.h>
 
 #include "image/files/notes.h"
-#include "image/proc.h"
 
 namespace ferry::image {
 
-Result<std::vector<std::filesystem::path>> list_notes(int pid) {
+Result<FilePaths> list_notes(int pid) {
   const std::string directory = seen_by(pid, notes_directory);
   if (struct stat status{};
       stat(directory.c_str(), &status) == 0 && (status.st_mode & notes_lost_mode) != 0)

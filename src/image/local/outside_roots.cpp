@@ -41,7 +41,8 @@ Result<> OutsideRoots::check() {
   FERRY_TRY(scan_again());
   for (const std::string& point : system_mount_points(mounts_)) {
     // Each login mounts a directory there, even that which orders the drain. Its logout removes it.
-    if (report.watched.contains(point) || directory_of(point) == "/run/user") continue;
+    const bool is_a_logins = !report.watched.empty() && directory_of(point) == "/run/user";
+    if (report.watched.contains(point) || is_a_logins) continue;
     if (is_left_behind(point) && scanned_.insert(point).second) FERRY_TRY(scan(point));
   }
   return {};
