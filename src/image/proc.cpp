@@ -30,6 +30,12 @@ std::string seen_by(int pid, std::string_view path) {
   return fmt::format("/proc/{}/root{}", pid, path);
 }
 
+std::string link_target_at(int directory, const std::string& path) {
+  std::array<char, PATH_MAX> target{};
+  const ssize_t size = readlinkat(directory, path.c_str(), target.data(), target.size());
+  return {target.data(), static_cast<std::size_t>(std::max<ssize_t>(size, 0))};
+}
+
 Result<FilePaths> list_directory(const std::string& path) {
   FilePaths paths;
   std::error_code error;

@@ -13,6 +13,7 @@ namespace ferry::image {
 std::string proc_path(int pid, std::string_view name);
 Result<std::string> read_proc(int pid, std::string_view name);
 Result<std::string> read_link(const std::string& path);
+std::string link_target_at(int directory, const std::string& path);  // empty after a failure
 
 // A path as the process sees it, made usable by the host.
 std::string seen_by(int pid, std::string_view path);

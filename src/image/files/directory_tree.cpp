@@ -6,7 +6,6 @@
 #include <algorithm>
 #include <filesystem>
 
-#include "image/local/status.h"
 #include "image/proc.h"
 
 namespace ferry::image {
@@ -50,7 +49,7 @@ Result<DirectoryPtr> DirectoryTree::open(const std::string& path, int links_foll
     return opened_[path] = std::make_shared<Directory>(Directory{"/", std::move(root), status});
   }
   DirectoryPtr parent = FERRY_TRY(open(parent_of(path), links_followed));
-  if (local::last_name_of(path).empty()) return parent;
+  if (last_name_of(path).empty()) return parent;
   DirectoryPtr child = FERRY_TRY(open_child(*parent, path, links_followed));
   return opened_[path] = std::move(child);
 }
@@ -59,7 +58,7 @@ Result<DirectoryPtr> DirectoryTree::open(const std::string& path, int links_foll
 // in the host's mounts, and would not show who owns the directories on the way.
 Result<DirectoryPtr> DirectoryTree::open_child(const Directory& parent, const std::string& path,
                                                int links_followed) {
-  const std::string name = local::last_name_of(path);
+  const std::string name = last_name_of(path);
   Fd found = open_name(parent, name, O_DIRECTORY);  // this also triggers an automounter
   if (!found && errno == ENOTDIR) found = open_name(parent, name, 0);
   DirectoryEntry entry = FERRY_TRY(with_status(std::move(found), path));
@@ -68,7 +67,7 @@ Result<DirectoryPtr> DirectoryTree::open_child(const Directory& parent, const st
     errno = ENOTDIR;
     if (!S_ISLNK(entry.status.st_mode)) return fail_errno("the destination cannot reach {}", path);
     if (links_followed == links_followed_max) return fail("{} has too many links", path);
-    const std::string text = local::link_target_at(entry.descriptor.get(), "");
+    const std::string text = link_target_at(entry.descriptor.get(), "");
     if (text.empty()) return fail_errno("cannot read the link {}", path);
     const std::string target_path = text.starts_with('/') ? text : parent_of(path) + "/" + text;
     const auto target = FERRY_TRY(open(target_path, links_followed + 1));

@@ -11,7 +11,7 @@
 
 #include "base/fd.h"
 #include "image/files/file.h"
-#include "image/local/paths.h"
+#include "image/path_text.h"
 
 namespace ferry::image {
 

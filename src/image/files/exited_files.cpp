@@ -32,7 +32,7 @@ std::vector<File> samples_below(const std::string& top, const std::string& notes
     if (samples.size() == files_max) break;
     const std::string path = is_network_note(note.native()) ? read_link(note).value_or("") : "";
     struct stat status{};
-    if (local::is_within(path, top) && lstat(path.c_str(), &status) == 0 &&
+    if (is_within(path, top) && lstat(path.c_str(), &status) == 0 &&
         status.st_dev == directory.st_dev)
       samples.push_back(file_from(path, status));
   }

@@ -118,7 +118,7 @@ Result<DirectoryPtr> open_held_directory(const HeldDirectory& held, const FileLi
 
 Result<Finding> decide(const File& file, const FileList& list, DirectoryTree& tree) {
   if (is_unlinked(file.path)) return with_another_name(file.path);
-  const std::string name = local::last_name_of(file.path);
+  const std::string name = last_name_of(file.path);
   const Result<DirectoryPtr> directory = tree.open(parent_of(file.path));
   Result<DirectoryEntry> found =
       directory.and_then([&](auto& parent) { return open_entry(*parent, name); });

@@ -121,7 +121,7 @@ Result<FileRestorer::Place> FileRestorer::place(const File& file) {
   }
   const DirectoryPtr directory = FERRY_TRY(tree_->open(parent_of(file.path)));
   return Place{file, is_named ? FileDecision::equal_copy : FileDecision::same_file,
-               FERRY_TRY(open_entry(*directory, local::last_name_of(file.path)))};
+               FERRY_TRY(open_entry(*directory, last_name_of(file.path)))};
 }
 
 // Creates the file through the process's own mounts, because linkat() works only within one mount.
@@ -152,7 +152,7 @@ Result<Fd> FileRestorer::open(FileIndex index, int flags) const {
 // O_NOFOLLOW bars the way through /proc.
 Result<Fd> FileRestorer::open_by_name(const Place& place, int flags) const {
   const auto held = FERRY_TRY(place.held.get());
-  const std::string name = local::last_name_of(FERRY_TRY(read_link(path_to(held->get()))));
+  const std::string name = last_name_of(FERRY_TRY(read_link(path_to(held->get()))));
   const std::string path = seen_by(restore_target_.pid(), parent_of(place.file.path) + "/" + name);
   Fd file = open_whatever_its_mode(path, flags, place.file, held->get());
   if (!file && errno != ENOENT)

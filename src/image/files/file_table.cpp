@@ -99,7 +99,7 @@ Result<FileIndex> FileTable::add_open(const Opened& opened) {
   // The destination looks for that name among the local files that have travelled.
   const bool has_other_name = !reachable && status.st_nlink > (is_hidden_by_nfs(path) ? 1 : 0);
   if (has_other_name &&
-      (!is_unlinked(path) || is_networked(source) || local::is_within(path, scratch_mount)))
+      (!is_unlinked(path) || is_networked(source) || is_within(path, scratch_mount)))
     return with_another_name(path);
   const FileKind kind = reachable || has_other_name   ? kind_at(path)
                         : path.starts_with("/memfd:") ? FileKind::memfd

@@ -36,7 +36,7 @@ void visit_present_uses(int pid, const auto& add) {
 // In a container, lxcfs serves some of the kernel's own files.
 bool is_writable_fuse(const Mount& mount) {
   return is_fuse(mount) && mount.is_writable &&
-         !local::is_within_any(mount.point, std::array{"/proc", "/sys"});
+         !is_within_any(mount.point, std::array{"/proc", "/sys"});
 }
 
 std::vector<FuseUse> list_fuse_uses(int pid, const std::optional<MountPoints>& unused) {

@@ -29,7 +29,7 @@ Result<std::optional<DirectoryEntry>> adopt_hidden_file(const File& file, Direct
     return std::nullopt;
   const Result<DirectoryPtr> directory = tree.open(parent_of(file.path));
   if (!directory || !is_networked((*directory)->get())) return std::nullopt;
-  const Result<DirectoryEntry> hidden = open_entry(**directory, local::last_name_of(file.path));
+  const Result<DirectoryEntry> hidden = open_entry(**directory, last_name_of(file.path));
   if (!hidden || hidden->status.st_ino != file.stamp.inode) return std::nullopt;
   Result<DirectoryEntry> own = hide_again(**directory, *hidden);
   if (own) return std::move(*own);

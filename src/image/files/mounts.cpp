@@ -6,7 +6,7 @@
 #include <filesystem>
 
 #include "image/files/notes.h"
-#include "image/local/paths.h"
+#include "image/path_text.h"
 #include "image/proc.h"
 
 namespace ferry::image {
@@ -38,7 +38,7 @@ bool is_network(const Mount& mount) {
 
 bool is_made_by_keeper(const Mount& mount) {
   return mount.point == "/proc" ||
-         local::is_within(mount.point, local::directory_of(scratch_mount));
+         is_within(mount.point, std::filesystem::path(scratch_mount).parent_path().native());
 }
 
 // The automounter, or a server that exports several file systems, may mount the point at its first
@@ -47,7 +47,7 @@ bool is_made_by_keeper(const Mount& mount) {
 bool is_available(const std::string& point, const Mounts& mounts) {
   const auto provides = [&](const Mount& mount) {
     if (mount.point == point) return true;
-    return mount.point != "/" && local::is_within(point, mount.point) &&
+    return mount.point != "/" && is_within(point, mount.point) &&
            (mount.type == "autofs" || is_network(mount));
   };
   std::error_code missing;
@@ -93,7 +93,7 @@ Result<> check_no_own_mounts(int pid, const Mounts& first_mounts, const Accepted
 const Mount* mount_at(const std::string& path, const Mounts& mounts) {
   const Mount* nearest = nullptr;
   for (const Mount& mount : mounts) {
-    if (local::is_within(path, mount.point) &&
+    if (is_within(path, mount.point) &&
         (nearest == nullptr || mount.point.size() >= nearest->point.size()))
       nearest = &mount;
   }
@@ -126,7 +126,7 @@ Result<WritableMounts> writable_mounts() {
   const Mounts mounts = FERRY_TRY(read_mounts(getpid()));
   for (const Mount& mount : mounts) {
     if (!mount.is_writable || mount.type == "autofs" ||
-        local::is_within_any(mount.point, std::array{"/proc", "/sys"}))
+        is_within_any(mount.point, std::array{"/proc", "/sys"}))
       continue;
     auto& others = is_fuse(mount) ? writable.fuse : writable.others;
     (std::ranges::count(local_types, mount.type) > 0 ? writable.local : others).insert(mount.point);

@@ -12,7 +12,7 @@
 #include <string_view>
 
 #include "base/bytes.h"
-#include "image/local/paths.h"
+#include "image/path_text.h"
 
 namespace ferry::image {
 
@@ -76,8 +76,8 @@ inline bool is_system_path(std::string_view path, bool is_users) {
   constexpr std::array<std::string_view, 12> installed{
       "/usr",  "/etc",  "/bin",     "/sbin",      "/lib",     "/lib64",
       "/boot", "/snap", "/var/lib", "/var/cache", "/var/log", "/var/spool"};
-  return (local::is_within_any(path, kernels_and_ours) && !local::is_within(path, "/dev/shm")) ||
-         (!is_users && local::is_within_any(path, installed));
+  return (is_within_any(path, kernels_and_ours) && !is_within(path, "/dev/shm")) ||
+         (!is_users && is_within_any(path, installed));
 }
 
 // Has a link for each System V object that the process has looked up. Its target is the letter of

@@ -52,7 +52,7 @@ Result<> sync_items(const std::vector<ScratchItem>& items, int pid) {
   std::set<std::string> directories;
   for (const ScratchItem& item : items) {
     const std::string& path = item.file.path;
-    if (is_mount_point(path) || !local::is_within(path, scratch_mount)) continue;
+    if (is_mount_point(path) || !is_within(path, scratch_mount)) continue;
     directories.insert(parent_of(path));
     if (item.has_contents()) files.insert(seen_by(pid, path));
   }

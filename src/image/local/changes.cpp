@@ -8,6 +8,7 @@
 #include "image/local/readable_copy.h"
 #include "image/local/store.h"
 #include "image/local/tree_sender.h"
+#include "image/proc.h"
 #include "image/wire.h"
 
 namespace ferry::image::local {

@@ -67,12 +67,6 @@ std::optional<std::vector<Name>> list_names(int directory,
   return names;
 }
 
-std::string link_target_at(int directory, const std::string& path) {
-  std::array<char, PATH_MAX> target{};
-  const ssize_t size = readlinkat(directory, path.c_str(), target.data(), target.size());
-  return {target.data(), static_cast<std::size_t>(std::max<ssize_t>(size, 0))};
-}
-
 Result<Metadata> metadata_at(int descriptor) {
   struct stat status{};
   if (fstat(descriptor, &status) != 0) return fail_errno("cannot read a file's mode");

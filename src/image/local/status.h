@@ -47,8 +47,6 @@ struct Name {
 std::optional<std::vector<Name>> list_names(int directory,
                                             const std::function<bool(std::size_t)>& has_room = {});
 
-std::string link_target_at(int directory, const std::string& path);  // empty after a failure
-
 // Of a descriptor of any kind, O_PATH included.
 Result<Metadata> metadata_at(int descriptor);
 

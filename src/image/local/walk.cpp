@@ -6,6 +6,7 @@
 #include "base/hang_watch.h"
 #include "image/local/parallel.h"
 #include "image/local/paths.h"
+#include "image/proc.h"
 
 namespace ferry::image::local {
 namespace {

@@ -79,7 +79,7 @@ Result<SpaceNeeds> check_files(const FileNeeds& wanted, const Process::State& ta
   }
   for (const HeldDirectory& held : list.held_directories) {
     const File& directory = held.file;
-    if (local::is_within(directory.path, scratch_mount)) {
+    if (is_within(directory.path, scratch_mount)) {
       FERRY_TRY(check_not_listing(held));
     } else if (!(gets_copy && directory.carried)) {
       FERRY_TRY(open_held_directory(held, list, tree));

@@ -34,7 +34,7 @@ std::vector<File> mapped_data_files(const Layout& layout, const FileList& list) 
 }
 
 bool is_ferrys_own(const File& file) {
-  return file.kind == FileKind::scratch && !local::is_within(file.path, scratch_mount);
+  return file.kind == FileKind::scratch && !is_within(file.path, scratch_mount);
 }
 
 class LocksSource : public SourcePart {

@@ -11,9 +11,9 @@
 #include "image/arriving_rank.h"
 #include "image/leaving_rank.h"
 #include "image/loader_hook/hook.h"
-#include "image/local/paths.h"
 #include "image/parts/file_forecast.h"
 #include "image/parts/list.h"
+#include "image/path_text.h"
 #include "image/proc.h"
 #include "image/software/c_library.h"
 
@@ -327,7 +327,7 @@ class SoftwareDestination : public DestinationPart {
     std::set<std::string>& warnings = rank().process->warnings;
     rank().lacks_software = true;
     warnings.erase(describe_differences());
-    differing_names_.insert(local::last_name_of(file.path));
+    differing_names_.insert(last_name_of(file.path));
     warnings.insert(describe_differences());
   }
 

@@ -13,7 +13,7 @@
 #include "image/file_ids/guest_memory.h"
 #include "image/files/directory_tree.h"
 #include "image/loader_hook/hook.h"
-#include "image/local/paths.h"
+#include "image/path_text.h"
 #include "image/proc.h"
 
 namespace ferry::image {
@@ -55,8 +55,7 @@ Result<> write_member(const SoftwareCopy& member, const std::string& path) {
 }
 
 Result<> mark_as_replaced(const std::string& directory, const std::string& path) {
-  const std::string mark =
-      fmt::format("{}/{}{}", directory, local::last_name_of(path), origin_suffix);
+  const std::string mark = fmt::format("{}/{}{}", directory, last_name_of(path), origin_suffix);
   if (symlink(parent_of(path).c_str(), mark.c_str()) == 0) return {};
   return fail_errno("cannot store {}", path);
 }
@@ -103,12 +102,12 @@ Result<Address> find_hook(const RemoteMemory& memory) {
 
 // Before version 2.34 these names are links, and /proc shows their targets, such as libc-2.28.so.
 bool is_c_library(const std::string& path) {
-  const std::string name = local::last_name_of(path);
+  const std::string name = last_name_of(path);
   return name == "libc.so.6" || name.starts_with("libc-2.");
 }
 
 bool is_dynamic_loader(const std::string& path) {
-  const std::string name = local::last_name_of(path);
+  const std::string name = last_name_of(path);
   return name == "ld-linux-x86-64.so.2" || name.starts_with("ld-2.");
 }
 
@@ -130,8 +129,7 @@ Result<> install_c_library(int pid, const SoftwareFile& libc, const CarriedSoftw
     const std::string& path = member.path;
     only_here.erase(path);
     if (is_installed_for(pid, member)) continue;
-    FERRY_TRY(
-        write_member(*carried.copies.at(member), directory + "/" + local::last_name_of(path)));
+    FERRY_TRY(write_member(*carried.copies.at(member), directory + "/" + last_name_of(path)));
     FERRY_TRY(mark_as_replaced(directory, path));
   }
   for (const std::string& path : only_here) FERRY_TRY(mark_as_replaced(directory, path));
