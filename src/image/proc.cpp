@@ -1,8 +1,11 @@
 #include "image/proc.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <climits>
 #include <filesystem>
 #include <set>
 
