@@ -46,7 +46,7 @@ The library revalidates each path before its use, but static programs, raw calls
 | A process without the library refuses the move, with `old-pages` | `process/old-cache-of-running-static-program` | A static wrapper needs the option on NFS |
 | The `exec` of a static program waits until the cache has expired | The same | Up to 61 s, once after a move. A child of `vfork` holds up the next move meanwhile |
 
-Stand-in nodes that share a mount pay nothing. The cases use FUSE. None ran on NFS.
+Stand-in nodes that share a mount pay nothing. The cases use FUSE. No static program was tried on NFS.
 
 ## FUSE
 

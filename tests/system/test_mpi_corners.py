@@ -61,6 +61,7 @@ libc.syscall(execve, path, (ctypes.c_char_p * 2)(path), ctypes.c_void_p.in_dll(l
 
 @pytest.mark.parametrize("command, words", [
     ([program("defects/spawn")], "MPI_Comm_spawn"),
+    (["/usr/bin/python3", "-c", "import ctypes; ctypes.CDLL(None).shmem_init()"], "OpenSHMEM"),
     ([program("strangers/on_debians_mpich")], "was built for ch4:ucx"),
     ([program("strangers/on_lonely_mpi")], "a job of its own"),
     ([program("strangers/on_static_mpi")], "linked in statically"),
@@ -122,7 +123,7 @@ def test_the_library_shows_only_c_functions_and_needs_only_the_c_library():
         dlopen ferry_ask_loader __gmon_start__
         pclose wait waitid waitpid
         getgroups __getgroups_chk isatty pthread_create
-        madvise
+        madvise inotify_add_watch shmem_init shmem_init_thread start_pes
         __readlink_chk __readlinkat_chk statfs statfs64 statvfs statvfs64 lutimes
         listxattr llistxattr removexattr lremovexattr fchown futimesat lchmod
         semop semtimedop semctl msgsnd msgrcv shmat mq_open __mq_open_2

@@ -1,0 +1,160 @@
+#include "scheduler/needed_nodes.h"
+
+#include <sys/utsname.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <set>
+
+#include "base/log.h"
+#include "base/text.h"
+#include "image/proc.h"
+#include "scheduler/slurm/commands.h"
+#include "scheduler/variables.h"
+
+namespace ferry::scheduler {
+namespace {
+
+bool is_on(std::string_view value) {
+  return value.empty() || value == "set" || value == "yes";
+}
+
+std::vector<std::string_view> directives_of(std::string_view script) {
+  std::vector<std::string_view> directives;
+  for (const std::string_view line : split(script, "\n")) {
+    const std::vector<std::string_view> words = split(line, " \t\r");
+    if (!words.empty() && !words[0].starts_with('#')) break;  // sbatch stops at the first command
+    if (!line.starts_with("#SBATCH")) continue;
+    const auto comment = std::ranges::find_if(words.begin() + 1, words.end(),
+                                              [](auto word) { return word.starts_with('#'); });
+    directives.insert(directives.end(), words.begin() + 1, comment);
+  }
+  return directives;
+}
+
+// Every allocation has one, even without a batch script.
+struct BatchHost {
+  std::string name;
+  bool runs_script = false;
+  bool manages_steps = false;  // and no other node takes that over if it is lost
+};
+
+Result<BatchHost> find_batch_host() {
+  const std::string job = FERRY_TRY(ask(
+      slurm::command({"scontrol", "show", "job", slurm::job_argument(variable("SLURM_JOB_ID"))})));
+  const auto names = slurm::values_in(job, "BatchHost");
+  const auto flags = slurm::values_in(job, "BatchFlag");
+  if (names.empty() || flags.empty()) return fail("Slurm names no batch host");
+  return BatchHost{std::string(names.front()), flags.front() != "0", slurm::has_step_manager(job)};
+}
+
+// The nearest salloc among this process's ancestors.
+std::optional<int> find_salloc() {
+  for (int pid = getppid(); pid > 0;) {
+    if (image::read_proc(pid, "comm") == "salloc\n") return pid;
+    const std::string status = image::read_proc(pid, "status").value_or("");
+    pid = static_cast<int>(image::leading_number(image::value_after(status, "PPid:")));
+  }
+  return std::nullopt;
+}
+
+// This process may have got the variable only after the allocation was made.
+bool salloc_has_no_kill(int pid) {
+  std::string line = image::read_proc(pid, "cmdline").value_or("");
+  std::ranges::replace(line, '\0', ' ');
+  const std::string environment = image::read_proc(pid, "environ").value_or("");
+  const auto sets_it = [](std::string_view entry) {
+    constexpr std::string_view name = "SALLOC_NO_KILL=";
+    return entry.starts_with(name) && is_on(entry.substr(name.size()));
+  };
+  return std::ranges::any_of(split(environment, {"\0", 1}), sets_it) && !may_turn_off_no_kill(line);
+}
+
+// The command line takes precedence over the environment, and that over the script. So neither
+// counts unless the command line is known, from salloc itself or from Slurm's accounting.
+bool finds_no_kill(bool is_batch_job) {
+  if (const auto salloc = is_batch_job ? std::nullopt : find_salloc())
+    return salloc_has_no_kill(*salloc);
+  const std::string job = variable("SLURM_JOB_ID");
+  const char* value = std::getenv(is_batch_job ? "SBATCH_NO_KILL" : "SALLOC_NO_KILL");
+  const bool is_asked_for =
+      value != nullptr
+          ? is_on(value)
+          : is_batch_job && script_has_no_kill(
+                                ask(slurm::command({"scontrol", "write", "batch_script", job, "-"}))
+                                    .value_or(""));
+  if (!is_asked_for) return false;
+  const auto line = ask(slurm::command({"sacct", "--noheader", "--parsable2", "--allocations",
+                                        "--format=SubmitLine", "--jobs=" + job}));
+  return line && line->find(is_batch_job ? "sbatch" : "salloc") != line->npos &&
+         !may_turn_off_no_kill(*line);
+}
+
+std::string without_domain(const std::string& name) {
+  return name.substr(0, name.find('.'));
+}
+
+}  // namespace
+
+bool script_has_no_kill(std::string_view script) {
+  bool on = false;
+  for (const std::string_view word : directives_of(script)) {
+    if (word == "hetjob" || word == "packjob") return false;  // each component has its own options
+    for (const std::string_view option : {"--no-kill=", "-k"}) {
+      if (word.starts_with(option)) on = is_on(word.substr(option.size()));
+    }
+    if (word == "--no-kill") on = true;
+  }
+  return on;
+}
+
+// Options may be abbreviated or joined, as in --no-k=off and -Qkoff.
+bool may_turn_off_no_kill(std::string_view command_line) {
+  return std::ranges::any_of(split(command_line, " \n"), [](std::string_view word) {
+    if (word.starts_with("--no-k"))
+      return word.find('=') != word.npos && !is_on(word.substr(word.find('=') + 1));
+    const std::size_t letter = word.find_first_not_of("HOQsvW", 1);
+    return word.starts_with('-') && letter != word.npos && word[letter] == 'k' &&
+           !is_on(word.substr(letter + 1));
+  });
+}
+
+void mark_needed_nodes(std::span<protocol::NodeSpec> nodes, bool assume_no_kill) {
+  const BatchHost host = find_batch_host().value_or(BatchHost());
+  const std::string batch_host = host.runs_script || host.manages_steps ? host.name : "";
+  const bool no_kill = assume_no_kill || finds_no_kill(host.runs_script);
+  // This host has the script too, or salloc's shell. A host file may know it by its own name.
+  utsname own{};
+  uname(&own);
+  const std::set script_hosts{without_domain(batch_host),
+                              without_domain(variable("SLURMD_NODENAME")),
+                              without_domain(own.nodename)};
+  for (protocol::NodeSpec& node : nodes) {
+    node.runs_batch_script = script_hosts.contains(without_domain(node.name));
+    node.may_lack_no_kill = !no_kill;
+  }
+}
+
+void warn_of_needed_nodes(std::span<const protocol::NodeSpec> nodes) {
+  if (nodes.size() < 2) return;
+  if (nodes.front().may_lack_no_kill) {
+    return say(
+        "no node may lose power, even when drained: Slurm would end the job, as ferry cannot tell "
+        "that it has --no-kill; if the job has that option, give --assume-no-kill");
+  }
+  for (const protocol::NodeSpec& node : nodes) {
+    if (!node.runs_batch_script) continue;
+    if (const auto host = find_batch_host();
+        host && host->manages_steps && host->name == node.name) {
+      say("{} must stay on, even when drained: Slurm manages the job's steps there "
+          "(enable_stepmgr)",
+          node.name);
+    } else {
+      say("{} must stay on, even when drained: {}; with salloc on a login node, any node may lose "
+          "power: see ferry-run(1)",
+          node.name, node.why_it_must_stay_on());
+    }
+  }
+}
+
+}  // namespace ferry::scheduler
