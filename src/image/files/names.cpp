@@ -59,10 +59,7 @@ std::string present_name(int pid, const std::string& path, dev_t device, ino_t i
   if (path.starts_with(semaphore_prefix))
     return name_of_semaphore(pid, device, inode).value_or(path);
   const std::string name = path.substr(0, path.size() - deleted_mark.size());
-  struct stat status{};
-  const bool same = stat(seen_by(pid, name).c_str(), &status) == 0 && status.st_dev == device &&
-                    status.st_ino == inode;
-  return same ? name : path;
+  return inode_at(seen_by(pid, name)) == Inode{device, inode} ? name : path;
 }
 
 Result<std::string> read_name(int pid, const std::string& link) {

@@ -10,6 +10,7 @@
 #include "image/file_ids/loader.h"
 #include "image/files/directory_tree.h"
 #include "image/loader_hook/hook.h"
+#include "image/path_text.h"
 #include "image/proc.h"
 #include "image/software/software_file.h"
 
@@ -30,7 +31,7 @@ Result<LoaderHook> load_hook_with_offset(const RemoteMemory& memory, Address pla
 FileId id_in_its_place(int pid, std::uint64_t libc_digest, const std::string& path,
                        const std::string& name) {
   const std::string in_own_c_library =
-      fmt::format("{}{:x}/{}", c_library_directory_prefix, libc_digest, base_name(name));
+      fmt::format("{}{:x}/{}", c_library_directory_prefix, libc_digest, last_name_of(name));
   for (const std::string& place : {in_own_c_library, path, name}) {
     struct stat status{};
     if (place.starts_with('/') && stat(seen_by(pid, place).c_str(), &status) == 0)
