@@ -13,6 +13,7 @@
 #include "image/loader_hook/hook.h"
 #include "image/parts/file_forecast.h"
 #include "image/parts/list.h"
+#include "image/path_text.h"
 #include "image/proc.h"
 #include "image/software/c_library.h"
 #include "image/software/library_ids.h"
@@ -341,7 +342,7 @@ class SoftwareDestination : public DestinationPart {
     std::set<std::string>& warnings = rank().process->warnings;
     rank().lacks_software = true;
     warnings.erase(describe_differences());
-    differing_names_.insert(base_name(file.path));
+    differing_names_.insert(last_name_of(file.path));
     warnings.insert(describe_differences());
   }
 
