@@ -68,7 +68,7 @@ BUGS = [
     ("a group leaves some of its ranks behind", "src/protocol/placement/place.cpp",
      "terms.needs_same_disks = true;", ""),
     ("the ranks of a group commit one by one", "src/protocol/placement/place.cpp",
-     "is_inseparable = !terms.may_part", "is_inseparable = false"),
+     "(!terms.may_part && !shares_disks(node, terms))", "false"),
     ("a rank that has arrived since the root was asked stays behind", "src/protocol/drain/placing.cpp",
      "has_more == group.leaves_some_behind && ", ""),
     ("the handover begins though a rank could not move", "src/protocol/drain/completion.cpp",

@@ -5,8 +5,10 @@
 #include <limits.h>
 #include <linux/futex.h>
 #include <linux/io_uring.h>
+#include <mpi.h>
 #include <mqueue.h>
 #include <netinet/in.h>
+#include <pthread.h>
 #include <signal.h>
 #include <spawn.h>
 #include <sys/auxv.h>
@@ -25,9 +27,6 @@
 #include <sys/wait.h>
 #include <sys/xattr.h>
 #include <termios.h>
-
-#include <mpi.h>
-#include <pthread.h>
 
 // Open MPI changes the environment as it ends, so a system() at that time can fail with EFAULT.
 static pthread_mutex_t environment_mutex = PTHREAD_MUTEX_INITIALIZER;
