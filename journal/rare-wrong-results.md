@@ -98,3 +98,10 @@ excuse nothing any more. The job stops with 125, which is no fix.
 | `getdents` lists in another order on ext4 | The order follows a seed of the whole disk. The two orders can be compared, but they always differ, and whether a rank will list again is the future. So that refusal would bar every move between ext4 disks. A program that lists once gets what `mpirun` could give it on that node. One that compares two listings does not. A large directory without an index would keep its order of creation, but `FS_IOC_SETFLAGS` did not clear that flag, even for root. Unlike the cache, the difference never expires, so no wait helps. To answer `getdents` from outside needs a filter, as in the next row |
 | A static program sees other groups as 65534 | Without privilege a user namespace maps one group. To stop at each `exec` of a static program would end the jobs of nearly all users who have one, although few such programs ask about groups. A seccomp filter from that `exec` on could pass `chown` and `getgroups` to the owner service. It was not built: no filter can be taken off, and one bars each later move of the program and its children, which is the whole rank behind a static wrapper. It would also have to stop every `stat` |
 | Root's change in a newer `/run/user/*`; a removal beside Python's new cache where ferry walks | To walk the first would refuse for the login that orders the drain. A directory has one time of change for both causes |
+
+## Two more, from a second tester
+
+- **A bind mount in the system's directories that shows a part of a root.** The check passed over changes there, rightly, since they travel with the root. But the rank then saw the destination's own
+  mount at that path. Such a mount is now an alias of the root, as it already was outside the system's directories. A bind mount of a single file is not.
+- **A store through a mapping of a tmpfs file** sets no time if the page was read first. The close is reported, but so is that of every file which Fortran has only opened. To refuse them all
+  would bar those programs, and the old contents are not known. This stays open.

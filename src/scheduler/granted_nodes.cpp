@@ -6,6 +6,7 @@
 #include "base/hostlist.h"
 #include "base/json.h"
 #include "base/text.h"
+#include "base/text_file.h"
 #include "scheduler/question.h"
 #include "scheduler/variables.h"
 
@@ -45,9 +46,9 @@ Result<Grant> nodes_of_grid_engine() {
     if (variable("SGE_ROOT").empty() || hosts <= 1) return Grant();
     return fail("it has {} hosts, but PE_HOSTFILE is not set", hosts);
   }
-  const std::string text = FERRY_TRY(read_file(path));
+  const std::string text = FERRY_TRY(read_text_file(path));
   Shares shares;
-  for (const std::string_view line : split(text, "\n")) {
+  for (const std::string_view line : split(text, "\r\n")) {
     const std::vector<std::string_view> words = split(line, " \t");
     if (!words.empty())
       shares.push_back(FERRY_TRY(parse_share(words[0], words.size() > 1 ? words[1] : "")));

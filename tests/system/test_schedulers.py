@@ -40,6 +40,7 @@ def put_on_path(ferry: Ferry, name: str, script: str) -> None:
         {"LSB_JOBID": "1", "LSB_DJOB_HOSTFILE": "slots"},
         {"LSB_JOBID": "1", "LSB_MCPU_HOSTS": "host0 2 host1 1 "},
         {"SGE_ROOT": "/", "NHOSTS": "2", "PE_HOSTFILE": "queues"},
+        {"PE_HOSTFILE": "saved", "SGE_ROOT": "/"},
         {"FLUX_URI": "local:///none"},
         {"FLUX_URI": "local:///none", "FLUX_JOB_ID": "f2"},
     ],
@@ -47,6 +48,7 @@ def put_on_path(ferry: Ferry, name: str, script: str) -> None:
 )
 def test_the_ranks_run_where_the_scheduler_says(ferry: Ferry, variables: dict[str, str]) -> None:
     hosts = ferry.own(SshHosts(ferry, 2))
+    (ferry.directory / "saved").write_bytes(b"\xef\xbb\xbfhost0 2 q\rhost1 1 q\r\n\r\n")
     (ferry.directory / "slots").write_text("host0\nhost0\nhost1\n")
     (ferry.directory / "queues").write_text(
         "host0 1 a.q@host0 UNDEFINED\nhost0 1 b.q@host0 <NULL>\nhost1 1 a.q@host1 0,0\n"

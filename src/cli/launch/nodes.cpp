@@ -8,8 +8,8 @@
 #include "base/fd.h"
 #include "base/hostlist.h"
 #include "base/text.h"
+#include "base/text_file.h"
 #include "cli/launch/launchers.h"
-#include "cli/launch/text_file.h"
 #include "scheduler/allocation.h"
 #include "scheduler/granted_nodes.h"
 

@@ -4,8 +4,8 @@
 
 #include "base/fd.h"
 #include "base/text.h"
+#include "base/text_file.h"
 #include "cli/launch/shell_words.h"
-#include "cli/launch/text_file.h"
 
 namespace ferry::cli {
 namespace {

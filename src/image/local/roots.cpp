@@ -120,6 +120,7 @@ class RootFinder {
       if (!is_part_of_another(path)) roots_.paths.push_back(path);
     }
     find_aliases();
+    if (is_root_user_) find_aliases_in_system();
     return std::move(roots_);
   }
 
@@ -269,6 +270,27 @@ class RootFinder {
         shortest = outer.path.size();
       }
       alias ? roots_.aliases.push_back(*alias) : roots_.paths.push_back(path);
+    }
+  }
+
+  // A mount in the system's directories is no root of root's, but may show a part of one.
+  void find_aliases_in_system() {
+    for (const std::string& point : system_mount_points(mounts_)) {
+      if (point == "/" || !is_unshared(point) || stays(point) || is_within_any(point, found_) ||
+          is_within_any(point, stored_))
+        continue;
+      const Place place = place_of(point, mounts_);
+      for (const std::string& root : roots_.paths) {
+        const Place outer = place_of(root, mounts_);
+        if (outer.device != place.device || !is_within(place.path, outer.path)) continue;
+        const std::string original = joined(root, relative_to(place.path, outer.path));
+        if (place_of(original, mounts_) != place || stays(original) ||
+            !S_ISDIR(status_at(AT_FDCWD, point).value_or(Status()).mode))
+          continue;
+        found_.insert(point);
+        roots_.aliases.push_back({point, original});
+        break;
+      }
     }
   }
 

@@ -15,9 +15,15 @@ set_up_node() {
   mkdir /var/mail/{app,log,others,python}
   chown 4321 /var/mail/others
   touch /var/mail/app/{written,removed,input,mode,late} /var/mail/log/daemon
+  printf %s "${INPUT:-}" >/var/mail/app/input
+  if [[ -n ${BOUND:-} ]]; then
+    mount -t tmpfs own /mnt
+    cp -r /var/mail/app /mnt
+    mount --bind /mnt/app /var/mail/app
+  fi
 }
 mkdir holds
-export FERRY_HOLD_POINTS=$PWD/holds OVERLAY
+export FERRY_HOLD_POINTS=$PWD/holds OVERLAY INPUT BOUND
 start_own_nodes
 start -n 1 sh -c '(until [ -e stop ]; do [ ! -e order ] || { sh order; rm order; }; sleep 0.05; done) & ./program; wait; cat /var/mail/app/written'
 

@@ -1,10 +1,10 @@
-#include "cli/launch/text_file.h"
+#include "base/text_file.h"
 
 #include <fcntl.h>
 
 #include "base/fd.h"
 
-namespace ferry::cli {
+namespace ferry {
 namespace {
 
 // A line of 160 bytes for each of 100,000 hosts or ranks.
@@ -29,4 +29,4 @@ Result<std::string> read_text_file(const std::string& path) {
   return text;
 }
 
-}  // namespace ferry::cli
+}  // namespace ferry

@@ -5,9 +5,9 @@
 
 #include "base/result.h"
 
-namespace ferry::cli {
+namespace ferry {
 
 // The text in UTF-8, without a byte order mark. Refuses a file that is too large, or is no text.
 Result<std::string> read_text_file(const std::string& path);
 
-}  // namespace ferry::cli
+}  // namespace ferry
