@@ -70,3 +70,9 @@ also be 30% slower than the median of its peers.
 
 Nothing here has run on real machines, and no hour of healthy load has. In 280 s of `healthy-links` on four nodes, nobody was suspected.
 Stand-in nodes share one memory bus and one clock, so the memory and clock cases, and a link with added delay, exist only as made-up traces.
+
+## A narrow link that was called lossy
+
+In one test run a link of 20 Mbit/s was rightly drained, but for losing 0.5% of its packets. The ranks had filled its queue, and the probe's paced packets fell out of it.
+The probe then left out its bulk, so the rate was never measured. Now a loss under 1.5% on a path with a standing queue does not stop the bulk, and a narrow link is
+named first. The failure came once, and could not be made to come again, so only the order of the verdicts has a test of its own. Eight runs of both system tests passed afterwards.

@@ -71,11 +71,18 @@ double rate_between(const tcp_info& before, const tcp_info& after) {
          to_seconds(std::max<Duration>(sending(after) - sending(before), timeouts::tcp_clock_step));
 }
 
+// A narrow link that the ranks fill drops a few packets too, from a queue that delays the others.
+bool is_congested(const tcp_info& info) {
+  constexpr double congestion_loss_max = 0.015;
+  return loss_of(info) < congestion_loss_max &&
+         microseconds(info.tcpi_rtt) > microseconds(info.tcpi_min_rtt) + timeouts::link_delay_min;
+}
+
 Result<LinkQuality> measure_outward(Stream& stream) {
   const tcp_info before = FERRY_TRY(send(stream, paced));
   LinkQuality quality{loss_of(before), microseconds(before.tcpi_min_rtt)};
   // On a path that loses packets, the bulk could take longer than the probe may.
-  const bool is_lossy = quality.loss >= health::link_loss_min;
+  const bool is_lossy = quality.loss >= health::link_loss_min && !is_congested(before);
   const tcp_info after = FERRY_TRY(send(stream, is_lossy ? Burst{bulk.block_bytes, 1} : bulk));
   if (!is_lossy) quality.bytes_per_second = rate_between(before, after);
   return quality;

@@ -32,16 +32,17 @@ std::optional<std::string> find_defect(const LinkQuality& link, const LinkQualit
                                        double traffic) {
   // Ranks that fill a sound link cause loss and delay themselves, and would do so on any node.
   if (factor_min * traffic >= reference.bytes_per_second) return std::nullopt;
-  if (link.loss >= std::max(link_loss_min, factor_min * reference.loss))
-    return fmt::format("loses {:.1f}% of its packets", 100 * link.loss);
 
-  // A narrow link that the ranks hardly use costs them nothing.
+  // A narrow link that the ranks hardly use costs them nothing. One that they fill may lose
+  // packets.
   const double capacity = link.bytes_per_second + traffic;
   if (link.bytes_per_second > 0 && factor_min * capacity <= reference.bytes_per_second &&
       traffic >= utilization_min * capacity) {
     return fmt::format("carries {:.0f} Mbit/s, where others carry {:.0f}", megabits(capacity),
                        megabits(reference.bytes_per_second));
   }
+  if (link.loss >= std::max(link_loss_min, factor_min * reference.loss))
+    return fmt::format("loses {:.1f}% of its packets", 100 * link.loss);
   if (link.round_trip < factor_min * reference.round_trip ||
       link.round_trip < reference.round_trip + timeouts::link_delay_min) {
     return std::nullopt;
