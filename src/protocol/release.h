@@ -1,7 +1,7 @@
 // The name of this release of ferry. All processes of a job belong to one.
 #pragma once
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <string>
 
