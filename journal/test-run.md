@@ -53,3 +53,12 @@ Debian has fmt only as a shared library, which nodes should not need. So our fil
 - **ccache kept nothing** of the sanitized builds. It refuses precompiled headers without two settings, and clang writes a time into them. With both mended, a second build of `src/base` hit 15 of 15. No whole run has been timed since.
 - **A precompiled header changes what GCC 12 inlines,** and it then sees overflows in `std::string` that are not there. Those four warnings are off for GCC; the sanitizers still check.
 - **Tests side by side found two bugs.** A search for a removed file's other name changed the times of access of another test's directories, and a failed `statx` was taken for a damaged store.
+
+## Where it stands
+
+| Run | Minutes | Outcome |
+|---|---|---|
+| A fresh clone with empty caches, beside other work on the computing CPUs | 16.6 | One test and lint failed, both mended since. The build took 1.7 minutes, and ASan's lane 15 |
+| A fresh clone with that run's caches, on a quiet machine | 11.5 | Passed. `jobs` took 11 |
+
+From nothing, the three computing lanes share 8 CPUs until `jobs` ends, and need 134 CPU-minutes. That is what is left to cut.

@@ -96,3 +96,20 @@ destination (4c34dd56, removed in 4f655904) gave 0.87 and 0.95 s, against 0.90 a
 | The main simulator, with the same machines under real drains and channels | 12,000 seeds keep every promise |
 | Messages without faults, 192 ranks against 1 | At most 4 more |
 | 13 bugs planted in the machines, and 3 in the forming of groups | All caught; the last by seed 566 |
+
+## On a machine of its own, at d7ff96c4
+
+32 virtual EPYC cores, whose host was contended, so the times may be too high. Two runs of `bench/full-node --drains 4`, each as its median and its worst. Nothing has been tuned.
+
+| Row | First run | Second run | Target |
+|---|---|---|---|
+| 128 ranks | 3.3 s (3.6) | 2.8 s (2.9) | 2 s |
+| Their stall | 2.2 s (2.4) | 1.7 s (1.8) | 0.4 s |
+| 192 ranks | 3.6 s (4.3) | 4.2 s (4.8) | 3 s |
+| 192 ranks with 4,096 descriptors | All move | All move | All move |
+| Control messages | 454 (467) | 454 (467) | Under 400 |
+| A lock for each rank | Failed | Failed | 0.6 s |
+
+In a further run of the last row, 37 of 128 moves aborted at `fs.pipe-user-pages-soft`, which its five stand-in nodes share. The benchmark also needs NumPy, which `make bench-programs` does not install.
+
+`bench/run --short main`, three runs of three drains, alternating with 73ba6eef: 1.78 s of progress lost (worst 2.02) against 1.76 (worst 1.90), and a stall of 1.44 s against 1.41.

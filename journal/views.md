@@ -51,3 +51,8 @@ Judged from the code, for 16,384 ranks on 1,000 nodes and on 128. Neither job ha
 | 128 dials, 256 parked calls, 128 callers, 4,096 held questions | Only delay | Left |
 | 4,096 links a rank; 32 large rings; 256 queue pairs | A job in which every pair talks dials anew in each round | Left. It needs links between nodes |
 | 4,096 replaced agents, 16 in a broadcast | Four reboots of each of 1,000 nodes | Left |
+
+## Launches on 32 cores, at d7ff96c4
+
+512 stand-in nodes of 4 took their first step after 11.75 s in one run, against a target of 6. `ferry status` then took 0.07 to 0.24 s. The agents used 134 CPU seconds and the ranks 174, with 68,925 connections.
+1,000 nodes did not start in two tries: processes could not be made, and some aborted with an uncaught `std::system_error`. That machine's `pid_max` was 32,768, which is the likely cause.
