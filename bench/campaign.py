@@ -17,7 +17,7 @@ import tables
 from harness import SOURCE, Ferry
 from records import Series
 from rows import ROWS
-from testbed import UNCAPPED, Testbed
+from testbed import Testbed
 
 RANKS_OF_MOST_JOBS = 8
 
@@ -43,7 +43,8 @@ def measure_row(row, link, settings, writer):
     # An agent serves one job at a time, so each of these needs nodes of its own.
     builds = {"ferry": settings.build, **settings.against,
               "native": "native" in settings.also and row not in ROWS and settings.build}
-    nodes = ({field: getattr(ROWS[row].nodes, field) for field in ("slots", "cores", "links")}
+    nodes = ({field: getattr(ROWS[row].nodes, field)
+              for field in ("slots", "cores", "links", "own_disks", "memory_in_use")}
              if row in ROWS else standing.nodes_for(row))
     try:
         with contextlib.ExitStack() as stack:
@@ -58,13 +59,13 @@ def measure_row(row, link, settings, writer):
 def measure(settings, path):
     writer = records.Writer(path)
     writer.write(Series("-", "-", "-"), "setting", *describe_setting(settings))
-    uncapped = [row for row in settings.rows if row in ROWS and ROWS[row].is_uncapped]
+    with_own_link = [row for row in settings.rows if row in ROWS and ROWS[row].link]
     for link in settings.links:
         for row in settings.rows:
-            if row not in uncapped:
+            if row not in with_own_link:
                 measure_row(row, link, settings, writer)
-    for row in uncapped:
-        measure_row(row, UNCAPPED, settings, writer)
+    for row in with_own_link:
+        measure_row(row, ROWS[row].link, settings, writer)
 
 
 def check_answers(results):

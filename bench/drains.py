@@ -1,6 +1,7 @@
 """What a drain costs. Each job has fresh data, and follows a raw copy."""
 
 import concurrent.futures
+import contextlib
 import math
 import random
 import re
@@ -31,6 +32,7 @@ class Trial:
         if not row.chooses_own_size:
             self._copy_raw()
         self.watched = WatchedJob(testbed, row, row.command(row.nodes, rank_bytes, seed), settings)
+        testbed.fill_memory()
         record("job", self.watched.first_step)
         self._usual = self.watched.first_step  # as the last measurement took it
         self.log = []  # what the drained agent wrote in the last drain
@@ -76,9 +78,11 @@ class Trial:
             self.node_bytes = watched.anonymous_bytes(watched.sources[0])
 
         def until_it_succeeds():
-            while not (answers and answers[-1].status == 0):
-                assert len(answers) < ATTEMPTS, f"{ATTEMPTS} drains failed: {answers[-1]}"
-                answers.append(watched.drain())
+            handicap = getattr(self.testbed, self.row.handicap) if self.row.handicap else contextlib.nullcontext
+            with handicap(watched.sources[0]):
+                while not (answers and answers[-1].status == 0):
+                    assert len(answers) < ATTEMPTS, f"{ATTEMPTS} drains failed: {answers[-1]}"
+                    answers.append(watched.drain())
             return time.time()
 
         loss, commanded, returned = self.measure(until_it_succeeds)
@@ -215,7 +219,7 @@ DISTURBANCES = {"drain": drain_to_and_fro, "pause": plant_losses, "move": move_o
 
 
 def samples_per_job(name, contestant, testbed, settings):
-    moved_bytes = (1 if name == "freeze" else 4) * settings.state_mb * 1e6
+    moved_bytes = (1 if name == "freeze" else ROWS[name].nodes.size) * settings.state_mb * 1e6
     wanted = (settings.baseline_drains if contestant != "ferry"
               else settings.moves if name == "freeze" else settings.drains)
     wire_seconds = testbed.wire_seconds(moved_bytes)

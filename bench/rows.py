@@ -5,6 +5,7 @@ from dataclasses import dataclass, replace
 from pathlib import Path
 from typing import Callable
 
+import testbed
 from harness import example
 from testbed import HALOS
 
@@ -29,6 +30,9 @@ class Nodes:
     drained: int = 1
     cores: tuple = (8, 8, 8)  # of each node; None: all nodes share all cores
     links: int = 1  # of each node, to separate networks
+    size: int = 4  # a drained node's state, as a multiple of --state-mb
+    own_disks: bool = False
+    memory_in_use: float = 0  # the ranks' share of a real limit on the drained nodes and spares; 0: no limit
 
     @property
     def ranks(self):
@@ -39,12 +43,21 @@ class Nodes:
         return [self.stayers] + [self.movers] * 2 * self.drained
 
     def rank_bytes(self, state_mb):
-        """A drained node holds 4 times `state_mb`, however many ranks share that."""
-        return 4 * state_mb * 10**6 // self.movers
+        """A drained node holds `size` times `state_mb`, however many ranks share that."""
+        return self.size * state_mb * 10**6 // self.movers
 
 
 NO_SPARE_CORE = Nodes(cores=(8, 4, 4))
 CORES_TO_SPARE = Nodes(cores=(6, 13, 13))
+FINE_STEPS = ["--neighbours", 6, "--max-size", "4K", "--busy-ranks", 0, "--reduce-every", 10]
+FINE_SWEEP_STEPS = 400
+DIVISIONS_IN_A_MILLISECOND = 1.5e9 / BYTES_PER_DIVISION / 400
+
+
+def full(ranks: int, size: int = 4, memory_in_use: float = 0, spare_cores: int = 0) -> Nodes:
+    """Nodes with a rank on every core, and disks of their own."""
+    return Nodes(stayers=1, movers=ranks, cores=(2, ranks + spare_cores, ranks + spare_cores), size=size,
+                 own_disks=True, memory_in_use=memory_in_use)
 
 
 def generator(*settings):
@@ -72,6 +85,12 @@ def steady(share, *settings):
                                   divided_bytes / BYTES_PER_DIVISION,
                                   *settings)(nodes, state_bytes, seed)
     return command
+
+
+def fine(step_milliseconds: float) -> Callable:
+    """Short steps with small halos. All state is rewritten in FINE_SWEEP_STEPS steps."""
+    return with_small_stayers("--rewrite", 1 / FINE_SWEEP_STEPS, "--wander", "--divisions",
+                              step_milliseconds * DIVISIONS_IN_A_MILLISECOND, *FINE_STEPS)
 
 
 def at_peak_rate(*settings):
@@ -104,12 +123,17 @@ class Row:
     worst_must_at_1_gbit: str = ""
     nodes: Nodes = Nodes()
     method: str = ""  # it overrides the benchmark's --method
-    is_uncapped: bool = False
+    link: str = ""  # in Gbit/s, or UNCAPPED. It overrides the benchmark's --links
+    handicap: str = ""  # the method of Testbed that slows the source, from the command on
     most_sent: float = math.inf  # as a multiple of the state
     least_gb_per_second: float = 0  # of the bytes sent, over the stall
     least_message_rate: int = 0
     tuning_steps: int = 0  # the first steps of a job that tunes its message rate are no reference
     chooses_own_size: bool = False  # then the state is what the ranks have in memory
+
+    @property
+    def is_uncapped(self) -> bool:
+        return self.link == testbed.UNCAPPED
 
     def worst_must(self, link):
         return link == "1" and self.worst_must_at_1_gbit or self.must
@@ -118,9 +142,33 @@ class Row:
 MAIN = Row("All rewritten", "0.40 T", steady(1), median_must="0.30 T", worst_must_at_1_gbit="0.35 T")
 NO_REPLAY = {"must": "1.05 T + 0.1 s", "most_sent": 1.1}
 UNCAPPED = Row("Uncapped link", "", steady(1), median_must="0.7 s", nodes=CORES_TO_SPARE,
-               is_uncapped=True)
+               link=testbed.UNCAPPED)
+ALMOST_CLEAN = with_small_stayers("--rewrite", 0.00001, "--divisions", 2 * DIVISIONS_IN_A_MILLISECOND,
+                                  *FINE_STEPS)
+WORST_OVER_MEDIAN = 1.3
+
+
+def losing(seconds: float, title: str, command: Callable, nodes: Nodes, link: str, handicap: str = "") -> Row:
+    """A row whose median drain may lose that much."""
+    return Row(title, f"{WORST_OVER_MEDIAN * seconds:.3g} s", command, median_must=f"{seconds} s",
+               nodes=nodes, link=link, handicap=handicap)
+
 
 ROWS = {
+    "full": losing(1.25, "A full node of 15 ranks", fine(2), full(15, 10, 0.85), "25"),
+    "full-fast": losing(1.0, "A full node of 15 ranks, fast link", fine(2), full(15, 10, 0.85), "100"),
+    "full-4": Row("A full node of 4 ranks", "", fine(2), nodes=full(4, 3, 0.85), link="7"),
+    "fine": losing(2.3, "4 ranks on 4 cores, steps of 1 ms", fine(1), full(4), "10"),
+    "slow": losing(5.3, "Source at a quarter of its speed", steady(1), Nodes(own_disks=True), "10",
+                   "throttled"),
+    "crowded": losing(8, "Three busy loops on each core of the source", steady(1), Nodes(own_disks=True),
+                      "10", "at_quarter_speed"),
+    "clean": Row("Clean memory, no spare core", "", ALMOST_CLEAN, nodes=full(4, 16), link=testbed.UNCAPPED),
+    "clean-spare": losing(1, "Clean memory, one spare core", ALMOST_CLEAN, full(4, 16, spare_cores=1),
+                          testbed.UNCAPPED),
+    "full-ocean": Row("Ocean model on a full node", "", ocean, nodes=full(7, 4, 0.85), link="10"),
+    "full-lammps": Row("LAMMPS on a full node", "", lammps, nodes=full(15, 10), link="10",
+                       chooses_own_size=True),
     "main": MAIN,
     # 32 cores cannot give two nodes 16 each, and some for the agents and a rank that stays.
     "ranks-16": Row("16 ranks, on nodes that share the cores", "0.20 T", steady(1, "--heavy-work", 0),

@@ -12,6 +12,7 @@ from pathlib import Path
 from harness import BUILD, SOURCE, Cluster, Ferry, example
 from harness.other_mpis import OtherMpi
 from harness.slowness import busy_loops
+from memory_groups import entering, limit_memory, memory_groups
 
 NODES = ["host0", "host1", "host2"]
 # Small messages prevail, as in ocean models. An even mix at 40,000 a second would fill 10 Gbit/s.
@@ -59,28 +60,34 @@ def reported(run, name):
 class Testbed(contextlib.ExitStack):
     """`link` is in Gbit/s, or UNCAPPED. `slots` and `cores` have a number for each node."""
 
-    def __init__(self, link, build, mpi_name=None, slots=(32, 32, 32), cores=(8, 8, 8), links=1):
+    def __init__(self, link, build, mpi_name=None, slots=(32, 32, 32), cores=(8, 8, 8), links=1,
+                 own_disks=False, memory_in_use=0):
         super().__init__()
         self.link_gbit = float("inf" if link == UNCAPPED else link)
         self.cores = share_out_cores(cores, len(slots))
+        self._memory_in_use = memory_in_use
         try:
+            self._groups = self.enter_context(memory_groups(NODES[1:])) if memory_in_use else {}
             rate = None if link == UNCAPPED else f"{link}gbit"
-            self._start_nodes(rate, build, mpi_name, slots)
+            self._start_nodes(rate, build, mpi_name, slots, own_disks)
             for number in range(1, links):
                 self.network.add_network(number, rate=rate)
         except BaseException:
             self.__exit__(*sys.exc_info())
             raise
 
-    def _start_nodes(self, rate, build, mpi_name, slots):
+    def _start_nodes(self, rate, build, mpi_name, slots, own_disks):
         # mpirun's stand-in for ssh must be allowed to enter the nodes.
         self.ferry = self.enter_context(Ferry(privileged=True, program=build / "bin/ferry"))
         self.mpi = mpi_name and OtherMpi(self.ferry, mpi_name)
         self.traffic, self.micro = self._programs()
         pinning = {name: ["taskset", "--cpu-list", ",".join(map(str, cores))]
                    for name, cores in self.cores.items()}
+        for name, group in self._groups.items():
+            pinning[name] += entering(group)
+        disk = self.ferry.make_directory(self.ferry.root / "disk") if own_disks else None
         self.cluster = self.ferry.own(Cluster(self.ferry, len(slots), slots=list(slots), rate=rate,
-                                              wrappers=pinning))
+                                              wrappers=pinning, private_directory=disk))
         self.network = self.cluster.network
         self._remote_shell = self._write_remote_shell()
 
@@ -178,6 +185,15 @@ class Testbed(contextlib.ExitStack):
     def received_bytes(self, name):
         link, = json.loads(self.network.hosts[name].shell("ip -json -stats link show eth0"))
         return link["stats64"]["rx"]["bytes"]
+
+    def fill_memory(self) -> None:
+        """Lowers the limit of source and spare until the running ranks use the row's share of it."""
+        if groups := list(self._groups.values()):
+            limit_memory(groups, groups[:1], self._memory_in_use)
+
+    def throttled(self, name: str) -> contextlib.AbstractContextManager:
+        """Each of the node's cores runs at a quarter of its speed, for all processes alike."""
+        return busy_loops(self.ferry, self.cores[name], (SOURCE / "bench/throttle", 0.75))
 
     def at_quarter_speed(self, name):
         """Three busy loops compete for each of the node's cores."""
