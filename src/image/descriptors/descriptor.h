@@ -4,6 +4,7 @@
 #include <variant>
 #include <vector>
 
+#include "image/descriptors/socket_options.h"
 #include "image/files/file.h"
 #include "image/threads/timers.h"
 
@@ -53,8 +54,7 @@ struct SocketEnd {
   std::uint64_t peer = 0;
   std::int32_t type = 0;
   std::int32_t send_buffer_bytes = 0;
-  Duration receive_timeout{};
-  Duration send_timeout{};
+  SocketOptions options;
   std::uint8_t shut_down = 0;  // bit 0: for reading; bit 1: for writing
   bool is_reset = false;       // its peer was closed with data unread
   std::vector<Bytes> unread;
@@ -69,7 +69,7 @@ struct ListeningSocket {
   std::uint32_t mode = 0;
   std::int32_t type = 0;
   std::uint32_t backlog = 0;
-  Duration accept_timeout{};
+  SocketOptions options;
   std::int32_t peer_pid = 0;  // likewise: who has called listen
 };
 

@@ -20,6 +20,15 @@ bool has_fired(const Epoll::Watch& watch) {
   return (watch.events & EPOLLHUP) == 0;
 }
 
+bool is_edge(const Epoll::Watch& watch) {
+  return (watch.events & (EPOLLET | EPOLLONESHOT)) == EPOLLET;
+}
+
+bool is_ready(const Fd& file, std::uint32_t events) {
+  pollfd ready{file.get(), static_cast<short>(events)};
+  return poll(&ready, 1, 0) != 0;
+}
+
 // The destination supplies another file, whose readiness is news.
 bool is_replaced(const std::vector<Descriptor>& descriptors, int number) {
   const auto found = std::ranges::find(descriptors, number, &Descriptor::number);
@@ -32,28 +41,24 @@ bool is_replaced(const std::vector<Descriptor>& descriptors, int number) {
 
 enum class Edge : std::uint8_t { none, can_be_read, unknown };
 
-// Timers and signals make events during a move. So does the capture of datagrams, and that of an
-// eventfd before Linux 6.5.
-Result<Edge> edge_of(int pidfd, const std::vector<Descriptor>& descriptors, const Epoll& epoll,
+// Timers and signals make events during a move. So does the capture of an eventfd before Linux 6.5.
+Result<Edge> edge_of(int pidfd, const std::vector<Descriptor>& descriptors,
                      const Epoll::Watch& watch) {
-  const bool is_edge = (watch.events & (EPOLLET | EPOLLONESHOT)) == EPOLLET;
-  if (!has_fired(watch) && (!is_edge || is_replaced(descriptors, watch.number))) return Edge::none;
+  if (!has_fired(watch) && (!is_edge(watch) || is_replaced(descriptors, watch.number)))
+    return Edge::none;
   const Fd file = FERRY_TRY(borrow(pidfd, watch.number));
   struct stat status{};
   fstat(file.get(), &status);
   const bool is_pipe = S_ISFIFO(status.st_mode);
-  pollfd ready{file.get(), static_cast<short>(has_fired(watch) ? POLLIN | POLLOUT : watch.events)};
-  const bool is_ready = poll(&ready, 1, 0) != 0;
   if (has_fired(watch)) {
     if (!is_pipe && !S_ISSOCK(status.st_mode)) return Edge::none;  // no other can hang up
-    return is_ready ? Edge::can_be_read : Edge::unknown;
+    return is_ready(file, POLLIN | POLLOUT) ? Edge::can_be_read : Edge::unknown;
   }
-  if (!is_ready) return Edge::none;
+  if (!is_ready(file, watch.events)) return Edge::none;
   const bool is_quiet =
       is_pipe || option_of(file.get(), SO_TYPE) == SOCK_STREAM ||
       !value_after(FERRY_TRY(read_own_fdinfo(file.get())), "eventfd-semaphore").empty();
-  const bool is_unique = std::ranges::count(epoll.watches, watch.data, &Epoll::Watch::data) == 1;
-  return is_quiet && is_unique ? Edge::can_be_read : Edge::unknown;
+  return is_quiet ? Edge::can_be_read : Edge::unknown;
 }
 
 // Returns their data.
@@ -74,21 +79,41 @@ void renew(Calls& calls, int number, const Epoll::Watch& watch, std::uint32_t mo
             watch.number, calls.place(event));
 }
 
-Result<> put_events_back(Tracee& tracee, int number, const Epoll& epoll) {
+Result<> put_events_back(Tracee& tracee, int number, const Epoll& epoll,
+                         const std::set<std::uint64_t>& taken) {
   Calls calls(tracee);
   for (const Epoll::Watch& watch : epoll.watches) {
-    if (!watch.is_reported && !has_fired(watch) && (watch.events & (EPOLLET | EPOLLONESHOT)) != 0)
+    if (taken.contains(watch.data) && !watch.is_reported && !has_fired(watch) &&
+        (watch.events & (EPOLLET | EPOLLONESHOT)) != 0)
       renew(calls, number, watch);
   }
   FERRY_TRY(calls.run());
   return {};
 }
 
-// The kernel does not renew an exclusive watch.
-bool can_put_events_back(const Epoll& epoll) {
-  return std::ranges::none_of(epoll.watches, [](const Epoll::Watch& watch) {
-    return (watch.events & EPOLLEXCLUSIVE) != 0 && (watch.events & EPOLLET) != 0;
+bool has_edge_watch(const std::vector<Descriptor>& descriptors, int number) {
+  return std::ranges::any_of(descriptors, [&](const Descriptor& descriptor) {
+    const auto* epoll = std::get_if<Epoll>(&descriptor.target);
+    return epoll != nullptr && std::ranges::any_of(epoll->watches, [&](const Epoll::Watch& watch) {
+             return watch.number == number && is_edge(watch);
+           });
   });
+}
+
+// Whether that can be done without adding one. The kernel does not renew an exclusive watch, an
+// event names its watch only by its data, and to queue one is an edge of the epoll descriptor.
+Result<bool> can_put_events_back(int pidfd, const std::vector<Descriptor>& descriptors,
+                                 const Descriptor& epoll) {
+  const auto& watches = std::get<Epoll>(epoll.target).watches;
+  for (const Epoll::Watch& watch : watches) {
+    if (!is_edge(watch)) continue;
+    if ((watch.events & EPOLLEXCLUSIVE) != 0) return false;
+    if (std::ranges::count(watches, watch.data, &Epoll::Watch::data) > 1 &&
+        is_ready(FERRY_TRY(borrow(pidfd, watch.number)), watch.events))
+      return false;
+  }
+  return !has_edge_watch(descriptors, epoll.number) ||
+         !is_ready(FERRY_TRY(borrow(pidfd, epoll.number)), POLLIN);
 }
 
 }  // namespace
@@ -98,10 +123,10 @@ Result<> check_watches(int pidfd, const std::vector<Descriptor>& descriptors,
   for (const Descriptor& descriptor : descriptors) {
     const auto* epoll = std::get_if<Epoll>(&descriptor.target);
     if (epoll == nullptr) continue;
+    const bool can_put_back = FERRY_TRY(can_put_events_back(pidfd, descriptors, descriptor));
     for (const Epoll::Watch& watch : epoll->watches) {
-      const Edge edge = FERRY_TRY(edge_of(pidfd, descriptors, *epoll, watch));
-      if (edge == Edge::none || (edge == Edge::can_be_read && can_put_events_back(*epoll)))
-        continue;
+      const Edge edge = FERRY_TRY(edge_of(pidfd, descriptors, watch));
+      if (edge == Edge::none || (edge == Edge::can_be_read && can_put_back)) continue;
       FERRY_TRY(accepted.check(Loss::epoll_events,
                                "its epoll descriptor {} could report an event of descriptor {} "
                                "twice after a move",
@@ -114,17 +139,18 @@ Result<> check_watches(int pidfd, const std::vector<Descriptor>& descriptors,
 Result<> capture_edges(Tracee& frozen, int pidfd, std::vector<Descriptor>& descriptors) {
   for (Descriptor& descriptor : descriptors) {
     auto* const epoll = std::get_if<Epoll>(&descriptor.target);
-    if (epoll == nullptr || !can_put_events_back(*epoll)) continue;
+    if (epoll == nullptr || !FERRY_TRY(can_put_events_back(pidfd, descriptors, descriptor)))
+      continue;
     std::vector<Epoll::Watch*> ready;
     for (Epoll::Watch& watch : epoll->watches) {
-      if (FERRY_TRY(edge_of(pidfd, descriptors, *epoll, watch)) == Edge::can_be_read)
+      if (FERRY_TRY(edge_of(pidfd, descriptors, watch)) == Edge::can_be_read)
         ready.push_back(&watch);
     }
     if (ready.empty()) continue;
     const auto pending = FERRY_TRY(take_events(pidfd, descriptor.number, *epoll));
     for (Epoll::Watch* watch : ready)
       watch->is_reported = has_fired(*watch) || !pending.contains(watch->data);
-    FERRY_TRY(put_events_back(frozen, descriptor.number, *epoll));
+    FERRY_TRY(put_events_back(frozen, descriptor.number, *epoll, pending));
   }
   return {};
 }
@@ -142,8 +168,8 @@ Result<> restore_edges(Tracee& restore_target, const std::vector<Descriptor>& de
     }
     FERRY_TRY(calls.run());
     const Fd pidfd = FERRY_TRY(open_pidfd(restore_target.pid()));
-    FERRY_TRY(take_events(pidfd.get(), descriptor.number, *epoll));
-    FERRY_TRY(put_events_back(restore_target, descriptor.number, *epoll));
+    const auto taken = FERRY_TRY(take_events(pidfd.get(), descriptor.number, *epoll));
+    FERRY_TRY(put_events_back(restore_target, descriptor.number, *epoll, taken));
   }
   return {};
 }

@@ -9,6 +9,7 @@
 #include <sys/timerfd.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <thread>
 
 #include "image/borrow.h"
@@ -136,6 +137,17 @@ Result<Target> capture_event_source(const FdInfo& seen, bool frozen) {
     return SignalReader{leading_number(value_after(seen.info, "sigmask"), 16)};
   if (is("[eventfd]", "eventfd-count")) return capture_counter(seen, frozen);
   return fail("it has {} open", describe_device(seen.name));
+}
+
+bool has_edge_watch(const std::vector<FdInfo>& all, std::uint64_t inode) {
+  const std::string file = fmt::format(" ino:{:x} ", inode);
+  const auto is_edge = [&](std::string_view line) {
+    return line.starts_with("tfd:") && line.find(file) != line.npos &&
+           (leading_number(words_of(line.substr(4)).at(2), 16) & EPOLLET) != 0;
+  };
+  return std::ranges::any_of(all, [&](const FdInfo& seen) {
+    return seen.name.ends_with("[eventpoll]") && std::ranges::any_of(lines_of(seen.info), is_edge);
+  });
 }
 
 Result<Fd> make_event_source(const EventCounter& counter) {

@@ -7,6 +7,9 @@ namespace ferry::image {
 
 Result<Target> capture_event_source(const FdInfo& seen, bool frozen);
 
+// Whether one of these descriptors has an edge-triggered watch of the socket with that inode.
+bool has_edge_watch(const std::vector<FdInfo>& all, std::uint64_t inode);
+
 Result<Fd> make_event_source(const EventCounter& counter);
 Result<Fd> make_event_source(const EventTimer& captured, Duration elapsed);
 Result<Fd> make_event_source(const SignalReader& reader);

@@ -1,5 +1,7 @@
 #include "image/descriptors/socket_state.h"
 
+#include <fcntl.h>
+#include <linux/tcp.h>
 #include <netdb.h>
 #include <netinet/in.h>
 #include <poll.h>
@@ -15,17 +17,6 @@
 namespace ferry::image {
 namespace {
 
-constexpr std::array kept_options{SO_SNDBUF,    SO_RCVBUF,    SO_SNDTIMEO, SO_RCVTIMEO,
-                                  SO_RCVLOWAT,  SO_PASSCRED,  SO_PEEK_OFF, SO_BROADCAST,
-                                  SO_REUSEADDR, SO_KEEPALIVE, SO_LINGER,   SO_TIMESTAMP};
-
-Bytes read_option(int socket, int name) {
-  Bytes value(sizeof(timeval));
-  socklen_t size = value.size();
-  value.resize(getsockopt(socket, SOL_SOCKET, name, value.data(), &size) == 0 ? size : 0);
-  return value;
-}
-
 Result<Fd> make_reset_pair(int type) {
   auto [kept, closed] = FERRY_TRY(make_socket_pair(type));
   FERRY_TRY(write_all(kept.get(), as_bytes("?")));  // to close with data unread resets the peer
@@ -33,12 +24,14 @@ Result<Fd> make_reset_pair(int type) {
 }
 
 // An IPv6 socket reaches IPv4's loopback address too, which every node has.
-Result<Fd> make_reset_tcp_connection(const SocketShape& shape) {
+Result<Fd> make_ended_tcp_connection(const SocketShape& shape, int error) {
+  const bool is_refused = error == ECONNREFUSED;
   const Fd listener(socket(AF_INET, SOCK_STREAM | SOCK_CLOEXEC, 0));
   sockaddr_in four{.sin_family = AF_INET, .sin_addr = {htonl(INADDR_LOOPBACK)}};
   auto* address = reinterpret_cast<sockaddr*>(&four);
   socklen_t size = sizeof four;
-  if (bind(listener.get(), address, size) != 0 || listen(listener.get(), SOMAXCONN) != 0 ||
+  if (bind(listener.get(), address, size) != 0 ||
+      (!is_refused && listen(listener.get(), SOMAXCONN) != 0) ||
       getsockname(listener.get(), address, &size) != 0)
     return fail_errno("the destination cannot listen on its loopback address");
   sockaddr_in6 six{.sin6_family = AF_INET6, .sin6_port = four.sin_port};
@@ -48,11 +41,18 @@ Result<Fd> make_reset_tcp_connection(const SocketShape& shape) {
     address = reinterpret_cast<sockaddr*>(&six);
     size = sizeof six;
   }
-  Fd client = FERRY_TRY(make_socket(shape));
+  Fd client = FERRY_TRY(make_socket({shape.family, shape.type}));
   const auto awaits = [](const Fd& socket) {
     pollfd ready{socket.get(), POLLIN};
     return poll(&ready, 1, timeouts::loopback_packet / 1ms) == 1;
   };
+  if (is_refused) {
+    set_nonblocking(client.get());
+    if (connect(client.get(), address, size) == 0 || errno != EINPROGRESS || !awaits(client))
+      return fail_errno("the destination cannot call its loopback address");
+    fcntl(client.get(), F_SETFL, 0);
+    return client;
+  }
   // A listener that is shut down resets the connections that wait for it.
   if (connect(client.get(), address, size) != 0 || !awaits(listener) ||
       shutdown(listener.get(), SHUT_RDWR) != 0 || !awaits(client))
@@ -109,34 +109,37 @@ bool has_pending_error(int socket) {
   return poll(&state, 1, 0) == 1 && (state.revents & POLLERR) != 0;
 }
 
-SocketShape shape_of_socket(int socket) {
-  SocketShape shape{option_of(socket, SO_DOMAIN), option_of(socket, SO_TYPE)};
-  for (const int name : kept_options) shape.options.push_back(read_option(socket, name));
-  return shape;
+// To read the error would take it from the program. But TCP's counters leave only one cause, if
+// nothing came before the reset but the answer to the call. That acknowledges one byte.
+std::optional<int> error_that_ended(int socket) {
+  if (option_of(socket, SO_DOMAIN) == AF_UNIX) return ECONNRESET;
+  tcp_info seen{};
+  socklen_t size = sizeof seen;
+  getsockopt(socket, IPPROTO_TCP, TCP_INFO, &seen, &size);
+  if (seen.tcpi_bytes_received > 0 || seen.tcpi_retransmits > 0 || seen.tcpi_probes > 0 ||
+      seen.tcpi_bytes_acked > 1 || seen.tcpi_segs_in != seen.tcpi_bytes_acked + 1)
+    return std::nullopt;
+  return seen.tcpi_bytes_acked == 0 ? ECONNREFUSED : ECONNRESET;
+}
+
+Result<SocketShape> shape_of_socket(int socket) {
+  return SocketShape{option_of(socket, SO_DOMAIN), option_of(socket, SO_TYPE),
+                     FERRY_TRY(read_options(socket))};
 }
 
 Result<Fd> make_socket(const SocketShape& shape) {
-  if (shape.options.size() != kept_options.size()) return fail("the image's sockets are malformed");
   Fd made(socket(shape.family, shape.type | SOCK_CLOEXEC, 0));
   if (!made) return fail_errno("the destination cannot make a socket");
-  for (std::size_t i = 0; i < kept_options.size(); ++i) {
-    const int name = kept_options[i];
-    const Bytes& value = shape.options[i];
-    if (value == read_option(made.get(), name)) continue;
-    if (int bytes = 0; (name == SO_SNDBUF || name == SO_RCVBUF) && value.size() == sizeof bytes) {
-      std::memcpy(&bytes, value.data(), sizeof bytes);
-      set_option(made.get(), name, bytes / 2);  // the kernel doubles it
-    } else {
-      setsockopt(made.get(), SOL_SOCKET, name, value.data(), value.size());
-    }
-  }
+  FERRY_TRY(restore_options(made.get(), shape.options));
   return made;
 }
 
-Result<Fd> make_broken_connection(const SocketShape& shape, bool reports_reset) {
+// The options come last, since one such as SO_BINDTODEVICE would bar the loopback address.
+Result<Fd> make_broken_connection(const SocketShape& shape, ConnectionEnd end) {
   Fd broken = FERRY_TRY(shape.family == AF_UNIX ? make_reset_pair(shape.type)
-                                                : make_reset_tcp_connection(shape));
-  if (!reports_reset) option_of(broken.get(), SO_ERROR);
+                                                : make_ended_tcp_connection(shape, end.error));
+  if (!end.is_unread) option_of(broken.get(), SO_ERROR);
+  FERRY_TRY(restore_options(broken.get(), shape.options));
   return broken;
 }
 

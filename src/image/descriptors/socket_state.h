@@ -7,6 +7,7 @@
 #include <vector>
 
 #include "base/fd.h"
+#include "image/descriptors/socket_options.h"
 
 namespace ferry::image {
 
@@ -38,12 +39,18 @@ bool has_pending_error(int socket);
 struct SocketShape {
   std::int32_t family = 0;
   std::int32_t type = 0;
-  std::vector<Bytes> options;
+  SocketOptions options;
 };
-SocketShape shape_of_socket(int socket);
+Result<SocketShape> shape_of_socket(int socket);
 Result<Fd> make_socket(const SocketShape& shape);
 
-// A connection whose peer has gone. If `reports_reset`, its next call fails with ECONNRESET.
-Result<Fd> make_broken_connection(const SocketShape& shape, bool reports_reset = true);
+// Of a stream that has ended. Nothing if the kernel does not show which error it was.
+std::optional<int> error_that_ended(int socket);
+
+struct ConnectionEnd {
+  std::int32_t error = ECONNRESET;  // or ECONNREFUSED
+  bool is_unread = true;            // the socket's next call fails with it
+};
+Result<Fd> make_broken_connection(const SocketShape& shape, ConnectionEnd end = {});
 
 }  // namespace ferry::image

@@ -4,7 +4,9 @@
 #include <linux/netlink.h>
 #include <linux/rtnetlink.h>
 #include <linux/sock_diag.h>
+#include <linux/sockios.h>
 #include <linux/unix_diag.h>
+#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
@@ -12,11 +14,11 @@
 
 #include "base/transient.h"
 #include "image/borrow.h"
+#include "image/descriptors/events.h"
 #include "image/descriptors/socket_state.h"
 #include "image/keeper/owner_requests.h"
 #include "image/proc.h"
 #include "image/process.h"
-#include "image/threads/clocks.h"
 
 namespace ferry::image {
 namespace {
@@ -91,8 +93,7 @@ Result<Target> capture_listener(const FdInfo& seen, int socket, const std::strin
   if (found.queue.udiag_rqueue > 0)
     return fail_transient("it has yet to accept a connection on {}", path);
   return ListeningSocket{path, status.st_mode & ALLPERMS, option_of(socket, SO_TYPE),
-                         found.queue.udiag_wqueue,
-                         to_duration(option_of<timeval>(socket, SO_RCVTIMEO))};
+                         found.queue.udiag_wqueue, FERRY_TRY(read_options(socket))};
 }
 
 // Stops at the last byte, because beyond it even a peek would consume a pending error.
@@ -110,10 +111,11 @@ std::vector<Bytes> peek_into_stream(int socket) {
   return pieces;
 }
 
-std::vector<Bytes> read_messages(int socket, std::size_t size_max) {
+std::vector<Bytes> read_messages(int socket, std::size_t size_max, int flags = 0) {
   std::vector<Bytes> messages;
   Bytes buffer(size_max);
-  for (ssize_t size = 0; (size = recv(socket, buffer.data(), size_max, MSG_DONTWAIT)) >= 0;) {
+  for (ssize_t size = 0;
+       (size = recv(socket, buffer.data(), size_max, MSG_DONTWAIT | flags)) >= 0;) {
     messages.emplace_back(buffer.begin(), buffer.begin() + size);
   }
   return messages;
@@ -129,9 +131,31 @@ Result<> fill(const SocketEnd& end, int sender) {
   return {};
 }
 
+int unreceived_memory_bytes(int sender) {
+  int bytes = 0;
+  ioctl(sender, SIOCOUTQ, &bytes);
+  return bytes;
+}
+
+// An empty datagram that the kernel hides still takes memory, so a copy of the rest takes less.
+Result<> peek_into_datagrams(SocketEnd& end, int socket, int sender) {
+  const int peek_offset = option_of(socket, SO_PEEK_OFF);
+  set_option(socket, SO_PEEK_OFF, 0);
+  end.unread = read_messages(socket, option_of(sender, SO_SNDBUF), MSG_PEEK);
+  set_option(socket, SO_PEEK_OFF, peek_offset);
+  std::erase(end.unread, Bytes());
+  const auto [copy, receiver] = FERRY_TRY(make_socket_pair(end.type));
+  set_option(copy.get(), SO_SNDBUF, option_of(sender, SO_SNDBUF));
+  FERRY_TRY(fill(end, copy.get()));
+  if (unreceived_memory_bytes(copy.get()) == unreceived_memory_bytes(sender)) return {};
+  return fail_transient("it has an empty datagram unread in a socket with an edge-triggered watch");
+}
+
 // Leaves the data in the socket, because the move may abort. Datagrams are read and sent again
-// instead of peeked, because the kernel shows an empty datagram only once.
-Result<> capture_unread(SocketEnd& end, int socket, const FdInfo* peer) {
+// instead of peeked, because the kernel shows an empty datagram only once. But that would
+// repeat the event of an edge-triggered watch.
+Result<> capture_unread(SocketEnd& end, int socket, const FdInfo* peer,
+                        const std::vector<FdInfo>& all) {
   if (end.type == SOCK_STREAM) {
     end.unread = peek_into_stream(socket);
     return {};
@@ -143,15 +167,20 @@ Result<> capture_unread(SocketEnd& end, int socket, const FdInfo* peer) {
     return {};
   }
   const Fd sender = FERRY_TRY(borrow(peer->pidfd, peer->number));
+  if (unreceived_memory_bytes(sender.get()) == 0) return {};
+  if (has_edge_watch(all, end.self) || has_edge_watch(all, end.peer))
+    return peek_into_datagrams(end, socket, sender.get());
+  const int peek_offset = option_of(socket, SO_PEEK_OFF);
   end.unread = read_messages(socket, option_of(sender.get(), SO_SNDBUF));
+  set_option(socket, SO_PEEK_OFF, peek_offset);
   return fill(end, sender.get());
 }
 
-void finish(const SocketEnd& end, int socket) {
+Result<> finish(const SocketEnd& end, int socket) {
   set_option(socket, SO_SNDBUF, end.send_buffer_bytes / 2);  // the kernel doubles it
-  set_option(socket, SO_RCVTIMEO, to_timeval(end.receive_timeout));
-  set_option(socket, SO_SNDTIMEO, to_timeval(end.send_timeout));
+  unlock_buffer_sizes(socket);
   if (end.shut_down != 0) shutdown(socket, end.shut_down - 1);
+  return restore_options(socket, end.options);
 }
 
 Result<std::pair<Fd, Fd>> make_pair_in(Tracee& restore_target, int type) {
@@ -224,8 +253,7 @@ Result<Target> capture_socket(const FdInfo& seen, const std::vector<FdInfo>& all
                 .peer = found.peer,
                 .type = option_of(socket.get(), SO_TYPE),
                 .send_buffer_bytes = option_of(socket.get(), SO_SNDBUF),
-                .receive_timeout = to_duration(option_of<timeval>(socket.get(), SO_RCVTIMEO)),
-                .send_timeout = to_duration(option_of<timeval>(socket.get(), SO_SNDTIMEO)),
+                .options = FERRY_TRY(read_options(socket.get())),
                 .shut_down = found.shut_down,
                 .is_reset = has_pending_error(socket.get()),
                 .name = name.empty() ? unix_name(socket.get(), getpeername).value_or("") : name,
@@ -235,7 +263,10 @@ Result<Target> capture_socket(const FdInfo& seen, const std::vector<FdInfo>& all
   if (leading_number(value_after(seen.info, "scm_fds")) > 0) {
     return fail("it has descriptors on their way through socket {}", seen.number);
   }
-  if (frozen) FERRY_TRY(capture_unread(end, socket.get(), peer == all.end() ? nullptr : &*peer));
+  if (option_of(socket.get(), SO_PASSCRED) != 0 && unread_bytes(socket.get()) > 0)
+    return fail_transient("it has credentials on their way through socket {}", seen.number);
+  if (frozen)
+    FERRY_TRY(capture_unread(end, socket.get(), peer == all.end() ? nullptr : &*peer, all));
   return end;
 }
 
@@ -264,7 +295,7 @@ Result<> SocketMaker::listen(const ListeningSocket& listener, const FindOwner& p
   std::ranges::copy(listener.path, address.sun_path);
   Fd made(socket(AF_UNIX, listener.type | SOCK_CLOEXEC, 0));
   if (!made) return fail_errno("cannot make a socket for {}", listener.path);
-  set_option(made.get(), SO_RCVTIMEO, to_timeval(listener.accept_timeout));
+  FERRY_TRY(restore_options(made.get(), listener.options));
   const SocketOwner owner = FERRY_TRY(process(listener.peer_pid));
   Calls calls(owner.tracee);
   const int number = FERRY_TRY(owner.fd_passer.pass(calls, made.get()));
@@ -313,13 +344,13 @@ Result<Fd> SocketMaker::open(const SocketEnd& end, const std::vector<Descriptor>
   FERRY_TRY(fill(end, second.get()));
   if (const SocketEnd* peer = find_end(all, end.peer)) {
     FERRY_TRY(fill(*peer, first.get()));
-    finish(*peer, second.get());
+    FERRY_TRY(finish(*peer, second.get()));
     second_ends_[end.peer] = std::move(second);
   } else if (end.is_reset) {
     // Closing the other end with this byte unread causes the reset.
     send(first.get(), "", 1, MSG_DONTWAIT);
   }
-  finish(end, first.get());
+  FERRY_TRY(finish(end, first.get()));
   return std::move(first);
 }
 

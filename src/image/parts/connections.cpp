@@ -13,7 +13,7 @@ namespace {
 
 struct Connection {
   SocketShape shape;
-  bool reports_reset = true;
+  ConnectionEnd end;
   Bytes udp_peer;  // UDP has no connection to reset, so such a socket only gets another port
 };
 
@@ -44,13 +44,18 @@ class ConnectionsSource : public SourcePart {
     const Fd socket = FERRY_TRY(borrow(seen.pidfd, seen.number));
     Bytes peer = internet_peer_of(socket.get());
     if (peer.empty() && !leads_to_outside_path(socket.get())) return {};
-    Connection connection{shape_of_socket(socket.get())};
+    Connection connection{FERRY_TRY(shape_of_socket(socket.get()))};
     const bool is_stream = connection.shape.type == SOCK_STREAM;
-    // A connection that has ended has nothing left to lose.
+    // A connection that has ended has only its error left to lose.
     if (pollfd state{socket.get()}; is_stream && poll(&state, 1, 0) == 1 &&
                                     (state.revents & POLLHUP) != 0 &&
                                     unread_bytes(socket.get()) == 0) {
-      connection.reports_reset = has_pending_error(socket.get());
+      const std::optional<int> error = error_that_ended(socket.get());
+      connection.end = {error.value_or(ECONNRESET), has_pending_error(socket.get())};
+      if (connection.end.is_unread && !error)
+        FERRY_TRY(found.accepted.check(
+            Loss::connections, "it has an unread error on a foreign socket{} (descriptor {})",
+            describe_address(socket.get()), seen.number));
     } else {
       FERRY_TRY(found.accepted.check(Loss::connections, "it has a foreign socket{} (descriptor {})",
                                      describe_address(socket.get()), seen.number));
@@ -65,8 +70,8 @@ class ConnectionsDestination : public DestinationPart {
   using DestinationPart::DestinationPart;
 
   Result<Fd> open(ByteView state, int) override {
-    const auto [shape, reports_reset, peer] = FERRY_TRY(decode<Connection>(state));
-    if (peer.empty()) return make_broken_connection(shape, reports_reset);
+    const auto [shape, end, peer] = FERRY_TRY(decode<Connection>(state));
+    if (peer.empty()) return make_broken_connection(shape, end);
     Fd socket = FERRY_TRY(make_socket(shape));
     if (connect(socket.get(), reinterpret_cast<const sockaddr*>(peer.data()), peer.size()) != 0)
       return fail_errno("the destination cannot reach the peer of its UDP socket");

@@ -98,7 +98,7 @@ class DaemonsSource : public SourcePart {
       return tl::unexpected(accepted.error());
     }
     if (is_stopped(found) && awaits_answer(socket)) return still_waits(file);
-    const ServiceSocket state{service, shape_of_socket(file),
+    const ServiceSocket state{service, FERRY_TRY(shape_of_socket(file)),
                               unix_name(file, getpeername).value_or("")};
     if (found.is_frozen() && service == Service::reconnecting)
       idle_.push_back(std::move(socket.file));

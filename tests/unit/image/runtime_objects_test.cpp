@@ -39,6 +39,49 @@ show(); os.close(fired); os.write(seen, b'x'); show())"),
             "armed level new\nlevel seen\n");
 }
 
+TEST(Edges, NoneIsRepeatedInARankThatStaysAlthoughThatIsAccepted) {
+  for (const std::string reported :
+       {"a, b = socket.socketpair(type=socket.SOCK_DGRAM); b.send(b'x'); e.register(a, edge)",
+        "a, b = socket.socketpair(type=socket.SOCK_DGRAM); b.send(b'x'); e.register(b, edge | 4)",
+        "t = c.timerfd_create(1, 0); c.timerfd_settime(t, 0, struct.pack('4q', 0, 0, 0, 1), None)\n"
+        "e.register(t, edge); select.select([t], [], [])",
+        "c.epoll_ctl(e.fileno(), 1, filled(), struct.pack('=IQ', edge, new))",
+        "i = select.epoll(); i.register(filled(), edge); e.register(i, edge)"}) {
+    Hosted hosted = python(R"(
+import struct
+c, e, edge = ctypes.CDLL(None), select.epoll(), select.EPOLLIN | select.EPOLLET
+def filled(): r, w = os.pipe(); os.write(w, b'x'); return r
+new, news = os.pipe(); e.register(new, edge)
+)" + reported + R"(
+e.poll(); os.write(news, b'x'); ready(); input()
+print(len(e.poll(0))))");
+    Checkpointer aborted(*hosted.process, {{"epoll-events"}});
+    must(aborted.try_capture());
+    must(aborted.freeze());
+    aborted.thaw();
+    EXPECT_EQ(finish(hosted), "1\n") << reported;
+  }
+}
+
+TEST(Edges, WatchedDatagramsMoveUnlessOneIsEmpty) {
+  Hosted hosted = python(R"(
+a, b = socket.socketpair(type=socket.SOCK_DGRAM); e = select.epoll()
+e.register(a, select.EPOLLIN | select.EPOLLET)
+for data in b'', b'one', b'2' * 70000, b'three': b.send(data)
+ready(); input(); print(a.recv(9), flush=True); input()
+print(a.recv(9), len(a.recv(99999)), a.recv(9)))");
+  for (int look = 0; look < 2; ++look) {
+    EXPECT_THAT(error_of(Checkpointer(*hosted.process, {{"epoll-events"}}).freeze()),
+                HasSubstr("an empty datagram"));
+  }
+  must(write_all(hosted.input.get(), as_bytes("\n")));
+  EXPECT_EQ(hosted.read_line(), "b''");
+  Move attempt(hosted, {{"epoll-events"}});
+  must(attempt.copy(Route()));
+  must(attempt.commit());
+  EXPECT_EQ(finish(hosted), "b'one' 70000 b'three'\n");
+}
+
 const std::string watching = R"(
 import struct
 c = ctypes.CDLL(None); events = c.inotify_init1(os.O_NONBLOCK); created, opened = 0x100, 0x20
@@ -178,6 +221,53 @@ except ConnectionResetError: print('reset', s.family == family, s.recv(1)))");
     move(hosted);
     EXPECT_EQ(finish(hosted), "reset True b''\n");
   }
+}
+
+TEST(Sockets, KeepTheirOptions) {
+  Hosted hosted = python(R"(
+from socket import *
+kept = []
+def keep(s, *options):
+  for level, name, value in options: s.setsockopt(level, name, value); kept.append((s, level, name))
+  return s
+keep(socket(type=SOCK_DGRAM), (SOL_IP, IP_TTL, 7), (SOL_IP, IP_TOS, 16), (SOL_SOCKET, SO_PRIORITY, 0),
+     (SOL_IP, IP_MULTICAST_TTL, 5), (SOL_UDP, 103, 1200)).connect(('127.0.0.1', 9))
+with create_server(('127.0.0.1', 0)) as server:
+  keep(socket(), (SOL_TCP, TCP_NODELAY, 1), (SOL_TCP, TCP_KEEPIDLE, 44)).connect(server.getsockname())
+a, b = socketpair(); keep(a, (SOL_SOCKET, SO_RCVLOWAT, 3), (SOL_SOCKET, SO_RCVBUF, 5000))
+keep(create_server(os.environ['TMPDIR'] + '/s', family=AF_UNIX), (SOL_SOCKET, SO_PASSCRED, 1))
+ready(); input()
+print(*[s.getsockopt(level, name) for s, level, name in kept]))");
+  Move attempt(hosted, {{"connections"}});
+  must(attempt.copy(Route()));
+  must(attempt.commit());
+  EXPECT_EQ(finish(hosted), "7 16 0 5 1200 1 44 3 10000 1\n");
+}
+
+TEST(Sockets, WhatCannotBeReadIsRefused) {
+  EXPECT_THAT(refusal_of(R"(
+import struct
+a, b = socket.socketpair(); drop_all = ctypes.c_uint64(6)
+a.setsockopt(socket.SOL_SOCKET, 26, struct.pack('HP', 1, ctypes.addressof(drop_all))))"),
+              HasSubstr("has a filter"));
+  EXPECT_THAT(refusal_of("a, b = socket.socketpair()\n"
+                         "a.setsockopt(socket.SOL_SOCKET, socket.SO_PASSCRED, 1); b.send(b'x')"),
+              HasSubstr("credentials on their way"));
+}
+
+TEST(Connections, AnUnreadErrorIsKeptOrRefused) {
+  EXPECT_EQ(output_after_moves(R"(
+with socket.socket() as closed:
+  closed.bind(('127.0.0.1', 0)); s = socket.socket(); s.setblocking(False)
+  s.connect_ex(closed.getsockname()); select.select([s], [], [])
+ready(); input()
+print(s.getsockopt(socket.SOL_SOCKET, socket.SO_ERROR)))"),
+            fmt::format("{}\n", ECONNREFUSED));
+  EXPECT_THAT(refusal_of(R"(
+with socket.create_server(('127.0.0.1', 0)) as server:
+  s = socket.create_connection(server.getsockname()); server.accept()[0].close()
+s.recv(1); s.send(b'leads to EPIPE'); p = select.poll(); p.register(s, 0); p.poll())"),
+              HasSubstr("an unread error"));
 }
 
 TEST(JavaCounters, StayLockedThroughTheirMapping) {
