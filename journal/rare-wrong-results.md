@@ -34,7 +34,11 @@ In the freeze the agent asks the watch once. Where it must walk, it does so befo
 
 The end of an init kills its namespace, so each keeper holds a pipe to the watch until it has cleaned up. A keeper's pids are no longer its host's, so it reads its init's from a pidfd.
 
-A mount that the watch has not marked is walked, as is one that has replaced a marked one. Only `/run/user/*` is exempt, or the login that orders a drain would refuse it.
+A mount that the watch has not marked is walked, as is one that has replaced a marked one. At first `/run/user/*` was exempt, or the login that orders a drain would have refused it. That missed the job's own changes there.
+Now the watch follows `mountinfo` and marks each login's tmpfs. The mark comes a moment late, so the watch then looks whether the tmpfs is still empty, and has it walked if not (`process/root-changes-newer-login`).
+
+A walk sees a removal only in the directory's time, which Python's new cache sets too. To refuse for every new cache would have barred root's Python in most containers. But a removal matters only if the name comes back.
+So the source sends the names in those directories, and the destination refuses if it has another (`process/root-removes-beside-python-cache`).
 
 ## A file server's outdated cache
 
@@ -45,6 +49,8 @@ The library revalidates each path before its use, but static programs, raw calls
 | The destination revalidates the files in the rank's notes of what it has written | `process/old-cache-of-loader` | Requests in the freeze for up to 128 new and 4,096 updated files. Not measured on NFS |
 | A process without the library refuses the move, with `old-pages` | `process/old-cache-of-running-static-program` | A static wrapper needs the option on NFS |
 | The `exec` of a static program waits until the cache has expired | The same | Up to 61 s, once after a move. A child of `vfork` holds up the next move meanwhile |
+
+Whether a rank had used FUSE was first read from the library's notes. They leave out `/run`, and a `mkdir` makes none. The keeper's marks, below, now count too (`process/old-cache-of-fuse-in-run`).
 
 Stand-in nodes that share a mount pay nothing. The cases use FUSE. No static program was tried on NFS.
 
@@ -97,7 +103,6 @@ excuse nothing any more. The job stops with 125, which is no fix.
 | A dynamic program's raw call or its loader sees a server's outdated cache, for a name that is not in the rank's notes | We found no call by which an ordinary user drops a mount's cached names. Revalidating whole directories has no bound, since the next path is unknown. Waiting takes 60 s in the freeze. To refuse would bar every move on NFS, since any program may make a raw call later. Only stopping each call by ptrace or seccomp for that minute would be exact. That was not built |
 | `getdents` lists in another order on ext4 | The order follows a seed of the whole disk. The two orders can be compared, but they always differ, and whether a rank will list again is the future. So that refusal would bar every move between ext4 disks. A program that lists once gets what `mpirun` could give it on that node. One that compares two listings does not. A large directory without an index would keep its order of creation, but `FS_IOC_SETFLAGS` did not clear that flag, even for root. Unlike the cache, the difference never expires, so no wait helps. To answer `getdents` from outside needs a filter, as in the next row |
 | A static program sees other groups as 65534 | Without privilege a user namespace maps one group. To stop at each `exec` of a static program would end the jobs of nearly all users who have one, although few such programs ask about groups. A seccomp filter from that `exec` on could pass `chown` and `getgroups` to the owner service. It was not built: no filter can be taken off, and one bars each later move of the program and its children, which is the whole rank behind a static wrapper. It would also have to stop every `stat` |
-| Root's change in a newer `/run/user/*`; a removal beside Python's new cache where ferry walks | To walk the first would refuse for the login that orders the drain. A directory has one time of change for both causes |
 
 ## Two more, from a second tester
 

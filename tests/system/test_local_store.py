@@ -255,6 +255,24 @@ def test_a_stop_file_at_the_real_path_reaches_the_ranks(nodes, ferry, spare_has_
     ranks.finish()
 
 
+@pytest.mark.parametrize(("command", "event"), [
+    ("echo now >STOP", 0x100), ("echo now >STOP", 0x8),
+    ("mkdir drafts; echo now >drafts/STOP; mv drafts/STOP .", 0x80)],
+    ids=["IN_CREATE", "IN_CLOSE_WRITE", "IN_MOVED_TO"])
+def test_a_stop_file_gives_inotify_the_event_of_its_original(nodes, ferry, command, event):
+    ranks = nodes.ranks(env={"HOME": str(ferry.root)})
+    ranks.job.drain("host0", "--to", "host2")
+    nodes.user("host2", "echo first >first")
+    wait_until(lambda: shell(ranks, "cat first") == "first", "the directory to be watched")
+    ranks.must(0, "import ctypes; libc = ctypes.CDLL(None); events = libc.inotify_init()\n"
+                  f"assert libc.inotify_add_watch(events, b'.', {event}) > 0")
+
+    nodes.user("host2", command)
+    ranks.must(0, "while b'STOP' not in os.read(events, 4096): pass")
+    assert shell(ranks, "cat STOP") == "now"
+    ranks.finish()
+
+
 def test_cleaners_leave_the_store_alone(nodes, ferry):
     nodes.user("host0", "echo data >input; touch -d 2001-02-03 input")
     ranks = nodes.ranks()

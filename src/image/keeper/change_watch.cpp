@@ -1,11 +1,13 @@
 #include "image/keeper/change_watch.h"
 
 #include <fcntl.h>
+#include <linux/magic.h>
 #include <poll.h>
 #include <sched.h>
 #include <sys/fanotify.h>
 #include <sys/ioctl.h>
 #include <sys/prctl.h>
+#include <sys/stat.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 
@@ -28,6 +30,9 @@ namespace {
 // With more, the directory stands for them all. So the records are bounded by the directories that
 // the rank has not made itself.
 constexpr int names_of_a_directory_max = 16;
+
+// Each login mounts a directory there, even that which orders a drain.
+constexpr const char* logins_directory = "/run/user";
 
 // No descriptor of the mount is kept, since that would keep the host from unmounting it.
 Result<std::string> path_of(const std::string& point, file_handle* directory) {
@@ -66,12 +71,14 @@ class ChangeWatch {
 
   bool mark(unsigned action, std::uint64_t events, const std::string& point) const;
   bool watch(const std::string& point);
+  void watch_new_logins();
   void record_replaced_mounts();
   void record_events();
   void record(const fanotify_event_info_fid& event);
   void record(const std::string& directory, const std::string& name);
   void append(local::ChangeRecord kind, const std::string& path) const;
 
+  Fd mount_table_{open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC)};
   Fd events_;
   Fd records_;
   std::multimap<std::uint64_t, Watched> points_;  // by the id of their file system
@@ -84,8 +91,13 @@ ChangeWatch::ChangeWatch(const std::vector<std::string>& mount_points, Fd record
                             O_RDONLY)),
       records_(std::move(records)) {
   for (const std::string& point : mount_points) {
-    if (!watch(point)) append(local::ChangeRecord::unwatched, point);
+    if (!watch(point)) {
+      append(local::ChangeRecord::unwatched, point);
+    } else if (local::directory_of(point) == logins_directory) {
+      append(local::ChangeRecord::watched, point);
+    }
   }
+  watch_new_logins();
 }
 
 bool ChangeWatch::mark(unsigned action, std::uint64_t events, const std::string& point) const {
@@ -106,13 +118,35 @@ bool ChangeWatch::watch(const std::string& point) {
   return true;
 }
 
+// The mark comes a moment after the mount. If the tmpfs is still empty then, nothing was missed.
+void ChangeWatch::watch_new_logins() {
+  std::error_code error;
+  for (std::filesystem::directory_iterator each(logins_directory, error), end; each != end;
+       each.increment(error)) {
+    const std::string point = each->path();
+    struct statfs disk{};
+    struct statx status{};
+    if (statfs(point.c_str(), &disk) != 0 || disk.f_type != TMPFS_MAGIC ||
+        points_.contains(std::bit_cast<std::uint64_t>(disk.f_fsid)) ||
+        statx(AT_FDCWD, point.c_str(), 0, 0, &status) != 0 ||
+        (status.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0)
+      continue;
+    std::erase_if(points_, [&](const auto& old) { return old.second.point == point; });
+    const bool is_whole = watch(point) && std::filesystem::is_empty(point, error);
+    append(is_whole ? local::ChangeRecord::watched : local::ChangeRecord::unwatched, point);
+  }
+}
+
 void ChangeWatch::serve(const Fd& lease) {
   int line = host_socket;
   for (bool rests = false;;) {
-    std::array<pollfd, 3> events{
-        {{lease.get(), POLLIN}, {line, POLLIN}, {rests ? -1 : events_.get(), POLLIN}}};
+    std::array<pollfd, 4> events{{{mount_table_.get(), POLLPRI},
+                                  {lease.get(), POLLIN},
+                                  {line, POLLIN},
+                                  {rests ? -1 : events_.get(), POLLIN}}};
     poll(events.data(), events.size(), rests ? timeouts::change_events_rest / 1ms : -1);
-    const auto& [end, request, change] = events;
+    const auto& [mounts, end, request, change] = events;
+    if (mounts.revents != 0) watch_new_logins();
     record_events();
     if (end.revents != 0) return;
     rests = change.revents != 0;

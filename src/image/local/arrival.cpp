@@ -12,6 +12,7 @@
 #include "image/local/empty_copies.h"
 #include "image/local/left_stores.h"
 #include "image/local/new_root.h"
+#include "image/local/outside_roots.h"
 #include "image/local/paths.h"
 #include "image/local/table_room.h"
 #include "image/local/tree_sender.h"
@@ -217,6 +218,7 @@ Result<> Arrival::receive(Stream& stream) {
     FERRY_TRY(send_message(stream, here));
   }
   const auto all = FERRY_TRY(receive_message<Plan>(stream));
+  FERRY_TRY(check_no_name_returns(all));
   if (!state.plan) state.look_at_roots(all);
   Plan plan = state.without_passed_over(all);
   if (state.plan && plan.roots.size() != state.roots.size())

@@ -251,6 +251,7 @@ struct Departure::State {
   Result<Plan> plan_for(const std::vector<Tree>& trees, std::span<const int> pids,
                         bool is_last) const {
     Plan plan{.is_last = is_last, .aliases = sources->roots.aliases, .accepted = scope.accepted};
+    plan.beside_new_caches = sources->outside->beside_new_caches();
     if (trees.empty()) return plan;
     for (std::size_t index = 0; index < trees.size(); ++index) {
       const Source& source = sources->all[index];

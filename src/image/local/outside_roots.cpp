@@ -12,6 +12,20 @@
 #include "image/local/walk.h"
 
 namespace ferry::image::local {
+namespace {
+
+std::vector<std::string> sorted_names_in(const std::string& directory) {
+  const WorkingAt working(directory);
+  const Fd opened(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  std::vector<std::string> names;
+  for (const Name& name : list_names(opened.get()).value_or(std::vector<Name>())) {
+    if (!is_own_name(name.text)) names.push_back(name.text);
+  }
+  std::ranges::sort(names);
+  return names;
+}
+
+}  // namespace
 
 OutsideRoots::OutsideRoots(const Scope& scope, const Disks& here, const Disks& other,
                            std::set<std::string> settled, Duration since)
@@ -40,9 +54,7 @@ Result<> OutsideRoots::check() {
   }
   FERRY_TRY(scan_again());
   for (const std::string& point : system_mount_points(mounts_)) {
-    // Each login mounts a directory there, even that which orders the drain. Its logout removes it.
-    const bool is_a_logins = !report.watched.empty() && directory_of(point) == "/run/user";
-    if (report.watched.contains(point) || is_a_logins) continue;
+    if (report.watched.contains(point)) continue;
     if (is_left_behind(point) && scanned_.insert(point).second) FERRY_TRY(scan(point));
   }
   return {};
@@ -105,12 +117,28 @@ Result<> OutsideRoots::scan_again() {
 }
 
 // Python's making of a cache sets the time of its directory, within a tick of the cache's birth.
-Result<> OutsideRoots::check_time(const std::string& path, const Status& status) const {
+Result<> OutsideRoots::check_time(const std::string& path, const Status& status) {
   if (status.times.changed < since_) return {};
   const std::optional<Status> cache = status_at(AT_FDCWD, joined(path, python_cache));
-  if (cache && cache->times.born >= since_ && cache->times.changed >= status.times.changed)
-    return {};
-  return refuse_changed_outside(path, scope_.accepted);
+  if (!cache || cache->times.born < since_ || cache->times.changed < status.times.changed)
+    return refuse_changed_outside(path, scope_.accepted);
+  with_new_cache_.insert(path);
+  return {};
+}
+
+std::vector<KnownNames> OutsideRoots::beside_new_caches() const {
+  std::vector<KnownNames> all;
+  all.reserve(with_new_cache_.size());
+  for (const std::string& path : with_new_cache_) all.push_back({path, sorted_names_in(path)});
+  return all;
+}
+
+Result<> check_no_name_returns(const Plan& plan) {
+  for (const auto& [directory, names] : plan.beside_new_caches) {
+    if (!std::ranges::includes(names, sorted_names_in(directory)))
+      return refuse_changed_outside(directory, plan.accepted);
+  }
+  return {};
 }
 
 }  // namespace ferry::image::local

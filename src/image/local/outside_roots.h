@@ -4,6 +4,7 @@
 
 #include <map>
 
+#include "image/local/plan.h"
 #include "image/local/roots.h"
 #include "image/local/status.h"
 
@@ -18,12 +19,15 @@ class OutsideRoots {
   // Only the first call walks. Later ones look at the directories that have changed since.
   Result<> check();
 
+  // The directories in which a new cache of Python's may hide the time of a removal.
+  std::vector<KnownNames> beside_new_caches() const;
+
  private:
   bool is_left_behind(const std::string& path) const;
   Result<> scan(const std::string& path);
   Result<> scan_entries(const std::string& directory, bool descends);
   Result<> scan_again();
-  Result<> check_time(const std::string& path, const Status& status) const;
+  Result<> check_time(const std::string& path, const Status& status);
 
   const Scope& scope_;
   Mounts mounts_;
@@ -33,8 +37,12 @@ class OutsideRoots {
   std::vector<Place> settled_places_;
   Duration since_;
   std::set<std::string> scanned_;  // mount points
+  std::set<std::string> with_new_cache_;
   Fd events_;
   std::multimap<int, std::string> watches_;  // -1 for the directories that could get none
 };
+
+// At the destination: refuses if it has a name in one of those directories that the source lacks.
+Result<> check_no_name_returns(const Plan& plan);
 
 }  // namespace ferry::image::local

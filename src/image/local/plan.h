@@ -42,6 +42,7 @@ struct Plan {
   std::vector<std::string> left_out;             // for which the ranks get the destination's own
   std::vector<std::string> working_directories;  // the job's, and those of its processes
   AcceptedLosses accepted;
+  std::vector<KnownNames> beside_new_caches;  // see check_no_name_returns()
 };
 
 }  // namespace ferry::image::local

@@ -26,6 +26,19 @@ struct Place {
     return directory ? status_at(directory.get(), name) : std::nullopt;
   }
   void remove() const { unlinkat(directory.get(), name.c_str(), 0); }
+
+  bool rename_from(const std::string& draft) const {
+    return renameat2(AT_FDCWD, draft.c_str(), directory.get(), name.c_str(), RENAME_NOREPLACE) == 0;
+  }
+
+  // The link gives IN_CREATE, and the open IN_CLOSE_WRITE. The file is whole before either.
+  bool create_from(const std::string& draft) const {
+    if (linkat(AT_FDCWD, draft.c_str(), directory.get(), name.c_str(), 0) != 0) return false;
+    unlink(draft.c_str());
+    const Fd closed(
+        openat(directory.get(), name.c_str(), O_WRONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+    return true;
+  }
 };
 
 Place place_below(const std::string& top, const std::string& path) {
@@ -71,7 +84,8 @@ void StopFiles::note(const Event& event) {
       if (watched.unclosed.size() >= stop_files_max) watched.unclosed.clear();
       watched.unclosed.insert(event.name);
     } else if (watched.unclosed.erase(event.name) > 0 || (event.mask & IN_MOVED_TO) != 0) {
-      new_files_.insert(joined(directory, event.name));
+      new_files_[joined(directory, event.name)] =
+          (event.mask & IN_MOVED_TO) != 0 ? Naming::renamed : Naming::created;
     }
   }
 }
@@ -80,11 +94,11 @@ void StopFiles::update() {
   for (auto& [directory, watched] : watched_) renew_watch(directory, watched);
   review_passed();
   std::map<std::string, bool> is_seen;
-  for (const std::string& path : std::exchange(new_files_, {})) {
+  for (const auto& [path, naming] : std::exchange(new_files_, {})) {
     if (passed_.contains(path) || is_own_name(last_name_of(path))) continue;
     const auto [seen, is_first] = is_seen.try_emplace(directory_of(path));
     if (is_first) seen->second = is_seen_by_ranks(seen->first);
-    if (!seen->second && passed_.size() < stop_files_max) pass_on(path);
+    if (!seen->second && passed_.size() < stop_files_max) pass_on(path, naming);
   }
 }
 
@@ -109,7 +123,7 @@ void StopFiles::renew_watch(const std::string& directory, Watched& watched) {
   if (watch < 0) return;
   for (const Name& name : list_names(real.get()).value_or(std::vector<Name>())) {
     if (status_at(real.get(), name.text).value_or(Status()).times.born >= root_.record.activated)
-      new_files_.insert(joined(directory, name.text));
+      new_files_.emplace(joined(directory, name.text), Naming::created);
   }
 }
 
@@ -155,12 +169,12 @@ bool StopFiles::review(const std::string& path, const FileState& passed) {
   }
   if (now && has_writer(joined(root_.tree(), path))) return false;
   if (now) copy.remove();
-  if (original) new_files_.insert(path);
+  if (original) new_files_.emplace(path, Naming::created);
   return false;
 }
 
 // Never over a file that the ranks have.
-void StopFiles::pass_on(const std::string& path) {
+void StopFiles::pass_on(const std::string& path, Naming naming) {
   const std::string shown = joined(root_.record.root, path);
   const Fd original = open_below(open_real(".", O_PATH).get(), path, O_PATH);
   const std::optional<Status> status = original ? status_at(original.get(), "") : std::nullopt;
@@ -169,7 +183,7 @@ void StopFiles::pass_on(const std::string& path) {
     return;
   if (place_below(root_.tree(), path).status())
     return log_info("{} is not passed on; the ranks have {}", shown, root_.host_path(shown));
-  if (const Result<> put = put_copy(path, original.get(), *status); !put) {
+  if (const Result<> put = put_copy(path, original.get(), *status, naming); !put) {
     passed_.erase(path);
     return log_warning("{} is not passed on: {}", shown, put.error().message);
   }
@@ -178,7 +192,8 @@ void StopFiles::pass_on(const std::string& path) {
 }
 
 // All at once, and only when the store has noted that the file is not the group's.
-Result<> StopFiles::put_copy(const std::string& path, int original, const Status& status) {
+Result<> StopFiles::put_copy(const std::string& path, int original, const Status& status,
+                             Naming naming) {
   const std::string text = FERRY_TRY(read_file(path_to(original)));
   const std::string draft = root_.file("passing");
   unlink(draft.c_str());
@@ -190,9 +205,7 @@ Result<> StopFiles::put_copy(const std::string& path, int original, const Status
   passed_[path] = FERRY_TRY(read_state(draft)).value_or(FileState());
   FERRY_TRY(write_passed(root_, passed_));
   const Place copy = place_below(root_.tree(), path);
-  if (renameat2(AT_FDCWD, draft.c_str(), copy.directory.get(), copy.name.c_str(),
-                RENAME_NOREPLACE) == 0)
-    return {};
+  if (naming == Naming::renamed ? copy.rename_from(draft) : copy.create_from(draft)) return {};
   return fail_errno("cannot put it in {}", root_.tree());
 }
 

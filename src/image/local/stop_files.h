@@ -21,6 +21,9 @@ class StopFiles {
   void review_passed();  // the part of update() that passes on no new name
 
  private:
+  // How a file has got its name. The ranks may wait for either event of inotify.
+  enum class Naming : bool { created, renamed };
+
   struct Watched {
     int watch = -1;
     std::set<std::string> unclosed;  // new files that are still being written
@@ -30,14 +33,14 @@ class StopFiles {
   void renew_watch(const std::string& directory, Watched& watched);
   bool is_seen_by_ranks(const std::string& directory);
   bool review(const std::string& path, const FileState& passed);
-  void pass_on(const std::string& path);
-  Result<> put_copy(const std::string& path, int original, const Status& status);
+  void pass_on(const std::string& path, Naming naming);
+  Result<> put_copy(const std::string& path, int original, const Status& status, Naming naming);
 
   const StoredRoot& root_;
   int events_;
   // All paths are below the root.
   std::map<std::string, Watched> watched_;   // by directory
-  std::set<std::string> new_files_;          // since the last update
+  std::map<std::string, Naming> new_files_;  // since the last update
   FileStates passed_;                        // the copies, as they were made
   std::map<std::string, Status> originals_;  // of those that were passed on by this host
   int last_keeper_ = 0;                      // that has seen a real directory

@@ -87,6 +87,7 @@ Result<SystemChanges::Report> SystemChanges::collect() {
   std::unique_lock lock(mutex_);
   if (!points_) return Report();
   Report report{.watched = *points_};
+  const bool has_always_watched = !points_->empty();
   const auto lines = lines_;
   lock.unlock();
   for (const auto& line : lines) std::ignore = send_packet(line->get(), as_bytes("?"));
@@ -95,8 +96,10 @@ Result<SystemChanges::Report> SystemChanges::collect() {
   for (std::string record; std::getline(records, record, '\0') && !records.eof();) {
     if (ChangeRecord{record[0]} == ChangeRecord::changed) {
       report.changed.insert(record.substr(1));
-    } else {
+    } else if (ChangeRecord{record[0]} == ChangeRecord::unwatched) {
       report.watched.erase(record.substr(1));
+    } else if (has_always_watched) {
+      report.watched.insert(record.substr(1));
     }
   }
   return report;

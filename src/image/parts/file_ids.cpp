@@ -7,9 +7,11 @@
 
 #include <algorithm>
 
+#include "base/codec.h"
 #include "image/arriving_rank.h"
 #include "image/file_ids/guest_state.h"
 #include "image/files/client_cache.h"
+#include "image/files/fuse_mounts.h"
 #include "image/files/mounts.h"
 #include "image/files/nfs_writers.h"
 #include "image/leaving_rank.h"
@@ -19,6 +21,11 @@
 
 namespace ferry::image {
 namespace {
+
+struct FileIdsSection {
+  Bytes known_files;
+  Mounts used_fuse_mounts;  // as the source has them
+};
 
 class FileIdsSource : public SourcePart {
  public:
@@ -34,16 +41,32 @@ class FileIdsSource : public SourcePart {
           capture_known_files(rank().process, memory, each.resources.working_directory, files)));
       if (each.known_files) files = nullptr;
     }
+    list_used_fuse_mounts();
     return {};
   }
 
   Result<Bytes> save(Streams, TreeImage& unsent) override {
-    return save_each(unsent, &Image::known_files);
+    return encode(FileIdsSection{save_each(unsent, &Image::known_files), used_fuse_mounts_});
   }
+
+ private:
+  // The library notes only opens, and the keeper knows of any call. Without the option, a rank that
+  // has used FUSE keeps its mount or is refused.
+  void list_used_fuse_mounts() {
+    used_fuse_mounts_.clear();
+    if (!rank().process.accepted.has(Loss::fuse)) return;
+    const Kept& kept = *rank().process.kept;
+    const MountPoints unused = kept.unused_fuse_mounts().value_or(MountPoints());
+    for (const FuseUse& use : list_fuse_uses(kept.keeper_pid(), unused))
+      used_fuse_mounts_.push_back(use.mount);
+  }
+
+  Mounts used_fuse_mounts_;
 };
 
 // Stand-in nodes share one cache. A static program's use of NFS leaves no note.
-bool may_have_old_cache(const FileList& list, const Mounts& mounts) {
+bool may_have_old_cache(const FileList& list, const Mounts& used_fuse_mounts,
+                        const Mounts& mounts) {
   const bool is_other_machine = list.boot_id != boot_id();
   const auto is_nfs = [](const Mount& mount) {
     return mount.type == "nfs" || mount.type == "nfs4";
@@ -54,14 +77,22 @@ bool may_have_old_cache(const FileList& list, const Mounts& mounts) {
            (is_other_machine || stat(served.directory.path.c_str(), &here) != 0 ||
             here.st_dev != served.directory.device);
   };
+  const auto is_another_here = [&](const Mount& used) {
+    const Mount* const here = mount_at(used.point, mounts);
+    return here != nullptr && has_client_cache(here->type) &&
+           (is_other_machine || here->device != used.device);
+  };
   return (is_other_machine && std::ranges::any_of(mounts, is_nfs)) ||
+         std::ranges::any_of(used_fuse_mounts, is_another_here) ||
          std::ranges::any_of(list.served, has_own_cache);
 }
 
 // The library revalidates a path before its use. The loader and raw system calls go past it, so
 // what the rank has written is revalidated now. A static program must not run on an old cache.
-Result<> guard_against_old_cache(const Process::State& rank, const TreeImage& image) {
-  if (!may_have_old_cache(image.files, FERRY_TRY(read_mounts(getpid())))) return {};
+Result<> guard_against_old_cache(const Process::State& rank, const TreeImage& image,
+                                 const Mounts& used_fuse_mounts) {
+  if (!may_have_old_cache(image.files, used_fuse_mounts, FERRY_TRY(read_mounts(getpid()))))
+    return {};
   for (const Image& process : image.processes) {
     if (process.known_files) continue;
     Result<> checked = rank.accepted.check(
@@ -85,14 +116,17 @@ class FileIdsDestination : public DestinationPart {
   using DestinationPart::DestinationPart;
 
   Result<> load(ByteView section) override {
-    return load_each(section, rank().image, &Image::known_files);
+    auto loaded = FERRY_TRY(decode<FileIdsSection>(section));
+    used_fuse_mounts_ = std::move(loaded.used_fuse_mounts);
+    return load_each(loaded.known_files, rank().image, &Image::known_files);
   }
 
   Result<> restore() override {
     ids_ = FERRY_TRY(
         restore_file_ids(*rank().process, memories(), *rank().files, rank().group, rank().image));
     const bool has_library = ids_.own_rules != nullptr;
-    return has_library ? guard_against_old_cache(*rank().process, rank().image) : Result<>();
+    if (!has_library) return {};
+    return guard_against_old_cache(*rank().process, rank().image, used_fuse_mounts_);
   }
 
   // The rules were made from the files that the rebuilt processes have, and the kernel holds none.
@@ -113,6 +147,7 @@ class FileIdsDestination : public DestinationPart {
   }
 
   RestoredIds ids_;
+  Mounts used_fuse_mounts_;
 };
 
 }  // namespace

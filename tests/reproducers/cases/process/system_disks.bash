@@ -16,6 +16,7 @@ set_up_node() {
   chown 4321 /var/mail/others
   touch /var/mail/app/{written,removed,input,mode,late} /var/mail/log/daemon
   printf %s "${INPUT:-}" >/var/mail/app/input
+  [[ -z ${LOGINS:-} ]] || mount -t tmpfs -o mode=755 --make-shared logins /run/user
   if [[ -n ${BOUND:-} ]]; then
     mount -t tmpfs own /mnt
     cp -r /var/mail/app /mnt
@@ -23,7 +24,7 @@ set_up_node() {
   fi
 }
 mkdir holds
-export FERRY_HOLD_POINTS=$PWD/holds OVERLAY INPUT BOUND
+export FERRY_HOLD_POINTS=$PWD/holds OVERLAY INPUT BOUND LOGINS
 start_own_nodes
 start -n 1 sh -c '(until [ -e stop ]; do [ ! -e order ] || { sh order; rm order; }; sleep 0.05; done) & ./program; wait; cat /var/mail/app/written'
 
