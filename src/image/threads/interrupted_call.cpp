@@ -1,6 +1,7 @@
 #include "image/threads/interrupted_call.h"
 
 #include <linux/futex.h>
+#include <linux/io_uring.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
 
@@ -9,6 +10,7 @@
 
 #include "image/borrow.h"
 #include "image/threads/clocks.h"
+#include "image/threads/ring_wait.h"
 #include "image/threads/short_transfer.h"
 #include "image/threads/trampoline.h"
 
@@ -18,7 +20,7 @@ namespace {
 // Not a timeout: a call that waits for longer is continued without a limit.
 constexpr Duration as_good_as_for_ever = 24h * 365;
 
-enum class Form { milliseconds, timespec, updated_timespec, updated_timeval, of_socket };
+enum class Form { milliseconds, timespec, updated_timespec, updated_timeval, of_socket, of_ring };
 
 struct Timeout {
   unsigned long long Registers::* argument;
@@ -26,10 +28,17 @@ struct Timeout {
   unsigned long long Registers::* remainder =
       nullptr;  // where the kernel may have stored the remaining time
 
+  bool is_copied() const { return form == Form::timespec || form == Form::of_ring; }
   bool updated_in_place() const {
     return form == Form::updated_timespec || form == Form::updated_timeval;
   }
 };
+
+bool has_relative_ring_timeout(std::uint64_t flags) {
+  constexpr unsigned absolute = 1U << 5;  // older headers lack these
+  constexpr unsigned registered = 1U << 6;
+  return (flags & (IORING_ENTER_EXT_ARG | absolute | registered)) == IORING_ENTER_EXT_ARG;
+}
 
 std::optional<Timeout> relative_timeout_of(const Registers& registers) {
   switch (registers.orig_rax) {
@@ -59,6 +68,9 @@ std::optional<Timeout> relative_timeout_of(const Registers& registers) {
       return Timeout{&Registers::r8, Form::updated_timeval};
     case SYS_recvfrom:
       return Timeout{&Registers::r10, Form::of_socket};
+    case SYS_io_uring_enter:
+      if (!has_relative_ring_timeout(registers.r10)) return std::nullopt;
+      return Timeout{&Registers::r8, Form::of_ring};
     default:
       return std::nullopt;
   }
@@ -121,19 +133,53 @@ Result<Duration> receive_timeout(int pidfd, int number) {
 
 Result<Duration> time_left(const RemoteMemory& memory, const Registers& registers,
                            const Timeout& timeout, Duration slept) {
-  const std::uint64_t argument = registers.*timeout.argument;
+  std::uint64_t argument = registers.*timeout.argument;
+  if (timeout.form == Form::of_ring)
+    argument = FERRY_TRY(memory.load<io_uring_getevents_arg>(argument)).ts;
   if (timeout.form == Form::updated_timeval) return load_duration<timeval>(memory, argument);
   if (timeout.form == Form::updated_timespec) return load_duration<timespec>(memory, argument);
   if (timeout.remainder != nullptr && registers.*timeout.remainder != 0) {
     return load_duration<timespec>(memory, registers.*timeout.remainder);
   }
   const int milliseconds = static_cast<int>(argument);
-  const Duration whole = timeout.form == Form::timespec
+  const Duration whole = timeout.form != Form::milliseconds
                              ? FERRY_TRY(load_duration<timespec>(memory, argument))
                          : milliseconds < 0 ? as_good_as_for_ever
                                             : milliseconds * 1ms;
   // A sleep that is longer than the whole timeout belongs to an earlier call.
   return whole < as_good_as_for_ever && slept < whole ? whole - slept : whole;
+}
+
+// The program's own arguments stay unchanged. Their copy comes after the Trampoline.
+Result<> set_ring_timeout(const RemoteMemory& memory, Registers& registers, Duration left) {
+  auto arguments = FERRY_TRY(memory.load<io_uring_getevents_arg>(registers.r8));
+  arguments.ts = registers.rsp + offsetof(Trampoline, time_left);
+  registers.r8 = registers.rsp + sizeof(Trampoline);
+  FERRY_TRY(memory.store(registers.r8, arguments));
+  return memory.store(arguments.ts, to_timespec(left));
+}
+
+Result<std::optional<Duration>> prepare_restart(const RemoteMemory& memory, Registers& registers,
+                                                const Stop& stop) {
+  if (result_of(registers) > restart_first || result_of(registers) < restart_from_block)
+    return std::nullopt;
+  if (registers.orig_rax == SYS_restart_syscall) {
+    registers.orig_rax = FERRY_TRY(recover_number(memory, registers));
+  }
+  if (result_of(registers) == restart_from_block) registers.rax = restart_unless_handled;
+  const std::optional<Timeout> timeout = relative_timeout_of(registers);
+  if (!timeout) return std::nullopt;
+  if (on_trampoline(memory, registers)) {
+    const Duration deadline = FERRY_TRY(memory.load<Trampoline>(registers.rsp)).deadline;
+    return deadline == Duration::max() ? std::nullopt : std::optional(deadline);
+  }
+  const Duration left = FERRY_TRY(timeout->form == Form::of_socket
+                                      ? receive_timeout(stop.pidfd, static_cast<int>(registers.rdi))
+                                      : time_left(memory, registers, *timeout, stop.slept));
+  if (left == as_good_as_for_ever) return std::nullopt;
+  if (!timeout->updated_in_place())
+    FERRY_TRY(take_trampoline(memory, registers, stop.now + left, sizeof(io_uring_getevents_arg)));
+  return stop.now + left;
 }
 
 }  // namespace
@@ -150,22 +196,12 @@ Result<std::optional<Duration>> suspend_call(const RemoteMemory& memory, Registe
   FERRY_TRY(undo_restart(memory, registers));
   if (!in_call(registers)) return std::nullopt;
   FERRY_TRY(continue_transfer(memory, registers));
-  if (result_of(registers) > restart_first || result_of(registers) < restart_from_block)
-    return std::nullopt;
-  if (registers.orig_rax == SYS_restart_syscall) {
-    registers.orig_rax = FERRY_TRY(recover_number(memory, registers));
-  }
-  if (result_of(registers) == restart_from_block) registers.rax = restart_unless_handled;
-  const std::optional<Timeout> timeout = relative_timeout_of(registers);
-  if (!timeout) return std::nullopt;
-  if (on_trampoline(memory, registers))
-    return FERRY_TRY(memory.load<Trampoline>(registers.rsp)).deadline;
-  const Duration left = FERRY_TRY(timeout->form == Form::of_socket
-                                      ? receive_timeout(stop.pidfd, static_cast<int>(registers.rdi))
-                                      : time_left(memory, registers, *timeout, stop.slept));
-  if (left == as_good_as_for_ever) return std::nullopt;
-  if (!timeout->updated_in_place()) FERRY_TRY(take_trampoline(memory, registers, stop.now + left));
-  return stop.now + left;
+  const std::uint64_t submitted = may_have_left_ring_wait(memory, registers)
+                                      ? std::exchange(registers.rax, restart_unless_handled)
+                                      : 0;
+  const std::optional<Duration> deadline = FERRY_TRY(prepare_restart(memory, registers, stop));
+  if (submitted > 0) FERRY_TRY(skip_submission(memory, registers, submitted));
+  return deadline;
 }
 
 bool has_hidden_deadline(const Registers& registers) {
@@ -173,7 +209,7 @@ bool has_hidden_deadline(const Registers& registers) {
   if (!timeout) return false;
   const std::uint64_t argument = registers.*timeout->argument;
   return timeout->form == Form::milliseconds ? static_cast<int>(argument) > 0
-                                             : timeout->form == Form::timespec && argument != 0;
+                                             : timeout->is_copied() && argument != 0;
 }
 
 Result<> set_time_left(const RemoteMemory& memory, Registers& registers, Duration left) {
@@ -190,6 +226,8 @@ Result<> set_time_left(const RemoteMemory& memory, Registers& registers, Duratio
       return {};
     case Form::updated_timeval:
       return memory.store(argument, to_timeval(left));
+    case Form::of_ring:
+      return set_ring_timeout(memory, registers, left);
     case Form::timespec:
       argument = registers.rsp + offsetof(Trampoline, time_left);
       break;

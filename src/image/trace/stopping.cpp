@@ -41,19 +41,27 @@ Result<> wait_a_little(int thread, Instant began) {
   return {};
 }
 
-// A stop would make a FUSE server give its flush up, and close() cannot be made again.
-bool may_be_interrupted_in_close(int thread) {
-  return read_proc(thread, "syscall").value_or("").starts_with(fmt::format("{} ", SYS_close)) &&
-         state_of(thread) == 'S';
+// What the thread waits for, if it sleeps in a call that cannot be resumed after a stop.
+// A FUSE server would give its flush up, and close() cannot be made again. An io_uring's wait for
+// several completions also ends when a timeout request expires, which it would miss while stopped.
+std::optional<std::string_view> unbreakable_wait(int thread) {
+  const std::string call = read_proc(thread, "syscall").value_or("");
+  const auto words = words_of(call);
+  if (words.size() < 4) return std::nullopt;
+  const std::uint64_t number = leading_number(words[0]);
+  const auto awaited = static_cast<std::uint32_t>(leading_number(words[3], 16));
+  if (number == SYS_close && state_of(thread) == 'S')
+    return "a disk or a file server to close a file";
+  if (number == SYS_io_uring_enter && awaited > 1 && state_of(thread) == 'S')
+    return "several completions of an io_uring";
+  return std::nullopt;
 }
 
-Result<> await_end_of_close(int thread, Instant began) {
-  while (may_be_interrupted_in_close(thread)) {
+Result<> await_breakable_moment(int thread, Instant began) {
+  while (const auto awaited = unbreakable_wait(thread)) {
     if (Clock::now() - began > timeouts::blocked_thread_stop) {
-      return fail(
-          "thread {} did not stop within {} s; it waits for a disk or a file server to close a "
-          "file",
-          thread, timeouts::blocked_thread_stop / 1s);
+      return fail("thread {} did not stop within {} s; it waits for {}", thread,
+                  timeouts::blocked_thread_stop / 1s, *awaited);
     }
     FERRY_TRY(wait_a_little(thread, began));
   }
@@ -111,8 +119,8 @@ Result<std::vector<int>> Tracee::seize_new_threads(Instant began) const {
   for (const int thread : FERRY_TRY(list_threads(pid_))) {
     if (threads_.contains(thread)) continue;
     // Threads that are seized must be awaited first.
-    if (seized.empty()) FERRY_TRY(await_end_of_close(thread, began));
-    if (!seized.empty() && may_be_interrupted_in_close(thread)) continue;
+    if (seized.empty()) FERRY_TRY(await_breakable_moment(thread, began));
+    if (!seized.empty() && unbreakable_wait(thread)) continue;
     if (const auto attached = trace(PTRACE_SEIZE, thread)) {
       std::ignore = trace(PTRACE_INTERRUPT, thread);  // if it has just ended, waitpid says so
       seized.push_back(thread);

@@ -1,4 +1,7 @@
 // What asynchronous runtimes hold: epoll's edges, inotify, io_uring, and connections.
+#include <thread>
+
+#include "image/proc.h"
 #include "unit/image/kernel_features.h"
 #include "unit/image/moving.h"
 
@@ -107,17 +110,27 @@ def setup(flags):
   if ring < 0: return setup(0)
   words = memoryview(mmap.mmap(ring, 4096)).cast('I')
   requests = mmap.mmap(ring, 512, offset=0x10000000)
-def submit(operation, file=-1, mask=0, wait=1):
-  global tail
+def enter(count, wait, seconds):
+  if not seconds: return c.syscall(426, ring, count, wait, 3, None, None)
+  timeout = (ctypes.c_long * 2)(seconds)
+  arguments = struct.pack('16xQ', ctypes.addressof(timeout))
+  return c.syscall(426, ring, count, wait, 11, arguments, ctypes.c_long(24))
+def submit(operation, file=-1, mask=0, wait=1, seconds=0):
+  global tail, returned
   slot = 7 - tail % 8 if p[16] else tail % 8
   if p[16]: words[p[16] // 4 + tail % 8] = slot
   struct.pack_into('B3xi20xIQ', requests, 64 * slot, operation, file, mask, 100 + tail)
   words[p[11] // 4] = tail = tail + 1
-  c.syscall(426, ring, 1, wait, 3, None, None)
+  returned = enter(1, wait, seconds)
 def reap():
   head = words[p[20] // 4]; data = words[p[25] // 4 + 4 * (head % 16)]; words[p[20] // 4] += 1
   return data
 )";
+
+void await_ring_wait(const Hosted& hosted) {
+  while (!must(read_proc(hosted.process->pid(), "syscall")).starts_with("426 "))
+    std::this_thread::yield();
+}
 
 TEST(IoUring, AnIdleRingGoesOnWithItsUnreadCompletion) {
   if (!kernel_has_io_uring()) GTEST_SKIP() << "the kernel has no io_uring";
@@ -130,6 +143,27 @@ submit(0); ready(); input()
 print(reap()); submit(0); print(reap()))"),
               "121\n122\n");
   }
+}
+
+// The request polls standard input, so it completes only when the test says so.
+TEST(IoUring, ACallThatSubmitsAndWaitsGoesOnWaiting) {
+  if (!kernel_has_io_uring()) GTEST_SKIP() << "the kernel has no io_uring";
+  for (const char* call : {"submit(6, 0, 1)", "submit(0); submit(6, 0, 1, 2); reap()",
+                           "submit(6, 0, 1, seconds=1000)"}) {
+    Hosted hosted = python(with_ring + "setup(0); ready()\n" + call +
+                           "\nprint(returned, words[p[21] // 4] == tail, input())");
+    await_ring_wait(hosted);
+    EXPECT_THAT(error_of(Checkpointer(*hosted.process).try_capture()), HasSubstr("io_uring"));
+    EXPECT_EQ(finish(hosted), "1 True \n") << call;
+  }
+}
+
+TEST(IoUring, AWaitWithATimeoutMovesAndEnds) {
+  if (!kernel_has_io_uring()) GTEST_SKIP() << "the kernel has no io_uring";
+  EXPECT_EQ(output_after_moves(with_ring + R"(
+setup(0); ready(); began = time.monotonic()
+print(enter(0, 1, seconds=2), time.monotonic() - began >= 2); input())"),
+            "-1 True\n");
 }
 
 TEST(IoUring, WhatItCannotKeepIsRefused) {
