@@ -14,6 +14,16 @@ from harness.processes import family_of, send_signal
 
 RANKS = 48
 PAUSE_SECONDS = 1.5
+USER_OUT_OF_PIPES = 2
+USE_UP_PIPES = """
+import contextlib, fcntl, os, signal
+for size in 1 << 20, 1 << 16:
+    with contextlib.suppress(PermissionError):
+        for _ in range(400):
+            fcntl.fcntl(os.pipe()[0], fcntl.F_SETPIPE_SZ, size)
+print("done")
+signal.pause()
+"""
 
 
 def outcomes(answer: dict) -> list[tuple[int, str]]:
@@ -42,6 +52,19 @@ def test_ranks_with_a_lock_each_move_at_the_first_attempt_and_keep_their_locks(f
     for rank in range(RANKS):
         assert_is_locked(ferry.directory / f"lock.{rank}")
     trial.finish()
+
+
+def test_ranks_move_although_their_user_is_at_the_limit_on_pipes() -> None:
+    if os.geteuid() != 0:
+        pytest.skip("only root can take a user whose limit no other test shares")
+    with Ferry(user=USER_OUT_OF_PIPES) as ferry:
+        trial = start_full_nodes(ferry, 1, 4)
+        other_program = ferry.spawn("/usr/bin/python3", "-uc", USE_UP_PIPES)
+        other_program.wait_for_output("done")
+        assert outcomes(trial.job.drain("local0")) == [(rank, "committed") for rank in range(4)]
+        send_signal([other_program.pid], signal.SIGKILL)
+        other_program.wait()
+        trial.finish()
 
 
 def test_ranks_whose_new_processes_are_killed_cost_the_others_nothing(ferry: Ferry) -> None:

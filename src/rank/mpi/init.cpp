@@ -22,6 +22,7 @@
 #include "rank/mpi/own_tmpdir.h"
 #include "rank/mpi/plain_hardware.h"
 #include "rank/mpi/segments.h"
+#include "rank/mpi/small_pipes.h"
 #include "rank/pmi/placement.h"
 #include "rank/pmi/pmix.h"
 #include "rank/pmi/start_up.h"
@@ -106,6 +107,7 @@ int start_library(const char* name, Arguments... arguments) {
   serve_pmi(version);
   const HiddenPlacement placement;
   const OwnTmpdir tmpdir;
+  const SmallPipes pipes;
   std::optional<PlainHardware> hardware;
   if (!pmi::job_is_native()) hardware.emplace();
   std::optional<SegmentDirectory> segments;
