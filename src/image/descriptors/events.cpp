@@ -111,19 +111,27 @@ Result<Target> capture_epoll(const FdInfo& seen, bool frozen) {
     if (!line.starts_with("tfd:")) continue;
     const auto words = words_of(line.substr(4));
     const auto number = static_cast<std::uint32_t>(leading_number(words.at(0)));
-    const kcmp_epoll_slot slot{static_cast<std::uint32_t>(seen.number), number, 0};
-    if (frozen && syscall(SYS_kcmp, seen.pid, seen.pid, KCMP_EPOLL_TFD, number, &slot) != 0) {
-      return fail("its epoll descriptor {} watches a file that is no longer descriptor {}",
-                  seen.number, number);
-    }
     epoll.watches.push_back({static_cast<int>(number),
                              static_cast<std::uint32_t>(leading_number(words.at(2), 16)),
                              leading_number(words.at(4), 16)});
   }
+  if (frozen) FERRY_TRY(check_watched_files(seen.pid, seen.number, epoll));
   return epoll;
 }
 
 }  // namespace
+
+Result<> check_watched_files(int pid, int number, const Epoll& epoll) {
+  for (const auto& watch : epoll.watches) {
+    const kcmp_epoll_slot slot{static_cast<std::uint32_t>(number),
+                               static_cast<std::uint32_t>(watch.number), 0};
+    if (syscall(SYS_kcmp, pid, pid, KCMP_EPOLL_TFD, watch.number, &slot) != 0) {
+      return fail("its epoll descriptor {} watches a file that is no longer descriptor {}", number,
+                  watch.number);
+    }
+  }
+  return {};
+}
 
 Result<Target> capture_event_source(const FdInfo& seen, bool frozen) {
   // In a running process, the number may have been reused since its link was read.

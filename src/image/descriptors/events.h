@@ -7,6 +7,9 @@ namespace ferry::image {
 
 Result<Target> capture_event_source(const FdInfo& seen, bool frozen);
 
+// An error if a watch has outlasted the descriptor through which it was added.
+Result<> check_watched_files(int pid, int number, const Epoll& epoll);
+
 Result<Fd> make_event_source(const EventCounter& counter);
 Result<Fd> make_event_source(const EventTimer& captured, Duration elapsed);
 Result<Fd> make_event_source(const SignalReader& reader);

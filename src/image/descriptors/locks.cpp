@@ -142,13 +142,20 @@ std::uint64_t lock_scope(int pid, int descriptor) {
   return kernel ? digest_of(encode(*kernel), status.st_dev) | 1 : 0;
 }
 
+Result<> check_no_lease(std::string_view fdinfo, std::string_view name) {
+  for (const auto& words : lock_lines(fdinfo)) {
+    const std::string_view kind = words.at(2);
+    if (kind != "FLOCK" && kind != "POSIX" && kind != "OFDLCK")
+      return fail("it holds a lease on {}", name);
+  }
+  return {};
+}
+
 Result<std::vector<Lock>> capture_locks(const FdInfo& seen) {
+  FERRY_TRY(check_no_lease(seen.info, seen.name));
   const std::string duplicate_info = FERRY_TRY(info_of_duplicate(seen));
   std::vector<Lock> locks;
   for (const auto& words : lock_lines(seen.info)) {
-    const std::string_view kind = words.at(2);
-    if (kind != "FLOCK" && kind != "POSIX" && kind != "OFDLCK")
-      return fail("it holds a lease on {}", seen.name);
     Lock lock{.kind = kind_of(words, duplicate_info),
               .exclusive = words.at(4) == "WRITE",
               .start = static_cast<std::int64_t>(leading_number(words.at(7))),

@@ -14,6 +14,7 @@ namespace ferry::image {
 // server.
 std::uint64_t lock_scope(int pid, int descriptor);
 
+Result<> check_no_lease(std::string_view fdinfo, std::string_view name);
 Result<std::vector<Lock>> capture_locks(const FdInfo& seen);
 
 using ReadLockList = std::function<Result<std::string>()>;

@@ -25,14 +25,19 @@ bool other_end_is_closed(int end) {
 
 }  // namespace
 
+Result<> check_other_end(const FdInfo& seen, const std::vector<FdInfo>& all) {
+  if (has_other_end(seen, all)) return {};
+  const Fd end = FERRY_TRY(borrow(seen.pidfd, seen.number));
+  if (other_end_is_closed(end.get())) return {};
+  return fail("it has a pipe to a process outside the rank (descriptor {})", seen.number);
+}
+
 Result<Target> capture_pipe(const FdInfo& seen, const std::vector<FdInfo>& all, bool frozen) {
   if ((seen.flags & O_DIRECT) != 0)
     return fail("it has a pipe in packet mode (descriptor {})", seen.number);
   const Fd end = FERRY_TRY(borrow(seen.pidfd, seen.number));
   // In a running tree the other end may be with a process that has only just started.
-  if (frozen && !has_other_end(seen, all) && !other_end_is_closed(end.get())) {
-    return fail("it has a pipe to a process outside the rank (descriptor {})", seen.number);
-  }
+  if (frozen) FERRY_TRY(check_other_end(seen, all));
   PipeEnd pipe{seen.status.st_ino, fcntl(end.get(), F_GETPIPE_SZ)};
   if (frozen && (seen.flags & O_ACCMODE) != O_WRONLY)
     pipe.unread = FERRY_TRY(peek_into_pipe(end.get()));

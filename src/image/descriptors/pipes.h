@@ -9,6 +9,9 @@ namespace ferry::image {
 
 Result<Target> capture_pipe(const FdInfo& seen, const std::vector<FdInfo>& all, bool frozen);
 
+// An error if a process outside the tree, whose descriptors are `all`, has the other end.
+Result<> check_other_end(const FdInfo& seen, const std::vector<FdInfo>& all);
+
 // An end that the process had closed is closed again when this is dropped.
 class PipeMaker {
  public:

@@ -57,19 +57,6 @@ bool has_buffer_group(int ring, std::uint16_t group) {
   return try_register(ring, register_buffer_ring, &attempt) == EEXIST;
 }
 
-// fdinfo shows none of these, but each makes some call fail in its own way.
-Result<> check_hidden_state(int ring) {
-  int no_descriptor = -1;
-  const int answer = try_register(ring, IORING_REGISTER_EVENTFD, &no_descriptor);
-  if (answer == EBUSY) return fail("its io_uring has an eventfd registered");
-  if (answer != EBADF || syscall(SYS_io_uring_enter, ring, 0, 0, 0, nullptr, 0) != 0)
-    return fail("its io_uring is disabled, restricted or tied to one thread");
-  for (std::uint32_t group = 0; group <= UINT16_MAX; ++group) {
-    if (has_buffer_group(ring, group)) return fail("its io_uring has provided buffers");
-  }
-  return {};
-}
-
 io_uring_params parameters_of(const IdleRing& ring) {
   return {.cq_entries = ring.completion_slots, .flags = IORING_SETUP_CQSIZE};
 }
@@ -191,6 +178,19 @@ Result<> check_ring(std::string_view info) {
     return fail("its io_uring has registered files, buffers or credentials");
   if (field(info, "CachedSqHead") > served_max)
     return fail("its io_uring has served more than {} requests", served_max);
+  return {};
+}
+
+// fdinfo shows none of these, but each makes some call fail in its own way.
+Result<> check_hidden_state(int ring) {
+  int no_descriptor = -1;
+  const int answer = try_register(ring, IORING_REGISTER_EVENTFD, &no_descriptor);
+  if (answer == EBUSY) return fail("its io_uring has an eventfd registered");
+  if (answer != EBADF || syscall(SYS_io_uring_enter, ring, 0, 0, 0, nullptr, 0) != 0)
+    return fail("its io_uring is disabled, restricted or tied to one thread");
+  for (std::uint32_t group = 0; group <= UINT16_MAX; ++group) {
+    if (has_buffer_group(ring, group)) return fail("its io_uring has provided buffers");
+  }
   return {};
 }
 

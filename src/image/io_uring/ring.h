@@ -20,6 +20,9 @@ struct IdleRing {
 Result<> check_ring(std::string_view info);
 bool has_requests_under_way(std::string_view info);
 
+// Fails for what fdinfo does not show, and no move can keep. The ring may be in use.
+Result<> check_hidden_state(int ring);
+
 // For a ring whose processes are stopped.
 Result<IdleRing> capture_ring(int ring);
 Result<> check_no_registered_rings(Tracee& frozen);

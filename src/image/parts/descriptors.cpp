@@ -5,6 +5,9 @@
 #include "image/arriving_rank.h"
 #include "image/borrow.h"
 #include "image/descriptors/edges.h"
+#include "image/descriptors/events.h"
+#include "image/descriptors/locks.h"
+#include "image/descriptors/pipes.h"
 #include "image/descriptors/table.h"
 #include "image/leaving_rank.h"
 #include "image/parts/each_process.h"
@@ -27,9 +30,17 @@ std::vector<Descriptor>& descriptors_of(Image& process) {
 }
 
 // The freeze checks this itself. A forecast does not, since a running process may be making the
-// pair.
-Result<> check_peers(const std::vector<Descriptor>& descriptors, const std::vector<FdInfo>& all) {
+// pair or ending the watch.
+Result<> check_peers(int pid, const std::vector<Descriptor>& descriptors,
+                     const std::vector<FdInfo>& all) {
   for (const Descriptor& descriptor : descriptors) {
+    if (const auto* epoll = std::get_if<Epoll>(&descriptor.target))
+      FERRY_TRY(check_watched_files(pid, descriptor.number, *epoll));
+    const auto is_it = [&](const FdInfo& it) {
+      return it.pid == pid && it.number == descriptor.number;
+    };
+    if (std::holds_alternative<PipeEnd>(descriptor.target))
+      FERRY_TRY(check_other_end(*std::ranges::find_if(all, is_it), all));
     const auto* end = std::get_if<SocketEnd>(&descriptor.target);
     if (end != nullptr && end->peer != 0 &&
         std::ranges::count(all, fmt::format("socket:[{}]", end->peer), &FdInfo::name) == 0)
@@ -49,6 +60,7 @@ class DescriptorsSource : public SourcePart {
     const auto list = [&](const InspectedProcess& each) -> Result<> {
       const int pid = each.member.host_pid;
       std::vector<int> numbers = FERRY_TRY(list_proc(pid, "fd"));
+      if (found.purpose == Purpose::status) FERRY_TRY(check_served_files(pid, numbers));
       if (found.is_for_status()) names[pid] = narrow_down(found, pid, numbers);
       pidfds[pid] = FERRY_TRY(open_pidfd(pid));
       const auto ask = [&](const FdInfo& one) { return rank().claim(found, each.member, one); };
@@ -65,7 +77,7 @@ class DescriptorsSource : public SourcePart {
       descriptors = FERRY_TRY(inspect_descriptors(pid, seen, rank().process.external_fds,
                                                   found.table, found.is_frozen()));
       if (found.purpose == Purpose::status || found.purpose == Purpose::trial)
-        FERRY_TRY(check_peers(descriptors, seen));
+        FERRY_TRY(check_peers(pid, descriptors, seen));
       return check_watches(pidfds[pid].get(), descriptors, found.accepted);
     };
     FERRY_TRY(found.for_each(describe));
@@ -103,6 +115,17 @@ class DescriptorsSource : public SourcePart {
   }
 
  private:
+  // The kernel shows a lease without asking the file's server.
+  Result<> check_served_files(int pid, const std::vector<int>& numbers) const {
+    for (const int number : numbers) {
+      const std::string name = read_link(proc_path(pid, fmt::format("fd/{}", number))).value_or("");
+      if (!rank().may_be_on_file_server(name)) continue;
+      FERRY_TRY(
+          check_no_lease(read_proc(pid, fmt::format("fdinfo/{}", number)).value_or(""), name));
+    }
+    return {};
+  }
+
   // A status leaves out the files of file servers, and a glance all files. Looking into a socket
   // keeps it open for a moment, so a glance leaves out the rest too, unless their names have
   // changed. Returns those.

@@ -32,6 +32,10 @@ class IoUringSource : public SourcePart {
                                  const FdInfo& seen) override {
     if (seen.name != link_name) return {};
     FERRY_TRY(check_ring(seen.info));
+    if (found.purpose == Purpose::status) {
+      const Fd ring = FERRY_TRY(borrow(seen.pidfd, seen.number));
+      FERRY_TRY(check_hidden_state(ring.get()));
+    }
     if (has_requests_under_way(seen.info) &&
         (is_stopped(found) || lasting_.has_lasted(found, seen.link)))
       return fail_transient("its io_uring has requests under way (descriptor {})", seen.number);

@@ -28,7 +28,8 @@ class PropertiesSource : public SourcePart {
         FERRY_TRY(check_no_ipc_objects(neighbour, found.accepted));
     }
     found.note(std::to_string(found.host->ranks_with_ipc_notes().size()));
-    return {};
+    if (found.purpose != Purpose::status) return {};
+    return check_keys_unchanged(rank().process.first_keys, found.accepted);
   }
 
   // A stop signal may show during any call that the earlier parts have had a process make. Whoever

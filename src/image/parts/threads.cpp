@@ -1,14 +1,28 @@
 // The threads of a rank's processes, with their ids, registers, signals and scheduling.
 
+#include <sys/syscall.h>
+#include <unistd.h>
+
 #include "image/arriving_rank.h"
 #include "image/leaving_rank.h"
 #include "image/parts/each_process.h"
 #include "image/parts/list.h"
 #include "image/proc.h"
+#include "image/source/robust_mutexes.h"
 #include "image/threads/scheduling.h"
 
 namespace ferry::image {
 namespace {
+
+// Of a running process, with only their robust lists.
+Result<std::vector<Thread>> glimpse_threads(int pid) {
+  std::vector<Thread> threads;
+  for (const int id : FERRY_TRY(list_threads(pid))) {
+    Range& list = threads.emplace_back().robust_list;
+    syscall(SYS_get_robust_list, id, &list.start, &list.size);  // it may just have ended
+  }
+  return threads;
+}
 
 class ThreadsSource : public SourcePart {
  public:
@@ -21,6 +35,21 @@ class ThreadsSource : public SourcePart {
         FERRY_TRY(capture_scheduling(thread));
       return {};
     });
+  }
+
+  // A move checks this when it captures the threads.
+  Result<> check(const Inspection& found) override {
+    if (found.purpose != Purpose::status) return {};
+    for (const InspectedProcess& each : found.processes) {
+      const int pid = each.member.host_pid;
+      const auto look = [&]() -> Result<> {
+        const RemoteMemory memory = FERRY_TRY(RemoteMemory::open(pid));
+        return check_robust_mutexes(memory, FERRY_TRY(glimpse_threads(pid)), each.resources.layout,
+                                    found.files.files, found.accepted);
+      };
+      FERRY_TRY(look_at_running(each.member, look));
+    }
+    return {};
   }
 
   Result<Needs> needs(const Inspection& found) override {

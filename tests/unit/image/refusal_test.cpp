@@ -116,6 +116,14 @@ INSTANTIATE_TEST_SUITE_P(
              "f = open(path); map_file(f, 4096, 1, 1); f.close()\n"
              "os.link(path, path + '2'); os.remove(path)",
              "another name"},
+        Case{"WatchOfAClosedDescriptor",
+             "r, w = os.pipe(); e = select.epoll(); e.register(r); os.dup(r); os.close(r)",
+             "no longer descriptor"},
+        Case{"RobustMutex",
+             "m = ctypes.c_void_p(map_file(open(path, 'r+'), 4096, 3, 1)); a = ctypes.c_buffer(8)\n"
+             "c.pthread_mutexattr_setrobust(a, 1); c.pthread_mutex_init(m, a)\n"
+             "c.pthread_mutex_lock(m)",
+             "--accept robust-mutexes"},
         Case{"ThreadWithItsOwnDirectory",
              "done = threading.Event()\n"
              "def run(): c.unshare(0x200); done.set(); time.sleep(1000)\n"
@@ -161,6 +169,17 @@ TEST(Status, AFileThatAnotherProcessWritesIsAnObstacleUntilThatEnds) {
   finish(writer);
   writer.wait();
   EXPECT_THAT(error_of(status_of(reader, check)), testing::Not(HasSubstr("shares memory")));
+}
+
+TEST(Status, APipeToAnOutsiderIsAnObstacle) {
+  Hosted hosted = python("r, w = os.pipe(); ready(); print(w); input(); os.close(w)" + runs_on);
+  const Fd end = must(open_file(
+      fmt::format("/proc/{}/fd/{}", hosted.process->pid(), hosted.read_line()), O_WRONLY));
+  must(write_all(hosted.input.get(), as_bytes("\n")));
+  ASSERT_EQ(hosted.read_line(), "ready");
+  ObstacleCheck check;
+  EXPECT_THAT(error_of(status_of(hosted, check)), HasSubstr("a pipe to a process outside"));
+  EXPECT_THAT(error_of(Checkpointer(*hosted.process).try_capture()), HasSubstr("a pipe to a"));
 }
 
 // This process stands in for sssd, which a user's survey would not see either.

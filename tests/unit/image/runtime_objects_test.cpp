@@ -186,6 +186,14 @@ TEST(IoUring, WhatItCannotKeepIsRefused) {
       HasSubstr("provided buffers"));
 }
 
+TEST(IoUring, ARegisteredEventfdShowsInTheStatus) {
+  if (!kernel_has_io_uring()) GTEST_SKIP() << "the kernel has no io_uring";
+  const Hosted hosted = python(with_ring + R"(
+setup(0); c.syscall(427, ring, 4, struct.pack('i', os.eventfd(0)), 1); ready(); input())");
+  ObstacleCheck check;
+  EXPECT_THAT(error_of(status_of(hosted, check)), HasSubstr("an eventfd registered"));
+}
+
 TEST(Connections, AreRefusedByTheirPeersOrResetIfThatIsAccepted) {
   const TemporaryDirectory directory;
   Hosted server = python(fmt::format(R"(
