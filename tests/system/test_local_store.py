@@ -238,6 +238,18 @@ def test_a_changed_file_outside_the_roots_is_refused(ferry, namespaces):
     ranks.finish()
 
 
+def test_a_store_through_a_mapping_outside_the_roots_is_refused(ferry, namespaces):
+    nodes = ferry.own(Nodes(ferry))
+    if not ferry.unprivileged:
+        pytest.skip("each mount is a root for root")
+    nodes.admin("host0", f"cd {nodes.scratch}; chmod 755 .; echo 0 >counter; chmod 666 counter")
+    ranks = nodes.ranks()
+    store = 'import mmap; f = open("counter", "r+"); mmap.mmap(f.fileno(), 1)[0] += 1'
+    assert shell(ranks, f"cd {nodes.scratch}; /usr/bin/python3 -c '{store}'; cat counter") == "1"
+    assert f"{nodes.scratch}/counter on its node's own disk has changed" in refusal(ranks)
+    ranks.finish()
+
+
 @pytest.mark.parametrize("spare_has_directory", [False, True])
 def test_a_stop_file_at_the_real_path_reaches_the_ranks(nodes, ferry, spare_has_directory):
     nodes.user("host0", "mkdir run unrelated; echo step >run/log")

@@ -86,6 +86,7 @@ struct Arrival::State {
   std::set<std::string> warnings;
   std::uint64_t memory_bytes = 0;
   std::shared_ptr<EmptyCopies> empty = std::make_shared<EmptyCopies>();
+  std::map<std::string, FileId> aliased;  // the file that each alias of one is to show
 
   // An inner root goes first, so that the directories which were made for both can go.
   ~State() {
@@ -164,6 +165,19 @@ struct Arrival::State {
     return {};
   }
 
+  // The mounts are made after the first pass, and would not show a file that a later one made anew.
+  Result<> check_aliases() {
+    for (NewRoot& root : roots) {
+      for (const Alias& alias : root.stored().record.aliases) {
+        const Status now =
+            status_at(AT_FDCWD, root.stored().host_path(alias.original)).value_or(Status());
+        if (S_ISREG(now.mode) && aliased.try_emplace(alias.path, now.id).first->second != now.id)
+          return fail_transient("{} was replaced during the move", alias.original);
+      }
+    }
+    return {};
+  }
+
   Result<> prepare_binds() {
     std::set<std::string> inner_roots;
     for (const RootPlan& root : plan->roots) inner_roots.insert(root.path);
@@ -229,6 +243,7 @@ Result<> Arrival::receive(Stream& stream) {
   state.plan = std::move(plan);
   if (all.roots.empty()) return {};
   if (!state.binds) FERRY_TRY(state.prepare_binds());
+  FERRY_TRY(state.check_aliases());
   if (is_complete()) return {};
   FERRY_TRY(sync());
   return send_message(stream, true);

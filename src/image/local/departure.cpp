@@ -57,6 +57,26 @@ std::set<std::string> working_directories_of(std::span<const int> ancestors, con
   return paths;
 }
 
+// A mount keeps showing a file whose first name has been removed, or given to another file.
+Result<> check_aliases(const Roots& roots, std::span<const int> pids,
+                       const AcceptedLosses& accepted) {
+  for (const int pid : pids) {
+    const std::string top = proc_path(pid, "root");
+    for (const auto& [path, original] : roots.aliases) {
+      const WorkingAt working(path);
+      const std::optional<Status> shown = status_at(AT_FDCWD, top + path);
+      if (!shown || !S_ISREG(shown->mode) ||
+          shown->id == status_at(AT_FDCWD, top + original).value_or(Status()).id)
+        continue;
+      FERRY_TRY(accepted.check(Loss::local_files,
+                               "{} is a bind mount of a file that has since been removed or "
+                               "replaced, and so cannot travel",
+                               path));
+    }
+  }
+  return {};
+}
+
 void enter(const std::string& path, WalkRules& rules) {
   for (std::string step = path; step != "."; step = directory_of(step)) rules.entered.insert(step);
 }
@@ -315,8 +335,10 @@ struct Departure::State {
       const auto destination = FERRY_TRY(receive_message<Disks>(stream));
       sources = FERRY_TRY(open_sources(scope, store.get(), destination, arrived()));
     }
-    FERRY_TRY(check_unchanged(sources->roots.writable_outside, arrived(), scope.accepted));
+    FERRY_TRY(check_unchanged(sources->roots.writable_outside, sources->mounts, arrived(),
+                              scope.accepted));
     FERRY_TRY(sources->outside->check());
+    FERRY_TRY(check_aliases(sources->roots, pids, scope.accepted));
     FERRY_TRY(check_left_out_disks());
     const Writers writers = sources->all.empty() ? Writers() : Writers(pids, is_last);
     std::vector<Tree> trees;
@@ -419,7 +441,8 @@ Result<Estimate> Departure::inspect(const Disks& destination) const {
   const Scope& scope = state_->scope;
   Sources sources =
       FERRY_TRY(open_sources(scope, state_->store.get(), destination, state_->arrived()));
-  FERRY_TRY(check_unchanged(sources.roots.writable_outside, state_->arrived(), scope.accepted));
+  FERRY_TRY(check_unchanged(sources.roots.writable_outside, sources.mounts, state_->arrived(),
+                            scope.accepted));
   const Instant start = Clock::now();
   FERRY_TRY(sources.outside->check());
   Estimate estimate;

@@ -8,7 +8,6 @@
 #include "image/local/change_records.h"
 #include "image/local/events.h"
 #include "image/local/paths.h"
-#include "image/local/system_changes.h"
 #include "image/local/walk.h"
 
 namespace ferry::image::local {
@@ -29,8 +28,8 @@ OutsideRoots::OutsideRoots(const Scope& scope, const Disks& here, const Disks& o
 // The removal of a name shows in the time of the nearest directory above it.
 Result<> OutsideRoots::check() {
   if (!scope_.system_changes || scope_.accepted.has(Loss::local_files)) return {};
-  const SystemChanges::Report report = FERRY_TRY(scope_.system_changes->collect());
-  for (const std::string& path : report.changed) {
+  report_ = FERRY_TRY(scope_.system_changes->collect());
+  for (const std::string& path : report_.changed) {
     if (!is_left_behind(path)) continue;
     const WorkingAt working(path);
     std::string nearest = path;
@@ -41,8 +40,8 @@ Result<> OutsideRoots::check() {
   FERRY_TRY(scan_again());
   for (const std::string& point : system_mount_points(mounts_)) {
     // Each login mounts a directory there, even that which orders the drain. Its logout removes it.
-    const bool is_a_logins = !report.watched.empty() && directory_of(point) == "/run/user";
-    if (report.watched.contains(point) || is_a_logins) continue;
+    const bool is_a_logins = !report_.watched.empty() && directory_of(point) == "/run/user";
+    if (report_.watched.contains(point) || is_a_logins) continue;
     if (is_left_behind(point) && scanned_.insert(point).second) FERRY_TRY(scan(point));
   }
   return {};
@@ -106,11 +105,19 @@ Result<> OutsideRoots::scan_again() {
 
 // Python's making of a cache sets the time of its directory, within a tick of the cache's birth.
 Result<> OutsideRoots::check_time(const std::string& path, const Status& status) const {
-  if (status.times.changed < since_) return {};
+  if (status.times.changed < since_ && !may_hide_a_store(path, status)) return {};
   const std::optional<Status> cache = status_at(AT_FDCWD, joined(path, python_cache));
   if (cache && cache->times.born >= since_ && cache->times.changed >= status.times.changed)
     return {};
   return refuse_changed_outside(path, scope_.accepted);
+}
+
+// The watch reports that the job has had a file open for writing, and not whether it was mapped.
+bool OutsideRoots::may_hide_a_store(const std::string& path, const Status& status) const {
+  if (!S_ISREG(status.mode) || status.size == 0 || !hides_stores(path, mounts_)) return false;
+  return report_.watched.contains(mount_at(path, mounts_)->point)
+             ? is_within_any(path, report_.changed)
+             : !scope_.system_changes->has_first_contents(path);
 }
 
 }  // namespace ferry::image::local

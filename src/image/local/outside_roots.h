@@ -6,6 +6,7 @@
 
 #include "image/local/roots.h"
 #include "image/local/status.h"
+#include "image/local/system_changes.h"
 
 namespace ferry::image::local {
 
@@ -24,6 +25,7 @@ class OutsideRoots {
   Result<> scan_entries(const std::string& directory, bool descends);
   Result<> scan_again();
   Result<> check_time(const std::string& path, const Status& status) const;
+  bool may_hide_a_store(const std::string& path, const Status& status) const;
 
   const Scope& scope_;
   Mounts mounts_;
@@ -33,6 +35,7 @@ class OutsideRoots {
   std::vector<Place> settled_places_;
   Duration since_;
   std::set<std::string> scanned_;  // mount points
+  SystemChanges::Report report_;   // the latest
   Fd events_;
   std::multimap<int, std::string> watches_;  // -1 for the directories that could get none
 };

@@ -121,6 +121,7 @@ class RootFinder {
     }
     find_aliases();
     if (is_root_user_) find_aliases_in_system();
+    find_aliases_of_files();
     return std::move(roots_);
   }
 
@@ -279,19 +280,36 @@ class RootFinder {
       if (point == "/" || !is_unshared(point) || stays(point) || is_within_any(point, found_) ||
           is_within_any(point, stored_))
         continue;
-      const Place place = place_of(point, mounts_);
-      for (const std::string& root : roots_.paths) {
-        const Place outer = place_of(root, mounts_);
-        if (outer.device != place.device || !is_within(place.path, outer.path)) continue;
-        const std::string original = joined(root, relative_to(place.path, outer.path));
-        if (place_of(original, mounts_) != place || stays(original) ||
-            !S_ISDIR(status_at(AT_FDCWD, point).value_or(Status()).mode))
-          continue;
-        found_.insert(point);
-        roots_.aliases.push_back({point, original});
-        break;
-      }
+      const std::optional<std::string> original = original_in_roots(point);
+      if (!original || !S_ISDIR(status_at(AT_FDCWD, point).value_or(Status()).mode)) continue;
+      found_.insert(point);
+      roots_.aliases.push_back({point, *original});
     }
+  }
+
+  // A single file can be mounted anywhere, even within a root.
+  void find_aliases_of_files() {
+    for (const std::string& point : unshared_) {
+      if (!points_.contains(point) || !is_own_disk(point) || stays(point) ||
+          is_within_any(point, stored_))
+        continue;
+      const std::optional<std::string> original = original_in_roots(point);
+      if (!original || original == point) continue;
+      const Status status = status_at(AT_FDCWD, point).value_or(Status());
+      if (S_ISREG(status.mode) && (is_root_user_ || status.owner == geteuid()))
+        roots_.aliases.push_back({point, *original});
+    }
+  }
+
+  std::optional<std::string> original_in_roots(const std::string& point) const {
+    const Place place = place_of(point, mounts_);
+    for (const std::string& root : roots_.paths) {
+      const Place outer = place_of(root, mounts_);
+      if (outer.device != place.device || !is_within(place.path, outer.path)) continue;
+      std::string original = joined(root, relative_to(place.path, outer.path));
+      if (place_of(original, mounts_) == place && !stays(original)) return original;
+    }
+    return std::nullopt;
   }
 
   const Scope& scope_;
@@ -341,19 +359,27 @@ std::vector<std::string> system_mount_points(const Mounts& mounts) {
   return points;
 }
 
-Result<> refuse_changed_outside(const std::string& path, const AcceptedLosses& accepted) {
-  return accepted.check(Loss::local_files,
-                        "{0} on its node's own disk has changed during the job, and is in no "
-                        "directory that travels; {1}give --same-everywhere {0} if the job does "
-                        "not use it",
-                        path, geteuid() == 0 ? "name its directory with --local-dir, or " : "");
+bool hides_stores(const std::string& path, const Mounts& mounts) {
+  const Mount* const mount = mount_at(path, mounts);
+  return mount != nullptr && (mount->type == "tmpfs" || mount->type == "ramfs");
 }
 
-Result<> check_unchanged(const std::vector<std::string>& writable_outside, Duration since,
-                         const AcceptedLosses& accepted) {
+Result<> refuse_changed_outside(const std::string& path, const AcceptedLosses& accepted) {
+  return accepted.check(
+      Loss::local_files,
+      "{0} on its node's own disk has changed during the job, or on a tmpfs may have, and is in no "
+      "directory that travels; {1}give --same-everywhere {0} if the job does "
+      "not use it",
+      path, geteuid() == 0 ? "name its directory with --local-dir, or " : "");
+}
+
+Result<> check_unchanged(const std::vector<std::string>& writable_outside, const Mounts& mounts,
+                         Duration since, const AcceptedLosses& accepted) {
   for (const std::string& path : writable_outside) {
     const std::optional<Status> status = status_at(AT_FDCWD, path);
-    if (status && status->times.changed >= since) return refuse_changed_outside(path, accepted);
+    if (!status) continue;
+    if (status->times.changed >= since || (status->size > 0 && hides_stores(path, mounts)))
+      return refuse_changed_outside(path, accepted);
   }
   return {};
 }

@@ -34,10 +34,13 @@ std::set<std::string> staying_paths(const Scope& scope, const Mounts& mounts);
 // The mounts on which root's job can change what is in none of its roots.
 std::vector<std::string> system_mount_points(const Mounts& mounts);
 
+// Whether a store through a mapping can leave the times of a file there as they are.
+bool hides_stores(const std::string& path, const Mounts& mounts);
+
 Result<> refuse_changed_outside(const std::string& path, const AcceptedLosses& accepted);
 
 // Fails if one of them has changed since that Unix time.
-Result<> check_unchanged(const std::vector<std::string>& writable_outside, Duration since,
-                         const AcceptedLosses& accepted);
+Result<> check_unchanged(const std::vector<std::string>& writable_outside, const Mounts& mounts,
+                         Duration since, const AcceptedLosses& accepted);
 
 }  // namespace ferry::image::local

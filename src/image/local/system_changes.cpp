@@ -16,10 +16,38 @@
 #include "base/installation.h"
 #include "base/packet.h"
 #include "image/files/file.h"
+#include "image/local/blocks.h"
 #include "image/local/change_records.h"
+#include "image/local/paths.h"
 #include "image/local/roots.h"
+#include "image/local/status.h"
 
 namespace ferry::image::local {
+namespace {
+
+std::optional<std::uint64_t> digest_of_file(const std::string& path) {
+  const Fd file(open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  const std::optional<Status> status = status_at(file.get(), "");
+  if (!status) return std::nullopt;
+  const auto blocks = digest_blocks(file.get(), {0, static_cast<off_t>(status->size)}, path);
+  return blocks ? std::optional(digest_of_contents(*blocks)) : std::nullopt;
+}
+
+// Stays on the mount of `path`.
+void digest_files(const std::string& path, const Mounts& mounts,
+                  std::map<std::string, std::uint64_t>& digests) {
+  const Status status = status_at(AT_FDCWD, path).value_or(Status());
+  if (const auto digest = S_ISREG(status.mode) ? digest_of_file(path) : std::nullopt)
+    digests.emplace(path, *digest);
+  const Fd directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+  if (!directory) return;
+  for (const Name& name : list_names(directory.get()).value_or(std::vector<Name>())) {
+    const std::string entry = joined(path, name.text);
+    if (std::ranges::count(mounts, entry, &Mount::point) == 0) digest_files(entry, mounts, digests);
+  }
+}
+
+}  // namespace
 
 // A thread that has entered a pid namespace can start no more threads, so a new one does that.
 Result<pid_t> SystemChanges::Watch::spawn(const Spawning& spawning) const {
@@ -53,7 +81,8 @@ void SystemChanges::add_line(Fd line, const std::vector<std::string>& points) {
 Result<std::shared_ptr<const SystemChanges::Watch>> SystemChanges::watch() {
   const std::scoped_lock alone(starting_);
   if (auto running = watch_.lock()) return running;
-  std::vector<std::string> points = system_mount_points(FERRY_TRY(describe_disks()).mounts);
+  const Mounts mounts = FERRY_TRY(describe_disks()).mounts;
+  std::vector<std::string> points = system_mount_points(mounts);
   std::vector<std::string> arguments{installed_file("ferry-keeper"), std::string(watch_argument)};
   arguments.insert(arguments.end(), points.begin(), points.end());
   const Fd records = FERRY_TRY(open_records());
@@ -76,9 +105,29 @@ Result<std::shared_ptr<const SystemChanges::Watch>> SystemChanges::watch() {
     started.pid_namespace = std::move((*ready)->descriptors.front());
   if (!started.pid_namespace) points.clear();
   add_line(std::move(ours), points);
+  FERRY_TRY(digest_unwatched(mounts));
   auto running = std::make_shared<const Watch>(std::move(started));
   watch_ = running;
   return running;
+}
+
+Result<> SystemChanges::digest_unwatched(const Mounts& mounts) {
+  const std::set<std::string> watched = FERRY_TRY(collect()).watched;
+  std::map<std::string, std::uint64_t> digests;
+  for (const std::string& point : system_mount_points(mounts)) {
+    if (!watched.contains(point) && hides_stores(point, mounts))
+      digest_files(point, mounts, digests);
+  }
+  const std::scoped_lock lock(mutex_);
+  first_digests_ = std::move(digests);
+  return {};
+}
+
+bool SystemChanges::has_first_contents(const std::string& path) {
+  const std::optional<std::uint64_t> digest = digest_of_file(path);
+  const std::scoped_lock lock(mutex_);
+  const auto first = first_digests_.find(path);
+  return first != first_digests_.end() && first->second == digest;
 }
 
 // A watch that ends records the rest before its line closes, so a closed line is an answer too.

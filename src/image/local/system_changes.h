@@ -2,6 +2,7 @@
 // reports it. It outlasts the ranks. Any thread may call it.
 #pragma once
 
+#include <map>
 #include <memory>
 #include <mutex>
 #include <optional>
@@ -10,6 +11,7 @@
 
 #include "base/fd.h"
 #include "base/spawn.h"
+#include "image/files/mounts.h"
 
 namespace ferry::image::local {
 
@@ -34,8 +36,12 @@ class SystemChanges {
   // Waits until the watch has recorded all that has happened so far.
   Result<Report> collect();
 
+  // Whether a file on an unwatched tmpfs is known to hold what it held when the watch started.
+  bool has_first_contents(const std::string& path);
+
  private:
   Result<Fd> open_records();
+  Result<> digest_unwatched(const Mounts& mounts);
   void add_line(Fd line, const std::vector<std::string>& points);
 
   std::mutex collecting_;
@@ -45,6 +51,7 @@ class SystemChanges {
   Fd records_;
   std::optional<std::set<std::string>> points_;  // those that every watch so far has been given
   std::vector<std::shared_ptr<const Fd>> lines_;
+  std::map<std::string, std::uint64_t> first_digests_;
 };
 
 }  // namespace ferry::image::local
