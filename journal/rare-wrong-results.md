@@ -103,7 +103,7 @@ excuse nothing any more. The job stops with 125, which is no fix.
 
 - **A bind mount in the system's directories that shows a part of a root.** The check passed over changes there, rightly, since they travel with the root. But the rank then saw the destination's own
   mount at that path. Such a mount is now an alias of the root, as it already was outside the system's directories.
-  So is a writable bind mount of a single file, wherever it lies (`process/root-writes-through-bound-file`). Such a mount keeps the old file when the job replaces the name in the root. Each pass looks for that, and refuses.
+  So is a bind mount of a single file or a read-only one, wherever it lies (`process/root-writes-through-bound-file`). Such a mount keeps the old file when the job replaces the name in the root. Each pass looks for that, and refuses.
 - **A store through a mapping of a tmpfs file** sets no time if the page was read first. The close is reported, but so is that of every file which Fortran has only opened. To refuse them all
   would bar those programs, and the old contents are not known. The refusal is now as narrow as the kernel allows: a file on a tmpfs, outside the roots, not empty,
   that the job has had open for writing. Where no watch reports that, as in a container, the agent digests those files when the job's first rank starts, and compares (`process/root-stores-to-unwatched-tmpfs`).

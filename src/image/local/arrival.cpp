@@ -202,8 +202,8 @@ struct Arrival::State {
       if (root == roots.rend()) return fail("the source has sent no root for {}", alias.path);
       StoredRoot& stored = root->stored();
       stored.record.aliases.push_back(alias);
-      views[alias.path] = {
-          {joined(stored.tree(), relative_to(alias.original, stored.record.root)), alias.path}};
+      views[alias.path] = {{joined(stored.tree(), relative_to(alias.original, stored.record.root)),
+                            alias.path, alias.is_read_only}};
       for (const Bind& own : views[stored.record.root]) {
         if (own.from == own.to && is_within(own.to, alias.original))
           views[alias.path].push_back(

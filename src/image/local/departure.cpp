@@ -62,7 +62,7 @@ Result<> check_aliases(const Roots& roots, std::span<const int> pids,
                        const AcceptedLosses& accepted) {
   for (const int pid : pids) {
     const std::string top = proc_path(pid, "root");
-    for (const auto& [path, original] : roots.aliases) {
+    for (const auto& [path, original, is_read_only] : roots.aliases) {
       const WorkingAt working(path);
       const std::optional<Status> shown = status_at(AT_FDCWD, top + path);
       if (!shown || !S_ISREG(shown->mode) ||

@@ -63,10 +63,11 @@ struct Placeholder {
   auto operator<=>(const Placeholder&) const = default;
 };
 
-// A second path to a directory in a root, through a bind mount. It must show the same copy.
+// A second path to a part of a root, through a bind mount. It must show the same copy.
 struct Alias {
   std::string path;
   std::string original;
+  bool is_read_only = false;
 };
 
 std::string original_of(const std::string& path, const std::vector<Alias>& aliases);

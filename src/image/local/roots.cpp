@@ -121,7 +121,7 @@ class RootFinder {
     }
     find_aliases();
     if (is_root_user_) find_aliases_in_system();
-    find_aliases_of_files();
+    find_aliases_that_are_no_roots();
     return std::move(roots_);
   }
 
@@ -287,17 +287,20 @@ class RootFinder {
     }
   }
 
-  // A single file can be mounted anywhere, even within a root.
-  void find_aliases_of_files() {
-    for (const std::string& point : unshared_) {
-      if (!points_.contains(point) || !is_own_disk(point) || stays(point) ||
-          is_within_any(point, stored_))
-        continue;
+  // Mounts of single files and read-only mounts can lie anywhere, even within a root. An alias
+  // would hide the mounts below it.
+  void find_aliases_that_are_no_roots() {
+    for (const Mount& mount : mounts_) {
+      const std::string& point = mount.point;
+      if (!is_unshared(point) || stays(point) || is_within_any(point, stored_)) continue;
       const std::optional<std::string> original = original_in_roots(point);
-      if (!original || original == point) continue;
+      const auto is_here = [&](const std::string& other) { return is_within(other, point); };
+      if (!original || original == point || std::ranges::count_if(all_points_, is_here) > 1)
+        continue;
       const Status status = status_at(AT_FDCWD, point).value_or(Status());
-      if (S_ISREG(status.mode) && (is_root_user_ || status.owner == geteuid()))
-        roots_.aliases.push_back({point, *original});
+      if ((S_ISREG(status.mode) || (S_ISDIR(status.mode) && !mount.is_writable)) &&
+          (is_root_user_ || status.owner == geteuid()))
+        roots_.aliases.push_back({point, *original, !mount.is_writable});
     }
   }
 

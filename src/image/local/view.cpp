@@ -105,6 +105,10 @@ BindFailure make_binds(int user, int mounts, const std::vector<Bind>& binds,
   for (std::size_t index = 0; index < binds.size(); ++index) {
     trees[index] = open_tree(AT_FDCWD, binds[index].from.c_str(), flags);
     if (trees[index] < 0 && !is_harmless(index)) return {index, errno};
+    mount_attr read_only{.attr_set = MOUNT_ATTR_RDONLY};
+    if (binds[index].is_read_only &&
+        mount_setattr(trees[index], "", AT_EMPTY_PATH, &read_only, sizeof read_only) != 0)
+      return {index, errno};
   }
   for (std::size_t index = 0; index < binds.size(); ++index) {
     if (trees[index] >= 0 &&

@@ -11,6 +11,7 @@ namespace ferry::image::local {
 struct Bind {
   std::string from;
   std::string to;
+  bool is_read_only = false;
 };
 
 // Makes placeholders in the copy, and notes them in its record. The ranks get this host's own for

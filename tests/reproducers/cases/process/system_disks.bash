@@ -19,11 +19,11 @@ set_up_node() {
   if [[ -n ${BOUND:-} ]]; then
     mount -t tmpfs own /mnt
     cp -r /var/mail/app /mnt
-    mount --bind "/mnt/app${BOUND_FILE:-}" "/var/mail/app${BOUND_FILE:-}"
+    mount --bind ${READ_ONLY:+-r} "/mnt/app${BOUND_FILE:-}" "/var/mail/app${BOUND_FILE:-}"
   fi
 }
 mkdir holds
-export FERRY_HOLD_POINTS=$PWD/holds OVERLAY INPUT BOUND BOUND_FILE
+export FERRY_HOLD_POINTS=$PWD/holds OVERLAY INPUT BOUND BOUND_FILE READ_ONLY
 start_own_nodes
 start -n 1 sh -c '(until [ -e stop ]; do [ ! -e order ] || { sh order; rm order; }; sleep 0.05; done) & ./program; wait; cat /var/mail/app/written'
 
