@@ -82,3 +82,19 @@ names the rank and only its host accepts it.
 Ranks must keep their own limit, and `posix_spawn` cannot set one, so `spawn` starts the child itself, and the child
 [lifts its own](bugs/core-during-spawn.md). Where the hard limit is 0, or cores go to a socket, it is
 for the collector to heed the limit.
+
+## More orders for root, and a host that stays closed
+
+**Problem.** Root could only drain. It could not see beforehand whose jobs a host had or whether they could leave, could not take the order back, and a new job started on the host that it had just emptied.
+
+| Option | Why not, or why |
+|---|---|
+| Root reads each user's contact file and key, and uses the ordinary commands | Root would then act on a job's other nodes, which it could not do before. A home with `root_squash` is closed to it anyway |
+| The token socket passes on any order | That includes `move` and the view of the whole job |
+| **The token socket takes four orders, all about its own node** | Chosen. The status has a fixed size, so a false agent cannot flood root's terminal |
+
+The mark of a closed host could have been the note of a drained boot. But that lies in `/run/lock`, where any user can take the name first, and so keep root from closing the host. The mark is in `/run` itself.
+It names the network namespace, as the command reaches only that one's agents. The namespace's inode number would not do, since the kernel gives it to the next namespace; its cookie is never used again in a boot.
+
+A new job could also have started with the host as a drained node. But its ranks are placed before any agent is asked, and the user would get fewer nodes than they listed, in silence. So the launch is refused.
+`control/drain-here-is-not-kept` asked for the opposite. It now checks the refusal, and that `undrain --here` leaves no order behind in a standing agent.

@@ -1,6 +1,7 @@
 // ferry cancel: cancels drains and moves. The ranks keep running where they are.
 #include "cli/moves/options.h"
 #include "cli/moves/summary.h"
+#include "cli/moves/this_host.h"
 #include "cli/status/inquiry.h"
 #include "cli/subcommands.h"
 
@@ -20,6 +21,12 @@ std::vector<NodeId> find_sources(const protocol::tree::Overview& overview) {
 
 Result<int> run(const MoveArguments& options) {
   Summary summary(options.json);
+  if (const Result<> usage = options.check_here(); !usage)
+    return give_up(exit_bad_usage, usage.error());
+  if (options.here) {
+    cancel_on_this_host(summary);
+    return summary.print();
+  }
   const auto contact = find_job(options.job);
   if (!contact) return summary.print_failure(contact.error());
   auto nodes = find_nodes(*contact, options.operands);
@@ -41,6 +48,7 @@ Action declare_cancel(Syntax& syntax) {
   const auto options = std::make_shared<MoveArguments>();
   syntax.operands("NODE", options->operands, Syntax::Need::optional,
                   "Only the moves that leave these nodes (default all)");
+  options->declare_here(syntax);
   options->declare_basics(syntax);
   return [options] { return run(*options); };
 }

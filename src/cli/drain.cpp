@@ -20,7 +20,6 @@ namespace {
 
 struct DrainOptions : MoveArguments {
   bool no_wait = false;
-  bool here = false;
   bool stay_on = false;
   std::optional<double> deadline_seconds;
 };
@@ -131,13 +130,7 @@ void drain(const Contact& contact, std::span<const NodeId> nodes, move::DrainOrd
 Result<> check_usage(const DrainOptions& options) {
   if (!options.here && options.operands.empty())
     return fail("name a NODE to drain, or give --here");
-  const bool is_for_one_job =
-      !options.operands.empty() || !options.job.empty() || !options.to.empty();
-  if (options.here && (is_for_one_job || options.dry_run)) {
-    return fail(
-        "--here drains every job on this host, so it takes no NODE, --job, --to or --dry-run");
-  }
-  return {};
+  return options.check_here();
 }
 
 Result<int> run(const DrainOptions& options) {
@@ -152,7 +145,7 @@ Result<int> run(const DrainOptions& options) {
     move_options->deadline = *deadline;
   }
   if (options.here) {
-    explain_interrupts("each job's drain", "NAME");
+    if (!options.dry_run) explain_interrupts("each job's drain", "NAME");
     drain_this_host({*move_options, !options.no_wait}, options.limit(), summary);
     return summary.print();
   }
@@ -176,10 +169,7 @@ Action declare_drain(Syntax& syntax) {
   const auto options = std::make_shared<DrainOptions>();
   syntax.operands("NODE", options->operands, Syntax::Need::optional,
                   "The nodes to empty, by name or as in node[01-04]");
-  // Needs no key and no job's name; no gain in speed. Off, since it acts on every job of the host.
-  // Turn it on in a node's own shutdown or health script. See journal/other-users.md.
-  syntax.flag("--here", options->here,
-              "Drain this host in every job that runs on it; for root, in those of all users");
+  options->declare_here(syntax);
   syntax.option("--to", "NODE,...", options->to, "Move the ranks to these nodes and no others");
   // Empties the node in time, at the price of a longer stall. Off, since only the caller knows when
   // the power goes. Give it for a reclaim notice. See journal/deadlines.md.

@@ -5,6 +5,7 @@
 
 #include "base/fd.h"
 #include "base/timeouts/commands.h"
+#include "cli/status/host_status.h"
 #include "cli/status/inquiry.h"
 #include "cli/status/status_format.h"
 #include "cli/subcommands.h"
@@ -18,6 +19,7 @@ struct Options {
   std::string job;
   bool json = false;
   bool watch = false;
+  bool here = false;
 };
 
 Result<std::string> format_status(Contact& contact, const Options& options) {
@@ -42,6 +44,9 @@ Result<int> watch(Contact& contact, const Options& options, std::string text) {
 }
 
 Result<int> show_status(const Options& options) {
+  if (options.here && (options.watch || !options.job.empty()))
+    return give_up(exit_bad_usage, {"--here takes no --job or --watch"});
+  if (options.here) return show_host_status(options.json);
   Contact contact = FERRY_TRY(find_job(options.job));
   const std::string text = FERRY_TRY(format_status(contact, options));
   if (options.watch) return watch(contact, options, text);
@@ -58,6 +63,10 @@ Action declare_status(Syntax& syntax) {
   // summary. Turn on the first in a script, and the second to follow a drain. No journal entry.
   syntax.flag("--json", options->json, "Print every node and rank, for scripts");
   syntax.flag("--watch", options->watch, "Show each change, until the job ends");
+  // Needs no key; no gain in speed. Off, since it shows only one node of each job. Turn it on
+  // before a host's maintenance. See journal/other-users.md.
+  syntax.flag("--here", options->here,
+              "Show this host in every job that runs on it; for root, in those of all users");
   return [options] { return show_status(*options); };
 }
 

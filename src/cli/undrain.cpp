@@ -3,6 +3,7 @@
 #include "base/refusal.h"
 #include "cli/moves/options.h"
 #include "cli/moves/summary.h"
+#include "cli/moves/this_host.h"
 #include "cli/rejoin/agent_restart.h"
 #include "cli/rejoin/obstacles.h"
 #include "cli/subcommands.h"
@@ -58,6 +59,14 @@ void restart_unreached(const Contact& contact, Completions& completions) {
 
 Result<int> run(const MoveArguments& options) {
   Summary summary(options.json);
+  if (const Result<> usage = options.check_here(); !usage)
+    return give_up(exit_bad_usage, usage.error());
+  if (options.here) {
+    undrain_this_host(summary);
+    return summary.print();
+  }
+  if (options.operands.empty())
+    return give_up(exit_bad_usage, {"name a NODE to undrain, or give --here"});
   const auto contact = find_job(options.job);
   if (!contact) return summary.print_failure(contact.error());
   const auto nodes = find_nodes(*contact, options.operands);
@@ -76,8 +85,9 @@ Result<int> run(const MoveArguments& options) {
 
 Action declare_undrain(Syntax& syntax) {
   const auto options = std::make_shared<MoveArguments>();
-  syntax.operands("NODE", options->operands, Syntax::Need::required,
+  syntax.operands("NODE", options->operands, Syntax::Need::optional,
                   "The nodes to open, by name or as in node[01-04]");
+  options->declare_here(syntax);
   options->declare_basics(syntax);
   return [options] { return run(*options); };
 }

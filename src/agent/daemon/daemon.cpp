@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "agent/contact.h"
+#include "agent/daemon/closed_host.h"
 #include "base/log.h"
 #include "base/overloaded.h"
 #include "base/timeouts/job.h"
@@ -292,6 +293,7 @@ std::optional<protocol::Declined> Daemon::objection_to(const protocol::Offer& of
     return Declined{fmt::format("its agent is also that of node {}; list each agent once",
                                 first.spec.nodes[first.nodes.first].name)};
   }
+  if (!offer.running && is_host_closed()) return Declined{std::string(closed_host_advice)};
   if (is_done_) return Declined{"its agent is about to exit"};
   if (job_ && job_->ending()) {
     return Declined{fmt::format("its agent keeps the last output of job {0}; take that with "
@@ -379,11 +381,11 @@ void Daemon::serve(protocol::Offer offer) {
   job_ = std::make_unique<Job>(loop_, std::move(offer), credentials, home_,
                                [this] { idle_after_.after(0s, [this] { become_idle(); }); });
   job_->start();
-  // A later `ferry drain --here` finds the job's own socket. A new job starts on an open node.
+  // A later `ferry drain --here` finds the job's own socket. Only root's holds for a new job.
   const bool has_order = drain_socket_ && drain_socket_->take_orders();
   if (left_closed_.erase(job_->spec().id) > 0) {
     job_->drain("it was drained before it lost touch");
-  } else if (has_order && rejoins) {
+  } else if ((has_order && rejoins) || is_host_closed()) {
     job_->drain("ferry drain --here, before its agent joined");
   }
 }

@@ -70,7 +70,7 @@ struct Job::Parts {
         spreading(context, ranks, tree, moves),
         group_memory(ranks),
         reunions(context, ranks, tree, moves, group_memory),
-        drain_socket(context, moves),
+        drain_socket(context, moves, [this] { return own_report(); }),
         contact(loop, {spec.name, credentials, spec.nodes}),
         contact_check(loop),
         quit_deadline(loop),

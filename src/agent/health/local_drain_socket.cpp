@@ -79,6 +79,10 @@ bool starts_with(ByteView packet, const Token& token) {
          std::ranges::equal(packet.first(token.size()), bytes_of(token));
 }
 
+Result<HostOrder> order_in(ByteView packet) {
+  return decode<HostOrder>(packet.subspan(sizeof(Token)));
+}
+
 // The socket is bound last, so that it already has its filter and the token can already be read.
 Result<TokenSocket> open_socket(std::string_view prefix) {
   TokenSocket own{random_address(prefix), FERRY_TRY(make_socket())};
@@ -112,8 +116,8 @@ std::optional<DrainSocketAddress> DrainSocketAddress::from_link(std::string_view
   return address;
 }
 
-Result<> send_drain_order(const DrainSocketAddress& address, const move::DrainOrder& order,
-                          std::span<const int> answer_sockets) {
+Result<> send_host_order(const DrainSocketAddress& address, const HostOrder& order,
+                         std::span<const int> answer_sockets) {
   const Fd socket = FERRY_TRY(make_socket());
   FERRY_TRY(use_name(socket, address.name, connect));
   Bytes packet = encode(order);
@@ -128,13 +132,20 @@ StandingDrainSocket::StandingDrainSocket() : own_(open_or_warn(standing_socket_p
 
 bool StandingDrainSocket::take_orders() const {
   bool has_order = false;
-  while (const auto packet = receive_packet(own_.socket.get()).value_or(std::nullopt))
-    has_order |= starts_with(packet->bytes, own_.address.token);
+  while (const auto packet = receive_packet(own_.socket.get()).value_or(std::nullopt)) {
+    if (!starts_with(packet->bytes, own_.address.token)) continue;
+    const auto order = order_in(packet->bytes);
+    has_order = !order || !std::holds_alternative<move::UndrainOrder>(*order);
+  }
   return has_order;
 }
 
-LocalDrainSocket::LocalDrainSocket(Context& context, Moves& moves)
-    : context_(context), moves_(moves), own_(open_or_warn(drain_socket_prefix)) {
+LocalDrainSocket::LocalDrainSocket(Context& context, Moves& moves,
+                                   std::function<protocol::NodeReport()> own_report)
+    : context_(context),
+      moves_(moves),
+      own_report_(std::move(own_report)),
+      own_(open_or_warn(drain_socket_prefix)) {
   if (!own_.socket) return;
   watch_.emplace(context_.loop, own_.socket.get());
   watch_->when_readable([this] { hear(); });
@@ -145,17 +156,45 @@ void LocalDrainSocket::hear() {
   auto packet = receive_packet(own_.socket.get()).value_or(std::nullopt);
   if (!packet || !starts_with(packet->bytes, own_.address.token)) return;
   packet->descriptors.resize(1);
-  execute(ByteView(packet->bytes).subspan(own_.address.token.size()),
-          std::make_shared<Fd>(std::move(packet->descriptors.front())));
+  const auto socket = std::make_shared<Fd>(std::move(packet->descriptors.front()));
+  const auto order = order_in(packet->bytes);
+  if (!order) return answer(*socket, "its agent runs another version of ferry");
+  std::visit([&](const auto& kind) { execute(kind, socket); }, *order);
 }
 
-void LocalDrainSocket::execute(ByteView order_bytes, const std::shared_ptr<Fd>& answer_socket) {
-  const auto order = decode<move::DrainOrder>(order_bytes);
-  if (!order) return answer(*answer_socket, "its agent runs another version of ferry");
-  moves_.drain_unasked(order->move_options, [this, answer_socket](const std::string& failure) {
+void LocalDrainSocket::execute(const move::DrainOrder& order,
+                               const std::shared_ptr<Fd>& answer_socket) {
+  const auto on_end = [this, answer_socket](const std::string& failure) {
     answer(*answer_socket, failure);
-  });
-  if (!order->wait && !moves_.is_open()) answer(*answer_socket, "");
+  };
+  if (order.move_options.dry_run) return moves_.try_drain(order.move_options, on_end);
+  moves_.drain_unasked(order.move_options, on_end);
+  if (!order.wait && !moves_.is_open()) answer(*answer_socket, "");
+}
+
+void LocalDrainSocket::execute(const move::UndrainOrder&,
+                               const std::shared_ptr<Fd>& answer_socket) {
+  moves_.reopen_unasked("`ferry undrain --here` was given on its host");
+  answer(*answer_socket, "");
+}
+
+void LocalDrainSocket::execute(const move::CancelOrder&, const std::shared_ptr<Fd>& answer_socket) {
+  moves_.cancel_unasked();
+  answer(*answer_socket, "");
+}
+
+void LocalDrainSocket::execute(const StatusOrder&, const std::shared_ptr<Fd>& answer_socket) {
+  const protocol::NodeSpec& own = context_.spec.nodes[context_.self];
+  const protocol::NodeReport report = own_report_();
+  NodeOfJob node{context_.spec.name.substr(0, text_bytes_max), own.name, report.cordon};
+  node.why_it_must_stay_on = own.why_it_must_stay_on();
+  for (const protocol::RankReport& rank : report.ranks) {
+    if (rank.exited) continue;
+    ++node.rank_count;
+    if (!rank.obstacle.empty() && node.unmovable_count++ == 0)
+      node.obstacle = rank.obstacle.substr(0, text_bytes_max);
+  }
+  if (*answer_socket) std::ignore = send_packet(answer_socket->get(), encode(node));
 }
 
 void LocalDrainSocket::answer(const Fd& socket, const std::string& failure) const {

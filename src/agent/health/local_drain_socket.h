@@ -1,7 +1,7 @@
 // The socket for `ferry drain --here`, by which a node's administrator reaches every agent on the
 // node without any job's key.
 //
-// Each agent has an abstract datagram socket, which accepts only the order to drain. A packet must
+// Each agent has an abstract datagram socket, which accepts only a HostOrder. A packet must
 // start with the agent's token. Only root and the agent's own user can read that token, in
 // /proc/PID/fd. The kernel drops every other packet within the sender's system call. So no
 // descriptor from another user ever reaches the agent, where closing it could block. See
@@ -35,10 +35,25 @@ struct DrainSocketAnswer {
   std::string why_it_must_stay_on;
 };
 
-// The agent writes one DrainSocketAnswer to `answer_sockets`, which holds one socket or none. Fails
+// The answer to a StatusOrder.
+struct NodeOfJob {
+  std::string job;
+  std::string node;
+  protocol::Cordon cordon = protocol::Cordon::open;
+  std::uint32_t rank_count = 0;
+  std::uint32_t unmovable_count = 0;
+  std::string obstacle;  // of one of those
+  std::string why_it_must_stay_on;
+};
+
+struct StatusOrder {};
+using HostOrder =
+    std::variant<move::DrainOrder, move::UndrainOrder, move::CancelOrder, StatusOrder>;
+
+// The agent writes one answer to `answer_sockets`, which holds one socket or none. Fails
 // with ECONNREFUSED if that agent's job has ended, or if the agent is in another network namespace.
-Result<> send_drain_order(const DrainSocketAddress& address, const move::DrainOrder& order,
-                          std::span<const int> answer_sockets);
+Result<> send_host_order(const DrainSocketAddress& address, const HostOrder& order,
+                         std::span<const int> answer_sockets);
 
 struct TokenSocket {
   DrainSocketAddress address;
@@ -52,7 +67,7 @@ class StandingDrainSocket {
  public:
   StandingDrainSocket();
 
-  bool take_orders() const;  // whether any has come since the last call
+  bool take_orders() const;  // whether the last since the previous call was a drain
 
  private:
   TokenSocket own_;
@@ -60,15 +75,20 @@ class StandingDrainSocket {
 
 class LocalDrainSocket {
  public:
-  LocalDrainSocket(Context& context, Moves& moves);
+  LocalDrainSocket(Context& context, Moves& moves,
+                   std::function<protocol::NodeReport()> own_report);
 
  private:
   void hear();
-  void execute(ByteView order_bytes, const std::shared_ptr<Fd>& answer_socket);
+  void execute(const move::DrainOrder& order, const std::shared_ptr<Fd>& answer_socket);
+  void execute(const move::UndrainOrder& order, const std::shared_ptr<Fd>& answer_socket);
+  void execute(const move::CancelOrder& order, const std::shared_ptr<Fd>& answer_socket);
+  void execute(const StatusOrder& order, const std::shared_ptr<Fd>& answer_socket);
   void answer(const Fd& socket, const std::string& failure) const;
 
   Context& context_;
   Moves& moves_;
+  std::function<protocol::NodeReport()> own_report_;
   TokenSocket own_;
   std::optional<net::Watch> watch_;
 };

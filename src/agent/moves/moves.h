@@ -17,6 +17,8 @@ class Moves {
   void drain_unasked(const move::MoveOptions& move_options, DrainDriver::OnEnd on_end);
   void move_unasked(const std::vector<Rank>& ranks, const move::MoveOptions& move_options,
                     DrainDriver::OnEnd on_end);
+  void try_drain(const move::MoveOptions& dry_run, DrainDriver::OnEnd on_end);
+  void cancel_unasked() { execute(Caller(), move::Order(move::CancelOrder{})); }
   bool has_orders() const { return !tasks_.empty(); }
 
   void cordon();

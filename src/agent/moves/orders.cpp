@@ -161,6 +161,14 @@ void Moves::drain_unasked(const move::MoveOptions& move_options, DrainDriver::On
   objection.empty() ? drain(move_options, true).add_listener(std::move(on_end)) : on_end(objection);
 }
 
+void Moves::try_drain(const move::MoveOptions& dry_run, DrainDriver::OnEnd on_end) {
+  const std::string objection = find_objection(move::DrainOrder{dry_run});
+  if (!objection.empty()) return on_end(objection);
+  tasks_.emplace_back(move_context_, handover_, std::nullopt, dry_run)
+      .add_listener(std::move(on_end));
+  move_context_.on_change();
+}
+
 void Moves::move_unasked(const std::vector<Rank>& ranks, const move::MoveOptions& move_options,
                          DrainDriver::OnEnd on_end) {
   const std::string objection = find_objection(move::MoveOrder{ranks, move_options});

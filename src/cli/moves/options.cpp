@@ -25,6 +25,18 @@ void MoveArguments::declare_basics(Syntax& syntax) {
   syntax.flag("--json", json, "Print the result as JSON");
 }
 
+// Needs no key and no job's name; no gain in speed. Off, since it acts on every job of the host.
+// Turn it on in a node's own shutdown or health script. See journal/other-users.md.
+void MoveArguments::declare_here(Syntax& syntax) {
+  syntax.flag("--here", here,
+              "Act on this host in every job that runs on it; for root, in those of all users");
+}
+
+Result<> MoveArguments::check_here() const {
+  if (!here || (operands.empty() && job.empty() && to.empty())) return {};
+  return fail("--here is for every job on this host, so it takes no NODE, --job or --to");
+}
+
 void MoveArguments::declare_move_options(Syntax& syntax) {
   // Bounds the wait; no gain in speed. Off, since a slow copy that makes progress should finish.
   // Give it if the node goes down at a known time. See journal/hung-file-systems.md.

@@ -11,6 +11,7 @@ struct MoveArguments {
   std::vector<std::string> operands;
   std::string job;
   bool json = false;
+  bool here = false;
   std::vector<std::string> to;
   std::optional<double> timeout_seconds;
   std::optional<std::string> bandwidth;
@@ -22,10 +23,14 @@ struct MoveArguments {
   std::string method = "auto";
 
   void declare_basics(Syntax& syntax);
+  void declare_here(Syntax& syntax);
   void declare_move_options(Syntax& syntax);
 
   // Everything but the destinations, so that bad usage is reported before the job is searched for.
   Result<move::MoveOptions> move_options(std::string cause) const;
+
+  // Fails if --here is given with words that are for one job.
+  Result<> check_here() const;
 
   // When to stop waiting for agents that should have timed out by themselves.
   Instant limit() const;

@@ -1,4 +1,4 @@
-// ferry drain --here: the drain of every job that has an agent on this host.
+// The commands with --here, which act on every job that has an agent on this host.
 #pragma once
 
 #include "cli/moves/summary.h"
@@ -6,5 +6,7 @@
 namespace ferry::cli {
 
 void drain_this_host(const move::DrainOrder& order, Instant limit, Summary& summary);
+void undrain_this_host(Summary& summary);
+void cancel_on_this_host(Summary& summary);
 
 }  // namespace ferry::cli

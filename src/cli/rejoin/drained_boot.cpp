@@ -33,6 +33,10 @@ void note_drained_boot(bool may_use_disk) {
   if (!note(false) && may_use_disk) note(true);
 }
 
+void forget_drained_boot() {
+  for (const bool on_disk : {false, true}) unlink(path_of_note(on_disk, geteuid()).c_str());
+}
+
 bool is_boot_drained() {
   return has_note_of(0) || has_note_of(geteuid());
 }

@@ -12,6 +12,7 @@ namespace ferry::cli {
 // The file is in /run/lock, which some systems keep for root. /tmp may hang, so it stands in only
 // where no job waits for the command.
 void note_drained_boot(bool may_use_disk);
+void forget_drained_boot();
 
 bool is_boot_drained();  // by root or by this user
 
