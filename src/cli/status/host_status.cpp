@@ -4,10 +4,10 @@
 
 #include "agent/daemon/closed_host.h"
 #include "base/fd.h"
+#include "base/json.h"
 #include "base/text.h"
 #include "base/timeouts/commands.h"
 #include "cli/command_line.h"
-#include "cli/history/entry.h"
 #include "cli/moves/host_orders.h"
 
 namespace ferry::cli {
