@@ -44,5 +44,5 @@ stops it again, up to 100 times. In the same test, the last 10 of 20 drains, who
 
 ## What is left
 
-A static program or a raw system call passes no wrapper. It sees 65534, and its `chown` fails with `EINVAL`, as before. So does a process that has no free descriptor.
+A static program [stops the job](static-programs.md#groups). A raw system call passes no wrapper. It sees 65534, and its `chown` fails with `EINVAL`, as before. So does a process that has no free descriptor.
 Other users' ids, and groups that are not the user's, still read as 65534. The number is assumed: a host with another `kernel.overflowgid` behaves as before.

@@ -92,6 +92,8 @@ excuse nothing any more. The job stops with 125, which is no fix.
 
 ## What is left, and why
 
+[A third attempt](static-programs.md) has since narrowed the first three rows, and says what remains of them.
+
 | Remainder | Why it is open |
 |---|---|
 | A dynamic program's raw call or its loader sees a server's outdated cache, for a name that is not in the rank's notes | We found no call by which an ordinary user drops a mount's cached names. Revalidating whole directories has no bound, since the next path is unknown. Waiting takes 60 s in the freeze. To refuse would bar every move on NFS, since any program may make a raw call later. Only stopping each call by ptrace or seccomp for that minute would be exact. That was not built |

@@ -13,6 +13,6 @@ They could keep the source's order only by recording every listing in full. To r
 
 **Ended.** The walk has every listing anyway. On ext4 the destination records the order, and the `readdir` wrapper replays it, only after a move: [the node moves whole](../store-in-a-move.md). What is said above of notes and comparisons describes the code before that.
 
-`glob`, `ftw`, `nftw` and `fts` [followed later](../rare-wrong-results.md#listings): `process/tree-walks`. `process/listing-order-of-static-program` is expected to fail.
+`glob`, `ftw`, `nftw` and `fts` [followed later](../rare-wrong-results.md#listings): `process/tree-walks`. A rank that has run a static program or `getdents` [is refused](../static-programs.md#the-order-of-a-listing): `process/listing-order-of-static-program`, `process/listing-order-by-getdents`. One that first does so after its move only gets a warning.
 
 **Found by.** A tester of the core promises.

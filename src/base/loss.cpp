@@ -42,6 +42,8 @@ constexpr std::array table{
     Row{Loss::fuse, "fuse"},
     Row{Loss::old_pages, "old-pages"},
     Row{Loss::connections, "connections"},
+    Row{Loss::listing_order, "listing-order"},
+    Row{Loss::static_groups, "static-groups"},
 };
 
 // Earlier versions refused moves under these names. Scripts that give them keep working.

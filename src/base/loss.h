@@ -36,6 +36,8 @@ enum class Loss : std::uint8_t {
   fuse,
   old_pages,
   connections,
+  listing_order,
+  static_groups,
 };
 
 std::string_view name_of(Loss loss);

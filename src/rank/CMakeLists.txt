@@ -27,7 +27,8 @@ check_ipo_supported(RESULT CMAKE_INTERPROCEDURAL_OPTIMIZATION OUTPUT why_not LAN
 set_target_properties(ferry_rank ferry_link PROPERTIES
   INTERPROCEDURAL_OPTIMIZATION ${CMAKE_INTERPROCEDURAL_OPTIMIZATION})
 
-file(GLOB guest_sources CONFIGURE_DEPENDS ../image/guest/*.cpp ../image/loader_hook/*.cpp)
+file(GLOB guest_sources CONFIGURE_DEPENDS ../image/guest/*.cpp ../image/loader_hook/*.cpp
+  ../image/unwrapped/*.cpp)
 # The C library's headers say that a path is never null, but programs pass null all the same.
 # A cancelled thread, or the program's exception, is unwound through these functions by the system's
 # unwinder, with which this library's private one cannot work. So they have no clean-ups for that.

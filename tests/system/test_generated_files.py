@@ -47,8 +47,9 @@ class Run:
             nodes.network.hosts[host].shell(f"find {ferry.directory} -mindepth 1 -delete")
             ferry.execute(STATIC_PROGRAM, seed * 4 + index, 40, inside=nodes.network.inside(host)).ok()
             nodes.network.hosts[host].shell(f"sync -f {ferry.directory}")
-        self.job = nodes.start("-n", RANKS, "--spares", 2, "--map-by", "ppr:2:node", "--no-spread", RANKS_PROGRAM,
-                               seed, ROUNDS, self.orders, STATIC_PROGRAM).wait_running()
+        self.job = nodes.start("-n", RANKS, "--spares", 2, "--map-by", "ppr:2:node", "--no-spread",
+                               "--accept", "listing-order",  # the raw listing only looks for a store
+                               RANKS_PROGRAM, seed, ROUNDS, self.orders, STATIC_PROGRAM).wait_running()
 
     def begin_round(self, number):
         (self.orders / f"go.{number}").touch()

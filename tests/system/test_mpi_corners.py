@@ -139,7 +139,7 @@ def test_the_library_shows_only_c_functions_and_needs_only_the_c_library():
         realpath remove rename renameat renameat2 rmdir scandir scandir64 scandirat scandirat64 stat
         stat64 statx symlink symlinkat system times truncate truncate64 unlink unlinkat utime
         tmpfile tmpfile64 utimensat utimes vfork wait3 wait4 write
-        seekdir telldir
+        seekdir telldir syscall fexecve execveat
         """.split())
     needed = re.findall(r"NEEDED.*\[(.*)\]", subprocess.check_output(["readelf", "-d", library], text=True))
     assert [name for name in needed if not re.match(r"lib[cm]\.so|ld-linux", name)] == []

@@ -12,6 +12,8 @@
 #include "image/files/exited_files.h"
 #include "image/files/written_file_systems.h"
 #include "image/keeper/pid_range.h"
+#include "image/keeper/static_programs.h"
+#include "image/parts/raw_listings.h"
 
 namespace ferry::agent {
 
@@ -20,7 +22,9 @@ using protocol::RankStage;
 namespace {
 
 bool ends_alone(const protocol::MpiProgram& program, int wait_status) {
-  if (wait_status == image::keeper::wait_status_of_pid_overrun) return false;
+  if (wait_status == image::keeper::wait_status_of_pid_overrun ||
+      wait_status == image::keeper::wait_status_of_static_program)
+    return false;
   return WIFEXITED(wait_status) ? program.may_fail_alone : program.may_die_alone;
 }
 
@@ -116,6 +120,8 @@ void Ranks::end_if_over(Rank rank) {
                             : warning_of_killed(describe(rank), hosted->process->process_names());
   if (report.exited && job_exit && WIFSIGNALED(wait_status))
     warning += "ferry: " + job_exit->reason + "\n";
+  if (!AcceptedLosses{context_.spec.accepted}.has(Loss::listing_order))
+    warning += image::warning_of_raw_listings(describe(rank), hosted->process->keeper_pid());
   ++departures_;
   hosted->process->set_leftovers(image::Leftovers::publish);
   await_cleanup(rank, hosted->process->keeper_pid());

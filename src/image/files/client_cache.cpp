@@ -14,14 +14,13 @@ Duration option_in(std::string_view options, std::string_view label) {
   return std::chrono::seconds(leading_number(options.substr(start + label.size())));
 }
 
-// An NFS client keeps outdated pages if any process on its host has the file open for writing.
+}  // namespace
+
 void drop_pages(const std::string& path) {
   Result<Fd> file = open_file(path, O_RDONLY | O_NONBLOCK);
   if (!file) file = open_file(path, O_WRONLY | O_NONBLOCK);
   if (file) posix_fadvise(file->get(), 0, 0, POSIX_FADV_DONTNEED);
 }
-
-}  // namespace
 
 bool has_client_cache(std::string_view type) {
   return type == "nfs" || type == "nfs4" || type == "fuse" || type.starts_with("fuse.");

@@ -21,6 +21,9 @@ Result<Duration> client_cache_lifetime(int pid);
 // At the destination. Asks the server about no file or directory that is `done` already.
 void revalidate(const std::string& path, std::set<FileId>& done);
 
+// An NFS client keeps outdated pages if any process on its host has the file open for writing.
+void drop_pages(const std::string& path);
+
 // Call this before the destination looks at any of these paths.
 void revalidate_paths(const FileList& list);
 

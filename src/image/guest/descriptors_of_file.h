@@ -18,4 +18,15 @@ void for_each_descriptor_of(FileId id, Visit visit) {
   });
 }
 
+// To close another descriptor of the file would end the process's POSIX locks on it.
+void with_descriptor_of(const char* name, FileId id, const auto& use) {
+  int known = -1;
+  for_each_descriptor_of(id, [&](int descriptor) { known = descriptor; });
+  if (known >= 0) return use(known);
+  const long file = syscall(SYS_openat, AT_FDCWD, name, O_RDONLY | O_NONBLOCK | O_CLOEXEC);
+  if (file < 0) return;
+  use(static_cast<int>(file));
+  syscall(SYS_close, file);
+}
+
 }  // namespace ferry::image

@@ -10,6 +10,7 @@
 
 #include "image/guest/kept_errno.h"
 #include "image/guest/next.h"
+#include "image/guest/notes.h"
 #include "image/guest/ordered_listing.h"
 #include "image/guest/state.h"
 #include "image/local/store_name.h"
@@ -159,6 +160,7 @@ void seekdir(DIR* listing, long position) noexcept {
 }
 
 ssize_t getdents64(int directory, void* buffer, size_t capacity) noexcept {
+  note_raw_listing(directory);
   ssize_t size = FERRY_NEXT(getdents64)(directory, buffer, capacity);
   if (size <= 0) return size;
   for (ssize_t offset = 0; offset < size;) {

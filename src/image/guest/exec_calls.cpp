@@ -37,11 +37,16 @@ const char* const own_path = find_own_path();
   if (getppid() > 1) ferry::image::check_child(getpid());
 }
 
+const char* search_path() {
+  const char* const directories = std::getenv("PATH");
+  return directories != nullptr ? directories : "/bin:/usr/bin";
+}
+
 // All on the stack, as the caller may be a child of vfork.
 template <class Start>
-int preloaded(const char* path, Words environment, Start start) {
+int preloaded(const char* path, const char* directories, Words environment, Start start) {
   check_own_pid();
-  ferry::image::before_exec(path);
+  ferry::image::before_search(path, directories, environment);
   std::size_t count = 0;
   const char* libraries = "";
   for (; environment != nullptr && environment[count] != nullptr; ++count) {
@@ -107,9 +112,8 @@ int with_arguments(const char* first, va_list rest, Start start) {
 #define FERRY_SPAWN(name, directories)                                                     \
   int name(pid_t* pid, const char* path, const posix_spawn_file_actions_t* actions,        \
            const posix_spawnattr_t* attributes, Words words, Words environment) {          \
-    ferry::image::before_search(path, directories);                                        \
     ferry::image::before_child();                                                          \
-    return preloaded(path, environment, [&](Words mended) {                                \
+    return preloaded(path, directories, environment, [&](Words mended) {                   \
       pid_t own = 0;                                                                       \
       pid_t* const child = pid != nullptr ? pid : &own;                                    \
       const int error = FERRY_NEXT(name)(child, path, actions, attributes, words, mended); \
@@ -121,13 +125,12 @@ int with_arguments(const char* first, va_list rest, Start start) {
 #pragma GCC visibility push(default)
 
 int execve(const char* path, Words words, Words environment) noexcept {
-  return preloaded(path, environment,
+  return preloaded(path, nullptr, environment,
                    [&](Words mended) { return FERRY_NEXT(execve)(path, words, mended); });
 }
 
 int execvpe(const char* path, Words words, Words environment) noexcept {
-  ferry::image::before_search(path, std::getenv("PATH"));
-  return preloaded(path, environment,
+  return preloaded(path, search_path(), environment,
                    [&](Words mended) { return FERRY_NEXT(execvpe)(path, words, mended); });
 }
 
@@ -143,7 +146,7 @@ FERRY_EXEC_LIST(execl, execve, environ)
 FERRY_EXEC_LIST(execlp, execvpe, environ)
 FERRY_EXEC_LIST(execle, execve, va_arg(rest, Words))
 FERRY_SPAWN(posix_spawn, nullptr)
-FERRY_SPAWN(posix_spawnp, std::getenv("PATH"))
+FERRY_SPAWN(posix_spawnp, search_path())
 
 int system(const char* command) {
   return in_preloaded_shell(command, [](const char* line) {

@@ -1,6 +1,5 @@
 // After a move, and until the host's cached entries have expired, each path is revalidated before
 // its first use.
-#include <elf.h>
 #include <linux/magic.h>
 #include <sys/vfs.h>
 
@@ -8,12 +7,10 @@
 #include <new>
 
 #include "base/kernel_time.h"
-#include "base/timeouts/image.h"
 #include "image/files/revalidate.h"
 #include "image/guest/descriptors_of_file.h"
 #include "image/guest/kept_errno.h"
 #include "image/guest/path_buffer.h"
-#include "image/guest/search_path.h"
 #include "image/guest/state.h"
 
 namespace ferry::image {
@@ -58,33 +55,12 @@ FileId pages_of(const struct statx& status) {
   return {hash_of(id_of(status)), 0};
 }
 
-// To close another descriptor of the file would end the process's POSIX locks on it.
-void with_descriptor_of(const char* name, FileId id, const auto& use) {
-  int known = -1;
-  for_each_descriptor_of(id, [&](int descriptor) { known = descriptor; });
-  if (known >= 0) return use(known);
-  const long file = syscall(SYS_openat, AT_FDCWD, name, O_RDONLY | O_NONBLOCK | O_CLOEXEC);
-  if (file < 0) return;
-  use(static_cast<int>(file));
-  syscall(SYS_close, file);
-}
-
-bool is_static_program(int file) {
-  Elf64_Ehdr header{};
-  Elf64_Phdr part{};
-  syscall(SYS_pread64, file, &header, sizeof header, 0L);
-  if (std::memcmp(header.e_ident, ELFMAG, SELFMAG) != 0) return false;
-  for (unsigned i = 0; i < header.e_phnum && part.p_type != PT_INTERP; ++i)
-    syscall(SYS_pread64, file, &part, sizeof part, header.e_phoff + i * sizeof part);
-  return part.p_type != PT_INTERP;
-}
+}  // namespace
 
 bool is_revalidating() {
   return move_count() != 0 &&
          read_clock(CLOCK_MONOTONIC) < guest_state()->ids.header.revalidate_until;
 }
-
-}  // namespace
 
 void revalidate_if_needed(int directory, const char* name) {
   if (is_revalidating()) revalidate(directory, name);
@@ -115,18 +91,6 @@ void refresh_program(const char* name) {
       Revalidated().contains(pages_of(status)))
     return;
   with_descriptor_of(name, id_of(status), drop_outdated_pages);
-}
-
-// A static program revalidates nothing, so it starts only once the old cache has expired.
-void before_exec(const char* name) {
-  refresh_program(name);
-  const KeptErrno kept;
-  bool is_static = false;
-  if (struct stat status{}; is_revalidating() && syscall(SYS_access, old_cache_path, F_OK) == 0 &&
-                            syscall(SYS_stat, name, &status) == 0 && S_ISREG(status.st_mode))
-    with_descriptor_of(name, id_of(status), [&](int file) { is_static = is_static_program(file); });
-  const timespec pause = to_timespec(timeouts::attribute_cache_margin);
-  while (is_static && is_revalidating()) syscall(SYS_nanosleep, &pause, nullptr);
 }
 
 // If the process moves after the path is listed as pending, the destination revalidates it.

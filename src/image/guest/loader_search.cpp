@@ -36,9 +36,7 @@ Paths directories_of(link_map* object) {
   add_listed_directories(object, named);
   Paths directories;
   for (const std::string& directory : named) {
-    for (const char* part :
-         {"/glibc-hwcaps/x86-64-v4", "/glibc-hwcaps/x86-64-v3", "/glibc-hwcaps/x86-64-v2", ""})
-      directories.push_back(directory + part);
+    for (const char* part : loader_subdirectories) directories.push_back(directory + part);
   }
   return directories;
 }

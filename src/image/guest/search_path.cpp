@@ -17,6 +17,7 @@
 #include "image/guest/loader_search.h"
 #include "image/guest/next.h"
 #include "image/guest/state.h"
+#include "image/keeper/static_programs.h"
 
 namespace ferry::image {
 namespace {
@@ -47,17 +48,17 @@ void before_load(const char* name, void* caller) {
 
 }  // namespace
 
-void before_search(const char* name, const char* directories) {
-  if (directories == nullptr || std::strchr(name, '/') != nullptr) return;
+void before_search(const char* name, const char* directories, char* const* environment) {
+  if (directories == nullptr || std::strchr(name, '/') != nullptr)
+    return before_exec(name, environment);
   const KeptErrno kept;
   bool is_found = false;
   for (const char* next = directories; !is_found; ++next) {
     const std::string_view directory(next, std::strcspn(next, ":"));
     visit_in(directory, name, [&](const char* path) {
-      before_exec(path);
+      before_exec(path, environment);
       struct stat status{};
-      is_found = syscall(SYS_stat, path, &status) == 0 && S_ISREG(status.st_mode) &&
-                 syscall(SYS_access, path, X_OK) == 0;
+      is_found = keeper::is_executable_file(path, status);
     });
     next += directory.size();
     if (*next == '\0') return;

@@ -2,9 +2,9 @@
 
 namespace ferry::image {
 
-// Revalidates each path that a search of these directories, separated by colons, will try
-// for the name. A name with a slash is not searched for.
-void before_search(const char* name, const char* directories);
-void before_exec(const char* path);
+// Calls before_exec() for each path that a search of these directories, separated by colons, will
+// try for the name. A name with a slash is not searched for.
+void before_search(const char* name, const char* directories, char* const* environment);
+void before_exec(const char* path, char* const* environment);  // in unwrapped/program_start.cpp
 
 }  // namespace ferry::image

@@ -29,6 +29,8 @@ struct Location {
 // Records a file, so that the next move keeps its id.
 void record_seen(FileId virtual_id, mode_t mode, const Location& location);
 
+bool is_revalidating();  // from a move until the entries that this host had cached have expired
+
 // Drops the outdated names and attributes that this host may have cached for the path.
 void revalidate_if_needed(int directory, const char* name);
 

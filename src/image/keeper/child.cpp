@@ -11,9 +11,11 @@
 #include <algorithm>
 #include <csignal>
 #include <ranges>
+#include <sstream>
 
 #include "base/codec.h"
 #include "base/spawn.h"
+#include "image/keeper/static_programs.h"
 
 namespace ferry::image::keeper {
 namespace {
@@ -58,6 +60,31 @@ Result<> place_external_fds(const Orders& orders, std::vector<Fd>& external_fds,
   return {};
 }
 
+// The file that execvp will take.
+std::string find_program(const std::string& name) {
+  if (name.find('/') != name.npos) return name;
+  const char* const search_path = std::getenv("PATH");
+  std::istringstream directories(search_path != nullptr ? search_path : "/bin:/usr/bin");
+  for (std::string directory; std::getline(directories, directory, ':');) {
+    const std::string path = fmt::format("{}/{}", directory.empty() ? "." : directory, name);
+    if (struct stat status{}; is_executable_file(path.c_str(), status)) return path;
+  }
+  return name;
+}
+
+// The exec says what is wrong with a file that cannot be read here.
+Result<> check_first_program(const char* path, int interpreters_left) {
+  struct stat status{};
+  if (!is_executable_file(path, status)) return {};
+  ProgramFile program;
+  if (const Result<Fd> file = open_file(path, O_RDONLY)) program.read(file->get(), status);
+  if (program.is_static() && !admit_static_program(path))
+    return fail("the static program {} {}", path, why_static_programs_are_barred);
+  const char* const interpreter = program.interpreter();
+  if (interpreter == nullptr || interpreters_left == 0) return {};
+  return check_first_program(interpreter, interpreters_left - 1);
+}
+
 Result<> execute(const Orders& orders) {
   if (!orders.working_directory.empty() && chdir(orders.working_directory.c_str()) != 0) {
     // The error number is dropped, because it would be mistaken for that of a missing program.
@@ -69,6 +96,10 @@ Result<> execute(const Orders& orders) {
   sigprocmask(SIG_SETMASK, &none, nullptr);
   std::vector<char*> environment = pointers_to(orders.environment);
   environ = environment.data();
+  if (orders.identity) {
+    const std::string program = find_program(orders.arguments[0]);
+    FERRY_TRY(check_first_program(program.c_str(), ProgramFile::interpreters_max));
+  }
   execvp(orders.arguments[0].c_str(), pointers_to(orders.arguments).data());
   return fail_errno("cannot run {}", orders.arguments[0]);
 }

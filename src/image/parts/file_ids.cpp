@@ -15,6 +15,7 @@
 #include "image/leaving_rank.h"
 #include "image/parts/each_process.h"
 #include "image/parts/list.h"
+#include "image/parts/raw_listings.h"
 #include "image/proc.h"
 
 namespace ferry::image {
@@ -58,8 +59,8 @@ bool may_have_old_cache(const FileList& list, const Mounts& mounts) {
          std::ranges::any_of(list.served, has_own_cache);
 }
 
-// The library revalidates a path before its use. The loader and raw system calls go past it, so
-// what the rank has written is revalidated now. A static program must not run on an old cache.
+// The library revalidates a path before its use. A program's own `syscall` instructions go past it,
+// so what the rank has written is refreshed now. A static program must not run on an old cache.
 Result<> guard_against_old_cache(const Process::State& rank, const TreeImage& image) {
   if (!may_have_old_cache(image.files, FERRY_TRY(read_mounts(getpid())))) return {};
   for (const Image& process : image.processes) {
@@ -75,7 +76,10 @@ Result<> guard_against_old_cache(const Process::State& rank, const TreeImage& im
   }
   const int pid = rank.kept->pid();
   std::set<FileId> done;
-  for (const std::string& path : noted_network_paths(pid)) revalidate(path, done);
+  for (const std::string& path : noted_network_paths(pid)) {
+    revalidate(path, done);
+    drop_pages(path);
+  }
   FERRY_TRY(open_file(seen_by(pid, old_cache_path), O_WRONLY | O_CREAT, 0644));
   return {};
 }
@@ -91,6 +95,7 @@ class FileIdsDestination : public DestinationPart {
   Result<> restore() override {
     ids_ = FERRY_TRY(
         restore_file_ids(*rank().process, memories(), *rank().files, rank().group, rank().image));
+    FERRY_TRY(check_raw_listings(*rank().process, rank().group.copied));
     const bool has_library = ids_.own_rules != nullptr;
     return has_library ? guard_against_old_cache(*rank().process, rank().image) : Result<>();
   }

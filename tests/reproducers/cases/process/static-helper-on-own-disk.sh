@@ -3,7 +3,7 @@
 build quiet.c
 . "$CASES/static_helper.bash"
 . "$CASES/ext4_disks.bash"
-start -n 2 bash -ec './helper disk/closed; exec ./program'
+start --accept listing-order -n 2 bash -ec './helper disk/closed; exec ./program'
 drain 1
 found=$(after_power_loss 1)
 finish

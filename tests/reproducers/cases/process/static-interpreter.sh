@@ -3,7 +3,7 @@ build quiet.c
 . "$CASES/static_helper.bash"
 . "$CASES/ext4_disks.bash"
 printf '#!%s/helper disk/closed\n' $PWD >script; chmod +x script
-start -n 2 bash -ec "./script; exec ./program"
+start --accept listing-order -n 2 bash -ec "./script; exec ./program"
 drain 1
 found=$(after_power_loss 1)
 finish

@@ -11,7 +11,7 @@ ln -s nowhere disk/tree/dangling; ln -s .. disk/tree/4/up; ln -s a disk/tree/lin
 walk() { (cd disk; "../$1" tree tree/3// tree/a tree/dangling tree/closed tree/missing "$PWD/tree/2" >"../$2"); }
 walk native wanted; walk walks before; ./program; walk walks after
 END
-start -n 1 bash job
+start --accept listing-order -n 1 bash job
 drain 0
 drain 0
 finish

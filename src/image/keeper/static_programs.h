@@ -1,0 +1,109 @@
+// A static program goes past all of the preloaded library's wrappers. So the keeper looks at a
+// rank's first program before it starts, and the library at each later one. The caller may be a
+// child of vfork, so this allocates nothing, and makes its system calls directly.
+#pragma once
+
+#include <elf.h>
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <array>
+#include <cerrno>
+#include <cstring>
+#include <optional>
+
+#include "image/files/notes.h"
+
+namespace ferry::image::keeper {
+
+// A note, which names the rank's first program that may have listed a directory in the kernel's
+// own order.
+constexpr const char* raw_lister_path = "/var/local/ferry-written/raw.lister";
+
+// In `guest_mount`. It exists if a static program would see wrong groups, and the user has not
+// accepted that.
+constexpr const char* static_programs_barred_path = "/var/local/ferry-guest/no-static-programs";
+constexpr const char* why_static_programs_are_barred =
+    "would see your other groups as 65534, and could give no file to them; if it needs neither, "
+    "give `ferry run --accept static-groups`";
+
+// This byte in `pid_request_path` asks the keeper to end the rank, and to report this wait status.
+constexpr char static_program_barred = 's';
+constexpr int wait_status_of_static_program = 2 << 16 | 125 << 8;
+
+inline void note_raw_lister(const char* program) {
+  if (syscall(SYS_symlink, program, raw_lister_path) != 0 && errno != EEXIST)
+    syscall(SYS_chmod, notes_directory, S_IRWXU | notes_lost_mode);
+}
+
+// Notes the program, and says whether it may start.
+inline bool admit_static_program(const char* path) {
+  note_raw_lister(path);
+  return syscall(SYS_access, static_programs_barred_path, F_OK) != 0;
+}
+
+template <class Record>
+bool read_record(int file, std::uint64_t offset, Record& record) {
+  return syscall(SYS_pread64, file, &record, sizeof record, offset) == sizeof record;
+}
+
+template <class Header = Elf64_Ehdr, class Segment = Elf64_Phdr>
+std::optional<Segment> find_segment(int file, const auto& is_wanted) {
+  Header header{};
+  Segment segment{};
+  if (!read_record(file, 0, header) || header.e_phentsize != sizeof segment) return std::nullopt;
+  for (unsigned i = 0; i < header.e_phnum; ++i) {
+    if (!read_record(file, header.e_phoff + i * sizeof segment, segment)) break;
+    if (is_wanted(segment)) return segment;
+  }
+  return std::nullopt;
+}
+
+// ldd starts the loader, and Python's ctypes starts ldconfig to print its cache. Both are static,
+// but neither asks for a group or lists the user's files.
+inline bool is_tool_of_c_library(const struct stat& program) {
+  constexpr std::array tools{"/sbin/ldconfig", "/sbin/ldconfig.real", "/lib64/ld-linux-x86-64.so.2",
+                             "/lib/ld-linux.so.2"};
+  return std::ranges::any_of(tools, [&](const char* path) {
+    struct stat tool{};
+    return syscall(SYS_stat, path, &tool) == 0 && tool.st_dev == program.st_dev &&
+           tool.st_ino == program.st_ino;
+  });
+}
+
+inline bool is_executable_file(const char* path, struct stat& status) {
+  return syscall(SYS_stat, path, &status) == 0 && S_ISREG(status.st_mode) &&
+         syscall(SYS_access, path, X_OK) == 0;
+}
+
+// What the kernel makes of a file that it is to execute.
+class ProgramFile {
+ public:
+  static constexpr int interpreters_max = 5;  // that the kernel follows
+
+  void read(int file, const struct stat& status) {
+    syscall(SYS_pread64, file, start_.data(), start_.size() - 1, 0L);
+    const auto is_loader = [](const auto& segment) { return segment.p_type == PT_INTERP; };
+    is_static_ =
+        std::memcmp(start_.data(), ELFMAG, SELFMAG) == 0 && !find_segment(file, is_loader) &&
+        !find_segment<Elf32_Ehdr, Elf32_Phdr>(file, is_loader) && !is_tool_of_c_library(status);
+  }
+
+  bool is_static() const { return is_static_; }
+
+  // Null unless it is a script.
+  const char* interpreter() {
+    if (std::memcmp(start_.data(), "#!", 2) != 0) return nullptr;
+    char* const name = &start_[2] + std::strspn(&start_[2], " \t");
+    name[std::strcspn(name, " \t\n")] = '\0';
+    return name;
+  }
+
+ private:
+  std::array<char, 257> start_{};  // as much as the kernel reads, and a zero
+  bool is_static_ = false;
+};
+
+}  // namespace ferry::image::keeper

@@ -1,0 +1,63 @@
+// Part of the preloaded library: what must be done before an exec, since the kernel, the loader and
+// a static program pass no wrapper.
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include "base/kernel_time.h"
+#include "base/timeouts/image.h"
+#include "image/guest/before_child.h"
+#include "image/guest/descriptors_of_file.h"
+#include "image/guest/kept_errno.h"
+#include "image/guest/note_text.h"
+#include "image/guest/search_path.h"
+#include "image/guest/state.h"
+#include "image/keeper/static_programs.h"
+#include "image/unwrapped/needed_libraries.h"
+
+namespace ferry::image {
+namespace {
+
+bool may_see_old_cache() {
+  return is_revalidating() && syscall(SYS_access, old_cache_path, F_OK) == 0;
+}
+
+// A script would go on after an exec that merely failed. The keeper's report has no room for a
+// name.
+[[noreturn]] void stop_rank(const char* program) {
+  Path text;
+  text.append("ferry: {} is linked statically, and was not started\n", program);
+  syscall(SYS_write, STDERR_FILENO, text.c_str(), text.view().size());
+  if (!write_to_keeper(keeper::static_program_barred)) _exit(125);
+  for (;;) syscall(SYS_pause);
+}
+
+// A static program revalidates nothing, so it starts only once the old cache has expired.
+void before_static_program(const char* path) {
+  if (!keeper::admit_static_program(path)) stop_rank(path);
+  const timespec pause = to_timespec(timeouts::attribute_cache_margin);
+  while (may_see_old_cache()) syscall(SYS_nanosleep, &pause, nullptr);
+}
+
+void prepare(const char* path, char* const* environment, int interpreters_left) {
+  refresh_program(path);
+  struct stat status{};
+  if (!keeper::is_executable_file(path, status)) return;
+  keeper::ProgramFile program;
+  with_descriptor_of(path, id_of(status), [&](int file) { program.read(file, status); });
+  if (const char* const interpreter = program.interpreter()) {
+    if (interpreters_left > 0) prepare(interpreter, environment, interpreters_left - 1);
+  } else if (program.is_static()) {
+    before_static_program(path);
+  } else if (may_see_old_cache()) {
+    refresh_needed_libraries(path, environment);
+  }
+}
+
+}  // namespace
+
+void before_exec(const char* path, char* const* environment) {
+  const KeptErrno kept;
+  prepare(path, environment, keeper::ProgramFile::interpreters_max);
+}
+
+}  // namespace ferry::image

@@ -1,0 +1,153 @@
+// Preloaded into the program: syscall(), and the C library's other thin ways into the kernel.
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <sys/vfs.h>
+#include <unistd.h>
+
+#include <array>
+#include <atomic>
+#include <cerrno>
+#include <cstdarg>
+
+#include "image/guest/kept_errno.h"
+#include "image/guest/next.h"
+#include "image/guest/note_text.h"
+#include "image/guest/notes.h"
+#include "image/guest/search_path.h"
+#include "image/guest/state.h"
+#include "image/keeper/static_programs.h"
+
+// The linker's names for the bounds of this library's code.
+[[gnu::visibility("hidden")]] extern const char own_code_start asm("__ehdr_start");
+[[gnu::visibility("hidden")]] extern const char own_code_end asm("_etext");
+
+namespace ferry::image {
+namespace {
+
+using Arguments = std::array<long, 6>;
+
+// An allocator calls syscall() as it starts, and dlsym may allocate. So no call looks this up.
+constinit std::atomic<decltype(&syscall)> next_syscall = nullptr;
+
+[[gnu::constructor]] void find_next_syscall() {
+  next_syscall = FERRY_NEXT(syscall);
+}
+
+long enter_kernel(long number, const Arguments& arguments) {
+  const auto [first, second, third, fourth, fifth, sixth] = arguments;
+  if (const auto next = next_syscall.load())
+    return next(number, first, second, third, fourth, fifth, sixth);
+  asm volatile("mov %4, %%r10\nmov %5, %%r8\nmov %6, %%r9\nsyscall"
+               : "+a"(number)
+               : "D"(first), "S"(second), "d"(third), "r"(fourth), "r"(fifth), "r"(sixth)
+               : "rcx", "r8", "r9", "r10", "r11", "memory");
+  constexpr long error_max = 4095;
+  if (number >= 0 || number < -error_max) return number;
+  errno = static_cast<int>(-number);
+  return -1;
+}
+
+// A bad address must give the caller EFAULT, and no signal.
+void before_exec_at(int directory, const char* name, char* const* environment) {
+  const KeptErrno kept;
+  if (syscall(SYS_faccessat, -1, name, F_OK) != 0 && errno == EFAULT) return;
+  if (directory == AT_FDCWD || *name == '/') return before_exec(name, environment);
+  Path path;
+  path.append("/proc/self/fd/{}{}{}", directory, *name != '\0' ? "/" : "", name);
+  before_exec(path.c_str(), environment);
+}
+
+long with_fresh_pages(long descriptor) {
+  if (descriptor >= 0) drop_outdated_pages(static_cast<int>(descriptor));
+  return descriptor;
+}
+
+long call_for_program(long number, const Arguments& arguments) {
+  const auto text = [&](int index) { return reinterpret_cast<const char*>(arguments[index]); };
+  const auto words = [&](int index) { return reinterpret_cast<char* const*>(arguments[index]); };
+  const auto file = [&](int index) { return static_cast<int>(arguments[index]); };
+  const auto path = [&](int index) { return FreshPath(text(index)); };
+  const auto path_at = [&](int index) { return FreshPath(file(index), text(index + 1)); };
+  const auto call = [&](const auto&... /*fresh*/) { return enter_kernel(number, arguments); };
+  // clang-format off
+  switch (number) {
+    case SYS_open: case SYS_creat:
+      return with_fresh_pages(call(path(0)));
+    case SYS_openat: case SYS_openat2:
+      return with_fresh_pages(call(path_at(0)));
+    case SYS_stat: case SYS_lstat: case SYS_statfs: case SYS_access: case SYS_readlink:
+    case SYS_chdir: case SYS_mkdir: case SYS_mknod: case SYS_rmdir: case SYS_unlink:
+    case SYS_truncate: case SYS_chmod: case SYS_chown: case SYS_lchown: case SYS_utime:
+    case SYS_utimes: case SYS_getxattr: case SYS_lgetxattr: case SYS_setxattr: case SYS_lsetxattr:
+    case SYS_listxattr: case SYS_llistxattr: case SYS_removexattr: case SYS_lremovexattr:
+      return call(path(0));
+    case SYS_newfstatat: case SYS_statx: case SYS_faccessat: case SYS_faccessat2:
+    case SYS_readlinkat: case SYS_mkdirat: case SYS_mknodat: case SYS_unlinkat: case SYS_fchmodat:
+    case SYS_fchownat: case SYS_futimesat: case SYS_utimensat: case SYS_name_to_handle_at:
+      return call(path_at(0));
+    case SYS_symlink: case SYS_inotify_add_watch:
+      return call(path(1));
+    case SYS_symlinkat:
+      return call(path_at(1));
+    case SYS_rename: case SYS_link:
+      return call(path(0), path(1));
+    case SYS_renameat: case SYS_renameat2: case SYS_linkat:
+      return call(path_at(0), path_at(2));
+    case SYS_getdents: case SYS_getdents64:
+      note_raw_listing(file(0));
+      return call();
+    case SYS_execve:
+      before_exec(text(0), words(2));
+      return call();
+    case SYS_execveat:
+      before_exec_at(file(0), text(1), words(3));
+      return call();
+    default:
+      return call();
+  }
+  // clang-format on
+}
+
+}  // namespace
+
+void note_raw_listing(int directory) {
+  const KeptErrno kept;
+  if (struct statfs disk{};
+      syscall(SYS_fstatfs, directory, &disk) != 0 || !is_local_file_system(disk.f_type))
+    return;
+  if (Path program; program.read_link("/proc/thread-self/exe"))
+    keeper::note_raw_lister(program.c_str());
+}
+
+}  // namespace ferry::image
+
+using namespace ferry::image;
+
+#pragma GCC visibility push(default)
+
+// This library's own calls come here too, and must go straight on.
+[[gnu::noinline]] long syscall(long number, ...) noexcept {
+  Arguments arguments{};
+  va_list rest;
+  va_start(rest, number);
+  for (long& argument : arguments) argument = va_arg(rest, long);
+  va_end(rest);
+  const auto caller = reinterpret_cast<Address>(__builtin_return_address(0));
+  const bool is_own = caller >= reinterpret_cast<Address>(&own_code_start) &&
+                      caller < reinterpret_cast<Address>(&own_code_end);
+  return is_own ? enter_kernel(number, arguments) : call_for_program(number, arguments);
+}
+
+int fexecve(int file, char* const* words, char* const* environment) noexcept {
+  before_exec_at(file, "", environment);
+  return FERRY_NEXT(fexecve)(file, words, environment);
+}
+
+// The C library has this only from 2.34 on.
+extern "C" int execveat(int directory, const char* name, char* const* words,
+                        char* const* environment, int flags) noexcept {
+  before_exec_at(directory, name, environment);
+  return static_cast<int>(syscall(SYS_execveat, directory, name, words, environment, flags));
+}
+
+#pragma GCC visibility pop
