@@ -33,3 +33,18 @@ def test_fortran_knows_its_open_file(ferry, site, version):
     job.wait_running().drain("host0")
     stop.touch()
     job.wait().ok()
+
+
+@pytest.mark.parametrize("version", [3, 4])
+def test_the_loader_finds_a_library_whose_absence_the_destination_has_cached(ferry, site, version):
+    hosts = site(2)
+    directory, stop = hosts.nfs(version, LONG_CACHE), ferry.root / "stop"
+    hosts.shell("host1", "mkdir lib; test ! -e lib/libc.so.6", cwd=directory)
+    hosts.shell("host0", "cp /lib/x86_64-linux-gnu/libc.so.6 lib", cwd=directory)
+    look = f"LD_LIBRARY_PATH={directory}/lib grep -q {directory}/lib/libc.so.6 /proc/self/maps"
+    job = hosts.start("-n", 1, "--spares", 1, "sh", "-ec",
+                      f"{look}; echo started; until test -e {stop}; do sleep 1; done; {look}")
+    job.wait_for_output("started")
+    job.ferry("drain", "host0").ok()
+    stop.touch()
+    job.wait().ok()

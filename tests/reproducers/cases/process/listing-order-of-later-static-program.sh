@@ -1,10 +1,7 @@
 # MUST MOVE: a rank lists a directory on ext4, moves, and only then has a static program list it.
 # Rule: that finds the same order, or ferry names the program.
 build quiet.c
-cc -static -x c -o list - <<<'#include <dirent.h>
-#include <stdio.h>
-int main(void) { DIR* all = opendir("disk/members"); for (struct dirent* it; (it = readdir(all));) puts(it->d_name); }' ||
-  fail "set-up: the case's program does not build"
+. "$CASES/static_lister.bash"
 . "$CASES/ext4_disks.bash"
 start -n 1 sh -c 'mkdir disk/members; seq -f disk/members/%g 50 | xargs touch; ls -f disk/members >before; ./program; ./list >after'
 drain 0

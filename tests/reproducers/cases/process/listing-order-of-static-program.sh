@@ -1,10 +1,7 @@
 # MUST NOT HARM: a static program lists a directory on ext4 that nobody changes, before and after a drain.
 # Rule: it finds the same order, or the drain exits 1.
 build quiet.c
-cc -static -x c -o list - <<<'#include <dirent.h>
-#include <stdio.h>
-int main(void) { DIR* all = opendir("disk/members"); for (struct dirent* it; (it = readdir(all));) puts(it->d_name); }' ||
-  fail "set-up: the case's program does not build"
+. "$CASES/static_lister.bash"
 . "$CASES/ext4_disks.bash"
 start -n 1 sh -c 'mkdir disk/members; seq -f disk/members/%g 50 | xargs touch; ./list >before; ./program; ./list >after'
 drain 0
