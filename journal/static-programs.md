@@ -5,6 +5,7 @@ All come from code that passes no wrapper. The earlier attempts treated all such
 a static program and the loader by an `exec`, and a raw call in C by `syscall()`.
 
 So the library now reads each program before its `exec`, and follows `#!` as the kernel does. It also wraps `fexecve`, `execveat` and `syscall`. The keeper reads a rank's first program.
+On a busy machine, 500 runs of `/bin/true` in a rank took 0.97, 0.77 and 0.82 s before, and in turn with those 0.91, 0.94 and 1.10 s after.
 
 ## The outdated cache
 
