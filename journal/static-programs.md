@@ -36,7 +36,7 @@ The refusal is wider than the fault: a static helper that lists nothing bars the
 | Map the other groups | Tried again, as a user in groups 50 and 100. `gid_map` took `50 50 1`, and gave `EPERM` for both groups, and for 100 alone |
 | Make the `exec` fail | A script goes on, and ends with 0 |
 | Warn at each launch | Nearly every user has several groups, and few have a static program |
-| **Stop the job before the static program starts** | Kept, as `static-groups`. The second attempt rejected this, since it also stops programs that ask for no group. That is still its price, and the program may be a long job's last step |
+| Stop the job before the static program starts | Built in 520f7a14, as `--accept static-groups`, and removed on review ("image: let a static program start whatever its user's groups"). It also stops the programs that ask for no group, which are nearly all, and the program may be the copy tool in a nine-day job's last step. `mpirun` keeps that job. What it prevents is mostly a `chown` that fails aloud. So the entry stays open |
 
 ## A wrong guess
 

@@ -43,7 +43,6 @@ constexpr std::array table{
     Row{Loss::old_pages, "old-pages"},
     Row{Loss::connections, "connections"},
     Row{Loss::listing_order, "listing-order"},
-    Row{Loss::static_groups, "static-groups"},
 };
 
 // Earlier versions refused moves under these names. Scripts that give them keep working.

@@ -37,7 +37,6 @@ enum class Loss : std::uint8_t {
   old_pages,
   connections,
   listing_order,
-  static_groups,
 };
 
 std::string_view name_of(Loss loss);

@@ -37,8 +37,7 @@ keeper::Identity first_identity(const Launch& launch) {
           .clocks = host_clock_offsets(),
           .started = read_clock(CLOCK_REALTIME_COARSE),
           .job_pids = pids_of_job(launch),
-          .seat = launch.seat.value_or(keeper::Seat{launch.index}),
-          .accepts_static_groups = launch.accepts_static_groups};
+          .seat = launch.seat.value_or(keeper::Seat{launch.index})};
 }
 
 bool is_thread_ending(int thread) {

@@ -7,7 +7,6 @@
 
 #include "base/timeouts/job.h"
 #include "image/keeper/pid_range.h"
-#include "image/keeper/static_programs.h"
 
 namespace ferry::agent {
 
@@ -21,11 +20,6 @@ std::optional<JobExit> job_exit_for_exit(std::string_view who, protocol::RankSta
                                "another rank's: a static program has started them too fast, or too "
                                "many ran at once; run `sysctl kernel.pid_max=4194304` on all nodes",
                                who)};
-  }
-  if (wait_status == image::keeper::wait_status_of_static_program) {
-    return JobExit{protocol::exit_stopped_by_ferry,
-                   fmt::format("{} was about to start a static program, which {}", who,
-                               image::keeper::why_static_programs_are_barred)};
   }
   if (WIFSIGNALED(wait_status)) {
     const int number = WTERMSIG(wait_status);

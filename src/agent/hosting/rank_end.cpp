@@ -12,7 +12,6 @@
 #include "image/files/exited_files.h"
 #include "image/files/written_file_systems.h"
 #include "image/keeper/pid_range.h"
-#include "image/keeper/static_programs.h"
 #include "image/parts/raw_listings.h"
 
 namespace ferry::agent {
@@ -22,9 +21,7 @@ using protocol::RankStage;
 namespace {
 
 bool ends_alone(const protocol::MpiProgram& program, int wait_status) {
-  if (wait_status == image::keeper::wait_status_of_pid_overrun ||
-      wait_status == image::keeper::wait_status_of_static_program)
-    return false;
+  if (wait_status == image::keeper::wait_status_of_pid_overrun) return false;
   return WIFEXITED(wait_status) ? program.may_fail_alone : program.may_die_alone;
 }
 

@@ -58,8 +58,7 @@ image::Launch launch_for(const protocol::JobSpec& spec, Rank rank, const protoco
           .index = rank,
           .count = spec.rank_count(),
           .seat = image::keeper::Seat{seat.index, seat.most_neighbours},
-          .movable = !spec.native,
-          .accepts_static_groups = AcceptedLosses{spec.accepted}.has(Loss::static_groups)};
+          .movable = !spec.native};
 }
 
 }  // namespace

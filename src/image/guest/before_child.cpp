@@ -50,8 +50,6 @@ bool has_reached_reserve(const keeper::PidRange& range) {
   return last > 0 && !range.is_before_reserve(last + 1);
 }
 
-}  // namespace
-
 bool write_to_keeper(char request) {
   const long pipe =
       syscall(SYS_openat, AT_FDCWD, keeper::pid_request_path, O_WRONLY | O_NONBLOCK | O_CLOEXEC);
@@ -60,6 +58,8 @@ bool write_to_keeper(char request) {
   syscall(SYS_close, pipe);
   return true;
 }
+
+}  // namespace
 
 void before_child() {
   fork_gate::pass();

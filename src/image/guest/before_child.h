@@ -11,6 +11,4 @@ void before_new_pid();
 // Has the job stopped if that new process has a pid that is not its rank's to give.
 void check_child(int pid);
 
-bool write_to_keeper(char request);  // see keeper::pid_request_path
-
 }  // namespace ferry::image

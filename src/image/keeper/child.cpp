@@ -73,16 +73,15 @@ std::string find_program(const std::string& name) {
 }
 
 // The exec says what is wrong with a file that cannot be read here.
-Result<> check_first_program(const char* path, int interpreters_left) {
+void note_first_program(const char* path, int interpreters_left) {
   struct stat status{};
-  if (!is_executable_file(path, status)) return {};
+  if (!is_executable_file(path, status)) return;
   ProgramFile program;
   if (const Result<Fd> file = open_file(path, O_RDONLY)) program.read(file->get(), status);
-  if (program.is_static() && !admit_static_program(path))
-    return fail("the static program {} {}", path, why_static_programs_are_barred);
-  const char* const interpreter = program.interpreter();
-  if (interpreter == nullptr || interpreters_left == 0) return {};
-  return check_first_program(interpreter, interpreters_left - 1);
+  if (program.is_static()) note_raw_lister(path);
+  if (const char* const interpreter = program.interpreter();
+      interpreter != nullptr && interpreters_left > 0)
+    note_first_program(interpreter, interpreters_left - 1);
 }
 
 Result<> execute(const Orders& orders) {
@@ -98,7 +97,7 @@ Result<> execute(const Orders& orders) {
   environ = environment.data();
   if (orders.identity) {
     const std::string program = find_program(orders.arguments[0]);
-    FERRY_TRY(check_first_program(program.c_str(), ProgramFile::interpreters_max));
+    note_first_program(program.c_str(), ProgramFile::interpreters_max);
   }
   execvp(orders.arguments[0].c_str(), pointers_to(orders.arguments).data());
   return fail_errno("cannot run {}", orders.arguments[0]);

@@ -31,7 +31,6 @@
 #include "image/keeper/pid_behind.h"
 #include "image/keeper/pid_counter.h"
 #include "image/keeper/probe_target.h"
-#include "image/keeper/static_programs.h"
 #include "image/local/change_records.h"
 #include "protocol/topic.h"
 
@@ -159,7 +158,7 @@ class Keeper {
     FERRY_TRY(read_to_end(turn.read_end.get()));  // so that the reports are in order
     FERRY_TRY(start_probe_target());
     FERRY_TRY(set_up_namespaces(*orders_.identity, orders_.scratch_directory));
-    FERRY_TRY(publish_owner_service(owner_service_, orders_.identity->accepts_static_groups));
+    FERRY_TRY(publish_owner_service(owner_service_));
     pid_range_ = FERRY_TRY(publish_pid_range(*orders_.identity));
     pid_requests_ = FERRY_TRY(open_pid_requests());
     if (orders_.arguments.empty()) return {};
@@ -173,23 +172,22 @@ class Keeper {
     if (orders_.identity->seat.neighbours > 1) overrun_watch_.emplace(*pid_range_);
   }
 
-  void end_rank(int wait_status) {
-    if (std::exchange(child_, 0) != 0) tell_host(wait_status);
+  void end_for_overrun() {
+    if (std::exchange(child_, 0) != 0) tell_host(wait_status_of_pid_overrun);
     kill_children();
   }
 
   // A process may also have its pid from a host whose ranges are cut otherwise.
   void take_pid_requests() {
     for (char request = 0; read(pid_requests_.get(), &request, 1) == 1;) {
-      if (request == static_program_barred) end_rank(wait_status_of_static_program);
       if (request == process_beyond_range && overrun_watch_ && overrun_watch_->has_been_full())
-        end_rank(wait_status_of_pid_overrun);
+        end_for_overrun();
     }
   }
 
   // The preloaded library asks for this by SIGCHLD, or by a request.
   void look_at_pid_counter() {
-    if (overrun_watch_ && overrun_watch_->has_overrun()) end_rank(wait_status_of_pid_overrun);
+    if (overrun_watch_ && overrun_watch_->has_overrun()) end_for_overrun();
     if (pid_range_) std::ignore = keep_pid_counter_in(*pid_range_);
   }
 

@@ -33,7 +33,6 @@ struct Identity {
   Duration started{};  // Unix time
   JobPids job_pids;
   Seat seat;
-  bool accepts_static_groups = false;  // see static_programs.h
 };
 
 // The settings by which the kernel lays out an address space. A keeper that gets these as its two

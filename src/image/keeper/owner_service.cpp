@@ -16,7 +16,6 @@
 
 #include "base/packet.h"
 #include "image/keeper/owner_requests.h"
-#include "image/keeper/static_programs.h"
 
 namespace ferry::image::keeper {
 namespace {
@@ -139,7 +138,7 @@ Result<Fd> start_owner_service() {
   return std::move(ours);
 }
 
-Result<> publish_owner_service(const Fd& service, bool accepts_static_groups) {
+Result<> publish_owner_service(const Fd& service) {
   if (!service) return {};
   sockaddr_un address{.sun_family = AF_UNIX};
   std::ranges::copy(std::string_view(owner_service_path), address.sun_path);
@@ -149,9 +148,6 @@ Result<> publish_owner_service(const Fd& service, bool accepts_static_groups) {
     return fail_errno("cannot make {}", owner_service_path);
   if (has_unmapped_groups && mknod(unmapped_groups_path, S_IFREG, 0) != 0)
     return fail_errno("cannot make {}", unmapped_groups_path);
-  if (has_unmapped_groups && !accepts_static_groups &&
-      mknod(static_programs_barred_path, S_IFREG, 0) != 0)
-    return fail_errno("cannot make {}", static_programs_barred_path);
   FERRY_TRY(send_packet(service.get(), as_bytes("listener"), std::array{listener.get()}));
   return {};
 }

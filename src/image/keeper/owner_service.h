@@ -10,6 +10,6 @@ namespace ferry::image::keeper {
 Result<Fd> start_owner_service();
 
 // Call this once `guest_mount` is there.
-Result<> publish_owner_service(const Fd& service, bool accepts_static_groups);
+Result<> publish_owner_service(const Fd& service);
 
 }  // namespace ferry::image::keeper

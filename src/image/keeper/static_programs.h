@@ -22,26 +22,9 @@ namespace ferry::image::keeper {
 // own order.
 constexpr const char* raw_lister_path = "/var/local/ferry-written/raw.lister";
 
-// In `guest_mount`. It exists if a static program would see wrong groups, and the user has not
-// accepted that.
-constexpr const char* static_programs_barred_path = "/var/local/ferry-guest/no-static-programs";
-constexpr const char* why_static_programs_are_barred =
-    "would see your other groups as 65534, and could give no file to them; if it needs neither, "
-    "give `ferry run --accept static-groups`";
-
-// This byte in `pid_request_path` asks the keeper to end the rank, and to report this wait status.
-constexpr char static_program_barred = 's';
-constexpr int wait_status_of_static_program = 2 << 16 | 125 << 8;
-
 inline void note_raw_lister(const char* program) {
   if (syscall(SYS_symlink, program, raw_lister_path) != 0 && errno != EEXIST)
     syscall(SYS_chmod, notes_directory, S_IRWXU | notes_lost_mode);
-}
-
-// Notes the program, and says whether it may start.
-inline bool admit_static_program(const char* path) {
-  note_raw_lister(path);
-  return syscall(SYS_access, static_programs_barred_path, F_OK) != 0;
 }
 
 template <class Record>

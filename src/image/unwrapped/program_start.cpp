@@ -5,7 +5,6 @@
 
 #include "base/kernel_time.h"
 #include "base/timeouts/image.h"
-#include "image/guest/before_child.h"
 #include "image/guest/descriptors_of_file.h"
 #include "image/guest/kept_errno.h"
 #include "image/guest/note_text.h"
@@ -21,19 +20,9 @@ bool may_see_old_cache() {
   return is_revalidating() && syscall(SYS_access, old_cache_path, F_OK) == 0;
 }
 
-// A script would go on after an exec that merely failed. The keeper's report has no room for a
-// name.
-[[noreturn]] void stop_rank(const char* program) {
-  Path text;
-  text.append("ferry: {} is linked statically, and was not started\n", program);
-  syscall(SYS_write, STDERR_FILENO, text.c_str(), text.view().size());
-  if (!write_to_keeper(keeper::static_program_barred)) _exit(125);
-  for (;;) syscall(SYS_pause);
-}
-
 // A static program revalidates nothing, so it starts only once the old cache has expired.
 void before_static_program(const char* path) {
-  if (!keeper::admit_static_program(path)) stop_rank(path);
+  keeper::note_raw_lister(path);
   const timespec pause = to_timespec(timeouts::attribute_cache_margin);
   while (may_see_old_cache()) syscall(SYS_nanosleep, &pause, nullptr);
 }
