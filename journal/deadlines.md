@@ -37,6 +37,9 @@ period even before it began. So an order has a deadline and a doubt: the freeze 
 A time that the cloud announces has no doubt. One that is over an hour away is no deadline yet, since a deadline allows crowding and endless attempts, and AWS
 schedules events weeks ahead.
 
+**The first pass of local files** could not be cut short, so files that the job rewrote meanwhile went twice. To leave the pass out would have moved its refusals into the freeze, and would not help a deadline that comes nearer.
+Now the pass runs on after the latest freeze, but sends no more blocks or new files. The last pass already sends whatever differs, so it needed no change. No pre-copy follows, since it would map files that are missing.
+
 ## Measuring the link
 
 A driver's speed is no help: a `veth` says 10 Gbit/s under any cap, and a cloud's says nothing. The planner's measurement comes only after the pre-copy, and needs

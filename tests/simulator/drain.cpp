@@ -200,6 +200,10 @@ void Moves::steer(drain::SteerMove order) {
   if (order.kind == allow_precopy || order.kind == skip_precopy)
     return move.machine.choose_method(order.kind == allow_precopy, stage_.now());
   if (order.kind == keep_waiting) return move.machine.keep_waiting(stage_.now());
+  if (order.kind == cut_cargo_short) {
+    ++stage_.tally["passes of files cut short"];
+    return require(!move.machine.plan().precopies, "a pre-copy follows a part of the files");
+  }
   if (order.kind == cut_precopy_short)
     return move.machine.on_done({Source::Step::precopy, order.rank}, stage_.now());
   for (const auto& [id, other] : outgoing_) {

@@ -273,6 +273,20 @@ def test_a_stop_file_gives_inotify_the_event_of_its_original(nodes, ferry, comma
     ranks.finish()
 
 
+def test_a_near_deadline_leaves_the_rest_of_the_first_pass_to_the_freeze(nodes, ferry):
+    nodes.user("host0", "mkdir in; head -c 24M /dev/urandom >large; for i in 1 2 3; do echo $i >in/$i.txt; done")
+    ranks = nodes.ranks(env={"HOME": str(ferry.root)})
+    listing = "find . -type f -printf '%p %m %n %T@ ' -exec cksum {} ';' | sort"
+    before = shell(ranks, listing)
+    nodes.network.cap_links(["host0"], "50mbit")
+
+    move, = ranks.job.drain("host0", "--to", "host2", "--deadline", 1)["moves"]
+    # The link needs 4 s for the file, and no load on the machine can make it faster.
+    assert move["freeze_seconds"] > 1
+    assert shell(ranks, listing) == before
+    ranks.finish()
+
+
 def test_cleaners_leave_the_store_alone(nodes, ferry):
     nodes.user("host0", "echo data >input; touch -d 2001-02-03 input")
     ranks = nodes.ranks()

@@ -131,6 +131,7 @@ void DrainDriver::act(drain::SteerMove steer) {
   using enum drain::SteerMove::Kind;
   OutgoingTransfer& transfer = transfer_of(steer.rank);
   if (steer.kind == cut_precopy_short) return transfer.find(steer.rank)->cut_precopy_short();
+  if (steer.kind == cut_cargo_short) return transfer.cut_cargo_short();
   transfer.feed([kind = steer.kind](Source& source, Instant now) {
     if (kind == allow_precopy || kind == skip_precopy)
       source.choose_method(kind == allow_precopy, now);

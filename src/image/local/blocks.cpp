@@ -29,9 +29,11 @@ bool has_only_zeros(ByteView bytes) {
 }  // namespace
 
 Result<> read_blocks(int file, Extent range, const std::string& name,
-                     const std::function<Result<>(const Block&)>& visit) {
+                     const std::function<Result<>(const Block&)>& visit,
+                     const std::stop_token& cut) {
   thread_local Bytes buffer(block_bytes);
-  for (Extent extent = next_extent(file, range.start, range.end); extent.size() > 0;) {
+  for (Extent extent = next_extent(file, range.start, range.end);
+       extent.size() > 0 && !cut.stop_requested();) {
     FERRY_TRY(check_not_abandoned());
     Block block{.offset = extent.start / block_bytes * block_bytes};
     const off_t end = std::min(block.offset + block_bytes, range.end);

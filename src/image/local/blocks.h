@@ -2,6 +2,7 @@
 #pragma once
 
 #include <map>
+#include <stop_token>
 
 #include "image/files/contents.h"
 
@@ -29,7 +30,8 @@ struct Block {
 // Those with data in `range`, which starts at a block. What a file has lost meanwhile reads as
 // zeros. An error calls the file `name`.
 Result<> read_blocks(int file, Extent range, const std::string& name,
-                     const std::function<Result<>(const Block&)>& visit);
+                     const std::function<Result<>(const Block&)>& visit,
+                     const std::stop_token& cut = {});
 
 Result<BlockDigests> digest_blocks(int file, Extent range, const std::string& name);
 

@@ -213,6 +213,7 @@ struct Departure::State {
   std::shared_ptr<const Store> store;
   Duration began = unix_time();
   std::optional<Sources> sources;  // from the first pass on
+  std::stop_source cut;
 
   // When the ranks began to see this host's disks.
   Duration arrived() const {
@@ -296,7 +297,8 @@ struct Departure::State {
     }
   }
 
-  Result<> send_root(Stream& stream, Source& source, Tree tree, const Writers& writers) const {
+  Result<> send_root(Stream& stream, Source& source, Tree tree, const Writers& writers,
+                     bool is_last) const {
     if (!source.sender) {
       source.sender.emplace(source.top.get(),
                             TreeSender::Options{source.path, arrived(), scope.accepted});
@@ -305,7 +307,8 @@ struct Departure::State {
           FERRY_TRY(send_file_of_store(stream, source.stored->directory + name));
       }
     }
-    FERRY_TRY(source.sender->send(stream, std::move(tree), writers));
+    FERRY_TRY(source.sender->send(stream, std::move(tree), writers,
+                                  is_last ? std::stop_token() : cut.get_token()));
     FERRY_TRY(send_ledger(stream, source));
     return source.stored != nullptr ? check_intact(*source.stored) : Result<>();
   }
@@ -330,7 +333,7 @@ struct Departure::State {
     const Plan plan = FERRY_TRY(plan_for(trees, pids, is_last));
     FERRY_TRY(send_message(stream, plan));
     for (std::size_t index = 0; index < trees.size(); ++index)
-      FERRY_TRY(send_root(stream, sources->all[index], std::move(trees[index]), writers));
+      FERRY_TRY(send_root(stream, sources->all[index], std::move(trees[index]), writers, is_last));
     if (!is_last && !trees.empty()) FERRY_TRY(receive_message<bool>(stream));
     return {};
   }
@@ -448,6 +451,10 @@ Result<Estimate> Departure::inspect(const Disks& destination) const {
 
 Result<> Departure::send_ahead(Stream& stream, std::span<const int> pids) {
   return state_->send_pass(stream, pids, false);
+}
+
+void Departure::cut_short() {
+  state_->cut.request_stop();
 }
 
 Result<> Departure::capture(Stream& stream, std::span<const int> pids) {

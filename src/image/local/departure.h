@@ -47,6 +47,9 @@ class Departure {
   // When it returns, all that it has sent is on the destination's disk.
   Result<> send_ahead(Stream& stream, std::span<const int> pids);
 
+  // From any thread: send_ahead() leaves what it has not sent yet to capture().
+  void cut_short();
+
   // When all the ranks are frozen: what has changed since. It meets the last Arrival::receive().
   Result<> capture(Stream& stream, std::span<const int> pids);
 

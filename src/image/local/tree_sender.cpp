@@ -54,8 +54,13 @@ bool is_unchanged(Status before, const Status& now) {
 
 class TreeSender::Pass {
  public:
-  Pass(TreeSender& sender, Stream& stream, Tree& tree, const Writers& writers)
-      : sender_(sender), out_(stream), tree_(tree), writers_(writers), plans_(tree.size()) {}
+  Pass(TreeSender& sender, Stream& stream, Tree& tree, const Writers& writers, std::stop_token cut)
+      : sender_(sender),
+        out_(stream),
+        tree_(tree),
+        writers_(writers),
+        cut_(std::move(cut)),
+        plans_(tree.size()) {}
 
   Result<> run() {
     compare();
@@ -247,7 +252,8 @@ class TreeSender::Pass {
       const std::string path = joined(directory.path, entry->name);
       if (S_ISDIR(entry->status.mode)) {
         FERRY_TRY(out_.put(step::Make{path, S_IFDIR}));
-      } else if (!FERRY_TRY(send_name(path, *entry, is_new_name))) {
+      } else if ((is_new_name && is_put_off(directory)) ||
+                 !FERRY_TRY(send_name(path, *entry, is_new_name))) {
         entry->name.clear();
         continue;
       }
@@ -255,6 +261,11 @@ class TreeSender::Pass {
     }
     std::erase_if(directory.entries, [](const Entry& entry) { return entry.name.empty(); });
     return {};
+  }
+
+  // The destination makes its view of a shared directory from the first pass's names.
+  bool is_put_off(const Directory& directory) const {
+    return cut_.stop_requested() && sender_.passes_ == 1 && !directory.is_shared;
   }
 
   // False if the receiver does not get the name, since its file has gone.
@@ -287,6 +298,7 @@ class TreeSender::Pass {
     if (S_ISREG(work.status.mode)) {
       FERRY_TRY(out_.put(step::Open{path, !work.has_copy, work.status.size, metadata.flags}));
       FERRY_TRY(send_contents(file.get(), shown(path), work, sent.blocks));
+      sent.shows_changes &= !cut_.stop_requested();
     } else if (!work.has_copy) {
       FERRY_TRY(out_.put(step::Make{path, work.status.type(), entry.target}));
     }
@@ -347,7 +359,7 @@ class TreeSender::Pass {
 
   // The digests are of the very bytes that are sent, whatever a writer does meanwhile.
   Result<> send_blocks(int file, Extent range, const std::string& name, BlockDigests& sent) {
-    return read_blocks(file, range, name, [&](const Block& block) -> Result<> {
+    const auto send_block = [&](const Block& block) -> Result<> {
       sent[block.offset] = block.digest;
       for (const Extent data : block.data) {
         const ByteView bytes = block.bytes.subspan(data.start - block.offset, data.size());
@@ -355,7 +367,8 @@ class TreeSender::Pass {
         FERRY_TRY(out_.put(step::Write{data.start, {bytes.begin(), bytes.end()}}));
       }
       return {};
-    });
+    };
+    return read_blocks(file, range, name, send_block, cut_);
   }
 
   Result<> finish_directory(std::size_t index) {
@@ -384,6 +397,7 @@ class TreeSender::Pass {
   StepWriter out_;
   Tree& tree_;
   const Writers& writers_;
+  const std::stop_token cut_;
   std::vector<Plan> plans_;  // one for each directory
   std::unordered_map<Key, Work, KeyHash> work_;
 };
@@ -391,9 +405,9 @@ class TreeSender::Pass {
 TreeSender::TreeSender(int top, Options options)
     : top_(top), options_(std::move(options)), is_in_memory_(is_in_memory(top)) {}
 
-Result<> TreeSender::send(Stream& stream, Tree tree, const Writers& writers) {
+Result<> TreeSender::send(Stream& stream, Tree tree, const Writers& writers, std::stop_token cut) {
   ++passes_;
-  FERRY_TRY(Pass(*this, stream, tree, writers).run());
+  FERRY_TRY(Pass(*this, stream, tree, writers, std::move(cut)).run());
   tree_ = std::move(tree);
   directories_.clear();
   for (const Directory& directory : tree_) directories_[directory.path] = &directory;

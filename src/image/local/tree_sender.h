@@ -23,8 +23,9 @@ class TreeSender {
   // `top` must outlast this.
   TreeSender(int top, Options options);
 
-  // After an error, no further pass is possible.
-  Result<> send(Stream& stream, Tree tree, const Writers& writers);
+  // After an error, no further pass is possible. Once `cut` asks for it, the pass leaves the
+  // contents that it has not sent to the next one.
+  Result<> send(Stream& stream, Tree tree, const Writers& writers, std::stop_token cut = {});
 
   bool has_sent(const std::string& path) const;
   std::vector<Version> sent_versions() const;  // of all that the receiver has

@@ -36,6 +36,9 @@ class LocalFiles {
   Result<> send_ahead(Stream& stream, std::span<const int> keepers);  // while the ranks run
   Result<> capture(Stream& stream, std::span<const int> keepers);     // once all are stopped
 
+  // From any thread. No pre-copy may follow, since it maps files that may now be missing.
+  void cut_short() { departure_.cut_short(); }
+
   // For a dry run, in place of send_ahead(). `disks` is the destination's Restorer::disks().
   Result<> try_out(Stream& stream, ByteView disks) const;
 

@@ -86,6 +86,16 @@ void DrainTask::leave(const LeaveNode& bad, const NodeState& node) {
   }
 }
 
+// The job may rewrite the files that go ahead, and the freeze would then send them again.
+void DrainTask::supervise_cargo(const NodeState& node, Instant now) {
+  if (spare_trial_.is_under_way() || options_.dry_run || now < latest_freeze(node)) return;
+  for (const Rank rank : moving_) {
+    if (!node.leaving.at(rank).sends_cargo_ahead) continue;
+    actions_.emplace_back(SteerMove{rank, SteerMove::Kind::skip_precopy});
+    actions_.emplace_back(SteerMove{rank, SteerMove::Kind::cut_cargo_short});
+  }
+}
+
 void DrainTask::choose_methods(const NodeState& node, Instant now) {
   std::vector<Rank> ranks = moving_;
   std::erase_if(ranks, [&](Rank rank) { return !node.leaving.at(rank).awaits_method; });

@@ -33,7 +33,8 @@ NodeState::Move state_of(const transfer::Source& source, Rank rank) {
           .has_destination_answered = common.has_destination_answered(),
           .awaits_method = goes && common.awaits_method(),
           .preparation = common.preparation(),
-          .awaits_inspections = source.step() < transfer::Source::Step::prepare};
+          .awaits_inspections = source.step() < transfer::Source::Step::prepare,
+          .sends_cargo_ahead = goes && source.step() == transfer::Source::Step::send_cargo_ahead};
 }
 
 DrainTask::DrainTask(const JobSpec& spec, NodeId self, std::optional<std::vector<Rank>> ranks,
@@ -97,6 +98,7 @@ void DrainTask::tick(const NodeState& node, Instant now) {
   if (now >= due_) cancel(fmt::format("timed out after {:g} s", to_seconds(*options_.timeout)));
   if (now < next_tick_) return;
   next_tick_ = now + timeouts::drain_tick;
+  supervise_cargo(node, now);
   supervise_precopies(node, now);
   if (!cancelled()) renew_fork_gates(node);
   actions_.emplace_back(ReportProgress{obstacle_});

@@ -46,6 +46,7 @@ struct NodeState {
     Duration preparation{};           // as in move::Source
     std::uint64_t memory_bytes = 0;   // 0 until it is inspected
     bool awaits_inspections = false;  // of its transfer, before which the destination is not asked
+    bool sends_cargo_ahead = false;   // implies preparing
 
     bool awaits_freeze() const { return can_freeze || replaying; }
   };
@@ -84,6 +85,7 @@ struct SteerMove {
     allow_precopy,
     skip_precopy,
     keep_waiting,
+    cut_cargo_short,  // only after skip_precopy
     cut_precopy_short,
     freeze
   };
@@ -244,6 +246,7 @@ class DrainTask {
   Instant latest_freeze(const NodeState& node) const;
   bool try_spares(const NodeState& node, Instant now);
   void leave(const LeaveNode& bad, const NodeState& node);
+  void supervise_cargo(const NodeState& node, Instant now);
   void choose_methods(const NodeState& node, Instant now);
 
   // completion.cpp

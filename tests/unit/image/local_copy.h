@@ -60,14 +60,14 @@ struct LocalCopy {
   explicit LocalCopy(const std::string& parent) : source(parent), destination(parent) {}
 
   // `meanwhile` runs between the walk and the reading of the files.
-  void pass(const std::string& meanwhile = "true") {
+  void pass(const std::string& meanwhile = "true", const std::stop_token& cut = {}) {
     const std::array pids{getpid()};
     const Writers writers(pids);
     Tree tree = must(walk(top.get(), {.root = source.path}));
     run_shell(source.path, meanwhile);
     std::set<std::string> warnings;
     const AcceptedLosses none;
-    must(at_both_ends([&](Stream& stream) { return sender.send(stream, tree, writers); },
+    must(at_both_ends([&](Stream& stream) { return sender.send(stream, tree, writers, cut); },
                       [&](Stream& stream) -> Result<> {
                         FERRY_TRY(receiver.receive(stream, {none, warnings}));
                         return receiver.sync();

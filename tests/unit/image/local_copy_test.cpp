@@ -25,6 +25,19 @@ TEST_P(LocalPasses, KeepEveryKindOfFile) {
   EXPECT_EQ(files.change_and_pass("true"), 0U);
 }
 
+TEST_P(LocalPasses, CompleteOneThatWasCutShort) {
+  run_shell(files.source.path, "mkdir a; echo one >a/file; ln a/file second; chmod 555 a");
+  std::stop_source cut;
+  cut.request_stop();
+  files.pass("true", cut.get_token());
+  EXPECT_EQ(files.sender.sent_bytes(), 0U);
+  EXPECT_EQ(files.change_and_pass("true"), 4U);
+
+  run_shell(files.source.path, "echo later >third");
+  files.pass("true", cut.get_token());
+  EXPECT_EQ(files.change_and_pass("true"), 6U);
+}
+
 TEST_P(LocalPasses, KeepHolesAndReservedSpace) {
   const std::uint64_t sent = files.change_and_pass(
       "truncate -s 64M sparse; echo x | dd of=sparse bs=1M seek=30 conv=notrunc status=none; "

@@ -67,6 +67,10 @@ void CargoHold::send_software(Rank rank) {
       });
 }
 
+void CargoHold::cut_short() {
+  for (const auto& [rank, cargo] : local_files_) cargo->files()->cut_short();
+}
+
 void CargoHold::on_dropped(Rank rank) {
   if (carriers_.erase(rank) > 0) report_if_sent();
 }

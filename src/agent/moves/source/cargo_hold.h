@@ -12,6 +12,7 @@ class CargoHold {
 
   void send(GroupCargo::Moment moment);  // and then tells the machine
   void on_dropped(Rank rank);            // a pass on its streams is no longer awaited
+  void cut_short();                      // the passes ahead of the freeze
 
   LocalFilesCargo& local_files_of(Rank rank) { return *local_files_.at(rank); }
 
