@@ -7,14 +7,11 @@
 
 #include "image/file_ids/guest_memory.h"
 #include "image/files/notes.h"
+#include "image/place_reader.h"
 #include "image/proc.h"
 
 namespace ferry::image {
 namespace {
-
-std::string place_of(std::string_view path) {
-  return fmt::format("root{}", path);
-}
 
 std::string path_of(const SeenFile& file) {
   return {file.path.data(), strnlen(file.path.data(), file.path.size())};
@@ -154,27 +151,6 @@ Result<> check_no_library(int pid) {
 }
 
 }  // namespace
-
-Result<PlaceReader> PlaceReader::open(int pid) {
-  return PlaceReader(pid, FERRY_TRY(open_file(proc_path(pid, ""), O_PATH | O_DIRECTORY)));
-}
-
-std::optional<struct statx> PlaceReader::status_of(const std::string& place,
-                                                   bool follows_link) const {
-  struct statx status{};
-  const int flags = AT_STATX_DONT_SYNC | (follows_link ? 0 : AT_SYMLINK_NOFOLLOW);
-  if (statx(process_.get(), place.c_str(), flags,
-            STATX_TYPE | STATX_INO | STATX_SIZE | STATX_CTIME | STATX_MTIME | STATX_BTIME,
-            &status) != 0)
-    return std::nullopt;
-  return status;
-}
-
-bool PlaceReader::is_networked(const std::string& place, std::uint64_t device) {
-  const auto [entry, is_new] = networked_.try_emplace(device);
-  if (is_new) entry->second = image::is_networked(proc_path(pid_, place));
-  return entry->second;
-}
 
 Result<std::optional<KnownFiles>> capture_known_files(const Process::State& rank,
                                                       const RemoteMemory& memory,

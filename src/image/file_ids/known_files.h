@@ -35,20 +35,4 @@ Result<std::optional<KnownFiles>> capture_known_files(const Process::State& rank
                                                       const std::string& working_directory,
                                                       const FileList* list);
 
-// Finds a KnownFile::place on either host. Each answer is from the kernel's cache.
-class PlaceReader {
- public:
-  static Result<PlaceReader> open(int pid);
-
-  std::optional<struct statx> status_of(const std::string& place, bool follows_link) const;
-  bool is_networked(const std::string& place, std::uint64_t device);
-
- private:
-  PlaceReader(int pid, Fd process) : pid_(pid), process_(std::move(process)) {}
-
-  int pid_;
-  Fd process_;
-  std::map<std::uint64_t, bool> networked_;  // by device
-};
-
 }  // namespace ferry::image

@@ -10,6 +10,7 @@
 #include "image/file_ids/listing_order.h"
 #include "image/file_ids/loader.h"
 #include "image/files/client_cache.h"
+#include "image/place_reader.h"
 #include "image/proc.h"
 
 namespace ferry::image {

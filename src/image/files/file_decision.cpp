@@ -6,6 +6,7 @@
 #include <set>
 
 #include "image/files/names.h"
+#include "image/place_reader.h"
 #include "image/proc.h"
 
 namespace ferry::image {
@@ -87,11 +88,10 @@ std::vector<PathOwner> owners_of(int pid, const FileList& list) {
     if (file.kind == FileKind::named) add_with_directories(file.path, paths);
   }
   std::vector<PathOwner> owners;
-  for (struct stat status{}; const std::string_view each : paths) {
-    const std::string path(each);
-    if (stat(seen_by(pid, path).c_str(), &status) == 0 && status.st_uid != 0 &&
-        status.st_uid != geteuid())
-      owners.push_back({path, status.st_uid});
+  const Result<PlaceReader> reader = PlaceReader::open(pid);
+  for (const std::string_view path : paths) {
+    const uid_t owner = reader ? reader->owner_of(place_of(path)).value_or(0) : 0;
+    if (owner != 0 && owner != geteuid()) owners.push_back({std::string(path), owner});
   }
   return owners;
 }
