@@ -1,5 +1,6 @@
 #include "image/proc.h"
 
+#include <fcntl.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -8,8 +9,6 @@
 #include <climits>
 #include <filesystem>
 #include <set>
-
-#include "base/text.h"
 
 namespace ferry::image {
 
@@ -22,11 +21,9 @@ Result<std::string> read_proc(int pid, std::string_view name) {
 }
 
 Result<std::string> read_link(const std::string& path) {
-  std::error_code error;
-  std::string target = std::filesystem::read_symlink(path, error);
-  if (!error) return target;
-  errno = error.value();
-  return fail_errno("cannot read {}", path);
+  std::string target = link_target_at(AT_FDCWD, path);
+  if (target.empty()) return fail_errno("cannot read {}", path);
+  return target;
 }
 
 std::string seen_by(int pid, std::string_view path) {
@@ -34,7 +31,7 @@ std::string seen_by(int pid, std::string_view path) {
 }
 
 std::string link_target_at(int directory, const std::string& path) {
-  std::array<char, PATH_MAX> target{};
+  std::array<char, PATH_MAX> target;
   const ssize_t size = readlinkat(directory, path.c_str(), target.data(), target.size());
   return {target.data(), static_cast<std::size_t>(std::max<ssize_t>(size, 0))};
 }
@@ -126,7 +123,15 @@ std::vector<std::string_view> lines_of(std::string_view text) {
 }
 
 std::vector<std::string_view> words_of(std::string_view text) {
-  return split(text, " \t\n");
+  // Not split(), which searches its separators for each character.
+  const auto is_space = [](char each) { return each == ' ' || each == '\t' || each == '\n'; };
+  std::vector<std::string_view> words;
+  for (const char* start = text.begin(); start != text.end();) {
+    const char* const end = std::find_if(start, text.end(), is_space);
+    if (end != start) words.emplace_back(start, end);
+    start = std::find_if_not(end, text.end(), is_space);
+  }
+  return words;
 }
 
 std::uint64_t leading_number(std::string_view text, int base) {

@@ -57,9 +57,13 @@ FileIndex FileTable::add(const std::string& path, FileKind kind, const struct st
   const auto known =
       std::ranges::find_if(files_, [&](const File& it) { return is_same_inode(it, status); });
   if (known != files_.end()) return known - files_.begin();
+  const auto neighbour = std::ranges::find_if(files_, [&](const File& it) {
+    return it.kind == FileKind::named && it.device == status.st_dev;
+  });
+  const bool networked = neighbour != files_.end() ? neighbour->networked : is_networked(source);
   File& file = files_.emplace_back(file_from(path, status));
   file.kind = kind;
-  file.networked = is_networked(source);
+  file.networked = networked;
   if (kind == FileKind::unlinked) file.nameless = nameless_needs_at(source);
   sources_.push_back(std::move(source));
   return files_.size() - 1;

@@ -26,16 +26,17 @@ bool is_kept_up_to_date(int pid, const File& file, Duration started) {
 }  // namespace
 
 // Only the walk will tell. Another user's file travels too if it is in a directory of the user's.
-bool may_be_carried(int pid, const File& file) {
-  if (file.networked || is_system_path(file.path, geteuid() != 0)) return false;
-  for (std::string path = file.path; path != "/"; path = parent_of(path)) {
-    struct stat status{};
-    const std::string seen = seen_by(pid, path);
-    if (access(seen.c_str(), W_OK) == 0 ||
-        (stat(seen.c_str(), &status) == 0 && status.st_uid == geteuid()))
-      return true;
-  }
-  return false;
+bool CarryForecast::may_be_carried(const File& file) {
+  return !file.networked && !is_system_path(file.path, user_ != 0) && is_users(file.path);
+}
+
+bool CarryForecast::is_users(const std::string& path) {
+  if (const auto known = is_users_.find(path); known != is_users_.end()) return known->second;
+  struct stat status{};
+  const std::string seen = seen_by(pid_, path);
+  return is_users_[path] = access(seen.c_str(), W_OK) == 0 ||
+                           (stat(seen.c_str(), &status) == 0 && status.st_uid == user_) ||
+                           is_users(parent_of(path));
 }
 
 // A file that stays must have an equal copy at the destination, which one that is written has not.
@@ -45,9 +46,10 @@ Result<> check_shared_mappings(const Inspection& found, Duration started) {
       check_unshared(pid, found.served_mappings, Travel::with_rank, *found.host, found.accepted));
   if (found.next_mount == NextMount::same) return {};
   std::vector<File> carried;
+  CarryForecast forecast(pid);
   for (const File& file : found.files.files) {
     if (file.kind != FileKind::named || !file.mapped_shared) continue;
-    if (may_be_carried(pid, file)) {
+    if (forecast.may_be_carried(file)) {
       carried.push_back(file);
     } else if (file.written || is_kept_up_to_date(pid, file, started)) {
       return fail("it has mapped {}, which is written on this node and cannot travel", file.path);

@@ -88,12 +88,13 @@ class FilesSource : public SourcePart {
     const int pid = found.main_pid();
     const auto& local = rank().local_files;
     FileNeeds wanted{found.files, measure_scratch(pid, rank().process.identity->scratch_path)};
+    CarryForecast forecast(pid);
     for (File& file : wanted.list.files) {
-      file.carried = file.kind == FileKind::named && may_be_carried(pid, file) &&
+      file.carried = file.kind == FileKind::named && forecast.may_be_carried(file) &&
                      !(local && local->is_same_everywhere(file.path));
     }
     for (HeldDirectory& held : wanted.list.held_directories)
-      held.file.carried = may_be_carried(pid, held.file);
+      held.file.carried = forecast.may_be_carried(held.file);
     FERRY_TRY(sync_file_systems_of(found.files));
     listings_.observe(rank().host_pids(), wanted.list.held_directories);
     return Needs{encode(wanted)};

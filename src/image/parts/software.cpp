@@ -92,10 +92,11 @@ class SoftwareSource : public SourcePart {
     differing_.clear();
     sent_c_libraries_.clear();
     FERRY_TRY(capture(found));
+    CarryForecast forecast(found.main_pid());
     std::erase_if(used_, [&](const auto& each) {
       const File& file = found.files.files[each.first];
       return local && file.kind == FileKind::named && !is_in_c_library_directory(file) &&
-             may_be_carried(found.main_pid(), file) && !local->is_same_everywhere(file.path);
+             forecast.may_be_carried(file) && !local->is_same_everywhere(file.path);
     });
     const SoftwareFiles files = not_yet_offered();
     offered_.insert(files.begin(), files.end());

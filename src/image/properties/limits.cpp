@@ -64,7 +64,7 @@ Result<> raise_limits(int pid, const Limits& needed, const AcceptedLosses& accep
     const auto& [name, option, large_enough] = resources[resource];
     const std::uint64_t hard = found[resource].hard;
     const std::uint64_t wanted = std::max(hard, needed[resource].hard);
-    if (set_limit(pid, resource, {wanted, wanted})) continue;
+    if (found[resource].soft == wanted || set_limit(pid, resource, {wanted, wanted})) continue;
     if (!set_limit(pid, resource, {hard, hard})) return fail_errno("cannot set the {} limit", name);
     if (hard >= std::min(needed[resource].hard, large_enough)) continue;
     FERRY_TRY(accepted.check(Loss::limits,
@@ -79,7 +79,9 @@ Result<> restore_limits(int pid, const Limits& limits) {
   const Limits allowed = FERRY_TRY(read_limits(pid));
   for (std::size_t resource = 0; resource < limits.size(); ++resource) {
     const std::uint64_t hard = std::min(limits[resource].hard, allowed[resource].hard);
-    if (!set_limit(pid, resource, {std::min(limits[resource].soft, hard), hard}))
+    const std::uint64_t soft = std::min(limits[resource].soft, hard);
+    if (soft == allowed[resource].soft && hard == allowed[resource].hard) continue;
+    if (!set_limit(pid, resource, {soft, hard}))
       return fail_errno("cannot set the {} limit", resources[resource].name);
   }
   return {};

@@ -45,12 +45,15 @@ Result<> add_status(Properties& properties, int thread) {
   return {};
 }
 
-void add_namespaces(Properties& properties, int thread, int keeper_pid) {
+Result<> add_namespaces(Properties& properties, int thread, int keeper_pid) {
+  if (thread == keeper_pid) return {};
+  const Fd own = FERRY_TRY(open_file(proc_path(thread, "ns"), O_PATH));
+  const Fd keepers = FERRY_TRY(open_file(proc_path(keeper_pid, "ns"), O_PATH));
   for (const char* kind : namespace_kinds) {
-    const auto of = [&](int id) { return read_link(proc_path(id, fmt::format("ns/{}", kind))); };
-    if (of(thread).value_or("") != of(keeper_pid).value_or(""))
+    if (link_target_at(own.get(), kind) != link_target_at(keepers.get(), kind))
       properties.push_back({fmt::format("{} namespace", kind), "its own"});
   }
+  return {};
 }
 
 void add_unshared(Properties& properties, int thread, int pid) {
@@ -85,7 +88,7 @@ std::string_view value_of(const Properties& properties, std::string_view name) {
 
 Result<Properties> read_properties(int thread, int pid, int keeper_pid) {
   Properties properties;
-  add_namespaces(properties, thread, keeper_pid);
+  FERRY_TRY(add_namespaces(properties, thread, keeper_pid));
   properties.push_back({"root directory", FERRY_TRY(read_link(proc_path(thread, "root")))});
   FERRY_TRY(add_status(properties, thread));
   add_unshared(properties, thread, pid);

@@ -3,6 +3,8 @@
 #include <sys/mman.h>
 #include <sys/sysmacros.h>
 
+#include <algorithm>
+
 #include "image/proc.h"
 
 namespace ferry::image {
@@ -21,8 +23,12 @@ SmapsEntry parse_heading(std::string_view line) {
 }
 
 void parse_field(std::string_view line, SmapsEntry& entry) {
-  const std::string_view label = line.substr(0, line.find(':'));
-  const auto number = [&] { return leading_number(value_after(line, label)); };
+  const std::string_view label(line.begin(), std::ranges::find(line, ':'));
+  const auto value = [&] {
+    const auto is_value = [](char each) { return each != ':' && each != ' '; };
+    return std::string_view(std::find_if(label.end(), line.end(), is_value), line.end());
+  };
+  const auto number = [&] { return leading_number(value()); };
   if (label == "Anonymous" || label == "Private_Hugetlb" || label == "Shared_Hugetlb") {
     entry.private_bytes += number() * kibibyte;
   } else if (label == "Swap") {
@@ -34,7 +40,7 @@ void parse_field(std::string_view line, SmapsEntry& entry) {
   } else if (label == "ProtectionKey") {
     entry.protection_key = number();
   } else if (label == "VmFlags") {
-    entry.flags = value_after(line, label);
+    entry.flags = value();
   }
 }
 
