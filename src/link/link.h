@@ -80,7 +80,8 @@ class Link {
 std::unique_ptr<Link> make_tcp_link(Fd socket);
 
 // A link of two rings in shared memory, one for each direction. Its socket only wakes a sleeping
-// peer and signals the end. One side must size the memory before the other side makes its link.
+// peer and signals the end. The memory must have its size first. If it allows seals, both sides may
+// size it at once, and one of them wins.
 // `ring_bytes` is a power of two.
 Result<> size_rings(int memory, std::size_t ring_bytes);
 Result<std::unique_ptr<Link>> make_ring_link(Fd socket, int memory, bool sized_it);

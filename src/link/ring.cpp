@@ -5,6 +5,7 @@
 // left from an earlier lap holds another position. So nothing has to be cleared, and a small
 // message moves one cache line, once. The memory holds no pointer, pid or time, because the two
 // ranks share none of them.
+#include <fcntl.h>
 #include <poll.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
@@ -247,7 +248,9 @@ class RingLink final : public Link {
 
 Result<> size_rings(int memory, std::size_t ring_bytes) {
   const auto bytes = static_cast<off_t>(control_page_bytes + 2 * ring_bytes);
-  if (ftruncate(memory, bytes) != 0) return fail_errno("cannot size a ring");
+  if (lseek(memory, 0, SEEK_END) > 0) return {};
+  if (ftruncate(memory, bytes) != 0 && errno != EPERM) return fail_errno("cannot size a ring");
+  fcntl(memory, F_ADD_SEALS, F_SEAL_GROW | F_SEAL_SHRINK);
   return {};
 }
 

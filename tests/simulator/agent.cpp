@@ -105,6 +105,7 @@ void Agent::on_rank_message(Rank rank, const FromRank& message) {
     if (resident.resumes_unanswered == 0) moves.on_flushed(rank, *flushed);
   } else if (std::holds_alternative<Resumed>(message)) {
     --resident.resumes_unanswered;
+    link_broker.router.end_greetings(rank, stage.now());
   } else if (std::holds_alternative<Initialized>(message)) {
     resident.report.stage = RankStage::initialized;
     on_rank_change(rank);

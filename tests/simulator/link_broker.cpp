@@ -118,6 +118,23 @@ void LinkBroker::perform(const Admit& admit) {
                                     incoming_.extract(admit.ticket).mapped());
 }
 
+void LinkBroker::perform(const Join& join) {
+  const Rank caller = join.call.caller.rank;
+  const Rank callee = join.call.callee.rank;
+  for (const Rank rank : {caller, callee}) {
+    require(agent_.residents.contains(rank) && !agent_.moves.has_frozen(rank),
+            "node {} joins rank {}, which does not run there", agent_.self, rank);
+  }
+  if (agent_.stage.dice.percent(10)) return router.on_join_failed(join, agent_.stage.now());
+  ++agent_.stage.tally["greetings joined"];
+  const auto [near_end, far_end] =
+      Socket::connect(agent_.cluster.network, agent_.self, agent_.self);
+  near_end->stop_probing();
+  far_end->omit_opening();
+  agent_.cluster.process(callee).tell(join.incoming(), far_end);
+  agent_.cluster.process(caller).tell(join.connected(), near_end);
+}
+
 void LinkBroker::perform(const Refuse& refuse) {
   if (refuse.refusal.reason == Refusal::Reason::moved) ++agent_.stage.tally["calls redirected"];
   incoming_.extract(refuse.ticket).mapped()->write_opening(refuse.refusal);

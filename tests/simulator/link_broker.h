@@ -29,6 +29,7 @@ class LinkBroker {
   void perform(const protocol::directory::HandOver& hand_over);
   void perform(const protocol::directory::ReportFailure& report);
   void perform(const protocol::directory::Admit& admit);
+  void perform(const protocol::directory::Join& join);
   void perform(const protocol::directory::Refuse& refuse);
   void perform(const protocol::directory::Send& send);
   void perform(const protocol::directory::AskRoot& ask);

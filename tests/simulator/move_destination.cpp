@@ -44,6 +44,7 @@ void Moves::perform(Incoming& transfer, Destination::Work step) {
     case Destination::Step::check:
       return transfer.machine.on_done(step, stage_.now());
     default:
+      agent_.link_broker.router.expect_greetings(step.rank);
       return agent_.later(work_time(), [=, this] {
         if (incoming_.contains(id)) release(incoming_.at(id), step.rank);
       });
@@ -103,6 +104,7 @@ void Moves::release(Incoming& transfer, Rank rank) {
   if (machine.listed_ranks().size() > 1 || machine.move().phase() == MovePhase::resume || !fails())
     return run(transfer, rank);
   ++stage_.tally["commits conceded"];
+  agent_.link_broker.router.end_greetings(rank, stage_.now());
   machine.on_release_failed(rank, "the new process was killed", false, stage_.now());
 }
 

@@ -156,6 +156,7 @@ void Socket::stop_probing() {
 }
 
 void Socket::write_opening(const Opening& opening) {
+  if (omits_opening_) return;
   ++connection_->network.stage.tally["control: hellos and answers"];
   connection_->ends[side_].opening = opening;
   write(as_bytes("F"));

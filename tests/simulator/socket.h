@@ -30,6 +30,7 @@ class Socket {
   using Opening = std::variant<protocol::directory::Call, protocol::directory::Refusal,
                                protocol::Welcome, Gibberish>;
   void write_opening(const Opening& opening);
+  void omit_opening() { omits_opening_ = true; }  // a ring's reader takes it for a wake-up
   std::optional<Opening> read_opening();
 
   struct Connection;
@@ -39,6 +40,7 @@ class Socket {
  private:
   std::shared_ptr<Connection> connection_;
   int side_;
+  bool omits_opening_ = false;
 };
 
 }  // namespace ferry::simulator

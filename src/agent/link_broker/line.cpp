@@ -11,7 +11,7 @@
 namespace ferry::agent {
 Result<std::pair<Line, Line>> make_local_line() {
   auto [near_socket, far_socket] = FERRY_TRY(make_socket_pair(SOCK_STREAM | SOCK_NONBLOCK));
-  Fd near_ring(memfd_create(transient_memfd_name, MFD_CLOEXEC));
+  Fd near_ring(memfd_create(transient_memfd_name, MFD_CLOEXEC | MFD_ALLOW_SEALING));
   if (!near_ring) return fail_errno("cannot make the memory for a ring");
   Fd far_ring(fcntl(near_ring.get(), F_DUPFD_CLOEXEC, 0));
   if (!far_ring) return fail_errno("cannot share the memory for a ring");

@@ -109,6 +109,11 @@ std::uint32_t LinkBroker::arrived(Rank rank, std::span<const RankLocation> peers
   return messages;
 }
 
+void LinkBroker::end_greetings(Rank rank) {
+  router_.end_greetings(rank, Clock::now());
+  run();
+}
+
 bool LinkBroker::on_copy_sample(MtuDetector::Copy& copy, MtuDetector::CopySample sample) {
   const bool is_blackhole = router_.mtu_detector().on_copy_sample(copy, sample);
   if (is_blackhole) run();
@@ -190,6 +195,17 @@ void LinkBroker::perform(const Admit& admit) {
   const protocol::Incoming incoming{admit.call.caller.rank, admit.call.greeting,
                                     welcome_proof(context_.credentials.key, hello), is_translated};
   ranks_.tell(admit.call.callee.rank, incoming, descriptors_for_rank(std::move(line)));
+}
+
+// Joins take no turns as calls do, so their descriptors must not wait in this process.
+void LinkBroker::perform(const Join& join) {
+  const Rank caller = join.call.caller.rank;
+  const Rank callee = join.call.callee.rank;
+  auto ends = make_local_line();
+  if (!ends || ranks_.backlog(caller) > 0 || ranks_.backlog(callee) > 0)
+    return router_.on_join_failed(join, Clock::now());
+  ranks_.tell(callee, join.incoming(), descriptors_for_rank(std::move(ends->second)));
+  ranks_.tell(caller, join.connected(), descriptors_for_rank(std::move(ends->first)));
 }
 
 void LinkBroker::perform(const Refuse& refuse) {

@@ -33,6 +33,10 @@ class LinkBroker final : Driver<protocol::directory::LinkRouter> {
   std::uint32_t arrived(Rank rank, std::span<const RankLocation> peers);
   std::vector<RankLocation> known_peers(Rank rank) const { return router_.known_peers(rank); }
 
+  // From a rank's commit until its Resumed. Ranks that greet each other meanwhile need no call.
+  void expect_greetings(Rank rank) { router_.expect_greetings(rank); }
+  void end_greetings(Rank rank);
+
   using MtuDetector = protocol::directory::MtuBlackholeDetector;
   MtuDetector::Copy begin_copy(NodeId node) { return router_.mtu_detector().begin_copy(node); }
   bool on_copy_sample(MtuDetector::Copy& copy, MtuDetector::CopySample sample);
@@ -62,6 +66,7 @@ class LinkBroker final : Driver<protocol::directory::LinkRouter> {
   void perform(const protocol::directory::HandOver& hand_over);
   void perform(const protocol::directory::ReportFailure& report);
   void perform(const protocol::directory::Admit& admit);
+  void perform(const protocol::directory::Join& join);
   void perform(const protocol::directory::Refuse& refuse);
   void perform(const protocol::directory::Send& send);
   void perform(const protocol::directory::AskRoot& ask);

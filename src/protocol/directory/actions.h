@@ -40,6 +40,17 @@ struct Admit {
   Call call;
 };
 
+// Link two ranks of this node that have dialled each other, without waiting for an answer.
+struct Join {
+  Call call;
+  Greeting crossing;  // the callee's, whose generation is the lower
+
+  Incoming incoming() const { return {call.caller.rank, call.greeting}; }
+  Connected connected() const {
+    return {call.callee.rank, call.greeting.generation, crossing.received};
+  }
+};
+
 // Write the refusal and close the connection.
 struct Refuse {
   Ticket ticket = 0;
@@ -71,8 +82,8 @@ struct TryPath {
 };
 
 // A Note goes into the job's history. A JobExit stops the job.
-using Action = std::variant<Place, HangUp, HandOver, ReportFailure, Admit, Refuse, Send, AskRoot,
-                            UseSmallPackets, LeavePath, TryPath, history::Note, JobExit>;
+using Action = std::variant<Place, HangUp, HandOver, ReportFailure, Admit, Join, Refuse, Send,
+                            AskRoot, UseSmallPackets, LeavePath, TryPath, history::Note, JobExit>;
 using Actions = std::vector<Action>;
 
 }  // namespace ferry::protocol::directory

@@ -34,20 +34,61 @@ void LinkRouter::on_rank_change(Rank rank, const std::optional<RankReport>& repo
   const Presence presence = presence_of(report);
   acceptor_.set_presence(rank, presence, report ? report->epoch : 0,
                          report ? report->program.number : 0);
-  if (presence >= Presence::program_ended) dialer_.drop_dials_of(rank, now);
+  if (presence < Presence::program_ended) return;
+  greetings_.drop_those_of(rank);
+  dialer_.drop_dials_of(rank, now);
 }
 
 // A Dial that the rank sent before it read Flush is dropped, as hold() dropped the earlier dials.
 void LinkRouter::dial(Rank caller, const Dial& dial, Instant now) {
-  const std::optional<Epoch> epoch = acceptor_.running_epoch(caller);
-  if (!epoch || dial.peer >= spec_.rank_count()) return;
+  if (!acceptor_.running_epoch(caller) || dial.peer >= spec_.rank_count()) return;
   peers_[caller].insert(dial.peer);
-  dialer_.dial({caller, {self_, *epoch}}, dial, now, acceptor_.program_of(caller));
+  greetings_.take(caller, dial.peer);  // this dial replaces it
+  if (const auto crossing = greetings_.take(dial.peer, caller)) {
+    if (join(caller, dial, *crossing)) return;
+    place(dial.peer, {caller, *crossing}, now);
+  } else if (greetings_.keep(caller, dial)) {
+    return;
+  }
+  place(caller, dial, now);
+}
+
+void LinkRouter::place(Rank caller, const Dial& dial, Instant now) {
+  if (const std::optional<Epoch> epoch = acceptor_.running_epoch(caller))
+    dialer_.dial({caller, {self_, *epoch}}, dial, now, acceptor_.program_of(caller));
+}
+
+// As when two calls cross, that with the higher generation wins.
+bool LinkRouter::join(Rank caller, const Dial& dial, const Greeting& crossing) {
+  if (dial.greeting.generation < crossing.generation)
+    return join(dial.peer, {caller, crossing}, dial.greeting);
+  const std::optional<Epoch> callers = acceptor_.running_epoch(caller);
+  const std::optional<Epoch> callees = acceptor_.running_epoch(dial.peer);
+  const std::uint32_t program = acceptor_.program_of(caller);
+  if (!callers || !callees || program != acceptor_.program_of(dial.peer)) return false;
+  const Call call{.caller = {caller, {self_, *callers}},
+                  .callee = {dial.peer, {self_, *callees}},
+                  .greeting = dial.greeting,
+                  .program = program};
+  actions_.emplace_back(Join{call, crossing});
+  return true;
+}
+
+void LinkRouter::on_join_failed(const Join& join, Instant now) {
+  const Call& call = join.call;
+  place(call.caller.rank, {call.callee.rank, call.greeting}, now);
+  place(call.callee.rank, {call.caller.rank, join.crossing}, now);
+}
+
+void LinkRouter::end_greetings(Rank rank, Instant now) {
+  for (const auto& [caller, greeting] : greetings_.end(rank)) place(caller, {rank, greeting}, now);
 }
 
 void LinkRouter::hold(Rank rank, Instant now) {
   acceptor_.set_held(rank, true);
   mtu_detector_.forget(rank);
+  greetings_.drop_those_of(rank);
+  end_greetings(rank, now);
   dialer_.drop_dials_of(rank, now);
 }
 

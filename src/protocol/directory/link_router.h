@@ -9,6 +9,7 @@
 #include "protocol/directory/call_acceptor.h"
 #include "protocol/directory/dead_path_detector.h"
 #include "protocol/directory/dialer.h"
+#include "protocol/directory/greetings.h"
 #include "protocol/directory/mtu_blackhole_detector.h"
 #include "protocol/directory/partition_detector.h"
 #include "protocol/tree/messages.h"
@@ -34,6 +35,8 @@ class LinkRouter {
   void departed(const RankLocation& rank_location, Instant now);
   std::uint32_t arrived(Rank rank, Epoch epoch, std::span<const RankLocation> peers, Instant now,
                         RankStage stage = RankStage::initialized, std::uint32_t program = 0);
+  void expect_greetings(Rank rank) { greetings_.expect(rank); }
+  void end_greetings(Rank rank, Instant now);
   std::vector<RankLocation> known_peers(Rank rank) const;
   void retire() { directory_.retire(); }
   void rejoin() { directory_.rejoin(); }
@@ -46,6 +49,9 @@ class LinkRouter {
   void on_closed(Attempt attempt, Instant now);
   // The connection failed, or the answer came from a process without the job's key.
   void on_miss(Attempt attempt, Instant now) { dialer_.on_miss(attempt, now); }
+
+  // ---- For a Join action that cannot be performed now. Its dials become ordinary calls.
+  void on_join_failed(const Join& join, Instant now);
 
   // ---- The result of a TryPath action.
   void on_path_tried(NodeId node, bool is_reached, Instant now) {
@@ -63,6 +69,8 @@ class LinkRouter {
 
  private:
   void learn(const RankLocation& rank_location, Instant now);
+  void place(Rank caller, const Dial& dial, Instant now);
+  bool join(Rank caller, const Dial& dial, const Greeting& crossing);
   void doubt_path(const Call& call, Instant now);
 
   const JobSpec& spec_;
@@ -72,6 +80,7 @@ class LinkRouter {
   Directory directory_{spec_.node_count(), locations_, actions_};
   Dialer dialer_{locations_, directory_, actions_};
   CallAcceptor acceptor_{locations_, actions_};
+  Greetings greetings_;
   PartitionDetector partition_detector_{spec_, self_, actions_};
   MtuBlackholeDetector mtu_detector_{spec_, self_, actions_};
   DeadPathDetector dead_path_detector_{spec_, self_, actions_};

@@ -113,7 +113,7 @@ Result<std::unique_ptr<link::Link>> Links::make_link(std::vector<Fd> descriptors
   Fd socket = out_of_the_way(std::move(descriptors[0]));
   if (descriptors.size() == 1) return link::make_tcp_link(std::move(socket));
   const int memory = descriptors[1].get();
-  if (called) FERRY_TRY(link::size_rings(memory, choose_ring_bytes(ring_links_)));
+  FERRY_TRY(link::size_rings(memory, choose_ring_bytes(ring_links_)));
   return link::make_ring_link(std::move(socket), memory, called);
 }
 

@@ -8,6 +8,7 @@ namespace ferry::agent {
 RankRelease::RankRelease(ArrivalWork& work)
     : work_(work), node_(work.transfer.node), timer_(node_.context.loop) {
   log_info("{}: committed", work_.subject);
+  node_.link_broker.expect_greetings(work_.rank);
   work_.worker.set_time_limit(Duration::max());  // the rank has no other place any more
   if (work_.state->restorer->needs_source_locks()) {
     work_.worker.run(
@@ -37,6 +38,7 @@ void RankRelease::announce_shared_locks() {
 }
 
 void RankRelease::fail_release(const Error& error) {
+  node_.link_broker.end_greetings(work_.rank);
   const bool may_have_run = !work_.state->restorer || work_.state->restorer->may_have_run();
   work_.transfer.feed([rank = work_.rank, why = work_.transfer.name_here(error.message),
                        may_have_run](Destination& destination, Instant now) {
@@ -79,6 +81,7 @@ void RankRelease::on_resumed(const protocol::Resumed& resumed) {
 void RankRelease::confirm() {
   is_confirmed_ = true;
   timer_.cancel();
+  node_.link_broker.end_greetings(work_.rank);
   work_.report_finding();
   work_.transfer.feed(
       [rank = work_.rank, count = control_messages_](Destination& destination, Instant now) {
