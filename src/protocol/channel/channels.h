@@ -59,6 +59,7 @@ class Channels {
 
   // Whether some peer is being moved. That ends by itself.
   bool awaits_a_peer() const;
+  bool is_dialing() const { return dials_ > 0; }
 
   // Before the process ends: acknowledges every frame. Returns true once no peer needs this rank.
   bool settle();

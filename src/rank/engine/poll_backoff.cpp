@@ -17,7 +17,7 @@ constexpr unsigned lone_yields_max = 256;
 
 }  // namespace
 
-PollBackoff::Advice PollBackoff::advise(Instant now) {
+PollBackoff::Advice PollBackoff::advise(Instant now, bool awaits_link) {
   const bool first_round = rounds_++ == 0;
   const Duration round = now - std::exchange(round_began_, now);
   const bool tested = std::exchange(tested_, false);
@@ -30,7 +30,7 @@ PollBackoff::Advice PollBackoff::advise(Instant now) {
   } else {
     idle_time_ += round;
   }
-  if (!tested && open_tests_ == 0 && should_sleep()) {
+  if (!tested && open_tests_ == 0 && should_sleep(awaits_link)) {
     slept_in_wait_ = true;
     return Advice::sleep;
   }
@@ -42,10 +42,10 @@ PollBackoff::Advice PollBackoff::advise(Instant now) {
 // An unrelated process may share the core while the peers run on their own cores. A short spin then
 // still pays. So the thread spins as long as spinning ends waits, and otherwise tries it only now
 // and then.
-bool PollBackoff::should_sleep() const {
+bool PollBackoff::should_sleep(bool awaits_link) const {
   if (round_began_ < awake_until_) return false;
   const Duration waited = round_began_ - wait_began_;
-  if (takes_turns()) return waited >= timeouts::yielding_max;
+  if (takes_turns()) return awaits_link || waited >= timeouts::yielding_max;
   const bool promising = waits_slept_in_a_row_ < 3 || waits_slept_in_a_row_ % 32 == 0;
   return shares_core() && (!promising || waited >= timeouts::shared_core_spin);
 }

@@ -45,8 +45,8 @@ class PollBackoff {
     return empty_polls_ % polls_in_round == 0 || (takes_turns() && empty_polls_ > 1);
   }
 
-  // At the end of each round.
-  Advice advise(Instant now);
+  // At the end of each round. A link takes work of the agent, which needs the core more.
+  Advice advise(Instant now, bool awaits_link = false);
   void yielded(Instant now, bool another_ran);
   void slept(Instant now);
 
@@ -63,7 +63,7 @@ class PollBackoff {
   Instant wake_at() const;
 
  private:
-  bool should_sleep() const;
+  bool should_sleep(bool awaits_link) const;
   void note_wait_without_message();
   void note_quick_yield(bool was_turn);
   void note_slow_yield(Instant began, Instant now);

@@ -126,7 +126,7 @@ void Engine::relieve_senders(Instant now) {
 void Engine::rest(Lock& lock) {
   const Instant now = Clock::now();
   relieve_senders(now);
-  const PollBackoff::Advice advice = backoff.advise(now);
+  const PollBackoff::Advice advice = backoff.advise(now, channels_.is_dialing());
   core_is_shared_ = backoff.shares_core();
   waiting_clock_.waited += backoff.take_idle_time();
   if (advice == PollBackoff::Advice::spin) return;

@@ -24,7 +24,8 @@ TEST_F(GreetingsTest, TwoMakeOneLinkWithTheHigherGeneration) {
   router.dial(second, {first, {6, 60}}, now);
   const auto join = the<Join>();
   EXPECT_EQ(join.call.callee.rank, second);
-  EXPECT_THAT(join.incoming().greeting, testing::FieldsAre(7, 70));
+  EXPECT_EQ(join.incoming().greeting.generation, 7U);
+  EXPECT_EQ(join.incoming().greeting.received, 70U);
   EXPECT_EQ(join.connected().generation, 7U);
   EXPECT_EQ(join.connected().received, 60U);
   router.end_greetings(second, now);
