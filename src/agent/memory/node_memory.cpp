@@ -43,7 +43,7 @@ std::function<std::uint64_t()> memory_gauge(const Context& context) {
 NodeMemory::NodeMemory(const Context& context, Ranks& ranks)
     : ranks_(ranks),
       polled_limit_(polled_limit_of(context)),
-      claim_(context.spec.id),
+      claim_(std::make_shared<MemoryClaim>(context.spec.id)),
       next_claim_(context.loop),
       next_sample_(context.loop),
       worker_(context.loop) {
@@ -52,24 +52,6 @@ NodeMemory::NodeMemory(const Context& context, Ranks& ranks)
 
 std::function<std::uint64_t()> NodeMemory::gauge() const {
   return gauge_under(polled_limit_);
-}
-
-std::uint64_t NodeMemory::available_beside_other_jobs() const {
-  return available_beside(MemoryClaim::Until::peaks);
-}
-
-std::uint64_t NodeMemory::available_beside_other_arrivals() const {
-  return available_beside(MemoryClaim::Until::arrived);
-}
-
-// The other jobs' ranks may grow or shrink between the readings, so the worse of two counts.
-std::uint64_t NodeMemory::available_beside(MemoryClaim::Until until) const {
-  const MemoryClaim::Growth before = claim_.of_other_jobs(until);
-  const std::uint64_t available = available_bytes();
-  const std::uint64_t on_machine = machine_available_bytes();
-  const MemoryClaim::Growth after = claim_.of_other_jobs(until);
-  return std::min(less(available, std::max(before.in_group_bytes, after.in_group_bytes)),
-                  less(on_machine, std::max(before.on_machine_bytes, after.on_machine_bytes)));
 }
 
 void NodeMemory::claim_for_arrivals(std::uint64_t present_bytes, std::uint64_t growth_bytes) {
@@ -90,30 +72,16 @@ void NodeMemory::lower_claim_soon() {
   next_claim_.after(timeouts::peak_memory_sample_interval_min, [this] { publish_claim(); });
 }
 
-// A rank may grow or shrink between the readings, so the worse of two counts.
-std::uint64_t NodeMemory::spare_bytes() {
-  const std::uint64_t growth_before = read_all(&RankPeak::Reading::growth_bytes);
-  const std::uint64_t available = available_beside_other_jobs();
-  return less(available, std::max(growth_before, read_all(&RankPeak::Reading::growth_bytes)));
-}
-
-std::uint64_t NodeMemory::spare_bytes_for_leaving() {
-  const std::uint64_t spare = spare_bytes();
-  return spare > 0 ? spare : available_bytes();
-}
-
-// As in spare_bytes(), a rank may grow or shrink between the readings. More room is the safe error.
 void NodeMemory::begin_order() {
-  const std::uint64_t used_before = read_all(&RankPeak::Reading::bytes);
-  const std::uint64_t available = available_bytes();
-  room_ = {random_number(), available + std::max(used_before, read_all(&RankPeak::Reading::bytes))};
+  measure(std::mem_fn(&MemoryMeter::room_of_ranks), [this](const Result<std::uint64_t>& bytes) {
+    room_ = {bytes ? random_number() : 0, bytes.value_or(0)};
+  });
 }
 
 protocol::move::MemoryNeeds NodeMemory::needs_of(Rank rank, std::uint64_t bytes) {
   const auto peak = peak_of(rank);
   if (!peak) return {bytes, 0, 0, room_};
-  const std::uint64_t shared_bytes = peak->read().shared_bytes;
-  return {bytes, peak->bytes(), std::min(bytes, shared_bytes), room_};
+  return {bytes, peak->bytes(), std::min(bytes, peak->shared_bytes()), room_};
 }
 
 void NodeMemory::begin_replay(Rank rank) {
@@ -126,11 +94,12 @@ void NodeMemory::end_replay(Rank rank) {
 
 void NodeMemory::adopt(Rank rank, std::uint64_t peak_bytes) {
   forget(rank);
-  if (const auto peak = peak_of(rank)) peak->arrive(peak_bytes);
+  if (const auto peak = peak_of(rank, peak_bytes))
+    worker_.run([peak, peak_bytes] { peak->arrive(peak_bytes); });
   publish_claim();
 }
 
-std::shared_ptr<RankPeak> NodeMemory::peak_of(Rank rank) {
+std::shared_ptr<RankPeak> NodeMemory::peak_of(Rank rank, std::uint64_t earlier_bytes) {
   const auto process = ranks_.process(rank);
   if (!process) return nullptr;
   std::shared_ptr<RankPeak>& peak = peaks_[rank];
@@ -138,7 +107,7 @@ std::shared_ptr<RankPeak> NodeMemory::peak_of(Rank rank) {
   if (!peak) {
     peak = std::make_shared<RankPeak>(process->keeper_pid(), process->pid(),
                                       is_polled() ? resident_pages : private_pages,
-                                      process->group_memory());
+                                      process->group_memory(), earlier_bytes);
   }
   return peak;
 }
@@ -149,12 +118,6 @@ NodeMemory::Peaks NodeMemory::live_peaks() {
     if (const auto peak = report.exited ? nullptr : peak_of(report.rank)) peaks[report.rank] = peak;
   }
   return peaks;
-}
-
-std::uint64_t NodeMemory::read_all(std::uint64_t RankPeak::Reading::* amount) {
-  std::uint64_t bytes = 0;
-  for (const auto& [rank, peak] : live_peaks()) bytes += peak->read().*amount;
-  return bytes;
 }
 
 void NodeMemory::schedule_sample(Duration last_cpu_time) {
@@ -187,7 +150,7 @@ void NodeMemory::publish_claim() {
     bytes += peak->bytes();
     growth_bytes += sample_.contains(rank) ? sample_[rank].growth_bytes : 0;
   }
-  claim_.publish(bytes, growth_bytes, arriving_present_bytes_);
+  claim_->publish(bytes, growth_bytes, arriving_present_bytes_);
 }
 
 }  // namespace ferry::agent

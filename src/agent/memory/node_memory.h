@@ -5,8 +5,7 @@
 #include <map>
 
 #include "agent/hosting/ranks.h"
-#include "agent/memory/memory_claim.h"
-#include "agent/memory/rank_peak.h"
+#include "agent/memory/memory_meter.h"
 #include "net/worker.h"
 #include "protocol/move/memory_needs.h"
 
@@ -26,24 +25,24 @@ class NodeMemory {
   // Slurm counts a page once for each process that has it.
   bool is_polled() const { return polled_limit_.has_value(); }
 
-  // What would be left with the ranks of other jobs at their peaks.
-  std::uint64_t available_beside_other_jobs() const;
-  // The same with those ranks as they are now, and with their arrivals complete.
-  std::uint64_t available_beside_other_arrivals() const;
-  // Tells those jobs how much is promised to arriving ranks. They learn of a fall only at adopt()
+  // Tells other jobs how much is promised to arriving ranks. They learn of a fall only at adopt()
   // or a little later, so an arrival is never left out.
   void claim_for_arrivals(std::uint64_t present_bytes, std::uint64_t growth_bytes);
 
-  // What would be left with every rank at its peak.
-  std::uint64_t spare_bytes();
-  // The same for ranks that leave. If their peaks do not fit here anyway, staying is no safer than
-  // moving, so all that is available counts.
-  std::uint64_t spare_bytes_for_leaving();
+  MemoryMeter meter() { return {live_peaks(), gauge(), claim_}; }
+  // Calls `work` with a meter on a worker, and then `done` with the Result. Calls end in order.
+  void measure(auto work, auto done) {
+    worker_.run([work, own = meter()] { return Result<decltype(work(own))>(work(own)); },
+                std::move(done));
+  }
 
   // Notes the room that the ranks have here, before any move of the order takes some of it.
   void begin_order();
-  // For a leaving rank of this present size. Its peak is that on any node so far.
+  // For a leaving rank of this present size. Its peak is that on any node, up to its last reading.
   protocol::move::MemoryNeeds needs_of(Rank rank, std::uint64_t bytes);
+
+  // Null if the rank does not run here. A new one begins with the peak from earlier nodes.
+  std::shared_ptr<RankPeak> peak_of(Rank rank, std::uint64_t earlier_bytes = 0);
 
   // See RankPeak.
   void begin_replay(Rank rank);
@@ -55,12 +54,9 @@ class NodeMemory {
   const Sample& last_sample() const { return sample_; }
 
  private:
-  using Peaks = std::map<Rank, std::shared_ptr<RankPeak>>;
+  using Peaks = MemoryMeter::Peaks;
 
-  std::uint64_t available_beside(MemoryClaim::Until until) const;
-  std::shared_ptr<RankPeak> peak_of(Rank rank);  // null if the rank does not run here
   Peaks live_peaks();
-  std::uint64_t read_all(std::uint64_t RankPeak::Reading::* amount);  // the sum over the ranks
   void schedule_sample(Duration last_cpu_time);
   void sample();
   void publish_claim();
@@ -71,7 +67,7 @@ class NodeMemory {
   Peaks peaks_;
   Sample sample_;
   protocol::move::SourceRoom room_;  // at the latest order
-  MemoryClaim claim_;
+  std::shared_ptr<MemoryClaim> claim_;
   std::uint64_t arriving_bytes_ = 0;  // at their peaks
   std::uint64_t arriving_present_bytes_ = 0;
   net::Timer next_claim_;

@@ -127,6 +127,7 @@ RankPeak::Reading RankPeak::update(const Use& use) {
     const bool is_mark_true = use.raw_mark_bytes > false_mark_bytes_;
     bytes_ = std::max(bytes(), is_mark_true ? use.mark_bytes : use.bytes);
   }
+  shared_bytes_ = use.shared_bytes;
   return {use.bytes, use.shared_bytes, less(bytes_, use.bytes), use.carried_bytes};
 }
 

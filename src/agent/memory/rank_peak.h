@@ -1,5 +1,5 @@
 // The most memory that one rank's processes have used together. Any thread may call it, and each
-// call but bytes() reads the processes' sizes in /proc.
+// call that is not const reads the processes' sizes in /proc.
 #pragma once
 
 #include <atomic>
@@ -25,13 +25,16 @@ class RankPeak {
   };
 
   RankPeak(int keeper_pid, int pid, Counts counts,
-           std::weak_ptr<const image::GroupMemoryHoldings> group_memory = {})
+           std::weak_ptr<const image::GroupMemoryHoldings> group_memory = {},
+           std::uint64_t earlier_bytes = 0)
       : keeper_pid_(keeper_pid),
         pid_(pid),
         counts_(counts),
-        group_memory_(std::move(group_memory)) {}
+        group_memory_(std::move(group_memory)),
+        bytes_(earlier_bytes) {}
 
   std::uint64_t bytes() const { return bytes_; }
+  std::uint64_t shared_bytes() const { return shared_bytes_; }  // at the last reading
 
   Reading read();
   // For a periodic reading, which finds the peaks of children that end and those behind a false
@@ -63,6 +66,7 @@ class RankPeak {
   const Counts counts_;
   const std::weak_ptr<const image::GroupMemoryHoldings> group_memory_;
   std::atomic<std::uint64_t> bytes_ = 0;
+  std::atomic<std::uint64_t> shared_bytes_ = 0;
   std::mutex mutex_;  // guards what follows, and changes to bytes_
   bool is_replaying_ = false;
   std::uint64_t false_mark_bytes_ = 0;  // a raw mark up to this is ferry's own

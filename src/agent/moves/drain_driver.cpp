@@ -84,7 +84,7 @@ drain::NodeState DrainDriver::sample() const {
            (process ? process->group_memory()->size().share_bytes : 0);
   };
   node.profile = [this](Rank rank) { return transfer_of(rank).profile_of(rank); };
-  node.free_memory_bytes = [this] { return move_context_.memory.spare_bytes(); };
+  node.free_memory_bytes = [this] { return move_context_.memory.meter().spare_bytes(); };
   node.cpus = usable_cpu_count();
   node.has_spare_cpus = [this] { return has_spare_cpus(move_context_); };
   return node;

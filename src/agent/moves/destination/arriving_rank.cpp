@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "agent/hold_point.h"
+#include "agent/memory/memory.h"
 #include "agent/moves/retry_policy.h"
 #include "base/refusal.h"
 #include "base/timeouts/moves.h"
@@ -80,6 +81,7 @@ void ArrivingRank::receive(const std::shared_ptr<StreamPool>& pool, std::uint64_
       [pool, rank = work_.rank,
        room = work_.finding.needs_local_files ? room_for_files : 0](State& state) -> Result<> {
         FERRY_TRY(state.restorer->receive(state.streams, room));
+        state.used_bytes = private_memory_bytes(state.restorer->pid());
         state.agent_state = FERRY_TRY(read_encoded<AgentRankState>(*state.streams.front()));
         FERRY_TRY(pool->give_back(rank));
         state.lock_news.written_by_other_ranks = state.agent_state.written_by_other_ranks;
@@ -89,7 +91,7 @@ void ArrivingRank::receive(const std::shared_ptr<StreamPool>& pool, std::uint64_
         const Result<> unpacked = node_.output.unpack(work_.rank, work_.state->agent_state.output);
         if (!unpacked) return refuse(unpacked.error());
         is_unpacked_ = true;
-        work_.transfer.bookings.settle(work_.rank);
+        work_.transfer.bookings.settle(work_.rank, work_.state->used_bytes);
         log_info("{}: the process is rebuilt", work_.subject);
         work_.finding.warning = work_.state->restorer->warning();
         work_.report_finding();

@@ -13,19 +13,74 @@ void Bookings::Room::take(std::uint64_t present_bytes, std::uint64_t growth_byte
   bytes_at_peaks = less(bytes_at_peaks, present_bytes + growth_bytes);
 }
 
-// The claim comes first, so of two jobs that book at once at least one sees the other.
-Bookings::Refusals Bookings::book(move::MoveId transfer, std::span<const Request> requests) {
+void Bookings::measure_for(std::span<const Request> requests, OnMeasured done) {
   std::uint64_t present_bytes = move::pool_bytes_min;
   std::uint64_t growth_bytes = 0;
   for (const Request& request : requests) {
     present_bytes += request.needs.present_bytes();
     growth_bytes += request.needs.growth_bytes();
   }
-  claim(present_bytes, growth_bytes);
+  measure_with_claim(present_bytes, growth_bytes, std::move(done));
+}
+
+void Bookings::measure_for(std::span<const Arrival> arrivals, OnMeasured done) {
+  const bool has_cpus = has_cpus_for_twins();
+  std::uint64_t wanted_bytes = 0;
+  for (const Arrival& arrival : arrivals) {
+    Booking& booking = bookings_.at(arrival.rank);
+    booking.pid = arrival.pid;
+    wanted_bytes += arrival.file_bytes + (has_cpus ? twin_bytes(booking) : 0);
+  }
+  measure_with_claim(wanted_bytes, 0, std::move(done));
+}
+
+// The claim comes first, so of two jobs that book at once at least one sees the other.
+void Bookings::measure_with_claim(std::uint64_t bytes, std::uint64_t growth_bytes,
+                                  OnMeasured done) {
+  asked_bytes_ += bytes;
+  asked_growth_bytes_ += growth_bytes;
+  claim();
+  measure([=, this, done = std::move(done)](const Measurement& measured) {
+    asked_bytes_ -= bytes;
+    asked_growth_bytes_ -= growth_bytes;
+    done(measured);
+    claim();
+  });
+}
+
+// A rank that has begun to run meanwhile is neither in the measurement nor among the bookings.
+void Bookings::measure(OnMeasured done) {
+  move_context_.memory.measure(
+      [gauge = gauge_of_use()](const MemoryMeter& meter) {
+        Measurement measured = gauge();
+        measured.beside_other_arrivals = meter.available_beside(MemoryClaim::Until::arrived);
+        measured.beside_other_jobs = meter.available_beside(MemoryClaim::Until::peaks);
+        measured.spare_bytes =
+            meter.peaks.empty() ? measured.beside_other_jobs : meter.spare_bytes();
+        return measured;
+      },
+      [this, done = std::move(done), releases = releases_](const Result<Measurement>& measured) {
+        releases == releases_ ? done(measured.value_or(Measurement())) : measure(done);
+      });
+}
+
+std::function<Bookings::Measurement()> Bookings::gauge_of_use() const {
+  return [bookings = bookings_] {
+    Measurement measured{.group_bytes = image::GroupMemoryArrival::used_bytes_of_all()};
+    for (const auto& [rank, booking] : bookings) {
+      measured.used_bytes[rank] =
+          booking.pid != 0 ? private_memory_bytes(booking.pid) : booking.settled_bytes;
+    }
+    return measured;
+  };
+}
+
+Bookings::Refusals Bookings::book(move::MoveId transfer, std::span<const Request> requests,
+                                  const Measurement& measured) {
   const move::MemoryNeeds& first = requests.front().needs;
-  Room room = measure_room(first.minds_peaks());
+  Room room = room_in(measured, first.minds_peaks());
   if (move_context_.running_ranks() == 0 && bookings_.empty())
-    compare_with_source(first.source_room);
+    compare_with_source(first.source_room, measured.beside_other_jobs);
   Refusals refusals;
   for (const Request& request : requests) {
     const move::MemoryNeeds& needs = request.needs;
@@ -40,23 +95,26 @@ Bookings::Refusals Bookings::book(move::MoveId transfer, std::span<const Request
     stream_bytes_[transfer] += streams;
     bookings_[request.rank] = {transfer, needs, needs.present_bytes()};
   }
-  claim();
   return refusals;
 }
 
-void Bookings::settle(Rank rank) {
+void Bookings::settle(Rank rank, std::uint64_t used_bytes) {
   Booking& booking = bookings_.at(rank);
-  booking.settled_bytes = private_memory_bytes(std::exchange(booking.pid, 0));
+  booking.pid = 0;
+  booking.settled_bytes = used_bytes;
 }
 
 void Bookings::release(Rank rank) {
   const move::MoveId transfer = bookings_.extract(rank).mapped().transfer;
+  ++releases_;
   const auto belongs = [&](const auto& entry) { return entry.second.transfer == transfer; };
   if (std::ranges::none_of(bookings_, belongs)) stream_bytes_.erase(transfer);
   claim();
 }
 
-void Bookings::claim(std::uint64_t more_bytes, std::uint64_t more_growth_bytes) {
+void Bookings::claim() {
+  std::uint64_t more_bytes = asked_bytes_;
+  std::uint64_t more_growth_bytes = asked_growth_bytes_;
   for (const auto& [transfer, bytes] : stream_bytes_) more_bytes += bytes;
   for (const auto& [rank, booking] : bookings_) {
     more_bytes += booking.memory_bytes;
@@ -104,10 +162,9 @@ std::optional<move::Failure> Bookings::find_refusal(const Request& request,
 }
 
 // Equal nodes never have quite the same amount free.
-void Bookings::compare_with_source(const move::SourceRoom& source) {
+void Bookings::compare_with_source(const move::SourceRoom& source, std::uint64_t available_bytes) {
   constexpr std::uint64_t parts_of_tolerance = 64;
-  const std::uint64_t room =
-      move_context_.memory.available_beside_other_jobs() + source.bytes / parts_of_tolerance;
+  const std::uint64_t room = available_bytes + source.bytes / parts_of_tolerance;
   replacement_.reset();
   if (source.order != 0 && room >= source.bytes) replacement_ = {source.order, room - source.bytes};
 }
@@ -122,20 +179,18 @@ void Bookings::take_from_surplus(const move::MemoryNeeds& needs, std::uint64_t b
   replacement_->surplus_bytes -= bytes;
 }
 
-Bookings::Extras Bookings::add_extras(move::MoveId transfer, std::span<const Arrival> arrivals) {
-  // A twin that shares a CPU with a running rank slows the job for as long as the replay lasts.
+// A twin that shares a CPU with a running rank slows the job for as long as the replay lasts.
+bool Bookings::has_cpus_for_twins() const {
   const std::size_t running = move_context_.running_ranks();
+  return running == 0 || running + bookings_.size() <= usable_cpu_count();
+}
+
+Bookings::Extras Bookings::add_extras(move::MoveId transfer, std::span<const Arrival> arrivals,
+                                      const Measurement& measured) {
   const std::size_t cpus = usable_cpu_count();
-  const bool has_cpus = running == 0 || running + bookings_.size() <= cpus;
-  std::uint64_t wanted_bytes = 0;
-  for (const Arrival& arrival : arrivals) {
-    Booking& booking = bookings_.at(arrival.rank);
-    booking.pid = arrival.pid;
-    wanted_bytes += arrival.file_bytes + (has_cpus ? twin_bytes(booking) : 0);
-  }
-  claim(wanted_bytes);
+  const bool has_cpus = has_cpus_for_twins();
   const move::MemoryNeeds& first = bookings_.at(arrivals.front().rank).needs;
-  Room room = measure_room(first.minds_peaks());
+  Room room = room_in(measured, first.minds_peaks());
   Extras extras;
   for (const Arrival& arrival : arrivals) {
     if (auto refusal = add_files(bookings_.at(arrival.rank), arrival.file_bytes, room))
@@ -152,7 +207,6 @@ Bookings::Extras Bookings::add_extras(move::MoveId transfer, std::span<const Arr
   }
   const std::uint64_t surplus = fits_as_at_source(first, 0) ? replacement_->surplus_bytes : 0;
   extras.room_for_files = std::max(room.bytes_at_peaks, std::min(room.bytes, surplus));
-  claim();
   return extras;
 }
 
@@ -195,28 +249,27 @@ std::uint32_t Bookings::free_slots() const {
 }
 
 std::uint64_t Bookings::free_memory_bytes() const {
-  return less(move_context_.memory.available_bytes(), unused_bookings().bytes);
+  return less(move_context_.memory.available_bytes(), unused_bookings(gauge_of_use()()).bytes);
 }
 
-Bookings::Room Bookings::measure_room(bool minds_peaks) const {
-  NodeMemory& memory = move_context_.memory;
-  const Room unused = unused_bookings();
-  const std::uint64_t bytes = less(memory.available_beside_other_arrivals(), unused.bytes);
+Bookings::Room Bookings::room_in(const Measurement& measured, bool minds_peaks) const {
+  const Room unused = unused_bookings(measured);
+  const std::uint64_t bytes = less(measured.beside_other_arrivals, unused.bytes);
   return {free_slots(), bytes,
-          minds_peaks ? less(memory.spare_bytes(), unused.bytes_at_peaks) : bytes};
+          minds_peaks ? less(measured.spare_bytes, unused.bytes_at_peaks) : bytes};
 }
 
-Bookings::Room Bookings::unused_bookings() const {
+Bookings::Room Bookings::unused_bookings(const Measurement& measured) const {
   Room unused;
   for (const auto& [transfer, bytes] : stream_bytes_) unused.bytes += bytes;
   unused.bytes_at_peaks = unused.bytes;
   for (const auto& [rank, booking] : bookings_) {
     const std::uint64_t used =
-        booking.pid != 0 ? private_memory_bytes(booking.pid) : booking.settled_bytes;
+        measured.used_bytes.contains(rank) ? measured.used_bytes.at(rank) : 0;
     unused.bytes += less(booking.memory_bytes, used);
     unused.bytes_at_peaks += less(booking.memory_bytes + booking.needs.growth_bytes(), used);
   }
-  unused.take(image::GroupMemoryArrival::used_bytes_of_all(), 0);
+  unused.take(measured.group_bytes, 0);
   return unused;
 }
 

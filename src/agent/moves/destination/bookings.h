@@ -1,7 +1,7 @@
 // The slots and memory that this node has promised to arriving ranks. Every drain's choice of
 // destination is only advice until it is booked here, so no slot is ever promised twice.
 //
-// Each call measures the node's memory once, for all the ranks of a transfer.
+// The node's memory is measured on a worker, once for all the ranks of a transfer.
 #pragma once
 
 #include "agent/moves/move_context.h"
@@ -32,14 +32,30 @@ class Bookings {
     std::uint64_t room_for_files = 0;  // for the local files, if those are on a tmpfs
   };
 
+  // It holds only within the call that delivers it.
+  struct Measurement {
+    std::map<Rank, std::uint64_t> used_bytes;  // of the bookings; it is in the figures below
+    std::uint64_t group_bytes = 0;             // likewise, for the memory that they share
+    std::uint64_t beside_other_arrivals = 0;
+    std::uint64_t beside_other_jobs = 0;
+    std::uint64_t spare_bytes = 0;
+  };
+  using OnMeasured = std::function<void(const Measurement&)>;
+
   explicit Bookings(MoveContext& move_context) : move_context_(move_context) {}
 
+  // For book() and add_extras().
+  void measure_for(std::span<const Request> requests, OnMeasured done);
+  void measure_for(std::span<const Arrival> arrivals, OnMeasured done);
+
   // Books the ranks that it does not refuse, and the transfer's fewest streams.
-  Refusals book(move::MoveId transfer, std::span<const Request> requests);
+  Refusals book(move::MoveId transfer, std::span<const Request> requests,
+                const Measurement& measured);
   // Adds the memory for their files, for more streams and for twins' logs, as far as it goes.
-  Extras add_extras(move::MoveId transfer, std::span<const Arrival> arrivals);
+  Extras add_extras(move::MoveId transfer, std::span<const Arrival> arrivals,
+                    const Measurement& measured);
   // Its new process is complete, so the reports that follow each arrival need not measure it.
-  void settle(Rank rank);
+  void settle(Rank rank, std::uint64_t used_bytes);
   void release(Rank rank);  // the streams go with a transfer's last rank
 
   std::uint32_t free_slots() const;
@@ -75,17 +91,24 @@ class Bookings {
   std::optional<move::Failure> add_files(Booking& booking, std::uint64_t bytes, Room& room);
   std::uint64_t twin_bytes(const Booking& booking) const;
   std::string add_twin(Booking& booking, Room& room) const;
-  void claim(std::uint64_t more_bytes = 0, std::uint64_t more_growth_bytes = 0);
-  void compare_with_source(const move::SourceRoom& source);
+  bool has_cpus_for_twins() const;
+  void claim();
+  void measure_with_claim(std::uint64_t bytes, std::uint64_t growth_bytes, OnMeasured done);
+  void measure(OnMeasured done);
+  std::function<Measurement()> gauge_of_use() const;  // for any thread; it fills in only the use
+  void compare_with_source(const move::SourceRoom& source, std::uint64_t available_bytes);
   bool fits_as_at_source(const move::MemoryNeeds& needs, std::uint64_t bytes) const;
   void take_from_surplus(const move::MemoryNeeds& needs, std::uint64_t bytes);
-  Room unused_bookings() const;
-  Room measure_room(bool minds_peaks) const;
+  Room unused_bookings(const Measurement& measured) const;
+  Room room_in(const Measurement& measured, bool minds_peaks) const;
 
   MoveContext& move_context_;
   std::map<Rank, Booking> bookings_;
   std::map<move::MoveId, std::uint64_t> stream_bytes_;  // of the transfers that have a booking
   std::optional<Replacement> replacement_;
+  std::uint64_t asked_bytes_ = 0;  // by the transfers that wait for a measurement
+  std::uint64_t asked_growth_bytes_ = 0;
+  std::uint64_t releases_ = 0;
 };
 
 }  // namespace ferry::agent

@@ -75,6 +75,17 @@ void IncomingTransfer::act(const protocol::transfer::Send& send) {
   context_.node.context.mesh.send(send.to, net::Topic::transfer, send.message);
 }
 
+// Ranks may drop out during the measurement.
+template <class Item>
+void IncomingTransfer::measure_and_book(std::vector<Item> items, Step step) {
+  context_.bookings.measure_for(
+      items, [this, items, step, alive = lifetime_.watch()](const auto& measured) mutable {
+        if (alive.has_ended() || machine().step() != step) return;
+        std::erase_if(items, [this](const Item& it) { return !machine().roster().goes(it.rank); });
+        finish_booking(items, measured);
+      });
+}
+
 void IncomingTransfer::act(const Destination::Book& book) {
   std::vector<Bookings::Request> requests;
   for (const Rank rank : book.ranks) {
@@ -82,8 +93,14 @@ void IncomingTransfer::act(const Destination::Book& book) {
     log_info("{}: asks for a slot and {} MiB", context_.subject(rank), needs.bytes / mebibyte);
     requests.push_back({rank, needs, machine().roster().member(rank).oversubscribes});
   }
-  const Bookings::Refusals refusals = context_.bookings.book(machine().plan().id, requests);
-  for (const Rank rank : book.ranks) {
+  measure_and_book(std::move(requests), Step::book);
+}
+
+void IncomingTransfer::finish_booking(std::span<const Bookings::Request> requests,
+                                      const Bookings::Measurement& measured) {
+  const Bookings::Refusals refusals =
+      context_.bookings.book(machine().plan().id, requests, measured);
+  for (const Rank rank : requests | std::views::transform(&Bookings::Request::rank)) {
     if (!refusals.contains(rank)) ranks_.try_emplace(rank, context_, rank);
   }
   feed([refusals](Destination& destination, Instant now) {
@@ -98,10 +115,15 @@ void IncomingTransfer::act(const Destination::BookExtras& book) {
     const image::Restorer& restorer = *ranks_.at(rank).work().state->restorer;
     arrivals.push_back({rank, restorer.pid(), restorer.file_memory_bytes()});
   }
-  Bookings::Extras extras = context_.bookings.add_extras(machine().plan().id, arrivals);
+  measure_and_book(std::move(arrivals), Step::book_extras);
+}
+
+void IncomingTransfer::finish_booking(std::span<const Bookings::Arrival> arrivals,
+                                      const Bookings::Measurement& measured) {
+  Bookings::Extras extras = context_.bookings.add_extras(machine().plan().id, arrivals, measured);
   room_for_files_ = extras.room_for_files;
   move::Prepared prepared{.streams_max = extras.streams_max};
-  for (const Rank rank : book.ranks) {
+  for (const Rank rank : arrivals | std::views::transform(&Bookings::Arrival::rank)) {
     ArrivalWork& work = ranks_.at(rank).work();
     Bytes disks = work.state->restorer->disks();
     work.finding = {rank, work.state->restorer->warning(), extras.twin_obstacles[rank],

@@ -42,6 +42,12 @@ class IncomingTransfer final : public Driver<Destination, Pauses::skip> {
   void act(Destination::Work work);
   void act(const Destination::Discard& discard);
   void act(const Destination::StopJob& stop);
+  void finish_booking(std::span<const Bookings::Request> requests,
+                      const Bookings::Measurement& measured);
+  void finish_booking(std::span<const Bookings::Arrival> arrivals,
+                      const Bookings::Measurement& measured);
+  template <class Item>
+  void measure_and_book(std::vector<Item> items, Destination::Step step);
   protocol::MoveReport report(Rank rank) const;
 
   ArrivalContext context_;
@@ -49,6 +55,7 @@ class IncomingTransfer final : public Driver<Destination, Pauses::skip> {
   IncomingLink link_{context_};
   std::uint64_t room_for_files_ = 0;
   bool has_news_ = false;  // for the node's drains, since the last rest
+  Lifetime lifetime_;
 };
 
 }  // namespace ferry::agent

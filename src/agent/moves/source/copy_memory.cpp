@@ -2,6 +2,22 @@
 
 namespace ferry::agent {
 
+void CopyMemory::measure(net::Task then) {
+  spare_bytes_ ? then() : measure_again(std::move(then));
+}
+
+void CopyMemory::measure_again(net::Task then) {
+  waiting_.push_back(std::move(then));
+  if (waiting_.size() > 1) return;
+  transfer_.node.memory.measure(
+      std::mem_fn(&MemoryMeter::spare_bytes_for_leaving),
+      [this, alive = lifetime_.watch()](const Result<std::uint64_t>& bytes) {
+        if (alive.has_ended()) return;
+        spare_bytes_ = bytes.value_or(0);
+        for (const net::Task& task : std::exchange(waiting_, {})) task();
+      });
+}
+
 Result<move::MemoryNeeds> CopyMemory::reserve_for(Rank rank, std::uint64_t memory_bytes) {
   if (transfer_.accepted.has(Loss::peak_memory)) return move::MemoryNeeds{memory_bytes};
   const std::uint64_t needed =
@@ -17,14 +33,12 @@ Result<move::MemoryNeeds> CopyMemory::reserve_for(Rank rank, std::uint64_t memor
   return transfer_.node.memory.needs_of(rank, memory_bytes);
 }
 
-std::size_t CopyMemory::streams_that_fit() {
-  spare_bytes_.reset();
+std::size_t CopyMemory::streams_that_fit() const {
   return move::streams_that_fit(unreserved_bytes() / transfer_.node.outgoing.size());
 }
 
 // What other transfers have reserved may already be in use, and then counts twice.
-std::uint64_t CopyMemory::unreserved_bytes() {
-  if (!spare_bytes_) spare_bytes_ = transfer_.node.memory.spare_bytes_for_leaving();
+std::uint64_t CopyMemory::unreserved_bytes() const {
   return *spare_bytes_ - std::min(*spare_bytes_, transfer_.node.copy_memory_bytes);
 }
 

@@ -31,14 +31,20 @@ void LeavingRank::inspect(const NeighbourSurvey::View& survey,
   replay_.read_counters();
   const auto manifest = std::make_shared<image::Manifest>();
   work_.look(
-      [survey, manifest,
+      [survey, manifest, peak = node_.memory.peak_of(work_.rank),
        dry_run = work_.transfer.machine.plan().dry_run](State& state) -> Result<> {
         state.checkpointer->set_survey(survey.host);
         *manifest = FERRY_TRY(state.checkpointer->inspect());
         state.shared_files = state.checkpointer->shared_files(*survey.writers);
+        if (peak) peak->read();
         return dry_run ? state.checkpointer->try_capture() : Result<>();
       },
-      [this, manifest, &memory] { report_inspection(std::move(*manifest), memory); });
+      [this, manifest, &memory] {
+        memory.measure([this, manifest, &memory, alive = lifetime_.watch()] {
+          if (!alive.has_ended() && work_.transfer.machine.goes(work_.rank))
+            report_inspection(std::move(*manifest), memory);
+        });
+      });
 }
 
 void LeavingRank::report_inspection(image::Manifest manifest, CopyMemory& memory) {
@@ -94,9 +100,10 @@ void LeavingRank::stop(Step step) {
 
 void LeavingRank::capture(const NeighbourSurvey::View& survey) {
   work_.look(
-      [survey](State& state) -> Result<> {
+      [survey, peak = node_.memory.peak_of(work_.rank)](State& state) -> Result<> {
         state.checkpointer->set_survey(survey.host);
         FERRY_TRY(state.checkpointer->freeze());
+        if (peak) peak->read();
         state.shared_files = state.checkpointer->shared_files(*survey.writers);
         return {};
       },

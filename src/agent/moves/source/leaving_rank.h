@@ -59,6 +59,7 @@ class LeavingRank {
   std::optional<RankThaw> thaw_;  // at most one of these two is ever set
   std::optional<RankRetirement> retirement_;
   net::Timer earlier_work_timer_{node_.context.loop};
+  Lifetime lifetime_;
 };
 
 using LeavingRanks = std::map<Rank, LeavingRank>;

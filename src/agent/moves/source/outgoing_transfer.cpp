@@ -212,7 +212,9 @@ void OutgoingTransfer::act(move::Source::ConnectProbe) {
 // The pre-copy needs to know how many CPUs the ranks have used meanwhile.
 void OutgoingTransfer::act(move::Source::OpenStreams open) {
   for (const Rank rank : machine().roster().going_ranks()) ranks_.at(rank).replay().read_counters();
-  link_.open_streams(open.count_max);
+  memory_.measure_again([this, open] {
+    if (machine().step() == Step::prepare) link_.open_streams(open.count_max);
+  });
 }
 
 std::string OutgoingTransfer::subject() const {
