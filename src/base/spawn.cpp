@@ -108,8 +108,10 @@ Result<pid_t> spawn(const Spawning& spawning) {
               first_core_limit()};
   const pid_t pid = start(child, arguments.size());
   errno = child.error_number;
-  if (errno != 0) return fail_errno("cannot run {}", arguments[0]);
-  return pid;
+  if (errno == 0) return pid;
+  Error error = fail_errno("cannot run {}", arguments[0]).value();
+  if (child.error_number == EAGAIN) error.message += fmt::format("; {}", process_limit_advice);
+  return tl::unexpected(std::move(error));
 }
 
 }  // namespace ferry

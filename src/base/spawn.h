@@ -22,6 +22,9 @@ struct Spawning {
 // do not reach it. It ignores no signal, even if this process does.
 Result<pid_t> spawn(const Spawning& spawning);
 
+// What to do when the kernel refuses a new process with EAGAIN.
+constexpr const char* process_limit_advice = "see ulimit -u and kernel.pid_max";
+
 // The strings as the null-terminated array that execve takes.
 inline std::vector<char*> pointers_to(const std::vector<std::string>& strings) {
   std::vector<char*> pointers;

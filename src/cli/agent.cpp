@@ -121,7 +121,8 @@ Result<int> serve(const Options& options) {
   }
   const std::string name = node_name(options);
   const std::string log_name = name.empty() ? own_host_name() : name;
-  const Logging logging(*log_options, log_name);
+  Logging logging;
+  FERRY_TRY(logging.start(*log_options, log_name));
   if (!log_options->directory.empty())
     agent::keep_on_this_host(fmt::format("{}/{}.log", log_options->directory, log_name));
   if (options.key_file != "-") agent::keep_on_this_host(options.key_file);

@@ -324,7 +324,9 @@ int run(Options& options) {
     return give_up(exit_bad_usage, shared.error());
   auto log = EventLog::open(options.event_log);
   if (!log) return give_up(exit_bad_usage, log.error());
-  const Logging logging(*log_options, "launcher");
+  Logging logging;
+  if (const Result<> started = logging.start(*log_options, "launcher"); !started)
+    return give_up(protocol::exit_stopped_by_ferry, started.error());
   const protocol::JobSpec& spec = plan->spec;
   for (const std::string& note : notes) say("{}", note);
   warn_of_need_to_part(spec);

@@ -49,7 +49,9 @@ Result<int> watch(const Options& options) {
   Result<Contact> contact = find_job(options.job);
   Result<protocol::JobSpec> spec = contact.and_then(await_spec);
   if (!spec) return 0;  // the job has already ended
-  const Logging logging(FERRY_TRY(read_log_options(spec->agents.log_directory)), "watch");
+  const LogOptions log_options = FERRY_TRY(read_log_options(spec->agents.log_directory));
+  Logging logging;
+  FERRY_TRY(logging.start(log_options, "watch"));
   net::Loop loop;
   Returns returns(loop, *spec, contact->credentials);
   std::optional<SchedulerWatch> scheduler_watch;

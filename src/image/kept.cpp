@@ -69,7 +69,11 @@ Result<> add_fuse_mounts(keeper::Orders& orders) {
   return {};
 }
 
-Error with_advice(const Error& error) {
+// A lack of processes passes, so the rank must not be started without namespaces because of it.
+Error with_advice(const Error& error, bool is_from_isolating) {
+  if (error.error_number == EAGAIN)
+    return {fmt::format("{}; {}", error.message, process_limit_advice), EAGAIN};
+  if (!is_from_isolating) return error;
   return {.message = fmt::format("{}; {}", error.message, namespace_advice(error)),
           .kind = ErrorKind::no_namespaces};
 }
@@ -170,9 +174,10 @@ Result<> Kept::await_start() {
   auto packet = receive_packet(socket());
   if (!packet) return fail("ferry-keeper ended before it started the process");
   const auto report = FERRY_TRY(decode<keeper::Report>((*packet)->bytes));
-  if (const auto* error = std::get_if<Error>(&report)) return tl::unexpected(*error);
+  if (const auto* error = std::get_if<Error>(&report))
+    return tl::unexpected(with_advice(*error, false));
   if (const auto* denied = std::get_if<keeper::CannotIsolate>(&report)) {
-    return tl::unexpected(with_advice(denied->error));
+    return tl::unexpected(with_advice(denied->error, true));
   }
   if (const auto* isolated = std::get_if<keeper::Isolated>(&report)) {
     reap(std::exchange(keeper_pid_, isolated->keeper_pid));

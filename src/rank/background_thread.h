@@ -3,16 +3,20 @@
 #pragma once
 
 #include <dlfcn.h>
+#include <unistd.h>
 
 #include <atomic>
+#include <system_error>
 
+#include "base/log.h"
 #include "base/thread_without_signals.h"
+#include "protocol/report.h"
 #include "rank/last_thread.h"
 
 namespace ferry::rank {
 
 template <class Run>
-std::thread start_background_thread(Run run) {
+std::thread start_background_thread(Run run) try {
   // Null before glibc 2.34.
   auto* const count =
       static_cast<unsigned*>(dlvsym(RTLD_DEFAULT, "__nptl_nthreads", "GLIBC_PRIVATE"));
@@ -29,6 +33,9 @@ std::thread start_background_thread(Run run) {
     exit_after_last_thread();
   }
   return thread;
+} catch (const std::system_error& error) {
+  say("the rank cannot start a thread ({}); see ulimit -u and -v", error.what());
+  _exit(protocol::exit_stopped_by_ferry);
 }
 
 }  // namespace ferry::rank

@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 
-from harness import FERRY, is_alive, program, wait_until
+from harness import FERRY, example, is_alive, program, wait_until
 
 ENDS = program("launch/ends")
 
@@ -239,3 +239,18 @@ def test_a_host_that_restarts_never_starts_its_ranks_again(ferry, standing):
     assert finished.status == 125 and "n1" in finished.stderr
     assert sorted((ferry.directory / "starts").read_text().split()) == ["0", "1"]
     assert not is_alive(rank)
+
+
+def test_a_launch_with_too_few_processes_ends_with_an_error(ferry):
+    """Each limit stops the launch at a later thread or process. The user namespace has a count of its own."""
+    if os.geteuid() == 0 and not ferry.unprivileged:
+        pytest.skip("no limit on threads binds root")
+    for limit in range(1, 100):
+        finished = ferry.execute("unshare", "--map-current-user", "prlimit", f"--nproc={limit}",
+                                 FERRY, "run", "-n", 1, example("traffic"), "--steps", 1)
+        assert "terminate called" not in finished.stderr, limit
+        assert "without namespaces" not in finished.stderr, limit
+        if finished.status == 0:
+            break
+        assert finished.status == 125 and "ulimit -u" in finished.stderr, (limit, finished)
+    assert limit > 5 and "digest" in finished.stdout

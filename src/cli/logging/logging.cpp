@@ -14,6 +14,7 @@
 #include <future>
 
 #include "agent/contact.h"
+#include "base/catching.h"
 #include "base/thread_without_signals.h"
 #include "base/time.h"
 #include "base/timeouts/job.h"
@@ -90,16 +91,17 @@ void unshare_descriptors() {
 
 // The pool's thread inherits its signal mask. It has closed its copies of the process's descriptors
 // before this returns.
-std::shared_ptr<thread_pool> start_pool() {
-  std::shared_ptr<thread_pool> pool;
+Result<std::shared_ptr<thread_pool>> start_pool() {
   const auto started = std::make_shared<std::promise<void>>();
   const std::future<void> ready = started->get_future();
-  start_thread_without_signals([&pool, started] {
-    pool = std::make_shared<thread_pool>(queued_lines_max, 1, [started] {
+  std::packaged_task<std::shared_ptr<thread_pool>()> make([started] {
+    return std::make_shared<thread_pool>(queued_lines_max, 1, [started] {
       unshare_descriptors();
       started->set_value();
     });
-  }).join();
+  });
+  start_thread_without_signals(std::ref(make)).join();
+  auto pool = make.get_future().get();
   ready.wait();
   return pool;
 }
@@ -149,11 +151,11 @@ Result<LogOptions> read_log_options(const std::string& directory) {
   return options;
 }
 
-Logging::Logging(const LogOptions& options, const std::string& name) {
-  if (options.level == LogLevel::off) return;
+Result<> Logging::start(const LogOptions& options, const std::string& name) {
+  if (options.level == LogLevel::off) return {};
   const bool asked_for = !options.directory.empty();
   LogFile file(asked_for ? options.directory : agent::ferry_home() + "/logs", name, file_bytes_max);
-  const auto pool = start_pool();
+  const auto pool = FERRY_TRY(catching(start_pool));
   const auto sink = std::make_shared<FileSink>(std::move(file), *pool, asked_for);
   sink->set_formatter(std::make_unique<spdlog::pattern_formatter>(
       "%Y-%m-%dT%H:%M:%S.%fZ %n[%P] %l: %v", spdlog::pattern_time_type::utc));
@@ -162,10 +164,12 @@ Logging::Logging(const LogOptions& options, const std::string& name) {
   logger->set_level(spdlog::level::debug);
   the_log = new Log{pool, sink, logger};
   set_log_sink(enqueue, options.level);
+  has_started_ = true;
+  return {};
 }
 
 Logging::~Logging() {
-  if (the_log != nullptr) flush_log();
+  if (has_started_) flush_log();
 }
 
 }  // namespace ferry::cli

@@ -16,14 +16,20 @@ struct LogOptions {
 // From --log-dir and FERRY_LOG.
 Result<LogOptions> read_log_options(const std::string& directory);
 
-// While it exists, this process logs to NAME.log. Make one at most, after any fork, and before any
-// other thread. Its destructor waits a moment for the queued lines, but not for a file system that
-// hangs.
+// Once it has started, this process logs to NAME.log. Start one at most, after any fork, and before
+// any other thread. Its destructor waits a moment for the queued lines, but not for a file system
+// that hangs.
 class Logging {
  public:
-  Logging(const LogOptions& options, const std::string& name);
+  Logging() = default;
   Logging(const Logging&) = delete;
   ~Logging();
+
+  // Fails if the log's thread cannot be started.
+  Result<> start(const LogOptions& options, const std::string& name);
+
+ private:
+  bool has_started_ = false;
 };
 
 }  // namespace ferry::cli
