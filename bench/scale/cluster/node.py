@@ -6,6 +6,7 @@ second. The head is the machine of the last rank: it launches the job, and is ne
 """
 
 import argparse
+import contextlib
 import json
 import os
 import pwd
@@ -16,6 +17,7 @@ import socket
 import socketserver
 import subprocess
 import sys
+import tarfile
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -29,6 +31,7 @@ FIRST_PORT = 7600
 SINK_PORT = 7599
 RAW_STREAMS = 4
 BLOCK_BYTES = 1 << 20
+NOT_COLLECTED = {"key", "keys", "jobs", "releases"}
 Options = argparse.Namespace
 
 
@@ -103,12 +106,28 @@ def agents(options: Options) -> None:
     for index in range(options.count):
         start(f"agent{index}", PROGRAMS / "ferry", "agent", "--log-dir", f"logs/{index}",
               "--listen", f"0.0.0.0:{FIRST_PORT + index}")
+    start("load", __file__, "sample")
     if options.sink:
         start("sink", __file__, "sink")
     wait_for("the agents", lambda: all(listens(FIRST_PORT + i) for i in range(options.count)),
              options, needs="agent0")
     cpu = Path("/proc/cpuinfo").read_text().partition("model name")[2].split("\n")[0]
     record("machine", kernel=os.uname().release, cpu=cpu.strip("\t :"))
+
+
+def sample(_: Options) -> None:
+    """prints the load of the machine and its first agent each second; `agents` starts it"""
+    print("time user system idle steal agent_ticks agent_pages connections resent")
+    agent = Path(f"/proc/{pid_of('agent0')}/stat")
+    with contextlib.suppress(OSError):  # the agent has left
+        while True:
+            cpu = Path("/proc/stat").read_text().split()
+            own = agent.read_text().rpartition(") ")[2].split()
+            tcp = dict(zip(*(line.split() for line in Path("/proc/net/snmp").read_text().split("\n")
+                             if line.startswith("Tcp:")), strict=True))
+            print(int(time.time()), cpu[1], cpu[3], cpu[4], cpu[8], int(own[11]) + int(own[12]),
+                  own[21], tcp["ActiveOpens"], tcp["RetransSegs"], flush=True)
+            time.sleep(1 - time.time() % 1)
 
 
 def sink(_: Options) -> None:
@@ -226,7 +245,20 @@ def finish(options: Options) -> None:
 
 def collect(options: Options) -> None:
     """puts this machine's logs and records into one archive in a directory"""
-    shutil.make_archive(str(options.directory / f"{socket.gethostname()}-records"), "gztar", RECORDS)
+    options.directory.mkdir(parents=True, exist_ok=True)
+    with tarfile.open(options.directory / f"{socket.gethostname()}-records.tar.gz", "w:gz") as archive:
+        for path in RECORDS.iterdir():
+            if path.name not in NOT_COLLECTED:
+                archive.add(path, path.name)
+
+
+def clear(_: Options) -> None:
+    """between two jobs, after `collect`: ends this machine's agents and removes its records"""
+    os.chdir(RECORDS)
+    for name in (path.stem for path in RECORDS.glob("*.pid")):
+        if is_running(name):
+            os.kill(pid_of(name), signal.SIGKILL)
+    shutil.rmtree(RECORDS)
 
 
 def parse_options() -> Options:
@@ -264,13 +296,13 @@ def parse_options() -> Options:
     add("to")
     add("bandwidth")
     verb(collect)("directory", type=Path)
-    for action in expect_abort, finish, sink:
+    for action in expect_abort, finish, clear, sample, sink:
         verb(action)
     return parser.parse_args()
 
 
 if __name__ == "__main__":
     given = parse_options()
-    if given.action not in (collect, sink):
+    if given.action not in (collect, clear, sample, sink):
         become_user()
     given.action(given)
