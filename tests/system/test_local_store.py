@@ -238,6 +238,18 @@ def test_a_changed_file_outside_the_roots_is_refused(ferry, namespaces):
     ranks.finish()
 
 
+def test_a_store_through_a_mapping_outside_the_roots_is_refused(ferry, namespaces):
+    nodes = ferry.own(Nodes(ferry))
+    if not ferry.unprivileged:
+        pytest.skip("each mount is a root for root")
+    nodes.admin("host0", f"cd {nodes.scratch}; chmod 755 .; echo 0 >counter; chmod 666 counter")
+    ranks = nodes.ranks()
+    store = 'import mmap; f = open("counter", "r+"); mmap.mmap(f.fileno(), 1)[0] += 1'
+    assert shell(ranks, f"cd {nodes.scratch}; /usr/bin/python3 -c '{store}'; cat counter") == "1"
+    assert f"{nodes.scratch}/counter on its node's own disk has changed" in refusal(ranks)
+    ranks.finish()
+
+
 @pytest.mark.parametrize("spare_has_directory", [False, True])
 def test_a_stop_file_at_the_real_path_reaches_the_ranks(nodes, ferry, spare_has_directory):
     nodes.user("host0", "mkdir run unrelated; echo step >run/log")
@@ -252,6 +264,24 @@ def test_a_stop_file_at_the_real_path_reaches_the_ranks(nodes, ferry, spare_has_
 
     ranks.job.drain("host2", "--to", "host1")
     assert nodes.admin("host2", "find . -type l") == ""
+    ranks.finish()
+
+
+@pytest.mark.parametrize(("command", "event"), [
+    ("echo now >STOP", 0x100), ("echo now >STOP", 0x8),
+    ("mkdir drafts; echo now >drafts/STOP; mv drafts/STOP .", 0x80)],
+    ids=["IN_CREATE", "IN_CLOSE_WRITE", "IN_MOVED_TO"])
+def test_a_stop_file_gives_inotify_the_event_of_its_original(nodes, ferry, command, event):
+    ranks = nodes.ranks(env={"HOME": str(ferry.root)})
+    ranks.job.drain("host0", "--to", "host2")
+    nodes.user("host2", "echo first >first")
+    wait_until(lambda: shell(ranks, "cat first") == "first", "the directory to be watched")
+    ranks.must(0, "import ctypes; libc = ctypes.CDLL(None); events = libc.inotify_init()\n"
+                  f"assert libc.inotify_add_watch(events, b'.', {event}) > 0")
+
+    nodes.user("host2", command)
+    ranks.must(0, "while b'STOP' not in os.read(events, 4096): pass")
+    assert shell(ranks, "cat STOP") == "now"
     ranks.finish()
 
 
