@@ -102,3 +102,16 @@ def test_a_freeze_is_reported_by_the_wall_clock(ferry: Ferry) -> None:
     trial.holds.release("source.copy")
     assert all(move["freeze_seconds"] >= PAUSE_SECONDS for move in command.wait().ok().json()["moves"][:2])
     trial.finish()
+
+
+def test_a_failed_drain_does_not_print_a_line_for_each_rank(ferry: Ferry) -> None:
+    trial = start_full_nodes(ferry, 1, RANKS)
+    trial.holds.arm("destination.commit")
+    command = trial.begin("drain", "local0", "--to", "local1")
+    trial.holds.wait("destination.commit")
+    trial.job.kill_node("local1")
+    failed = command.wait()
+    assert failed.status == 1 and "the same holds for these ranks of local0: " in failed.stderr
+    assert len(failed.stderr.splitlines()) < RANKS
+    assert {move["rank"] for move in failed.json()["moves"]} == set(range(RANKS))
+    trial.finish()

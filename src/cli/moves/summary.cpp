@@ -3,12 +3,43 @@
 #include <fmt/format.h>
 #include <unistd.h>
 
+#include <map>
+#include <utility>
+
 #include "base/fd.h"
+#include "base/hostlist.h"
 #include "base/refusal.h"
 #include "cli/command_line.h"
 
 namespace ferry::cli {
 using move::Ending;
+
+namespace {
+
+// The ranks of a full node fail together, and hundreds of equal lines would hide the cause.
+class FailureLines {
+ public:
+  void add(const Json& move, const std::string& line) {
+    std::vector<Rank>& ranks = ranks_by_cause_[{move.at("from"), move.at("reason")}];
+    ranks.push_back(move.at("rank"));
+    if (ranks.size() <= equal_lines_max) say("{}", line);
+  }
+
+  void name_the_rest() {
+    for (const auto& [cause, ranks] : std::exchange(ranks_by_cause_, {})) {
+      if (ranks.size() <= equal_lines_max) continue;
+      say("the same holds for these ranks of {}: {}", cause.first,
+          compress_ranges({ranks.begin() + equal_lines_max, ranks.end()}));
+    }
+  }
+
+ private:
+  static constexpr std::size_t equal_lines_max = 8;
+
+  std::map<std::pair<std::string, std::string>, std::vector<Rank>> ranks_by_cause_;
+};
+
+}  // namespace
 
 bool Summary::add(const Contact& contact, NodeId node, const Result<move::Completion>& completion) {
   const std::string& name = contact.nodes.at(node).name;
@@ -48,6 +79,7 @@ void Summary::show(const std::string& text) const {
 int Summary::print() const {
   if (json_) std::ignore = write_all(STDOUT_FILENO, as_bytes(to_json()));
   std::map<Rank, const Json*> last_attempts;
+  FailureLines lines;
   for (const auto& [move, superseded] : attempts_) {
     last_attempts[move.at("rank")] = &move;
     if (!has_failed(move)) {
@@ -55,12 +87,14 @@ int Summary::print() const {
       if (const std::string warning = move.at("warning"); !warning.empty())
         say("rank {}: {}", move.at("rank").get<Rank>(), warning);
     } else if (!json_ || !failures_.empty()) {
-      say("{}", describe_move(move));
+      lines.add(move, describe_move(move));
     }
   }
+  lines.name_the_rest();
   for (const auto& [rank, move] : last_attempts) {
-    if (has_failed(*move) && !failures_.empty()) say("{}", describe_next_step(*move));
+    if (has_failed(*move) && !failures_.empty()) lines.add(*move, describe_next_step(*move));
   }
+  lines.name_the_rest();
   for (const std::string& remark : remarks_) show(remark);
   for (const std::string& failure : failures_) say("{}", failure);
   return failures_.empty() ? 0 : exit_failure;
