@@ -51,6 +51,7 @@ struct Checkpointer::State : LeavingRank {
     }
     observe();
     requirements.clocks = read_clocks(process.identity->clocks);
+    manifest.made_at = Clock::now();
     manifest.requirements = encode(requirements);
     if (manifest.requirements.size() <= requirements_bytes_max) return manifest;
     return fail("the list of its open and mapped files has {} bytes, and may have {}",

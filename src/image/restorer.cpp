@@ -14,10 +14,13 @@ namespace ferry::image {
 namespace {
 
 // On one machine the clocks continue exactly. Between two machines they lose the time that the
-// manifest took to arrive.
-keeper::Identity identity_here(const Requirements& requirements) {
+// manifest spent on the network.
+keeper::Identity identity_here(const Requirements& requirements, Instant made_at) {
   keeper::Identity identity = requirements.identity;
-  if (requirements.boot_id != boot_id()) identity.clocks = offsets_to_continue(requirements.clocks);
+  if (requirements.boot_id == boot_id()) return identity;
+  const Duration age = Clock::now() - made_at;
+  const ClockOffsets offsets = offsets_to_continue(requirements.clocks);
+  identity.clocks = {offsets.monotonic + age, offsets.boottime + age};
   return identity;
 }
 
@@ -70,7 +73,7 @@ Result<std::unique_ptr<Restorer>> Restorer::prepare(const Manifest& manifest,
                                                     HostResources host_resources) {
   const auto requirements = FERRY_TRY(decode<Requirements>(manifest.requirements));
   auto state = std::make_unique<State>(std::move(host_resources));
-  state->process->identity = identity_here(requirements);
+  state->process->identity = identity_here(requirements, manifest.made_at);
   state->process->accepted = requirements.accepted;
   FERRY_TRY(
       on_side(Side::destination, state->hand_out(requirements.sections, &DestinationPart::fit)));

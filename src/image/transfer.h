@@ -24,6 +24,7 @@ namespace ferry::image {
 struct Manifest {
   std::uint64_t memory_bytes = 0;
   Bytes requirements;  // CPU, kernel, programs, libraries and files, for Restorer::prepare
+  Instant made_at = Clock::now();  // by this host's clock, and never earlier than it was
 };
 
 // One or more streams between the same two hosts, in the same order at both ends.

@@ -17,7 +17,9 @@ Moves::Moves(Context& context, Ranks& ranks, Output& output, Tree& tree, LinkBro
   context.mesh.subscribe<move::Message>(
       net::Topic::move, [this](NodeId from, const auto& message) { receive(from, message); });
   context.mesh.subscribe<protocol::transfer::Message>(
-      net::Topic::transfer, [this](NodeId from, const auto& message) { receive(from, message); });
+      net::Topic::transfer, [this](NodeId from, const auto& message) {
+        receive(from, message.with_times_shifted(Clock::now().time_since_epoch()));
+      });
   move_context_.fences.on_unlocked = [this](const fence::Unlocked& unlocked) {
     if (IncomingTransfer* incoming = find_incoming(unlocked.move))
       incoming->on_unlocked(unlocked.rank);

@@ -31,6 +31,8 @@ struct Needs {
   Rank rank = 0;
   move::MemoryNeeds memory;
   Bytes requirements;
+  // By the monotonic clock of the host that has it. On the network it counts from the sending.
+  Duration inspected_at{};
 };
 
 // What the destination has found out about a rank.
@@ -55,6 +57,12 @@ struct Message {
   std::vector<Members> groups;    // only with a Prepare
   std::vector<Needs> needs;       // likewise; if they are large, several Prepares have a part each
   std::vector<Finding> findings;  // only with Prepared, Ready and Running
+
+  Message with_times_shifted(Duration shift) const {
+    Message shifted = *this;
+    for (Needs& each : shifted.needs) each.inspected_at += shift;
+    return shifted;
+  }
 };
 
 struct Send {

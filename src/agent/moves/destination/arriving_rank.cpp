@@ -58,8 +58,8 @@ void ArrivingRank::get_ready() {
   work_.host_ends = std::move(place->second);
   const protocol::transfer::Needs& needs = work_.transfer.machine.needs(work_.rank);
   attempt(
-      [manifest =
-           image::Manifest{needs.memory.bytes, needs.requirements}](State& state) -> Result<> {
+      [manifest = image::Manifest{needs.memory.bytes, needs.requirements,
+                                  Instant(needs.inspected_at)}](State& state) -> Result<> {
         state.restorer =
             FERRY_TRY(image::Restorer::prepare(manifest, std::move(state.host_resources)));
         return {};

@@ -48,7 +48,8 @@ void LeavingRank::report_inspection(image::Manifest manifest, CopyMemory& memory
   const Result<move::MemoryNeeds> reserved = memory.reserve_for(rank, memory_bytes_);
   if (!reserved)
     return work_.transfer.drop(rank, {reserved.error().message, move::RetryPolicy::wait_for_turn});
-  protocol::transfer::Needs needs{rank, *reserved, std::move(manifest.requirements)};
+  protocol::transfer::Needs needs{rank, *reserved, std::move(manifest.requirements),
+                                  manifest.made_at.time_since_epoch()};
   needs.memory.bytes += node_.output.memory_to_unpack(rank);
   work_.transfer.feed(
       [needs = std::move(needs)](Source& source, Instant now) { source.on_inspected(needs, now); });

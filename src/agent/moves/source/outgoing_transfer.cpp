@@ -135,7 +135,8 @@ void OutgoingTransfer::note_milestone() {
 }
 
 void OutgoingTransfer::act(const protocol::transfer::Send& send) {
-  node_.context.mesh.send(send.to, net::Topic::transfer, send.message);
+  node_.context.mesh.send(send.to, net::Topic::transfer,
+                          send.message.with_times_shifted(-Clock::now().time_since_epoch()));
 }
 
 void OutgoingTransfer::act(const move::Send& send) {
