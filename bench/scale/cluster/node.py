@@ -273,6 +273,7 @@ def parse_options() -> Options:
 
     add = verb(agents)
     add("--count", type=int, default=1)
+    add("--pipe-pages", type=int, help="sets fs.pipe-user-pages-soft, which the agents share")
     add("--sink", action="store_true", help="also take raw copies")
     add = verb(launch)
     add("prefix", help="the machines are PREFIX0 and up")
@@ -303,6 +304,8 @@ def parse_options() -> Options:
 
 if __name__ == "__main__":
     given = parse_options()
+    if given.action is agents and given.pipe_pages:
+        Path("/proc/sys/fs/pipe-user-pages-soft").write_text(str(given.pipe_pages))
     if given.action not in (collect, clear, sample, sink):
         become_user()
     given.action(given)
