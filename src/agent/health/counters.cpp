@@ -5,10 +5,13 @@
 
 #include <algorithm>
 #include <filesystem>
+#include <ranges>
 
 #include "agent/rank_memory.h"
 #include "base/fd.h"
+#include "base/kernel_time.h"
 #include "base/text.h"
+#include "base/timeouts/health.h"
 #include "protocol/rank_messages.h"
 
 namespace ferry::agent {
@@ -17,6 +20,10 @@ namespace {
 using protocol::health::NodeMetrics;
 
 constexpr double busy_share_min = 0.1;
+
+// Each rank needs two turns within timeouts::slowness_window.
+constexpr std::size_t ranks_in_turn_min = 32;
+constexpr std::size_t turns_max = timeouts::slowness_window / timeouts::health_sample_interval / 2;
 
 double number_in(std::span<const std::string_view> words, std::size_t index) {
   if (index >= words.size()) return 0;
@@ -52,16 +59,14 @@ void read_interfaces(Counters& counters) {
   }
 }
 
-void read_thread(const std::filesystem::path& directory, Counters& counters) {
+void read_thread(const std::filesystem::path& directory, Counters::OfRank& rank) {
   const auto id = parse_number<int>(directory.filename().native());
   const auto text = read_file(directory / "schedstat");
   cpu_set_t allowed;
   if (!id || !text || sched_getaffinity(*id, sizeof allowed, &allowed) != 0) return;
   const auto words = split(*text, " ");
-  counters.threads[*id] = {number_in(words, 0) / 1e9, number_in(words, 1) / 1e9};
-  for (const auto& [cpu, times] : counters.cpus) {
-    if (CPU_ISSET(cpu, &allowed)) counters.allowed_cpus.insert(cpu);
-  }
+  rank.threads[*id] = {number_in(words, 0) / 1e9, number_in(words, 1) / 1e9};
+  CPU_OR(&rank.allowed_cpus, &rank.allowed_cpus, &allowed);
 }
 
 double read_waiting_clock(const WatchedRank& watched_rank) {
@@ -70,32 +75,57 @@ double read_waiting_clock(const WatchedRank& watched_rank) {
   return clock ? to_seconds(clock->waited) : 0;
 }
 
-void read_rank(const WatchedRank& watched_rank, Counters& counters) {
-  const std::string directory = fmt::format("/proc/{}/", watched_rank.pid);
-  std::error_code gone;
-  std::filesystem::directory_iterator thread(directory + "task", gone);
-  for (; !gone && thread != end(thread); thread.increment(gone)) read_thread(*thread, counters);
-  const std::string io = read_file(directory + "io").value_or("");
-  counters.io_bytes += number_after("read_bytes:", io) + number_after("write_bytes:", io);
+void read_clocks(const WatchedRank& watched_rank, Counters& counters) {
   counters.waited[watched_rank.pid] = read_waiting_clock(watched_rank);
+  clockid_t clock{};
+  timespec ran{};
+  if (clock_getcpuclockid(watched_rank.pid, &clock) == 0 && clock_gettime(clock, &ran) == 0)
+    counters.ran[watched_rank.pid] = to_seconds(to_duration(ran));
 }
 
-// Returns how many CPUs' worth of time the threads used.
-double compare_threads(const Counters& before, const Counters& after, double seconds,
-                       NodeMetrics& metrics) {
-  double used = 0;
-  for (const auto& [id, now] : after.threads) {
-    const auto then = before.threads.find(id);
-    if (then == before.threads.end()) continue;
-    const double running = (now.ran - then->second.ran) / seconds;
-    const double queued = (now.queued - then->second.queued) / seconds;
-    used += running;
+Counters::OfRank read_rank(int pid, const Counters::OfRank* before) {
+  Counters::OfRank rank{.read_at = Clock::now()};
+  const std::string directory = fmt::format("/proc/{}/", pid);
+  std::error_code gone;
+  std::filesystem::directory_iterator thread(directory + "task", gone);
+  for (; !gone && thread != end(thread); thread.increment(gone)) read_thread(*thread, rank);
+  const std::string io = read_file(directory + "io").value_or("");
+  rank.io_bytes = number_after("read_bytes:", io) + number_after("write_bytes:", io);
+  if (before == nullptr) return rank;
+  const double seconds = to_seconds(rank.read_at - before->read_at);
+  rank.io_bytes_per_second = (rank.io_bytes - before->io_bytes) / seconds;
+  for (const auto& [id, now] : rank.threads) {
+    const auto then = before->threads.find(id);
+    if (then == before->threads.end()) continue;
+    rank.thread_rates.push_back(
+        {(now.ran - then->second.ran) / seconds, (now.queued - then->second.queued) / seconds});
+  }
+  return rank;
+}
+
+// A rank that has no rates yet does not wait for its turn.
+void read_ranks_in_turn(const Counters& before, Counters& counters) {
+  std::multimap<Instant, int> by_age;
+  for (const int pid : std::views::keys(counters.waited)) {
+    auto& rank = counters.ranks[pid] = before.ranks.contains(pid) ? before.ranks.at(pid) : nullptr;
+    by_age.emplace(rank ? rank->read_at : Instant(), pid);
+  }
+  const std::size_t turn = std::max(ranks_in_turn_min, (by_age.size() + turns_max - 1) / turns_max);
+  for (std::size_t count = 0; const int pid : std::views::values(by_age)) {
+    auto& rank = counters.ranks[pid];
+    if (count++ < turn || !rank || rank->thread_rates.empty())
+      rank = std::make_shared<Counters::OfRank>(read_rank(pid, rank.get()));
+  }
+}
+
+void add_rates(const Counters::OfRank& rank, NodeMetrics& metrics) {
+  metrics.io_bytes_per_second += rank.io_bytes_per_second;
+  for (const auto [running, queued] : rank.thread_rates) {
     metrics.busy_threads += running + queued >= busy_share_min && running >= queued / 20 ? 1 : 0;
     metrics.busiest = std::max(metrics.busiest, running + queued);
     if (queued > metrics.queued)
       std::tie(metrics.running, metrics.queued) = std::pair(running, queued);
   }
-  return used;
 }
 
 // An idle CPU has no steal time, so steal time is compared with the time in which the CPU had work.
@@ -103,8 +133,10 @@ void compare_cpus(const Counters& before, const Counters& after, double seconds,
                   NodeMetrics& metrics) {
   double busy = 0;
   double stolen = 0;
-  for (const int cpu : after.allowed_cpus) {
-    if (!before.cpus.contains(cpu)) continue;
+  cpu_set_t allowed{};
+  for (const auto& [pid, rank] : after.ranks) CPU_OR(&allowed, &allowed, &rank->allowed_cpus);
+  for (const int cpu : std::views::keys(after.cpus)) {
+    if (!CPU_ISSET(cpu, &allowed) || !before.cpus.contains(cpu)) continue;
     busy += (after.cpus.at(cpu).busy - before.cpus.at(cpu).busy) / seconds;
     stolen += (after.cpus.at(cpu).stolen - before.cpus.at(cpu).stolen) / seconds;
     ++metrics.cpus;
@@ -131,11 +163,12 @@ double most_network_bytes(const Counters& before, const Counters& after) {
 
 }  // namespace
 
-Counters read_counters(std::span<const WatchedRank> watched_ranks) {
+Counters read_counters(std::span<const WatchedRank> watched_ranks, const Counters& before) {
   Counters counters{.read_at = Clock::now()};
   read_cpus(counters);
   read_interfaces(counters);
-  for (const WatchedRank& watched_rank : watched_ranks) read_rank(watched_rank, counters);
+  for (const WatchedRank& watched_rank : watched_ranks) read_clocks(watched_rank, counters);
+  read_ranks_in_turn(before, counters);
   counters.io_stalled = number_after("total=", read_file("/proc/pressure/io").value_or("")) / 1e6;
   return counters;
 }
@@ -143,13 +176,15 @@ Counters read_counters(std::span<const WatchedRank> watched_ranks) {
 NodeMetrics metrics_between(const Counters& before, const Counters& after) {
   const double seconds = to_seconds(after.read_at - before.read_at);
   NodeMetrics metrics{.waiting = 1,
-                      .io_pressure = (after.io_stalled - before.io_stalled) / seconds,
-                      .io_bytes_per_second = (after.io_bytes - before.io_bytes) / seconds};
+                      .io_pressure = (after.io_stalled - before.io_stalled) / seconds};
   for (const auto& [pid, waited] : after.waited) {
     if (!before.waited.contains(pid)) continue;
     metrics.waiting = std::clamp((waited - before.waited.at(pid)) / seconds, 0.0, metrics.waiting);
   }
-  const double used = compare_threads(before, after, seconds, metrics);
+  double used = 0;
+  for (const auto& [pid, ran] : after.ran)
+    used += before.ran.contains(pid) ? (ran - before.ran.at(pid)) / seconds : 0;
+  for (const auto& [pid, rank] : after.ranks) add_rates(*rank, metrics);
   compare_cpus(before, after, seconds, used, metrics);
   metrics.other_cpus = std::max((busy_seconds(after) - busy_seconds(before)) / seconds - used, 0.0);
   metrics.network_bytes_per_second = most_network_bytes(before, after) / seconds;

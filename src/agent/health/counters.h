@@ -2,8 +2,10 @@
 // All are read from outside the ranks. A counter that the kernel lacks reads as zero.
 #pragma once
 
+#include <sched.h>
+
 #include <map>
-#include <set>
+#include <memory>
 #include <span>
 #include <string>
 #include <vector>
@@ -24,23 +26,32 @@ struct Counters {
     double ran = 0;
     double queued = 0;
   };
+  // What takes several files to read. A full node's ranks take turns for that.
+  struct OfRank {
+    Instant read_at;
+    std::map<int, OfThread> threads;
+    double io_bytes = 0;
+    cpu_set_t allowed_cpus{};  // the CPUs that any of its threads may use
+    // For each second between its last two turns.
+    std::vector<OfThread> thread_rates;
+    double io_bytes_per_second = 0;
+  };
   struct OfCpu {
     double busy = 0;
     double stolen = 0;
   };
 
   Instant read_at;
-  std::map<int, double> waited;  // by pid
-  std::map<int, OfThread> threads;
+  std::map<int, double> waited;                        // by pid
+  std::map<int, double> ran;                           // likewise
+  std::map<int, std::shared_ptr<const OfRank>> ranks;  // likewise
   std::map<int, OfCpu> cpus;
-  std::set<int> allowed_cpus;  // the CPUs that any of the threads may use
   double io_stalled = 0;
-  double io_bytes = 0;
   std::map<std::string, std::pair<double, double>> network_bytes;  // in and out, by interface
 };
 
 // May block for as long as a rank's memory is locked.
-Counters read_counters(std::span<const WatchedRank> watched_ranks);
+Counters read_counters(std::span<const WatchedRank> watched_ranks, const Counters& before = {});
 
 // Fills in everything but probe_rate and memory_rate.
 protocol::health::NodeMetrics metrics_between(const Counters& before, const Counters& after);

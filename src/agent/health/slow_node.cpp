@@ -89,8 +89,8 @@ void SlowNodeWatch::take_metrics() {
   }
   using Reading = Result<std::tuple<Counters, double, double>>;
   worker_.run(
-      [watched_ranks] {
-        return Reading({read_counters(watched_ranks), probe_cpu(), probe_memory()});
+      [watched_ranks, before = counters_.value_or(Counters())] {
+        return Reading({read_counters(watched_ranks, before), probe_cpu(), probe_memory()});
       },
       [this](Reading reading) {
         if (reading) {

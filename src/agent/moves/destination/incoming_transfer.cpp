@@ -77,12 +77,12 @@ void IncomingTransfer::act(const protocol::transfer::Send& send) {
 
 // Ranks may drop out during the measurement.
 template <class Item>
-void IncomingTransfer::measure_and_book(std::vector<Item> items, Step step) {
+void IncomingTransfer::measure_and_book(std::vector<Item> items) {
   context_.bookings.measure_for(
-      items, [this, items, step, alive = lifetime_.watch()](const auto& measured) mutable {
-        if (alive.has_ended() || machine().step() != step) return;
-        std::erase_if(items, [this](const Item& it) { return !machine().roster().goes(it.rank); });
-        finish_booking(items, measured);
+      items, [this, items, alive = lifetime_.watch()](const auto& measured) mutable {
+        if (alive.has_ended()) return;
+        std::erase_if(items, [this](const Item& it) { return discarded_.contains(it.rank); });
+        if (!items.empty()) finish_booking(items, measured);
       });
 }
 
@@ -93,7 +93,7 @@ void IncomingTransfer::act(const Destination::Book& book) {
     log_info("{}: asks for a slot and {} MiB", context_.subject(rank), needs.bytes / mebibyte);
     requests.push_back({rank, needs, machine().roster().member(rank).oversubscribes});
   }
-  measure_and_book(std::move(requests), Step::book);
+  measure_and_book(std::move(requests));
 }
 
 void IncomingTransfer::finish_booking(std::span<const Bookings::Request> requests,
@@ -115,7 +115,7 @@ void IncomingTransfer::act(const Destination::BookExtras& book) {
     const image::Restorer& restorer = *ranks_.at(rank).work().state->restorer;
     arrivals.push_back({rank, restorer.pid(), restorer.file_memory_bytes()});
   }
-  measure_and_book(std::move(arrivals), Step::book_extras);
+  measure_and_book(std::move(arrivals));
 }
 
 void IncomingTransfer::finish_booking(std::span<const Bookings::Arrival> arrivals,
@@ -149,6 +149,7 @@ void IncomingTransfer::act(Destination::Work work) {
 void IncomingTransfer::act(const Destination::Discard& discard) {
   log_warning("{}: not taken: {}", context_.subject(discard.rank),
               discard.reason.empty() ? "the source has ended the move" : discard.reason);
+  discarded_.insert(discard.rank);
   if (ranks_.contains(discard.rank)) ranks_.at(discard.rank).discard();
 }
 

@@ -47,11 +47,12 @@ class IncomingTransfer final : public Driver<Destination, Pauses::skip> {
   void finish_booking(std::span<const Bookings::Arrival> arrivals,
                       const Bookings::Measurement& measured);
   template <class Item>
-  void measure_and_book(std::vector<Item> items, Destination::Step step);
+  void measure_and_book(std::vector<Item> items);
   protocol::MoveReport report(Rank rank) const;
 
   ArrivalContext context_;
   std::map<Rank, ArrivingRank> ranks_;  // those that were booked
+  std::set<Rank> discarded_;
   IncomingLink link_{context_};
   std::uint64_t room_for_files_ = 0;
   bool has_news_ = false;  // for the node's drains, since the last rest
