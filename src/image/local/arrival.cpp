@@ -12,6 +12,7 @@
 #include "image/local/empty_copies.h"
 #include "image/local/left_stores.h"
 #include "image/local/new_root.h"
+#include "image/local/outside_roots.h"
 #include "image/local/paths.h"
 #include "image/local/table_room.h"
 #include "image/local/tree_sender.h"
@@ -86,6 +87,7 @@ struct Arrival::State {
   std::set<std::string> warnings;
   std::uint64_t memory_bytes = 0;
   std::shared_ptr<EmptyCopies> empty = std::make_shared<EmptyCopies>();
+  std::map<std::string, FileId> aliased;  // the file that each alias of one is to show
 
   // An inner root goes first, so that the directories which were made for both can go.
   ~State() {
@@ -164,6 +166,19 @@ struct Arrival::State {
     return {};
   }
 
+  // The mounts are made after the first pass, and would not show a file that a later one made anew.
+  Result<> check_aliases() {
+    for (NewRoot& root : roots) {
+      for (const Alias& alias : root.stored().record.aliases) {
+        const Status now =
+            status_at(AT_FDCWD, root.stored().host_path(alias.original)).value_or(Status());
+        if (S_ISREG(now.mode) && aliased.try_emplace(alias.path, now.id).first->second != now.id)
+          return fail_transient("{} was replaced during the move", alias.original);
+      }
+    }
+    return {};
+  }
+
   Result<> prepare_binds() {
     std::set<std::string> inner_roots;
     for (const RootPlan& root : plan->roots) inner_roots.insert(root.path);
@@ -188,8 +203,8 @@ struct Arrival::State {
       if (root == roots.rend()) return fail("the source has sent no root for {}", alias.path);
       StoredRoot& stored = root->stored();
       stored.record.aliases.push_back(alias);
-      views[alias.path] = {
-          {joined(stored.tree(), relative_to(alias.original, stored.record.root)), alias.path}};
+      views[alias.path] = {{joined(stored.tree(), relative_to(alias.original, stored.record.root)),
+                            alias.path, alias.is_read_only}};
       for (const Bind& own : views[stored.record.root]) {
         if (own.from == own.to && is_within(own.to, alias.original))
           views[alias.path].push_back(
@@ -217,6 +232,7 @@ Result<> Arrival::receive(Stream& stream) {
     FERRY_TRY(send_message(stream, here));
   }
   const auto all = FERRY_TRY(receive_message<Plan>(stream));
+  FERRY_TRY(check_no_name_returns(all));
   if (!state.plan) state.look_at_roots(all);
   Plan plan = state.without_passed_over(all);
   if (state.plan && plan.roots.size() != state.roots.size())
@@ -229,6 +245,7 @@ Result<> Arrival::receive(Stream& stream) {
   state.plan = std::move(plan);
   if (all.roots.empty()) return {};
   if (!state.binds) FERRY_TRY(state.prepare_binds());
+  FERRY_TRY(state.check_aliases());
   if (is_complete()) return {};
   FERRY_TRY(sync());
   return send_message(stream, true);

@@ -16,14 +16,15 @@ set_up_node() {
   chown 4321 /var/mail/others
   touch /var/mail/app/{written,removed,input,mode,late} /var/mail/log/daemon
   printf %s "${INPUT:-}" >/var/mail/app/input
+  [[ -z ${LOGINS:-} ]] || mount -t tmpfs -o mode=755 --make-shared logins /run/user
   if [[ -n ${BOUND:-} ]]; then
     mount -t tmpfs own /mnt
     cp -r /var/mail/app /mnt
-    mount --bind /mnt/app /var/mail/app
+    mount --bind ${READ_ONLY:+-r} "/mnt/app${BOUND_FILE:-}" "/var/mail/app${BOUND_FILE:-}"
   fi
 }
 mkdir holds
-export FERRY_HOLD_POINTS=$PWD/holds OVERLAY INPUT BOUND
+export FERRY_HOLD_POINTS=$PWD/holds OVERLAY INPUT BOUND BOUND_FILE READ_ONLY LOGINS
 start_own_nodes
 start -n 1 sh -c '(until [ -e stop ]; do [ ! -e order ] || { sh order; rm order; }; sleep 0.05; done) & ./program; wait; cat /var/mail/app/written'
 
