@@ -36,6 +36,7 @@ class Ferry(CMakePackage):
     depends_on("rdma-core", type="build")
     depends_on("nlohmann-json")
     depends_on("openmpi@4.1")
+    depends_on("libgcrypt")
     depends_on("openssl@3:")
     depends_on("pmix")
     depends_on("spdlog@1.10:1.11")

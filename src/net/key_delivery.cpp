@@ -99,7 +99,7 @@ Result<Key> KeyReceiver::decrypt(std::string_view delivery) const {
   const std::string_view sender = delivery.substr(0, point_digits);
   const Point secret = FERRY_TRY(agree(pair_, sender));
   const Record record = FERRY_TRY(from_hex<Record>(delivery.substr(point_digits)));
-  RecordCipher cipher(derive(secret, sender, public_key()), RecordCipher::Direction::decrypt);
+  RecordCipher cipher(derive(secret, sender, public_key()));
   Signature plain{};
   FERRY_TRY(cipher.decrypt(record, plain));
   return Key::from_hex(to_hex(plain));
@@ -110,8 +110,7 @@ Result<std::string> encrypt_key(const Key& key, std::string_view public_key) {
   const std::string sender = public_key_of(pair);
   const Point secret = FERRY_TRY(agree(pair, public_key));
   Record record{};
-  RecordCipher(derive(secret, sender, public_key), RecordCipher::Direction::encrypt)
-      .encrypt(key.bytes(), record);
+  RecordCipher(derive(secret, sender, public_key)).encrypt(key.bytes(), record);
   return sender + to_hex(record);
 }
 

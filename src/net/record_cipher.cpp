@@ -1,7 +1,6 @@
 #include "net/record_cipher.h"
 
-#include <openssl/err.h>
-#include <openssl/evp.h>
+#include <gcrypt.h>
 
 #include "base/check.h"
 
@@ -9,39 +8,40 @@ namespace ferry::net {
 namespace {
 
 constexpr std::size_t nonce_bytes = 12;
-constexpr int same_direction = -1;
 
-const unsigned char* as_chars(const std::byte* bytes) {
-  return reinterpret_cast<const unsigned char*>(bytes);
+void expect_success(gcry_error_t outcome) {
+  FERRY_CHECK(outcome == 0);
+}
+
+gcry_cipher_hd_t open_cipher() {
+  static const bool is_initialised = gcry_check_version(nullptr) != nullptr;
+  FERRY_CHECK(is_initialised);
+  gcry_cipher_hd_t cipher = nullptr;
+  expect_success(gcry_cipher_open(&cipher, GCRY_CIPHER_AES128, GCRY_CIPHER_MODE_OCB, 0));
+  return cipher;
 }
 
 }  // namespace
 
-RecordCipher::RecordCipher(const Secret& key, Direction direction)
-    : context_(EVP_CIPHER_CTX_new(), EVP_CIPHER_CTX_free) {
-  const bool ready = context_ && EVP_CipherInit_ex(context_.get(), EVP_aes_128_ocb(), nullptr,
-                                                   as_chars(key.data()), nullptr,
-                                                   direction == Direction::encrypt ? 1 : 0) == 1;
-  FERRY_CHECK(ready);
+RecordCipher::RecordCipher(const Secret& key) : cipher_(open_cipher(), gcry_cipher_close) {
+  expect_success(gcry_cipher_setkey(cipher_.get(), key.data(), key.size()));
 }
 
 void RecordCipher::encrypt(ByteView plain, MutableByteView record) {
   FERRY_CHECK(record.size() == plain.size() + tag_bytes);
   begin_record();
-  const bool encrypted =
-      transform(plain, record.data()) && EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_GET_TAG,
-                                                             tag_bytes, &record[plain.size()]) == 1;
-  FERRY_CHECK(encrypted);
+  const std::size_t size = plain.size();
+  expect_success(gcry_cipher_encrypt(cipher_.get(), record.data(), size, plain.data(), size));
+  expect_success(gcry_cipher_gettag(cipher_.get(), &record[size], tag_bytes));
 }
 
 Result<> RecordCipher::decrypt(ByteView record, MutableByteView plain) {
   FERRY_CHECK(record.size() == plain.size() + tag_bytes);
   begin_record();
-  auto* const tag = const_cast<std::byte*>(&record[plain.size()]);
-  if (EVP_CIPHER_CTX_ctrl(context_.get(), EVP_CTRL_AEAD_SET_TAG, tag_bytes, tag) == 1 &&
-      transform(record.first(plain.size()), plain.data()))
+  const std::size_t size = plain.size();
+  if (gcry_cipher_decrypt(cipher_.get(), plain.data(), size, record.data(), size) == 0 &&
+      gcry_cipher_checktag(cipher_.get(), &record[size], tag_bytes) == 0)
     return {};
-  ERR_clear_error();
   return fail("the connection is damaged: a record does not match its tag");
 }
 
@@ -49,17 +49,8 @@ void RecordCipher::begin_record() {
   std::array<std::byte, nonce_bytes> nonce{};
   std::memcpy(nonce.data(), &record_count_, sizeof record_count_);
   ++record_count_;
-  const int outcome = EVP_CipherInit_ex(context_.get(), nullptr, nullptr, nullptr,
-                                        as_chars(nonce.data()), same_direction);
-  FERRY_CHECK(outcome == 1);
-}
-
-bool RecordCipher::transform(ByteView input, std::byte* output) {
-  auto* const chars = reinterpret_cast<unsigned char*>(output);
-  int count = 0;
-  return EVP_CipherUpdate(context_.get(), chars, &count, as_chars(input.data()),
-                          static_cast<int>(input.size())) == 1 &&
-         EVP_CipherFinal_ex(context_.get(), chars + count, &count) == 1;
+  expect_success(gcry_cipher_setiv(cipher_.get(), nonce.data(), nonce.size()));
+  expect_success(gcry_cipher_final(cipher_.get()));  // the next call has the whole record
 }
 
 }  // namespace ferry::net

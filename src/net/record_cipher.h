@@ -1,5 +1,6 @@
 // Encrypts and authenticates the records of one direction of a stream, with AES-128-OCB (RFC 7253).
 // TLS's own records are too small, and its cipher too slow: see journal/state-path.md.
+// libgcrypt uses VAES for it, and OpenSSL does not: see journal/lean-path.md.
 #pragma once
 
 #include <array>
@@ -8,7 +9,7 @@
 #include "base/bytes.h"
 #include "base/result.h"
 
-struct evp_cipher_ctx_st;
+struct gcry_cipher_handle;
 
 namespace ferry::net {
 
@@ -19,8 +20,7 @@ class RecordCipher {
   using Secret = std::array<std::byte, 16>;
   static constexpr std::size_t tag_bytes = 16;
 
-  enum class Direction : bool { decrypt, encrypt };
-  RecordCipher(const Secret& key, Direction direction);
+  explicit RecordCipher(const Secret& key);
 
   // `record` is tag_bytes longer than `plain`, and may start at the same address.
   void encrypt(ByteView plain, MutableByteView record);
@@ -28,9 +28,8 @@ class RecordCipher {
 
  private:
   void begin_record();
-  bool transform(ByteView input, std::byte* output);
 
-  std::unique_ptr<evp_cipher_ctx_st, void (*)(evp_cipher_ctx_st*)> context_;
+  std::unique_ptr<gcry_cipher_handle, void (*)(gcry_cipher_handle*)> cipher_;
   std::uint64_t record_count_ = 0;
 };
 

@@ -11,8 +11,7 @@ constexpr std::size_t record_bytes_max = 256 * kibibyte;
 
 class RecordWriter {
  public:
-  RecordWriter(int socket, const RecordCipher::Secret& key)
-      : socket_(socket), cipher_(key, RecordCipher::Direction::encrypt) {}
+  RecordWriter(int socket, const RecordCipher::Secret& key) : socket_(socket), cipher_(key) {}
 
   Result<> append(ByteView bytes);  // may keep the last records until flush()
   Result<> flush();
@@ -26,8 +25,7 @@ class RecordWriter {
 
 class RecordReader {
  public:
-  RecordReader(int socket, const RecordCipher::Secret& key)
-      : socket_(socket), cipher_(key, RecordCipher::Direction::decrypt) {}
+  RecordReader(int socket, const RecordCipher::Secret& key) : socket_(socket), cipher_(key) {}
 
   Result<> read(MutableByteView bytes);
 

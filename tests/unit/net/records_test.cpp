@@ -3,6 +3,7 @@
 #include <gmock/gmock.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
+#include <openssl/evp.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/syscall.h>
@@ -44,6 +45,28 @@ std::string error_of_reading(ByteView wire, std::size_t count,
   Bytes bytes(count);
   const Result<> outcome = RecordReader(far.get(), with).read(bytes);
   return outcome ? "" : outcome.error().message;
+}
+
+TEST(Records, AreWhatOpenSslMakesWithTheirNumberAsTheNonce) {
+  RecordCipher cipher(key);
+  const auto chars = [](const auto& bytes) {
+    return reinterpret_cast<unsigned char*>(const_cast<std::byte*>(bytes.data()));
+  };
+  for (std::array<unsigned char, 12> nonce{}; const int size : {1, 4096, 4096, 262'143}) {
+    const Bytes plain = random_bytes(size);
+    Bytes record(size + RecordCipher::tag_bytes);
+    cipher.encrypt(plain, record);
+    Bytes expected(record.size());
+    EVP_CIPHER_CTX* const other = EVP_CIPHER_CTX_new();
+    int count = 0;
+    EVP_EncryptInit_ex(other, EVP_aes_128_ocb(), nullptr, chars(key), nonce.data());
+    EVP_EncryptUpdate(other, chars(expected), &count, chars(plain), size);
+    EVP_EncryptFinal_ex(other, chars(expected) + count, &count);
+    EVP_CIPHER_CTX_ctrl(other, EVP_CTRL_AEAD_GET_TAG, RecordCipher::tag_bytes, &expected[size]);
+    EVP_CIPHER_CTX_free(other);
+    EXPECT_TRUE(record == expected) << size;
+    ++nonce[0];
+  }
 }
 
 TEST(Records, WritesAndReadsNeedNotHaveTheSameSizes) {
