@@ -41,8 +41,9 @@ Result<> check_pages(const Ranges& runs, std::uint64_t bytes_max) {
 
 class PageReceiver {
  public:
-  PageReceiver(const RemoteMemory& memory, const NearMemory& near, Stream& stream)
-      : memory_(memory), near_(near), stream_(stream) {}
+  PageReceiver(const RemoteMemory& memory, const NearMemory& near, const HugePageArea& area,
+               Stream& stream)
+      : memory_(memory), near_(near), area_(area), stream_(stream) {}
 
   Result<> run() {
     for (;;) {
@@ -67,7 +68,7 @@ class PageReceiver {
     }
     if (contents.size() != size) return fail("the image's pages do not match their list");
     place_like(pages.nodes);
-    return memory_.scatter(pages.runs, contents);
+    return memory_.scatter(area_.places_of(pages.runs), contents);
   }
 
   void place_like(const PageNodes& nodes) {
@@ -94,11 +95,13 @@ class PageReceiver {
       for (Address page = run.start; page < run.end(); page += page_bytes)
         first_bytes.push_back({page, 1});
     }
-    return memory_.scatter(first_bytes, std::span(zeros).first(first_bytes.size()));
+    return memory_.scatter(area_.places_of(first_bytes),
+                           std::span(zeros).first(first_bytes.size()));
   }
 
   const RemoteMemory& memory_;
   const NearMemory& near_;
+  const HugePageArea& area_;
   Stream& stream_;
   std::optional<PageNodes> last_nodes_;
   Bytes buffer_;
@@ -128,31 +131,42 @@ Result<> on_each(Streams streams, const std::function<Result<>(Stream&)>& work) 
 
 }  // namespace
 
-Result<> PageSender::read(const RemoteMemory& memory, const Ranges& pages) {
+Result<ByteView> PageSender::read(const RemoteMemory& memory, const Ranges& pages) {
   if (buffer_.size() < size_of(pages)) buffer_.resize(size_of(pages));
   pid_ = memory.pid();
-  return memory.gather(pages, std::span(buffer_).first(size_of(pages)));
+  const MutableByteView contents = std::span(buffer_).first(size_of(pages));
+  FERRY_TRY(memory.gather(pages, contents));
+  return contents;
 }
 
-// Compacts the buffer, leaving out the pages that are not sent.
 Result<> PageSender::send(const Ranges& pages, const Needed& needed) {
+  return send_from(pid_, pages, std::span(buffer_).first(size_of(pages)), needed);
+}
+
+// Copies only if some pages are left out. `contents` may lie in the buffer.
+Result<> PageSender::send_from(int pid, const Ranges& pages, ByteView contents,
+                               const Needed& needed) {
   Ranges chosen;
-  std::byte* end = buffer_.data();
-  const std::byte* next = end;
-  for (const Range& run : pages) {
-    for (Address page = run.start; page < run.end(); page += page_bytes, next += page_bytes) {
-      if (!needed(page, {next, page_bytes})) continue;
-      if (end != next) std::memcpy(end, next, page_bytes);
+  Ranges offsets;
+  for (std::size_t offset = 0; const Range& run : pages) {
+    for (Address page = run.start; page < run.end(); page += page_bytes, offset += page_bytes) {
+      if (!needed(page, contents.subspan(offset, page_bytes))) continue;
       append_page(chosen, page);
-      end += page_bytes;
+      append_page(offsets, offset);
     }
   }
-  return chosen.empty() ? Result<>() : send_batch(chosen, {buffer_.data(), end});
+  if (chosen.empty()) return {};
+  const std::size_t size = size_of(chosen);
+  if (offsets.size() == 1) return send_batch(pid, chosen, contents.subspan(offsets[0].start, size));
+  if (buffer_.size() < size) buffer_.resize(size);
+  for (std::byte* end = buffer_.data(); const Range& part : offsets)
+    std::memmove(std::exchange(end, end + part.size), &contents[part.start], part.size);
+  return send_batch(pid, chosen, std::span(buffer_).first(size));
 }
 
-Result<> PageSender::send_batch(const Ranges& pages, ByteView contents) {
+Result<> PageSender::send_batch(int pid, const Ranges& pages, ByteView contents) {
   const ByteView block = FERRY_TRY(compress_if_it_pays(contents));
-  Pages message{pages, find_page_nodes(pid_, pages)};
+  Pages message{pages, find_page_nodes(pid, pages)};
   if (block.data() != contents.data()) message.decompressed_digest = digest_of(contents);
   const Instant began = Clock::now();
   const Duration cpu_time_before = read_clock(CLOCK_THREAD_CPUTIME_ID);
@@ -216,8 +230,10 @@ Result<> send_batches(Streams streams, PageSender::Compression compression, std:
   });
 }
 
-Result<> receive_pages(const RemoteMemory& memory, const NearMemory& near, Streams streams) {
-  return on_each(streams, [&](Stream& stream) { return PageReceiver(memory, near, stream).run(); });
+Result<> receive_pages(const RemoteMemory& memory, const NearMemory& near, Streams streams,
+                       const HugePageArea& area) {
+  return on_each(streams,
+                 [&](Stream& stream) { return PageReceiver(memory, near, area, stream).run(); });
 }
 
 }  // namespace ferry::image

@@ -6,6 +6,7 @@
 
 #include "base/time.h"
 #include "image/memory/compression.h"
+#include "image/memory/huge_page_area.h"
 #include "image/memory/near_memory.h"
 #include "image/memory/ranges.h"
 #include "image/transfer.h"
@@ -26,11 +27,13 @@ class PageSender {
   PageSender(Stream& stream, Compression compression)
       : stream_(stream), compression_(compression) {}
 
-  Result<> read(const RemoteMemory& memory, const Ranges& pages);
+  Result<ByteView> read(const RemoteMemory& memory, const Ranges& pages);
 
   // send() sends those of the pages last read that the destination needs.
   using Needed = std::function<bool(Address page, ByteView contents)>;
   Result<> send(const Ranges& pages, const Needed& needed);
+  // Likewise, straight from `contents`. If they change meanwhile, the destination rejects them.
+  Result<> send_from(int pid, const Ranges& pages, ByteView contents, const Needed& needed);
 
   // Has the destination allocate pages that it holds nothing for yet.
   Result<> prefault(const RemoteMemory& memory, const Ranges& pages);
@@ -40,7 +43,7 @@ class PageSender {
   Result<> end();
 
  private:
-  Result<> send_batch(const Ranges& pages, ByteView contents);
+  Result<> send_batch(int pid, const Ranges& pages, ByteView contents);
   Result<ByteView> compress_if_it_pays(ByteView contents);
 
   Stream& stream_;
@@ -59,6 +62,7 @@ Result<> send_batches(Streams streams, PageSender::Compression compression, std:
                       const SendBatch& send);
 
 // Receives everything that one send_batches() sends.
-Result<> receive_pages(const RemoteMemory& memory, const NearMemory& near, Streams streams);
+Result<> receive_pages(const RemoteMemory& memory, const NearMemory& near, Streams streams,
+                       const HugePageArea& area = {});
 
 }  // namespace ferry::image

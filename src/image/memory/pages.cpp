@@ -43,22 +43,22 @@ Result<PageSource> pages_of_frozen(const RemoteMemory& memory, const Layout& lay
   Ranges pages = FERRY_TRY(find_pages(memory.pid(), layout, settled));
   // A search of a process that has been killed finds no pages, rather than failing.
   FERRY_TRY(memory.load<std::byte>(stub::code));
-  return PageSource{std::move(pages), [&memory](PageSender& sender, const Ranges& batch) {
-                      return sender.read(memory, batch);
-                    }};
+  return PageSource{
+      std::move(pages), memory.pid(),
+      [&memory](PageSender& sender, const Ranges& batch) { return sender.read(memory, batch); }};
 }
 
 Result<Ranges> send_pages(const PageSource& source, const Layout& layout, PageDigests& page_digests,
                           const Ranges& settled, Streams streams) {
   const Ranges& pages = source.pages;
-  FERRY_TRY(send_message(*streams.front(), find_sparse_blocks(layout, pages, settled)));
+  FERRY_TRY(send_message(*streams.front(), classify_blocks(source.pid, layout, pages, settled)));
   std::vector<Ranges> batches = cut_into_batches(pages, block_bytes_max);
   const std::size_t lane_size = (batches.size() + lanes - 1) / lanes;
   batches.resize(lanes * lane_size);
   const auto send = [&](PageSender& sender, std::size_t turn) -> Result<> {
     const Ranges& batch = batches[turn % lanes * lane_size + turn / lanes];
-    FERRY_TRY(source.read(sender, batch));
-    return sender.send(batch, [&](Address page, ByteView contents) {
+    const ByteView bytes = FERRY_TRY(source.read(sender, batch));
+    return sender.send_from(source.pid, batch, bytes, [&](Address page, ByteView contents) {
       return page_digests.update(page, contents, starts_as_zeros(layout, page));
     });
   };

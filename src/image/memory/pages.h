@@ -13,14 +13,16 @@ Result<Ranges> find_pages(int pid, const Layout& layout, const Ranges& settled);
 
 struct PageSource {
   Ranges pages;
-  std::function<Result<>(PageSender& sender, const Ranges& batch)> read;
+  int pid = 0;
+  // Returns the bytes of a batch: those from sender.read(), or the caller's own.
+  std::function<Result<ByteView>(PageSender& sender, const Ranges& batch)> read;
   PageSender::Compression compression = PageSender::Compression::while_it_pays;
 };
 
 Result<PageSource> pages_of_frozen(const RemoteMemory& memory, const Layout& layout,
                                    const Ranges& settled);
 
-// Sends the list of sparse blocks, and then the pages. Returns the pages of `page_digests` that are
+// Sends the lists of blocks, and then the pages. Returns the pages of `page_digests` that are
 // neither among them nor `settled`, and which the process therefore no longer has.
 Result<Ranges> send_pages(const PageSource& source, const Layout& layout, PageDigests& page_digests,
                           const Ranges& settled, Streams streams);

@@ -69,4 +69,24 @@ std::uint64_t size_of(const Ranges& ranges) {
   return size;
 }
 
+Ranges whole_blocks_in(const Ranges& pages) {
+  Ranges blocks;
+  for (const Range& run : pages)
+    append_between(blocks, block_of(run.start + huge_page_bytes - 1).start,
+                   block_of(run.end()).start);
+  return blocks;
+}
+
+std::vector<Ranges> pieces_of(const Ranges& pages) {
+  std::vector<Ranges> pieces;
+  for (const Range& run : pages) {
+    for (Address at = run.start; at < run.end(); at = pieces.back().back().end()) {
+      const Address start = at - at % huge_page_bytes;
+      if (pieces.empty() || pieces.back().front().start < start) pieces.emplace_back();
+      pieces.back().push_back({at, std::min(run.end(), start + huge_page_bytes) - at});
+    }
+  }
+  return pieces;
+}
+
 }  // namespace ferry::image

@@ -21,4 +21,13 @@ Ranges difference(const Ranges& all, const Ranges& removed);
 std::vector<Ranges> cut_into_batches(const Ranges& pages, std::uint64_t bytes_max);
 std::uint64_t size_of(const Ranges& ranges);
 
+// A block is the place of one huge page.
+inline Range block_of(Address address) {
+  return {address / huge_page_bytes * huge_page_bytes, huge_page_bytes};
+}
+Ranges whole_blocks_in(const Ranges& pages);
+// Divides the pages at the boundaries of huge pages. Protecting a part of a huge page would split
+// it.
+std::vector<Ranges> pieces_of(const Ranges& pages);
+
 }  // namespace ferry::image

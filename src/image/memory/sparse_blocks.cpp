@@ -1,15 +1,13 @@
 #include "image/memory/sparse_blocks.h"
 
+#include <sys/mman.h>
 #include <sys/prctl.h>
 
 #include "image/memory/page_stream.h"
+#include "image/proc.h"
 
 namespace ferry::image {
 namespace {
-
-Range block_of(Address address) {
-  return {address / huge_page_bytes * huge_page_bytes, huge_page_bytes};
-}
 
 // A read maps the kernel's shared page of zeros, and so allocates nothing but the page table.
 Result<> read_first_bytes(const RemoteMemory& memory, const Ranges& blocks) {
@@ -24,8 +22,6 @@ Result<> read_first_bytes(const RemoteMemory& memory, const Ranges& blocks) {
   }
   return {};
 }
-
-}  // namespace
 
 // Only the blocks at the ends of a run of pages can have holes.
 Ranges find_sparse_blocks(const Layout& layout, const Ranges& pages, const Ranges& sent) {
@@ -42,6 +38,26 @@ Ranges find_sparse_blocks(const Layout& layout, const Ranges& pages, const Range
     }
   }
   return sparse;
+}
+
+// A mapping with advice is left to that advice.
+Ranges find_dense_blocks(int pid, const Layout& layout, const Ranges& pages) {
+  Ranges plain;
+  for (const Mapping& mapping : layout.mappings) {
+    if (mapping.file || !mapping.advice.empty() || (mapping.flags & ~MAP_NORESERVE) != MAP_PRIVATE)
+      continue;
+    for (const Range& blocks : whole_blocks_in({mapping.range})) append(plain, blocks);
+  }
+  Ranges dense = intersection(whole_blocks_in(pages), plain);
+  if (!dense.empty() && value_after(read_proc(pid, "status").value_or(""), "THP_enabled:") != "1")
+    dense.clear();
+  return dense;
+}
+
+}  // namespace
+
+Blocks classify_blocks(int pid, const Layout& layout, const Ranges& pages, const Ranges& sent) {
+  return {find_sparse_blocks(layout, pages, sent), find_dense_blocks(pid, layout, pages)};
 }
 
 // The lowest bit switches huge pages off, and since Linux 6.18 the others are exceptions. A kernel

@@ -9,9 +9,12 @@
 
 namespace ferry::image {
 
-// The blocks of anonymous memory that hold some of `pages`, and that `pages` and `sent` together do
-// not fill.
-Ranges find_sparse_blocks(const Layout& layout, const Ranges& pages, const Ranges& sent = {});
+// The blocks of anonymous memory that hold some of the pages that are to be sent.
+struct Blocks {
+  Ranges sparse;  // that `pages` and `sent` together do not fill
+  Ranges dense;   // that `pages` fill, and that may get huge pages: see huge_page_area.h
+};
+Blocks classify_blocks(int pid, const Layout& layout, const Ranges& pages, const Ranges& sent = {});
 
 // `setting` is from PR_GET_THP_DISABLE.
 void restore_huge_page_setting(Calls& calls, std::uint64_t setting);

@@ -4,6 +4,7 @@
 #include "image/destination/twin_host.h"
 #include "image/memory/near_memory.h"
 #include "image/memory/page_stream.h"
+#include "image/memory/sparse_blocks.h"
 #include "image/parts/each_process.h"
 #include "image/parts/list.h"
 #include "image/parts/memory_source.h"
@@ -50,8 +51,8 @@ class MemoryDestination : public DestinationPart {
     };
     FERRY_TRY(rank().for_each(make_room));
     for (const Image& each : rank().image.processes) {
-      FERRY_TRY(receive_sparse_blocks(*streams.front(), tree.process(each)));
-      FERRY_TRY(receive_pages(tree.process(each).memory(), *near_, streams));
+      FERRY_TRY(receive_blocks(*streams.front(), tree.process(each)));
+      FERRY_TRY(fill(tree.process(each), streams));
     }
     return drop_given_up_pages(*streams.front());
   }
@@ -65,20 +66,30 @@ class MemoryDestination : public DestinationPart {
   Result<> verify() override { return rank().for_each(&RestoreTarget::compare_memory); }
 
  private:
-  Result<> receive_sparse_blocks(Stream& stream, RestoreTarget& restore_target) {
-    const auto blocks = FERRY_TRY(receive_message<Ranges>(stream));
-    if (blocks.empty()) return {};
-    return rank().tracer.run([&] { return restore_target.keep_pages_small(blocks); });
+  Result<> receive_blocks(Stream& stream, RestoreTarget& target) {
+    Blocks blocks = FERRY_TRY(receive_message<Blocks>(stream));
+    dense_blocks_ = std::move(blocks.dense);
+    if (blocks.sparse.empty()) return {};
+    return rank().tracer.run([&] { return target.keep_pages_small(blocks.sparse); });
+  }
+
+  Result<> fill(RestoreTarget& target, Streams streams) {
+    Tracee& tracee = target.tracee();
+    const HugePageArea area =
+        FERRY_TRY(rank().tracer.run([&] { return HugePageArea::map(tracee, dense_blocks_); }));
+    FERRY_TRY(receive_pages(target.memory(), *near_, streams, area));
+    if (area.is_empty()) return {};
+    return rank().tracer.run([&] { return area.move_into_place(tracee); });
   }
 
   Result<> take(Layout& early, Streams streams) {
     FERRY_TRY(rank().tracer.run(
         [&] { return rank().tree.main().make_early_room(std::move(early), *rank().files); }));
-    return receive_sparse_blocks(*streams.front(), rank().tree.main());
+    return receive_blocks(*streams.front(), rank().tree.main());
   }
 
   Result<> take(PrecopyRound, Streams streams) {
-    FERRY_TRY(receive_pages(rank().tree.main().memory(), *near_, streams));
+    FERRY_TRY(fill(rank().tree.main(), streams));
     return send_message(*streams.front(), true);
   }
 
@@ -95,8 +106,8 @@ class MemoryDestination : public DestinationPart {
                   .emplace(*rank().process, rank().tree.main(), rank().tracer, std::move(snapshot),
                            rank().host.free_memory)
                   .make_room());
-    FERRY_TRY(receive_sparse_blocks(stream, rank().tree.main()));
-    FERRY_TRY(receive_pages(rank().tree.main().memory(), *near_, streams));
+    FERRY_TRY(receive_blocks(stream, rank().tree.main()));
+    FERRY_TRY(fill(rank().tree.main(), streams));
     FERRY_TRY(drop_given_up_pages(stream));
     return send_message(stream, FERRY_TRY(twin_->start()));
   }
@@ -121,6 +132,7 @@ class MemoryDestination : public DestinationPart {
 
   std::optional<NearMemory> near_;  // while receiving
   std::optional<TwinHost> twin_;    // from the snapshot until the digests
+  Ranges dense_blocks_;             // of the pages that come next
   bool has_had_twin_ = false;
 };
 

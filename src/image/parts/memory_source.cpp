@@ -126,7 +126,8 @@ Result<> MemorySource::send_ahead(Streams streams, PrecopyProgress& progress,
   const std::jthread marking = place_smaps_cursors();
   Stream& stream = *streams.front();
   FERRY_TRY(send_memory_stage(stream, early_));
-  FERRY_TRY(send_message(stream, find_sparse_blocks(early_, precopy_->page_digests().pages())));
+  FERRY_TRY(send_message(
+      stream, classify_blocks(rank().main_pid, early_, precopy_->page_digests().pages())));
   while (precopy_->another_round_pays()) {
     FERRY_TRY(send_memory_stage(stream, PrecopyRound{}));
     FERRY_TRY(precopy_->send_round(streams, progress));

@@ -34,18 +34,6 @@ PageDigests::Entries sample_of(const PageDigests::Entries& entries) {
 
 }  // namespace
 
-std::vector<Ranges> pieces_of(const Ranges& pages) {
-  std::vector<Ranges> pieces;
-  for (const Range& run : pages) {
-    for (Address at = run.start; at < run.end(); at = pieces.back().back().end()) {
-      const Address start = at - at % huge_page_bytes;
-      if (pieces.empty() || pieces.back().front().start < start) pieces.emplace_back();
-      pieces.back().push_back({at, std::min(run.end(), start + huge_page_bytes) - at});
-    }
-  }
-  return pieces;
-}
-
 DirtyPageSampler::DirtyPageSampler(const RemoteMemory& memory, PageDigests& page_digests,
                                    const Ranges& pages)
     : memory_(memory), page_digests_(page_digests) {

@@ -10,10 +10,6 @@
 
 namespace ferry::image {
 
-// Divides the pages at the boundaries of huge pages. Protecting a part of a huge page would split
-// it.
-std::vector<Ranges> pieces_of(const Ranges& pages);
-
 class DirtyPageSampler {
  public:
   // Takes the first sample.

@@ -103,8 +103,8 @@ Result<> SnapshotBuffer::fill(Tracee& tracee, const Layout& layout, const Ranges
   return {};
 }
 
-Result<> SnapshotBuffer::read(PageSender& sender, const RemoteMemory& memory,
-                              const Ranges& batch) const {
+Result<ByteView> SnapshotBuffer::read(PageSender& sender, const RemoteMemory& memory,
+                                      const Ranges& batch) const {
   const auto end_of = [](const auto& place) { return place.first.end(); };
   Ranges copies;
   for (const Range& run : batch) {

@@ -29,7 +29,7 @@ class SnapshotBuffer {
   Result<> fill(Tracee& tracee, const Layout& layout, const Ranges& pages, const HasRoom& has_room);
 
   // Gives the sender what those pages held at fill().
-  Result<> read(PageSender& sender, const RemoteMemory& memory, const Ranges& batch) const;
+  Result<ByteView> read(PageSender& sender, const RemoteMemory& memory, const Ranges& batch) const;
 
  private:
   Address append_runs(const Ranges& runs);

@@ -166,6 +166,7 @@ Result<> ReplaySource::send_snapshot(Streams streams, PageDigests& page_digests)
   FERRY_TRY(send_memory_stage(stream, snapshot_));
   const PageSource source{
       .pages = std::move(pages_),
+      .pid = memory_.pid(),
       .read = [&](PageSender& sender,
                   const Ranges& batch) { return buffer_->read(sender, memory_, batch); },
       .compression = options_.has_spare_cpus ? PageSender::Compression::while_it_pays

@@ -17,16 +17,29 @@
 
 namespace ferry::image {
 
-// An asynchronous userfaultfd (Linux 6.7), and no seccomp filter that could forbid it.
-inline bool kernel_has_dirty_tracking() {
+// False under a seccomp filter, which could forbid the call.
+inline bool userfaultfd_offers(std::uint64_t feature) {
   constexpr int user_mode_only = 1;
-  constexpr std::uint64_t write_protect_async = 1 << 15;
   if (prctl(PR_GET_SECCOMP) > 0) return false;
   const int descriptor = static_cast<int>(syscall(SYS_userfaultfd, user_mode_only));
   uffdio_api offer{.api = UFFD_API};
   const bool answered = ioctl(descriptor, UFFDIO_API, &offer) == 0;
   close(descriptor);
-  return answered && (offer.features & write_protect_async) != 0;
+  return answered && (offer.features & feature) != 0;
+}
+
+// An asynchronous userfaultfd (Linux 6.7).
+inline bool kernel_has_dirty_tracking() {
+  constexpr std::uint64_t write_protect_async = 1 << 15;
+  return userfaultfd_offers(write_protect_async);
+}
+
+// Transparent huge pages, and UFFDIO_MOVE (Linux 6.8).
+inline bool kernel_moves_huge_pages() {
+  constexpr std::uint64_t move = 1 << 16;
+  std::string setting;
+  std::getline(std::ifstream("/sys/kernel/mm/transparent_hugepage/enabled"), setting);
+  return !setting.empty() && !setting.ends_with("[never]") && userfaultfd_offers(move);
 }
 
 // Before PAGEMAP_SCAN (Linux 6.7) the file had no ioctl at all.
