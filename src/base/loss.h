@@ -36,6 +36,7 @@ enum class Loss : std::uint8_t {
   fuse,
   old_pages,
   connections,
+  listing_order,
 };
 
 std::string_view name_of(Loss loss);
