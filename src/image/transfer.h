@@ -32,6 +32,7 @@ using Streams = std::span<const std::unique_ptr<Stream>>;
 // Shared between a pre-copy and another thread, which oversees it.
 struct PrecopyProgress {
   std::atomic<std::uint64_t> unsent_bytes = 0;  // roughly what a freeze would have to send now
+  std::atomic<std::uint64_t> hot_bytes = 0;     // of those, what the process was seen to write
   std::atomic<bool> cut_short = false;
   std::atomic<bool> started = false;  // stays false for a process too small to be worth a pre-copy
   std::atomic<bool> dirty_tracking = false;
@@ -78,8 +79,13 @@ class ReplayProgress {
   std::string failure_;
 };
 
+struct LinkRate {
+  double bytes_per_second = 0;
+  double cpu_seconds_per_byte = 0;  // of this process
+};
+
 // In bytes a second. Between a pre-copy and the freeze, to a Restorer that is receiving.
-Result<double> measure_link(Streams streams, std::uint64_t bytes_max);
+Result<LinkRate> measure_link(Streams streams, std::uint64_t bytes_max);
 
 // Files that the process's host must ask the other hosts about before the process may leave.
 struct SharedFiles {

@@ -74,6 +74,7 @@ std::vector<WatchedRank> SlowNodeWatch::find_watched_ranks() {
     counters_.reset();
     has_tried_to_drain_ &= !pids.empty();
     detector_.on_ranks_changed(pids.size(), Clock::now());
+    moves_.set_slowdown(0);
   }
   detector_.on_cordon(!moves_.is_busy() && (moves_.is_open() || has_tried_to_drain_));
   return watched_ranks;
@@ -115,6 +116,7 @@ void SlowNodeWatch::enter(Counters counters, double probe_rate, double memory_ra
       metrics.io_bytes_per_second, metrics.probe_rate, metrics.memory_rate, metrics.other_cpus,
       metrics.network_bytes_per_second);
   detector_.on_metrics(metrics, tree_.extremes(), Clock::now());
+  moves_.set_slowdown(detector_.present_slowdown());
   run();
 }
 

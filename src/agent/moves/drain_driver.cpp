@@ -51,9 +51,20 @@ bool DrainDriver::advance() {
     }
   }
   transfers_.remove_if(std::mem_fn(&OutgoingTransfer::finished));
-  machine_.advance(sample(), Clock::now());
+  const drain::NodeState node = sample();
+  follow_pace(node);
+  machine_.advance(node, Clock::now());
   run();
   return machine_.done();
+}
+
+void DrainDriver::follow_pace(const drain::NodeState& node) {
+  if (!machine_.wants_pace(node)) return pace_sampler_.reset();
+  if (pace_sampler_) return;
+  pace_sampler_.emplace(move_context_, [this](drain::PaceSample clocks) {
+    machine_.on_pace(std::move(clocks));
+    move_context_.on_change();
+  });
 }
 
 void DrainDriver::tick_machine(Instant now) {
@@ -78,6 +89,8 @@ drain::NodeState DrainDriver::sample() const {
     node.leaving[rank] = transfer->state_of(rank);
   node.local_files = move_context_.local_files;
   node.link_limit = link_limit_;
+  node.known_link_bytes_per_second = move_context_.link_bytes_per_second;
+  node.known_slowdown = move_context_.slowdown;
   node.memory_bytes = [this](Rank rank) {
     const auto process = move_context_.ranks.process(rank);
     return private_memory_bytes(move_context_.ranks.find(rank)->pid) +

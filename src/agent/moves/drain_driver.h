@@ -7,6 +7,7 @@
 #include "agent/moves/client.h"
 #include "agent/moves/exited_files_trial.h"
 #include "agent/moves/handover_driver.h"
+#include "agent/moves/pace_sampler.h"
 #include "agent/moves/path_probes.h"
 #include "agent/moves/source/outgoing_transfer.h"
 #include "protocol/drain/task.h"
@@ -38,6 +39,7 @@ class DrainDriver final : public Driver<drain::DrainTask> {
   RankReplay& replay_of(Rank rank) const { return transfer_of(rank).find(rank)->replay(); }
   void tick_machine(Instant now) override;
   void perform(Action& action) override;
+  void follow_pace(const drain::NodeState& node);
   void on_placement(const protocol::placement::Placement& answer);
   void act(drain::RequestPlacement& question);
   void act(drain::AskForStall question);
@@ -61,7 +63,8 @@ class DrainDriver final : public Driver<drain::DrainTask> {
   std::vector<std::shared_ptr<Client>> clients_;
   std::vector<OnEnd> listeners_;
   std::list<OutgoingTransfer> transfers_;
-  std::map<NodeId, PathProbe> probes_;  // the latest to each node
+  std::map<NodeId, PathProbe> probes_;       // the latest to each node
+  std::optional<PaceSampler> pace_sampler_;  // while the machine wants samples
   const double link_limit_ = interface_bytes_per_second();
   std::shared_ptr<DrainDriver*> alive_ = std::make_shared<DrainDriver*>(this);
 };

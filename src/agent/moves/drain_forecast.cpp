@@ -23,10 +23,10 @@ bool is_far_off(std::uint64_t known_bytes, std::uint64_t bytes) {
 
 DrainForecast::DrainForecast(MoveContext& move_context)
     : move_context_(move_context),
-      bytes_per_second_(interface_bytes_per_second()),
       next_peer_(move_context.context.loop),
       next_round_(move_context.context.loop) {
-  if (bytes_per_second_ == 0) bytes_per_second_ = assumed_bytes_per_second;
+  const double nominal = interface_bytes_per_second();
+  move_context_.link_bytes_per_second = nominal > 0 ? nominal : assumed_bytes_per_second;
   if (!move_context.context.spec.native) schedule();
 }
 
@@ -40,7 +40,7 @@ protocol::drain::Cargo DrainForecast::cargo() const {
 
 protocol::DrainEstimate DrainForecast::estimate() const {
   const protocol::drain::Cargo all = cargo();
-  return {all.bytes, all.copy_time(bytes_per_second_)};
+  return {all.bytes, all.copy_time(move_context_.link_bytes_per_second)};
 }
 
 void DrainForecast::schedule() {
@@ -78,7 +78,7 @@ void DrainForecast::probe(std::vector<NodeId> peers, std::optional<double> best)
   probe_.reset();
   if (peers.empty()) {
     next_probe_ = Clock::now() + timeouts::drain_forecast_probe_interval;
-    if (best) bytes_per_second_ = std::max(*best, 1.0);
+    if (best) move_context_.link_bytes_per_second = std::max(*best, 1.0);
     is_measured_ |= best.has_value();
     return warn_if_late();
   }
@@ -96,11 +96,12 @@ void DrainForecast::warn_if_late() {
   const Duration notice = move_context_.context.spec.auto_drain_config.notice;
   const auto [bytes, time] = estimate();
   if (!is_measured_ || time <= notice || std::exchange(has_warned_, true)) return;
-  move_context_.tree.record(Note{
-      Note::Kind::long_drain,
-      fmt::format("it would take {:.1f} s for {} MiB at {:.0f} MB/s, and --notice is {:g} s",
-                  to_seconds(time), bytes / mebibyte, bytes_per_second_ / 1e6, to_seconds(notice)),
-      true});
+  move_context_.tree.record(
+      Note{Note::Kind::long_drain,
+           fmt::format("it would take {:.1f} s for {} MiB at {:.0f} MB/s, and --notice is {:g} s",
+                       to_seconds(time), bytes / mebibyte,
+                       move_context_.link_bytes_per_second / 1e6, to_seconds(notice)),
+           true});
 }
 
 }  // namespace ferry::agent

@@ -28,7 +28,6 @@ class DrainForecast {
 
   MoveContext& move_context_;
   Sizes memory_bytes_;  // of the running ranks; an entry changes only when it is far off
-  double bytes_per_second_;
   bool is_measured_ = false;
   Instant next_probe_;  // never while a probe is under way
   bool has_warned_ = false;

@@ -63,6 +63,9 @@ struct MoveContext {
   protocol::drain::Cargo local_files;     // as of the LocalSurvey's last look
   std::shared_ptr<const image::local::UnusedDisks> unused_disks;  // likewise
 
+  double link_bytes_per_second = 0;  // as the DrainForecast has last measured or assumed it
+  double slowdown = 0;               // as in health::MetricsWindow::present_slowdown()
+
   // No move may begin beside these: they still use the rank, or would remove what arrives here.
   std::map<Rank, AbandonedWork> abandoned_departures;
   AbandonedWork abandoned_arrival;

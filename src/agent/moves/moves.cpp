@@ -50,6 +50,9 @@ void Moves::advance() {
     if (cap > 0 && (lowest_cap == 0 || cap < lowest_cap)) lowest_cap = cap;
   }
   move_context_.throttle->set_rate(lowest_cap);
+  cpu_share_.set_frozen_ranks(std::ranges::count_if(move_context_.leaving, [](const auto& each) {
+    return each.second->ranks().at(each.first).has_flushed();
+  }));
 }
 
 std::uint32_t Moves::stalls_ready() const {

@@ -4,6 +4,7 @@
 #include "agent/moves/drain_driver.h"
 #include "agent/moves/drain_forecast.h"
 #include "agent/moves/local_survey.h"
+#include "agent/moves/source/cpu_share.h"
 
 namespace ferry::agent {
 
@@ -27,6 +28,7 @@ class Moves {
   }  // also of those that found it closed
   void reopen_unasked(const std::string& cause);  // calls off its drains, and opens the node
   void set_node_timeout(Duration timeout) { move_context_.timing.node_timeout = timeout; }
+  void set_slowdown(double share) { move_context_.slowdown = share; }
   bool is_open() const { return move_context_.cordon == protocol::Cordon::open; }
   bool is_drained() const { return move_context_.cordon == protocol::Cordon::drained; }
   bool is_busy() const;  // whether a rank is arriving or leaving
@@ -96,6 +98,7 @@ class Moves {
   DrainForecast forecast_{move_context_};
   LocalSurvey local_survey_{move_context_};
   std::optional<OutputRescue> output_rescue_;
+  CpuShare cpu_share_;
   std::list<DrainDriver> tasks_;
   std::deque<std::shared_ptr<Client>> clients_;  // the latest clients_max
   std::vector<Caller> cancellers_;

@@ -3,13 +3,9 @@
 #include <utility>
 
 #include "base/timeouts/moves.h"
+#include "protocol/move/precopy_time.h"
 
 namespace ferry::agent {
-namespace {
-
-constexpr double share_of_link = 0.8;
-
-}  // namespace
 
 void PrecopyPacer::begin_write(Instant now) {
   if (writers_++ == 0) busy_since_ = now;
@@ -26,8 +22,9 @@ void PrecopyPacer::end_write(std::uint64_t bytes, Instant now) {
   probe_.measured += busy;
   probe_.bytes += bytes;
   if (probe_.measured < timeouts::bandwidth_probe_length) return;
-  rate_ = static_cast<std::uint64_t>(share_of_link * static_cast<double>(probe_.bytes) /
-                                     to_seconds(probe_.measured));
+  rate_ =
+      static_cast<std::uint64_t>(protocol::move::precopy_share_of_link *
+                                 static_cast<double>(probe_.bytes) / to_seconds(probe_.measured));
   next_probe_ = now + timeouts::bandwidth_probe_interval;
   probe_ = {};
 }

@@ -1,11 +1,14 @@
 #include "agent/moves/rank_profile.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <ctime>
 
 #include "agent/rank_memory.h"
 #include "base/kernel_time.h"
 #include "image/numa/binding.h"
+#include "image/proc.h"
 
 namespace ferry::agent {
 
@@ -21,6 +24,11 @@ RankCounters read_rank_counters(int pid, const protocol::CounterAddresses& addre
 
 std::uint32_t usable_cpu_count() {
   return image::cpus_of(0).size();
+}
+
+std::uint64_t cpus_digest() {
+  return std::hash<std::string>()(
+      fmt::format("{} {}", image::boot_id(), fmt::join(image::cpus_of(0), ",")));
 }
 
 protocol::move::RankProfile profile_between(const RankCounters& before, const RankCounters& after) {

@@ -20,6 +20,7 @@ RankCounters read_rank_counters(int pid, const protocol::CounterAddresses& addre
 
 // That this agent may run on.
 std::uint32_t usable_cpu_count();
+std::uint64_t cpus_digest();  // equal for two agents that have the very same CPUs
 
 // All but the sizes.
 protocol::move::RankProfile profile_between(const RankCounters& before, const RankCounters& after);

@@ -51,7 +51,7 @@ Result<> Precopy::send_round(Streams streams, PrecopyProgress& precopy_progress)
   precopy_progress.unsent_bytes = size_of(unsettled_);
   if (!closing_ && !sampler_) sampler_.emplace(memory_, page_digests_, unsettled_);
   if (sampler_ && sampler_->needs_another_look() && !precopy_progress.cut_short)
-    return look_again(streams);
+    return look_again(streams, precopy_progress);
   FERRY_TRY(closing_ ? send_written(streams, precopy_progress)
                      : send_clean(streams, precopy_progress));
   sampler_.reset();
@@ -60,8 +60,9 @@ Result<> Precopy::send_round(Streams streams, PrecopyProgress& precopy_progress)
   return {};
 }
 
-Result<> Precopy::look_again(Streams streams) {
+Result<> Precopy::look_again(Streams streams, PrecopyProgress& precopy_progress) {
   const std::vector<Ranges> dirty = cut_into_batches(sampler_->look_again(), prefault_bytes_max);
+  for (const Ranges& batch : dirty) precopy_progress.hot_bytes += passes_ == 0 ? size_of(batch) : 0;
   return send_batches(
       streams, PageSender::Compression::never, dirty.size(),
       [&](PageSender& sender, std::size_t part) { return prefault(sender, dirty[part]); });

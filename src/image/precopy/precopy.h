@@ -28,7 +28,7 @@ class Precopy {
   PageDigests& page_digests() { return page_digests_; }
 
  private:
-  Result<> look_again(Streams streams);
+  Result<> look_again(Streams streams, PrecopyProgress& precopy_progress);
   Result<> send_clean(Streams streams, PrecopyProgress& precopy_progress);
   Result<> send_written(Streams streams, const PrecopyProgress& precopy_progress);
   void update_progress(PrecopyProgress& precopy_progress);

@@ -1,4 +1,5 @@
 // Measures a link with a round of the pre-copy that carries no pages.
+#include "base/kernel_time.h"
 #include "base/timeouts/moves.h"
 #include "image/memory/page_stream.h"
 #include "image/replay/messages.h"
@@ -7,9 +8,10 @@
 namespace ferry::image {
 namespace {
 
-Result<double> time_round(Streams streams, std::uint64_t bytes_max) {
+Result<LinkRate> time_round(Streams streams, std::uint64_t bytes_max) {
   constexpr std::size_t block_bytes = block_bytes_max / 2;
   const Instant began = Clock::now();
+  const Duration ran = read_clock(CLOCK_PROCESS_CPUTIME_ID);
   std::atomic<std::uint64_t> bytes = 0;
   const auto send = [&](PageSender& sender, std::size_t block) -> Result<> {
     if (block > 0 && Clock::now() > began + timeouts::link_probe) return {};
@@ -20,13 +22,15 @@ Result<double> time_round(Streams streams, std::uint64_t bytes_max) {
   FERRY_TRY(
       send_batches(streams, PageSender::Compression::never, 1 + bytes_max / block_bytes, send));
   FERRY_TRY(receive_message<bool>(*streams.front()));
-  return static_cast<double>(bytes) / to_seconds(Clock::now() - began);
+  const auto sent = static_cast<double>(bytes);
+  return LinkRate{sent / to_seconds(Clock::now() - began),
+                  to_seconds(read_clock(CLOCK_PROCESS_CPUTIME_ID) - ran) / sent};
 }
 
 }  // namespace
 
 // The first round only opens TCP's windows and allocates the buffers.
-Result<double> measure_link(Streams streams, std::uint64_t bytes_max) {
+Result<LinkRate> measure_link(Streams streams, std::uint64_t bytes_max) {
   FERRY_TRY(time_round(streams, bytes_max / 4));
   return time_round(streams, bytes_max);
 }

@@ -41,14 +41,17 @@ std::optional<Duration> DrainTask::copy_time(const NodeState& node) const {
   return cargo.copy_time(cap > 0 ? std::min(cap, *rate) : *rate);
 }
 
+Duration DrainTask::longest_preparation(const NodeState& node) const {
+  Duration longest{};
+  for (const Rank rank : moving_) longest = std::max(longest, node.leaving.at(rank).preparation);
+  return longest;
+}
+
 // Over a path that could not be measured, no gentle method is surely done in time.
 Instant DrainTask::latest_freeze(const NodeState& node) const {
   if (!power_off_.is_set()) return never;
   const std::optional<Duration> copy = copy_time(node);
-  Duration preparation{};
-  for (const Rank rank : moving_)
-    preparation = std::max(preparation, node.leaving.at(rank).preparation);
-  return copy ? power_off_.latest_freeze(*copy, preparation) : began_;
+  return copy ? power_off_.latest_freeze(*copy, longest_preparation(node)) : began_;
 }
 
 // Returns whether the moves may go on.
@@ -108,9 +111,10 @@ void DrainTask::choose_methods(const NodeState& node, Instant now) {
         has_time ? fmt::format("{:.1f} s until the freeze", to_seconds(latest - now))
                  : "no time for a pre-copy");
   }
+  const bool precopies = has_time && may_precopies_pay(node);
   using enum SteerMove::Kind;
   for (const Rank rank : ranks)
-    actions_.emplace_back(SteerMove{rank, has_time ? allow_precopy : skip_precopy});
+    actions_.emplace_back(SteerMove{rank, precopies ? allow_precopy : skip_precopy});
 }
 
 }  // namespace ferry::protocol::drain

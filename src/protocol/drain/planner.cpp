@@ -8,6 +8,7 @@
 #include "base/check.h"
 #include "base/replay_control.h"
 #include "base/timeouts/moves.h"
+#include "base/timeouts/planner.h"
 #include "protocol/report.h"
 
 namespace ferry::protocol::drain {
@@ -67,9 +68,10 @@ Planner::Planner(Method method, RankProfiles ranks, std::uint32_t cpus, bool has
 
 bool Planner::advance(const PlannerInput& input, Instant now) {
   began_ = std::min(began_, now);
+  node_.slowdown = input.pace.slowdown;
   if (step_ == Step::choosing) choose(input);
   if (step_ == Step::measuring_link && input.link_bytes_per_second) {
-    choose_for_link(*input.link_bytes_per_second);
+    choose_for_link(input);
   } else if (step_ == Step::measuring_link && !input.twins.contains(*measuring_)) {
     step_ = Step::choosing;
     choose(input);
@@ -89,7 +91,7 @@ bool Planner::advance(const PlannerInput& input, Instant now) {
 void Planner::choose(const PlannerInput& input) {
   const auto rank = std::ranges::find_if(
       ranks_, [&](const auto& entry) { return input.twins.contains(entry.first); });
-  std::string reason = is_forced() ? "" : rule_out_twins(ranks_);
+  std::string reason = is_forced() ? "" : rule_out_twins(ranks_, node_.slowdown);
   if (began_ + timeouts::precopy_worthwhile >= input.latest_freeze) reason = "the deadline is near";
   if (method_ == Method::stop_and_copy || method_ == Method::precopy)
     reason = fmt::format("the method is {}", name_of(method_));
@@ -103,12 +105,15 @@ void Planner::choose(const PlannerInput& input) {
       rank->first, std::min(probe_bytes_max, dirty_bytes / dirty_bytes_per_probe_byte)});
 }
 
-void Planner::choose_for_link(double bytes_per_second) {
+void Planner::choose_for_link(const PlannerInput& input) {
+  const double bytes_per_second = *input.link_bytes_per_second;
+  node_.cpu_seconds_per_byte = input.cpu_seconds_per_byte;
   node_.link_bytes_per_second = std::max(bytes_per_second, 1.0);
   step_ = Step::starting_twins;
   measuring_.reset();
-  explain(fmt::format("the link carries {:.0f} MB/s, and the node has {}spare CPUs",
-                      bytes_per_second / 1e6, node_.has_spare_cpus ? "" : "no "));
+  explain(fmt::format(
+      "the link carries {:.0f} MB/s for {:.2f} CPU seconds a GB, and the node has {}spare CPUs",
+      bytes_per_second / 1e6, 1e9 * node_.cpu_seconds_per_byte, node_.has_spare_cpus ? "" : "no "));
   if (is_forced()) {
     for (const auto& [rank, profile] : ranks_) {
       if (profile.has_lane_for_twin) waiting_.push_back(rank);
@@ -131,22 +136,50 @@ void Planner::choose_for_link(double bytes_per_second) {
 }
 
 void Planner::start_next_twin(const PlannerInput& input, Instant now) {
-  if (waiting_.empty() && node_.has_spare_cpus) add_twin_if_catching_up(input, now);
+  if (waiting_.empty() && node_.has_spare_cpus && node_.slowdown == 0)
+    add_twin_if_catching_up(input, now);
   std::erase_if(waiting_, [&](Rank rank) { return !input.twins.contains(rank); });
   if (waiting_.empty()) {
     step_ = Step::catching_up;
     catch_up_ends_ = now + timeouts::twin_catch_up;
     window_ends_ = now + timeouts::twin_progress_window;
     lag_to_beat_ = largest_lag(input);
+    before_window_ = input.pace;
     return;
   }
   const Rank rank = waiting_.front();
+  measure_snapshots(input, now);
   if (const std::string reason = find_reason_to_stop(rank, input, now); !reason.empty())
     return become_ready(fmt::format("no twin for ranks {}: {}", fmt::join(waiting_, ","), reason));
   if (!input.may_stall(twins_.size() + 1, end_of_waiting(input, now))) return;
   waiting_.erase(waiting_.begin());
   twins_[rank] = {};
   actions_.emplace_back(StartTwin{rank, plan_for(rank)});
+}
+
+// Once after each snapshot, since a wait for other nodes is no cost of the snapshots.
+void Planner::measure_snapshots(const PlannerInput& input, Instant now) {
+  if (twins_.empty()) snapshots_began_ = now, before_snapshots_ = input.pace;
+  if (std::exchange(snapshots_measured_, twins_.size()) == twins_.size() ||
+      input.pace.length - before_snapshots_.length < timeouts::pace_window_min)
+    return;
+  double bytes = 1;
+  for (const auto& [rank, twin] : twins_) bytes += static_cast<double>(ranks_.at(rank).dirty_bytes);
+  const double lost = drag_between(before_snapshots_, input.pace, before_snapshots_) *
+                      to_seconds(now - snapshots_began_);
+  node_.seconds_lost_per_snapshot_byte = lost / bytes;
+  explain(fmt::format("snapshots of {:.0f} MB have cost the job {:.2f} s", bytes / 1e6, lost));
+}
+
+bool Planner::more_twins_pay() const {
+  std::vector<Rank> twins;
+  twins.reserve(twins_.size() + waiting_.size());
+  for (const auto& [rank, twin] : twins_) twins.push_back(rank);
+  const double without = estimate_loss(ranks_, twins, node_);
+  return std::ranges::any_of(waiting_, [&](Rank next) {
+    twins.push_back(next);
+    return estimate_loss(ranks_, twins, node_) < without;
+  });
 }
 
 // The estimate knows only the ranks' slack. A twin also gains if its host is faster, or if its rank
@@ -172,6 +205,7 @@ void Planner::add_twin_if_catching_up(const PlannerInput& input, Instant now) {
     with_twin.push_back(rank);
     if (!logs_fit(ranks_, with_twin, node_)) return;
     explain(fmt::format("replay of rank {} too: the other twins are catching up", rank));
+    are_twins_gaining_ = true;
     return waiting_.push_back(rank);
   }
 }
@@ -179,6 +213,8 @@ void Planner::add_twin_if_catching_up(const PlannerInput& input, Instant now) {
 std::string Planner::find_reason_to_stop(Rank next, const PlannerInput& input, Instant now) const {
   if (!is_forced() && has_twin_in(input, Stage::failed) && !has_twin_in(input, Stage::running))
     return "no twin has worked so far";
+  if (!is_forced() && !are_twins_gaining_ && !more_twins_pay())
+    return "their snapshots would cost the job more than they save";
   const move::RankProfile& profile = ranks_.at(next);
   if (time_to_spare(input, now) < scaled(copy_time(profile.dirty_bytes), 2 * margin_for_copies))
     return input.due == never ? "the deadline is near" : "the timeout is near";
@@ -214,6 +250,7 @@ move::TwinPlan Planner::plan_for(Rank rank) const {
 }
 
 // The freeze lasts as long as the copy of the ranks without a twin, so a shorter lag gains nothing.
+// Nor does what the twins gain only because the job is slowed.
 void Planner::await_catching_up(const PlannerInput& input, Instant now) {
   const Duration lag = largest_lag(input);
   if (!catch_up_ || lag <= std::max(frozen_copy_time(input), timeouts::twin_level))
@@ -221,7 +258,11 @@ void Planner::await_catching_up(const PlannerInput& input, Instant now) {
   if (now >= catch_up_ends_ || time_to_spare(input, now) < timeouts::drain_tick)
     return become_ready("no time is left for the twins to catch up");
   if (now < window_ends_) return;
-  if (lag_to_beat_ - lag < scaled(timeouts::twin_progress_window, gain_min))
+  const double drag = is_forced() || node_.has_spare_cpus
+                          ? node_.slowdown
+                          : drag_between(before_window_, input.pace, before_snapshots_);
+  before_window_ = input.pace;
+  if (lag_to_beat_ - lag < scaled(timeouts::twin_progress_window, gain_min + drag))
     return become_ready("the twins do not catch up");
   window_ends_ = now + timeouts::twin_progress_window;
   lag_to_beat_ = lag;

@@ -1,5 +1,6 @@
 // Plans one common freeze of a drain: chooses between pre-copy and replay from what the moves have
-// measured, starts the twins one at a time, and says when the ranks should freeze.
+// measured, starts the twins one at a time, and says when the ranks should freeze. It times what
+// the snapshots cost the job, and starts no more once the freeze would carry their bytes for less.
 //
 // A DrainTask makes one when its moves have ended their pre-copy, and passes its actions on.
 #pragma once
@@ -9,6 +10,7 @@
 #include <utility>
 #include <variant>
 
+#include "protocol/drain/pace.h"
 #include "protocol/drain/twin_choice.h"
 
 namespace ferry::protocol::drain {
@@ -40,6 +42,8 @@ struct PlannerInput {
   std::function<bool(std::uint32_t stall, Instant latest)> may_stall = [](auto...) { return true; };
   Instant due = never;            // when the ranks must be gone
   Instant latest_freeze = never;  // as in Deadline
+  Pace pace;
+  double cpu_seconds_per_byte = 0;  // of sending; set with link_bytes_per_second
 };
 
 class Planner {
@@ -68,7 +72,9 @@ class Planner {
   };
 
   void choose(const PlannerInput& input);
-  void choose_for_link(double bytes_per_second);
+  void choose_for_link(const PlannerInput& input);
+  void measure_snapshots(const PlannerInput& input, Instant now);
+  bool more_twins_pay() const;
   void start_next_twin(const PlannerInput& input, Instant now);
   void add_twin_if_catching_up(const PlannerInput& input, Instant now);
   void await_catching_up(const PlannerInput& input, Instant now);
@@ -95,10 +101,17 @@ class Planner {
   Instant began_ = never;          // the first event
   bool catch_up_ = false;          // the twins are expected or seen to gain on their ranks
 
+  // Set once a twin has been started.
+  Instant snapshots_began_;
+  Pace before_snapshots_;
+  std::size_t snapshots_measured_ = 0;
+  bool are_twins_gaining_ = false;  // more than the estimate knows
+
   // Set from catching_up on. The largest lag was `lag_to_beat_` when the current window began.
   Instant catch_up_ends_;
   Instant window_ends_;
   Duration lag_to_beat_{};
+  Pace before_window_;
 
   std::vector<PlannerAction> actions_;
 };

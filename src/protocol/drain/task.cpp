@@ -88,8 +88,10 @@ void DrainTask::advance(const NodeState& node, Instant now) {
   }
   if (!cancelled() && try_spares(node, now)) {
     choose_methods(node, now);
+    end_costly_precopies(node);
     if (!request_) freeze_together(node, now);
   }
+  if (moving_.empty()) pace_meter_ = {}, precopy_budget_ = {};
   if (moving_.empty() && !request_) common_stalls_.go_on_alone();
   moving_.empty() ? complete_if_due(node, now) : obstacle_.clear();
 }
@@ -161,16 +163,23 @@ void DrainTask::renew_fork_gates(const NodeState& node) {
   }
 }
 
-// The job should stall only once. So all ranks end pre-copy together, and no rank freezes while
-// another is still in pre-copy.
-void DrainTask::supervise_precopies(const NodeState& node, Instant now) {
-  using enum SteerMove::Kind;
+// With those that have ended, unless all have.
+std::vector<move::PrecopyState> DrainTask::running_precopies(const NodeState& node) const {
+  const auto precopying = [&](Rank rank) { return node.leaving.at(rank).precopying; };
+  if (std::ranges::none_of(moving_, precopying)) return {};
   std::vector<move::PrecopyState> states;
   for (const Rank rank : moving_) {
     if (const auto& state = node.leaving.at(rank).precopy) states.push_back(*state);
   }
-  const auto precopying = [&](Rank rank) { return node.leaving.at(rank).precopying; };
-  if (states.empty() || std::ranges::none_of(moving_, precopying)) {
+  return states;
+}
+
+// The job should stall only once. So all ranks end pre-copy together, and no rank freezes while
+// another is still in pre-copy.
+void DrainTask::supervise_precopies(const NodeState& node, Instant now) {
+  using enum SteerMove::Kind;
+  const std::vector<move::PrecopyState> states = running_precopies(node);
+  if (states.empty()) {
     if ((!planner_ || planner_->is_done()) && !holds_freeze(node) && !request_) return;
     for (const Rank rank : moving_) actions_.emplace_back(SteerMove{rank, keep_waiting});
     return;
@@ -198,7 +207,8 @@ bool DrainTask::plan_freeze(const NodeState& node, bool must_wait, Instant now) 
   PlannerInput input{.free_memory_bytes = node.free_memory_bytes,
                      .must_wait = must_wait,
                      .due = due_,
-                     .latest_freeze = latest_freeze(node)};
+                     .latest_freeze = latest_freeze(node),
+                     .pace = pace(node)};
   input.may_stall = [&](std::uint32_t stall, Instant latest) {
     if (stall != all_stalls && has_snapshot_under_way(node)) return false;
     return common_stalls_.may_begin(stall, latest, now);
@@ -207,7 +217,9 @@ bool DrainTask::plan_freeze(const NodeState& node, bool must_wait, Instant now) 
     const NodeState::Move& move = node.leaving.at(rank);
     if (!move.awaits_freeze() || (planner_ && std::ranges::count(planned_, rank) == 0)) continue;
     input.twins[rank] = move.twin;
-    if (move.link_bytes_per_second) input.link_bytes_per_second = move.link_bytes_per_second;
+    if (!move.link_bytes_per_second) continue;
+    input.link_bytes_per_second = move.link_bytes_per_second;
+    input.cpu_seconds_per_byte = move.cpu_seconds_per_byte;
   }
   if (!planner_) start_planner(input, node);
   const bool may_freeze = planner_->advance(input, now);

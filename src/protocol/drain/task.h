@@ -6,7 +6,8 @@
 // deadline(), and advance() after every other event and whenever the NodeState may have changed.
 //
 // task.cpp has the moves under way, placing.cpp their start, attempts.cpp the retries, and
-// completion.cpp the end. in_time.cpp has deadlines and bad destinations.
+// completion.cpp the end. in_time.cpp has deadlines and bad destinations, and costs.cpp what a
+// pre-copy may cost.
 #pragma once
 
 #include <functional>
@@ -18,6 +19,7 @@
 #include "protocol/drain/common_stalls.h"
 #include "protocol/drain/deadline.h"
 #include "protocol/drain/planner.h"
+#include "protocol/drain/precopy_budget.h"
 #include "protocol/drain/spare_trial.h"
 #include "protocol/fence/polls.h"
 #include "protocol/job_spec.h"
@@ -46,6 +48,8 @@ struct NodeState {
     Duration preparation{};           // as in move::Source
     std::uint64_t memory_bytes = 0;   // 0 until it is inspected
     bool awaits_inspections = false;  // of its transfer, before which the destination is not asked
+    double cpu_seconds_per_byte = 0;  // of sending; set with link_bytes_per_second
+    bool keeps_its_cpus = false;      // its destination has the same, and so is no faster
     bool sends_cargo_ahead = false;   // implies preparing
 
     bool awaits_freeze() const { return can_freeze || replaying; }
@@ -62,6 +66,9 @@ struct NodeState {
   bool has_exited_ranks = false;
   Cargo local_files;
   double link_limit = 0;  // in bytes a second, by the drivers of its interfaces; 0 if unknown
+  // From before the order.
+  double known_link_bytes_per_second = 1;  // above zero
+  double known_slowdown = 0;               // as in Pace
 };
 
 // As far as the transfer's machine knows. Its driver adds the rest.
@@ -150,6 +157,7 @@ class DrainTask {
     common_stalls_.on_answer(stall, readiness);
   }
   void on_probe(NodeId node, std::optional<PathRate> found) { spare_trial_.on_probe(node, found); }
+  void on_pace(PaceSample sample) { pace_meter_.add(std::move(sample)), has_new_pace_ = true; }
   // `waiting_for` is empty if the handover is complete.
   void on_handover(std::string waiting_for, const NodeState& node);
   void on_handover_failed(std::string failure, const NodeState& node);
@@ -158,6 +166,7 @@ class DrainTask {
   Instant deadline() const { return cancelled() ? next_tick_ : std::min(next_tick_, due_); }
   // While this holds, the task does not give up, and takes a crowded destination over none.
   bool is_before_deadline(Instant now) const { return power_off_.is_ahead(now); }
+  bool wants_pace(const NodeState& node) const;  // whether on_pace() could still change the plan
   bool is_drain() const { return !ranks_ && !options_.dry_run; }
   // For the node's report, which must go to the root at once when this changes.
   std::uint32_t stalls_ready() const { return common_stalls_.stalls_ready(); }
@@ -201,6 +210,7 @@ class DrainTask {
   std::vector<Rank> remaining(const NodeState& node) const;  // wanted, and not closed
   bool awaits_mpi_init(const RankReport& rank, Instant now) const;
   std::vector<Rank> startable(const NodeState& node, Instant now) const;
+  std::vector<move::PrecopyState> running_precopies(const NodeState& node) const;
   void supervise_precopies(const NodeState& node, Instant now);
   void renew_fork_gates(const NodeState& node);
   void start_planner(const PlannerInput& input, const NodeState& node);
@@ -243,11 +253,18 @@ class DrainTask {
   std::uint64_t bytes_of(Rank rank, const NodeState& node) const;
   std::map<NodeId, SpareTrial::Load> find_loads(const NodeState& node) const;
   std::optional<Duration> copy_time(const NodeState& node) const;  // of everything that is left
+  Duration longest_preparation(const NodeState& node) const;
   Instant latest_freeze(const NodeState& node) const;
   bool try_spares(const NodeState& node, Instant now);
   void leave(const LeaveNode& bad, const NodeState& node);
   void supervise_cargo(const NodeState& node, Instant now);
   void choose_methods(const NodeState& node, Instant now);
+
+  // costs.cpp
+  Pace pace(const NodeState& node) const;
+  double expected_link_rate(const NodeState& node) const;
+  bool may_precopies_pay(const NodeState& node);
+  void end_costly_precopies(const NodeState& node);
 
   // completion.cpp
   void complete_if_due(const NodeState& node, Instant now);
@@ -276,6 +293,10 @@ class DrainTask {
   // move that starts meanwhile joins the freeze, and gets no twin.
   std::optional<Planner> planner_;
   SpareTrial spare_trial_;
+  // These two start anew whenever no move is under way.
+  PaceMeter pace_meter_;
+  PrecopyBudget precopy_budget_;
+  bool has_new_pace_ = false;            // that precopy_budget_ has not seen
   std::vector<Rank> planned_;            // the ranks of moving_ that planner_ was made for
   std::vector<move::Outcome> outcomes_;  // in the order of their ends; only grows
   // Of placements and retries; the next outcome counts them.

@@ -3,9 +3,12 @@
 // Ranks without a twin are copied in the freeze, one after another on the node's link. Snapshots go
 // one at a time, so each twin is behind by its own rank's copy time only, and the twins make that
 // up during the same freeze. With N equal ranks the job then loses one copy time, and not N.
+// Against that stand the stops for the snapshots, the CPU time that sending takes from the ranks,
+// and the time for which the job stays on a slow node.
 #pragma once
 
 #include <map>
+#include <optional>
 #include <span>
 #include <vector>
 
@@ -20,6 +23,11 @@ struct NodeResources {
   double link_bytes_per_second = 0;  // above zero
   std::uint32_t cpus = 1;            // above zero
   bool has_spare_cpus = false;
+  double cpu_seconds_per_byte = 0;          // of sending
+  double slowdown = 0;                      // as in Pace
+  std::uint64_t buffer_bytes = UINT64_MAX;  // as in TwinPlan
+  // What the job has lost for each byte of the snapshots so far. It replaces the estimate of that.
+  std::optional<double> seconds_lost_per_snapshot_byte;
 };
 
 struct TwinChoice {
@@ -30,9 +38,13 @@ struct TwinChoice {
 };
 
 // Why no choice could have a twin, whatever the link. Empty if the link is worth measuring.
-std::string rule_out_twins(const RankProfiles& ranks);
+std::string rule_out_twins(const RankProfiles& ranks, double slowdown);
 
 TwinChoice choose_twins(const RankProfiles& ranks, const NodeResources& node);
+
+// The seconds of progress that the job loses from now until it runs again, with these twins.
+double estimate_loss(const RankProfiles& ranks, std::span<const Rank> twins,
+                     const NodeResources& node);
 
 // The bytes that the job and the logs of these twins send in a second.
 double link_load(const RankProfiles& ranks, std::span<const Rank> twins);

@@ -127,6 +127,11 @@ std::optional<Slowdown> MetricsWindow::slowdown() const {
                   static_cast<int>(slow_samples_) * timeouts::health_sample_interval};
 }
 
+double MetricsWindow::present_slowdown() const {
+  if (count_slow(2) < 2) return 0;
+  return mean(0, 2, [](const Entry& e) { return (1 - e.metrics.waiting) * e.loss; });
+}
+
 MetricsReply MetricsWindow::metrics_reply(Duration trouble_for) const {
   MetricsReply reply{1 - mean(0, recent_samples, [](const Entry& e) { return e.loss; }),
                      recent().waiting,

@@ -36,6 +36,9 @@ class MetricsWindow {
   // job anything.
   std::optional<Slowdown> slowdown() const;
 
+  // The share of its progress that the job loses here, if the last two samples agree on a loss.
+  double present_slowdown() const;
+
   bool was_ever_well() const { return was_ever_well_; }
 
   MetricsReply metrics_reply(Duration trouble_for) const;

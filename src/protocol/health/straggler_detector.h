@@ -59,6 +59,7 @@ class StragglerDetector {
 
   std::vector<Action> take_actions() { return std::exchange(actions_, {}); }
   JobExtremes own_extremes() const;
+  double present_slowdown() const { return window_.present_slowdown(); }
   const std::string& suspicion() const { return suspicion_; }  // empty if none
 
  private:

@@ -11,10 +11,14 @@
 
 namespace ferry::protocol::move {
 
+// The rest is for the job's messages.
+constexpr double precopy_share_of_link = 0.8;
+
 struct PrecopyState {
   Instant began;
   std::uint64_t sent_bytes = 0;
   std::uint64_t unsent_bytes = 0;  // the bytes that a freeze would have to send now
+  std::uint64_t hot_bytes = 0;     // those of them that the rank has been seen to write
 };
 
 bool has_time_to_precopy(std::span<const PrecopyState> precopies, Instant now, Instant due);

@@ -40,6 +40,7 @@ struct Finding {
   std::string twin_obstacle;  // why it should get no twin there; empty if it can
   bool needs_local_files = false;
   bool lacks_software = false;
+  std::uint64_t cpus = 0;  // a digest of the destination's kernel, and of its CPUs there
 };
 
 // Tells of a drop when no other message is due.

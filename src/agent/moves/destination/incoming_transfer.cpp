@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "agent/moves/rank_profile.h"
 #include "base/overloaded.h"
 
 namespace ferry::agent {
@@ -104,8 +105,9 @@ void IncomingTransfer::act(const Destination::BookExtras& book) {
   for (const Rank rank : book.ranks) {
     ArrivalWork& work = ranks_.at(rank).work();
     Bytes disks = work.state->restorer->disks();
-    work.finding = {rank, work.state->restorer->warning(), extras.twin_obstacles[rank],
-                    !disks.empty(), work.state->restorer->lacks_software()};
+    work.finding = {
+        rank,           work.state->restorer->warning(),        extras.twin_obstacles[rank],
+        !disks.empty(), work.state->restorer->lacks_software(), cpus_digest()};
     work.report_finding();
     if (!disks.empty()) prepared.disks = std::move(disks);
   }

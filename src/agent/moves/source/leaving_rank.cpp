@@ -181,7 +181,9 @@ move::RankProgress LeavingRank::progress() const {
 std::optional<move::PrecopyState> LeavingRank::precopy_state() const {
   const move::Source& common = work_.transfer.machine.move();
   if (!precopy_began_ || thaw_ || !(common.precopying() || common.prepared())) return std::nullopt;
-  return move::PrecopyState{*precopy_began_, work_.meter->bytes, work_.state->precopy.unsent_bytes};
+  const image::PrecopyProgress& progress = work_.state->precopy;
+  return move::PrecopyState{*precopy_began_, work_.meter->bytes, progress.unsent_bytes,
+                            progress.hot_bytes};
 }
 
 }  // namespace ferry::agent

@@ -74,6 +74,8 @@ protocol::drain::NodeState::Move OutgoingTransfer::state_of(Rank rank) const {
   state.precopy = leaving.precopy_state();
   state.twin = leaving.replay().progress();
   state.link_bytes_per_second = leaving.replay().link_bytes_per_second();
+  state.cpu_seconds_per_byte = leaving.replay().cpu_seconds_per_byte();
+  state.keeps_its_cpus = machine().finding(rank).cpus == cpus_;
   state.memory_bytes = leaving.memory_bytes();
   return state;
 }

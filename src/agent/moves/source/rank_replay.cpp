@@ -44,14 +44,15 @@ move::RankProfile RankReplay::profile(std::uint64_t memory_bytes) const {
 }
 
 void RankReplay::measure_link(std::uint64_t bytes_max) {
-  const auto rate = std::make_shared<double>();
+  const auto rate = std::make_shared<image::LinkRate>();
   work_.send(
       [rate, bytes_max](RankWork::State& state) -> Result<> {
         *rate = FERRY_TRY(image::measure_link(state.streams, bytes_max));
         return state.end_turn();
       },
       [this, rate] {
-        link_bytes_per_second_ = *rate;
+        link_bytes_per_second_ = rate->bytes_per_second;
+        cpu_seconds_per_byte_ = rate->cpu_seconds_per_byte;
         work_.transfer.node.on_change();
       });
 }

@@ -16,6 +16,7 @@ class RankReplay {
 
   void measure_link(std::uint64_t bytes_max);
   std::optional<double> link_bytes_per_second() const { return link_bytes_per_second_; }
+  double cpu_seconds_per_byte() const { return cpu_seconds_per_byte_; }
 
   void plan(const move::TwinPlan& plan);
   void start();
@@ -32,6 +33,7 @@ class RankReplay {
   std::optional<RankCounters> first_counters_;
   RankCounters latest_counters_;
   std::optional<double> link_bytes_per_second_;
+  double cpu_seconds_per_byte_ = 0;
   std::optional<move::TwinPlan> plan_;
   bool is_starting_ = false;
 };

@@ -1,0 +1,88 @@
+#include "protocol/drain/pace.h"
+
+#include <algorithm>
+#include <utility>
+#include <vector>
+
+namespace ferry::protocol::drain {
+namespace {
+
+// Daemons and interrupts take this much of a healthy node for a moment.
+constexpr double slowdown_min = 0.15;
+
+// Ranks that compute less than this show nothing of the job's pace.
+constexpr double computing_min = 0.1;
+
+using Clocks = PaceSample::OfRank;
+
+std::vector<Clocks> changes_between(const PaceSample& before, const PaceSample& after) {
+  std::vector<Clocks> changes;
+  for (const auto& [rank, now] : after.ranks) {
+    if (!before.ranks.contains(rank)) continue;
+    const Clocks& then = before.ranks.at(rank);
+    changes.push_back({now.queued - then.queued, now.ran - then.ran,
+                       std::max(now.other_threads - then.other_threads, Duration()),
+                       now.waited - then.waited});
+  }
+  return changes;
+}
+
+// A rank would wait for its own threads on any node. One that has time to spare holds nobody up,
+// but a rank that is woken counts its time in the queue as waiting too.
+Duration held_up_by(const Clocks& rank) {
+  const Duration spare = std::max(rank.waited - rank.queued, Duration());
+  return std::max(rank.queued - rank.other_threads - spare, Duration());
+}
+
+double share_of(Duration part, Duration whole) {
+  return whole > Duration() ? to_seconds(part) / to_seconds(whole) : 0;
+}
+
+}  // namespace
+
+double drag_between(const Pace& before, const Pace& after, const Pace& usual) {
+  const double usually = share_of(usual.computed, usual.length);
+  if (usually < computing_min || after.length == before.length) return after.slowdown;
+  const double lately = share_of(after.computed - before.computed, after.length - before.length);
+  return 1 - (1 - after.slowdown) * std::min(1.0, lately / usually);
+}
+
+void PaceMeter::add(PaceSample sample) {
+  const std::optional<PaceSample> before = std::exchange(last_, std::move(sample));
+  const std::vector<Clocks> ranks =
+      before ? changes_between(*before, *last_) : std::vector<Clocks>();
+  if (ranks.empty()) return;
+  const Duration length = last_->at - before->at;
+  const auto count = std::ssize(ranks);
+  Duration worst{};
+  Duration all{};
+  Duration ran{};
+  for (const Clocks& rank : ranks) {
+    worst = std::clamp(held_up_by(rank), worst, length);
+    all += held_up_by(rank);
+    ran += rank.ran + rank.other_threads;
+    sums_.computed += std::max(length - rank.queued - rank.waited, Duration()) / count;
+  }
+  sums_.length += length;
+
+  // The agent may have taken all its time from one rank. From all alike it takes only what the spare
+  // CPUs cannot give.
+  const Duration agent = last_->agent_ran - before->agent_ran;
+  const Duration spare = std::max<std::int64_t>(last_->cpus - count, 0) * (length - all / count);
+  const Duration from_all = std::max(agent - spare, Duration());
+  Duration by_others = std::max(worst - agent, (all - from_all) / count);
+  const bool ranks_share_cpus = count > last_->cpus;
+  if (ranks_share_cpus) by_others = std::min(by_others, length - (ran + agent) / last_->cpus);
+  by_others = std::clamp(by_others, Duration(), worst);
+  held_up_by_others_ += by_others;
+  sums_.held_up += std::min(worst - by_others, agent);
+}
+
+Pace PaceMeter::pace(double known_slowdown) const {
+  Pace pace = sums_;
+  const double slowdown = std::max(known_slowdown, share_of(held_up_by_others_, sums_.length));
+  pace.slowdown = slowdown >= slowdown_min ? slowdown : 0;
+  return pace;
+}
+
+}  // namespace ferry::protocol::drain
