@@ -71,6 +71,19 @@ drain::NodeState Moves::sample() const {
   return node;
 }
 
+drain::PaceSample Moves::sample_pace() {
+  if (!slowdown_) {
+    const bool is_slow = stage_.dice.percent(cluster_.scenario.slow_node_percent);
+    slowdown_ = is_slow ? stage_.dice.one_of({0.3, 0.75}) : 0;
+  }
+  const Duration uptime = stage_.now().time_since_epoch();
+  const Duration queued = from_seconds(*slowdown_ * to_seconds(uptime));
+  drain::PaceSample sample{.at = stage_.now(), .cpus = 64};
+  for (const auto& [rank, resident] : agent_.residents)
+    sample.ranks[rank] = {queued, uptime - queued};
+  return sample;
+}
+
 // Returns whether it did more than wait.
 bool Moves::serve(const std::shared_ptr<DrainTask>& task) {
   bool acted = false;
@@ -197,7 +210,7 @@ void Moves::start_twin(Rank rank) {
 void Moves::steer(drain::SteerMove order) {
   using enum drain::SteerMove::Kind;
   Outgoing& move = transfer_of(order.rank);
-  if (order.kind == skip_precopy) ++stage_.tally["pre-copies skipped for a deadline"];
+  if (order.kind == skip_precopy) ++stage_.tally["pre-copies skipped"];
   if (order.kind == allow_precopy || order.kind == skip_precopy)
     return move.machine.choose_method(order.kind == allow_precopy, stage_.now());
   if (order.kind == keep_waiting) return move.machine.keep_waiting(stage_.now());

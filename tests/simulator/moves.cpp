@@ -173,7 +173,9 @@ bool Moves::act() {
   }
   std::size_t deeds = 0;
   for (const auto& task : tasks_) {
-    task->advance(sample(), stage_.now());
+    const protocol::drain::NodeState node = sample();
+    if (task->wants_pace(node)) task->on_pace(sample_pace());
+    task->advance(node, stage_.now());
     deeds += serve(task) ? 1 : 0;
   }
   std::erase_if(tasks_, [](const auto& task) { return task->done(); });

@@ -94,6 +94,7 @@ class Moves {
 
   // drain.cpp
   protocol::drain::NodeState sample() const;
+  protocol::drain::PaceSample sample_pace();
   protocol::drain::Duties sample_duties() const;
   bool serve(const std::shared_ptr<DrainTask>& task);
   void ask_for_stall(const std::shared_ptr<DrainTask>& task, std::uint32_t stall);
@@ -146,6 +147,7 @@ class Moves {
   Instant probe_cooldown_until_;
   Instant hung_until_;                   // a file system of this node
   std::map<NodeId, double> path_rates_;  // in bytes a second
+  std::optional<double> slowdown_;       // of this node, from its first order on
   std::map<MoveId, Outgoing> outgoing_;
   std::map<MoveId, Incoming> incoming_;
 

@@ -26,6 +26,7 @@ struct Scenario {
   Duration precopy_time{};  // in addition to that
   Duration copy_time{};     // likewise
   std::uint32_t slow_path_percent = 12;
+  std::uint32_t slow_node_percent = 15;
   std::uint32_t whim_percent = 0;  // of receives that come late, and of steps that fail
 
   // Moves, drains and faults crowd around these times, as the messages do.

@@ -102,7 +102,7 @@ void Storm::draw_job() {
   scenario_.work_max = 20ms;
   scenario_.precopy_time = stage_.dice.one_of<Duration>({100ms, 1s, 2500ms});
   scenario_.copy_time = kind_ == Kind::rolling ? 1s : 4s;
-  scenario_.slow_path_percent = 0;
+  scenario_.slow_path_percent = scenario_.slow_node_percent = 0;
   scenario_.heal_at = storm_at + notices_within + notice;
   const Rank rank_count = host_count_ * group_size;
   for (Rank rank = 0; rank < rank_count; ++rank) {

@@ -47,6 +47,7 @@ double drag_between(const Pace& before, const Pace& after, const Pace& usual) {
   return 1 - (1 - after.slowdown) * std::min(1.0, lately / usually);
 }
 
+// The kernel counts a wait in the queue at its end, so one sample may have more than its length.
 void PaceMeter::add(PaceSample sample) {
   const std::optional<PaceSample> before = std::exchange(last_, std::move(sample));
   const std::vector<Clocks> ranks =
@@ -58,7 +59,7 @@ void PaceMeter::add(PaceSample sample) {
   Duration all{};
   Duration ran{};
   for (const Clocks& rank : ranks) {
-    worst = std::clamp(held_up_by(rank), worst, length);
+    worst = std::max(worst, held_up_by(rank));
     all += held_up_by(rank);
     ran += rank.ran + rank.other_threads;
     sums_.computed += std::max(length - rank.queued - rank.waited, Duration()) / count;
@@ -68,7 +69,7 @@ void PaceMeter::add(PaceSample sample) {
   // The agent may have taken all its time from one rank. From all alike it takes only what the spare
   // CPUs cannot give.
   const Duration agent = last_->agent_ran - before->agent_ran;
-  const Duration spare = std::max<std::int64_t>(last_->cpus - count, 0) * (length - all / count);
+  const Duration spare = std::max<std::int64_t>(last_->cpus - count, 0) * std::max(length - all / count, Duration());
   const Duration from_all = std::max(agent - spare, Duration());
   Duration by_others = std::max(worst - agent, (all - from_all) / count);
   const bool ranks_share_cpus = count > last_->cpus;
@@ -81,7 +82,7 @@ void PaceMeter::add(PaceSample sample) {
 Pace PaceMeter::pace(double known_slowdown) const {
   Pace pace = sums_;
   const double slowdown = std::max(known_slowdown, share_of(held_up_by_others_, sums_.length));
-  pace.slowdown = slowdown >= slowdown_min ? slowdown : 0;
+  pace.slowdown = slowdown >= slowdown_min ? std::min(slowdown, 1.0) : 0;
   return pace;
 }
 

@@ -26,13 +26,16 @@ RankProfiles equal_ranks(Rank count, double slack = 0, double log_bytes_per_seco
 
 // Plays the planner's driver: each snapshot takes one copy time, and twins gain at a fixed rate.
 struct Drain {
-  explicit Drain(const RankProfiles& ranks, Method method = Method::automatic)
-      : planner(method, ranks, 8, true) {
+  explicit Drain(const RankProfiles& ranks, Method method = Method::automatic,
+                 std::uint32_t cpus = 8)
+      : planner(method, ranks, cpus, cpus > ranks.size()) {
     for (const auto& [rank, profile] : ranks) input.twins[rank] = {};
   }
 
   bool step() {
     now += 100ms;
+    input.pace.length += 100ms;
+    input.pace.computed += now <= snapshot_ends ? computed_beside_snapshot : 100ms;
     for (auto& [rank, twin] : input.twins) {
       twin.lag -= std::min(twin.lag, gain_per_step);
       if (twin.stage == Stage::starting && now >= snapshot_ends) twin = {stage_reached, copy_time};
@@ -68,6 +71,7 @@ struct Drain {
   PlannerInput input{.free_memory_bytes = [] { return std::uint64_t{1} << 36; }};
   std::vector<std::uint64_t> rates;
   Duration gain_per_step{};
+  Duration computed_beside_snapshot = 100ms;  // of a step
   Stage stage_reached = Stage::running;
   Instant now, snapshot_ends;
   std::vector<Rank> started;
@@ -191,6 +195,46 @@ TEST(Planner, GoesOnWhenTheMoveThatMeasuresTheLinkEnds) {
   drain.input.twins.erase(0);
   drain.run();
   EXPECT_THAT(drain.started, ElementsAre(2, 1));
+}
+
+TEST(Planner, LeavesAVerySlowNodeAtOnce) {
+  Drain drain(equal_ranks(4));
+  drain.input.pace.slowdown = 0.75;
+  EXPECT_EQ(drain.run(), 100ms);
+  EXPECT_THAT(drain.log, HasSubstr("no replay: the job loses 75%"));
+}
+
+TEST(Planner, DoesNotWaitForTwinsOnASlowNode) {
+  Drain drain(equal_ranks(4, 0.25));
+  drain.input.pace.slowdown = 0.3;
+  drain.gain_per_step = 20ms;
+  EXPECT_LT(drain.run(), 4 * copy_time + 500ms);
+  EXPECT_GE(drain.started.size(), 3);
+}
+
+TEST(Planner, CountsTheCpuTimeOfSendingOnAFullNode) {
+  Drain cheap(equal_ranks(4), Method::automatic, 4);
+  cheap.input.cpu_seconds_per_byte = 0.4e-9;
+  cheap.run();
+  EXPECT_EQ(cheap.started.size(), 3);
+  Drain dear(equal_ranks(4), Method::automatic, 4);
+  dear.input.cpu_seconds_per_byte = 1.6e-9;
+  dear.run();
+  EXPECT_THAT(dear.started, IsEmpty());
+}
+
+TEST(Planner, StartsNoMoreTwinsOnceASnapshotHasCostAsMuchAsItsCopy) {
+  RankProfiles ranks = equal_ranks(4);
+  for (auto& [rank, profile] : ranks) profile.memory_bytes = state_bytes;
+  Drain dear(ranks, Method::automatic, 4);
+  dear.computed_beside_snapshot = 0ms;
+  dear.run();
+  EXPECT_EQ(dear.started.size(), 1);
+  EXPECT_THAT(dear.log, HasSubstr("would cost the job more"));
+  Drain bearable(ranks, Method::automatic, 4);
+  bearable.computed_beside_snapshot = 50ms;
+  bearable.run();
+  EXPECT_EQ(bearable.started.size(), 3);
 }
 
 TEST(Planner, ObeysTheMethod) {
