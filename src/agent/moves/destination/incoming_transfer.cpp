@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "agent/moves/rank_profile.h"
 #include "base/overloaded.h"
 
 namespace ferry::agent {
@@ -126,8 +127,9 @@ void IncomingTransfer::finish_booking(std::span<const Bookings::Arrival> arrival
   for (const Rank rank : arrivals | std::views::transform(&Bookings::Arrival::rank)) {
     ArrivalWork& work = ranks_.at(rank).work();
     Bytes disks = work.state->restorer->disks();
-    work.finding = {rank, work.state->restorer->warning(), extras.twin_obstacles[rank],
-                    !disks.empty(), work.state->restorer->lacks_software()};
+    work.finding = {
+        rank,           work.state->restorer->warning(),        extras.twin_obstacles[rank],
+        !disks.empty(), work.state->restorer->lacks_software(), cpus_digest()};
     work.report_finding();
     if (!disks.empty()) prepared.disks = std::move(disks);
   }
