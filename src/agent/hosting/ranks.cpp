@@ -154,7 +154,12 @@ void Ranks::adopt(protocol::RankReport report, std::unique_ptr<image::Process> p
   hosted.process->set_leftovers(image::Leftovers::set_aside);
   hosted.socket.emplace(context_.loop, std::move(host_ends.socket),
                         std::move(host_ends.socket_of_rank),
-                        [this, rank](const protocol::FromRank& message) { hear(rank, message); });
+                        [this, rank](const protocol::FromRank& message) {
+                          hear(rank, message);
+                          // Dials come in bursts, and a rank that is awake takes its links without
+                          // a wake-up.
+                          if (std::holds_alternative<protocol::Dial>(message)) hear_all(rank);
+                        });
   hosted.exit_watch.emplace(context_.loop, hosted.process->exit_notice());
   hosted.exit_watch->when_readable([this, rank] { on_first_exit(rank); });
   if (has_mpi_process(report.stage)) watch_mpi_process(rank);

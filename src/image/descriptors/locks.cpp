@@ -5,6 +5,8 @@
 #include <sys/sysmacros.h>
 
 #include <algorithm>
+#include <mutex>
+#include <set>
 #include <thread>
 
 #include "base/timeouts/image.h"
@@ -112,6 +114,24 @@ Result<std::vector<std::ptrdiff_t>> count_listed_locks(int pid, const std::vecto
   return fail_transient("the node's list of file locks keeps changing");
 }
 
+// The kernel lets one reader at a time into /proc/locks. So a reading serves all the ranks that
+// have asked before it began.
+Result<std::set<std::string>> awaited_files() {
+  static std::mutex mutex;
+  static std::pair<Instant, std::set<std::string>> last;
+  const Instant asked = Clock::now();
+  const std::scoped_lock lock(mutex);
+  if (last.first > asked) return last.second;
+  decltype(last) next{Clock::now(), {}};
+  const std::string all = FERRY_TRY(read_proc_locks());
+  for (const std::string_view line : lines_of(all)) {
+    const auto words = words_of(line);  // a waiter's line has "->" as its second word
+    if (words.size() > 6 && words[1] == "->") next.second.emplace(words[6]);
+  }
+  last = std::move(next);
+  return last.second;
+}
+
 }  // namespace
 
 Result<std::string> read_proc_locks() {
@@ -194,12 +214,8 @@ Locking LockWatch::locking_of(std::span<const int> pids) const {
 
 Result<bool> has_contended_lock(std::span<const int> pids) {
   const std::vector<LockWatch::Held> held = exclusive_locks_of(pids);
-  const std::string all = FERRY_TRY(read_file("/proc/locks"));
-  return std::ranges::any_of(lines_of(all), [&](std::string_view line) {
-    const auto words = words_of(line);  // a waiter's line has "->" as its second word
-    return words.size() > 6 && words[1] == "->" &&
-           std::ranges::count(held, words[6], &LockWatch::Held::file) > 0;
-  });
+  const std::set<std::string> awaited = FERRY_TRY(awaited_files());
+  return std::ranges::any_of(held, [&](const auto& lock) { return awaited.contains(lock.file); });
 }
 
 void add_lock_call(Calls& calls, int number, const Lock& lock, short type) {

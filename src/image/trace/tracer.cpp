@@ -2,6 +2,7 @@
 
 #include <sys/wait.h>
 
+#include <algorithm>
 #include <utility>
 
 #include "base/hang_watch.h"
@@ -30,10 +31,13 @@ void Tracer::hand_over(std::function<void()> work) {
 
 void Tracer::serve() {
   std::unique_lock lock(mutex_);
-  while (!ending_) {
-    if (changed_.wait_for(lock, timeouts::tracer_reap_interval,
+  // A full node has hundreds of tracers, most of which are idle.
+  constexpr int intervals_max = 5;
+  for (int intervals = 1; !ending_; intervals = std::min(intervals + 1, intervals_max)) {
+    if (changed_.wait_for(lock, intervals * timeouts::tracer_reap_interval,
                           [this] { return work_ != nullptr; })) {
       std::exchange(work_, nullptr)();
+      intervals = 0;
     } else {
       // The keeper learns that a traced process was killed only once the tracer has seen it.
       while (waitpid(-1, nullptr, __WALL | __WNOTHREAD | WNOHANG) > 0) continue;
