@@ -104,8 +104,13 @@ bool may_be_held_by_source(int pid, int number, const Lock& lock) {
   return here == 0 || here == lock.scope;
 }
 
-void pause_briefly(Instant began) {
-  std::this_thread::sleep_for(std::clamp<Duration>((Clock::now() - began) / 32,
+// Looks are frequent only if the file may be unlocked meanwhile. Each is a call in the new process,
+// and a full node has hundreds of those.
+enum class Gap : bool { none, possible };
+
+void pause_briefly(Instant began, Gap gap = Gap::possible) {
+  const int parts = gap == Gap::possible ? 32 : 4;
+  std::this_thread::sleep_for(std::clamp<Duration>((Clock::now() - began) / parts,
                                                    timeouts::lock_poll_interval_min,
                                                    timeouts::lock_poll_interval_max));
 }
@@ -132,8 +137,9 @@ Result<> try_lock_in_a_burst(Tracee& restore_target, int number, const Lock& loc
 }
 
 // Returns whether the lock is now held as a shared one.
-bool await_shared_lock(Tracee& restore_target, const Remaining& wanted, const LockNews& news) {
-  for (const Instant began = Clock::now(); !news.is_called_off; pause_briefly(began)) {
+bool await_shared_lock(Tracee& restore_target, const Remaining& wanted, const LockNews& news,
+                       Gap gap) {
+  for (const Instant began = Clock::now(); !news.is_called_off; pause_briefly(began, gap)) {
     const bool should_be_free = news.source_unlocked;
     const Result<> taken = set_lock(restore_target, wanted.number, wanted.lock, F_RDLCK);
     if (should_be_free || !is_busy(taken)) return taken.has_value();
@@ -196,7 +202,10 @@ Result<> LockHandover::take_available(Tracee& restore_target,
 }
 
 void LockHandover::share_remaining(Tracee& restore_target, const LockNews& news) {
-  for (Remaining& each : remaining_) each.is_shared = await_shared_lock(restore_target, each, news);
+  const auto is_flock = [](const Remaining& each) { return each.lock.kind == Lock::Kind::flock; };
+  const Gap gap = std::ranges::all_of(remaining_, is_flock) ? Gap::none : Gap::possible;
+  for (Remaining& each : remaining_)
+    each.is_shared = await_shared_lock(restore_target, each, news, gap);
   // The free locks are the most urgent.
   std::ranges::stable_sort(remaining_, {}, &Remaining::is_shared);
 }
