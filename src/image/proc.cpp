@@ -10,6 +10,7 @@
 #include <set>
 
 #include "base/text.h"
+#include "image/hidden_children.h"
 
 namespace ferry::image {
 
@@ -90,7 +91,7 @@ std::vector<int> children_of(int pid) {
     for (const std::string_view child : words_of(text))
       children.push_back(static_cast<int>(leading_number(child)));
   }
-  return children;
+  return HiddenChildren::visible_children_of(pid).value_or(std::move(children));
 }
 
 std::vector<int> with_descendants(int pid) {

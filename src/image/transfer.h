@@ -35,6 +35,7 @@ struct PrecopyProgress {
   std::atomic<bool> cut_short = false;
   std::atomic<bool> started = false;  // stays false for a process too small to be worth a pre-copy
   std::atomic<bool> dirty_tracking = false;
+  std::atomic<std::uint64_t> unchanged_bytes = 0;  // roughly what a freeze would not even read
 };
 
 // In their order. The process is stopped at the first and at the last two.
@@ -124,9 +125,10 @@ class Checkpointer {
   Result<> send_first(Streams streams);
 
   // While the process still runs: sends what is likely to stay unchanged, for as long as that pays
-  // and is not cut short. Without dirty tracking, which older kernels lack, the freeze has to read
-  // all those pages once more.
-  enum class Tracking : bool { off, if_possible };
+  // and is not cut short. Without exact tracking, which older kernels lack, the freeze has to read
+  // all those pages once more. For exact tracking, a part of them is briefly resident in a child
+  // too.
+  enum class Tracking : std::uint8_t { off, inexact, if_possible };
   Result<> send_ahead(Streams streams, PrecopyProgress& precopy_progress, Tracking tracking);
 
   // After any pre-copy, while the process runs: sends a snapshot, which a twin runs forward at the

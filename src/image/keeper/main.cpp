@@ -169,7 +169,8 @@ class Keeper {
 
   // Under mpirun, too, ranks on different nodes have children with equal pids.
   void watch_for_overrun() {
-    if (orders_.identity->seat.neighbours > 1) overrun_watch_.emplace(*pid_range_);
+    if (orders_.identity->seat.neighbours > 1 && !overrun_watch_)
+      overrun_watch_.emplace(*pid_range_);
   }
 
   void end_for_overrun() {

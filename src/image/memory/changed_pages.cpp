@@ -16,7 +16,12 @@ bool is_exclusive(std::uint64_t entry) {
   return (entry >> 56 & 1) != 0;
 }
 
-Result<Ranges> read_pagemap(int pagemap, Range range, Doubtful doubtful) {
+bool is_present(std::uint64_t entry) {
+  return entry >> 63 != 0;
+}
+
+template <class Predicate>
+Result<Ranges> read_pagemap(int pagemap, Range range, Predicate is_wanted) {
   Ranges runs;
   std::vector<std::uint64_t> entries;
   for (Address page = range.start; page < range.end();) {
@@ -25,8 +30,7 @@ Result<Ranges> read_pagemap(int pagemap, Range range, Doubtful doubtful) {
     if (pread(pagemap, entries.data(), size, static_cast<off_t>(page / page_bytes * 8)) != size)
       return fail("the process has ended");
     for (const std::uint64_t entry : entries) {
-      if (is_changed(entry) && (doubtful == Doubtful::included || is_exclusive(entry)))
-        append_page(runs, page);
+      if (is_wanted(entry)) append_page(runs, page);
       page += page_bytes;
     }
   }
@@ -46,13 +50,27 @@ Result<Ranges> scan_pagemap(int pagemap, Range range, Backing backing) {
 
 Result<Ranges> changed_pages(int pagemap, const Ranges& within, Backing backing,
                              Doubtful doubtful) {
+  const auto is_wanted = [&](std::uint64_t entry) {
+    return is_changed(entry) && (doubtful == Doubtful::included || is_exclusive(entry));
+  };
   Ranges pages;
   for (const Range& range : within) {
     auto found = scan_pagemap(pagemap, range, backing);
-    if (!found) found = read_pagemap(pagemap, range, doubtful);
+    if (!found) found = read_pagemap(pagemap, range, is_wanted);
     for (const Range& run : FERRY_TRY(std::move(found))) append(pages, run);
   }
   return pages;
+}
+
+Result<Ranges> shared_anonymous_pages(int pagemap, const Ranges& pages) {
+  const auto is_shared = [](std::uint64_t entry) {
+    return is_present(entry) && is_changed(entry) && !is_exclusive(entry);
+  };
+  Ranges shared;
+  for (const Range& span : bridging_gaps(pages)) {
+    for (const Range& run : FERRY_TRY(read_pagemap(pagemap, span, is_shared))) append(shared, run);
+  }
+  return intersection(pages, shared);
 }
 
 Result<Ranges> scan_changed_pages(int pagemap, Range range) {
@@ -60,7 +78,7 @@ Result<Ranges> scan_changed_pages(int pagemap, Range range) {
 }
 
 Result<Ranges> read_changed_pages(int pagemap, Range range) {
-  return read_pagemap(pagemap, range, Doubtful::included);
+  return read_pagemap(pagemap, range, is_changed);
 }
 
 }  // namespace ferry::image

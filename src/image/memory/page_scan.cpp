@@ -50,4 +50,13 @@ Result<Ranges> scan_pages(int pagemap, Range range, PageQuery query) {
   }
 }
 
+Ranges bridging_gaps(const Ranges& pages) {
+  Ranges spans;
+  for (const Range& run : pages) {
+    if (spans.empty() || run.start - spans.back().end() > huge_page_bytes) spans.push_back(run);
+    spans.back().size = run.end() - spans.back().start;
+  }
+  return spans;
+}
+
 }  // namespace ferry::image

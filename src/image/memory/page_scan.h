@@ -20,4 +20,7 @@ struct PageQuery {
 
 Result<Ranges> scan_pages(int pagemap, Range range, PageQuery query);
 
+// Spans that cover the pages. To scan a small gap takes less time than another call.
+Ranges bridging_gaps(const Ranges& pages);
+
 }  // namespace ferry::image

@@ -12,6 +12,7 @@
 #include "image/memory/sparse_blocks.h"
 #include "image/parts/each_process.h"
 #include "image/precopy/early_layout.h"
+#include "image/precopy/pin_probe.h"
 #include "image/proc.h"
 
 namespace ferry::image {
@@ -208,8 +209,8 @@ void MemorySource::end_replay() {
 }
 
 Result<DirtyTracker> MemorySource::track_writes(const Ranges& pages) {
-  // This takes the path of kernels before 6.7; no gain was measured. Off, since tracking tells
-  // the closing rounds and a snapshot what has changed. Set it to test that path, or if a
+  // This takes the path of kernels before 6.7; no gain was measured. Off, since tracking spares
+  // the freeze from reading clean memory. Set it to test that path, or if a
   // kernel's tracking is faulty. See journal/state-copy.md.
   if (std::getenv("FERRY_NO_WRITE_TRACKING") != nullptr)
     return fail("FERRY_NO_WRITE_TRACKING is set");
@@ -229,14 +230,40 @@ Result<> MemorySource::begin_precopy(Checkpointer::Tracking tracking) {
       changed_pages(pagemap.get(), ranges_of(early_), Backing::anonymous, Doubtful::left_out));
   if (size_of(pages) < precopy_bytes_min) return {};
   std::optional<DirtyTracker> tracker;
-  if (tracking == Checkpointer::Tracking::if_possible) {
+  if (tracking != Checkpointer::Tracking::off) {
     auto started = track_writes(pages);
     if (started) tracker = std::move(*started);
     if (!started)
       log_info("pid {}: pre-copy without dirty tracking: {}", pid, started.error().message);
   }
-  precopy_.emplace(FERRY_TRY(RemoteMemory::open(pid)), std::move(pages), std::move(tracker));
+  Precopy::FindUnpinned probe;
+  if (tracking == Checkpointer::Tracking::if_possible)
+    probe = std::bind_front(&MemorySource::probe_pins, this);
+  precopy_.emplace(FERRY_TRY(RemoteMemory::open(pid)), std::move(pages), std::move(tracker),
+                   std::move(probe));
   return {};
+}
+
+Ranges MemorySource::probe_pins(const Ranges& pages) {
+  Freezer& freezer = rank().freezer;
+  const Instant began = Clock::now();
+  const Result<Ranges> unpinned = freezer.stop().and_then([&] {
+    return freezer.trace([&]() -> Result<Ranges> {
+      Tracee& main = freezer.tree().main().tracee();
+      if (main.pid() != rank().main_pid) return fail("its MPI program has ended");
+      return find_unpinned(main, *rank().process.kept, pages);
+    });
+  });
+  freezer.thaw();
+  if (!unpinned) {
+    log_info("pid {}: the freeze will read all its memory: {}", rank().main_pid,
+             unpinned.error().message);
+    return {};
+  }
+  log_info("pid {}: {} of {} MiB are not pinned; the probe stopped it for {:.0f} ms",
+           rank().main_pid, size_of(*unpinned) / mebibyte, size_of(pages) / mebibyte,
+           1e3 * to_seconds(Clock::now() - began));
+  return *unpinned;
 }
 
 bool MemorySource::tracks_writes() const {
@@ -260,11 +287,12 @@ std::optional<std::string> MemorySource::read_smaps_at_cursors() {
       std::bind_front(&DirtyTracker::with_split_off, &*precopy_->tracker()));
 }
 
-// Ends the pre-copy's use of its digests. No page is settled: see dirty_tracker.h.
+// Ends the pre-copy's use of its digests.
 HeldMemory MemorySource::take_precopied_memory(const Layout& layout) {
   if (!precopy_) return {};
-  precopy_->page_digests().keep_only(still_mapped(early_, layout));
-  return {.digests = std::move(precopy_->page_digests())};
+  const Ranges kept = still_mapped(early_, layout);
+  precopy_->page_digests().keep_only(kept);
+  return {intersection(precopy_->unchanged(), kept), std::move(precopy_->page_digests())};
 }
 
 Result<HeldMemory> MemorySource::compare_with_twin(Stream& stream) {

@@ -39,6 +39,7 @@ class MemorySource : public SourcePart {
   void end_replay();
   Result<DirtyTracker> track_writes(const Ranges& pages);
   Result<> begin_precopy(Checkpointer::Tracking tracking);
+  Ranges probe_pins(const Ranges& pages);
   bool tracks_writes() const;
   std::jthread place_smaps_cursors();
   std::optional<std::string> read_smaps_at_cursors();

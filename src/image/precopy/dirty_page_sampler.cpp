@@ -32,6 +32,12 @@ PageDigests::Entries sample_of(const PageDigests::Entries& entries) {
   return sample;
 }
 
+// A piece is sent even if only a quarter of it is clean. A clean page saves the freeze several
+// times what a dirty page costs the process.
+bool is_worth_sending(std::size_t clean_count, std::size_t sample_size) {
+  return clean_count * 4 >= sample_size;
+}
+
 }  // namespace
 
 std::vector<Ranges> pieces_of(const Ranges& pages) {
@@ -82,12 +88,19 @@ bool DirtyPageSampler::changes_class(Piece& piece) {
   return true;
 }
 
-// A piece is sent even if only a quarter of it is clean. A clean page saves the freeze several
-// times what a dirty page costs the process.
+Ranges DirtyPageSampler::clean_pages() const {
+  Ranges pages;
+  for (const Piece& piece : pieces_) {
+    if (!is_worth_sending(piece.clean_sample.size(), piece.sample_size)) continue;
+    for (const Range& run : piece.pages) append(pages, run);
+  }
+  return pages;
+}
+
 PageDigests::Entries DirtyPageSampler::clean_in(std::size_t piece) {
   const auto& [pages, sample, sample_size, hashed_in_full] = pieces_[piece];
   if (hashed_in_full) return take_sample_hashes(page_digests_.entries_in(pages));
-  if (take_sample_hashes(sample).size() * 4 < sample_size) return {};
+  if (!is_worth_sending(take_sample_hashes(sample).size(), sample_size)) return {};
   return page_digests_.entries_in(pages);
 }
 

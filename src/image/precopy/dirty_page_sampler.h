@@ -24,6 +24,9 @@ class DirtyPageSampler {
   Ranges look_again();
   bool needs_another_look() const { return needs_another_look_; }
 
+  // Those of the pieces that seemed worth sending at the last look.
+  Ranges clean_pages() const;
+
   // Several threads may call clean_in() at once, for different pieces.
   std::size_t piece_count() const { return pieces_.size(); }
   const Ranges& pages_in(std::size_t piece) const { return pieces_[piece].pages; }

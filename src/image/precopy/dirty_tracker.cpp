@@ -21,9 +21,7 @@ constexpr std::uint64_t protect_asynchronously = 1 << 15;
 
 // Only the process itself can create a userfaultfd for its memory.
 Result<Fd> make_userfaults(Tracee& tracee, int pidfd) {
-  // A filter that does not know the call may answer it by killing the process.
-  if (leading_number(value_after(FERRY_TRY(read_proc(tracee.pid(), "status")), "Seccomp:")) != 0)
-    return fail("it runs under a seccomp filter");
+  FERRY_TRY(check_no_seccomp_filter(tracee));
   Calls calls(tracee);
   calls.add("track writes", SYS_userfaultfd, O_CLOEXEC | user_mode_only);
   const int number = static_cast<int>(FERRY_TRY(calls.run()));
@@ -51,17 +49,15 @@ Result<std::vector<Range>> mappings_around(int pid, const Ranges& ranges) {
   return mappings;
 }
 
-// Scanning a small gap takes less time than another call.
-Ranges bridging_gaps(const Ranges& pages) {
-  Ranges spans;
-  for (const Range& run : pages) {
-    if (spans.empty() || run.start - spans.back().end() > huge_page_bytes) spans.push_back(run);
-    spans.back().size = run.end() - spans.back().start;
-  }
-  return spans;
-}
-
 }  // namespace
+
+Result<> check_no_seccomp_filter(Tracee& stopped) {
+  for (const auto& [thread, context] : stopped.threads()) {
+    if (leading_number(value_after(FERRY_TRY(read_proc(thread, "status")), "Seccomp:")) != 0)
+      return fail("it runs under a seccomp filter");
+  }
+  return {};
+}
 
 // Registers whole mappings and their neighbours, as they are now. The kernel does not join a
 // registered part with another, and mremap fails across such a split. A mapping that is replaced or

@@ -1,9 +1,9 @@
 // Has the kernel record which pages a running process writes, by an asynchronous userfaultfd (Linux
 // 6.7). The first write to a protected page costs the process half a microsecond.
 //
-// Tracking tells which pages are worth sending again, and never proves that a page is unchanged. A
-// device, a file server or another process writes to a pinned page without a fault, and the kernel
-// does not show which pages are pinned.
+// A page that is still protected has had no write through the page tables, and no new pin for
+// writing. Whatever drops or replaces a page drops its protection too. But a pin that is older than
+// the protection lets a device or another process write unseen: pin_probe.h rules that out.
 #pragma once
 
 #include <functional>
@@ -12,6 +12,9 @@
 #include "image/trace/tracee.h"
 
 namespace ferry::image {
+
+// A filter that does not know a call of ferry's may answer it by killing the process.
+Result<> check_no_seccomp_filter(Tracee& stopped);
 
 class DirtyTracker {
  public:

@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/check.h"
+
 namespace ferry::image {
 namespace {
 
@@ -11,6 +13,9 @@ constexpr std::uint64_t negligible_bytes = mebibyte;
 // If a closing round gains nothing, the faults on this much memory cost the process a few
 // milliseconds.
 constexpr std::uint64_t closing_bytes_max = 32 * mebibyte;
+
+// The freeze reads less than this as quickly as the process can be stopped for a pin probe.
+constexpr std::uint64_t probed_bytes_min = 8 * mebibyte;
 
 using Batch = std::span<PageDigests::Entry* const>;
 
@@ -38,12 +43,24 @@ Ranges spans_of_pieces(const Ranges& pages) {
   return spans;
 }
 
+Ranges union_of(std::vector<Range> ranges) {
+  std::ranges::sort(ranges, {}, &Range::start);
+  Ranges all;
+  for (const Range& range : ranges) {
+    const Address start = all.empty() ? range.start : std::max(range.start, all.back().end());
+    if (start < range.end()) append(all, {start, range.end() - start});
+  }
+  return all;
+}
+
 }  // namespace
 
-Precopy::Precopy(RemoteMemory memory, Ranges pages, std::optional<DirtyTracker> tracker)
+Precopy::Precopy(RemoteMemory memory, Ranges pages, std::optional<DirtyTracker> tracker,
+                 FindUnpinned find_unpinned)
     : memory_(std::move(memory)),
       page_digests_(std::move(pages)),
       tracker_(std::move(tracker)),
+      find_unpinned_(std::move(find_unpinned)),
       unsettled_(page_digests_.pages()),
       unwatched_(page_digests_.pages()) {}
 
@@ -52,8 +69,11 @@ Result<> Precopy::send_round(Streams streams, PrecopyProgress& precopy_progress)
   if (!closing_ && !sampler_) sampler_.emplace(memory_, page_digests_, unsettled_);
   if (sampler_ && sampler_->needs_another_look() && !precopy_progress.cut_short)
     return look_again(streams);
+  const Ranges unpinned =
+      sampler_ ? protect_and_probe(sampler_->clean_pages(), precopy_progress) : Ranges();
   FERRY_TRY(closing_ ? send_written(streams, precopy_progress)
                      : send_clean(streams, precopy_progress));
+  update_exactly_tracked(unpinned);
   sampler_.reset();
   ++passes_;
   update_progress(precopy_progress);
@@ -103,6 +123,7 @@ void Precopy::update_progress(PrecopyProgress& precopy_progress) {
   unsettled_ = difference(scope, tracker_->unwritten(difference(scope, unwatched_)));
   const std::uint64_t left = size_of(unsettled_);
   precopy_progress.unsent_bytes = left;
+  precopy_progress.unchanged_bytes = size_of(difference(exactly_tracked_, unsettled_));
   another_round_pays_ = !precopy_progress.cut_short && left > negligible_bytes &&
                         left < (closing_ ? 2 : 1) * before / 3;
   closing_ = left <= closing_bytes_max;
@@ -111,6 +132,34 @@ void Precopy::update_progress(PrecopyProgress& precopy_progress) {
 Ranges Precopy::seemingly_unchanged() const {
   if (!tracker_) return {};
   return tracker_->unwritten(difference(page_digests_.pages(), unwatched_));
+}
+
+Ranges Precopy::unchanged() const {
+  FERRY_CHECK(newly_protected_.empty());
+  return tracker_ ? tracker_->unwritten(exactly_tracked_) : Ranges();
+}
+
+// Returns the pages that are not pinned. What was read of them before does not count, since a pin
+// may have come to its end in between.
+Ranges Precopy::protect_and_probe(const Ranges& pages, const PrecopyProgress& precopy_progress) {
+  if (!tracker_ || !find_unpinned_ || precopy_progress.cut_short ||
+      size_of(pages) < probed_bytes_min)
+    return {};
+  for (const Range& span : spans_of_pieces(pages)) protect(span);
+  update_exactly_tracked({});
+  Ranges unpinned = find_unpinned_(pages);
+  if (unpinned.empty()) find_unpinned_ = nullptr;
+  for (const Range& run : difference(unpinned, unwatched_)) {
+    for (PageDigests::Entry& entry : page_digests_.entries(run)) entry.watched = false;
+  }
+  return unpinned;
+}
+
+void Precopy::update_exactly_tracked(const Ranges& unpinned) {
+  std::vector<Range> all = difference(unpinned, page_digests_.unwatched_in(unpinned));
+  all.insert(all.end(), exactly_tracked_.begin(), exactly_tracked_.end());
+  exactly_tracked_ =
+      difference(union_of(std::move(all)), union_of(std::exchange(newly_protected_, {})));
 }
 
 // Skips a batch if one of its pages has just been unmapped.
@@ -142,10 +191,16 @@ Result<> Precopy::prefault(PageSender& sender, const Ranges& pages) {
 void Precopy::watch(const PageDigests::Entries& entries) {
   if (!tracker_ || entries.empty()) return;
   const Address start = entries.front()->page;
-  const Range span{start, entries.back()->page + page_bytes - start};
-  for (const Range& written : tracker_->protect(span).value_or(Ranges{span})) {
-    for (PageDigests::Entry& entry : page_digests_.entries(written)) entry.watched = false;
+  protect({start, entries.back()->page + page_bytes - start});
+}
+
+void Precopy::protect(Range span) {
+  const Ranges written = tracker_->protect(span).value_or(Ranges{span});
+  for (const Range& run : written) {
+    for (PageDigests::Entry& entry : page_digests_.entries(run)) entry.watched = false;
   }
+  const std::scoped_lock lock(mutex_);
+  newly_protected_.insert(newly_protected_.end(), written.begin(), written.end());
 }
 
 }  // namespace ferry::image

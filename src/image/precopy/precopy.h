@@ -4,7 +4,12 @@
 // are neither read nor protected. The destination only allocates them, in separate rounds while the
 // sampling continues. Once little is left, closing rounds send all pages that have been written,
 // and each such round is shorter than the last.
+//
+// A page is exactly tracked once it has been protected, then found unpinned, and then read, until
+// it is protected anew. For as long as it keeps that protection, the destination has it as it is.
 #pragma once
+
+#include <mutex>
 
 #include "image/memory/page_stream.h"
 #include "image/precopy/dirty_page_sampler.h"
@@ -15,7 +20,11 @@ namespace ferry::image {
 
 class Precopy {
  public:
-  Precopy(RemoteMemory memory, Ranges pages, std::optional<DirtyTracker> tracker);
+  // See pin_probe.h. It returns no pages if it cannot tell.
+  using FindUnpinned = std::function<Ranges(const Ranges& pages)>;
+
+  Precopy(RemoteMemory memory, Ranges pages, std::optional<DirtyTracker> tracker,
+          FindUnpinned find_unpinned = {});
 
   Result<> send_round(Streams streams, PrecopyProgress& precopy_progress);
   bool another_round_pays() const { return another_round_pays_; }
@@ -23,6 +32,9 @@ class Precopy {
   // The pages that have had no write fault since they were sent. That is enough for a twin, whose
   // memory is compared in the end, but not for the freeze.
   Ranges seemingly_unchanged() const;
+
+  // Those of them that the destination surely has as they are, if the process is stopped.
+  Ranges unchanged() const;
 
   const std::optional<DirtyTracker>& tracker() const { return tracker_; }
   PageDigests& page_digests() { return page_digests_; }
@@ -37,13 +49,20 @@ class Precopy {
                 const PrecopyProgress& precopy_progress);
   Result<> prefault(PageSender& sender, const Ranges& pages);
   void watch(const PageDigests::Entries& entries);
+  void protect(Range span);
+  Ranges protect_and_probe(const Ranges& pages, const PrecopyProgress& precopy_progress);
+  void update_exactly_tracked(const Ranges& unpinned);
 
   RemoteMemory memory_;
   PageDigests page_digests_;
   std::optional<DirtyTracker> tracker_;
+  FindUnpinned find_unpinned_;
   std::optional<DirtyPageSampler> sampler_;
   Ranges unsettled_;  // as last seen; includes all pages that are not watched
   Ranges unwatched_;
+  Ranges exactly_tracked_;              // up to date between rounds
+  std::mutex mutex_;                    // for the next field
+  std::vector<Range> newly_protected_;  // since exactly_tracked_ was updated, in any order
   std::uint32_t passes_ = 0;
   bool closing_ = false;
   bool another_round_pays_ = true;

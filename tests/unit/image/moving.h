@@ -37,6 +37,22 @@ class Tap : public Stream {
   std::unique_ptr<Stream> stream_;
 };
 
+// Acts before every `interval`th write.
+class Meddler : public Tap {
+ public:
+  Meddler(std::unique_ptr<Stream> stream, std::function<void()> action, int interval = 4)
+      : Tap(std::move(stream)), action_(std::move(action)), interval_(interval) {}
+  Result<> write(ByteView bytes) override {
+    if (++writes_ % interval_ == 0) action_();
+    return Tap::write(bytes);
+  }
+
+ private:
+  std::function<void()> action_;
+  int interval_;
+  int writes_ = 0;
+};
+
 struct Route : LocalRoute {
   explicit Route(int streams = 1) : LocalRoute(must(make(streams))) {
     sending.front() = std::make_unique<Tap>(std::move(sending.front()));
@@ -89,6 +105,7 @@ struct Move {
     PrecopyProgress precopy_progress{.cut_short = cut_short};
     Result<> sent = checkpointer.send_ahead(route.sending, precopy_progress, tracking);
     dirty_tracking = precopy_progress.dirty_tracking;
+    unchanged_bytes = precopy_progress.unchanged_bytes;
     const std::uint64_t ahead = route.first().written;
     if (sent) meanwhile();
     sent = sent.and_then([&] { return checkpointer.freeze(); }).and_then([&] {
@@ -119,7 +136,8 @@ struct Move {
   Checkpointer checkpointer;
   std::unique_ptr<Restorer> restorer;
   LockNews lock_news;
-  bool dirty_tracking = false;  // in copy_ahead()
+  bool dirty_tracking = false;        // in copy_ahead()
+  std::uint64_t unchanged_bytes = 0;  // at the end of its pre-copy
 };
 
 inline void move(Hosted& hosted, const Route& route = Route()) {

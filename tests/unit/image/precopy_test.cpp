@@ -97,22 +97,6 @@ TEST_P(Precopy, NoChangeIsMissed) {
   }
 }
 
-// Acts before every `interval`th write.
-class Meddler : public Tap {
- public:
-  Meddler(std::unique_ptr<Stream> stream, std::function<void()> action, int interval = 4)
-      : Tap(std::move(stream)), action_(std::move(action)), interval_(interval) {}
-  Result<> write(ByteView bytes) override {
-    if (++writes_ % interval_ == 0) action_();
-    return Tap::write(bytes);
-  }
-
- private:
-  std::function<void()> action_;
-  int interval_;
-  int writes_ = 0;
-};
-
 // Single bytes, which escape the sample hashes, and few enough for closing rounds.
 TEST_P(Precopy, NoChangeDuringTheRoundsIsMissed) {
   run(hosted,

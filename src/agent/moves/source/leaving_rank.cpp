@@ -58,11 +58,11 @@ void LeavingRank::precopy(bool shares_cpus) {
   work_.meter->yielding = true;
   work_.meter->shares_cpus = shares_cpus;
   precopy_began_ = Clock::now();
+  using Tracking = image::Checkpointer::Tracking;
+  const Tracking tracking = node_.memory.is_polled() ? Tracking::inexact : Tracking::if_possible;
   work_.send(
-      [](State& state) -> Result<> {
-        using Tracking = image::Checkpointer::Tracking;
-        FERRY_TRY(
-            state.checkpointer->send_ahead(state.streams, state.precopy, Tracking::if_possible));
+      [tracking](State& state) -> Result<> {
+        FERRY_TRY(state.checkpointer->send_ahead(state.streams, state.precopy, tracking));
         return state.end_turn();
       },
       [this] {
