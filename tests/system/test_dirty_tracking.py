@@ -1,5 +1,7 @@
 """`ferry check` and each move say whether dirty tracking works, and it does where it can."""
 
+import re
+
 import pytest
 
 from harness import FERRY, Trial, kernel
@@ -32,6 +34,17 @@ def test_check_reports_dirty_tracking_and_passes_without(ferry, switched_off):
 def test_a_precopy_reports_dirty_tracking(ferry, switched_off):
     expected = expect_tracking(ferry, switched_off)
     assert move_one_rank(ferry, "24M") == ("committed", "pre-copy", expected)
+
+
+@pytest.mark.skipif(not kernel.has_dirty_tracking(), reason="the kernel tracks no writes")
+@pytest.mark.parametrize("method", ["pre-copy"])
+def test_the_freeze_of_an_ordinary_users_rank_reads_no_clean_memory(ferry, method: str) -> None:
+    trial = Trial(ferry, "-n 2 --local 3 --spares 1", settings=["--state", "64M", "--rewrite", 0.1])
+    (move,) = trial.job.drain("local1", "--method", method)["moves"]
+    trial.finish()
+    assert move["outcome"] == "committed"
+    log = (ferry.home / "logs/local1.log").read_text()
+    assert int(re.search(r"(\d+) MiB are unchanged, and the freeze does not read them", log)[1]) >= 56, log
 
 
 def test_a_small_rank_is_stopped_and_copied(ferry):

@@ -287,12 +287,20 @@ std::optional<std::string> MemorySource::read_smaps_at_cursors() {
       std::bind_front(&DirtyTracker::with_split_off, &*precopy_->tracker()));
 }
 
+Ranges MemorySource::unchanged_pages() const {
+  if (!precopy_) return {};
+  Ranges pages = precopy_->unchanged();
+  log_info("pid {}: {} MiB are unchanged, and the freeze does not read them", rank().main_pid,
+           size_of(pages) / mebibyte);
+  return pages;
+}
+
 // Ends the pre-copy's use of its digests.
 HeldMemory MemorySource::take_precopied_memory(const Layout& layout) {
   if (!precopy_) return {};
   const Ranges kept = still_mapped(early_, layout);
   precopy_->page_digests().keep_only(kept);
-  return {intersection(precopy_->unchanged(), kept), std::move(precopy_->page_digests())};
+  return {intersection(unchanged_pages(), kept), std::move(precopy_->page_digests())};
 }
 
 Result<HeldMemory> MemorySource::compare_with_twin(Stream& stream) {

@@ -11,6 +11,7 @@
 #include "image/hidden_children.h"
 #include "image/memory/changed_pages.h"
 #include "image/precopy/asynchronous_io.h"
+#include "image/precopy/dirty_page_sampler.h"
 #include "image/precopy/dirty_tracker.h"
 #include "image/proc.h"
 #include "image/threads/signals.h"
@@ -20,9 +21,9 @@
 namespace ferry::image {
 namespace {
 
-// For one child. The kernel's records of this many pages stay in the CPU's cache from the fork to
-// the child's end, and the child's page tables stay small.
-constexpr std::uint64_t batch_bytes = 128 * mebibyte;
+// A child gets this many blocks of a huge page's size. That bounds its page tables and its copies
+// of pinned pages, and lets one child end while the next is made.
+constexpr std::size_t blocks_per_child = 64;
 
 // To keep a smaller mapping from the child takes longer than to share it.
 constexpr std::uint64_t withheld_bytes_min = 256 * kibibyte;
@@ -40,9 +41,8 @@ Result<> check_no_pending_child_signal(Tracee& stopped) {
 
 // Advice that fails at the limit can leave a mapping split.
 Result<> check_room_for_splits(std::size_t mapping_count) {
-  constexpr std::size_t parts_of_a_mapping_max = 5;
   const std::uint64_t limit = leading_number(FERRY_TRY(read_file("/proc/sys/vm/max_map_count")));
-  if (mapping_count * parts_of_a_mapping_max < limit) return {};
+  if (3 * mapping_count + 2 * blocks_per_child < limit) return {};
   return fail("it has {} mappings, and vm.max_map_count is {}", mapping_count, limit);
 }
 
@@ -60,6 +60,21 @@ Result<std::vector<Range>> interiors_of_mappings(int pid) {
   return interiors;
 }
 
+// Advice for a part of a huge page would split it.
+Ranges blocks_around(const Ranges& pages) {
+  Ranges blocks;
+  for (const Ranges& piece : pieces_of(pages))
+    append(blocks, {piece.front().start / huge_page_bytes * huge_page_bytes, huge_page_bytes});
+  return blocks;
+}
+
+// Returns at once if the tracer has already been told of that end.
+void await_end_of(int child) {
+  for (int status = W_STOPCODE(0); WIFSTOPPED(status);) {
+    if (TEMP_FAILURE_RETRY(waitpid(child, &status, __WALL)) < 0) return;
+  }
+}
+
 void advise(Calls& calls, const Ranges& ranges, int advice) {
   for (const auto [start, size] : ranges) calls.attempt(SYS_madvise, start, size, advice);
 }
@@ -74,14 +89,17 @@ class PinProbe {
     FERRY_TRY(ignore_children());
     FERRY_TRY(withhold_memory());
     Ranges unpinned;
-    for (const Ranges& batch : cut_into_batches(pages, batch_bytes)) {
-      for (const Range& run : FERRY_TRY(probe(batch))) append(unpinned, run);
+    for (const Ranges& batch :
+         cut_into_batches(blocks_around(pages), blocks_per_child * huge_page_bytes)) {
+      for (const Range& run : FERRY_TRY(probe(batch, intersection(batch, pages))))
+        append(unpinned, run);
     }
     return unpinned;
   }
 
   // Must follow run(), whatever its outcome.
   Result<> undo() {
+    if (ending_child_) await_end_of(*ending_child_);
     Calls calls(stopped_);
     advise(calls, withheld_, MADV_DOFORK);
     if (own_action_) {
@@ -123,13 +141,9 @@ class PinProbe {
     return {};
   }
 
-  // The child shares the descriptors, so its end closes no file. The ends of what it gets are those
-  // of huge pages, since advice for a part of one would split it.
-  Result<int> fork_with(const Ranges& pages) {
-    const Address start = pages.front().start / huge_page_bytes * huge_page_bytes;
-    const Address end =
-        (pages.back().end() + huge_page_bytes - 1) / huge_page_bytes * huge_page_bytes;
-    const Ranges given = intersection(withheld_, {{start, end - start}});
+  // The child shares the descriptors, so its end closes no file.
+  Result<int> fork_with(const Ranges& blocks) {
+    const Ranges given = intersection(withheld_, blocks);
     Calls calls(stopped_);
     advise(calls, given, MADV_DOFORK);
     calls.add("start a child to find its pinned pages", SYS_clone, CLONE_FILES | CLONE_FS | SIGCHLD,
@@ -141,13 +155,15 @@ class PinProbe {
     return child;
   }
 
-  Result<Ranges> probe(const Ranges& pages) {
-    const int child = FERRY_TRY(fork_with(pages));
+  // To end a child takes as long as to make one, so it may use a CPU to which the rank is not
+  // bound.
+  Result<Ranges> probe(const Ranges& blocks, const Ranges& pages) {
+    const int child = FERRY_TRY(fork_with(blocks));
     Result<Ranges> shared = catching([&] { return shared_anonymous_pages(pagemap_.get(), pages); });
+    if (cpu_set_t cpus{}; sched_getaffinity(getpid(), sizeof cpus, &cpus) == 0)
+      sched_setaffinity(child, sizeof cpus, &cpus);
     kill(child, SIGKILL);
-    for (int status = W_STOPCODE(0); WIFSTOPPED(status);) {
-      if (TEMP_FAILURE_RETRY(waitpid(child, &status, __WALL)) < 0) break;
-    }
+    if (const auto earlier = std::exchange(ending_child_, child)) await_end_of(*earlier);
     FERRY_TRY(kept_.set_last_pid(last_pid_));
     return shared;
   }
@@ -156,6 +172,7 @@ class PinProbe {
   const Kept& kept_;
   Fd pagemap_;
   std::int32_t last_pid_ = 0;
+  std::optional<int> ending_child_;
   std::optional<Action> own_action_;  // the program's, for SIGCHLD
   Ranges withheld_;                   // from children, by this probe
 };

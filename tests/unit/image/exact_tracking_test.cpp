@@ -226,8 +226,10 @@ TEST_F(ExactTracking, FindsAWriteOfAnOutsiderThatLastsThroughThePrecopy) {
   munmap(zeros, page_bytes);
 }
 
-TEST_F(ExactTracking, LeavesNoTraceOfItsChild) {
+// The sparse memory takes several children.
+TEST_F(ExactTracking, LeavesNoTraceOfItsChildren) {
   ask("signal.signal(signal.SIGCHLD, lambda *_: print('SIGCHLD'))");
+  ask("allocate(BASE + 64 * M, 400 * M), [fill(BASE + at * M, PAGE) for at in range(64, 464)]");
   ask("call('madvise', BASE, 2 * M, DONTFORK), call('madvise', BASE + 2 * M, 2 * M, WIPE)");
   const std::string traces =
       "resource.getrusage(resource.RUSAGE_CHILDREN), open('/proc/sys/kernel/ns_last_pid').read(), "
