@@ -8,3 +8,6 @@ add_executable(traffic-digest scale/cluster/digest.c ${traffic}/options.c ${traf
 target_include_directories(traffic-digest PRIVATE ${traffic})
 target_compile_definitions(traffic-digest PRIVATE _GNU_SOURCE)
 target_link_libraries(traffic-digest PRIVATE MPI::MPI_C)
+
+add_executable(every-pair every_pair.c)
+target_link_libraries(every-pair PRIVATE MPI::MPI_C)

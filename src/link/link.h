@@ -79,10 +79,23 @@ class Link {
 
 std::unique_ptr<Link> make_tcp_link(Fd socket);
 
+class Inbox;
+
+struct RingEnd {
+  bool sized_rings = false;
+  std::shared_ptr<Inbox> own_inbox;
+  std::shared_ptr<Inbox> peer_inbox;
+  std::uint32_t bell = 0;  // which this end rings in the peer's inbox
+};
+
 // A link of two rings in shared memory, one for each direction. Its socket only wakes a sleeping
 // peer and signals the end. One side must size the memory before the other side makes its link.
 // `ring_bytes` is a power of two.
+//
+// After arm(), the next input rings the peer's bell in this end's inbox. It signals the socket only
+// after Inbox::prepare_sleep().
+constexpr std::size_t ring_bytes_min = 2 * kibibyte;
 Result<> size_rings(int memory, std::size_t ring_bytes);
-Result<std::unique_ptr<Link>> make_ring_link(Fd socket, int memory, bool sized_it);
+Result<std::unique_ptr<Link>> make_ring_link(Fd socket, int memory, RingEnd end);
 
 }  // namespace ferry::link

@@ -111,7 +111,8 @@ using FromRank =
                  FreezeQuestion, AskForGroupMemory, ReleaseGroupMemory>;
 
 // ---- From the agent. Links come as descriptors: a non-blocking stream socket and, for a peer on
-// the same node, an empty memfd after it. The called rank sizes that before it writes its Welcome.
+// the same node, three memfds after it: the rings, the rank's own inbox and the peer's. The first
+// is empty, and the called rank sizes it before it writes its Welcome.
 
 struct Incoming {
   Rank peer = 0;

@@ -9,14 +9,15 @@
 #include "net/socket.h"
 
 namespace ferry::agent {
-Result<std::pair<Line, Line>> make_local_line() {
+Result<std::pair<Line, Line>> make_local_line(const InboxMemory& near_inbox,
+                                              const InboxMemory& far_inbox) {
   auto [near_socket, far_socket] = FERRY_TRY(make_socket_pair(SOCK_STREAM | SOCK_NONBLOCK));
   Fd near_ring(memfd_create(transient_memfd_name, MFD_CLOEXEC));
   if (!near_ring) return fail_errno("cannot make the memory for a ring");
   Fd far_ring(fcntl(near_ring.get(), F_DUPFD_CLOEXEC, 0));
   if (!far_ring) return fail_errno("cannot share the memory for a ring");
-  return std::pair(Line{std::move(near_socket), std::move(near_ring)},
-                   Line{std::move(far_socket), std::move(far_ring)});
+  return std::pair(Line{std::move(near_socket), std::move(near_ring), {near_inbox, far_inbox}},
+                   Line{std::move(far_socket), std::move(far_ring), {far_inbox, near_inbox}});
 }
 
 Line make_remote_line(Fd socket) {
@@ -35,6 +36,9 @@ std::vector<Fd> descriptors_for_rank(Line line) {
   std::vector<Fd> descriptors;
   descriptors.push_back(std::move(line.socket));
   if (line.ring) descriptors.push_back(std::move(line.ring));
+  for (const InboxMemory& inbox : line.inboxes) {
+    if (!descriptors.emplace_back(fcntl(inbox->get(), F_DUPFD_CLOEXEC, 0))) return {};
+  }
   return descriptors;
 }
 

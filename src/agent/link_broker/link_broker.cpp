@@ -81,7 +81,9 @@ void LinkBroker::on_rank_change(Rank rank) {
 }
 
 void LinkBroker::refresh(Rank rank) {
-  router_.on_rank_change(rank, ranks_.find(rank), Clock::now());
+  const std::optional<protocol::RankReport> report = ranks_.find(rank);
+  inboxes_.on_rank_change(rank, report);
+  router_.on_rank_change(rank, report, Clock::now());
 }
 
 void LinkBroker::hold(Rank rank) {
@@ -96,6 +98,7 @@ void LinkBroker::release(Rank rank) {
 }
 
 void LinkBroker::departed(Rank rank, Location now) {
+  inboxes_.on_rank_change(rank, std::nullopt);
   router_.departed({rank, now}, Clock::now());
   run();
 }
@@ -144,6 +147,12 @@ void LinkBroker::perform(Action& action) {
   std::visit([this](const auto& kind) { perform(kind); }, action);
 }
 
+Result<std::pair<Line, Line>> LinkBroker::make_line_for(const Call& call) {
+  const InboxMemory callers = FERRY_TRY(inboxes_.of(call.caller.rank, call.program));
+  const InboxMemory callees = FERRY_TRY(inboxes_.of(call.callee.rank, call.program));
+  return make_local_line(callers, callees);
+}
+
 void LinkBroker::perform(const Place& place) {
   const Call& call = place.call;
   const NodeId node = call.callee.location.node;
@@ -158,7 +167,7 @@ void LinkBroker::perform(const Place& place) {
           .first->second;
   if (node != context_.self) return outgoing.dial(paths_, node, context_.spec.nodes[node].address);
 
-  auto ends = make_local_line();
+  auto ends = make_line_for(call);
   if (!ends) return router_.on_miss(call.serial, Clock::now());
   outgoing.await_answer(std::move(ends->first));
   router_.on_connected(call.serial, Clock::now());

@@ -51,6 +51,7 @@ class LinkBroker final : Driver<protocol::directory::LinkRouter> {
   };
 
   void refresh(Rank rank);
+  Result<std::pair<Line, Line>> make_line_for(const protocol::directory::Call& call);
   void take_call(Line line, const Hello& hello, const protocol::directory::Call& call);
   void refuse_relayed(const Line& line, const Hello& hello,
                       const protocol::directory::Call& call) const;
@@ -75,6 +76,7 @@ class LinkBroker final : Driver<protocol::directory::LinkRouter> {
   Ranks& ranks_;
   Tree& tree_;
   PathFinder paths_;
+  Inboxes inboxes_;
   protocol::directory::LinkRouter& router_ = machine_;
   std::map<protocol::directory::Attempt, OutgoingCall> outgoing_;
   std::map<protocol::directory::Ticket, IncomingCall> incoming_;

@@ -25,7 +25,7 @@ Engine::Engine(Rank rank, std::uint32_t size, Fd agent_socket,
       channels_(rank, size, *this, limits, heap_),
       backlog_(size),
       mailbox_(channels_, backlog_, heap_),
-      links_(channels_, size, std::move(rdma)),
+      links_(channels_, rank, size, std::move(rdma)),
       agent_(std::move(agent_socket)) {
   channels_.tick(Clock::now());
   channels_.tell_agent(protocol::Initialized{.pid = getpid()});

@@ -17,21 +17,24 @@
 namespace ferry::rank {
 namespace {
 
-// The first links, which usually lead to neighbours, get rings that hold a whole halo. The many
-// links of an all-to-all get small rings.
-constexpr std::size_t large_rings_max = 32;
-constexpr std::size_t large_ring_bytes = 256 * kibibyte;
-constexpr std::size_t small_ring_bytes = 16 * kibibyte;
+// The first links, which usually lead to neighbours, get rings that hold messages of a few KiB. The
+// many links of an all-to-all share one page for both directions.
+constexpr std::size_t large_rings_max = 16;
+constexpr std::size_t large_ring_bytes = 8 * kibibyte;
 
-// `ulimit -f` also holds for the memory of a link, which has two rings and less than a third.
+// A bell costs a message two more cache lines. A poll of this many rings costs less.
+constexpr std::size_t rings_always_polled = 8;
+// Beyond those, a ring is polled until it has been quiet for two periods of this many polls.
+constexpr unsigned polls_in_period = 2048;
+
+// `ulimit -f` also holds for the memory of a link, which has two rings.
 std::size_t choose_ring_bytes(std::size_t ring_links) {
   rlimit limit{};
   getrlimit(RLIMIT_FSIZE, &limit);
-  if (ring_links < large_rings_max && limit.rlim_cur >= 3 * large_ring_bytes)
-    return large_ring_bytes;
-  if (limit.rlim_cur >= 3 * small_ring_bytes) return small_ring_bytes;
+  if (limit.rlim_cur >= 2 * large_ring_bytes)
+    return ring_links < large_rings_max ? large_ring_bytes : link::ring_bytes_min;
   stop_process(fmt::format("a link within a node needs a `ulimit -f` of {} bytes, not {}; raise it",
-                           3 * small_ring_bytes, limit.rlim_cur));
+                           2 * large_ring_bytes, limit.rlim_cur));
 }
 
 // Leaves most of the numbers that select() can handle to the program, where the limit allows.
@@ -43,10 +46,10 @@ Fd out_of_the_way(Fd socket) {
 
 }  // namespace
 
-// A third of the process's limit must hold the links, and the two descriptors of a call or a loan
+// A third of the process's limit must hold the links, and the four descriptors of a call
 // that is arriving. With enough peers, their calls can exceed the result by half.
 std::size_t links_that_fit(std::uint32_t ranks) {
-  constexpr std::size_t arriving = 2;
+  constexpr std::size_t arriving = 4;
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
   const std::size_t room = std::max(limit.rlim_cur / 3, arriving) - arriving;
@@ -67,6 +70,8 @@ class Links::Slot final : public link::Sink {
   void filled(std::size_t bytes) override { channels_.arrived_in_place(peer, bytes); }
   bool is_open() const override { return !closed; }
 
+  bool is_ring() const { return in_memory && !is_rdma; }
+
   const Rank peer;
   std::unique_ptr<link::Link> link;
   bool in_memory;
@@ -74,6 +79,7 @@ class Links::Slot final : public link::Sink {
   bool awaits_rdma = false;  // it takes TCP because this rank had no room for a connection
   std::uint32_t watched_events = EPOLLIN;
   bool attended = false;
+  std::uint8_t quiet_periods = 0;
   bool signalled = false;
   Burst burst;
   bool holds_this_message = false;
@@ -87,8 +93,9 @@ class Links::Slot final : public link::Sink {
   protocol::channel::Channels& channels_;
 };
 
-Links::Links(protocol::channel::Channels& channels, std::uint32_t size, RdmaOptions rdma)
+Links::Links(protocol::channel::Channels& channels, Rank self, std::uint32_t size, RdmaOptions rdma)
     : channels_(channels),
+      self_(self),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
       rdma_(std::move(rdma.driver), epoll_.get(),
             [&channels](std::string port, std::string fallback) {
@@ -102,19 +109,26 @@ Links::Links(protocol::channel::Channels& channels, std::uint32_t size, RdmaOpti
 
 Links::~Links() = default;
 
+void Links::leave_node() {
+  rdma_.close_device();
+  inbox_.reset();
+}
+
 void Links::arrive_on_node() {
   release_closed();
   rdma_.arrive(rdma_is_required_);
 }
 
-Result<std::unique_ptr<link::Link>> Links::make_link(std::vector<Fd> descriptors,
-                                                     bool called) const {
+Result<std::unique_ptr<link::Link>> Links::make_link(std::vector<Fd> descriptors, bool called) {
   if (descriptors.empty()) return fail("no descriptor is free");
   Fd socket = out_of_the_way(std::move(descriptors[0]));
   if (descriptors.size() == 1) return link::make_tcp_link(std::move(socket));
   const int memory = descriptors[1].get();
   if (called) FERRY_TRY(link::size_rings(memory, choose_ring_bytes(ring_links_)));
-  return link::make_ring_link(std::move(socket), memory, called);
+  if (!inbox_) inbox_ = FERRY_TRY(link::Inbox::map(descriptors.at(2).get()));
+  auto peer_inbox = FERRY_TRY(link::Inbox::map(descriptors.at(3).get()));
+  return link::make_ring_link(std::move(socket), memory,
+                              {called, inbox_, std::move(peer_inbox), self_});
 }
 
 void Links::add(Rank peer, std::vector<Fd> descriptors,
@@ -129,6 +143,7 @@ void Links::add(Rank peer, std::vector<Fd> descriptors,
   if (!slot.in_memory && offers_rdma_[peer])
     slot.link = link::rdma::make_handshake(slot.link->take_socket(), rdma_);
   ++count_of(slot);
+  if (slot.is_ring()) rings_.push_back(&slot);
   attend(slot);
   epoll_event event{.events = slot.watched_events, .data = {.ptr = &slot}};
   if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, slot.link->socket(), &event) != 0) {
@@ -199,7 +214,7 @@ std::size_t Links::write(Rank peer, std::span<const ByteView> pieces) {
   if (slot.held) batching_.held(Clock::now());
   const std::size_t written = slot.held ? 0 : slot.link->write(pieces);
   slot.full = written < total_bytes(pieces);
-  if (slot.full) attend(slot);
+  if (slot.full || slot.in_memory) attend(slot);
   return written;
 }
 
@@ -220,7 +235,8 @@ void Links::close(Rank peer) {
 
 void Links::erase_closed() {
   const bool without_epoll = reads_without_epoll();
-  std::erase_if(attended_, [](const Slot* slot) { return slot->closed; });
+  for (auto* slots : {&attended_, &rings_})
+    std::erase_if(*slots, [](const Slot* slot) { return slot->closed; });
   for (const auto& slot : closed_) {
     // Closing would not do this while another process has a copy of the socket.
     epoll_ctl(epoll_.get(), EPOLL_CTL_DEL, slot->link->socket(), nullptr);
@@ -231,6 +247,7 @@ void Links::erase_closed() {
 }
 
 void Links::attend(Slot& slot) {
+  slot.quiet_periods = 0;
   if (!std::exchange(slot.attended, true)) attended_.push_back(&slot);
 }
 
@@ -247,6 +264,25 @@ void Links::dismiss_quiet_sockets() {
   });
 }
 
+// A ring is armed one period before it is dismissed, since a write at that very moment may miss the
+// wish for a bell.
+void Links::dismiss_quiet_rings() {
+  polls_in_period_ = 0;
+  std::erase_if(attended_, [](Slot* slot) {
+    if (!slot->is_ring() || slot->full || slot->quiet_periods++ == 0) return false;
+    if (slot->link->arm(false) == 0) slot->quiet_periods = 0;
+    slot->attended = slot->quiet_periods < 3;
+    return !slot->attended;
+  });
+}
+
+// A bell is shared by all ranks whose numbers leave the same remainder.
+void Links::answer_bell(std::uint32_t bell) {
+  for (std::size_t peer = bell; peer < by_peer_.size(); peer += link::Inbox::bell_count) {
+    if (by_peer_[peer]) attend(*by_peer_[peer]);
+  }
+}
+
 bool Links::progress() {
   bool any = batching_.holding();
   if (any) release_held();
@@ -254,11 +290,14 @@ bool Links::progress() {
   if (!without_epoll || ++polls_without_epoll_ > polls_without_epoll_max)
     any |= note_signalled_sockets();
   rdma_.poll();
+  if (inbox_) inbox_->answer_bells([this](std::uint32_t bell) { answer_bell(bell); });
   // NOLINTNEXTLINE(modernize-loop-convert): serving one link may add others
   for (std::size_t index = 0; index < attended_.size(); ++index) {
     any |= !attended_[index]->closed && serve(*attended_[index], without_epoll);
   }
   if (!without_epoll) dismiss_quiet_sockets();
+  if (ring_links_ > rings_always_polled && ++polls_in_period_ >= polls_in_period)
+    dismiss_quiet_rings();
   return any;
 }
 
@@ -299,9 +338,11 @@ bool Links::serve(Slot& slot, bool without_epoll) {
                                            : link::ReadResult::nothing;
   if (signalled && slot.link->passed_descriptors)  // many links' pairs would fill the table
     slot.borrowed = BorrowedMemory::map(*std::exchange(slot.link->passed_descriptors, {}));
+  if (read_result == link::ReadResult::nothing) return wrote;
+  slot.quiet_periods = 0;
   if (read_result == link::ReadResult::ended && !slot.closed) channels_.link_broke(slot.peer);
   if (read_result == link::ReadResult::replaced) replace_link(slot);
-  return wrote || read_result != link::ReadResult::nothing;
+  return true;
 }
 
 bool Links::resume_writing(Slot& slot) {
@@ -313,12 +354,11 @@ bool Links::resume_writing(Slot& slot) {
   return true;
 }
 
-// Every link within the node is attended.
 void Links::exchange_loans() {
   BorrowedMemory::drop_closed();
   const LentMemory::Loan* const loan =
       ring_links_ > 0 ? LentMemory::instance().open_gate() : nullptr;
-  for (Slot* const slot : attended_) {
+  for (Slot* const slot : rings_) {
     if (slot->closed) continue;
     if (loan != nullptr && slot->loan_passed != loan->number &&
         slot->link->pass_descriptors({loan->gate.get(), loan->memory.get()}))
@@ -329,6 +369,7 @@ void Links::exchange_loans() {
 
 bool Links::arm() {
   look_at_all_sockets_next();
+  if (inbox_ && !inbox_->prepare_sleep()) return false;
   return rdma_.arm() && std::ranges::all_of(attended_, [this](Slot* slot) {
            const std::uint32_t events = slot->link->arm(slot->full);
            if (events != 0) watch(*slot, events);

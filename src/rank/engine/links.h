@@ -1,6 +1,7 @@
 // A rank's open links: makes them from the agent's descriptors, and feeds them to the channels.
 #pragma once
 
+#include "link/inbox.h"
 #include "link/link.h"
 #include "link/rdma/transport.h"
 #include "protocol/channel/channels.h"
@@ -18,12 +19,12 @@ struct RdmaOptions {
 
 class Links {
  public:
-  Links(protocol::channel::Channels& channels, std::uint32_t size, RdmaOptions rdma);
+  Links(protocol::channel::Channels& channels, Rank self, std::uint32_t size, RdmaOptions rdma);
   ~Links();
 
   // No link may be open. Call the first before Flushed is sent, and the second at the start and at
   // the Resume that follows.
-  void leave_node() { rdma_.close_device(); }
+  void leave_node();
   void arrive_on_node();
 
   // Call this for each dial, and pass the result on in its Greeting.
@@ -72,13 +73,15 @@ class Links {
   bool reads_without_epoll() const { return tcp_links_ <= 1; }
 
   class Slot;
-  Result<std::unique_ptr<link::Link>> make_link(std::vector<Fd> descriptors, bool called) const;
+  Result<std::unique_ptr<link::Link>> make_link(std::vector<Fd> descriptors, bool called);
   std::size_t& count_of(const Slot& slot);
   [[gnu::cold]] void replace_link(Slot& slot);
   void retry_rdma();
   void attend(Slot& slot);
   void attend_all();
   void dismiss_quiet_sockets();
+  [[gnu::cold]] void dismiss_quiet_rings();
+  void answer_bell(std::uint32_t bell);
   void release_held();
   bool note_signalled_sockets();
   bool serve(Slot& slot, bool without_epoll);
@@ -88,7 +91,9 @@ class Links {
   [[gnu::cold]] void erase_closed();
 
   protocol::channel::Channels& channels_;
+  const Rank self_;
   Fd epoll_;
+  std::shared_ptr<link::Inbox> inbox_;  // from the first ring on this node
   link::rdma::Transport rdma_;
   const bool rdma_is_required_;
   std::vector<bool> offers_rdma_;  // for each peer, in the Greeting of the channel's generation
@@ -96,12 +101,15 @@ class Links {
   Instant next_rdma_retry_;
   std::vector<std::unique_ptr<Slot>> by_peer_;
   std::vector<std::unique_ptr<Slot>> closed_;
-  std::vector<Slot*> attended_;  // each poll visits these; the other links wait for an epoll event
+  std::vector<Slot*>
+      attended_;  // each poll visits these; the others wait for an epoll event or a bell
+  std::vector<Slot*> rings_;
   Batching batching_;
   std::size_t tcp_links_ = 0;
   std::size_t ring_links_ = 0;
   std::size_t rdma_links_ = 0;
   unsigned polls_without_epoll_ = 0;
+  unsigned polls_in_period_ = 0;
 };
 
 }  // namespace ferry::rank

@@ -8,17 +8,10 @@
 
 #include <random>
 
+#include "unit/link/rings.h"
+
 namespace ferry::link {
 namespace {
-
-struct Collector : Sink {
-  void take(ByteView bytes) override { text += as_text(bytes); }
-  MutableByteView room() override { return place; }
-  void filled(std::size_t bytes) override { take(std::span(place).first(bytes)); }
-
-  std::string text;
-  std::array<std::byte, 100> place{};
-};
 
 class LinkTest : public testing::TestWithParam<bool> {
  protected:
@@ -31,7 +24,8 @@ class LinkTest : public testing::TestWithParam<bool> {
 
   std::unique_ptr<Link> make(Fd socket, bool first) const {
     if (!GetParam()) return make_tcp_link(std::move(socket));
-    return make_ring_link(std::move(socket), memory.get(), first).value();
+    return make_ring_link(std::move(socket), memory.get(), {first, inboxes[first], inboxes[!first]})
+        .value();
   }
 
   std::size_t write(std::string_view text) const {
@@ -46,6 +40,7 @@ class LinkTest : public testing::TestWithParam<bool> {
   }
 
   Fd memory;
+  std::array<std::shared_ptr<Inbox>, 2> inboxes{make_inbox(0), make_inbox(0)};
   std::unique_ptr<Link> writer;
   std::unique_ptr<Link> reader;
   Collector sink;
@@ -65,9 +60,9 @@ TEST_P(LinkTest, CarriesBytesInOrderWhateverTheirPortions) {
 }
 
 TEST_P(LinkTest, TakesNoOldPayloadForTheSealOfANewRecord) {
-  // The ring has 64 lines. Each word says what a seal in its line would say one lap later.
+  // The ring has 60 lines. Each word says what a seal in its line would say one lap later.
   std::vector<std::uint64_t> words;
-  for (std::uint64_t word = 1; word < 500; ++word) words.push_back((64 + word / 8) << 16 | 1);
+  for (std::uint64_t word = 1; word < 468; ++word) words.push_back((60 + word / 8) << 16 | 1);
   std::string text(as_text(std::as_bytes(std::span(words))));
   ASSERT_EQ(write(text), text.size());
   for (int record = 0; record < 100; ++record) {
@@ -78,6 +73,7 @@ TEST_P(LinkTest, TakesNoOldPayloadForTheSealOfANewRecord) {
 }
 
 TEST_P(LinkTest, WakesASleepingReaderAndASleepingWriter) {
+  ASSERT_TRUE(inboxes[0]->prepare_sleep());
   const std::uint32_t for_input = reader->arm(false);
   EXPECT_FALSE(is_signalled(*reader, for_input));
   while (write(std::string(1000, 'x')) > 0) continue;
@@ -100,14 +96,14 @@ TEST_P(LinkTest, EndsAfterItsLastBytesEvenIfTheSocketHasACopy) {
 
 TEST(Ring, RefusesMemoryOfTheWrongSizeAndARecordThatLeavesIt) {
   const Fd memory(memfd_create("ring", MFD_CLOEXEC));
-  EXPECT_FALSE(make_ring_link(Fd(), memory.get(), false));
+  const RingEnd end{false, make_inbox(0), make_inbox(0)};
+  EXPECT_FALSE(make_ring_link(Fd(), memory.get(), end));
 
   ASSERT_TRUE(size_rings(memory.get(), 4 * kibibyte));
   const std::uint64_t length = 4 * kibibyte;
-  ASSERT_EQ(pwrite(memory.get(), &length, sizeof length, 4 * kibibyte), 8);
+  ASSERT_EQ(pwrite(memory.get(), &length, sizeof length, 0), 8);
   Collector sink;
-  EXPECT_EQ(make_ring_link(Fd(), memory.get(), false).value()->read(sink, false),
-            ReadResult::ended);
+  EXPECT_EQ(make_ring_link(Fd(), memory.get(), end).value()->read(sink, false), ReadResult::ended);
 }
 
 }  // namespace

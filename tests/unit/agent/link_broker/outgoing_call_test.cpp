@@ -8,7 +8,7 @@ namespace {
 class OutgoingCallTest : public testing::Test {
  protected:
   OutgoingCallTest() {
-    auto [near_end, far_end] = make_local_line().value();
+    auto [near_end, far_end] = make_local_line({}, {}).value();
     callee = std::move(far_end);
     call.await_answer(std::move(near_end));
   }

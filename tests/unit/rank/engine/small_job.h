@@ -27,6 +27,7 @@ class SmallJob {
       auto [ours, theirs] = make_socket_pair(SOCK_SEQPACKET).value();
       set_nonblocking(ours.get());
       voter_ids_[rank].line = std::move(ours);
+      FERRY_CHECK(link::Inbox::size(voter_ids_[rank].inbox.get()).has_value());
       RdmaOptions rdma{wire == Wire::rdma ? fabric_.driver(rank) : nullptr};
       voter_ids_[rank].engine =
           std::make_unique<Engine>(rank, size, std::move(theirs), limits, std::move(rdma));
@@ -76,6 +77,7 @@ class SmallJob {
  private:
   struct VoterId {
     Fd line;
+    Fd inbox{memfd_create("inbox", MFD_CLOEXEC)};
     std::unique_ptr<Engine> engine;
     bool held = false;
     std::optional<protocol::Flushed> flushed;
@@ -146,6 +148,10 @@ class SmallJob {
     if (wire_ == Wire::wakeups) {
       theirs.emplace_back(memfd_create("ring", MFD_CLOEXEC));
       call.descriptors.emplace_back(dup(theirs.back().get()));
+      for (const Rank owner : {call.dial.peer, call.caller})
+        theirs.emplace_back(dup(voter_ids_[owner].inbox.get()));
+      for (const Rank owner : {call.caller, call.dial.peer})
+        call.descriptors.emplace_back(dup(voter_ids_[owner].inbox.get()));
     }
     tell(call.dial.peer, protocol::Incoming{call.caller, call.dial.greeting}, theirs);
   }
