@@ -3,13 +3,17 @@
 #include <sys/resource.h>
 #include <unistd.h>
 
+#include "base/random.h"
+
 namespace ferry::link {
 
 Result<> Inbox::size(int memory) {
   rlimit limit{};
   getrlimit(RLIMIT_FSIZE, &limit);
   const auto bytes = std::min<rlim_t>(limit.rlim_cur, header_bytes + blocks_max * block_bytes);
-  if (ftruncate(memory, static_cast<off_t>(bytes)) != 0) return fail_errno("cannot size an inbox");
+  const std::uint64_t id = random_number();
+  if (ftruncate(memory, static_cast<off_t>(bytes)) != 0 || pwrite(memory, &id, sizeof id, 0) < 0)
+    return fail_errno("cannot size an inbox");
   return {};
 }
 
@@ -26,6 +30,11 @@ Inbox::Inbox(SharedMemory memory)
       header_(*reinterpret_cast<Header*>(memory_.bytes().data())),
       block_count_(
           static_cast<std::uint32_t>((memory_.bytes().size() - header_bytes) / block_bytes)) {}
+
+bool Inbox::is_in(int memory) const {
+  std::uint64_t id = 0;
+  return pread(memory, &id, sizeof id, 0) == sizeof id && id == header_.id;
+}
 
 std::optional<Inbox::Block> Inbox::take_block(Block first) {
   for (std::uint32_t step = 0; step < block_count_; ++step) {

@@ -30,6 +30,7 @@ class Inbox {
   static Result<std::shared_ptr<Inbox>> map(int memory);
   explicit Inbox(SharedMemory memory);
 
+  bool is_in(int memory) const;
   bool has(Block block) const { return block < block_count_; }
   MutableByteView bytes_of(Block block) const {
     return memory_.bytes().subspan(header_bytes + block * block_bytes, block_bytes);
@@ -78,6 +79,7 @@ class Inbox {
     struct alignas(line_bytes) BlockState {
       std::atomic<bool> is_taken;
     };
+    std::uint64_t id;  // random
     alignas(2 * line_bytes) std::array<std::atomic<std::uint64_t>, bell_count / 64> bells;
     alignas(2 * line_bytes) std::atomic<std::uint64_t> sleep;  // its number; 0 once signalled
     alignas(2 * line_bytes) std::array<BlockState, blocks_max> blocks;

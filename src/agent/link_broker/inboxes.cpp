@@ -15,15 +15,21 @@ Result<InboxMemory> make_inbox_memory() {
 }
 
 Result<InboxMemory> Inboxes::of(Rank rank, std::uint32_t program) {
-  InboxMemory& memory = by_rank_and_program_[{rank, program}];
+  Entry& entry = by_rank_and_program_[{rank, program}];
+  InboxMemory memory = entry.memory.lock();
   if (!memory) memory = FERRY_TRY(make_inbox_memory());
+  entry = {memory, memory};
   return memory;
 }
 
 void Inboxes::on_rank_change(Rank rank, const std::optional<protocol::RankReport>& report) {
-  const std::uint32_t first_kept = report && !report->exited ? report->program.number : UINT32_MAX;
-  by_rank_and_program_.erase(by_rank_and_program_.lower_bound({rank, 0}),
-                             by_rank_and_program_.lower_bound({rank, first_kept}));
+  auto next = by_rank_and_program_.lower_bound({rank, 0});
+  while (next != by_rank_and_program_.end() && next->first.first == rank) {
+    auto& [key, entry] = *next;
+    const bool is_here = report && !report->exited && report->program.number <= key.second;
+    entry.while_rank_is_here = is_here ? entry.memory.lock() : nullptr;
+    next = entry.memory.expired() ? by_rank_and_program_.erase(next) : std::next(next);
+  }
 }
 
 }  // namespace ferry::agent

@@ -21,7 +21,12 @@ class Inboxes {
   void on_rank_change(Rank rank, const std::optional<protocol::RankReport>& report);
 
  private:
-  std::map<std::pair<Rank, std::uint32_t>, InboxMemory> by_rank_and_program_;
+  // A call may be parked for a rank that has yet to arrive. Its line alone then keeps the memory.
+  struct Entry {
+    std::weak_ptr<const Fd> memory;
+    InboxMemory while_rank_is_here;
+  };
+  std::map<std::pair<Rank, std::uint32_t>, Entry> by_rank_and_program_;
 };
 
 }  // namespace ferry::agent

@@ -106,6 +106,7 @@ void LinkBroker::departed(Rank rank, Location now) {
 std::uint32_t LinkBroker::arrived(Rank rank, std::span<const RankLocation> peers) {
   const std::optional<protocol::RankReport> report = ranks_.find(rank);
   FERRY_CHECK(report.has_value());
+  inboxes_.on_rank_change(rank, report);
   const std::uint32_t messages = router_.arrived(rank, report->epoch, peers, Clock::now(),
                                                  report->stage, report->program.number);
   run();

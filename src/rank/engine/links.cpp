@@ -126,6 +126,7 @@ Result<std::unique_ptr<link::Link>> Links::make_link(std::vector<Fd> descriptors
   const int memory = descriptors[1].get();
   if (called) FERRY_TRY(link::size_rings(memory, choose_ring_bytes(ring_links_)));
   if (!inbox_) inbox_ = FERRY_TRY(link::Inbox::map(descriptors.at(2).get()));
+  FERRY_CHECK(inbox_->is_in(descriptors.at(2).get()));  // or it would read another message's bytes
   auto peer_inbox = FERRY_TRY(link::Inbox::map(descriptors.at(3).get()));
   return link::make_ring_link(std::move(socket), memory,
                               {called, inbox_, std::move(peer_inbox), self_});
