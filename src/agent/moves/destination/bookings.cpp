@@ -1,5 +1,7 @@
 #include "agent/moves/destination/bookings.h"
 
+#include <unistd.h>
+
 #include "agent/memory/memory.h"
 #include "agent/moves/move_streams.h"
 #include "agent/moves/rank_profile.h"
@@ -7,6 +9,18 @@
 #include "image/group_memory/arrival.h"
 
 namespace ferry::agent {
+namespace {
+
+// A rank that has a lane also has the directories open that lead to its files.
+std::size_t streams_with_descriptors(std::size_t ranks) {
+  constexpr std::size_t per_rank = 15;
+  constexpr std::size_t per_stream = 8;
+  const std::size_t limit = sysconf(_SC_OPEN_MAX);
+  return std::max<std::size_t>(less(limit - limit / 8, per_rank * ranks) / per_stream,
+                               move::streams_min);
+}
+
+}  // namespace
 
 void Bookings::Room::take(std::uint64_t present_bytes, std::uint64_t growth_bytes) {
   bytes = less(bytes, present_bytes);
@@ -197,8 +211,10 @@ Bookings::Extras Bookings::add_extras(move::MoveId transfer, std::span<const Arr
       extras.refusals[arrival.rank] = std::move(*refusal);
   }
   constexpr std::uint64_t shares = 8;  // most of the room is left to the transfers that may follow
-  extras.streams_max = std::min(useful_streams_max(arrivals.size(), cpus),
-                                move::streams_that_fit(room.bytes_at_peaks / shares));
+  extras.streams_max =
+      std::min({useful_streams_max(arrivals.size(), cpus),
+                streams_with_descriptors(move_context_.running_ranks() + bookings_.size()),
+                move::streams_that_fit(room.bytes_at_peaks / shares)});
   stream_bytes_.at(transfer) = extras.streams_max * move::stream_bytes;
   room.take(stream_bytes_.at(transfer) - move::pool_bytes_min);
   for (const Arrival& arrival : arrivals) {
