@@ -37,7 +37,7 @@ def test_a_precopy_reports_dirty_tracking(ferry, switched_off):
 
 
 @pytest.mark.skipif(not kernel.has_dirty_tracking(), reason="the kernel tracks no writes")
-@pytest.mark.parametrize("method", ["pre-copy"])
+@pytest.mark.parametrize("method", ["pre-copy", "replay"])
 def test_the_freeze_of_an_ordinary_users_rank_reads_no_clean_memory(ferry, method: str) -> None:
     trial = Trial(ferry, "-n 2 --local 3 --spares 1", settings=["--state", "64M", "--rewrite", 0.1])
     (move,) = trial.job.drain("local1", "--method", method)["moves"]

@@ -4,7 +4,10 @@
 #include <sys/mman.h>
 #include <sys/socket.h>
 
+#include "base/log.h"
+#include "image/borrow.h"
 #include "image/memory/changed_pages.h"
+#include "image/memory/page_scan.h"
 #include "image/precopy/early_layout.h"
 #include "image/proc.h"
 #include "image/replay/twin_files.h"
@@ -58,7 +61,19 @@ Result<> TwinHost::make_room() {
   return tracer_.run([&] { return target_.change_layout(layout, kept, {open}); });
 }
 
-Result<TwinStatus> TwinHost::start() {
+// Nothing has run in the restore target, so it has no pin, and the tracking is exact.
+Result<> TwinHost::track_writes(const Ranges& pages) {
+  const Fd pidfd = FERRY_TRY(open_pidfd(target_.memory().pid()));
+  DirtyTracker tracker = FERRY_TRY(
+      tracer_.run([&] { return DirtyTracker::start(target_.tracee(), pidfd.get(), pages); }));
+  for (const Range& span : bridging_gaps(pages)) FERRY_TRY(tracker.protect(span));
+  tracker_ = std::move(tracker);
+  return {};
+}
+
+Result<TwinStatus> TwinHost::start(const Ranges& tracked) {
+  if (const Result<> tracks = tracked.empty() ? Result<>() : track_writes(tracked); !tracks)
+    log_info("the freeze will read all of a twin's memory: {}", tracks.error().message);
   auto [ours, theirs] = FERRY_TRY(make_socket_pair(SOCK_SEQPACKET));
   if (!control_.begin_log(replay::play, twin_log_bytes)) return status();
   const int pid = FERRY_TRY(tracer_.run(
@@ -99,7 +114,7 @@ TwinStatus TwinHost::status() {
   if (!twin_->has_ended() && twin_->hangs()) return {0, true, "it hung in a file system"};
   const bool has_ended = twin_->has_ended();
   const ControlCopy control = control_.read().value_or(ControlCopy());
-  TwinStatus status{control.tail, has_ended};
+  TwinStatus status{control.tail, has_ended, "", tracker_.has_value()};
   if (!has_ended || (control.state == LogState::played && log_is_closed_)) return status;
   status.failure = control.state == LogState::diverged
                        ? "it made another MPI call than the rank did"
@@ -120,7 +135,10 @@ Result<Layout> TwinHost::read_layout() const {
 Result<Prediction> TwinHost::finish(const DigestRequest& request) {
   if (twin_) FERRY_TRY(twin_->stop());
   twin_.reset();
-  Prediction prediction{FERRY_TRY(read_layout())};
+  Prediction prediction;
+  if (tracker_) prediction.unchanged = tracker_->unwritten(request.unchanged);
+  tracker_.reset();
+  prediction.layout = FERRY_TRY(read_layout());
   const Ranges mapped = ranges_of(prediction.layout);
   const std::vector<Range> blocks = digest_blocks_of(intersection(request.pages, mapped));
   FERRY_TRY(tracer_.run([&] { return target_.take_over_from_twin(prediction.layout); }));

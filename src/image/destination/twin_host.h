@@ -4,6 +4,7 @@
 
 #include "base/stream.h"
 #include "image/destination/restore_target.h"
+#include "image/precopy/dirty_tracker.h"
 #include "image/replay/host_mappings.h"
 #include "image/replay/remote_control.h"
 #include "image/replay/twin.h"
@@ -18,7 +19,7 @@ class TwinHost {
 
   // The snapshot's pages come between these two.
   Result<> make_room();
-  Result<TwinStatus> start();
+  Result<TwinStatus> start(const Ranges& tracked);
 
   Result<TwinStatus> receive(Stream& stream, const LogChunk& chunk);
 
@@ -27,6 +28,7 @@ class TwinHost {
 
  private:
   Result<> append_to_log(Stream& stream, std::uint64_t bytes);
+  Result<> track_writes(const Ranges& pages);
   TwinStatus status();
   Result<Layout> read_layout() const;
 
@@ -37,7 +39,8 @@ class TwinHost {
   const RemoteControl control_;
   const TwinMemoryLimit memory_limit_;
   std::optional<HostMappings> host_mappings_;  // from before the twin ran
-  std::unique_ptr<Twin> twin_;                 // from start() on
+  std::optional<DirtyTracker> tracker_;
+  std::unique_ptr<Twin> twin_;  // from start() on
   std::uint64_t log_head_ = 0;  // the twin could change the copy in its control block
   bool log_is_closed_ = false;
   Bytes buffer_;

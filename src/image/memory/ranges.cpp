@@ -32,6 +32,15 @@ Ranges intersection(const Ranges& first, const Ranges& second) {
   return common;
 }
 
+Ranges union_of(std::vector<Range> ranges, const std::vector<Range>& more) {
+  ranges.insert(ranges.end(), more.begin(), more.end());
+  std::ranges::sort(ranges, {}, &Range::start);
+  Ranges all;
+  for (const Range& range : ranges)
+    append_between(all, std::max(range.start, all.empty() ? 0 : all.back().end()), range.end());
+  return all;
+}
+
 Ranges difference(const Ranges& all, const Ranges& removed) {
   Ranges rest;
   for (const Range& range : all) {

@@ -17,6 +17,8 @@ inline void append_page(Ranges& ranges, Address page) {
 }
 
 Ranges intersection(const Ranges& first, const Ranges& second);
+// These ranges may overlap, and come in any order.
+Ranges union_of(std::vector<Range> ranges, const std::vector<Range>& more = {});
 Ranges difference(const Ranges& all, const Ranges& removed);
 std::vector<Ranges> cut_into_batches(const Ranges& pages, std::uint64_t bytes_max);
 std::uint64_t size_of(const Ranges& ranges);

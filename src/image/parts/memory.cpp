@@ -82,7 +82,8 @@ class MemoryDestination : public DestinationPart {
     return send_message(*streams.front(), true);
   }
 
-  Result<> take(ReplayRequest, Streams streams) {
+  Result<> take(ReplayRequest& request, Streams streams) {
+    exactly_tracked_ = std::move(request.exactly_tracked);
     const Result<> supported = check_twin_filter_support();
     return send_message(*streams.front(), supported ? std::string() : supported.error().message);
   }
@@ -98,7 +99,7 @@ class MemoryDestination : public DestinationPart {
     FERRY_TRY(receive_sparse_blocks(stream, rank().tree.main()));
     FERRY_TRY(receive_pages(rank().tree.main().memory(), *near_, streams));
     FERRY_TRY(drop_given_up_pages(stream));
-    return send_message(stream, FERRY_TRY(twin_->start()));
+    return send_message(stream, FERRY_TRY(twin_->start(exactly_tracked_)));
   }
 
   Result<> take(const LogChunk& chunk, Streams streams) {
@@ -122,6 +123,7 @@ class MemoryDestination : public DestinationPart {
   std::optional<NearMemory> near_;  // while receiving
   std::optional<TwinHost> twin_;    // from the snapshot until the digests
   bool has_had_twin_ = false;
+  Ranges exactly_tracked_;  // as the replay's request has them
 };
 
 }  // namespace

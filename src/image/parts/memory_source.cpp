@@ -139,7 +139,8 @@ Result<> MemorySource::send_ahead(Streams streams, PrecopyProgress& progress,
 Result<> MemorySource::start_twin(Streams streams, const TwinOptions& options,
                                   ReplayProgress& progress) {
   FERRY_CHECK(!replay_ && !rank().freezer.is_stopped());
-  FERRY_TRY(send_memory_stage(*streams.front(), ReplayRequest{}));
+  FERRY_TRY(send_memory_stage(*streams.front(),
+                              ReplayRequest{precopy_ ? precopy_->exactly_tracked() : Ranges()}));
   progress.set_failure(FERRY_TRY(receive_message<std::string>(*streams.front())));
   if (!progress.failure().empty()) return {};
   replay_.emplace(rank(), FERRY_TRY(RemoteMemory::open(rank().main_pid)), options, progress);
@@ -149,7 +150,6 @@ Result<> MemorySource::start_twin(Streams streams, const TwinOptions& options,
     return {};
   }
   PageDigests held = precopy_ ? std::move(precopy_->page_digests()) : PageDigests();
-  precopy_.reset();
   return replay_->send_snapshot(streams, held);
 }
 
@@ -287,28 +287,25 @@ std::optional<std::string> MemorySource::read_smaps_at_cursors() {
       std::bind_front(&DirtyTracker::with_split_off, &*precopy_->tracker()));
 }
 
-Ranges MemorySource::unchanged_pages() const {
-  if (!precopy_) return {};
-  Ranges pages = precopy_->unchanged();
-  log_info("pid {}: {} MiB are unchanged, and the freeze does not read them", rank().main_pid,
-           size_of(pages) / mebibyte);
-  return pages;
-}
-
 // Ends the pre-copy's use of its digests.
 HeldMemory MemorySource::take_precopied_memory(const Layout& layout) {
   if (!precopy_) return {};
   const Ranges kept = still_mapped(early_, layout);
   precopy_->page_digests().keep_only(kept);
-  return {intersection(unchanged_pages(), kept), std::move(precopy_->page_digests())};
+  Ranges unchanged = intersection(precopy_->unchanged(), kept);
+  log_unread(rank().main_pid, unchanged);
+  return {std::move(unchanged), std::move(precopy_->page_digests())};
 }
 
 Result<HeldMemory> MemorySource::compare_with_twin(Stream& stream) {
   const Image& main = rank().image->processes.front();
-  return replay_->compare(stream, main.resources.layout, [&](auto blocks, std::uint64_t seed) {
-    return rank().freezer.trace(
-        [&] { return digest_inside(rank().freezer.tree().process(main).tracee(), blocks, seed); });
-  });
+  const Ranges unchanged = precopy_ ? precopy_->unchanged() : Ranges();
+  return replay_->compare(
+      stream, main.resources.layout, unchanged, [&](auto blocks, std::uint64_t seed) {
+        return rank().freezer.trace([&] {
+          return digest_inside(rank().freezer.tree().process(main).tracee(), blocks, seed);
+        });
+      });
 }
 
 // Returns the pages that the destination holds, and that the process no longer has.

@@ -43,7 +43,6 @@ class MemorySource : public SourcePart {
   bool tracks_writes() const;
   std::jthread place_smaps_cursors();
   std::optional<std::string> read_smaps_at_cursors();
-  Ranges unchanged_pages() const;
   HeldMemory take_precopied_memory(const Layout& layout);
   Result<HeldMemory> compare_with_twin(Stream& stream);
   Result<Ranges> send_memory(const Image& of, HeldMemory held, Streams streams);

@@ -43,16 +43,6 @@ Ranges spans_of_pieces(const Ranges& pages) {
   return spans;
 }
 
-Ranges union_of(std::vector<Range> ranges) {
-  std::ranges::sort(ranges, {}, &Range::start);
-  Ranges all;
-  for (const Range& range : ranges) {
-    const Address start = all.empty() ? range.start : std::max(range.start, all.back().end());
-    if (start < range.end()) append(all, {start, range.end() - start});
-  }
-  return all;
-}
-
 }  // namespace
 
 Precopy::Precopy(RemoteMemory memory, Ranges pages, std::optional<DirtyTracker> tracker,
@@ -156,10 +146,9 @@ Ranges Precopy::protect_and_probe(const Ranges& pages, const PrecopyProgress& pr
 }
 
 void Precopy::update_exactly_tracked(const Ranges& unpinned) {
-  std::vector<Range> all = difference(unpinned, page_digests_.unwatched_in(unpinned));
-  all.insert(all.end(), exactly_tracked_.begin(), exactly_tracked_.end());
+  const Ranges read = difference(unpinned, page_digests_.unwatched_in(unpinned));
   exactly_tracked_ =
-      difference(union_of(std::move(all)), union_of(std::exchange(newly_protected_, {})));
+      difference(union_of(exactly_tracked_, read), union_of(std::exchange(newly_protected_, {})));
 }
 
 // Skips a batch if one of its pages has just been unmapped.

@@ -35,6 +35,7 @@ class Precopy {
 
   // Those of them that the destination surely has as they are, if the process is stopped.
   Ranges unchanged() const;
+  const Ranges& exactly_tracked() const { return exactly_tracked_; }
 
   const std::optional<DirtyTracker>& tracker() const { return tracker_; }
   PageDigests& page_digests() { return page_digests_; }

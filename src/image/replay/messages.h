@@ -15,7 +15,9 @@ namespace ferry::image {
 
 using replay::twin_log_bytes;
 
-struct ReplayRequest {};
+struct ReplayRequest {
+  Ranges exactly_tracked;  // at the source; the destination tracks the twin's writes to them
+};
 
 struct Snapshot {
   Image image;
@@ -33,18 +35,21 @@ struct TwinStatus {
   std::uint64_t consumed_bytes = 0;  // of the log
   bool has_ended = false;
   std::string failure;  // empty if it runs, or has played the whole log
+  bool tracks_writes = false;
 };
 
 // The destination ends the twin, and digests the blocks of these pages.
 struct DigestRequest {
   Ranges pages;
   std::uint64_t seed = 0;
+  Ranges unchanged;  // further pages, which the rank has not written since the pre-copy
 };
 
 struct Prediction {
   Layout layout;    // the plain memory that the twin has left, which takes the early layout's place
   Ranges resident;  // the pages in it that may hold anything but zeros
   BlockDigests digests;  // of the requested pages within that layout; empty if the scan failed
+  Ranges unchanged;      // those of the request that the twin has not written either
 };
 
 // The sections that the memory part sends ahead. A pre-copy begins with an early layout and its

@@ -35,6 +35,12 @@ Ranges matching_pages(const Ranges& pages, const BlockDigests& own, const Predic
 
 }  // namespace
 
+void log_unread(int pid, const Ranges& unchanged) {
+  if (unchanged.empty()) return;
+  log_info("pid {}: {} MiB are unchanged, and the freeze does not read them", pid,
+           size_of(unchanged) / mebibyte);
+}
+
 Result<> ReplaySource::forward_log_until(const std::function<Result<bool>()>& is_over,
                                          bool is_complete, Duration interval,
                                          Duration interval_max) {
@@ -112,10 +118,11 @@ Result<> ReplaySource::await_twin() {
 
 // The source digests while it waits for a twin that is far behind, and otherwise at the same time
 // as the destination. If a scan fails, no block matches.
-Result<HeldMemory> ReplaySource::compare(Stream& stream, const Layout& layout,
+Result<HeldMemory> ReplaySource::compare(Stream& stream, const Layout& layout, Ranges unchanged,
                                          const Digest& digest) {
-  const Ranges pages = FERRY_TRY(find_pages(memory_.pid(), early_part_of(layout), {}));
-  const DigestRequest request{pages, random_number()};
+  if (!log_->status().tracks_writes) unchanged.clear();
+  const Ranges pages = FERRY_TRY(find_pages(memory_.pid(), early_part_of(layout), unchanged));
+  const DigestRequest request{pages, random_number(), std::move(unchanged)};
   const auto digest_own = [&] {
     return digest(digest_blocks_of(pages), request.seed).value_or(BlockDigests());
   };
@@ -132,7 +139,9 @@ Result<HeldMemory> ReplaySource::compare(Stream& stream, const Layout& layout,
   if (!own) own = digest_own();
   Prediction prediction = FERRY_TRY(receive_message<Prediction>(stream));
   const Ranges kept = still_mapped(prediction.layout, layout);
-  Ranges right = intersection(matching_pages(pages, *own, prediction), kept);
+  const Ranges unread = intersection(request.unchanged, prediction.unchanged);
+  log_unread(memory_.pid(), unread);
+  Ranges right = intersection(union_of(matching_pages(pages, *own, prediction), unread), kept);
   PageDigests others =
       PageDigests::of_unknown_pages(difference(intersection(prediction.resident, kept), right));
   progress_.predicted_bytes = size_of(right);

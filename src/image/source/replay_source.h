@@ -16,6 +16,8 @@ struct HeldMemory {
   PageDigests digests;  // has every other page that may hold anything but zeros there
 };
 
+void log_unread(int pid, const Ranges& unchanged);
+
 class ReplaySource {
  public:
   ReplaySource(LeavingRank& leaving, RemoteMemory memory, TwinOptions options,
@@ -37,7 +39,8 @@ class ReplaySource {
   Result<> end_recording(Tracee& tracee);
   void hide_own_mappings(Layout& layout) const;
   using Digest = std::function<Result<BlockDigests>(std::span<const Range>, std::uint64_t seed)>;
-  Result<HeldMemory> compare(Stream& stream, const Layout& layout, const Digest& digest);
+  Result<HeldMemory> compare(Stream& stream, const Layout& layout, Ranges unchanged,
+                             const Digest& digest);
 
  private:
   // Stops the main process, runs the work on the tracer's thread, and lets the process go on.
