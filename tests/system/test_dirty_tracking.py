@@ -4,7 +4,8 @@ import re
 
 import pytest
 
-from harness import FERRY, Trial, kernel
+from harness import FERRY, Trial, kernel, program, wait_until
+from harness.hold_points import HoldPoints
 
 both_settings = pytest.mark.parametrize("switched_off", [False, True], ids=["default", "off"])
 
@@ -49,3 +50,20 @@ def test_the_freeze_of_an_ordinary_users_rank_reads_no_clean_memory(ferry, metho
 
 def test_a_small_rank_is_stopped_and_copied(ferry):
     assert move_one_rank(ferry, "64K") == ("committed", "stop-and-copy", False)
+
+
+def test_clean_memory_is_right_whatever_only_the_twin_or_only_the_rank_has_written(ferry) -> None:
+    holds = HoldPoints(ferry)
+    job = ferry.start("--local", 2, "--spares", 1, "-n", 1, program("replay/resting_table"), env=holds.environment)
+    job.wait_for_output("running")
+    job.wait_running()
+    holds.arm("source.twin-running")
+    drain = ferry.spawn(ferry.program, "drain", "local0", "--method", "replay", "--json")
+    holds.wait("source.twin-running")
+    (ferry.directory / "change").touch()
+    wait_until((ferry.directory / "changed").exists, "the rank's change")
+    holds.release("source.twin-running")
+    (move,) = drain.wait().ok().json()["moves"]
+    assert move["predicted_bytes"] > 60 * 2**20, move
+    (ferry.directory / "stop").touch()
+    assert job.wait().ok().stdout == "running\n0 wrong bytes\n"

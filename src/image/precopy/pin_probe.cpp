@@ -11,7 +11,6 @@
 #include "image/hidden_children.h"
 #include "image/memory/changed_pages.h"
 #include "image/precopy/asynchronous_io.h"
-#include "image/precopy/dirty_page_sampler.h"
 #include "image/precopy/dirty_tracker.h"
 #include "image/proc.h"
 #include "image/threads/signals.h"
@@ -63,8 +62,7 @@ Result<std::vector<Range>> interiors_of_mappings(int pid) {
 // Advice for a part of a huge page would split it.
 Ranges blocks_around(const Ranges& pages) {
   Ranges blocks;
-  for (const Ranges& piece : pieces_of(pages))
-    append(blocks, {piece.front().start / huge_page_bytes * huge_page_bytes, huge_page_bytes});
+  for (const Ranges& piece : pieces_of(pages)) append(blocks, block_of(piece.front().start));
   return blocks;
 }
 
