@@ -9,7 +9,7 @@ The source keeps a 128-bit digest of each page that went ahead (`memory/page_dig
 In the freeze a page goes again unless its digest is the same. That holds whatever has happened to
 the mappings, and on any kernel. Write tracking tells the closing rounds and a snapshot which pages have changed.
 
-At first the freeze did not read a page that was still protected. That [lost writes to pinned pages](bugs/direct-read-in-pre-copy.md).
+At first the freeze did not read a page that was still protected. That [lost writes to pinned pages](bugs/direct-read-in-pre-copy.md). [Later](exact-tracking.md) we found a way to see the pins.
 
 The freeze's reading is mixed in with the sending. One rank of 1.5 GB with a tenth rewritten, on its quarter of 10 Gbit/s
 (T = 4.8 s), three moves each in turns, froze for 0.55 to 0.56 s when it trusted the tracker and 0.66 to 0.68 s without:

@@ -11,6 +11,8 @@ so tracking is never proof. It still guides the closing rounds and the snapshot,
 **Cost.** An idle rank of 1.6 GB, moved five times by pre-copy within one busy machine of 32 cores, froze for 0.11 to 0.18 s, and before for 0.04 to 0.07 s.
 The bytes that are sent are the same. A move by replay already digested all pages.
 
+**Since then** [the tracking is exact](../exact-tracking.md) where the kernel allows it. A stop of the rank waits for such a read, and a fork reveals other pins.
+
 **Test.** `memory/direct-read-in-pre-copy`.
 
 **Found by.** The reviews of 0432b01.
