@@ -1,0 +1,167 @@
+// manners NAME: what must hold round a collective, on a communicator that has been much used.
+#include <fenv.h>
+#include <unistd.h>
+
+#include "cases.h"
+
+enum { warm_calls = 300, large = 1 << 18 };
+static int rank, size;
+static double in[large], out[large], librarys[large];
+#define WORLD MPI_COMM_WORLD
+
+static void sum(int count, MPI_Comm comm) {
+  MPI_Allreduce(in, out, count, MPI_DOUBLE, MPI_SUM, comm);
+}
+
+static void require_librarys_sum(int count, MPI_Comm comm) {
+  sum(count, comm);
+  LIBRARYS(Allreduce)(in, librarys, count, MPI_DOUBLE, MPI_SUM, comm);
+  REQUIRE(memcmp(out, librarys, count * sizeof *out) == 0, "a sum of %d", count);
+}
+
+static void taken_over(void) {
+  for (int kind = 0; kind < kinds; kind++) {
+    for (int count = kind == reduce ? 30000 : 3; count <= 30000; count *= 100) {
+      const Case c = {.kind = kind, .comm = WORLD, .count = count, .root = 1, .seed = 1};
+      for (int call = 0; call < (count < 1000 ? warm_calls : 10); call++) run_case(&c, 0, 0);
+      const long before = calls_left_to_library();
+      run_case(&c, 0, 0);
+      REQUIRE(calls_left_to_library() == before, "kind %d, count %d", kind, count);
+    }
+  }
+}
+
+static void left_alone(void) {
+  const long before = calls_left_to_library();
+  sum(100, WORLD);
+  MPI_Barrier(WORLD);
+  REQUIRE(calls_left_to_library() == before + 2, "a sum and a barrier");
+}
+
+// Rank 1 joins each collective only when its neighbour, which is within it, has done its part.
+static void progress(void) {
+  for (int turn = 0; turn < 20; turn++) {
+    MPI_Request requests[2] = {MPI_REQUEST_NULL, MPI_REQUEST_NULL};
+    if (rank == 0) MPI_Irecv(librarys, large, MPI_DOUBLE, 1, 0, WORLD, &requests[0]);
+    if (rank == 1) MPI_Ssend(in, large, MPI_DOUBLE, 0, 0, WORLD);
+    MPI_Ibarrier(WORLD, &requests[1]);
+    if (rank == 1) MPI_Wait(&requests[1], MPI_STATUS_IGNORE);
+    turn % 2 ? (void)MPI_Barrier(WORLD) : sum(100, WORLD);
+    for (int i = 0; i < 2; i++) MPI_Wait(&requests[i], MPI_STATUS_IGNORE);
+  }
+  int has_message;
+  MPI_Iprobe(MPI_ANY_SOURCE, MPI_ANY_TAG, WORLD, &has_message, MPI_STATUS_IGNORE);
+  REQUIRE(!has_message, "a probe after collectives");
+}
+
+// MPI does not promise it, but programs count on a small broadcast that does not wait.
+static void eager(void) {
+  for (int turn = 0; turn < 10000; turn++) {
+    int word = turn;
+    if (rank == 1) MPI_Recv(&word, 1, MPI_INT, 0, 0, WORLD, MPI_STATUS_IGNORE);
+    MPI_Bcast(&word, 1, MPI_INT, 0, WORLD);
+    if (rank == 0) MPI_Send(&word, 1, MPI_INT, 1, 0, WORLD);
+  }
+  if (rank == 1) MPI_Recv(NULL, 0, MPI_INT, 0, 0, WORLD, MPI_STATUS_IGNORE);
+  for (int turn = 0; turn < 1000; turn++) {
+    int word = rank == 0 ? turn : -1;
+    MPI_Bcast(&word, 1, MPI_INT, 0, WORLD);
+    REQUIRE(word == turn, "a broadcast far ahead of its receiver");
+  }
+  if (rank == 0) MPI_Send(NULL, 0, MPI_INT, 1, 0, WORLD);
+}
+
+static int class_of(int error) {
+  MPI_Error_class(error, &error);
+  return error;
+}
+
+#define REQUIRE_SAME_ERROR(name, ...)                                                              \
+  do {                                                                                             \
+    const int error = class_of(MPI_##name(__VA_ARGS__));                                           \
+    REQUIRE(error != 0 && error == class_of(LIBRARYS(name)(__VA_ARGS__)), #name " " #__VA_ARGS__); \
+  } while (0)
+
+static void errors(void) {
+  MPI_Comm_set_errhandler(WORLD, MPI_ERRORS_RETURN);
+  MPI_Comm_set_errhandler(MPI_COMM_SELF, MPI_ERRORS_RETURN);
+  MPI_Datatype uncommitted;
+  MPI_Type_contiguous(2, MPI_INT, &uncommitted);
+  REQUIRE_SAME_ERROR(Barrier, MPI_COMM_NULL);
+  // One rank's mistakes must not put it out of step.
+  for (int turn = 0; turn < (rank == 1 ? warm_calls : 0); turn++) {
+    REQUIRE_SAME_ERROR(Bcast, out, 1, MPI_INT, size, WORLD);
+    REQUIRE_SAME_ERROR(Bcast, out, -1, MPI_INT, 0, WORLD);
+    REQUIRE_SAME_ERROR(Bcast, out, 1, MPI_DATATYPE_NULL, 0, WORLD);
+    REQUIRE_SAME_ERROR(Bcast, out, 1, uncommitted, 0, WORLD);
+    REQUIRE_SAME_ERROR(Allreduce, in, out, 100, MPI_DOUBLE, MPI_BAND, WORLD);
+    REQUIRE_SAME_ERROR(Allreduce, in, out, 100, MPI_DOUBLE, MPI_OP_NULL, WORLD);
+    REQUIRE_SAME_ERROR(Allreduce, in, MPI_IN_PLACE, 100, MPI_DOUBLE, MPI_SUM, WORLD);
+    REQUIRE_SAME_ERROR(Allreduce, out, out, 100, MPI_DOUBLE, MPI_SUM, WORLD);
+    REQUIRE_SAME_ERROR(Reduce, in, out, large, MPI_DOUBLE, MPI_SUM, -7, WORLD);
+    REQUIRE_SAME_ERROR(Alltoall, in, -1, MPI_INT, out, 1, MPI_INT, WORLD);
+    REQUIRE_SAME_ERROR(Allgather, in, 1, MPI_INT, MPI_IN_PLACE, 1, MPI_INT, WORLD);
+  }
+  for (int call = 0; call < warm_calls; call++) require_librarys_sum(100, WORLD);
+  int words[2] = {rank, rank};
+  const int is_short = rank == size - 1;
+  const int error = class_of(MPI_Bcast(words, is_short ? 1 : 2, MPI_INT, 0, WORLD));
+  REQUIRE(words[0] == 0 && words[1] == (is_short ? rank : 0), "a short buffer's contents");
+  REQUIRE(error == class_of(LIBRARYS(Bcast)(words, is_short ? 1 : 2, MPI_INT, 0, WORLD)), "a short buffer's error");
+}
+
+static void rounding(void) {
+  for (int some = 0; some < 2; some++) {
+    fesetround(some && rank != 2 ? FE_TONEAREST : FE_UPWARD);
+    for (int call = 0; call < warm_calls; call++) require_librarys_sum(100 + call % 2, WORLD);
+  }
+  fesetround(FE_TONEAREST);
+  feenableexcept(FE_INVALID | FE_OVERFLOW | FE_UNDERFLOW);
+  for (int call = 0; call < warm_calls; call++) require_librarys_sum(77, WORLD);
+}
+
+static int count_shared_mappings(void) {
+  FILE* const maps = fopen("/proc/self/maps", "r");
+  int count = 0;
+  for (char line[512]; fgets(line, sizeof line, maps);) count += strstr(line, "memfd:") != NULL;
+  fclose(maps);
+  return count;
+}
+
+// A new communicator often gets the handle of the last one.
+static void short_lived(void) {
+  const int before = count_shared_mappings();
+  MPI_Comm comms[40];
+  for (int at_once = 1; at_once <= 40; at_once += at_once < 4 ? 1 : 36) {
+    for (int i = 0; i < at_once; i++) {
+      MPI_Comm_split(WORLD, rank == (i + at_once) % size, i % 2 ? rank : -rank, &comms[i]);
+      for (int call = 0; call < 100; call++) sum(300, comms[i]);
+      require_librarys_sum(300, comms[i]);
+    }
+    for (int i = 0; i < at_once; i++) MPI_Comm_free(&comms[i]);
+  }
+  REQUIRE(count_shared_mappings() <= before + size,
+          "the mappings of communicators that have ended");
+}
+
+int main(int argc, char** argv) {
+  MPI_Init(&argc, &argv);
+  MPI_Comm_rank(WORLD, &rank);
+  MPI_Comm_size(WORLD, &size);
+  uint64_t state = rank;
+  for (int i = 0; i < large; i++) in[i] = draw_real(&state, 0);
+  for (int call = 0; call < warm_calls; call++) sum(100, WORLD);
+  const struct {
+    const char* name;
+    void (*run)(void);
+  } tests[] = {{"taken-over", taken_over},  {"left-alone", left_alone},
+               {"progress", progress},      {"eager", eager},
+               {"errors", errors},          {"rounding", rounding},
+               {"short-lived", short_lived}};
+  for (size_t i = 0; i < sizeof tests / sizeof *tests; i++) {
+    if (strcmp(tests[i].name, argv[1]) != 0) continue;
+    tests[i].run();
+    if (rank == 0) puts("ok");
+  }
+  MPI_Finalize();
+}
