@@ -4,8 +4,10 @@
 
 #include <map>
 
+#include "image/local/plan.h"
 #include "image/local/roots.h"
 #include "image/local/status.h"
+#include "image/local/system_changes.h"
 
 namespace ferry::image::local {
 
@@ -18,12 +20,16 @@ class OutsideRoots {
   // Only the first call walks. Later ones look at the directories that have changed since.
   Result<> check();
 
+  // The directories in which a new cache of Python's may hide the time of a removal.
+  std::vector<KnownNames> beside_new_caches() const;
+
  private:
   bool is_left_behind(const std::string& path) const;
   Result<> scan(const std::string& path);
   Result<> scan_entries(const std::string& directory, bool descends);
   Result<> scan_again();
-  Result<> check_time(const std::string& path, const Status& status) const;
+  Result<> check_time(const std::string& path, const Status& status);
+  bool may_hide_a_store(const std::string& path, const Status& status) const;
 
   const Scope& scope_;
   Mounts mounts_;
@@ -33,8 +39,13 @@ class OutsideRoots {
   std::vector<Place> settled_places_;
   Duration since_;
   std::set<std::string> scanned_;  // mount points
+  std::set<std::string> with_new_cache_;
+  SystemChanges::Report report_;  // the latest
   Fd events_;
   std::multimap<int, std::string> watches_;  // -1 for the directories that could get none
 };
+
+// At the destination: refuses if it has a name in one of those directories that the source lacks.
+Result<> check_no_name_returns(const Plan& plan);
 
 }  // namespace ferry::image::local
