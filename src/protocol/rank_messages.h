@@ -106,9 +106,18 @@ struct ReleaseGroupMemory {
   std::uint64_t id = 0;
 };
 
+// Asks for a seat on a board: memory that the ranks of one roster share for their collectives, while
+// they run on one node. A rank unmaps it before it flushes.
+struct AskForSeat {
+  std::uint64_t roster = 0;
+  std::uint32_t seats_max = 0;
+  std::uint64_t common_bytes = 0;
+  std::uint64_t seat_bytes = 0;
+};
+
 using FromRank =
     std::variant<Initialized, Finalized, Abort, Dial, Flushed, Resumed, CounterAddresses, RdmaState,
-                 FreezeQuestion, AskForGroupMemory, ReleaseGroupMemory>;
+                 FreezeQuestion, AskForGroupMemory, ReleaseGroupMemory, AskForSeat>;
 
 // ---- From the agent. Links come as descriptors: a non-blocking stream socket and, for a peer on
 // the same node, an empty memfd after it. The called rank sizes that before it writes its Welcome.
@@ -153,8 +162,16 @@ struct GroupMemoryAnswer {
   std::string failure;  // empty if there is a memfd
 };
 
+// A memfd comes with it, unless the agent could make none.
+struct SeatAnswer {
+  std::uint64_t roster = 0;
+  std::uint64_t board = 0;  // random, above 0
+  std::uint32_t seat = 0;
+  std::uint32_t seat_count = 0;
+};
+
 using ToRank = std::variant<Incoming, Connected, DialFailed, Flush, Resume, CloseForkGate,
-                            FreezeAnswer, GroupMemoryAnswer>;
+                            FreezeAnswer, GroupMemoryAnswer, SeatAnswer>;
 
 // What an MPI program has left unread in the socket must not reach the rank's next one.
 struct Addressed {

@@ -243,6 +243,24 @@ void Endpoint::release_group_memory(std::uint64_t id) {
   engine_.report(protocol::ReleaseGroupMemory{id});
 }
 
+collectives::Seat Endpoint::take_seat(std::uint64_t roster, std::uint32_t ranks) {
+  collectives::Seat seat;
+  const auto run = [&] {
+    seat = engine_.take_seat(roster, ranks);
+    return collectives::Outcome();
+  };
+  while (!call_collective({reinterpret_cast<std::byte*>(&seat), sizeof seat, 1}, run)) continue;
+  return seat;
+}
+
+void Endpoint::forget_roster(std::uint64_t roster) {
+  call_unlogged([&] { engine_.forget_roster(roster); });
+}
+
+std::optional<collectives::Outcome> Endpoint::advance(const collectives::Call& call) {
+  return call_collective(call.out, [&] { return engine_.advance(call); });
+}
+
 void Endpoint::finalize(bool may_fail_alone, bool may_die_alone) {
   end_if_twin();
   engine_.linger();

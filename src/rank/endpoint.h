@@ -7,12 +7,13 @@
 #include "base/bytes.h"
 #include "base/result.h"
 #include "protocol/ids.h"
+#include "rank/collectives/call.h"
 
 namespace ferry::rank {
 
 // Each lane has its own matching and its own completions. Nobody polls the lane `window`: each of
 // its contexts is a Listener, which a poll of the lane `tagged` calls.
-enum class Lane : std::uint8_t { tagged, pmi, window };
+enum class Lane : std::uint8_t { tagged, pmi, window, collective };
 
 constexpr Rank any_rank = 0xffff'ffff;
 
@@ -117,6 +118,13 @@ class Endpoint {
   // called it. The second must follow it, also after a failure.
   Result<> map_group_memory(std::uint64_t id, std::span<const Rank> members, MutableByteView place);
   void release_group_memory(std::uint64_t id);
+
+  // For the collectives of one roster, which has so many ranks in all. forget_roster() must follow
+  // take_seat(), even if that gave none.
+  collectives::Seat take_seat(std::uint64_t roster, std::uint32_t ranks);
+  void forget_roster(std::uint64_t roster);
+  // Repeat it with the same call, and poll between, until it gives the outcome.
+  std::optional<collectives::Outcome> advance(const collectives::Call& call);
 
   // Waits until every peer has all that was sent to it, then tells the agent.
   void finalize(bool may_fail_alone, bool may_die_alone);

@@ -93,6 +93,7 @@ void Process::hear(const ToRank& message, const SocketPointer& socket) {
                  [](const CloseForkGate&) {},
                  [](const FreezeAnswer&) {},
                  [](const GroupMemoryAnswer&) {},
+                 [](const SeatAnswer&) {},
                  [&](const Flush&) { channels_.on_flush(); },
                  [&](const Resume&) { channels_.on_resume(); },
              },

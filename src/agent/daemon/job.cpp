@@ -14,6 +14,7 @@
 #include "agent/health/local_drain_socket.h"
 #include "agent/health/obstacle_watch.h"
 #include "agent/health/slow_node.h"
+#include "agent/hosting/boards.h"
 #include "agent/hosting/ranks.h"
 #include "agent/link_broker/link_broker.h"
 #include "agent/memory/node_memory.h"
@@ -68,6 +69,7 @@ struct Job::Parts {
         health_command(context, tree, moves),
         suspension_watch(context, tree),
         spreading(context, ranks, tree, moves),
+        boards(context.loop, ranks),
         group_memory(ranks),
         reunions(context, ranks, tree, moves, group_memory),
         drain_socket(context, moves, [this] { return own_report(); }),
@@ -181,6 +183,7 @@ struct Job::Parts {
     if (const auto* dial = std::get_if<protocol::Dial>(&message)) link_broker.dial(rank, *dial);
     if (const auto* rdma = std::get_if<protocol::RdmaState>(&message)) note_rdma(rank, *rdma);
     if (std::holds_alternative<protocol::FreezeQuestion>(message)) tell_of_freezes(rank);
+    if (const auto* ask = std::get_if<protocol::AskForSeat>(&message)) boards.give_seat(rank, *ask);
     group_memory.on_rank_message(rank, message);
     reunions.watch_requests();
     moves.on_rank_message(rank, message);
@@ -426,6 +429,7 @@ struct Job::Parts {
   HealthCommand health_command;
   SuspensionWatch suspension_watch;
   Spreading spreading;
+  Boards boards;
   GroupMemoryRequests group_memory;
   Reunions reunions;
   LocalDrainSocket drain_socket;

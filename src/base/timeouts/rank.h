@@ -77,6 +77,15 @@ constexpr Duration lock_all_hold_min = 100ms;
 // The interval between checks, before a flush, of whether other ranks have left the rank's windows.
 constexpr Duration visitor_poll_interval = 50us;
 
+// ---- Collectives.
+
+// How long a rank waits for a seat on a board, and how long its agent keeps the seats that are free.
+// Without a seat the MPI library does the collectives, so an agent that stands still stops no rank.
+constexpr Duration seat_answer = 1s;
+// How long a short broadcast, gather or scatter waits for readers that are far behind. It then goes
+// by messages, since a reader may be waiting for something that the writer does later.
+constexpr Duration full_board = 250ms;
+
 // ---- Other waits.
 
 // Bounds a sleep on the engine's mutex, whose unlock() may miss a sleeper.

@@ -16,7 +16,7 @@ enum class FrameKind : std::uint8_t {
   marker,  // the last frame of a link that is being flushed
 };
 
-constexpr std::uint8_t lane_count = 3;
+constexpr std::uint8_t lane_count = 4;
 // The lane of one-sided calls. An acknowledgement names it while frames of that lane wait
 // unwritten.
 constexpr std::uint8_t order_lane = 2;

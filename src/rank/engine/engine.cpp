@@ -51,11 +51,15 @@ void Engine::send(Lane lane, const Label& label, ByteView message, void* context
     const auto may_send = [&] { return lane != Lane::tagged || channels_.may_send(label.peer); };
     if (!may_send()) [[unlikely]]
       wait_until(lock, may_send);
-    links_.begin_message(label.peer, message.size());
-    channels_.send(envelope_of(lane, label), message, context);
-    links_.end_message(label.peer);
+    send_to_peer(lane, label, message, context);
   }
   end_busy_call();
+}
+
+void Engine::send_to_peer(Lane lane, const Label& label, ByteView message, void* context) {
+  links_.begin_message(label.peer, message.size());
+  channels_.send(envelope_of(lane, label), message, context);
+  links_.end_message(label.peer);
 }
 
 void Engine::inject(Lane lane, const Label& label, ByteView message) {

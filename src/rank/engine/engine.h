@@ -6,12 +6,14 @@
 //   service.cpp  the thread that talks to the agent, and serves links while the program computes
 //   unpolled_orders.cpp  that thread's part in one-sided calls
 //   group_memory.cpp     asking the agent for memory that a group shares
+//   collectives.cpp      asking it for boards, and the messages of collectives
 #pragma once
 
 #include <atomic>
 #include <map>
 #include <thread>
 
+#include "rank/collectives/collectives.h"
 #include "rank/engine/agent_line.h"
 #include "rank/engine/links.h"
 #include "rank/engine/mailbox.h"
@@ -50,6 +52,9 @@ class Engine final : protocol::channel::Host {
 
   // As in Endpoint.
   Result<> map_group_memory(const protocol::AskForGroupMemory& question, std::byte* place);
+  collectives::Seat take_seat(std::uint64_t roster, std::uint32_t ranks);
+  void forget_roster(std::uint64_t roster);
+  std::optional<collectives::Outcome> advance(const collectives::Call& call);
 
   // False if the lock is never released, as when a signal handler has interrupted a call and does
   // not return.
@@ -76,6 +81,7 @@ class Engine final : protocol::channel::Host {
   void sent(std::uint8_t lane, void* context) override;
   bool crowded() const override { return wants_offers_ && backlog_.crowded(); }
   bool is_ahead(Rank peer) const override { return backlog_.is_ahead(peer); }
+  void send_to_peer(Lane lane, const Label& label, ByteView message, void* context);
   bool copy_out(Lane lane, const Label& label, ByteView message);
   void carry_out();
 
@@ -119,6 +125,21 @@ class Engine final : protocol::channel::Host {
   void take_group_memory(const protocol::GroupMemoryAnswer& answer, std::vector<Fd> descriptors);
   void ask_again_for_group_memory();
 
+  // collectives.cpp
+  class CollectiveLane final : public collectives::Carrier {
+   public:
+    explicit CollectiveLane(Engine& engine) : engine_(engine) {}
+    void send(const Label& label, ByteView message, void* context) override;
+    void receive(const Pattern& pattern, MutableByteView buffer, void* context) override;
+    std::optional<ProbeResult> peek(const Pattern& pattern) override;
+    std::size_t take_completions(std::span<Completion> completions) override;
+
+   private:
+    Engine& engine_;
+  };
+  void map_board(const protocol::SeatAnswer& answer, std::span<const Fd> descriptors);
+  void leave_boards();
+
   const Rank rank_;
   const std::uint32_t size_;
   Mutex mutex_;
@@ -129,6 +150,9 @@ class Engine final : protocol::channel::Host {
   Links links_;
   AgentLine agent_;
   std::map<std::uint64_t, WantedMemory*> wanted_memory_;  // by id; one for each thread that waits
+  std::pmr::map<std::uint64_t, std::optional<collectives::Seat>> wanted_seats_{&heap_};  // likewise
+  CollectiveLane collective_lane_{*this};
+  collectives::Collectives collectives_{collective_lane_, heap_};
 
   protocol::WaitingClock waiting_clock_;
   Wakeup program_wakeup_;

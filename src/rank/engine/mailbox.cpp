@@ -33,7 +33,7 @@ Mailbox::Mailbox(protocol::channel::Channels& channels, Backlog& backlog,
     : channels_(channels),
       backlog_(backlog),
       memory_(memory),
-      lanes_{Queues(memory), Queues(memory), Queues(memory)} {}
+      lanes_{Queues(memory), Queues(memory), Queues(memory), Queues(memory)} {}
 
 void Mailbox::receive(Lane lane, const Pattern& pattern, MutableByteView buffer, void* context) {
   Queues& queues = queues_of(lane);

@@ -60,6 +60,7 @@ bool Engine::answer_agent() {
                           [&](const GroupMemoryAnswer& answer) {
                             take_group_memory(answer, std::move(call->descriptors));
                           },
+                          [&](const SeatAnswer& answer) { map_board(answer, call->descriptors); },
                           [&](Flush) { loans_ = Loans::ending; }, [&](Resume) { resume(); }},
                call->message);
     flush_once_loans_have_ended();
@@ -73,6 +74,7 @@ void Engine::flush_once_loans_have_ended() {
   if (loans_ != Loans::ending) return;
   if (!LentMemory::instance().try_close_gate() || !BorrowedMemory::try_drop_all()) return;
   loans_ = Loans::ended;
+  leave_boards();
   channels_.on_flush();
   program_wakeup_.wake();
 }

@@ -67,6 +67,16 @@ std::size_t Engine::poll(Lane lane, std::span<Completion> completions) {
   return count;
 }
 
+// The caller polls between these calls, and so spins, yields or sleeps as in any other wait.
+std::optional<collectives::Outcome> Engine::advance(const collectives::Call& call) {
+  const int looks = TUNE("LOOKS", 32);
+  const Lock lock(mutex_);
+  const auto [has_advanced, outcome] = collectives_.advance(call, backoff.takes_turns() ? 0 : looks);
+  if (links_.batching().holding()) progress();
+  if (has_advanced) end_busy_call();
+  return outcome;
+}
+
 bool Engine::progress() {
   calls_since_progress_ = 0;
   if (backlog_.take_news()) channels_.release_credit();
@@ -137,7 +147,7 @@ void Engine::rest(Lock& lock) {
     const bool another_ran = yield_core();
     backoff.yielded(Clock::now(), another_ran);
     lock.lock();
-  } else if (links_.arm()) {
+  } else if (collectives_.prepare_to_sleep() && links_.arm()) {
     program_wakeup_.sleep(lock, backoff.wake_at(), {.fd = links_.signal(), .events = POLLIN});
     links_.look_at_all_sockets_next();
     backoff.slept(Clock::now());

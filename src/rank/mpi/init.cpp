@@ -16,6 +16,7 @@
 #include "rank/export.h"
 #include "rank/mpi/absent_calls.h"
 #include "rank/mpi/buffered_sends.h"
+#include "rank/mpi/collective_calls/lifetime.h"
 #include "rank/mpi/hidden_placement.h"
 #include "rank/mpi/libraries.h"
 #include "rank/mpi/mpich_waits.h"
@@ -141,12 +142,15 @@ template <class... Arguments>
 int initialize_world(const char* name, Arguments... arguments) {
   if (is_serial_tool()) return find_original<Arguments...>(name)(arguments...);
   const int status = initialize(name, arguments...);
-  if (status == 0) end_buffered_sends_at_finalize();
-  return status;
+  if (status != 0) return status;
+  end_buffered_sends_at_finalize();
+  collective_calls::take_over(library_version());
+  return 0;
 }
 
 int finalize(const char* name) {
   const int status = find_next<int()>(name)();
+  collective_calls::give_back();
   if (!wrapped || has_sessions) return status;
   pmi::leave_job_together();
   Endpoint::keep_descriptors(true, pmi::served_descriptor());

@@ -11,6 +11,7 @@
 #include "rank/endpoint.h"
 #include "rank/export.h"
 #include "rank/mpi/buffered_sends.h"
+#include "rank/mpi/collective_calls/lifetime.h"
 #include "rank/mpi/one_sided/windows.h"
 #include "rank/provider/port.h"
 
@@ -110,7 +111,8 @@ void prepare_end(const int* communicator) {
 #define FERRY_PRECEDE_ATTRIBUTE(name)                                        \
   FERRY_PRECEDE(name, (Handle communicator, int key, void* value, int kind), \
                 (communicator, key, value, kind),                            \
-                precede_attribute(static_cast<int>(communicator), key))
+                collective_calls::precede_attribute(communicator); \
+ precede_attribute(static_cast<int>(communicator), key))
 
 #define FERRY_WRAP_ALL(prefix)                                                 \
   FERRY_PRECEDE(prefix##_Comm_free, (int* communicator), (communicator),       \

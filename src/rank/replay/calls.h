@@ -77,4 +77,17 @@ template <class Run>
   return found.size();
 }
 
+// Only the end of a collective is in the log.
+template <class Run>
+[[gnu::always_inline]] inline std::optional<collectives::Outcome> call_collective(const collectives::Blocks& output, Run run) {
+  if (enter_call()) return play_collective(output);
+  const std::optional<collectives::Outcome> outcome = run();
+  if (outcome) {
+    add_to(replay_control.completions, 1);
+    add_to(replay_control.received_bytes, output.all_bytes());
+  }
+  if (leave_call() && outcome) record_collective(*outcome, output);
+  return outcome;
+}
+
 }  // namespace ferry::rank

@@ -18,6 +18,7 @@ enum class CallKind : std::uint8_t {
   cancel_receive,
   peek,   // that has found a message; a ProbeResult follows
   poll,   // that had completions; each follows, with its payload
+  collective,  // that has ended; its Outcome follows, and all its output
   empty,  // a poll or a peek that has found nothing
 };
 

@@ -134,6 +134,14 @@ std::size_t play_poll(std::span<Completion> completions) {
   return count;
 }
 
+std::optional<collectives::Outcome> play_collective(const collectives::Blocks& output) {
+  if (!comes_next(CallKind::collective)) return std::nullopt;
+  consume(sizeof(Record));
+  const auto outcome = take_value<collectives::Outcome>();
+  output.for_each_span(take);
+  return outcome;
+}
+
 void end_twin(LogState state) {
   replay_control.state = state;
   _exit(0);

@@ -94,4 +94,11 @@ void record_poll(std::span<const Completion> completions) {
   }
 }
 
+void record_collective(const collectives::Outcome& outcome, const collectives::Blocks& output) {
+  LogWriter writer;
+  writer.begin({CallKind::collective});
+  writer.append_value(outcome);
+  output.for_each_span([&](ByteView span) { writer.append(span); });
+}
+
 }  // namespace ferry::rank

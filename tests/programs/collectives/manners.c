@@ -128,15 +128,24 @@ static int count_shared_mappings(void) {
   return count;
 }
 
+static int sum_at_end(MPI_Comm comm, int key, void* value, void* state) {
+  (void)key, (void)value, (void)state;
+  require_librarys_sum(300, comm);
+  return MPI_SUCCESS;
+}
+
 // A new communicator often gets the handle of the last one.
 static void short_lived(void) {
   const int before = count_shared_mappings();
   MPI_Comm comms[40];
+  int key;
+  MPI_Comm_create_keyval(MPI_COMM_NULL_COPY_FN, sum_at_end, &key, NULL);
   for (int at_once = 1; at_once <= 40; at_once += at_once < 4 ? 1 : 36) {
     for (int i = 0; i < at_once; i++) {
       MPI_Comm_split(WORLD, rank == (i + at_once) % size, i % 2 ? rank : -rank, &comms[i]);
-      for (int call = 0; call < 100; call++) sum(300, comms[i]);
-      require_librarys_sum(300, comms[i]);
+      if (rank % 2) MPI_Comm_set_attr(comms[i], key, NULL);
+      for (int call = 0; call < 150; call++) sum(300, comms[i]);
+      if (rank % 2 == 0) MPI_Comm_set_attr(comms[i], key, NULL);
     }
     for (int i = 0; i < at_once; i++) MPI_Comm_free(&comms[i]);
   }

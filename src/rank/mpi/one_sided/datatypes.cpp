@@ -35,6 +35,11 @@ std::atomic<const Predefined*>& recent_entry(Handle handle) {
   return recent[handle * 0x9e37'79b9'7f4a'7c15 >> 56];
 }
 
+const Datatype* find_recent(Handle handle) {
+  const Predefined* const entry = recent_entry(handle).load(std::memory_order_acquire);
+  return entry != nullptr && entry->handle == handle ? &entry->type : nullptr;
+}
+
 const Datatype& predefined(Handle handle) {
   auto& all = all_predefined();
   auto found = all.find(handle);
@@ -90,8 +95,13 @@ void forget_datatypes_of_earlier_starts() {
 }
 
 const Datatype& datatype_of(Handle type) {
-  const Predefined* const entry = recent_entry(type).load(std::memory_order_acquire);
-  return entry != nullptr && entry->handle == type ? entry->type : look_up(type);
+  const Datatype* const known = find_recent(type);
+  return known != nullptr ? *known : look_up(type);
+}
+
+const Datatype* find_predefined(Handle type) {
+  const Datatype* const known = find_recent(type);
+  return known != nullptr || !is_predefined(type) ? known : &look_up(type);
 }
 
 }  // namespace ferry::rank::mpi::one_sided

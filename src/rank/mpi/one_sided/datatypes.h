@@ -8,6 +8,7 @@ namespace ferry::rank::mpi::one_sided {
 
 // Valid until the program frees the datatype.
 const window::Datatype& datatype_of(Handle type);
+const window::Datatype* find_predefined(Handle type);  // null for a derived datatype
 
 // Call this for each new window. Sessions can end the library and start it again, and it then gives
 // the numbers of keys and datatypes out anew.

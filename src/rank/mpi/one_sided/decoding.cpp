@@ -287,6 +287,14 @@ bool is_predefined(Handle type) {
   return combiner == Combiner::named || is_f90(combiner);
 }
 
+bool is_plain_array(Handle type) {
+  const Envelope envelope = envelope_of(type);
+  if (envelope.combiner == Combiner::duplicate || envelope.combiner == Combiner::contiguous)
+    return is_plain_array(Arguments(type, envelope).type(0));
+  int bytes = 0;
+  return envelope.combiner == Combiner::named && FERRY_MPI(_Type_size, type, &bytes) == 0 && bytes == extent_of(type);
+}
+
 void note_first_name(Handle type) {
   if (envelope_of(type).combiner == Combiner::named) kind_of_named(type);
 }

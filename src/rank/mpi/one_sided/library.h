@@ -28,6 +28,7 @@ struct Errors {
   int lock_type;
   int assertion;
   int sync;
+  int truncate;
 };
 
 constexpr int undefined = -32766;  // MPI_UNDEFINED

@@ -1,0 +1,114 @@
+#include "rank/mpi/collective_calls/communicator.h"
+
+#include <atomic>
+
+#include "rank/endpoint.h"
+#include "rank/mpi/collective_calls/settings.h"
+#include "rank/mpi/one_sided/communicators.h"
+
+namespace ferry::rank::mpi::collective_calls {
+namespace {
+
+namespace note = collectives::note;
+using collectives::Seat;
+
+// No MPI library buffers a longer message, so no program counts on such a call not waiting.
+constexpr std::size_t buffered_bytes_max = 256 * kibibyte;
+
+std::uint64_t work_of(std::size_t bytes) {
+  return 1 + bytes / buffered_bytes_max * 8;
+}
+
+struct Proposal {
+  std::uint64_t roster_id = 0;  // 0 if the rank wants the library's collectives
+};
+
+Proposal propose() {
+  static constinit std::atomic<std::uint64_t> made = 0;
+  return {is_left_to_library() ? 0 : ++made * Endpoint::instance().size() + Endpoint::instance().rank()};
+}
+
+}  // namespace
+
+Communicator::Communicator(Handle own_handle)
+    : handle(own_handle), size(one_sided::size_of(handle)), rank(one_sided::rank_in(handle)) {}
+
+const Roster* Communicator::begin_call_of_all(std::size_t bytes, std::size_t librarys_messages) {
+  work_ += work_of(bytes) + (roster_ && !is_out_of_date_ ? 0 : librarys_messages);
+  if (work_ >= next_review_) [[unlikely]] review_roster();
+  return roster();
+}
+
+const Roster* Communicator::begin_rooted_call(std::size_t bytes) {
+  if (bytes > buffered_bytes_max) return begin_call_of_all(bytes);
+  ++work_;
+  return roster();
+}
+
+void Communicator::review_roster() {
+  if (roster_ && !is_out_of_date_) run({});
+  if (!roster_ || is_out_of_date_) renew_roster();
+}
+
+template <class Value>
+std::vector<Value> Communicator::gather(const Value& own) {
+  std::vector<Value> all(size, own);
+  const Call call{.kind = Call::Kind::allgather, .roster = roster(), .out = {reinterpret_cast<std::byte*>(all.data()), sizeof own, size}};
+  if (!roster_ || !is_worthwhile(call)) return one_sided::gather_from_all(own, handle);
+  run(call);
+  return all;
+}
+
+// A rank gets no seat while it is being moved, so there are further tries. They also find ranks that
+// were each alone, and have come together.
+void Communicator::renew_roster() {
+  constexpr std::uint64_t work_between_tries_max = 1 << 16;
+  Endpoint& endpoint = Endpoint::instance();
+  const std::vector<Proposal> proposals = gather(propose());
+  if (std::ranges::count(proposals, 0, &Proposal::roster_id) > 0) {
+    next_review_ = UINT64_MAX;
+    return drop_roster();
+  }
+  const std::uint64_t id = proposals.front().roster_id;
+  Roster renewed(id, gather(endpoint.take_seat(id, size)), rank);
+  drop_roster();
+  if (renewed.team_count() == size || std::ranges::count(renewed.seats, 0, &Seat::board) > 0) {
+    work_between_tries_ = std::min(4 * work_between_tries_, work_between_tries_max);
+    next_review_ = work_ + work_between_tries_;
+    return endpoint.forget_roster(id);
+  }
+  work_between_tries_ = work_between_reviews;
+  one_sided::hold_progress();
+  roster_.emplace(std::move(renewed));
+  run({});
+}
+
+void Communicator::drop_roster() {
+  if (!roster_) return;
+  Endpoint::instance().forget_roster(roster_->id);
+  roster_.reset();
+  is_out_of_date_ = false;
+  one_sided::release_progress();
+}
+
+// The program's other messages make progress while it waits, and now and then even if it never does.
+Outcome Communicator::run(Call call) {
+  constexpr std::uint64_t calls_between_polls = 64;
+  call.roster = roster();
+  if (is_left_to_library()) call.notes |= note::out_of_date | note::for_library;
+  Endpoint& endpoint = Endpoint::instance();
+  std::optional<Outcome> outcome;
+  window::progress_until([&] { return (outcome = endpoint.advance(call)).has_value(); });
+  if (++calls_ % calls_between_polls == 0) window::make_progress(window::Poll::never_sleeps);
+  if (outcome->has_notes_of_all && !is_out_of_date_) {
+    is_out_of_date_ = (outcome->notes & note::out_of_date) != 0;
+    next_review_ = work_ + work_between_reviews;
+  }
+  return *outcome;
+}
+
+bool Communicator::do_all_agree(bool agrees) {
+  return (run({.notes = agrees ? 0 : note::for_library}).notes & note::for_library) == 0;
+}
+
+}  // namespace ferry::rank::mpi::collective_calls

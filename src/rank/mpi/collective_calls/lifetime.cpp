@@ -1,0 +1,76 @@
+// Leads from a communicator's handle to ferry's state for it. That state is an attribute, so a new
+// communicator that gets an old handle has none.
+#include "rank/mpi/collective_calls/lifetime.h"
+
+#include <atomic>
+#include <tuple>
+#include <utility>
+
+#include "rank/mpi/collective_calls/communicator.h"
+#include "rank/mpi/collective_calls/settings.h"
+#include "rank/mpi/one_sided/communicators.h"
+
+namespace ferry::rank::mpi::collective_calls {
+namespace {
+
+// Not an attribute, since MPI_Finalize deletes those while the program's destructors still call MPI.
+constinit std::atomic<Communicator*> world = nullptr;
+int attribute_key = 0;
+int truncation_error = 0;
+
+// A duplicate keeps the attribute's place among the program's, and gets a state of its own.
+int copy_as_null(Handle /*old*/, int /*key*/, void* /*state*/, void* /*value*/, Communicator** copy, int* is_copied) {
+  std::tie(*copy, *is_copied) = std::pair(nullptr, 1);
+  return 0;
+}
+
+int destroy(Handle /*communicator*/, int /*key*/, void* value, void* /*state*/) {
+  delete static_cast<Communicator*>(value);
+  return 0;
+}
+
+Communicator* attribute_of(Handle handle) {
+  Communicator* found = nullptr;
+  int is_set = 0;
+  if (FERRY_MPI(_Comm_get_attr, handle, attribute_key, &found, &is_set) != 0 || found != nullptr) return found;
+  if (one_sided::is_intercommunicator(handle) || one_sided::size_of(handle) == 1) return nullptr;
+  FERRY_MPI(_Comm_set_attr, handle, attribute_key, found = new Communicator(handle));
+  return found;
+}
+
+}  // namespace
+
+void take_over(std::string_view version) {
+  constexpr Handle mpich_world = 0x4400'0000;
+  if (world != nullptr || !one_sided::take_over_windows()) return;
+  const Handle handle = library.is_open_mpi ? find_next<Handle(int)>("PMPI_Comm_f2c")(0) : mpich_world;
+  if (one_sided::size_of(handle) == 1) return;
+  read_settings();
+  // Intel MPI cuts a collective's block short without a word.
+  if (!version.starts_with("Intel")) truncation_error = library.errors.truncate;
+  FERRY_MPI(_Comm_create_keyval, copy_as_null, destroy, &attribute_key, nullptr);
+  world = new Communicator(handle);
+}
+
+void give_back() {
+  world = nullptr;
+}
+
+void precede_attribute(std::uintptr_t communicator) {
+  Communicator::find(communicator);
+}
+
+Communicator* Communicator::find(Handle raw) {
+  Communicator* const first = world.load(std::memory_order_acquire);
+  const Handle handle = library.handle(raw);
+  if (first == nullptr || first->handle == handle) return first;
+  return one_sided::is_null_communicator(handle) ? nullptr : attribute_of(handle);
+}
+
+int Communicator::report(const Outcome& outcome) const {
+  if (!outcome.is_truncated || truncation_error == 0) return 0;
+  FERRY_MPI(_Comm_call_errhandler, handle, truncation_error);
+  return truncation_error;
+}
+
+}  // namespace ferry::rank::mpi::collective_calls

@@ -1,0 +1,164 @@
+// ferry adds reals only in the order that it has learnt from the library, for calls that the program
+// repeats. The other operations that it knows give one result in any order.
+#include "rank/mpi/collective_calls/reduction.h"
+
+#include "rank/collectives/scratch.h"
+#include "rank/mpi/collective_calls/wrap.h"
+#include "rank/mpi/one_sided/datatypes.h"
+
+namespace ferry::rank::mpi::collective_calls {
+namespace {
+
+using collectives::Plan;
+using Function = Reduction::Function;
+
+bool find_arithmetic(Reduction& reduction) {
+  const Handle type = library.handle(reduction.type);
+  const std::optional<window::Operation> operation = one_sided::operation_of(reduction.operation);
+  if (!operation || type == 0 || type == library.null_type) return false;
+  const window::Datatype* const known = one_sided::find_predefined(type);
+  if (known == nullptr) return false;
+  reduction.element_bytes = known->bytes;
+  reduction.arithmetic = collectives::find_arithmetic(*operation, known->element);
+  return reduction.arithmetic != nullptr;
+}
+
+// Open MPI lets the two buffers be one in some calls.
+bool has_valid_buffers(const Reduction& reduction, const void* in, const void* out) {
+  if (in == nullptr) return false;
+  if (reduction.own_count == 0 && !reduction.scatters()) return in != in_place();
+  const bool may_alias = reduction.scatters() || (reduction.function == Function::allreduce && reduction.count == 1);
+  if (reduction.own_count > 0 && (out == nullptr || (in == out && !(library.is_open_mpi && may_alias)))) return false;
+  return out != in_place();
+}
+
+KnownReduction& entry_for(KnownReductions& known, const Reduction& reduction) {
+  constexpr std::size_t signatures_max = 256;
+  Signature signature{reduction.arithmetic};
+  if (reduction.arithmetic->depends_on_order) {
+    signature = {reduction.arithmetic, static_cast<int>(reduction.function), reduction.root, reduction.element_bytes, reduction.bytes(), reduction.counts};
+  }
+  if (known.by_signature.size() == signatures_max) {
+    if (std::erase_if(known.by_signature, [](const auto& entry) { return !entry.second.order; }) < signatures_max / 4) known.by_signature.clear();
+  }
+  return known.by_signature[std::move(signature)];
+}
+
+// A call is learnt once it has been repeated about as often as learning repeats it. The credit keeps a
+// program whose counts keep changing from spending much of its time so.
+bool is_time_to_learn(KnownReductions& known, const KnownReduction& entry, const Reduction& reduction) {
+  // Learning needs two buffers of the input's size.
+  constexpr std::size_t learnt_bytes_max = 64 * mebibyte;
+  const auto call_cost = static_cast<std::int64_t>(1 + reduction.bytes() / (4 * kibibyte));
+  known.learning_credit += call_cost;
+  const std::uint64_t calls = calls_to_learn(reduction);
+  if (entry.order || reduction.bytes() > learnt_bytes_max || 2 * entry.calls < calls || known.learning_credit < 0) return false;
+  known.learning_credit -= 4 * call_cost * static_cast<std::int64_t>(calls);
+  return true;
+}
+
+void update_plan(Communicator& communicator, const Roster& roster, const Reduction& reduction, KnownReduction& entry) {
+  const bool depends_on_order = reduction.arithmetic->depends_on_order;
+  if (depends_on_order && is_time_to_learn(communicator.reductions, entry, reduction))
+    entry.order = learn_order(communicator, roster, reduction);
+  if (entry.planned_roster == roster.id) return;
+  if (!depends_on_order) entry.order = cheapest_order(roster);
+  if (!entry.order) return;
+  entry.plan = entry.order->empty() ? std::nullopt : make_plan(roster, *entry.order, *reduction.arithmetic);
+  // An order that could not be tried under one roster gets another chance under the next.
+  if (entry.order->empty() && entry.planned_roster != 0) {
+    entry = {};
+  } else {
+    entry.planned_roster = roster.id;
+  }
+}
+
+// The library's order depends on the count, so it gets the whole input. What has been overwritten of
+// that is no longer needed, since each element is reduced by itself.
+int finish_in_library(MutableByteView finished, auto next) {
+  const Bytes kept(finished.begin(), finished.end());
+  std::ranges::fill(finished, std::byte{0});
+  const int error = next();
+  copy_bytes(kept, finished.data());
+  return error;
+}
+
+Status reduce(Communicator& communicator, Reduction reduction, const void* in, void* out, auto next) {
+  // Data that needs the library, such as NaNs, tends to stay.
+  constexpr std::uint64_t calls_left_to_library = 4;
+  if (reduction.count <= 0 || !find_arithmetic(reduction) || !has_valid_buffers(reduction, in, out)) return {};
+  // In ferry's, all ranks wait for the result. In the library's short MPI_Reduce, only the root does.
+  if (reduction.function == Function::reduce && reduction.bytes() <= (size_t)TUNE("RED", 65536)) return {};
+  if (reduction.scatters() && in == in_place()) return {};
+  const Roster* const roster = communicator.begin_call_of_all(reduction.bytes());
+  if (roster == nullptr) return {};
+  KnownReduction& entry = entry_for(communicator.reductions, reduction);
+  ++entry.calls;
+  update_plan(communicator, *roster, reduction, entry);
+  if (!entry.plan || entry.calls <= entry.last_call_for_library) return {};
+  Call call = reduction.call_for(in == in_place() ? out : in, out, *entry.plan);
+  call.roster = roster;
+  if (!is_worthwhile(call)) return {};
+  const std::size_t finished_bytes = communicator.run(call).bytes;
+  if (finished_bytes == reduction.bytes()) return 0;
+  entry.last_call_for_library = entry.calls + calls_left_to_library;
+  return finish_in_library(call.out[0].first(in == in_place() ? finished_bytes : 0), next);
+}
+
+Reduction for_all(Handle type, Handle operation, Address count) {
+  return {.function = Function::allreduce, .type = type, .operation = operation, .count = count, .own_count = count};
+}
+
+// These three give a count of 0 for arguments that are wrong.
+Reduction for_root(const Communicator& communicator, Handle type, Handle operation, Address count, int root) {
+  Reduction reduction{Function::reduce, type, operation, communicator.has_rank(root) ? count : 0, root};
+  reduction.own_count = root == communicator.rank ? count : 0;
+  return reduction;
+}
+
+Reduction in_blocks(const Communicator& communicator, Handle type, Handle operation, Address count) {
+  return {Function::reduce_scatter_block, type, operation, count * communicator.size, 0, {}, count * communicator.rank, count};
+}
+
+Reduction in_uneven_blocks(const Communicator& communicator, Handle type, Handle operation, Numbers counts) {
+  Reduction reduction{Function::reduce_scatter, type, operation};
+  for (int rank = 0; rank < communicator.size && !counts.is_null(); ++rank) {
+    if (counts[rank] < 0) return {};
+    if (rank == communicator.rank) std::tie(reduction.own_first, reduction.own_count) = std::pair(reduction.count, counts[rank]);
+    reduction.count += reduction.counts.emplace_back(counts[rank]);
+  }
+  return reduction;
+}
+
+}  // namespace
+
+Call Reduction::call_for(const void* in, void* out, const Plan& plan) const {
+  return {.kind = Call::Kind::reduce,
+          .in = {static_cast<std::byte*>(const_cast<void*>(in)), bytes(), 1},
+          .out = {static_cast<std::byte*>(out), own_count * element_bytes, 1},
+          .notes = arithmetic->real_bytes > 0 ? collectives::note_float_mode() : 0,
+          .plan = &plan,
+          .out_offset = own_first * element_bytes};
+}
+
+// NOLINTBEGIN(bugprone-macro-parentheses): the lists bring their own, and Count is a type
+
+#define FERRY_WRAP_REDUCTION(name, parameters, arguments, reduction) \
+  FERRY_WRAP_COLLECTIVE(name, parameters, arguments, reduce(communicator, reduction, in, out, [&] { return next arguments; }))
+
+#define FERRY_WRAP_REDUCTIONS(suffix, Count) \
+  FERRY_WRAP_REDUCTION(Allreduce##suffix, (const void* in, void* out, Count count, Handle type, Handle operation, Handle comm), \
+                       (in, out, count, type, operation, comm), for_all(type, operation, count)) \
+  FERRY_WRAP_REDUCTION(Reduce##suffix, (const void* in, void* out, Count count, Handle type, Handle operation, int root, Handle comm), \
+                       (in, out, count, type, operation, root, comm), for_root(communicator, type, operation, count, root)) \
+  FERRY_WRAP_REDUCTION(Reduce_scatter_block##suffix, (const void* in, void* out, Count count, Handle type, Handle operation, Handle comm), \
+                       (in, out, count, type, operation, comm), in_blocks(communicator, type, operation, count)) \
+  FERRY_WRAP_REDUCTION(Reduce_scatter##suffix, (const void* in, void* out, const Count* counts, Handle type, Handle operation, Handle comm), \
+                       (in, out, counts, type, operation, comm), in_uneven_blocks(communicator, type, operation, Numbers(counts)))
+
+// NOLINTEND(bugprone-macro-parentheses)
+
+FERRY_WRAP_REDUCTIONS(, int)
+FERRY_WRAP_REDUCTIONS(_c, Address)
+
+}  // namespace ferry::rank::mpi::collective_calls
