@@ -81,8 +81,10 @@ def test_a_profiling_tool_sees_the_programs_calls_and_no_others(ferry: Ferry, bu
 
 def test_ranks_that_share_one_core_with_a_busy_process_wake_each_other(ferry: Ferry, build: Build) -> None:
     pinned = ["taskset", "-c", random.choice(sorted(os.sched_getaffinity(0)))]
-    ferry.spawn(*pinned, "sh", "-c", "while :; do :; done")
+    busy = ferry.spawn(*pinned, "sh", "-c", "while :; do :; done")
     run = ferry.run("--local", 1, "-n", 4, *pinned, build("collectives/mixed"), 2, 40, 12, 20)
+    busy.process.kill()
+    busy.wait()
     assert run.ok().stdout == "ok\n"
 
 

@@ -68,9 +68,12 @@ std::optional<void*> own_attribute(int communicator) {
   return is_set != 0 ? std::optional(value) : std::nullopt;
 }
 
-void precede_attribute(int communicator, int key) {
-  if (can_have_unreceived(communicator) && key != own_key() && !own_attribute(communicator))
-    FERRY_MPI(_Comm_set_attr, communicator, own_key(), nullptr);
+void precede_attribute(Handle handle, int key) {
+  if (const auto communicator = static_cast<int>(handle); can_have_unreceived(communicator)) {
+    if (key == own_key()) return;
+    if (!own_attribute(communicator)) FERRY_MPI(_Comm_set_attr, communicator, own_key(), nullptr);
+  }
+  collective_calls::precede_attribute(handle, key);
 }
 
 // Only the library knows how it marks a communicator's messages, and a probe shows that.
@@ -111,8 +114,7 @@ void prepare_end(const int* communicator) {
 #define FERRY_PRECEDE_ATTRIBUTE(name)                                        \
   FERRY_PRECEDE(name, (Handle communicator, int key, void* value, int kind), \
                 (communicator, key, value, kind),                            \
-                collective_calls::precede_attribute(communicator); \
- precede_attribute(static_cast<int>(communicator), key))
+                precede_attribute(communicator, key))
 
 #define FERRY_WRAP_ALL(prefix)                                                 \
   FERRY_PRECEDE(prefix##_Comm_free, (int* communicator), (communicator),       \

@@ -23,7 +23,7 @@ static void taken_over(void) {
   for (int kind = 0; kind < kinds; kind++) {
     for (int count = kind == reduce ? 30000 : 3; count <= 30000; count *= 100) {
       const Case c = {.kind = kind, .comm = WORLD, .count = count, .root = 1, .seed = 1};
-      for (int call = 0; call < (count < 1000 ? warm_calls : 10); call++) run_case(&c, 0, 0);
+      for (int call = 0; call < (count < 1000 ? 2 * warm_calls : 30); call++) run_case(&c, 0, 0);
       const long before = calls_left_to_library();
       run_case(&c, 0, 0);
       REQUIRE(calls_left_to_library() == before, "kind %d, count %d", kind, count);

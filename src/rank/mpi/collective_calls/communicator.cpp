@@ -5,6 +5,7 @@
 #include "rank/endpoint.h"
 #include "rank/mpi/collective_calls/settings.h"
 #include "rank/mpi/one_sided/communicators.h"
+#include "rank/mpi/one_sided/requests.h"
 
 namespace ferry::rank::mpi::collective_calls {
 namespace {
@@ -17,6 +18,12 @@ constexpr std::size_t buffered_bytes_max = 256 * kibibyte;
 
 std::uint64_t work_of(std::size_t bytes) {
   return 1 + bytes / buffered_bytes_max * 8;
+}
+
+// The request is never freed, since a program's destructors can call collectives within MPI_Finalize.
+void make_progress(window::Poll poll) {
+  static const Handle idle_request = library.is_open_mpi ? 0 : one_sided::start_plain_request();
+  one_sided::poll_library(poll, idle_request);
 }
 
 struct Proposal {
@@ -78,7 +85,6 @@ void Communicator::renew_roster() {
     return endpoint.forget_roster(id);
   }
   work_between_tries_ = work_between_reviews;
-  one_sided::hold_progress();
   roster_.emplace(std::move(renewed));
   run({});
 }
@@ -88,7 +94,6 @@ void Communicator::drop_roster() {
   Endpoint::instance().forget_roster(roster_->id);
   roster_.reset();
   is_out_of_date_ = false;
-  one_sided::release_progress();
 }
 
 // The program's other messages make progress while it waits, and now and then even if it never does.
@@ -98,8 +103,8 @@ Outcome Communicator::run(Call call) {
   if (is_left_to_library()) call.notes |= note::out_of_date | note::for_library;
   Endpoint& endpoint = Endpoint::instance();
   std::optional<Outcome> outcome;
-  window::progress_until([&] { return (outcome = endpoint.advance(call)).has_value(); });
-  if (++calls_ % calls_between_polls == 0) window::make_progress(window::Poll::never_sleeps);
+  while (!(outcome = endpoint.advance(call))) make_progress(window::Poll::may_sleep);
+  if (++calls_ % calls_between_polls == 0) make_progress(window::Poll::never_sleeps);
   if (outcome->has_notes_of_all && !is_out_of_date_) {
     is_out_of_date_ = (outcome->notes & note::out_of_date) != 0;
     next_review_ = work_ + work_between_reviews;

@@ -56,8 +56,8 @@ void give_back() {
   world = nullptr;
 }
 
-void precede_attribute(std::uintptr_t communicator) {
-  Communicator::find(communicator);
+void precede_attribute(std::uintptr_t communicator, int key) {
+  if (key != attribute_key) Communicator::find(communicator);
 }
 
 Communicator* Communicator::find(Handle raw) {

@@ -12,6 +12,6 @@ void give_back();
 
 // Call this before the program sets an attribute. ferry's state is then older, and so outlasts that
 // attribute's destructor, which may call collectives.
-void precede_attribute(std::uintptr_t communicator);
+void precede_attribute(std::uintptr_t communicator, int key);
 
 }  // namespace ferry::rank::mpi::collective_calls

@@ -44,16 +44,18 @@ KnownReduction& entry_for(KnownReductions& known, const Reduction& reduction) {
   return known.by_signature[std::move(signature)];
 }
 
-// A call is learnt once it has been repeated about as often as learning repeats it. The credit keeps a
-// program whose counts keep changing from spending much of its time so.
+// A call is learnt early on credit, or once its own repeats have paid for that. So a program whose
+// counts keep changing does not spend much of its time on learning.
 bool is_time_to_learn(KnownReductions& known, const KnownReduction& entry, const Reduction& reduction) {
   // Learning needs two buffers of the input's size.
   constexpr std::size_t learnt_bytes_max = 64 * mebibyte;
+  constexpr int repeats_that_pay = 4;
   const auto call_cost = static_cast<std::int64_t>(1 + reduction.bytes() / (4 * kibibyte));
   known.learning_credit += call_cost;
   const std::uint64_t calls = calls_to_learn(reduction);
-  if (entry.order || reduction.bytes() > learnt_bytes_max || 2 * entry.calls < calls || known.learning_credit < 0) return false;
-  known.learning_credit -= 4 * call_cost * static_cast<std::int64_t>(calls);
+  if (entry.order || reduction.bytes() > learnt_bytes_max) return false;
+  if (entry.calls < (known.learning_credit >= 0 ? calls / 2 : repeats_that_pay * calls)) return false;
+  known.learning_credit -= repeats_that_pay * call_cost * static_cast<std::int64_t>(calls);
   return true;
 }
 

@@ -68,22 +68,9 @@ std::array<Handle, last_operation + 1> operations;  // by Operation
 
 int (*opal_progress)() = nullptr;
 
-// MPICH has no call that only makes progress. A test of a request that never ends does that.
 std::mutex idle_request_mutex;
 Handle idle_request = 0;
 std::size_t idle_request_users = 0;
-
-void make_progress(window::Poll poll) {
-  if (poll == window::Poll::never_sleeps) note_test_entered();
-  if (library.is_open_mpi) {
-    opal_progress();
-  } else {
-    Handle request = idle_request;
-    int has_ended = 0;
-    FERRY_MPI(_Test, &request, &has_ended, /*MPI_STATUS_IGNORE*/ Handle{1});
-  }
-  if (poll == window::Poll::never_sleeps) note_test_returned();
-}
 
 void describe_open_mpi() {
   library = open_mpi;
@@ -117,7 +104,7 @@ bool describe_library() {
   } else {
     return false;
   }
-  window::make_progress = make_progress;
+  window::make_progress = [](window::Poll poll) { poll_library(poll, idle_request); };
   return true;
 }
 
@@ -158,6 +145,17 @@ std::string value_in(Handle info, const char* key) {
   int is_set = 0;
   FERRY_MPI(_Info_get, info, key, int{text.size() - 1}, text.data(), &is_set);
   return text.data();
+}
+
+void poll_library(window::Poll poll, Handle request) {
+  if (poll == window::Poll::never_sleeps) note_test_entered();
+  if (library.is_open_mpi) {
+    opal_progress();
+  } else {
+    int has_ended = 0;
+    FERRY_MPI(_Test, &request, &has_ended, /*MPI_STATUS_IGNORE*/ Handle{1});
+  }
+  if (poll == window::Poll::never_sleeps) note_test_returned();
 }
 
 void hold_progress() {

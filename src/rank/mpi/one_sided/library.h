@@ -72,6 +72,9 @@ std::optional<window::Operation> operation_of(Handle operation);
 // Empty if the key is not set. A long value is cut short.
 std::string value_in(Handle info, const char* key);
 
+// MPICH has no call that only makes progress. A test of a request that never ends does that.
+void poll_library(window::Poll poll, Handle request);
+
 // Windows make progress through the library, which must be able to while any window lives.
 void hold_progress();
 void release_progress();
