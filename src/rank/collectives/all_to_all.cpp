@@ -26,7 +26,7 @@ Task swap_within_team(Member& member, bool is_uneven, auto outgoing, auto incomi
       if (place == own) continue;
       const ByteView piece = piece_of(outgoing(place), done, piece_bytes);
       if (const std::size_t bytes = piece.size(); is_uneven) std::memcpy(room, &bytes, sizeof bytes);
-      copy_bytes(piece, room + header_bytes);
+      copy_in(piece, room + header_bytes);
     }
     member.team.post(member.address(0, count, stride, stride));
     co_await member.posts_from_first(count);

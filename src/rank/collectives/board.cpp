@@ -1,4 +1,5 @@
 #include "rank/collectives/board.h"
+#include "rank/collectives/copying.h"
 
 namespace ferry::rank::collectives {
 namespace {
@@ -66,15 +67,19 @@ std::byte* Board::take_room(std::uint64_t step, std::size_t bytes) {
   const auto [first, count] = blocks_for(bytes);
   if (count == 0) return cell.bytes.data();
   std::ranges::fill(std::span(last_step_in_block_).subspan(first, count), step);
-  cell.first_block = first;
+  room_block_ = first;
   next_block_ = first + count;
   return &seats_[own_seat_].blocks[first * block_bytes];
 }
 
 bool Board::publish(std::uint64_t step, const Address& address) {
   Cell& cell = cell_of(own_seat_, step);
+  if (TUNE("W",0)==1) _mm_sfence();
   cell.address = address;
+  cell.first_block = room_block_;
   cell.step = step;
+  if (int d = TUNE("OWN", 0)) fetch_for_writing({reinterpret_cast<std::byte*>(&cell_of(own_seat_, step + d)), 1});
+  if (int d = TUNE("OWNB", 0); d && address.all_bytes() > 32) fetch_for_writing({&seats_[own_seat_].blocks[blocks_for(address.all_bytes()).first * block_bytes], std::min<size_t>(d, address.all_bytes())});
   return has_come_in_time(own_seat_, step);
 }
 

@@ -94,6 +94,7 @@ class Board {
   SeatMemory* const seats_;
   const int seat_count_;
   const int own_seat_;
+  std::size_t room_block_ = 0;
   std::size_t next_block_ = 0;
   std::array<std::uint64_t, block_count> last_step_in_block_{};
 };

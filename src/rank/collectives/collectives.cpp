@@ -42,7 +42,7 @@ bool Collectives::can_go_on(Member& member) {
 bool Collectives::can_go_on_soon(Member& member, int looks) {
   if (can_go_on(member)) return true;
   for (; looks > 0 && member.team.waits_for_board(); --looks) {
-    _mm_pause();
+    for (int i = TUNE("PAUSE",1); i > 0; --i) _mm_pause();
     if (member.can_go_on()) return true;
   }
   return false;

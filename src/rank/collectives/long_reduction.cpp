@@ -41,7 +41,7 @@ Task reduce_within_team(Member& member, const Batch& batch, MutableByteView part
     co_await member.room_for(batch.workers * piece_bytes);
     std::byte* const room = member.team.room(batch.workers * piece_bytes);
     for (int worker = 0; worker < batch.workers; ++worker) {
-      if (worker != own) copy_bytes(piece_of(batch.share(worker), done, piece_bytes), room + worker * piece_bytes);
+      if (worker != own) copy_in(piece_of(batch.share(worker), done, piece_bytes), room + worker * piece_bytes);
     }
     member.team.post(member.address(0, batch.workers, piece_bytes, piece_bytes));
     if (own < batch.workers) {

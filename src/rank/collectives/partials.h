@@ -17,7 +17,8 @@ inline void compute_partials(Member& member, std::size_t offset, MutableByteView
   for (int place = 0; place < roster.mate_count(); ++place) {
     const ByteView operand = place == roster.place ? piece_of(member.call.in[0], offset, first.size()) : member.read(place);
     if (operand.size() < first.size()) return member.add_notes(note::for_library);
-    __builtin_prefetch(operands[place] = operand.data());
+    operands[place] = operand.data();
+    fetch(piece_of(operand, 0, TUNE("PF", 64)));
   }
   for (int number = 0; number < std::ssize(plan.partials) && !first.empty(); ++number)
     member.add_notes(plan.compute_partial(number, operands, offset, {first.data() + number * stride, first.size()}));
@@ -27,7 +28,7 @@ inline void compute_partials(Member& member, std::size_t offset, MutableByteView
 inline void take_result(const Call& call, std::size_t offset, ByteView result) {
   const std::size_t skipped = call.out_offset - std::min(call.out_offset, offset);
   const MutableByteView room = piece_of(call.out[0], offset + skipped - call.out_offset, SIZE_MAX);
-  copy_bytes(piece_of(result, skipped, room.size()), room.data());
+  copy_out(piece_of(result, skipped, room.size()), room.data());
 }
 
 }  // namespace ferry::rank::collectives

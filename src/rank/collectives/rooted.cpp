@@ -97,7 +97,7 @@ Task deal_to_team(Member& member, int dealer, std::size_t bytes, auto block_of) 
       co_await member.room_for(address.all_bytes());
       std::byte* room = member.team.room(address.all_bytes());
       for (int place = first; address.includes(place); ++place, room += bytes) {
-        if (place != dealer) copy_bytes(block_of(place), room);
+        if (place != dealer) copy_in(block_of(place), room);
       }
       member.team.post(address);
     } else if (address.includes(roster.place)) {

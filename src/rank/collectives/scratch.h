@@ -40,4 +40,4 @@ constexpr std::size_t share_of(std::size_t bytes, std::size_t parts) {
 
 }  // namespace ferry::rank::collectives
 #include <cstdlib>
-#define TUNE(name, value) ([] { static const int v = getenv("T_" name) ? atoi(getenv("T_" name)) : value; return v; }())
+#define TUNE(name, value) ([] { static const char* v = getenv("T_" name); if (!v || *v == 'x') return value; int n = 0; for (const char* p = v; *p; p++) n = n * 10 + *p - '0'; return n; }())

@@ -8,6 +8,7 @@
 #include "base/time.h"
 #include "rank/collectives/board.h"
 #include "rank/collectives/carrier.h"
+#include "rank/collectives/copying.h"
 #include "rank/collectives/scratch.h"
 #include "rank/lent_memory.h"
 
