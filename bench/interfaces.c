@@ -82,6 +82,7 @@ static void stream(void) { stream_on(WORLD, 0); }
 static void barrier(void) { MPI_Barrier(WORLD); }
 static void bcast(void) { next_root(), MPI_Bcast(rank == root ? in : out, count, REAL, root, WORLD); }
 static void reduce(void) { MPI_Reduce(in, out, count, REAL, MPI_SUM, next_root(), WORLD); }
+static void reduce_to_0(void) { MPI_Reduce(in, out, count, REAL, MPI_SUM, root = 0, WORLD); }
 static void allreduce(void) { MPI_Allreduce(in, out, count, REAL, MPI_SUM, WORLD); }
 static void reduce_scatter(void) { MPI_Reduce_scatter_block(in, out, count, REAL, MPI_SUM, WORLD); }
 static void scan(void) { MPI_Scan(in, out, count, REAL, MPI_SUM, WORLD); }
@@ -103,6 +104,12 @@ static void write_shared(void) { MPI_File_write_shared(file, in, count, REAL, MP
 static void accumulate(void) {
   MPI_Accumulate(in, count, REAL, peer, 0, count, REAL, MPI_SUM, win);
   MPI_Win_flush(peer, win);
+}
+
+// A receiver that reads its sender's own buffer finds unchanged data in its cache. Here it cannot.
+static void new_alltoall(void) {
+  for (long i = 0; i < (long)count * size; i += 8) in[i] = value_of(rank, i);
+  alltoall();
 }
 
 static void iallreduce(void) {
@@ -234,6 +241,7 @@ static const Row rows[] = {
     {"barrier", barrier, has_met, 1},
     {"bcast", bcast, has_roots, 1},
     {"reduce", reduce, root_has_sum, 1},
+    {"reduce-to-0", reduce_to_0, root_has_sum, 1},
     {"allreduce", allreduce, has_sum, 1},
     {"iallreduce", iallreduce, has_sum, 1},
     {"short-lived", short_lived, has_sum, 1},
@@ -246,6 +254,7 @@ static const Row rows[] = {
     {"allgather", allgather, has_all, each_rank},
     {"allgatherv", allgatherv, has_all, each_rank},
     {"alltoall", alltoall, has_part_of_all, each_rank},
+    {"new-alltoall", new_alltoall, has_part_of_all, each_rank},
     {"alltoallv", alltoallv, has_part_of_all, each_rank},
     {"put", put, has_put, 1, allocated_window},
     {"get", get, has_peers, 1, allocated_window},

@@ -106,8 +106,8 @@ struct ReleaseGroupMemory {
   std::uint64_t id = 0;
 };
 
-// Asks for a seat on a board: memory that the ranks of one roster share for their collectives, while
-// they run on one node. A rank unmaps it before it flushes.
+// Asks for a seat on a board: memory that the ranks of one roster share for their collectives,
+// while they run on one node. A rank unmaps it before it flushes.
 struct AskForSeat {
   std::uint64_t roster = 0;
   std::uint32_t seats_max = 0;

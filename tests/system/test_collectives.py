@@ -55,8 +55,8 @@ def test_large_collectives_give_the_librarys_bits(ferry: Ferry, build: Build, ra
 
 @pytest.mark.parametrize("nodes", [1, 2])
 def test_a_repeated_collective_does_not_reach_the_library(ferry: Ferry, build: Build, nodes: int) -> None:
-    run = ferry.run("--local", nodes, "-n", 4, build("collectives/manners"), "taken-over",
-                    env=preload_counter(ferry))
+    run = ferry.run("--local", nodes, "-n", 4, build("collectives/manners"),
+                    "taken-over" if nodes == 1 else "taken-over-across", env=preload_counter(ferry))
     assert run.ok().stdout == "ok\n"
 
 

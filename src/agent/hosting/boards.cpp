@@ -28,17 +28,21 @@ void Boards::give_seat(Rank rank, const protocol::AskForSeat& question) {
   if (with_free_seats_.size() == open_boards_max) with_free_seats_.erase(with_free_seats_.begin());
   Board& board = with_free_seats_[question.roster];
   if (!board.memory) {
-    const auto seats = static_cast<std::uint32_t>(std::min<std::size_t>(question.seats_max, ranks_.reports().size()));
-    board = {make_memory(question.common_bytes + seats * question.seat_bytes), {question.roster, random_number() | 1, 0, seats}};
+    const auto seats = static_cast<std::uint32_t>(
+        std::min<std::size_t>(question.seats_max, ranks_.reports().size()));
+    board = {make_memory(question.common_bytes + seats * question.seat_bytes),
+             {question.roster, random_number() | 1, 0, seats}};
   }
   std::vector<Fd> descriptors;
   if (Fd copy{fcntl(board.memory.get(), F_DUPFD_CLOEXEC, 0)}) {
     descriptors.push_back(std::move(copy));
   } else {
-    log_debug("rank {}: no board for its collectives, for lack of descriptors or of ulimit -f", rank);
+    log_debug("rank {}: no board for its collectives, for lack of descriptors or of ulimit -f",
+              rank);
   }
   ranks_.tell(rank, board.next_answer, std::move(descriptors));
-  if (++board.next_answer.seat >= board.next_answer.seat_count) with_free_seats_.erase(question.roster);
+  if (++board.next_answer.seat >= board.next_answer.seat_count)
+    with_free_seats_.erase(question.roster);
   forgetting_.after(timeouts::seat_answer, [this] { with_free_seats_.clear(); });
 }
 

@@ -1,5 +1,6 @@
-// Gives the ranks of a communicator that run on this node the memory for their collectives. The agent
-// keeps nothing of it for long. A rank that asks too late gets another board, which only costs time.
+// Gives the ranks of a communicator that run on this node the memory for their collectives. The
+// agent keeps nothing of it for long. A rank that asks too late gets another board, which only
+// costs time.
 #pragma once
 
 #include <map>

@@ -79,8 +79,9 @@ constexpr Duration visitor_poll_interval = 50us;
 
 // ---- Collectives.
 
-// How long a rank waits for a seat on a board, and how long its agent keeps the seats that are free.
-// Without a seat the MPI library does the collectives, so an agent that stands still stops no rank.
+// How long a rank waits for a seat on a board, and how long its agent keeps the seats that are
+// free. Without a seat the MPI library does the collectives, so an agent that stands still stops no
+// rank.
 constexpr Duration seat_answer = 1s;
 // How long a short broadcast, gather or scatter waits for readers that are far behind. It then goes
 // by messages, since a reader may be waiting for something that the writer does later.

@@ -28,7 +28,8 @@ Task choose_algorithm(Member& member) {
 // MPI libraries buffer such a call, and programs count on that, though MPI does not promise it.
 bool is_usually_buffered(const Call& call) {
   constexpr std::size_t bytes_max = 16 * kibibyte;
-  return call.kind >= Kind::broadcast && call.kind <= Kind::scatter && std::max(call.in.bytes, call.out.bytes) <= bytes_max;
+  return call.kind >= Kind::broadcast && call.kind <= Kind::scatter &&
+         std::max(call.in.bytes, call.out.bytes) <= bytes_max;
 }
 
 }  // namespace
@@ -48,7 +49,8 @@ bool is_worthwhile(const Call& call) {
     case Kind::reduce:
       // Each partial result crosses the network.
       return is_short_reduction(call) ||
-             (has_few_teams && call.plan->partial_count() <= std::max(roster.team_count(), roster.size() / 2));
+             (has_few_teams &&
+              call.plan->partial_count() <= std::max(roster.team_count(), roster.size() / 2));
     default:
       return true;
   }

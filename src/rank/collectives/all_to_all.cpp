@@ -7,36 +7,42 @@
 namespace ferry::rank::collectives {
 namespace {
 
-// `outgoing` and `incoming` take a place, and the rank's own is left out. A piece of uneven blocks begins with its length, and only
-// the posts tell when those are over.
+// `outgoing` and `incoming` take a place, and the rank's own is left out. A piece of uneven blocks
+// begins with its length, and only the posts tell when those are over.
 Task swap_within_team(Member& member, bool is_uneven, auto outgoing, auto incoming) {
   const int count = member.roster().mate_count();
   const int own = member.roster().place;
   const std::size_t header_bytes = is_uneven ? sizeof(std::size_t) : 0;
-  const std::size_t piece_bytes = Board::post_bytes_max / count / cache_line_bytes * cache_line_bytes - header_bytes;
+  const std::size_t piece_bytes =
+      Board::post_bytes_max / count / cache_line_bytes * cache_line_bytes - header_bytes;
   std::size_t longest_bytes = 0;
-  for (int turn = 1; turn < count; ++turn) longest_bytes = std::max(longest_bytes, outgoing((own + turn) % count).size());
+  for (int turn = 1; turn < count; ++turn)
+    longest_bytes = std::max(longest_bytes, outgoing((own + turn) % count).size());
   for (std::size_t done = 0; done == 0 || member.take_note(note::more); done += piece_bytes) {
     const std::size_t left = longest_bytes - std::min(longest_bytes, done);
     const std::size_t stride = header_bytes + std::min(left, piece_bytes);
     if (left > piece_bytes) member.add_notes(note::more);
     co_await member.room_for(count * stride);
     std::byte* room = member.team.room(count * stride);
+    const PartWriter writer(count * stride, PartWriter::Writers::all);
     for (int place = 0; place < count; ++place, room += stride) {
       if (place == own) continue;
       const ByteView piece = piece_of(outgoing(place), done, piece_bytes);
-      if (const std::size_t bytes = piece.size(); is_uneven) std::memcpy(room, &bytes, sizeof bytes);
-      copy_in(piece, room + header_bytes);
+      if (const std::size_t bytes = piece.size(); is_uneven)
+        std::memcpy(room, &bytes, sizeof bytes);
+      writer.copy(piece, room + header_bytes);
     }
     member.team.post(member.address(0, count, stride, stride));
     co_await member.posts_from_first(count);
-    for (int turn = 1; turn < count; ++turn) __builtin_prefetch(member.read((own + turn) % count).data());
+    for (int turn = 1; turn < count; ++turn)
+      __builtin_prefetch(member.read((own + turn) % count).data());
     for (int turn = 1; turn < count; ++turn) {
       const int place = (own + turn) % count;
       const ByteView part = member.read(place);
       std::size_t bytes = part.size();
       if (is_uneven) std::memcpy(&bytes, part.data(), sizeof bytes);
-      member.deliver(piece_of(part, header_bytes, bytes), piece_of(incoming(place), done, piece_bytes));
+      member.deliver(piece_of(part, header_bytes, bytes),
+                     piece_of(incoming(place), done, piece_bytes));
     }
     member.team.end_step();
   }
@@ -45,7 +51,8 @@ Task swap_within_team(Member& member, bool is_uneven, auto outgoing, auto incomi
 Task swap_own_blocks(Member& member) {
   const Call& call = member.call;
   return swap_within_team(
-      member, call.in.uneven != nullptr, [&call](int place) { return call.in[call.roster->mates()[place]]; },
+      member, call.in.uneven != nullptr,
+      [&call](int place) { return call.in[call.roster->mates()[place]]; },
       [&call](int place) { return call.out[call.roster->mates()[place]]; });
 }
 
@@ -53,16 +60,17 @@ Task swap_own_blocks(Member& member) {
 // This calls `visit` with each of a courier's teams, and how many ranks its earlier ones have.
 std::size_t for_each_team_of(const Roster& roster, int courier, auto visit) {
   std::size_t earlier = 0;
-  for (int distance = courier + 1; distance < roster.team_count(); distance += roster.mate_count()) {
+  for (int distance = courier + 1; distance < roster.team_count();
+       distance += roster.mate_count()) {
     visit(distance, earlier);
     earlier += roster.ranks_at(distance).size();
   }
   return earlier;
 }
 
-// `table` has a row of blocks for each rank of the team, and a column for each rank of the courier's
-// teams. It holds what the team sends, and then what the team receives. A bundle is ordered by
-// receiver, and then by sender.
+// `table` has a row of blocks for each rank of the team, and a column for each rank of the
+// courier's teams. It holds what the team sends, and then what the team receives. A bundle is
+// ordered by receiver, and then by sender.
 Task carry_bundles(Member& member, MutableByteView table) {
   const Roster& roster = member.roster();
   const std::size_t bytes = member.call.in.bytes;
@@ -75,7 +83,8 @@ Task carry_bundles(Member& member, MutableByteView table) {
     const std::size_t start = earlier * rows * bytes;
     std::byte* end = sent.at(start);
     for (std::size_t column = earlier; column < earlier + others.size(); ++column) {
-      for (std::size_t row = 0; row < rows; ++row) end = copy_bytes(table.subspan(row * row_bytes + column * bytes, bytes), end);
+      for (std::size_t row = 0; row < rows; ++row)
+        end = copy_bytes(table.subspan(row * row_bytes + column * bytes, bytes), end);
     }
     const int peer = others[(roster.team_count() - distance - 1) % others.size()];
     member.receive(peer, {received.at(start), others.size() * rows * bytes});
@@ -86,7 +95,8 @@ Task carry_bundles(Member& member, MutableByteView table) {
   for_each_team_of(roster, roster.place, [&](int distance, std::size_t earlier) {
     const std::size_t run_bytes = roster.ranks_at(distance).size() * bytes;
     for (std::size_t row = 0; row < rows; ++row)
-      copy_bytes({received.at(earlier * rows * bytes + row * run_bytes), run_bytes}, &table[row * row_bytes + earlier * bytes]);
+      copy_bytes({received.at(earlier * rows * bytes + row * run_bytes), run_bytes},
+                 &table[row * row_bytes + earlier * bytes]);
   });
 }
 
@@ -94,8 +104,9 @@ Task bundled_all_to_all(Member& member) {
   const Call& call = member.call;
   const Roster& roster = member.roster();
   const std::size_t bytes = call.in.bytes;
-  std::pmr::vector<int> strangers(&member.memory());                      // by courier
-  std::pmr::vector<std::size_t> ends(1, std::size_t{0}, &member.memory());  // of each courier's bytes
+  std::pmr::vector<int> strangers(&member.memory());  // by courier
+  std::pmr::vector<std::size_t> ends(1, std::size_t{0},
+                                     &member.memory());  // of each courier's bytes
   for (int courier = 0; courier < roster.mate_count(); ++courier) {
     for_each_team_of(roster, courier, [&](int distance, std::size_t /*earlier*/) {
       std::ranges::copy(roster.ranks_at(distance), std::back_inserter(strangers));
@@ -103,28 +114,33 @@ Task bundled_all_to_all(Member& member) {
     ends.push_back(strangers.size() * bytes);
   }
   const Scratch own_row(member.memory(), ends.back());
-  const auto with_courier = [&](int place) { return MutableByteView(own_row.at(ends[place]), own_row.at(ends[place + 1])); };
+  const auto with_courier = [&](int place) {
+    return MutableByteView(own_row.at(ends[place]), own_row.at(ends[place + 1]));
+  };
   const std::size_t row_bytes = with_courier(roster.place).size();
   const Scratch table(member.memory(), roster.mate_count() * row_bytes);
   const auto row_of = [&](int place) { return table.all().subspan(place * row_bytes, row_bytes); };
 
-  for (std::size_t index = 0; index < strangers.size(); ++index) copy_bytes(call.in[strangers[index]], own_row.at(index * bytes));
+  for (std::size_t index = 0; index < strangers.size(); ++index)
+    copy_bytes(call.in[strangers[index]], own_row.at(index * bytes));
   co_await swap_within_team(member, true, with_courier, row_of);
   copy_bytes(with_courier(roster.place), row_of(roster.place).data());
   co_await carry_bundles(member, table.all());
   copy_bytes(row_of(roster.place), with_courier(roster.place).data());
   co_await swap_within_team(member, true, row_of, with_courier);
-  for (std::size_t index = 0; index < strangers.size(); ++index) member.deliver({own_row.at(index * bytes), bytes}, call.out[strangers[index]]);
+  for (std::size_t index = 0; index < strangers.size(); ++index)
+    member.deliver({own_row.at(index * bytes), bytes}, call.out[strangers[index]]);
 }
 
 }  // namespace
 
 bool is_bundled(const Call& all_to_all) {
+  constexpr std::size_t block_bytes_max = 4 * kibibyte;
   constexpr std::size_t table_bytes_max = 4 * mebibyte;
   const Roster& roster = *all_to_all.roster;
   const std::size_t bytes = all_to_all.out.bytes;
   const std::size_t largest = roster.largest_team_size;
-  return all_to_all.out.uneven == nullptr && roster.team_count() > 1 && bytes <= (size_t)TUNE("BUN", 4096) &&
+  return all_to_all.out.uneven == nullptr && roster.team_count() > 1 && bytes <= block_bytes_max &&
          bytes * largest * (largest + roster.team_count()) <= table_bytes_max;
 }
 

@@ -5,8 +5,8 @@
 #include <array>
 #include <bit>
 #include <cstring>
-#include <limits>
 #include <functional>
+#include <limits>
 
 namespace ferry::rank::collectives {
 namespace {
@@ -33,14 +33,15 @@ bool combine_all(const std::byte* left, const std::byte* right, std::byte* out, 
     const T second = load<T>(right + index * sizeof(T));
     const T result = combine(first, second);
     if constexpr (both_ways)
-      differences |= std::bit_cast<BitsOf<T>>(result) ^ std::bit_cast<BitsOf<T>>(combine(second, first));
+      differences |=
+          std::bit_cast<BitsOf<T>>(result) ^ std::bit_cast<BitsOf<T>>(combine(second, first));
     std::memcpy(out + index * sizeof(T), &result, sizeof result);
   }
   return differences == 0;
 }
 
-// `mark` sets the top bit for a value that is refused. Unlike a comparison, that needs no recent CPU
-// to be done for several values at once.
+// `mark` sets the top bit for a value that is refused. Unlike a comparison, that needs no recent
+// CPU to be done for several values at once.
 template <class Bits, auto mark>
 bool has_none(ByteView result) {
   Bits marks = 0;
@@ -54,14 +55,17 @@ constexpr BitsOf<Real> magnitude_bits = ~BitsOf<Real>{0} >> 1;
 
 template <class Real>
 BitsOf<Real> mark_nan(BitsOf<Real> bits) {
-  return std::bit_cast<BitsOf<Real>>(std::numeric_limits<Real>::infinity()) - (bits & magnitude_bits<Real>);
+  return std::bit_cast<BitsOf<Real>>(std::numeric_limits<Real>::infinity()) -
+         (bits & magnitude_bits<Real>);
 }
 
-// Where subnormal numbers count as zeros, some instructions for a maximum flush them and some do not.
+// Where subnormal numbers count as zeros, some instructions for a maximum flush them and some do
+// not.
 template <class Real>
 BitsOf<Real> mark_nan_or_subnormal(BitsOf<Real> bits) {
   const BitsOf<Real> magnitude = bits & magnitude_bits<Real>;
-  return mark_nan<Real>(bits) | ((magnitude - std::bit_cast<BitsOf<Real>>(std::numeric_limits<Real>::min())) & -magnitude);
+  return mark_nan<Real>(bits) |
+         ((magnitude - std::bit_cast<BitsOf<Real>>(std::numeric_limits<Real>::min())) & -magnitude);
 }
 
 bool accepts_all(ByteView /*result*/) {
@@ -73,10 +77,13 @@ constexpr auto larger = [](auto left, auto right) { return left > right ? left :
 constexpr auto smaller = [](auto left, auto right) { return left < right ? left : right; };
 
 template <class Real>
-constexpr Arithmetic real_sum{combine_all<Real, sum, false>, has_none<BitsOf<Real>, mark_nan<Real>>, sizeof(Real), true};
+constexpr Arithmetic real_sum{combine_all<Real, sum, false>, has_none<BitsOf<Real>, mark_nan<Real>>,
+                              sizeof(Real), true};
 
 template <class Real, auto choose>
-constexpr Arithmetic real_choice{combine_all<Real, choose, true>, has_none<BitsOf<Real>, mark_nan_or_subnormal<Real>>, sizeof(Real), false};
+constexpr Arithmetic real_choice{combine_all<Real, choose, true>,
+                                 has_none<BitsOf<Real>, mark_nan_or_subnormal<Real>>, sizeof(Real),
+                                 false};
 
 template <class T, auto combine, auto accepts = accepts_all>
 constexpr Arithmetic exact{combine_all<T, combine, false>, accepts, 0, false};
@@ -90,8 +97,9 @@ const Arithmetic* for_real(Operation operation) {
 
 // Some MPI libraries compare unsigned numbers as signed ones. So a top bit is kept, and refused.
 template <class T, auto choose>
-constexpr Arithmetic unsigned_choice = exact<T, [](T left, T right) { return choose(left, right) | ((left | right) & ~(~T{0} >> 1)); },
-                                             has_none<T, [](T bits) { return bits; }>>;
+constexpr Arithmetic unsigned_choice =
+    exact<T, [](T left, T right) { return choose(left, right) | ((left | right) & ~(~T{0} >> 1)); },
+          has_none<T, [](T bits) { return bits; }>>;
 
 template <class T>
 const Arithmetic* for_integer(Operation operation, bool is_signed) {
@@ -124,8 +132,9 @@ constexpr std::size_t depth_max = 24;
 // The engine's lock guards them.
 alignas(64) constinit std::array<std::array<std::byte, stretch_bytes>, depth_max> partial_results{};
 
-bool evaluate_stretch(const Arithmetic& arithmetic, const Tree& tree, std::span<const std::byte* const> operands,
-                      std::size_t offset, MutableByteView out) {
+bool evaluate_stretch(const Arithmetic& arithmetic, const Tree& tree,
+                      std::span<const std::byte* const> operands, std::size_t offset,
+                      MutableByteView out) {
   std::array<const std::byte*, depth_max> stack;
   std::size_t depth = 0;
   bool is_sure = true;
@@ -135,7 +144,8 @@ bool evaluate_stretch(const Arithmetic& arithmetic, const Tree& tree, std::span<
       continue;
     }
     --depth;
-    std::byte* const result = &entry == &tree.back() ? out.data() : partial_results[depth - 1].data();
+    std::byte* const result =
+        &entry == &tree.back() ? out.data() : partial_results[depth - 1].data();
     is_sure &= arithmetic.combine(stack[depth - 1], stack[depth], result, out.size());
     stack[depth - 1] = result;
   }
@@ -154,15 +164,18 @@ const Arithmetic* find_arithmetic(Operation operation, Element element) {
     element = {Element::Kind::real, static_cast<std::uint8_t>(element.bytes / 2)};
   if (element.bytes != sizeof(float) && element.bytes != sizeof(double)) return nullptr;
   const bool is_wide = element.bytes == sizeof(double);
-  if (element.kind == Element::Kind::real) return is_wide ? for_real<double>(operation) : for_real<float>(operation);
+  if (element.kind == Element::Kind::real)
+    return is_wide ? for_real<double>(operation) : for_real<float>(operation);
   const bool is_signed = element.kind == Element::Kind::signed_integer;
   if (!is_signed && element.kind != Element::Kind::unsigned_integer) return nullptr;
-  return is_wide ? for_integer<std::uint64_t>(operation, is_signed) : for_integer<std::uint32_t>(operation, is_signed);
+  return is_wide ? for_integer<std::uint64_t>(operation, is_signed)
+                 : for_integer<std::uint32_t>(operation, is_signed);
 }
 
 // The MPI library repeats a call that has overflowed or would have trapped, so that the same ranks
 // as ever learn of it.
-Notes evaluate(const Arithmetic& arithmetic, const Tree& tree, std::span<const std::byte* const> operands, MutableByteView out) {
+Notes evaluate(const Arithmetic& arithmetic, const Tree& tree,
+               std::span<const std::byte* const> operands, MutableByteView out) {
   if (tree.size() == 1) {
     copy_bytes({operands[tree.front()], out.size()}, out.data());
     return 0;
@@ -174,7 +187,8 @@ Notes evaluate(const Arithmetic& arithmetic, const Tree& tree, std::span<const s
   if (during != before) _mm_setcsr(during);
   bool is_sure = true;
   for (std::size_t offset = 0; offset < out.size(); offset += stretch_bytes) {
-    is_sure &= evaluate_stretch(arithmetic, tree, operands, offset, out.subspan(offset, std::min(stretch_bytes, out.size() - offset)));
+    is_sure &= evaluate_stretch(arithmetic, tree, operands, offset,
+                                out.subspan(offset, std::min(stretch_bytes, out.size() - offset)));
   }
   const unsigned after = _mm_getcsr();
   if (after != before) _mm_setcsr(before);
@@ -183,7 +197,8 @@ Notes evaluate(const Arithmetic& arithmetic, const Tree& tree, std::span<const s
 
 // The traps of invalid operations and of overflows make no difference to evaluate().
 Notes note_float_mode() {
-  const Notes mode = (_mm_getcsr() | _MM_MASK_INVALID | _MM_MASK_OVERFLOW | _MM_MASK_DIV_ZERO) >> flag_count;
+  const Notes mode =
+      (_mm_getcsr() | _MM_MASK_INVALID | _MM_MASK_OVERFLOW | _MM_MASK_DIV_ZERO) >> flag_count;
   return (mode << mode_bit_count | (~mode & mode_bits)) << note::first_of_modes;
 }
 

@@ -28,9 +28,11 @@ constexpr int combine_two = -1;
 
 // Each operand has as many bytes as `out`, and does not overlap it. Returns note::for_library or 0.
 // It raises no floating-point flag, and no trap.
-Notes evaluate(const Arithmetic& arithmetic, const Tree& tree, std::span<const std::byte* const> operands, MutableByteView out);
+Notes evaluate(const Arithmetic& arithmetic, const Tree& tree,
+               std::span<const std::byte* const> operands, MutableByteView out);
 
-// The calling thread's rounding and flushing, and whether the union of all ranks' shows a difference.
+// The calling thread's rounding and flushing, and whether the union of all ranks' shows a
+// difference.
 Notes note_float_mode();
 bool float_modes_differ(Notes notes);
 

@@ -1,4 +1,5 @@
 #include "rank/collectives/board.h"
+
 #include "rank/collectives/copying.h"
 
 namespace ferry::rank::collectives {
@@ -74,19 +75,21 @@ std::byte* Board::take_room(std::uint64_t step, std::size_t bytes) {
 
 bool Board::publish(std::uint64_t step, const Address& address) {
   Cell& cell = cell_of(own_seat_, step);
-  if (TUNE("W",0)==1) _mm_sfence();
+  _mm_sfence();  // for the stores of a PartWriter
   cell.address = address;
   cell.first_block = room_block_;
   cell.step = step;
-  if (int d = TUNE("OWN", 0)) fetch_for_writing({reinterpret_cast<std::byte*>(&cell_of(own_seat_, step + d)), 1});
-  if (int d = TUNE("OWNB", 0); d && address.all_bytes() > 32) fetch_for_writing({&seats_[own_seat_].blocks[blocks_for(address.all_bytes()).first * block_bytes], std::min<size_t>(d, address.all_bytes())});
+  // The next post is often as long.
+  if (const auto [first, count] = blocks_for(address.all_bytes()); count > 0)
+    prefetch_for_writing({&seats_[own_seat_].blocks[first * block_bytes], address.all_bytes()});
   return has_come_in_time(own_seat_, step);
 }
 
 // For a post that the caller has seen. If the board is still open after that, whoever later looks
 // for the seat's last post sees it too. Otherwise the first rank to look decides for all.
 bool Board::has_come_in_time(int seat, std::uint64_t step) const {
-  if (!is_closed()) [[likely]] return true;
+  if (!is_closed()) [[likely]]
+    return true;
   return step < decide_first_late_step(seat);
 }
 

@@ -68,7 +68,8 @@ class Board {
 
   // ---- Sleeping.
 
-  // The rank at that seat will wake this one after its next step or post. Look again before the sleep.
+  // The rank at that seat will wake this one after its next step or post. Look again before the
+  // sleep.
   void ask_to_be_woken_by(int seat);
   bool has_sleepers() const;
   // The seat of one that has asked this rank. Call it until it has none.
@@ -94,7 +95,7 @@ class Board {
   SeatMemory* const seats_;
   const int seat_count_;
   const int own_seat_;
-  std::size_t room_block_ = 0;
+  std::size_t room_block_ = 0;  // kept out of the cell, whose readers would take its line back
   std::size_t next_block_ = 0;
   std::array<std::uint64_t, block_count> last_step_in_block_{};
 };

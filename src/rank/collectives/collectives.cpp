@@ -26,7 +26,8 @@ Collectives::Progress Collectives::advance(const Call& call, int looks) {
 bool Collectives::take_completions() {
   bool any = false;
   for (Completion completion; carrier_.take_completions({&completion, 1}) > 0; any = true) {
-    if (auto* const open = static_cast<OpenMessages*>(completion.context)) open->note_completion(completion);
+    if (auto* const open = static_cast<OpenMessages*>(completion.context))
+      open->note_completion(completion);
   }
   return any;
 }
@@ -42,7 +43,7 @@ bool Collectives::can_go_on(Member& member) {
 bool Collectives::can_go_on_soon(Member& member, int looks) {
   if (can_go_on(member)) return true;
   for (; looks > 0 && member.team.waits_for_board(); --looks) {
-    for (int i = TUNE("PAUSE",1); i > 0; --i) _mm_pause();
+    _mm_pause();
     if (member.can_go_on()) return true;
   }
   return false;

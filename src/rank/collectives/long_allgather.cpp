@@ -9,7 +9,7 @@ namespace {
 Task share_blocks(Member& member, std::span<const int> owners) {
   // It bounds what a rank must copy when it leaves the board.
   constexpr std::size_t step_bytes_max = 2 * mebibyte;
-  const std::size_t piece_bytes = std::min<std::size_t>(TUNE("AGP", 65536), share_of(step_bytes_max, owners.size()));
+  const std::size_t piece_bytes = std::min(64 * kibibyte, share_of(step_bytes_max, owners.size()));
   const Blocks& out = member.call.out;
   const int own = member.roster().place;
   const auto count = static_cast<int>(owners.size());
@@ -23,7 +23,7 @@ Task share_blocks(Member& member, std::span<const int> owners) {
     }
     member.team.has_posts_from_first(count);
     for (int turn = 1; turn <= count; ++turn) {
-      const int place = (TUNE("ROT", 1) * own + turn) % count;
+      const int place = (own + turn) % count;
       if (place == own) continue;
       co_await member.post_from(place);
       member.deliver(member.read(place), piece_of(out[owners[place]], offset, piece_bytes));

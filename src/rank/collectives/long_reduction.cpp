@@ -1,6 +1,6 @@
 // The input is taken in batches. The first few ranks of each team are its workers, and each has one
-// share of a batch. It gets that share of its team's inputs, and computes the team's partial results.
-// The workers that have the same share in all teams make the result together, and post it.
+// share of a batch. It gets that share of its team's inputs, and computes the team's partial
+// results. The workers that have the same share in all teams make the result together, and post it.
 #include "rank/collectives/algorithms.h"
 #include "rank/collectives/partials.h"
 
@@ -13,9 +13,10 @@ struct Batch {
     const bool is_alone = roster.team_count() == 1;
     const std::size_t workers_max = roster.smallest_team_size;
     const std::size_t left = call.in.bytes - offset;
-    const std::size_t share_bytes_min = is_alone ? TUNE("SH", 512) : TUNE("SHX", 16384);
+    const std::size_t share_bytes_min = is_alone ? 512 : 16 * kibibyte;
     const std::size_t share_bytes_max = is_alone ? part_of_post(workers_max) : 256 * kibibyte;
-    share_bytes = std::min({std::max(share_of(left, workers_max), share_bytes_min), share_bytes_max, left});
+    share_bytes =
+        std::min({std::max(share_of(left, workers_max), share_bytes_min), share_bytes_max, left});
     input = piece_of(call.in[0], offset, workers_max * share_bytes);
     workers = static_cast<int>((input.size() + share_bytes - 1) / share_bytes);
   }
@@ -40,13 +41,16 @@ Task reduce_within_team(Member& member, const Batch& batch, MutableByteView part
   for (std::size_t done = 0; done < batch.share_bytes; done += piece_bytes) {
     co_await member.room_for(batch.workers * piece_bytes);
     std::byte* const room = member.team.room(batch.workers * piece_bytes);
+    const PartWriter writer(batch.workers * piece_bytes, PartWriter::Writers::all);
     for (int worker = 0; worker < batch.workers; ++worker) {
-      if (worker != own) copy_in(piece_of(batch.share(worker), done, piece_bytes), room + worker * piece_bytes);
+      if (worker != own)
+        writer.copy(piece_of(batch.share(worker), done, piece_bytes), room + worker * piece_bytes);
     }
     member.team.post(member.address(0, batch.workers, piece_bytes, piece_bytes));
     if (own < batch.workers) {
       co_await member.posts_from_first(member.roster().mate_count());
-      compute_partials(member, batch.offset_of(own) + done, piece_of(partials.first(own_bytes), done, piece_bytes), own_bytes);
+      compute_partials(member, batch.offset_of(own) + done,
+                       piece_of(partials.first(own_bytes), done, piece_bytes), own_bytes);
     }
     member.team.end_step();
   }
@@ -61,13 +65,18 @@ Task reduce_across_teams(Member& member, ByteView partials, MutableByteView resu
   const int teams = roster.team_count();
   const bool is_sliced = result.size() * (plan.partial_count() - 2) > unsliced_bytes_max;
   const std::size_t slice_bytes = is_sliced ? share_of(result.size(), teams) : result.size();
-  const auto slice_of = [&](auto share, int team) { return piece_of(share, is_sliced ? team * slice_bytes : 0, slice_bytes); };
-  const auto own_partial = [&](int index) { return partials.subspan(index * result.size(), result.size()); };
+  const auto slice_of = [&](auto share, int team) {
+    return piece_of(share, is_sliced ? team * slice_bytes : 0, slice_bytes);
+  };
+  const auto own_partial = [&](int index) {
+    return partials.subspan(index * result.size(), result.size());
+  };
 
   const Scratch received(member.memory(), plan.partial_count() * slice_bytes);
   Operands operands(plan.partial_count(), &member.memory());
   for (int index = 0; index < plan.partial_count_of(roster.team); ++index)
-    operands[plan.first_partials[roster.team] + index] = slice_of(own_partial(index), roster.team).data();
+    operands[plan.first_partials[roster.team] + index] =
+        slice_of(own_partial(index), roster.team).data();
   for (int distance = 1; distance < teams; ++distance) {
     const int team = roster.team_at(distance);
     const int peer = roster.teams[team][roster.place];
@@ -75,7 +84,8 @@ Task reduce_across_teams(Member& member, ByteView partials, MutableByteView resu
       operands[number] = received.at(number * slice_bytes);
       member.receive(peer, {received.at(number * slice_bytes), slice_bytes});
     }
-    for (int index = 0; index < plan.partial_count_of(roster.team); ++index) member.send(peer, slice_of(own_partial(index), team));
+    for (int index = 0; index < plan.partial_count_of(roster.team); ++index)
+      member.send(peer, slice_of(own_partial(index), team));
   }
   co_await member.all_received();
   member.add_notes(evaluate(*plan.arithmetic, plan.top, operands, slice_of(result, roster.team)));
@@ -98,7 +108,9 @@ Task share_result(Member& member, const Batch& batch, ByteView result) {
       member.post(own_piece, member.to_all(own_piece.size()));
     }
     co_await member.posts_from_first(batch.workers);
-    const auto piece_from = [&](int worker) { return worker == own ? own_piece : member.read(worker); };
+    const auto piece_from = [&](int worker) {
+      return worker == own ? own_piece : member.read(worker);
+    };
     for (int worker = 0; worker < batch.workers; ++worker) piece_from(worker);
     for (int worker = 0; worker < batch.workers && is_sure(member.notes()); ++worker)
       take_result(member.call, batch.offset_of(worker) + done, piece_from(worker));

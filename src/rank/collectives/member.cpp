@@ -27,7 +27,7 @@ Address Member::address(int first, int count, std::size_t bytes, std::size_t str
 }
 
 void Member::post(ByteView bytes, const Address& address) {
-  copy_in(bytes, team.room(bytes.size()));
+  copy_bytes(bytes, team.room(bytes.size()));
   team.post(address);
 }
 
@@ -39,7 +39,7 @@ ByteView Member::read(int place) {
 
 void Member::deliver(ByteView bytes, MutableByteView room) {
   outcome.is_truncated |= bytes.size() > room.size();
-  copy_out(piece_of(bytes, 0, room.size()), room.data());
+  copy_bytes(piece_of(bytes, 0, room.size()), room.data());
 }
 
 void Member::send(int rank, ByteView message) {

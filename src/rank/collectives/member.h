@@ -1,6 +1,7 @@
 // One rank's part in the collectives of one roster: what the algorithms work with, and wait for.
 #pragma once
 
+#include "rank/collectives/copying.h"
 #include "rank/collectives/task.h"
 #include "rank/collectives/team.h"
 
@@ -33,7 +34,8 @@ class Member {
   struct Until {
     bool await_ready() { return member.has_time_left() && condition(); }
     void await_suspend(std::coroutine_handle<> coroutine) {
-      member.wait_ = {coroutine, &condition, [](void* held) { return (*static_cast<Condition*>(held))(); }};
+      member.wait_ = {coroutine, &condition,
+                      [](void* held) { return (*static_cast<Condition*>(held))(); }};
     }
     void await_resume() {}
 
@@ -45,12 +47,21 @@ class Member {
     return {*this, condition};
   }
 
-  auto room_for(std::size_t bytes) { return until([this, bytes] { return team.has_room(bytes); }); }
-  auto post_from(int place) { return until([this, place] { return team.has_post_from(place); }); }
-  auto posts_from_first(int count) { return until([this, count] { return team.has_posts_from_first(count); }); }
-  auto all_received() { return until([this] { return receives_.count == 0; }); }
+  auto room_for(std::size_t bytes) {
+    return until([this, bytes] { return team.has_room(bytes); });
+  }
+  auto post_from(int place) {
+    return until([this, place] { return team.has_post_from(place); });
+  }
+  auto posts_from_first(int count) {
+    return until([this, count] { return team.has_posts_from_first(count); });
+  }
+  auto all_received() {
+    return until([this] { return receives_.count == 0; });
+  }
   auto all_messages_done() {
-    return until([this] { return receives_.count == 0 && sends_.count == 0 && team.has_sent_all(); });
+    return until(
+        [this] { return receives_.count == 0 && sends_.count == 0 && team.has_sent_all(); });
   }
 
   // Addresses carry this rank's notes.

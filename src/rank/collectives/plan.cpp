@@ -36,7 +36,8 @@ std::vector<Subtree> cut_by_team(const Roster& roster, const Tree& tree) {
 
 Tree with_places(const Roster& roster, std::span<const int> entries) {
   Tree tree;
-  for (const int entry : entries) tree.push_back(entry == combine_two ? entry : roster.place_of[entry]);
+  for (const int entry : entries)
+    tree.push_back(entry == combine_two ? entry : roster.place_of[entry]);
   return tree;
 }
 
@@ -54,27 +55,31 @@ Order cheapest_order(const Roster& roster) {
   return {{.tree = tree}};
 }
 
-std::optional<Plan> make_plan(const Roster& roster, const Order& order, const Arithmetic& arithmetic) {
+std::optional<Plan> make_plan(const Roster& roster, const Order& order,
+                              const Arithmetic& arithmetic) {
   if (roster.team_count() == 1) return Plan{&arithmetic, {order}, {0, 1}, {0}};
   if (order.size() > 1) return std::nullopt;
   const Tree& tree = order.front().tree;
   const std::vector<Subtree> subtrees = cut_by_team(roster, tree);
   Plan plan{&arithmetic, {}, std::vector<int>(roster.team_count() + 1)};
   for (const Subtree& each : subtrees) ++plan.first_partials[each.team + 1];
-  std::partial_sum(plan.first_partials.begin(), plan.first_partials.end(), plan.first_partials.begin());
+  std::partial_sum(plan.first_partials.begin(), plan.first_partials.end(),
+                   plan.first_partials.begin());
   std::vector<int> next_numbers = plan.first_partials;
   std::size_t copied = 0;
   for (const auto& [begin, end, team] : subtrees) {
     plan.top.insert(plan.top.end(), begin - std::exchange(copied, end), combine_two);
     plan.top.push_back(next_numbers[team]++);
     if (team == roster.team)
-      plan.partials.push_back({{.tree = with_places(roster, std::span(tree).subspan(begin, end - begin))}});
+      plan.partials.push_back(
+          {{.tree = with_places(roster, std::span(tree).subspan(begin, end - begin))}});
   }
   plan.top.insert(plan.top.end(), tree.size() - copied, combine_two);
   return plan;
 }
 
-Notes Plan::compute_partial(int number, std::span<const std::byte*> operands, std::size_t offset, MutableByteView out) const {
+Notes Plan::compute_partial(int number, std::span<const std::byte*> operands, std::size_t offset,
+                            MutableByteView out) const {
   const Order& order = partials[number];
   auto section = std::ranges::upper_bound(order, offset, {}, &Section::end_offset);
   Notes notes = 0;

@@ -26,16 +26,19 @@ struct Plan {
 
   // Computes some bytes of one of this team's partial results. The operands, by place, point to the
   // same bytes of the inputs.
-  Notes compute_partial(int number, std::span<const std::byte*> operands, std::size_t offset, MutableByteView out) const;
+  Notes compute_partial(int number, std::span<const std::byte*> operands, std::size_t offset,
+                        MutableByteView out) const;
 
   const Arithmetic* arithmetic = nullptr;
-  std::vector<Order> partials;      // of this team; their operands are places
-  std::vector<int> first_partials;  // for each team and the end: partial results are numbered by team
-  Tree top;                         // its operands are those numbers
+  std::vector<Order> partials;  // of this team; their operands are places
+  std::vector<int>
+      first_partials;  // for each team and the end: partial results are numbered by team
+  Tree top;            // its operands are those numbers
 };
 
 // Nothing if several teams would have to follow several sections.
-std::optional<Plan> make_plan(const Roster& roster, const Order& order, const Arithmetic& arithmetic);
+std::optional<Plan> make_plan(const Roster& roster, const Order& order,
+                              const Arithmetic& arithmetic);
 
 // Whether the union of all ranks' notes allows the result.
 inline bool is_sure(Notes notes) {

@@ -18,7 +18,9 @@ class BroadcastTree {
       : call_(call),
         count_(call.roster->team_count()),
         own_((call.roster->team - call.roster->team_of[call.root] + count_) % count_),
-        fan_out_(bytes < broadcast_piece_bytes ? 4 : bytes < count_ * broadcast_piece_bytes ? 2 : 1) {}
+        fan_out_(bytes < broadcast_piece_bytes            ? 4
+                 : bytes < count_ * broadcast_piece_bytes ? 2
+                                                          : 1) {}
 
   int parent() const { return speaker_at((own_ - 1) / fan_out_); }
   void send_to_children(Member& member, ByteView piece) const {
@@ -27,7 +29,9 @@ class BroadcastTree {
   }
 
  private:
-  int speaker_at(int position) const { return speaker_of(call_, call_.roster->team_at(position - own_)); }
+  int speaker_at(int position) const {
+    return speaker_of(call_, call_.roster->team_at(position - own_));
+  }
 
   const Call& call_;
   const int count_;
@@ -92,12 +96,14 @@ Task deal_to_team(Member& member, int dealer, std::size_t bytes, auto block_of) 
   const Roster& roster = member.roster();
   const auto in_post = static_cast<int>(Board::post_bytes_max / bytes);
   for (int first = 0; first < roster.mate_count(); first += in_post) {
-    const Address address = member.address(first, std::min(in_post, roster.mate_count() - first), bytes, bytes);
+    const Address address =
+        member.address(first, std::min(in_post, roster.mate_count() - first), bytes, bytes);
     if (roster.place == dealer) {
       co_await member.room_for(address.all_bytes());
       std::byte* room = member.team.room(address.all_bytes());
+      const PartWriter writer(address.all_bytes(), PartWriter::Writers::one);
       for (int place = first; address.includes(place); ++place, room += bytes) {
-        if (place != dealer) copy_in(block_of(place), room);
+        if (place != dealer) writer.copy(block_of(place), room);
       }
       member.team.post(address);
     } else if (address.includes(roster.place)) {
@@ -114,7 +120,8 @@ class Parcels {
   Parcels(Member& member, const Blocks& blocks)
       : call_(member.call),
         blocks_(blocks),
-        parcel_bytes_(std::min(Board::post_bytes_max, blocks.bytes * call_.roster->largest_team_size)),
+        parcel_bytes_(
+            std::min(Board::post_bytes_max, blocks.bytes * call_.roster->largest_team_size)),
         scratch_(member.memory(), parcel_bytes_ * (call_.roster->team_count() - 1)) {}
 
   // `visit` takes a rank and its message.
@@ -141,7 +148,9 @@ class Parcels {
   }
 
  private:
-  bool is_packed(int distance) const { return goes_by_speaker(call_, call_.roster->team_at(distance), blocks_.bytes); }
+  bool is_packed(int distance) const {
+    return goes_by_speaker(call_, call_.roster->team_at(distance), blocks_.bytes);
+  }
   std::byte* start_of(int distance) const { return scratch_.at((distance - 1) * parcel_bytes_); }
 
   const Call& call_;
@@ -163,14 +172,17 @@ Task gather_at_root(Member& member) {
     }
   }
   co_await member.all_received();
-  parcels.for_each_packed_block([](MutableByteView block, ByteView packed) { copy_bytes(packed, block.data()); });
+  parcels.for_each_packed_block(
+      [](MutableByteView block, ByteView packed) { copy_bytes(packed, block.data()); });
 }
 
 Task gather_at_speaker(Member& member) {
   const Roster& roster = member.roster();
   const ByteView own = member.call.in[0];
   const Scratch parcel(member.memory(), own.size() * roster.mate_count());
-  const auto block_of = [&](int place) { return parcel.all().subspan(place * own.size(), own.size()); };
+  const auto block_of = [&](int place) {
+    return parcel.all().subspan(place * own.size(), own.size());
+  };
   copy_bytes(own, parcel.at(0));
   co_await collect_from_team(member, block_of);
   member.send(member.call.root, parcel.all());
@@ -191,8 +203,6 @@ Task scatter_from_root(Member& member) {
   const Roster& roster = member.roster();
   const Blocks& in = member.call.in;
   const Parcels parcels(member, in);
-  parcels.for_each_packed_block([](ByteView block, MutableByteView packed) { copy_bytes(block, packed.data()); });
-  parcels.for_each_message([&](int rank, ByteView message) { member.send(rank, message); });
   const auto block_of = [&](int place) { return in[roster.mates()[place]]; };
   if (goes_by_speaker(member.call, roster.team, in.bytes)) {
     co_await deal_to_team(member, roster.place, in.bytes, block_of);
@@ -201,6 +211,9 @@ Task scatter_from_root(Member& member) {
       if (rank != roster.rank) member.send(rank, in[rank]);
     }
   }
+  parcels.for_each_packed_block(
+      [](ByteView block, MutableByteView packed) { copy_bytes(block, packed.data()); });
+  parcels.for_each_message([&](int rank, ByteView message) { member.send(rank, message); });
   co_await member.all_messages_done();
 }
 
@@ -210,8 +223,11 @@ Task take_from_scatter(Member& member) {
   const MutableByteView own = call.out[0];
   if (!goes_by_speaker(call, roster.team, own.size())) co_return member.receive(call.root, own);
   const int speaker = speaker_of(call, roster.team);
-  const Scratch parcel(member.memory(), speaker == roster.rank ? own.size() * roster.mate_count() : 0);
-  const auto block_of = [&](int place) { return parcel.all().subspan(place * own.size(), own.size()); };
+  const Scratch parcel(member.memory(),
+                       speaker == roster.rank ? own.size() * roster.mate_count() : 0);
+  const auto block_of = [&](int place) {
+    return parcel.all().subspan(place * own.size(), own.size());
+  };
   if (speaker == roster.rank) {
     member.receive(call.root, parcel.all());
     co_await member.all_received();
@@ -225,19 +241,22 @@ Task take_from_scatter(Member& member) {
 Task broadcast(Member& member) {
   const Roster& roster = member.roster();
   const int speaker = speaker_of(member.call, roster.team);
-  return speaker == roster.rank ? pass_broadcast_on(member) : read_broadcast(member, roster.place_of[speaker]);
+  return speaker == roster.rank ? pass_broadcast_on(member)
+                                : read_broadcast(member, roster.place_of[speaker]);
 }
 
 Task gather(Member& member) {
   const Call& call = member.call;
   const Roster& roster = member.roster();
   if (call.root == roster.rank) return gather_at_root(member);
-  const bool collects = speaker_of(call, roster.team) == roster.rank && goes_by_speaker(call, roster.team, call.in.bytes);
+  const bool collects = speaker_of(call, roster.team) == roster.rank &&
+                        goes_by_speaker(call, roster.team, call.in.bytes);
   return collects ? gather_at_speaker(member) : give_to_gather(member);
 }
 
 Task scatter(Member& member) {
-  return member.call.root == member.roster().rank ? scatter_from_root(member) : take_from_scatter(member);
+  return member.call.root == member.roster().rank ? scatter_from_root(member)
+                                                  : take_from_scatter(member);
 }
 
 }  // namespace ferry::rank::collectives

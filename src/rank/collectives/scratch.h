@@ -10,7 +10,8 @@ namespace ferry::rank::collectives {
 class Scratch {
  public:
   Scratch(std::pmr::memory_resource& memory, std::size_t bytes)
-      : memory_(memory), bytes_(bytes == 0 ? nullptr : static_cast<std::byte*>(memory.allocate(bytes)), bytes) {}
+      : memory_(memory),
+        bytes_(bytes == 0 ? nullptr : static_cast<std::byte*>(memory.allocate(bytes)), bytes) {}
   Scratch(const Scratch&) = delete;
   ~Scratch() {
     if (!bytes_.empty()) memory_.deallocate(bytes_.data(), bytes_.size());
@@ -39,5 +40,3 @@ constexpr std::size_t share_of(std::size_t bytes, std::size_t parts) {
 }
 
 }  // namespace ferry::rank::collectives
-#include <cstdlib>
-#define TUNE(name, value) ([] { static const char* v = getenv("T_" name); if (!v || *v == 'x') return value; int n = 0; for (const char* p = v; *p; p++) n = n * 10 + *p - '0'; return n; }())

@@ -59,7 +59,8 @@ struct Gathering {
   void fill_parcel(MutableByteView parcel) const {
     for (int place = 0; place < roster.mate_count(); ++place) {
       const std::size_t bytes = call.out[roster.mates()[place]].size();
-      member.deliver(place == roster.place ? contribution() : member.read(place), parcel.first(bytes));
+      member.deliver(place == roster.place ? contribution() : member.read(place),
+                     parcel.first(bytes));
       parcel = parcel.subspan(bytes);
     }
   }
@@ -91,7 +92,9 @@ struct Gathering {
 struct Reducing {
   ByteView contribution() const { return call.in[0]; }
   std::size_t parcel_bytes(int team) const { return bytes * plan.partial_count_of(team); }
-  void fill_parcel(MutableByteView parcel) const { compute_partials(member, 0, parcel.first(bytes), bytes); }
+  void fill_parcel(MutableByteView parcel) const {
+    compute_partials(member, 0, parcel.first(bytes), bytes);
+  }
 
   ByteView result_of(const Parcels& parcels) {
     if (plan.partial_count() == 1) return parcels.all();
@@ -99,7 +102,8 @@ struct Reducing {
     Operands operands(plan.partial_count(), &member.memory());
     for (std::size_t index = 0; index < operands.size(); ++index)
       operands[(own_first + index) % operands.size()] = &parcels.all()[index * bytes];
-    member.add_notes(evaluate(*plan.arithmetic, plan.top, operands, total.emplace(member.memory(), bytes).all()));
+    member.add_notes(evaluate(*plan.arithmetic, plan.top, operands,
+                              total.emplace(member.memory(), bytes).all()));
     return total->all();
   }
 
@@ -118,8 +122,9 @@ struct Reducing {
 
 // In a team that is alone, each rank may collect for itself. That saves the leader's post, but all
 // read all.
-bool all_collect(const Roster& roster, std::size_t bytes_max) {
-  return roster.team_count() == 1 && roster.size() <= TUNE("FLATN", 8) && bytes_max <= (size_t)TUNE("FLATB", 1024);
+bool all_collect(const Roster& roster) {
+  constexpr int ranks_max = 32;
+  return roster.team_count() == 1 && roster.size() <= ranks_max;
 }
 
 template <class Work>
@@ -156,30 +161,33 @@ Task follow_leader(Member& member) {
 }
 
 template <class Work>
-Task take_part(Member& member, std::size_t bytes) {
+Task take_part(Member& member) {
   member.outcome.has_notes_of_all = true;
-  const bool is_one_of_all = all_collect(member.roster(), bytes);
-  return is_one_of_all || member.roster().place == 0 ? collect<Work>(member, is_one_of_all) : follow_leader<Work>(member);
+  const bool is_one_of_all = all_collect(member.roster());
+  return is_one_of_all || member.roster().place == 0 ? collect<Work>(member, is_one_of_all)
+                                                     : follow_leader<Work>(member);
 }
 
 }  // namespace
 
 bool is_short_allgather(const Call& call) {
-  return call.out.all_bytes() <= (call.roster->team_count() == 1 ? TUNE("AG", 4096) : Board::post_bytes_max);
+  return call.out.all_bytes() <=
+         (call.roster->team_count() == 1 ? 4 * kibibyte : Board::post_bytes_max);
 }
 
 bool is_short_reduction(const Call& call) {
   const Roster& roster = *call.roster;
-  const std::size_t leaders_bytes = call.in.bytes * (roster.largest_team_size + call.plan->partial_count());
-  return leaders_bytes <= (roster.team_count() == 1 ? TUNE("AR", 16384) : Board::post_bytes_max);
+  const std::size_t leaders_bytes =
+      call.in.bytes * (roster.largest_team_size + call.plan->partial_count());
+  return leaders_bytes <= (roster.team_count() == 1 ? 16 * kibibyte : Board::post_bytes_max);
 }
 
 Task short_allgather(Member& member) {
-  return take_part<Gathering>(member, member.call.out.all_bytes() / member.roster().size());
+  return take_part<Gathering>(member);
 }
 
 Task short_reduction(Member& member) {
-  return take_part<Reducing>(member, member.call.in.bytes);
+  return take_part<Reducing>(member);
 }
 
 }  // namespace ferry::rank::collectives

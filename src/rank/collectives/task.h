@@ -12,7 +12,8 @@ namespace ferry::rank::collectives {
 
 class [[nodiscard]] Task {
  public:
-  // NOLINTBEGIN(readability-identifier-naming, readability-convert-member-functions-to-static): C++ sets these
+  // NOLINTBEGIN(readability-identifier-naming, readability-convert-member-functions-to-static): C++
+  // sets these
   struct promise_type {
     struct alignas(std::max_align_t) Prefix {
       std::pmr::memory_resource* memory;
@@ -24,7 +25,8 @@ class [[nodiscard]] Task {
     };
 
     // NOLINTNEXTLINE(misc-new-delete-overloads): a coroutine is freed by the sized operator
-    [[gnu::always_inline]] static void* operator new(std::size_t bytes, auto& owner, const auto&... /*others*/) {
+    [[gnu::always_inline]] static void* operator new(std::size_t bytes, auto& owner,
+                                                     const auto&... /*others*/) {
       std::pmr::memory_resource& memory = owner.memory();
       return new (memory.allocate(sizeof(Prefix) + bytes)) Prefix{&memory} + 1;
     }

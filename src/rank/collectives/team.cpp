@@ -9,7 +9,8 @@ Team::Team(Carrier& carrier, std::pmr::memory_resource& memory)
     : carrier_(carrier), memory_(memory), mates_(&memory), copies_(&memory) {}
 
 bool Team::try_map_board(int file, int seat_count, int own_seat) {
-  std::byte* const start = mapping_.emplace(file, Board::common_bytes + seat_count * Board::seat_bytes).start();
+  std::byte* const start =
+      mapping_.emplace(file, Board::common_bytes + seat_count * Board::seat_bytes).start();
   if (start != nullptr) board_.emplace(start, seat_count, own_seat);
   return has_board();
 }
@@ -31,14 +32,16 @@ void Team::copy_unread_posts() {
       const std::optional<Board::Post> post = board_->find(seat, step);
       if (!post || !(mates_.empty() || post->address.includes(place_))) continue;
       const ByteView part = post->address.part_for(place_, post->start);
-      const auto entry = copies_.try_emplace({step, seat}, memory_, part.size(), post->address.notes);
+      const auto entry =
+          copies_.try_emplace({step, seat}, memory_, part.size(), post->address.notes);
       copy_bytes(part, entry.first->second.bytes.at(0));
     }
   }
 }
 
 bool Team::is_on_board() {
-  if (board_ && board_->is_closed()) [[unlikely]] leave_board();
+  if (board_ && board_->is_closed()) [[unlikely]]
+    leave_board();
   return has_board();
 }
 
@@ -80,7 +83,8 @@ std::byte* Team::room(std::size_t bytes) {
 
 void Team::post(const Address& address) {
   if (board_) [[likely]] {
-    if (board_->publish(step_, address)) [[likely]] return wake_sleepers();
+    if (board_->publish(step_, address)) [[likely]]
+      return wake_sleepers();
     copy_bytes({room_, address.all_bytes()}, draft_.emplace(memory_, address.all_bytes()).at(0));
     leave_board();
   }
@@ -91,30 +95,37 @@ void Team::send_draft(const Address& address) {
   for (int place = address.first; address.includes(place); ++place) {
     if (place == place_) continue;
     ++sends_.count;
-    carrier_.send({mates_[place].rank, tag_, address.notes}, address.part_for(place, draft_->at(0)), &sends_);
+    carrier_.send({mates_[place].rank, tag_, address.notes}, address.part_for(place, draft_->at(0)),
+                  &sends_);
   }
 }
 
 void Team::wake_sleepers() {
-  if (!board_->has_sleepers() || mates_.empty()) [[likely]] return;
+  if (!board_->has_sleepers() || mates_.empty()) [[likely]]
+    return;
   while (const std::optional<int> seat = board_->take_sleeper())
     carrier_.send({std::ranges::find(mates_, *seat, &Mate::seat)->rank, waking_tag}, {}, nullptr);
 }
 
 bool Team::has_post_from(int place) {
   const Mate& mate = mates_[place];
-  if (!is_on_board()) [[unlikely]] return has_copy_from(mate);
+  if (!is_on_board()) [[unlikely]]
+    return has_copy_from(mate);
   awaited_seat_ = mate.seat;
   return board_->find(mate.seat, step_).has_value();
 }
 
-// A writer's posts come in the order of their steps: first those on the board, and then its messages.
+// A writer's posts come in the order of their steps: first those on the board, and then its
+// messages.
 bool Team::has_copy_from(const Mate& mate) {
   if (const auto found = copies_.find({step_, mate.seat}); found != copies_.end())
     return found->second.receives.count == 0;
   const Pattern pattern{mate.rank, tag_};
   if (const std::optional<ProbeResult> message = carrier_.peek(pattern)) {
-    Copy& copy = copies_.try_emplace({step_, mate.seat}, memory_, message->message_bytes, message->label.data).first->second;
+    Copy& copy =
+        copies_
+            .try_emplace({step_, mate.seat}, memory_, message->message_bytes, message->label.data)
+            .first->second;
     ++copy.receives.count;
     carrier_.receive(pattern, copy.bytes.all(), &copy.receives);
   }
@@ -123,8 +134,10 @@ bool Team::has_copy_from(const Mate& mate) {
 
 // The cache lines of all the posts are asked for at once, since each takes long to come.
 bool Team::has_posts_from_first(int count) {
-  for (int place = posts_seen_; board_ && place < count; ++place) board_->prefetch(mates_[place].seat, step_);
-  while (posts_seen_ < count && (posts_seen_ == place_ || has_post_from(posts_seen_))) ++posts_seen_;
+  for (int place = posts_seen_; board_ && place < count; ++place)
+    board_->prefetch(mates_[place].seat, step_);
+  while (posts_seen_ < count && (posts_seen_ == place_ || has_post_from(posts_seen_)))
+    ++posts_seen_;
   return posts_seen_ >= count;
 }
 

@@ -8,7 +8,6 @@
 #include "base/time.h"
 #include "rank/collectives/board.h"
 #include "rank/collectives/carrier.h"
-#include "rank/collectives/copying.h"
 #include "rank/collectives/scratch.h"
 #include "rank/lent_memory.h"
 
@@ -37,7 +36,8 @@ class Team {
   std::byte* room(std::size_t bytes);
   void post(const Address& address);
   bool has_sent_all() const { return sends_.count == 0; }
-  // A wait for room that is not patient soon gives up the board, since messages can be further ahead.
+  // A wait for room that is not patient soon gives up the board, since messages can be further
+  // ahead.
   void set_patience(bool is_patient) { is_patient_ = is_patient; }
 
   // ---- Reading. A rank must wait for each post that is addressed to it, but for its own.

@@ -69,9 +69,10 @@ std::size_t Engine::poll(Lane lane, std::span<Completion> completions) {
 
 // The caller polls between these calls, and so spins, yields or sleeps as in any other wait.
 std::optional<collectives::Outcome> Engine::advance(const collectives::Call& call) {
-  const int looks = TUNE("LOOKS", 32);
+  constexpr int looks = 32;
   const Lock lock(mutex_);
-  const auto [has_advanced, outcome] = collectives_.advance(call, backoff.takes_turns() ? 0 : looks);
+  const auto [has_advanced, outcome] =
+      collectives_.advance(call, backoff.takes_turns() ? 0 : looks);
   if (links_.batching().holding()) progress();
   if (has_advanced) end_busy_call();
   return outcome;

@@ -113,8 +113,7 @@ void prepare_end(const int* communicator) {
 // Only MPII_Comm_set_attr, which Fortran calls, has the last argument.
 #define FERRY_PRECEDE_ATTRIBUTE(name)                                        \
   FERRY_PRECEDE(name, (Handle communicator, int key, void* value, int kind), \
-                (communicator, key, value, kind),                            \
-                precede_attribute(communicator, key))
+                (communicator, key, value, kind), precede_attribute(communicator, key))
 
 #define FERRY_WRAP_ALL(prefix)                                                 \
   FERRY_PRECEDE(prefix##_Comm_free, (int* communicator), (communicator),       \

@@ -79,7 +79,8 @@ template <class Run>
 
 // Only the end of a collective is in the log.
 template <class Run>
-[[gnu::always_inline]] inline std::optional<collectives::Outcome> call_collective(const collectives::Blocks& output, Run run) {
+[[gnu::always_inline]] inline std::optional<collectives::Outcome> call_collective(
+    const collectives::Blocks& output, Run run) {
   if (enter_call()) return play_collective(output);
   const std::optional<collectives::Outcome> outcome = run();
   if (outcome) {

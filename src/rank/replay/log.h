@@ -16,10 +16,10 @@ enum class CallKind : std::uint8_t {
   try_inject,
   receive,
   cancel_receive,
-  peek,   // that has found a message; a ProbeResult follows
-  poll,   // that had completions; each follows, with its payload
+  peek,        // that has found a message; a ProbeResult follows
+  poll,        // that had completions; each follows, with its payload
   collective,  // that has ended; its Outcome follows, and all its output
-  empty,  // a poll or a peek that has found nothing
+  empty,       // a poll or a peek that has found nothing
 };
 
 // A call that hands work to the engine. A twin must make the same posts in the same order.

@@ -9,7 +9,8 @@ namespace ferry::rank {
 [[gnu::cold]] bool play_post(const Post& post);
 [[gnu::cold]] std::optional<ProbeResult> play_peek();
 [[gnu::cold]] std::size_t play_poll(std::span<Completion> completions);
-[[gnu::cold]] std::optional<collectives::Outcome> play_collective(const collectives::Blocks& output);
+[[gnu::cold]] std::optional<collectives::Outcome> play_collective(
+    const collectives::Blocks& output);
 
 [[noreturn]] void end_twin(replay::LogState state);
 

@@ -9,7 +9,8 @@ namespace ferry::rank {
 [[gnu::cold]] void record_post(const Post& post, bool result);
 [[gnu::cold]] void record_peek(const std::optional<ProbeResult>& found);
 [[gnu::cold]] void record_poll(std::span<const Completion> completions);
-[[gnu::cold]] void record_collective(const collectives::Outcome& outcome, const collectives::Blocks& output);
+[[gnu::cold]] void record_collective(const collectives::Outcome& outcome,
+                                     const collectives::Blocks& output);
 
 // Call it at the start of each call that may be recorded.
 void note_call_start();

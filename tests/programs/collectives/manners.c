@@ -19,8 +19,8 @@ static void require_librarys_sum(int count, MPI_Comm comm) {
   REQUIRE(memcmp(out, librarys, count * sizeof *out) == 0, "a sum of %d", count);
 }
 
-static void taken_over(void) {
-  for (int kind = 0; kind < kinds; kind++) {
+static void require_taken_over(int last_kind) {
+  for (int kind = 0; kind <= last_kind; kind++) {
     for (int count = kind == reduce ? 30000 : 3; count <= 30000; count *= 100) {
       const Case c = {.kind = kind, .comm = WORLD, .count = count, .root = 1, .seed = 1};
       for (int call = 0; call < (count < 1000 ? 2 * warm_calls : 30); call++) run_case(&c, 0, 0);
@@ -29,6 +29,15 @@ static void taken_over(void) {
       REQUIRE(calls_left_to_library() == before, "kind %d, count %d", kind, count);
     }
   }
+}
+
+static void taken_over(void) {
+  require_taken_over(kinds - 1);
+}
+
+// The library's order for the other reductions may pair ranks of different nodes first.
+static void taken_over_across(void) {
+  require_taken_over(allreduce);
 }
 
 static void left_alone(void) {
@@ -107,7 +116,8 @@ static void errors(void) {
   const int is_short = rank == size - 1;
   const int error = class_of(MPI_Bcast(words, is_short ? 1 : 2, MPI_INT, 0, WORLD));
   REQUIRE(words[0] == 0 && words[1] == (is_short ? rank : 0), "a short buffer's contents");
-  REQUIRE(error == class_of(LIBRARYS(Bcast)(words, is_short ? 1 : 2, MPI_INT, 0, WORLD)), "a short buffer's error");
+  REQUIRE(error == class_of(LIBRARYS(Bcast)(words, is_short ? 1 : 2, MPI_INT, 0, WORLD)),
+          "a short buffer's error");
 }
 
 static void rounding(void) {
@@ -163,10 +173,10 @@ int main(int argc, char** argv) {
   const struct {
     const char* name;
     void (*run)(void);
-  } tests[] = {{"taken-over", taken_over},  {"left-alone", left_alone},
-               {"progress", progress},      {"eager", eager},
-               {"errors", errors},          {"rounding", rounding},
-               {"short-lived", short_lived}};
+  } tests[] = {{"taken-over", taken_over}, {"taken-over-across", taken_over_across},
+               {"left-alone", left_alone}, {"progress", progress},
+               {"eager", eager},           {"errors", errors},
+               {"rounding", rounding},     {"short-lived", short_lived}};
   for (size_t i = 0; i < sizeof tests / sizeof *tests; i++) {
     if (strcmp(tests[i].name, argv[1]) != 0) continue;
     tests[i].run();

@@ -6,7 +6,11 @@
 namespace ferry::rank::mpi::collective_calls {
 
 Buffer::Buffer(const Communicator& communicator, const Data& data, int block_count)
-    : communicator_(communicator.handle), data_(data), type_(library.handle(data.type)), is_valid_(block_count == 0), blocks_{.count = block_count} {
+    : communicator_(communicator.handle),
+      data_(data),
+      type_(library.handle(data.type)),
+      is_valid_(block_count == 0),
+      blocks_{.count = block_count} {
   if (block_count == 0 || data.start == in_place() || !read_type()) return;
   if (data.is_uneven && (data.counts.is_null() || data.displacements.is_null())) return;
   for (int block = 0; block < (data.is_uneven ? block_count : 1); ++block) {
@@ -42,11 +46,14 @@ std::byte* Buffer::start_of(int block) const {
 const collectives::Blocks& Buffer::open() {
   if (blocks_.count == 0) return blocks_;
   if (needs_copy_) copy_.reset(new std::byte[all_bytes_]);
-  if (!data_.is_uneven) return blocks_ = {needs_copy_ ? copy_.get() : start_of(0), data_.count * type_bytes_, blocks_.count};
+  if (!data_.is_uneven)
+    return blocks_ = {needs_copy_ ? copy_.get() : start_of(0), data_.count * type_bytes_,
+                      blocks_.count};
   uneven_.resize(blocks_.count);
   std::size_t offset = 0;
   for (int block = 0; block < blocks_.count; offset += uneven_[block++].size())
-    uneven_[block] = {needs_copy_ ? &copy_[offset] : start_of(block), data_.counts[block] * type_bytes_};
+    uneven_[block] = {needs_copy_ ? &copy_[offset] : start_of(block),
+                      data_.counts[block] * type_bytes_};
   blocks_.uneven = uneven_.data();
   return blocks_;
 }
@@ -54,7 +61,8 @@ const collectives::Blocks& Buffer::open() {
 void Buffer::pack(int block) const {
   if (!needs_copy_ || blocks_[block].empty()) return;
   int position = 0;
-  FERRY_MPI(_Pack, start_of(block), data_.count_of(block), type_, blocks_[block].data(), blocks_[block].size(), &position, communicator_);
+  FERRY_MPI(_Pack, start_of(block), data_.count_of(block), type_, blocks_[block].data(),
+            blocks_[block].size(), &position, communicator_);
 }
 
 const collectives::Blocks& Buffer::open_and_pack() {
@@ -67,7 +75,9 @@ void Buffer::unpack(std::size_t bytes_max) const {
   for (int block = 0; needs_copy_ && block < blocks_.count; ++block) {
     const std::size_t bytes = std::min(blocks_[block].size(), bytes_max);
     int position = 0;
-    if (bytes > 0) FERRY_MPI(_Unpack, blocks_[block].data(), bytes, &position, start_of(block), bytes / type_bytes_, type_, communicator_);
+    if (bytes > 0)
+      FERRY_MPI(_Unpack, blocks_[block].data(), bytes, &position, start_of(block),
+                bytes / type_bytes_, type_, communicator_);
   }
 }
 

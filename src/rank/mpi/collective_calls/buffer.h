@@ -13,7 +13,8 @@ inline const void* in_place() {
   return reinterpret_cast<const void*>(library.is_open_mpi ? 1 : -1);
 }
 
-// The counts and displacements of a call with uneven blocks. They are ints, unless its name has `_c`.
+// The counts and displacements of a call with uneven blocks. They are ints, unless its name has
+// `_c`.
 class Numbers {
  public:
   Numbers() = default;

@@ -20,7 +20,8 @@ std::uint64_t work_of(std::size_t bytes) {
   return 1 + bytes / buffered_bytes_max * 8;
 }
 
-// The request is never freed, since a program's destructors can call collectives within MPI_Finalize.
+// The request is never freed, since a program's destructors can call collectives within
+// MPI_Finalize.
 void make_progress(window::Poll poll) {
   static const Handle idle_request = library.is_open_mpi ? 0 : one_sided::start_plain_request();
   one_sided::poll_library(poll, idle_request);
@@ -32,7 +33,9 @@ struct Proposal {
 
 Proposal propose() {
   static constinit std::atomic<std::uint64_t> made = 0;
-  return {is_left_to_library() ? 0 : ++made * Endpoint::instance().size() + Endpoint::instance().rank()};
+  return {is_left_to_library()
+              ? 0
+              : ++made * Endpoint::instance().size() + Endpoint::instance().rank()};
 }
 
 }  // namespace
@@ -42,7 +45,8 @@ Communicator::Communicator(Handle own_handle)
 
 const Roster* Communicator::begin_call_of_all(std::size_t bytes, std::size_t librarys_messages) {
   work_ += work_of(bytes) + (roster_ && !is_out_of_date_ ? 0 : librarys_messages);
-  if (work_ >= next_review_) [[unlikely]] review_roster();
+  if (work_ >= next_review_) [[unlikely]]
+    review_roster();
   return roster();
 }
 
@@ -60,14 +64,16 @@ void Communicator::review_roster() {
 template <class Value>
 std::vector<Value> Communicator::gather(const Value& own) {
   std::vector<Value> all(size, own);
-  const Call call{.kind = Call::Kind::allgather, .roster = roster(), .out = {reinterpret_cast<std::byte*>(all.data()), sizeof own, size}};
+  const Call call{.kind = Call::Kind::allgather,
+                  .roster = roster(),
+                  .out = {reinterpret_cast<std::byte*>(all.data()), sizeof own, size}};
   if (!roster_ || !is_worthwhile(call)) return one_sided::gather_from_all(own, handle);
   run(call);
   return all;
 }
 
-// A rank gets no seat while it is being moved, so there are further tries. They also find ranks that
-// were each alone, and have come together.
+// A rank gets no seat while it is being moved, so there are further tries. They also find ranks
+// that were each alone, and have come together.
 void Communicator::renew_roster() {
   constexpr std::uint64_t work_between_tries_max = 1 << 16;
   Endpoint& endpoint = Endpoint::instance();
@@ -96,7 +102,8 @@ void Communicator::drop_roster() {
   is_out_of_date_ = false;
 }
 
-// The program's other messages make progress while it waits, and now and then even if it never does.
+// The program's other messages make progress while it waits, and now and then even if it never
+// does.
 Outcome Communicator::run(Call call) {
   constexpr std::uint64_t calls_between_polls = 64;
   call.roster = roster();

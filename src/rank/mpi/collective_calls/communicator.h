@@ -1,6 +1,6 @@
-// Decides, for each collective on one communicator, whether ferry or the MPI library carries it out.
-// All ranks must decide alike. So the state here follows only from arguments on which MPI makes them
-// agree, and from what they have told each other.
+// Decides, for each collective on one communicator, whether ferry or the MPI library carries it
+// out. All ranks must decide alike. So the state here follows only from arguments on which MPI
+// makes them agree, and from what they have told each other.
 #pragma once
 
 #include <map>

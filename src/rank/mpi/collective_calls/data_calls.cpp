@@ -17,13 +17,16 @@ bool is_affordable(const Buffer& buffer) {
 }
 
 // A rank knows only its own datatypes. `bytes` is the most that any rank's buffer can hold.
-bool can_all_afford(Communicator& communicator, std::size_t bytes, const Buffer& first, const Buffer& second) {
-  return bytes <= copy_bytes_max || communicator.do_all_agree(is_affordable(first) && is_affordable(second));
+bool can_all_afford(Communicator& communicator, std::size_t bytes, const Buffer& first,
+                    const Buffer& second) {
+  return bytes <= copy_bytes_max ||
+         communicator.do_all_agree(is_affordable(first) && is_affordable(second));
 }
 
 // Returns whether the block was too long.
 bool copy_own_block(ByteView block, MutableByteView room) {
-  if (!block.empty() && !room.empty()) std::memmove(room.data(), block.data(), std::min(block.size(), room.size()));
+  if (!block.empty() && !room.empty())
+    std::memmove(room.data(), block.data(), std::min(block.size(), room.size()));
   return block.size() > room.size();
 }
 
@@ -43,10 +46,14 @@ Status broadcast(Communicator& communicator, const Data& data, int root) {
   Buffer buffer(communicator, data, 1);
   const std::size_t bytes = buffer.all_bytes();
   if (!buffer.is_valid() || bytes == 0 || !communicator.has_rank(root)) return {};
-  if (communicator.begin_rooted_call(bytes) == nullptr || !can_all_afford(communicator, bytes, buffer, buffer)) return {};
+  if (communicator.begin_rooted_call(bytes) == nullptr ||
+      !can_all_afford(communicator, bytes, buffer, buffer))
+    return {};
   if (root == communicator.rank)
-    return communicator.report(communicator.run({.kind = Kind::broadcast, .in = buffer.open_and_pack(), .root = root}));
-  return finish(communicator, {.kind = Kind::broadcast, .out = buffer.open(), .root = root}, buffer, false);
+    return communicator.report(
+        communicator.run({.kind = Kind::broadcast, .in = buffer.open_and_pack(), .root = root}));
+  return finish(communicator, {.kind = Kind::broadcast, .out = buffer.open(), .root = root}, buffer,
+                false);
 }
 
 // The two buffers of a gather or a scatter.
@@ -59,9 +66,11 @@ struct Rooted {
 
   bool try_begin(Communicator& communicator, Call& call) const {
     const std::size_t bytes = is_root ? all.all_bytes() / communicator.size : own.all_bytes();
-    if (!own.is_valid() || !all.is_valid() || bytes == 0 || !communicator.has_rank(call.root)) return false;
+    if (!own.is_valid() || !all.is_valid() || bytes == 0 || !communicator.has_rank(call.root))
+      return false;
     call.roster = communicator.begin_rooted_call(bytes);
-    return call.roster != nullptr && is_worthwhile(call) && can_all_afford(communicator, bytes * communicator.size, own, all);
+    return call.roster != nullptr && is_worthwhile(call) &&
+           can_all_afford(communicator, bytes * communicator.size, own, all);
   }
 
   const bool is_root;
@@ -78,7 +87,8 @@ Status gather(Communicator& communicator, const Data& sent, const Data& received
   call.out = buffers.all.open();
   if (buffers.is_in_place) buffers.all.pack(root);
   const bool copies = buffers.is_root && !buffers.is_in_place;
-  return finish(communicator, call, buffers.all, copies && copy_own_block(call.in[0], call.out[root]));
+  return finish(communicator, call, buffers.all,
+                copies && copy_own_block(call.in[0], call.out[root]));
 }
 
 Status scatter(Communicator& communicator, const Data& sent, const Data& received, int root) {
@@ -88,7 +98,8 @@ Status scatter(Communicator& communicator, const Data& sent, const Data& receive
   call.in = buffers.all.open_and_pack();
   call.out = buffers.own.open();
   const bool copies = buffers.is_root && !buffers.is_in_place;
-  return finish(communicator, call, buffers.own, copies && copy_own_block(call.in[root], call.out[0]));
+  return finish(communicator, call, buffers.own,
+                copies && copy_own_block(call.in[root], call.out[0]));
 }
 
 Status allgather(Communicator& communicator, const Data& sent, const Data& received) {
@@ -102,7 +113,8 @@ Status allgather(Communicator& communicator, const Data& sent, const Data& recei
   call.out = out.open();
   if (!is_worthwhile(call)) return {};
   if (is_in_place) out.pack(communicator.rank);
-  return finish(communicator, call, out, !is_in_place && copy_own_block(in.open_and_pack()[0], call.out[communicator.rank]));
+  return finish(communicator, call, out,
+                !is_in_place && copy_own_block(in.open_and_pack()[0], call.out[communicator.rank]));
 }
 
 Status all_to_all(Communicator& communicator, const Data& sent, const Data& received) {
@@ -111,13 +123,18 @@ Status all_to_all(Communicator& communicator, const Data& sent, const Data& rece
   const bool is_aliased = sent.start == received.start && !received.is_uneven;
   if (sent.start == in_place() || is_aliased) in.require_copy();
   const std::size_t known_bytes = received.is_uneven ? 0 : out.all_bytes();
-  if (!in.is_valid() || !out.is_valid() || (is_aliased && !library.is_open_mpi) || (known_bytes == 0 && !received.is_uneven)) return {};
+  if (!in.is_valid() || !out.is_valid() || (is_aliased && !library.is_open_mpi) ||
+      (known_bytes == 0 && !received.is_uneven))
+    return {};
   Call call{Kind::all_to_all, communicator.begin_call_of_all(known_bytes, communicator.size)};
-  if (call.roster == nullptr || !can_all_afford(communicator, received.is_uneven ? SIZE_MAX : known_bytes, in, out)) return {};
+  if (call.roster == nullptr ||
+      !can_all_afford(communicator, received.is_uneven ? SIZE_MAX : known_bytes, in, out))
+    return {};
   call.out = out.open();
   if (!is_worthwhile(call)) return {};
   call.in = in.open_and_pack();
-  return finish(communicator, call, out, copy_own_block(call.in[communicator.rank], call.out[communicator.rank]));
+  return finish(communicator, call, out,
+                copy_own_block(call.in[communicator.rank], call.out[communicator.rank]));
 }
 
 Data uneven(const void* start, Handle type, const auto* counts, const auto* displacements) {
@@ -130,28 +147,41 @@ FERRY_WRAP_COLLECTIVE(Barrier, (Handle comm), (comm), barrier(communicator))
 
 // NOLINTBEGIN(bugprone-macro-parentheses): Count is a type
 
-#define FERRY_BOTH_BUFFERS(Count) const void *in, Count in_count, Handle in_type, void *out, Count out_count, Handle out_type
-#define FERRY_WRAP_ROOTED(name, Count, function) \
-  FERRY_WRAP_COLLECTIVE(name, (FERRY_BOTH_BUFFERS(Count), int root, Handle comm), (in, in_count, in_type, out, out_count, out_type, root, comm), \
-                        function(communicator, Data{in, in_type, in_count}, Data{out, out_type, out_count}, root))
-#define FERRY_WRAP_UNROOTED(name, Count, function) \
-  FERRY_WRAP_COLLECTIVE(name, (FERRY_BOTH_BUFFERS(Count), Handle comm), (in, in_count, in_type, out, out_count, out_type, comm), \
-                        function(communicator, Data{in, in_type, in_count}, Data{out, out_type, out_count}))
+#define FERRY_BOTH_BUFFERS(Count) \
+  const void *in, Count in_count, Handle in_type, void *out, Count out_count, Handle out_type
+#define FERRY_WRAP_ROOTED(name, Count, function)                     \
+  FERRY_WRAP_COLLECTIVE(                                             \
+      name, (FERRY_BOTH_BUFFERS(Count), int root, Handle comm),      \
+      (in, in_count, in_type, out, out_count, out_type, root, comm), \
+      function(communicator, Data{in, in_type, in_count}, Data{out, out_type, out_count}, root))
+#define FERRY_WRAP_UNROOTED(name, Count, function)             \
+  FERRY_WRAP_COLLECTIVE(                                       \
+      name, (FERRY_BOTH_BUFFERS(Count), Handle comm),          \
+      (in, in_count, in_type, out, out_count, out_type, comm), \
+      function(communicator, Data{in, in_type, in_count}, Data{out, out_type, out_count}))
 
 // With `_c`, the calls take large counts. Ranks may mix the two forms in one collective.
-#define FERRY_WRAP_DATA_CALLS(suffix, Count) \
-  FERRY_WRAP_COLLECTIVE(Bcast##suffix, (void* start, Count count, Handle type, int root, Handle comm), (start, count, type, root, comm), \
-                        broadcast(communicator, Data{start, type, count}, root)) \
-  FERRY_WRAP_ROOTED(Gather##suffix, Count, gather) \
-  FERRY_WRAP_ROOTED(Scatter##suffix, Count, scatter) \
-  FERRY_WRAP_UNROOTED(Allgather##suffix, Count, allgather) \
-  FERRY_WRAP_UNROOTED(Alltoall##suffix, Count, all_to_all) \
-  FERRY_WRAP_COLLECTIVE(Allgatherv##suffix, (const void* in, Count count, Handle in_type, void* out, const Count* counts, const Count* places, Handle out_type, Handle comm), \
-                        (in, count, in_type, out, counts, places, out_type, comm), \
-                        allgather(communicator, Data{in, in_type, count}, uneven(out, out_type, counts, places))) \
-  FERRY_WRAP_COLLECTIVE(Alltoallv##suffix, (const void* in, const Count* in_counts, const Count* in_places, Handle in_type, void* out, const Count* counts, const Count* places, Handle out_type, Handle comm), \
-                        (in, in_counts, in_places, in_type, out, counts, places, out_type, comm), \
-                        all_to_all(communicator, uneven(in, in_type, in_counts, in_places), uneven(out, out_type, counts, places)))
+#define FERRY_WRAP_DATA_CALLS(suffix, Count)                                                      \
+  FERRY_WRAP_COLLECTIVE(                                                                          \
+      Bcast##suffix, (void* start, Count count, Handle type, int root, Handle comm),              \
+      (start, count, type, root, comm), broadcast(communicator, Data{start, type, count}, root))  \
+  FERRY_WRAP_ROOTED(Gather##suffix, Count, gather)                                                \
+  FERRY_WRAP_ROOTED(Scatter##suffix, Count, scatter)                                              \
+  FERRY_WRAP_UNROOTED(Allgather##suffix, Count, allgather)                                        \
+  FERRY_WRAP_UNROOTED(Alltoall##suffix, Count, all_to_all)                                        \
+  FERRY_WRAP_COLLECTIVE(                                                                          \
+      Allgatherv##suffix,                                                                         \
+      (const void* in, Count count, Handle in_type, void* out, const Count* counts,               \
+       const Count* places, Handle out_type, Handle comm),                                        \
+      (in, count, in_type, out, counts, places, out_type, comm),                                  \
+      allgather(communicator, Data{in, in_type, count}, uneven(out, out_type, counts, places)))   \
+  FERRY_WRAP_COLLECTIVE(                                                                          \
+      Alltoallv##suffix,                                                                          \
+      (const void* in, const Count* in_counts, const Count* in_places, Handle in_type, void* out, \
+       const Count* counts, const Count* places, Handle out_type, Handle comm),                   \
+      (in, in_counts, in_places, in_type, out, counts, places, out_type, comm),                   \
+      all_to_all(communicator, uneven(in, in_type, in_counts, in_places),                         \
+                 uneven(out, out_type, counts, places)))
 
 // NOLINTEND(bugprone-macro-parentheses)
 

@@ -35,7 +35,8 @@ void fill_with_samples(const Order& order, int rank, std::size_t trial, MutableB
     const std::size_t position = std::ranges::find(leaves, rank) - leaves.begin();
     for (; offset < std::min(end_offset, input.size()); offset += sizeof(Real)) {
       const std::size_t sample = trial * input.size() + offset;
-      const auto term = static_cast<Real>((random_real(sample, position + 1) - random_real(sample, position)) / 3);
+      const auto term = static_cast<Real>(
+          (random_real(sample, position + 1) - random_real(sample, position)) / 3);
       std::memcpy(&input[offset], &term, sizeof term);
     }
   }
@@ -52,11 +53,13 @@ class PlainFloatMode {
   const unsigned before_ = _mm_getcsr();
 };
 
-bool gives_librarys_sums(Communicator& communicator, const Roster& roster, const Reduction& reduction, const Order& order) {
+bool gives_librarys_sums(Communicator& communicator, const Roster& roster,
+                         const Reduction& reduction, const Order& order) {
   if (!communicator.do_all_agree(!order.empty())) return false;
   const std::optional<collectives::Plan> plan = make_plan(roster, order, *reduction.arithmetic);
   if (!plan) return false;
-  const auto fill = reduction.arithmetic->real_bytes == sizeof(double) ? fill_with_samples<double> : fill_with_samples<float>;
+  const auto fill = reduction.arithmetic->real_bytes == sizeof(double) ? fill_with_samples<double>
+                                                                       : fill_with_samples<float>;
   Bytes own(reduction.bytes());
   Bytes librarys(reduction.own_count * reduction.element_bytes);
   bool is_equal = true;
@@ -77,14 +80,17 @@ std::uint64_t calls_to_learn(const Reduction& reduction) {
   return trials_for(reduction) + 4;
 }
 
-// MPICH sums a long MPI_Reduce in the order of its MPI_Allreduce, which no trace of the first shows.
+// MPICH sums a long MPI_Reduce in the order of its MPI_Allreduce, which no trace of the first
+// shows.
 Order learn_order(Communicator& communicator, const Roster& roster, const Reduction& reduction) {
   const PlainFloatMode mode;
   Reduction traced = reduction;
   while (true) {
     Order order = trace_order(communicator, traced);
     if (gives_librarys_sums(communicator, roster, reduction, order)) return order;
-    if (std::exchange(traced.function, Reduction::Function::allreduce) != Reduction::Function::reduce) return {};
+    if (std::exchange(traced.function, Reduction::Function::allreduce) !=
+        Reduction::Function::reduce)
+      return {};
     traced.own_count = traced.count;
   }
 }

@@ -13,13 +13,15 @@
 namespace ferry::rank::mpi::collective_calls {
 namespace {
 
-// Not an attribute, since MPI_Finalize deletes those while the program's destructors still call MPI.
+// Not an attribute, since MPI_Finalize deletes those while the program's destructors still call
+// MPI.
 constinit std::atomic<Communicator*> world = nullptr;
 int attribute_key = 0;
 int truncation_error = 0;
 
 // A duplicate keeps the attribute's place among the program's, and gets a state of its own.
-int copy_as_null(Handle /*old*/, int /*key*/, void* /*state*/, void* /*value*/, Communicator** copy, int* is_copied) {
+int copy_as_null(Handle /*old*/, int /*key*/, void* /*state*/, void* /*value*/, Communicator** copy,
+                 int* is_copied) {
   std::tie(*copy, *is_copied) = std::pair(nullptr, 1);
   return 0;
 }
@@ -32,7 +34,8 @@ int destroy(Handle /*communicator*/, int /*key*/, void* value, void* /*state*/) 
 Communicator* attribute_of(Handle handle) {
   Communicator* found = nullptr;
   int is_set = 0;
-  if (FERRY_MPI(_Comm_get_attr, handle, attribute_key, &found, &is_set) != 0 || found != nullptr) return found;
+  if (FERRY_MPI(_Comm_get_attr, handle, attribute_key, &found, &is_set) != 0 || found != nullptr)
+    return found;
   if (one_sided::is_intercommunicator(handle) || one_sided::size_of(handle) == 1) return nullptr;
   FERRY_MPI(_Comm_set_attr, handle, attribute_key, found = new Communicator(handle));
   return found;
@@ -43,7 +46,8 @@ Communicator* attribute_of(Handle handle) {
 void take_over(std::string_view version) {
   constexpr Handle mpich_world = 0x4400'0000;
   if (world != nullptr || !one_sided::take_over_windows()) return;
-  const Handle handle = library.is_open_mpi ? find_next<Handle(int)>("PMPI_Comm_f2c")(0) : mpich_world;
+  const Handle handle =
+      library.is_open_mpi ? find_next<Handle(int)>("PMPI_Comm_f2c")(0) : mpich_world;
   if (one_sided::size_of(handle) == 1) return;
   read_settings();
   // Intel MPI cuts a collective's block short without a word.

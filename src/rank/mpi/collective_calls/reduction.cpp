@@ -1,8 +1,7 @@
-// ferry adds reals only in the order that it has learnt from the library, for calls that the program
-// repeats. The other operations that it knows give one result in any order.
+// ferry adds reals only in the order that it has learnt from the library, for calls that the
+// program repeats. The other operations that it knows give one result in any order.
 #include "rank/mpi/collective_calls/reduction.h"
 
-#include "rank/collectives/scratch.h"
 #include "rank/mpi/collective_calls/wrap.h"
 #include "rank/mpi/one_sided/datatypes.h"
 
@@ -27,8 +26,11 @@ bool find_arithmetic(Reduction& reduction) {
 bool has_valid_buffers(const Reduction& reduction, const void* in, const void* out) {
   if (in == nullptr) return false;
   if (reduction.own_count == 0 && !reduction.scatters()) return in != in_place();
-  const bool may_alias = reduction.scatters() || (reduction.function == Function::allreduce && reduction.count == 1);
-  if (reduction.own_count > 0 && (out == nullptr || (in == out && !(library.is_open_mpi && may_alias)))) return false;
+  const bool may_alias =
+      reduction.scatters() || (reduction.function == Function::allreduce && reduction.count == 1);
+  if (reduction.own_count > 0 &&
+      (out == nullptr || (in == out && !(library.is_open_mpi && may_alias))))
+    return false;
   return out != in_place();
 }
 
@@ -36,17 +38,22 @@ KnownReduction& entry_for(KnownReductions& known, const Reduction& reduction) {
   constexpr std::size_t signatures_max = 256;
   Signature signature{reduction.arithmetic};
   if (reduction.arithmetic->depends_on_order) {
-    signature = {reduction.arithmetic, static_cast<int>(reduction.function), reduction.root, reduction.element_bytes, reduction.bytes(), reduction.counts};
+    signature = {reduction.arithmetic, static_cast<int>(reduction.function),
+                 reduction.root,       reduction.element_bytes,
+                 reduction.bytes(),    reduction.counts};
   }
   if (known.by_signature.size() == signatures_max) {
-    if (std::erase_if(known.by_signature, [](const auto& entry) { return !entry.second.order; }) < signatures_max / 4) known.by_signature.clear();
+    if (std::erase_if(known.by_signature, [](const auto& entry) { return !entry.second.order; }) <
+        signatures_max / 4)
+      known.by_signature.clear();
   }
   return known.by_signature[std::move(signature)];
 }
 
 // A call is learnt early on credit, or once its own repeats have paid for that. So a program whose
 // counts keep changing does not spend much of its time on learning.
-bool is_time_to_learn(KnownReductions& known, const KnownReduction& entry, const Reduction& reduction) {
+bool is_time_to_learn(KnownReductions& known, const KnownReduction& entry,
+                      const Reduction& reduction) {
   // Learning needs two buffers of the input's size.
   constexpr std::size_t learnt_bytes_max = 64 * mebibyte;
   constexpr int repeats_that_pay = 4;
@@ -54,19 +61,22 @@ bool is_time_to_learn(KnownReductions& known, const KnownReduction& entry, const
   known.learning_credit += call_cost;
   const std::uint64_t calls = calls_to_learn(reduction);
   if (entry.order || reduction.bytes() > learnt_bytes_max) return false;
-  if (entry.calls < (known.learning_credit >= 0 ? calls / 2 : repeats_that_pay * calls)) return false;
+  if (entry.calls < (known.learning_credit >= 0 ? calls / 2 : repeats_that_pay * calls))
+    return false;
   known.learning_credit -= repeats_that_pay * call_cost * static_cast<std::int64_t>(calls);
   return true;
 }
 
-void update_plan(Communicator& communicator, const Roster& roster, const Reduction& reduction, KnownReduction& entry) {
+void update_plan(Communicator& communicator, const Roster& roster, const Reduction& reduction,
+                 KnownReduction& entry) {
   const bool depends_on_order = reduction.arithmetic->depends_on_order;
   if (depends_on_order && is_time_to_learn(communicator.reductions, entry, reduction))
     entry.order = learn_order(communicator, roster, reduction);
   if (entry.planned_roster == roster.id) return;
   if (!depends_on_order) entry.order = cheapest_order(roster);
   if (!entry.order) return;
-  entry.plan = entry.order->empty() ? std::nullopt : make_plan(roster, *entry.order, *reduction.arithmetic);
+  entry.plan =
+      entry.order->empty() ? std::nullopt : make_plan(roster, *entry.order, *reduction.arithmetic);
   // An order that could not be tried under one roster gets another chance under the next.
   if (entry.order->empty() && entry.planned_roster != 0) {
     entry = {};
@@ -75,8 +85,8 @@ void update_plan(Communicator& communicator, const Roster& roster, const Reducti
   }
 }
 
-// The library's order depends on the count, so it gets the whole input. What has been overwritten of
-// that is no longer needed, since each element is reduced by itself.
+// The library's order depends on the count, so it gets the whole input. What has been overwritten
+// of that is no longer needed, since each element is reduced by itself.
 int finish_in_library(MutableByteView finished, auto next) {
   const Bytes kept(finished.begin(), finished.end());
   std::ranges::fill(finished, std::byte{0});
@@ -85,12 +95,15 @@ int finish_in_library(MutableByteView finished, auto next) {
   return error;
 }
 
-Status reduce(Communicator& communicator, Reduction reduction, const void* in, void* out, auto next) {
+Status reduce(Communicator& communicator, Reduction reduction, const void* in, void* out,
+              auto next) {
   // Data that needs the library, such as NaNs, tends to stay.
   constexpr std::uint64_t calls_left_to_library = 4;
-  if (reduction.count <= 0 || !find_arithmetic(reduction) || !has_valid_buffers(reduction, in, out)) return {};
-  // In ferry's, all ranks wait for the result. In the library's short MPI_Reduce, only the root does.
-  if (reduction.function == Function::reduce && reduction.bytes() <= (size_t)TUNE("RED", 65536)) return {};
+  if (reduction.count <= 0 || !find_arithmetic(reduction) || !has_valid_buffers(reduction, in, out))
+    return {};
+  // In ferry's, all ranks wait for the result. In the library's short MPI_Reduce, only the root
+  // does.
+  if (reduction.function == Function::reduce && reduction.bytes() <= 64 * kibibyte) return {};
   if (reduction.scatters() && in == in_place()) return {};
   const Roster* const roster = communicator.begin_call_of_all(reduction.bytes());
   if (roster == nullptr) return {};
@@ -108,25 +121,35 @@ Status reduce(Communicator& communicator, Reduction reduction, const void* in, v
 }
 
 Reduction for_all(Handle type, Handle operation, Address count) {
-  return {.function = Function::allreduce, .type = type, .operation = operation, .count = count, .own_count = count};
+  return {.function = Function::allreduce,
+          .type = type,
+          .operation = operation,
+          .count = count,
+          .own_count = count};
 }
 
 // These three give a count of 0 for arguments that are wrong.
-Reduction for_root(const Communicator& communicator, Handle type, Handle operation, Address count, int root) {
-  Reduction reduction{Function::reduce, type, operation, communicator.has_rank(root) ? count : 0, root};
+Reduction for_root(const Communicator& communicator, Handle type, Handle operation, Address count,
+                   int root) {
+  Reduction reduction{Function::reduce, type, operation, communicator.has_rank(root) ? count : 0,
+                      root};
   reduction.own_count = root == communicator.rank ? count : 0;
   return reduction;
 }
 
-Reduction in_blocks(const Communicator& communicator, Handle type, Handle operation, Address count) {
-  return {Function::reduce_scatter_block, type, operation, count * communicator.size, 0, {}, count * communicator.rank, count};
+Reduction in_blocks(const Communicator& communicator, Handle type, Handle operation,
+                    Address count) {
+  return {Function::reduce_scatter_block, type, operation, count * communicator.size, 0, {},
+          count * communicator.rank,      count};
 }
 
-Reduction in_uneven_blocks(const Communicator& communicator, Handle type, Handle operation, Numbers counts) {
+Reduction in_uneven_blocks(const Communicator& communicator, Handle type, Handle operation,
+                           Numbers counts) {
   Reduction reduction{Function::reduce_scatter, type, operation};
   for (int rank = 0; rank < communicator.size && !counts.is_null(); ++rank) {
     if (counts[rank] < 0) return {};
-    if (rank == communicator.rank) std::tie(reduction.own_first, reduction.own_count) = std::pair(reduction.count, counts[rank]);
+    if (rank == communicator.rank)
+      std::tie(reduction.own_first, reduction.own_count) = std::pair(reduction.count, counts[rank]);
     reduction.count += reduction.counts.emplace_back(counts[rank]);
   }
   return reduction;
@@ -146,17 +169,28 @@ Call Reduction::call_for(const void* in, void* out, const Plan& plan) const {
 // NOLINTBEGIN(bugprone-macro-parentheses): the lists bring their own, and Count is a type
 
 #define FERRY_WRAP_REDUCTION(name, parameters, arguments, reduction) \
-  FERRY_WRAP_COLLECTIVE(name, parameters, arguments, reduce(communicator, reduction, in, out, [&] { return next arguments; }))
+  FERRY_WRAP_COLLECTIVE(name, parameters, arguments,                 \
+                        reduce(communicator, reduction, in, out, [&] { return next arguments; }))
 
-#define FERRY_WRAP_REDUCTIONS(suffix, Count) \
-  FERRY_WRAP_REDUCTION(Allreduce##suffix, (const void* in, void* out, Count count, Handle type, Handle operation, Handle comm), \
-                       (in, out, count, type, operation, comm), for_all(type, operation, count)) \
-  FERRY_WRAP_REDUCTION(Reduce##suffix, (const void* in, void* out, Count count, Handle type, Handle operation, int root, Handle comm), \
-                       (in, out, count, type, operation, root, comm), for_root(communicator, type, operation, count, root)) \
-  FERRY_WRAP_REDUCTION(Reduce_scatter_block##suffix, (const void* in, void* out, Count count, Handle type, Handle operation, Handle comm), \
-                       (in, out, count, type, operation, comm), in_blocks(communicator, type, operation, count)) \
-  FERRY_WRAP_REDUCTION(Reduce_scatter##suffix, (const void* in, void* out, const Count* counts, Handle type, Handle operation, Handle comm), \
-                       (in, out, counts, type, operation, comm), in_uneven_blocks(communicator, type, operation, Numbers(counts)))
+#define FERRY_WRAP_REDUCTIONS(suffix, Count)                                                    \
+  FERRY_WRAP_REDUCTION(                                                                         \
+      Allreduce##suffix,                                                                        \
+      (const void* in, void* out, Count count, Handle type, Handle operation, Handle comm),     \
+      (in, out, count, type, operation, comm), for_all(type, operation, count))                 \
+  FERRY_WRAP_REDUCTION(Reduce##suffix,                                                          \
+                       (const void* in, void* out, Count count, Handle type, Handle operation,  \
+                        int root, Handle comm),                                                 \
+                       (in, out, count, type, operation, root, comm),                           \
+                       for_root(communicator, type, operation, count, root))                    \
+  FERRY_WRAP_REDUCTION(                                                                         \
+      Reduce_scatter_block##suffix,                                                             \
+      (const void* in, void* out, Count count, Handle type, Handle operation, Handle comm),     \
+      (in, out, count, type, operation, comm), in_blocks(communicator, type, operation, count)) \
+  FERRY_WRAP_REDUCTION(Reduce_scatter##suffix,                                                  \
+                       (const void* in, void* out, const Count* counts, Handle type,            \
+                        Handle operation, Handle comm),                                         \
+                       (in, out, counts, type, operation, comm),                                \
+                       in_uneven_blocks(communicator, type, operation, Numbers(counts)))
 
 // NOLINTEND(bugprone-macro-parentheses)
 

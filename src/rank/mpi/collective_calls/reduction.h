@@ -6,7 +6,12 @@
 namespace ferry::rank::mpi::collective_calls {
 
 struct Reduction {
-  enum class Function : std::uint8_t { allreduce = 1, reduce, reduce_scatter_block, reduce_scatter };
+  enum class Function : std::uint8_t {
+    allreduce = 1,
+    reduce,
+    reduce_scatter_block,
+    reduce_scatter
+  };
 
   std::size_t bytes() const { return count * element_bytes; }
   bool scatters() const { return function >= Function::reduce_scatter_block; }
@@ -26,11 +31,13 @@ struct Reduction {
 
 // Collective. The order in which the library adds in such a call, or an empty one if that cannot be
 // learnt. It takes about as long as `calls_to_learn` calls.
-collectives::Order learn_order(Communicator& communicator, const Roster& roster, const Reduction& reduction);
+collectives::Order learn_order(Communicator& communicator, const Roster& roster,
+                               const Reduction& reduction);
 std::uint64_t calls_to_learn(const Reduction& reduction);
 
 // For learning, in tracing.cpp. The first makes the call in the library.
-void call_library(const Communicator& communicator, const Reduction& reduction, const void* in, void* out);
+void call_library(const Communicator& communicator, const Reduction& reduction, const void* in,
+                  void* out);
 // Collective. The order in which the library applies an operation of the program's in such a call.
 collectives::Order trace_order(const Communicator& communicator, Reduction reduction);
 

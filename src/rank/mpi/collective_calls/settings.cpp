@@ -16,10 +16,12 @@ namespace {
 constinit std::atomic<bool> left_to_library = false;
 
 bool chooses_algorithm(std::string_view assignment) {
-  constexpr std::array prefixes{"OMPI_MCA_coll_tuned_", "OMPI_MCA_coll_sync_", "I_MPI_ADJUST_", "I_MPI_TUNING", "MPIR_CVAR_COLL_SELECTION_"};
+  constexpr std::array prefixes{"OMPI_MCA_coll_tuned_", "OMPI_MCA_coll_sync_", "I_MPI_ADJUST_",
+                                "I_MPI_TUNING", "MPIR_CVAR_COLL_SELECTION_"};
   const std::string_view name = assignment.substr(0, assignment.find('='));
   return (name.starts_with("MPI") && name.ends_with("_ALGORITHM")) ||
-         std::ranges::any_of(prefixes, [&](const char* prefix) { return name.starts_with(prefix); });
+         std::ranges::any_of(prefixes,
+                             [&](const char* prefix) { return name.starts_with(prefix); });
 }
 
 }  // namespace
@@ -41,6 +43,8 @@ bool is_left_to_library() {
 using one_sided::find_in_library;
 using one_sided::find_tool;
 
-FERRY_WRAP(T_cvar_write, (void* variable, const void* value), (variable, value), left_to_library = true; return next(variable, value))
+FERRY_WRAP(T_cvar_write, (void* variable, const void* value), (variable, value),
+           left_to_library = true;
+           return next(variable, value))
 
 }  // namespace ferry::rank::mpi::collective_calls

@@ -14,9 +14,9 @@ using Status = std::optional<int>;
 
 // The call has the parameter `comm`. `attempt` gives a Status, and can use `communicator`.
 // NOLINTBEGIN(bugprone-macro-parentheses): the lists bring their own
-#define FERRY_WRAP_COLLECTIVE(name, parameters, arguments, attempt) \
+#define FERRY_WRAP_COLLECTIVE(name, parameters, arguments, attempt)                             \
   FERRY_WRAP(name, parameters, arguments, Communicator* const found = Communicator::find(comm); \
-             if (found == nullptr) return next arguments; Communicator& communicator = *found; \
+             if (found == nullptr) return next arguments; Communicator& communicator = *found;  \
              const Status status = attempt; return status ? *status : next arguments)
 // NOLINTEND(bugprone-macro-parentheses)
 

@@ -292,7 +292,8 @@ bool is_plain_array(Handle type) {
   if (envelope.combiner == Combiner::duplicate || envelope.combiner == Combiner::contiguous)
     return is_plain_array(Arguments(type, envelope).type(0));
   int bytes = 0;
-  return envelope.combiner == Combiner::named && FERRY_MPI(_Type_size, type, &bytes) == 0 && bytes == extent_of(type);
+  return envelope.combiner == Combiner::named && FERRY_MPI(_Type_size, type, &bytes) == 0 &&
+         bytes == extent_of(type);
 }
 
 void note_first_name(Handle type) {

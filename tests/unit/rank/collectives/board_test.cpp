@@ -13,11 +13,13 @@ TEST(Board, AllAgreeOnWhichPostsCameBeforeItWasClosed) {
   constexpr std::uint64_t steps = Board::steps_ahead_max;
   const std::size_t bytes = Board::common_bytes + 3 * Board::seat_bytes;
   for (std::uint64_t trial = 0; trial < 1000; ++trial) {
-    auto* const memory = static_cast<std::byte*>(mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
+    auto* const memory = static_cast<std::byte*>(
+        mmap(nullptr, bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0));
     const auto read_until = [&](int seat, std::uint64_t enough) {
       Board board(memory, 3, seat);
       std::uint64_t seen = 0;
-      while (seen < enough && !board.is_closed()) board.find(0, seen + 1) ? void(++seen) : std::this_thread::yield();
+      while (seen < enough && !board.is_closed())
+        board.find(0, seen + 1) ? void(++seen) : std::this_thread::yield();
       board.close();
       while (board.find(0, seen + 1)) ++seen;
       return seen;

@@ -1,4 +1,5 @@
-// Random calls on random rosters. The ranks take turns at random, and leave their boards at any point.
+// Random calls on random rosters. The ranks take turns at random, and leave their boards at any
+// point.
 #include "rank/collectives/collectives.h"
 
 #include <gtest/gtest.h>
@@ -26,7 +27,10 @@ class FakeCarrier final : public Carrier {
     all_[label.peer].unmatched_.push_back({{rank_, label.tag, label.data}, message, context});
   }
   void receive(const Pattern& pattern, MutableByteView buffer, void* context) override {
-    receives_.push_back({.context = context, .kind = Completion::Kind::received, .label = {pattern.source}, .buffer = buffer});
+    receives_.push_back({.context = context,
+                         .kind = Completion::Kind::received,
+                         .label = {pattern.source},
+                         .buffer = buffer});
   }
   std::optional<ProbeResult> peek(const Pattern& pattern) override {
     const auto message = first_from(pattern.source);
@@ -50,7 +54,8 @@ class FakeCarrier final : public Carrier {
   };
 
   std::list<Message>::iterator first_from(Rank sender) {
-    return std::ranges::find(unmatched_, sender, [](const Message& each) { return each.label.peer; });
+    return std::ranges::find(unmatched_, sender,
+                             [](const Message& each) { return each.label.peer; });
   }
 
   bool try_match(Completion receive) {
@@ -99,14 +104,17 @@ class RandomJob {
     std::vector<Fd> boards(1 + below(size_ / 2 + 1));
     for (Fd& board : boards) {
       board = Fd(memfd_create("board", MFD_CLOEXEC));
-      EXPECT_EQ(ftruncate(board.get(), static_cast<off_t>(Board::common_bytes + size_ * Board::seat_bytes)), 0);
+      EXPECT_EQ(ftruncate(board.get(),
+                          static_cast<off_t>(Board::common_bytes + size_ * Board::seat_bytes)),
+                0);
     }
     std::vector<Seat> seats;
     for (int rank = 0; rank < size_; ++rank) {
       const std::size_t node = below(boards.size());
       const int seat = size_ - 1 - rank;
       seats.push_back({node + 1, static_cast<std::uint32_t>(seat), static_cast<Rank>(rank)});
-      ranks_.emplace_back(carriers_.emplace_back(carriers_, rank), *std::pmr::new_delete_resource());
+      ranks_.emplace_back(carriers_.emplace_back(carriers_, rank),
+                          *std::pmr::new_delete_resource());
       EXPECT_TRUE(ranks_.back().try_join(1, boards[node].get(), size_, seat));
     }
     for (int rank = 0; rank < size_; ++rank) rosters_.emplace_back(1, seats, rank);
@@ -124,7 +132,8 @@ class RandomJob {
       const OwnCall& own = calls_[rank].front();
       const std::optional<Outcome> outcome = ranks_[rank].advance(own.call, 0).outcome;
       if (!outcome) continue;
-      ASSERT_TRUE(own.out == own.expected && !outcome->is_truncated) << "kind " << static_cast<int>(own.call.kind);
+      ASSERT_TRUE(own.out == own.expected && !outcome->is_truncated)
+          << "kind " << static_cast<int>(own.call.kind);
       calls_[rank].pop_front();
     }
     ASSERT_TRUE(std::ranges::all_of(carriers_, &FakeCarrier::is_idle));
@@ -147,18 +156,25 @@ class RandomJob {
 
   void add_call(Kind kind) {
     const bool has_one_block = kind == Kind::broadcast || kind == Kind::reduce;
-    const std::size_t count = kind == Kind::barrier ? 0 : 1 + below(1 << below(has_one_block ? 18 : kind == Kind::all_to_all ? 13 : 16));
+    const std::size_t count = kind == Kind::barrier
+                                  ? 0
+                                  : 1 + below(1 << below(has_one_block              ? 18
+                                                         : kind == Kind::all_to_all ? 13
+                                                                                    : 16));
     const int root = below(size_);
     for (int rank = 0; rank < size_; ++rank) {
       OwnCall& own = calls_[rank].emplace_back();
-      const int blocks = kind == Kind::all_to_all || (kind == Kind::scatter && rank == root) ? size_ : 1;
+      const int blocks =
+          kind == Kind::all_to_all || (kind == Kind::scatter && rank == root) ? size_ : 1;
       own.in.resize(count * blocks);
       std::ranges::generate(own.in, [this] { return static_cast<double>(random_()) / 7; });
       own.call = {kind, &rosters_[rank], blocks_in(own.in, count, blocks), {}, root};
     }
     Order order{{.tree = random_tree()}};
-    if (rosters_[0].team_count() == 1 && count > 1) order.insert(order.begin(), {(1 + below(count - 1)) * sizeof(double), random_tree()});
-    for (int rank = 0; rank < size_; ++rank) kind == Kind::reduce ? expect_sums(rank, order) : expect_blocks(rank, count);
+    if (rosters_[0].team_count() == 1 && count > 1)
+      order.insert(order.begin(), {(1 + below(count - 1)) * sizeof(double), random_tree()});
+    for (int rank = 0; rank < size_; ++rank)
+      kind == Kind::reduce ? expect_sums(rank, order) : expect_blocks(rank, count);
   }
 
   static Blocks blocks_in(Reals& reals, std::size_t count, int blocks) {
@@ -185,8 +201,10 @@ class RandomJob {
     const std::size_t first = wants_all ? 0 : below(own.in.size());
     own.out.resize(wants_all ? own.in.size() : below(own.in.size() - first));
     for (std::size_t index = first; index < first + own.out.size(); ++index) {
-      const Section& section = index * sizeof(double) < order.front().end_offset ? order.front() : order.back();
-      own.expected.push_back(sum_by(section.tree, [&](int sender) { return input_of(sender)[index]; }));
+      const Section& section =
+          index * sizeof(double) < order.front().end_offset ? order.front() : order.back();
+      own.expected.push_back(
+          sum_by(section.tree, [&](int sender) { return input_of(sender)[index]; }));
     }
     const window::Element real{window::Element::Kind::real, sizeof(double)};
     own.plan = make_plan(rosters_[rank], order, *find_arithmetic(window::Operation::sum, real));
@@ -204,7 +222,8 @@ class RandomJob {
 };
 
 TEST(Collectives, GiveTheRightBytesWheneverABoardIsClosed) {
-  for (unsigned seed = 1; seed <= 500; ++seed) ASSERT_NO_FATAL_FAILURE(RandomJob(seed).run()) << "seed " << seed;
+  for (unsigned seed = 1; seed <= 500; ++seed)
+    ASSERT_NO_FATAL_FAILURE(RandomJob(seed).run()) << "seed " << seed;
 }
 
 }  // namespace
