@@ -12,6 +12,7 @@
 #include "image/files/exited_files.h"
 #include "image/files/written_file_systems.h"
 #include "image/keeper/pid_range.h"
+#include "image/parts/raw_listings.h"
 
 namespace ferry::agent {
 
@@ -116,6 +117,8 @@ void Ranks::end_if_over(Rank rank) {
                             : warning_of_killed(describe(rank), hosted->process->process_names());
   if (report.exited && job_exit && WIFSIGNALED(wait_status))
     warning += "ferry: " + job_exit->reason + "\n";
+  if (!AcceptedLosses{context_.spec.accepted}.has(Loss::listing_order))
+    warning += image::warning_of_raw_listings(describe(rank), hosted->process->keeper_pid());
   ++departures_;
   hosted->process->set_leftovers(image::Leftovers::publish);
   await_cleanup(rank, hosted->process->keeper_pid());

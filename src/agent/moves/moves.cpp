@@ -17,7 +17,9 @@ Moves::Moves(Context& context, Ranks& ranks, Output& output, Tree& tree, LinkBro
   context.mesh.subscribe<move::Message>(
       net::Topic::move, [this](NodeId from, const auto& message) { receive(from, message); });
   context.mesh.subscribe<protocol::transfer::Message>(
-      net::Topic::transfer, [this](NodeId from, const auto& message) { receive(from, message); });
+      net::Topic::transfer, [this](NodeId from, const auto& message) {
+        receive(from, message.with_times_shifted(Clock::now().time_since_epoch()));
+      });
   move_context_.fences.on_unlocked = [this](const fence::Unlocked& unlocked) {
     if (IncomingTransfer* incoming = find_incoming(unlocked.move))
       incoming->on_unlocked(unlocked.rank);
@@ -50,6 +52,9 @@ void Moves::advance() {
     if (cap > 0 && (lowest_cap == 0 || cap < lowest_cap)) lowest_cap = cap;
   }
   move_context_.throttle->set_rate(lowest_cap);
+  cpu_share_.set_frozen_ranks(std::ranges::count_if(move_context_.leaving, [](const auto& each) {
+    return each.second->ranks().at(each.first).has_flushed();
+  }));
 }
 
 std::uint32_t Moves::stalls_ready() const {

@@ -74,6 +74,8 @@ protocol::drain::NodeState::Move OutgoingTransfer::state_of(Rank rank) const {
   state.precopy = leaving.precopy_state();
   state.twin = leaving.replay().progress();
   state.link_bytes_per_second = leaving.replay().link_bytes_per_second();
+  state.cpu_seconds_per_byte = leaving.replay().cpu_seconds_per_byte();
+  state.keeps_its_cpus = machine().finding(rank).cpus == cpus_;
   state.memory_bytes = leaving.memory_bytes();
   return state;
 }
@@ -135,7 +137,8 @@ void OutgoingTransfer::note_milestone() {
 }
 
 void OutgoingTransfer::act(const protocol::transfer::Send& send) {
-  node_.context.mesh.send(send.to, net::Topic::transfer, send.message);
+  node_.context.mesh.send(send.to, net::Topic::transfer,
+                          send.message.with_times_shifted(-Clock::now().time_since_epoch()));
 }
 
 void OutgoingTransfer::act(const move::Send& send) {
