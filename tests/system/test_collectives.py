@@ -73,6 +73,10 @@ def test_collectives_keep_the_librarys_manners(ferry: Ferry, build: Build, manne
     assert ferry.run("--local", 2, "-n", 4, build("collectives/manners"), manner).ok().stdout == "ok\n"
 
 
+def test_a_probe_finds_what_a_neighbour_sent_before_a_barrier(ferry: Ferry, build: Build) -> None:
+    assert ferry.run("--local", 1, "-n", 2, build("collectives/manners"), "probe").ok().stdout == "ok\n"
+
+
 def test_a_profiling_tool_sees_the_programs_calls_and_no_others(ferry: Ferry, build: Build) -> None:
     run = ferry.run("--local", 1, "-n", 3, build("collectives/mixed"), 1, 20, 12, WARM_ROUNDS,
                     env=preload_counter(ferry, "-DAS_TOOL"))

@@ -121,9 +121,9 @@ struct Reducing {
 };
 
 // In a team that is alone, each rank may collect for itself. That saves the leader's post, but all
-// read all.
+// read all, and after a move each pair needs a link.
 bool all_collect(const Roster& roster) {
-  constexpr int ranks_max = 32;
+  constexpr int ranks_max = 16;
   return roster.team_count() == 1 && roster.size() <= ranks_max;
 }
 

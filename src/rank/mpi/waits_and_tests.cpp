@@ -4,6 +4,7 @@
 
 #include "rank/endpoint.h"
 #include "rank/export.h"
+#include "rank/mpi/collective_calls/lifetime.h"
 #include "rank/pmi/placement.h"
 #include "rank/symbols.h"
 
@@ -36,6 +37,11 @@ int poll_for_some(Word count, Word requests, Word completed, Word indices, Word 
     const int result = test(count, requests, completed, indices, statuses);
     if (result != 0 || *reinterpret_cast<const int*>(completed) != 0) return result;
   }
+}
+
+void note_probe_entered() {
+  collective_calls::catch_up_on_polls();
+  note_test_entered();
 }
 
 }  // namespace
@@ -76,8 +82,8 @@ FERRY_WRAP(MPI_Test, note_test_entered, note_test_returned)
 FERRY_WRAP(MPI_Testall, note_test_entered, note_test_returned)
 FERRY_WRAP(MPI_Testany, note_test_entered, note_test_returned)
 FERRY_WRAP(MPI_Testsome, note_test_entered, note_test_returned)
-FERRY_WRAP(MPI_Iprobe, note_test_entered, note_test_returned)
-FERRY_WRAP(MPI_Improbe, note_test_entered, note_test_returned)
+FERRY_WRAP(MPI_Iprobe, note_probe_entered, note_test_returned)
+FERRY_WRAP(MPI_Improbe, note_probe_entered, note_test_returned)
 FERRY_WRAP(MPI_Parrived, note_test_entered, note_test_returned)
 FERRY_WRAP(MPI_Request_get_status, note_test_entered, note_test_returned)
 FERRY_WRAP(MPI_Request_get_status_all, note_test_entered, note_test_returned)

@@ -80,6 +80,18 @@ static void eager(void) {
   if (rank == 0) MPI_Send(NULL, 0, MPI_INT, 1, 0, WORLD);
 }
 
+// Nor does it promise this.
+static void probe(void) {
+  for (int turn = 0; turn < 2000; turn++) {
+    int word = turn, has_message = 1;
+    if (rank == 1) MPI_Send(&word, 1, MPI_INT, 0, 0, WORLD);
+    MPI_Barrier(WORLD);
+    if (rank == 0 && turn > 0) MPI_Iprobe(1, 0, WORLD, &has_message, MPI_STATUS_IGNORE);
+    REQUIRE(has_message, "a probe after a barrier, in turn %d", turn);
+    if (rank == 0) MPI_Recv(&word, 1, MPI_INT, 1, 0, WORLD, MPI_STATUS_IGNORE);
+  }
+}
+
 static int class_of(int error) {
   MPI_Error_class(error, &error);
   return error;
@@ -173,10 +185,15 @@ int main(int argc, char** argv) {
   const struct {
     const char* name;
     void (*run)(void);
-  } tests[] = {{"taken-over", taken_over}, {"taken-over-across", taken_over_across},
-               {"left-alone", left_alone}, {"progress", progress},
-               {"eager", eager},           {"errors", errors},
-               {"rounding", rounding},     {"short-lived", short_lived}};
+  } tests[] = {{"taken-over", taken_over},
+               {"taken-over-across", taken_over_across},
+               {"left-alone", left_alone},
+               {"progress", progress},
+               {"eager", eager},
+               {"probe", probe},
+               {"errors", errors},
+               {"rounding", rounding},
+               {"short-lived", short_lived}};
   for (size_t i = 0; i < sizeof tests / sizeof *tests; i++) {
     if (strcmp(tests[i].name, argv[1]) != 0) continue;
     tests[i].run();

@@ -27,6 +27,8 @@ void make_progress(window::Poll poll) {
   one_sided::poll_library(poll, idle_request);
 }
 
+constinit std::atomic<bool> owes_poll = false;
+
 struct Proposal {
   std::uint64_t roster_id = 0;  // 0 if the rank wants the library's collectives
 };
@@ -39,6 +41,11 @@ Proposal propose() {
 }
 
 }  // namespace
+
+void poll_if_owed() {
+  if (owes_poll.load(std::memory_order_relaxed) && owes_poll.exchange(false))
+    make_progress(window::Poll::never_sleeps);
+}
 
 Communicator::Communicator(Handle own_handle)
     : handle(own_handle), size(one_sided::size_of(handle)), rank(one_sided::rank_in(handle)) {}
@@ -111,6 +118,7 @@ Outcome Communicator::run(Call call) {
   Endpoint& endpoint = Endpoint::instance();
   std::optional<Outcome> outcome;
   while (!(outcome = endpoint.advance(call))) make_progress(window::Poll::may_sleep);
+  owes_poll.store(true, std::memory_order_relaxed);
   if (++calls_ % calls_between_polls == 0) make_progress(window::Poll::never_sleeps);
   if (outcome->has_notes_of_all && !is_out_of_date_) {
     is_out_of_date_ = (outcome->notes & note::out_of_date) != 0;

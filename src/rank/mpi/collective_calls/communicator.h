@@ -88,4 +88,7 @@ class Communicator {
   std::uint64_t work_between_tries_ = work_between_reviews;
 };
 
+// Lets the library make progress, if a collective has ended since the last call.
+void poll_if_owed();
+
 }  // namespace ferry::rank::mpi::collective_calls

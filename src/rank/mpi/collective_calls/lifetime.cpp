@@ -64,6 +64,10 @@ void precede_attribute(std::uintptr_t communicator, int key) {
   if (key != attribute_key) Communicator::find(communicator);
 }
 
+void catch_up_on_polls() {
+  if (world != nullptr) poll_if_owed();
+}
+
 Communicator* Communicator::find(Handle raw) {
   Communicator* const first = world.load(std::memory_order_acquire);
   const Handle handle = library.handle(raw);

@@ -1,4 +1,5 @@
-// ferry carries out collectives only between MPI_Init and the end of MPI_Finalize.
+// What the wrappers of other calls must do for ferry's collectives. Those are used only between
+// MPI_Init and the end of MPI_Finalize.
 #pragma once
 
 #include <cstdint>
@@ -13,5 +14,9 @@ void give_back();
 // Call this before the program sets an attribute. ferry's state is then older, and so outlasts that
 // attribute's destructor, which may call collectives.
 void precede_attribute(std::uintptr_t communicator, int key);
+
+// Call this before a probe. Programs count on finding the messages that a neighbour sent before a
+// barrier, but ferry's collectives can end without a poll.
+void catch_up_on_polls();
 
 }  // namespace ferry::rank::mpi::collective_calls

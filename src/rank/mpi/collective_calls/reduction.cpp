@@ -111,8 +111,7 @@ Status reduce(Communicator& communicator, Reduction reduction, const void* in, v
   ++entry.calls;
   update_plan(communicator, *roster, reduction, entry);
   if (!entry.plan || entry.calls <= entry.last_call_for_library) return {};
-  Call call = reduction.call_for(in == in_place() ? out : in, out, *entry.plan);
-  call.roster = roster;
+  const Call call = reduction.call_for(*roster, in == in_place() ? out : in, out, *entry.plan);
   if (!is_worthwhile(call)) return {};
   const std::size_t finished_bytes = communicator.run(call).bytes;
   if (finished_bytes == reduction.bytes()) return 0;
@@ -157,8 +156,9 @@ Reduction in_uneven_blocks(const Communicator& communicator, Handle type, Handle
 
 }  // namespace
 
-Call Reduction::call_for(const void* in, void* out, const Plan& plan) const {
+Call Reduction::call_for(const Roster& roster, const void* in, void* out, const Plan& plan) const {
   return {.kind = Call::Kind::reduce,
+          .roster = &roster,
           .in = {static_cast<std::byte*>(const_cast<void*>(in)), bytes(), 1},
           .out = {static_cast<std::byte*>(out), own_count * element_bytes, 1},
           .notes = arithmetic->real_bytes > 0 ? collectives::note_float_mode() : 0,

@@ -15,7 +15,8 @@ struct Reduction {
 
   std::size_t bytes() const { return count * element_bytes; }
   bool scatters() const { return function >= Function::reduce_scatter_block; }
-  Call call_for(const void* in, void* out, const collectives::Plan& plan) const;
+  Call call_for(const Roster& roster, const void* in, void* out,
+                const collectives::Plan& plan) const;
 
   Function function;
   Handle type;
