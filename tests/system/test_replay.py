@@ -32,8 +32,8 @@ class Stepper:
         self.job.wait_for_output("running")
         self.job.wait_running()
 
-    def drain(self, *options):
-        moves = self.job.drain("local1", *options)["moves"]
+    def drain(self, *options, node="local1"):
+        moves = self.job.drain(node, *options)["moves"]
         assert [move["outcome"] for move in moves] == ["committed"] * 2, moves
         return moves
 

@@ -2,6 +2,7 @@
 // steps given in STEPS are done. Rank 0 then prints the steps and a digest. Each argument adds a
 // habit that a twin has to cope with.
 #include <fcntl.h>
+#include <linux/futex.h>
 #include <mpi.h>
 #include <pthread.h>
 #include <stdbool.h>
@@ -11,6 +12,7 @@
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 enum { words = 3 << 20, large_bytes = 160 << 20, peak_bytes = 400 << 20 };
@@ -83,6 +85,20 @@ static uint64_t use_files(long step) {
   return word;
 }
 
+// Has the kernel write all over the state: by a copy, and by an atomic operation that cannot wait.
+static void write_by_system_calls(uint64_t* state) {
+  const int input = open("input", O_RDONLY);
+  for (uint64_t* word = state + 2; word < state + words; word += words / 48) {
+    const uint32_t before = word[1];
+    if (pread(input, word, sizeof *word, before % 4096) != sizeof *word ||
+        syscall(SYS_futex, &size, FUTEX_WAKE_OP_PRIVATE, 0, 0, word + 1,
+                FUTEX_OP(FUTEX_OP_ADD, 1, FUTEX_OP_CMP_EQ, 0)) != 0 ||
+        (uint32_t)word[1] != before + 1)
+      abort();
+  }
+  close(input);
+}
+
 // From when the file "burst" appears.
 static void exchange_large(void) {
   int is_due = access("burst", F_OK) == 0;
@@ -107,6 +123,7 @@ static uint64_t misbehave_as_twin(uint64_t* state) {
 static uint64_t* advance(uint64_t* state, long step) {
   uint64_t input = has("threads") ? exchange_on_two_threads(state[1]) : exchange(state[1], 0);
   if (has("files")) input += use_files(step);
+  if (has("kernel-writes")) write_by_system_calls(state);
   if (has("large")) exchange_large();
   if (has("peaks")) munmap(memset(allocate_bytes(peak_bytes), 1, peak_bytes), peak_bytes);
   if (is_twin()) input += misbehave_as_twin(state);
