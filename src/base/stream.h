@@ -1,5 +1,7 @@
 #pragma once
 
+#include <optional>
+
 #include "base/bytes.h"
 #include "base/result.h"
 
@@ -25,6 +27,9 @@ class Stream {
 
   // The TCP socket underneath, for reading its counters; -1 if there is none.
   virtual int socket() const { return -1; }
+
+  // Which of the host's CPUs its writer should stay on, if it must share them with running ranks.
+  virtual std::optional<std::size_t> cpu_place() const { return std::nullopt; }
 };
 
 }  // namespace ferry

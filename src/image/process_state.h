@@ -27,9 +27,8 @@ struct ReplayBuffers {
   int pid = 0;
   std::uint64_t control = 0;  // the address of the library's replay::Control
   Range log;                  // with the twin's pointer table
-  Range snapshot;
 
-  bool is_empty() const { return log.size == 0 && snapshot.size == 0; }
+  bool is_empty() const { return log.size == 0; }
 };
 
 struct Process::State {

@@ -40,14 +40,17 @@ struct PrecopyProgress {
 // In their order. The process is stopped at the first and at the last two.
 enum class ReplayStep : std::uint8_t { snapshot, twin_start, twin_running, twin_wait, comparison };
 
+class SnapshotBuffers;
+
 struct TwinOptions {
   std::uint64_t control = 0;             // the address of the library's replay::Control
   std::uint64_t log_bytes = 0;           // a power of two
-  std::uint64_t expected_log_bytes = 0;  // allocated at once, so that the rank meets no faults
-  bool has_spare_cpus = false;           // for work that would otherwise slow the ranks
-  // Both are called again and again while the snapshot's memory is allocated.
-  std::function<bool(std::uint64_t bytes)> has_memory;
-  std::function<void()> rotate_cpu = [] {};
+  std::uint64_t expected_bytes = 0;  // of the snapshot
+  std::uint64_t buffer_bytes = 0;  // the most that the snapshot may take
+  bool has_spare_cpus = false;     // for work that would otherwise slow the ranks
+  FreeMemory spare_memory;         // that the snapshot could take now
+  std::shared_ptr<SnapshotBuffers> buffers;
+  std::function<void()> on_running = [] {};  // the process runs again, after its snapshot
   std::function<void(ReplayStep)> on_step = [](ReplayStep) {};  // may block, for a test
 };
 

@@ -5,6 +5,8 @@
 
 #include "base/log.h"
 #include "base/timeouts/moves.h"
+#include "base/timeouts/slices.h"
+#include "image/numa/slices.h"
 
 namespace ferry::agent {
 namespace {
@@ -17,25 +19,18 @@ constexpr std::uint64_t bursts_per_second = 5000;
 constexpr std::size_t burst_bytes_min = 16 * kibibyte;
 constexpr std::size_t burst_bytes_max = 128 * kibibyte;
 
-// Each burst costs a sleep and a wake-up. Where the job pays for those, longer bursts cost it less.
-constexpr std::size_t burst_factor_on_shared_cpus = 4;
-
-// A few milliseconds of CPU time. On the next CPU the thread may wait as long for its first turn.
-constexpr std::size_t bytes_per_cpu = 4 * mebibyte;
-
 class MeteredStream : public Stream {
  public:
   MeteredStream(std::unique_ptr<Stream> stream, std::shared_ptr<Meter> meter,
-                std::shared_ptr<Throttle> throttle)
-      : stream_(std::move(stream)), meter_(std::move(meter)), throttle_(std::move(throttle)) {}
+                std::shared_ptr<Throttle> throttle, std::size_t cpu_place)
+      : stream_(std::move(stream)), meter_(std::move(meter)), throttle_(std::move(throttle)), cpu_place_(cpu_place) {}
 
   Result<> write(ByteView bytes) override {
-    rotate_cpus(bytes.size());
     if (bytes.empty()) return watch(stream_->write(bytes));  // sends a prefix
     while (!bytes.empty()) {
       const Instant now = Clock::now();
       const bool yielding = meter_->yielding;
-      const Throttle::Turn turn = yielding ? throttle_->take_yielding(bytes.size(), now, *meter_)
+      const Throttle::Turn turn = yielding ? throttle_->take_yielding(bytes.size(), now, *meter_, cpu_place_)
                                            : throttle_->take(bytes.size(), now);
       std::this_thread::sleep_until(turn.begins);
       const ByteView part = bytes.first(turn.bytes);
@@ -68,15 +63,11 @@ class MeteredStream : public Stream {
 
   bool is_losing() const override { return stream_->is_losing(); }
 
- private:
-  void rotate_cpus(std::size_t bytes) {
-    if (!meter_->shares_cpus) return;
-    bytes_on_cpu_ += bytes;
-    if (bytes_on_cpu_ <= bytes_per_cpu) return;
-    bytes_on_cpu_ = bytes;
-    throttle_->cpu_rotation.move_to_next_cpu();
+  std::optional<std::size_t> cpu_place() const override {
+    return meter_->shares_cpus ? std::optional(cpu_place_) : std::nullopt;
   }
 
+ private:
   Result<> watch(Result<> outcome) {
     if (!outcome) meter_->note_break(Meter::Break::stream_error);
     return outcome;
@@ -85,7 +76,7 @@ class MeteredStream : public Stream {
   std::unique_ptr<Stream> stream_;
   std::shared_ptr<Meter> meter_;
   std::shared_ptr<Throttle> throttle_;
-  std::size_t bytes_on_cpu_ = 0;
+  std::size_t cpu_place_;
 };
 
 }  // namespace
@@ -102,15 +93,21 @@ Throttle::Turn Throttle::take(std::size_t wanted, Instant now) {
   return take_at(bytes_per_second_, std::min(wanted, turn_bytes_max), now);
 }
 
-Throttle::Turn Throttle::take_yielding(std::size_t wanted, Instant now, const Meter& meter) {
+Throttle::Turn Throttle::take_yielding(std::size_t wanted, Instant now, const Meter& meter, std::size_t cpu_place) {
   const std::lock_guard lock(mutex_);
   const std::uint64_t cap = bytes_per_second_;
-  const std::uint64_t planned = meter.planned_bytes_per_second;
+  const std::uint64_t planned = meter.planned_bytes_per_second ? knob("K_RATE", meter.planned_bytes_per_second / 1000000) * 1000000 : 0;
   const std::uint64_t paced = planned > 0 ? planned : pacer_.bytes_per_second(now);
   const std::uint64_t rate = cap == 0 || paced == 0 ? cap + paced : std::min(cap, paced);
   const std::size_t burst = std::clamp(rate / bursts_per_second, burst_bytes_min, burst_bytes_max);
-  const std::size_t factor = meter.shares_cpus ? burst_factor_on_shared_cpus : 1;
-  return take_at(rate, std::min(wanted, factor * burst), now);
+  if (!meter.shares_cpus || rate == 0) return take_at(rate, std::min(wanted, burst), now);
+  const auto slice = static_cast<std::size_t>(to_seconds(rate / meter.cpu_count * timeouts::slice_period));
+  Turn turn = take_at(rate, std::min(wanted, std::max(slice, burst_bytes_min)), now);
+  if (knob("K_ALIGN", 1) == 0) return turn;
+  Instant& cpu_free_at = cpu_free_at_[cpu_place];
+  turn.begins = std::max(turn.begins - timeouts::slice_period, cpu_free_at);
+  cpu_free_at = turn.begins + from_seconds(static_cast<double>(turn.bytes * meter.cpu_count) / static_cast<double>(rate));
+  return {turn.bytes, image::next_tick(turn.begins, timeouts::slice_period)};
 }
 
 Result<> Throttle::write_yielding(Stream& stream, ByteView bytes) {
@@ -134,8 +131,8 @@ Throttle::Turn Throttle::take_at(std::uint64_t rate, std::size_t bytes, Instant 
 }
 
 std::unique_ptr<Stream> metered(std::unique_ptr<Stream> stream, std::shared_ptr<Meter> meter,
-                                std::shared_ptr<Throttle> throttle) {
-  return std::make_unique<MeteredStream>(std::move(stream), std::move(meter), std::move(throttle));
+                                std::shared_ptr<Throttle> throttle, std::size_t cpu_place) {
+  return std::make_unique<MeteredStream>(std::move(stream), std::move(meter), std::move(throttle), cpu_place);
 }
 
 }  // namespace ferry::agent

@@ -3,10 +3,10 @@
 #pragma once
 
 #include <atomic>
+#include <map>
 #include <memory>
 #include <mutex>
 
-#include "agent/moves/cpu_rotation.h"
 #include "agent/moves/precopy_pacer.h"
 #include "base/stream.h"
 #include "base/time.h"
@@ -30,10 +30,8 @@ class Throttle {
   void charge(std::size_t bytes) { charged_bytes_ += bytes; }  // to the next turn
 
   // Like take(), but for a pre-copy, which also leaves room for the job's own traffic.
-  Turn take_yielding(std::size_t wanted, Instant now, const Meter& meter);
+  Turn take_yielding(std::size_t wanted, Instant now, const Meter& meter, std::size_t cpu_place);
   Result<> write_yielding(Stream& stream, ByteView bytes);
-
-  CpuRotation cpu_rotation;
 
  private:
   Turn take_at(std::uint64_t rate, std::size_t bytes, Instant now);
@@ -42,6 +40,7 @@ class Throttle {
   std::atomic<std::uint64_t> charged_bytes_ = 0;
   std::mutex mutex_;
   Instant free_at_;
+  std::map<std::size_t, Instant> cpu_free_at_;  // by place
   PrecopyPacer pacer_;
 };
 
@@ -49,6 +48,7 @@ struct Meter {
   std::atomic<bool> yielding = false;
   std::atomic<std::uint64_t> planned_bytes_per_second = 0;  // while yielding; 0: as the pacer says
   std::atomic<bool> shares_cpus = false;  // with running ranks, since none is spare
+  std::size_t cpu_count = 1;              // that its streams are spread over
   std::atomic<std::uint64_t> bytes = 0;
 
   // The bytes that were written without waiting for the throttle. Only these show that the other
@@ -67,6 +67,6 @@ struct Meter {
 };
 
 std::unique_ptr<Stream> metered(std::unique_ptr<Stream> stream, std::shared_ptr<Meter> meter,
-                                std::shared_ptr<Throttle> throttle);
+                                std::shared_ptr<Throttle> throttle, std::size_t cpu_place = 0);
 
 }  // namespace ferry::agent

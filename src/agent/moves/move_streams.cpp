@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/bytes.h"
+#include "base/timeouts/slices.h"
 #include "net/interfaces.h"
 
 namespace ferry::agent {
@@ -14,10 +15,10 @@ constexpr std::size_t streams_per_path_min = streams_min;
 static_assert(streams_per_path_min * net::striped_paths_max <= lane_width_max);
 
 // For less than this, a stream's handshake and buffers cost more time than its thread saves.
-constexpr std::uint64_t bytes_per_stream_min = 64 * mebibyte;
+constexpr std::uint64_t bytes_per_stream_min = 32 * mebibyte;
 
 // In a replay one rank at a time must fill the link, perhaps on CPUs that it shares with ranks.
-constexpr std::size_t node_streams_min = 64;
+const std::size_t node_streams_min = knob("K_STREAMS", 256);
 
 constexpr std::uint64_t tickets_per_lane = (lane_width_max + 1) * lane_width_max;
 constexpr std::uint64_t tickets_per_transfer = tickets_per_lane << 16;
@@ -27,7 +28,7 @@ constexpr std::uint64_t tickets_per_transfer = tickets_per_lane << 16;
 std::size_t choose_lane_width(std::uint64_t largest_rank_bytes, std::size_t leaving_ranks,
                               std::size_t cpu_count, std::size_t path_count) {
   const std::size_t share = std::max(cpu_count, node_streams_min) / leaving_ranks;
-  const std::size_t useful = std::min(share, largest_rank_bytes / bytes_per_stream_min);
+  const std::size_t useful = std::min({share, std::max<std::size_t>(cpu_count, knob("K_WIDTH", 2)), largest_rank_bytes / bytes_per_stream_min});
   return path_count *
          std::clamp(useful / path_count, streams_per_path_min, lane_width_max / path_count);
 }

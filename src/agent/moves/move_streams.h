@@ -7,7 +7,7 @@
 
 namespace ferry::agent {
 
-constexpr std::size_t lane_width_max = 8;
+constexpr std::size_t lane_width_max = 16;
 
 // Each state stream in use has a thread at both ends, so the ranks that leave together share the
 // CPUs. Each path gets equally many streams.

@@ -8,6 +8,7 @@
 #include "base/hang_watch.h"
 #include "base/kernel_time.h"
 #include "base/timeouts/image.h"
+#include "image/numa/slices.h"
 
 namespace ferry::image {
 namespace {
@@ -136,6 +137,7 @@ Result<> PageSender::read(const RemoteMemory& memory, const Ranges& pages) {
 
 // Compacts the buffer, leaving out the pages that are not sent.
 Result<> PageSender::send(const Ranges& pages, const Needed& needed) {
+  if (!XX.empty()) return send_batch(pages, XX);
   Ranges chosen;
   std::byte* end = buffer_.data();
   const std::byte* next = end;
@@ -210,6 +212,7 @@ Result<> send_batches(Streams streams, PageSender::Compression compression, std:
                       const SendBatch& send) {
   std::atomic<std::size_t> next = 0;
   return on_each(streams, [&](Stream& stream) -> Result<> {
+    const PinnedThread pinned(stream.cpu_place());
     PageSender sender(stream, compression);
     for (std::size_t batch = 0; (batch = next++) < count;) FERRY_TRY(send(sender, batch));
     return sender.end();

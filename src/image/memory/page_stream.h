@@ -38,6 +38,7 @@ class PageSender {
   Result<> send_filler(std::size_t bytes);  // which the destination discards
 
   Result<> end();
+  ByteView XX;
 
  private:
   Result<> send_batch(const Ranges& pages, ByteView contents);

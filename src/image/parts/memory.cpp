@@ -91,12 +91,15 @@ class MemoryDestination : public DestinationPart {
     if (std::exchange(has_had_twin_, true)) return fail("the source has sent a second snapshot");
     if (rank().mount_local_copy) FERRY_TRY(rank().mount_local_copy());
     Stream& stream = *streams.front();
+    const int parts = snapshot.has_two_parts ? 2 : 1;
     FERRY_TRY(twin_
                   .emplace(*rank().process, rank().tree.main(), rank().tracer, std::move(snapshot),
                            rank().host.free_memory)
                   .make_room());
-    FERRY_TRY(receive_sparse_blocks(stream, rank().tree.main()));
-    FERRY_TRY(receive_pages(rank().tree.main().memory(), *near_, streams));
+    for (int part = 0; part < parts; ++part) {
+      FERRY_TRY(receive_sparse_blocks(stream, rank().tree.main()));
+      FERRY_TRY(receive_pages(rank().tree.main().memory(), *near_, streams));
+    }
     FERRY_TRY(drop_given_up_pages(stream));
     return send_message(stream, FERRY_TRY(twin_->start()));
   }

@@ -25,6 +25,7 @@ class Precopy {
   Ranges seemingly_unchanged() const;
 
   const std::optional<DirtyTracker>& tracker() const { return tracker_; }
+  const Ranges& pages() const { return page_digests_.pages(); }
   PageDigests& page_digests() { return page_digests_; }
 
  private:

@@ -1,7 +1,7 @@
 // What source and destination say on the first stream during a replay, after any pre-copy:
 //
 //   ReplayRequest -> a refusal, or an empty string
-//   Snapshot, its sparse blocks, its pages on all streams, the pages given up -> TwinStatus
+//   Snapshot, each part's sparse blocks and pages on all streams, the pages given up -> TwinStatus
 //   LogChunk and its blocks -> TwinStatus, many times
 //   DigestRequest -> Prediction, in the freeze; the image follows
 #pragma once
@@ -21,6 +21,7 @@ struct Snapshot {
   Image image;
   std::vector<File> files;
   Address control = 0;  // of the library's replay::Control
+  bool has_two_parts = false;  // the first has the pages that the source's buffer cannot hold
 };
 
 struct LogChunk {

@@ -70,14 +70,14 @@ Result<> run_threads(Tracee& tracee, std::size_t piece_count) {
   return tracee.run_until_exit(threads, code.start, job_address, stacks);
 }
 
-Result<> scan(Tracee& tracee, scanner::Operation operation, std::uint64_t seed,
+Result<> scan(Tracee& tracee, std::uint64_t seed,
               std::span<Piece> pieces) {
   if (pieces.empty()) return {};
   const RemoteMemory& memory = tracee.memory();
   const Range list{job_address + sizeof(scanner::Job), pieces.size_bytes()};
   const auto run = [&]() -> Result<> {
     FERRY_TRY(memory.write(code.start, {ferry_scanner_start, ferry_scanner_end}));
-    FERRY_TRY(memory.store(job_address, scanner::Job{operation, seed, pieces.size()}));
+    FERRY_TRY(memory.store(job_address, scanner::Job{seed, pieces.size()}));
     FERRY_TRY(memory.scatter({&list, 1}, std::as_bytes(pieces)));
     FERRY_TRY(run_threads(tracee, pieces.size()));
     return memory.gather({&list, 1}, std::as_writable_bytes(pieces));
@@ -99,18 +99,11 @@ std::vector<Range> digest_blocks_of(const Ranges& pages) {
   return blocks;
 }
 
-Result<> copy_inside(Tracee& tracee, const Ranges& pages, Address target) {
-  std::vector<Piece> pieces;
-  for (const auto [start, size] : digest_blocks_of(pages))
-    pieces.push_back({start, size, {std::exchange(target, target + size)}});
-  return scan(tracee, scanner::Operation::copy, 0, pieces);
-}
-
 Result<BlockDigests> digest_inside(Tracee& tracee, std::span<const Range> blocks,
                                    std::uint64_t seed) {
   std::vector<Piece> pieces;
   for (const auto [start, size] : blocks) pieces.push_back({start, size});
-  FERRY_TRY(scan(tracee, scanner::Operation::digest, seed, pieces));
+  FERRY_TRY(scan(tracee, seed, pieces));
   BlockDigests digests;
   for (const Piece& piece : pieces) digests.push_back(piece.result);
   return digests;

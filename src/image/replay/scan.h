@@ -1,4 +1,4 @@
-// Copies or digests the memory of a stopped process from inside, on short-lived threads of its own.
+// Digests the memory of a stopped process from inside, on short-lived threads of its own.
 // That is three to four times as fast as reading the memory from outside. The threads are gone when
 // a call returns. Only for use on a Tracer's thread.
 #pragma once
@@ -7,9 +7,6 @@
 #include "image/trace/tracee.h"
 
 namespace ferry::image {
-
-// All pages must be readable. They are placed one after another from `target` on.
-Result<> copy_inside(Tracee& tracee, const Ranges& pages, Address target);
 
 // The pages, cut wherever an address is a multiple of 64 KiB. Neighbouring blocks stay apart.
 std::vector<Range> digest_blocks_of(const Ranges& pages);

@@ -1,121 +1,94 @@
 #include "image/replay/snapshot_buffer.h"
 
-#include <fcntl.h>
 #include <sys/mman.h>
 
-#include "image/memory/changed_pages.h"
-#include "image/proc.h"
-#include "image/replay/scan.h"
-#include "image/trace/calls.h"
+#include <algorithm>
+
+#include "base/catching.h"
+#include "image/numa/slices.h"
 
 namespace ferry::image {
-namespace {
 
-constexpr Address buffer_address = replay::pointer_table_address + 4 * replay::log_bytes_max;
-
-// Other pages are copied from outside, slowly, while the rank stands still.
-constexpr std::uint64_t slow_bytes_max = 256 * mebibyte;
-
-constexpr std::uint64_t bytes_between_memory_checks = 64 * mebibyte;
-
-// A read of a file's page can fault, which the scanner must never do.
-Ranges scannable_part_of(const Layout& layout) {
-  Ranges ranges;
-  for (const Mapping& mapping : layout.mappings) {
-    if (!mapping.file && mapping.contents == Contents::changed_pages &&
-        (mapping.protection & PROT_READ) != 0)
-      append(ranges, mapping.range);
-  }
-  return ranges;
+SnapshotBuffer::~SnapshotBuffer() {
+  if (!memory_.empty()) munmap(memory_.data(), memory_.size());
 }
 
-Result<> copy_from_outside(const RemoteMemory& memory, const Ranges& pages, Address target) {
-  Bytes buffer;
-  for (const Ranges& batch : cut_into_batches(pages, block_bytes_max)) {
-    buffer.resize(size_of(batch));
-    const Range place{std::exchange(target, target + buffer.size()), buffer.size()};
-    FERRY_TRY(memory.gather(batch, buffer));
-    FERRY_TRY(memory.scatter({&place, 1}, buffer));
-  }
+Result<> SnapshotBuffer::reset(std::uint64_t capacity_bytes, std::uint64_t expected_bytes) {
+  const std::size_t size = std::max(capacity_bytes / huge_page_bytes, 1UL) * huge_page_bytes;
+  void* const start = memory_.empty()
+                          ? mmap(nullptr, size, PROT_READ | PROT_WRITE,
+                                 MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE, -1, 0)
+                          : mremap(memory_.data(), memory_.size(), size, MREMAP_MAYMOVE);
+  if (start == MAP_FAILED) return fail_errno("cannot map {} MiB for its snapshot", size / mebibyte);
+  memory_ = {static_cast<std::byte*>(start), size};
+  for (const int advice : {MADV_HUGEPAGE, MADV_DONTFORK, MADV_DONTDUMP})
+    madvise(start, size, advice);
+  places_.clear();
+  used_bytes_ = 0;
+  const std::size_t from = std::min(allocated_bytes_, size) / huge_page_bytes;
+  const std::size_t to = std::max(from, std::min(expected_bytes, size) / huge_page_bytes);
+  on_all_cpus(to - from, [&](std::size_t piece) {
+    madvise(&memory_[(from + piece) * huge_page_bytes], huge_page_bytes, MADV_POPULATE_WRITE);
+  });
+  allocated_bytes_ = to * huge_page_bytes;
+  madvise(start, size, MADV_FREE);
   return {};
 }
 
-// The first byte allocates all of it, if the kernel has a huge page.
-Result<> allocate_block(const RemoteMemory& memory, int pagemap, Range block) {
-  FERRY_TRY(memory.store(block.start, std::byte{}));
-  Ranges first_bytes;
-  const Ranges allocated = FERRY_TRY(changed_pages(pagemap, {block}, Backing::anonymous));
-  for (const Range& run : difference({block}, allocated)) {
-    for (Address page = run.start; page < run.end(); page += page_bytes)
-      first_bytes.push_back({page, 1});
+void SnapshotBuffer::add(const RemoteMemory& memory, const Ranges& pages) {
+  const std::uint64_t room = memory_.size() - used_bytes_;
+  if (room == 0 || pages.empty()) return;
+  const Ranges fitting = cut_into_batches(pages, room).front();
+  std::vector<Ranges> batches = cut_into_batches(fitting, huge_page_bytes);
+  const auto offset_of = [this](std::size_t batch) { return used_bytes_ + batch * huge_page_bytes; };
+  on_all_cpus(batches.size(), [&](std::size_t i) {
+    const MutableByteView place = memory_.subspan(offset_of(i), size_of(batches[i]));
+    if (!catching([&] { return memory.gather(batches[i], place); })) batches[i].clear();
+  });
+  madvise(memory_.data(), memory_.size(), MADV_FREE);
+  for (std::size_t i = 0; i < batches.size(); ++i) {
+    for (std::size_t offset = offset_of(i); const Range& run : batches[i])
+      places_.emplace_back(run, std::exchange(offset, offset + run.size));
   }
-  return memory.scatter(first_bytes, Bytes(first_bytes.size()));
-}
-
-}  // namespace
-
-Result<> allocate_ahead(const RemoteMemory& memory, Range range, const HasRoom& has_room) {
-  const Fd pagemap = FERRY_TRY(open_file(proc_path(memory.pid(), "pagemap"), O_RDONLY));
-  for (std::uint64_t done = 0; done < range.size; done += huge_page_bytes) {
-    if (done % bytes_between_memory_checks == 0 && !has_room(0))
-      return fail("memory ran short at the source");
-    FERRY_TRY(allocate_block(memory, pagemap.get(), {range.start + done, huge_page_bytes}));
-  }
-  return {};
-}
-
-SnapshotBuffer::SnapshotBuffer(std::uint64_t capacity)
-    : range_{buffer_address, (capacity / huge_page_bytes + 1) * huge_page_bytes} {}
-
-Result<> SnapshotBuffer::allocate(const RemoteMemory& memory, std::uint64_t bytes,
-                                  const HasRoom& has_room) {
-  allocated_bytes_ = std::min(bytes, range_.size);
-  return allocate_ahead(memory, {range_.start, allocated_bytes_}, has_room);
-}
-
-Address SnapshotBuffer::append_runs(const Ranges& runs) {
-  const Address first = range_.start + used_bytes_;
-  for (const Range& run : runs) {
-    places_.emplace_back(run, range_.start + used_bytes_);
-    used_bytes_ += run.size;
-  }
-  return first;
-}
-
-Result<> SnapshotBuffer::fill(Tracee& tracee, const Layout& layout, const Ranges& pages,
-                              const HasRoom& has_room) {
-  const Ranges fast = intersection(pages, scannable_part_of(layout));
-  const Ranges slow = difference(pages, fast);
-  if (size_of(pages) > range_.size) return fail("it has outgrown the buffer for its snapshot");
-  if (size_of(pages) > allocated_bytes_ && !has_room(size_of(pages) - allocated_bytes_))
-    return fail("memory ran short at the source");
-  if (size_of(slow) > slow_bytes_max) {
-    return fail(
-        "it has {} MiB in shared memory or in changed pages of files, and a snapshot takes {}",
-        size_of(slow) / mebibyte, slow_bytes_max / mebibyte);
-  }
-  FERRY_TRY(copy_inside(tracee, fast, append_runs(fast)));
-  FERRY_TRY(copy_from_outside(tracee.memory(), slow, append_runs(slow)));
+  used_bytes_ += size_of(fitting);
   std::ranges::sort(places_, {}, [](const auto& place) { return place.first.start; });
-  Calls calls(tracee);
-  calls.attempt(SYS_madvise, range_.start, range_.size, MADV_FREE);
-  FERRY_TRY(calls.run());
-  return {};
 }
 
-Result<> SnapshotBuffer::read(PageSender& sender, const RemoteMemory& memory,
-                              const Ranges& batch) const {
+Ranges SnapshotBuffer::pages() const {
+  Ranges pages;
+  for (const auto& [run, offset] : places_) append(pages, run);
+  return pages;
+}
+
+ByteView SnapshotBuffer::read(const Ranges& batch, Bytes& scratch) const {
   const auto end_of = [](const auto& place) { return place.first.end(); };
   Ranges copies;
   for (const Range& run : batch) {
     for (Address start = run.start; start < run.end();) {
-      const auto& [original, copy] = *std::ranges::upper_bound(places_, start, {}, end_of);
+      const auto& [original, offset] = *std::ranges::upper_bound(places_, start, {}, end_of);
       const Address end = std::min(run.end(), original.end());
-      append(copies, {copy + (start - original.start), end - start});
+      append(copies, {offset + (start - original.start), end - start});
       start = end;
     }
   }
-  return sender.read(memory, copies);
+  if (copies.size() == 1) return memory_.subspan(copies.front().start, copies.front().size);
+  scratch.clear();
+  for (const auto [offset, size] : copies)
+    scratch.insert(scratch.end(), memory_.data() + offset, memory_.data() + offset + size);
+  return scratch;
+}
+
+std::unique_ptr<SnapshotBuffer> SnapshotBuffers::take() {
+  const std::scoped_lock lock(mutex_);
+  if (idle_.empty()) return std::make_unique<SnapshotBuffer>();
+  std::unique_ptr<SnapshotBuffer> buffer = std::move(idle_.back());
+  idle_.pop_back();
+  return buffer;
+}
+
+void SnapshotBuffers::give_back(std::unique_ptr<SnapshotBuffer> buffer) {
+  const std::scoped_lock lock(mutex_);
+  idle_.push_back(std::move(buffer));
 }
 
 }  // namespace ferry::image

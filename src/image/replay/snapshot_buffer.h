@@ -1,43 +1,51 @@
-// A copy of a rank's pages, kept in the rank's own address space while it goes to the twin.
+// A copy of a rank's pages in its host's own memory, while they go to the twin.
 //
-// Once filled it is marked MADV_FREE. If memory runs short the kernel drops it, which spoils the
-// twin, and does not kill the rank.
+// Between two calls the memory is marked MADV_FREE. If memory runs short the kernel drops it, which
+// spoils the twin, and kills nobody.
 #pragma once
 
-#include "image/memory/mappings.h"
-#include "image/memory/page_stream.h"
-#include "image/replay/remote_control.h"
-#include "image/trace/tracee.h"
+#include <memory>
+#include <mutex>
+
+#include "image/memory/ranges.h"
 
 namespace ferry::image {
 
-using HasRoom = std::function<bool(std::uint64_t bytes)>;
-
-// Allocates the huge pages that hold an empty range of a running process.
-Result<> allocate_ahead(const RemoteMemory& memory, Range range, const HasRoom& has_room);
-
 class SnapshotBuffer {
  public:
-  explicit SnapshotBuffer(std::uint64_t capacity);
+  SnapshotBuffer() = default;
+  SnapshotBuffer(const SnapshotBuffer&) = delete;
+  ~SnapshotBuffer();
 
-  Range range() const { return range_; }
+  // Empties it. It allocates `expected_bytes` now, so that add() need not while the rank waits.
+  Result<> reset(std::uint64_t capacity_bytes, std::uint64_t expected_bytes);
 
-  // While the process runs, so that fill() need not. It ends early if `has_room` says no.
-  Result<> allocate(const RemoteMemory& memory, std::uint64_t bytes, const HasRoom& has_room);
+  // Copies as many pages of the stopped process as fit, on all CPUs. It leaves out a batch that it
+  // cannot read.
+  void add(const RemoteMemory& memory, const Ranges& pages);
 
-  // With the process stopped, on a Tracer's thread.
-  Result<> fill(Tracee& tracee, const Layout& layout, const Ranges& pages, const HasRoom& has_room);
+  Ranges pages() const;
 
-  // Gives the sender what those pages held at fill().
-  Result<> read(PageSender& sender, const RemoteMemory& memory, const Ranges& batch) const;
+  // What some of pages() held at add(). They are joined in `scratch` if they lie apart.
+  ByteView read(const Ranges& batch, Bytes& scratch) const;
 
  private:
-  Address append_runs(const Ranges& runs);
+  MutableByteView memory_;
+  std::uint64_t allocated_bytes_ = 0;                  // unless the kernel has dropped them
+  std::uint64_t used_bytes_ = 0;                       // at most the size of memory_
+  std::vector<std::pair<Range, std::size_t>> places_;  // of the runs in memory_, by address
+};
 
-  Range range_;
-  std::uint64_t allocated_bytes_ = 0;              // by allocate()
-  std::uint64_t used_bytes_ = 0;                   // at most range_.size
-  std::vector<std::pair<Range, Address>> places_;  // of the runs in the buffer; sorted after fill()
+// Keeps the buffers of finished snapshots for the next, since allocating one costs as much as
+// filling it. Any thread may use it.
+class SnapshotBuffers {
+ public:
+  std::unique_ptr<SnapshotBuffer> take();
+  void give_back(std::unique_ptr<SnapshotBuffer> buffer);
+
+ private:
+  std::mutex mutex_;
+  std::vector<std::unique_ptr<SnapshotBuffer>> idle_;
 };
 
 }  // namespace ferry::image

@@ -10,14 +10,11 @@ namespace ferry::image::scanner {
 struct Piece {
   std::uint64_t start = 0;
   std::uint64_t size = 0;                 // whole pages
-  std::array<std::uint64_t, 2> result{};  // the digest; for a copy, the first is the target address
+  std::array<std::uint64_t, 2> result{};  // the digest
 };
-
-enum class Operation : std::uint64_t { copy, digest };
 
 // The pieces follow it in memory.
 struct Job {
-  Operation operation = Operation::copy;
   std::uint64_t seed = 0;
   std::uint64_t piece_count = 0;
   std::atomic<std::uint64_t> next_piece = 0;

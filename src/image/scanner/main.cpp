@@ -1,6 +1,5 @@
-// The scanner: code that a host runs on new threads of a stopped process, to copy or digest its
-// memory. It is position independent, and uses no library and no thread-local data.
-#include <emmintrin.h>
+// The scanner: code that a host runs on new threads of a stopped process, to digest its memory.
+// It is position independent, and uses no library and no thread-local data.
 #include <sys/syscall.h>
 
 #include <algorithm>
@@ -17,13 +16,6 @@ namespace {
 
 constexpr std::uint64_t pieces_per_turn = 16;
 
-// The stores bypass the cache, so they neither read the target nor evict the program's data.
-void copy(const Piece& piece) {
-  const auto* const from = reinterpret_cast<const __m128i*>(piece.start);
-  auto* const to = reinterpret_cast<__m128i*>(piece.result[0]);
-  for (std::uint64_t i = 0; i < piece.size / sizeof *from; ++i) _mm_stream_si128(to + i, from[i]);
-}
-
 void digest(Piece& piece, std::uint64_t seed) {
   const XXH128_hash_t hash =
       XXH3_128bits_withSeed(reinterpret_cast<const void*>(piece.start), piece.size, seed);
@@ -36,9 +28,8 @@ extern "C" [[noreturn, gnu::section(".entry")]] void scan(Job* job) {
   auto* const pieces = reinterpret_cast<Piece*>(job + 1);
   for (std::uint64_t i = 0; (i = job->next_piece.fetch_add(pieces_per_turn)) < job->piece_count;) {
     for (const std::uint64_t end = std::min(i + pieces_per_turn, job->piece_count); i < end; ++i)
-      job->operation == Operation::copy ? copy(pieces[i]) : digest(pieces[i], job->seed);
+      digest(pieces[i], job->seed);
   }
-  _mm_sfence();
   for (;;) asm volatile("syscall" : : "a"(SYS_exit), "D"(0) : "rcx", "r11", "memory");
 }
 

@@ -31,16 +31,11 @@ Result<> unmap(Range& range, Tracee& tracee) {
 
 }  // namespace
 
-Result<> unmap_snapshot(ReplayBuffers& buffers, Tracee& tracee) {
-  return unmap(buffers.snapshot, tracee);
-}
-
 Result<> unmap_replay_buffers(ReplayBuffers& buffers, Tracee& tracee) {
   if (buffers.is_empty()) return {};
   // A process that has executed another program has none of them.
   const auto control = RemoteControl(tracee.memory(), buffers.control).read();
   if (!control || tracee.pid() != buffers.pid) buffers = {};
-  FERRY_TRY(unmap_snapshot(buffers, tracee));
   return control && control->recorders == 0 ? unmap(buffers.log, tracee) : Result<>();
 }
 

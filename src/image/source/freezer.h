@@ -51,7 +51,6 @@ class Freezer {
 };
 
 // In the stopped main process. The log stays while a thread may be writing to it.
-Result<> unmap_snapshot(ReplayBuffers& buffers, Tracee& tracee);
 Result<> unmap_replay_buffers(ReplayBuffers& buffers, Tracee& tracee);
 
 }  // namespace ferry::image

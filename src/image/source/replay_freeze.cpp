@@ -8,6 +8,7 @@
 #include "base/random.h"
 #include "base/timeouts/image.h"
 #include "image/memory/pages.h"
+#include "image/numa/slices.h"
 #include "image/precopy/early_layout.h"
 #include "image/source/replay_source.h"
 #include "image/wire.h"
@@ -36,13 +37,13 @@ Ranges matching_pages(const Ranges& pages, const BlockDigests& own, const Predic
 }  // namespace
 
 Result<> ReplaySource::forward_log_until(const std::function<Result<bool>()>& is_over,
-                                         bool is_complete, Duration interval,
-                                         Duration interval_max) {
+                                         bool is_complete, Duration interval, Duration interval_max) {
   while (!log_->status().has_ended && !FERRY_TRY(is_over())) {
     const bool has_more = FERRY_TRY(log_->exchange(is_complete));
     progress_.lag = log_->lag();
     if (has_more || log_->status().has_ended) continue;
-    std::this_thread::sleep_for(std::clamp(log_->lag() / 16, interval, interval_max));
+    const Duration pause = std::clamp(log_->lag() / 16, interval, interval_max);
+    std::this_thread::sleep_until(next_tick(Clock::now() + pause - interval, interval));
   }
   progress_.set_failure(log_->status().failure);
   return {};
@@ -50,8 +51,9 @@ Result<> ReplaySource::forward_log_until(const std::function<Result<bool>()>& is
 
 Result<> ReplaySource::forward_log() {
   options_.on_step(ReplayStep::twin_running);
+  const PinnedThread pinned(cpu_place_);
   FERRY_TRY(forward_log_until([this] { return progress_.end.load(); }, false,
-                              timeouts::log_forward_interval, timeouts::log_forward_interval_max));
+      cpu_place_ ? timeouts::log_forward_interval_max : timeouts::log_forward_interval, timeouts::log_forward_interval_max));
   return log_->status().has_ended ? control_.write(&ControlCopy::requests, 0) : Result<>();
 }
 
@@ -71,8 +73,7 @@ Result<> ReplaySource::await_next_call() {
     is_in_call = control.parked != 0 || now - outside_at > timeouts::waiting_call;
     return is_in_call || now - began > progress_.next_call_max.load();
   };
-  FERRY_TRY(forward_log_until(is_over, false, timeouts::twin_poll_interval,
-                              timeouts::twin_poll_interval));
+  FERRY_TRY(forward_log_until(is_over, false, timeouts::twin_poll_interval, timeouts::twin_poll_interval));
   return is_in_call ? Result<>()
                     : log_->give_up("the rank made no MPI call in time for the freeze");
 }
@@ -96,8 +97,7 @@ Result<> ReplaySource::end_recording(Tracee& tracee) {
 
 void ReplaySource::hide_own_mappings(Layout& layout) const {
   std::erase_if(layout.mappings, [&](const Mapping& mapping) {
-    return rank_.replay_buffers.log.contains(mapping.range.start) ||
-           rank_.replay_buffers.snapshot.contains(mapping.range.start);
+    return rank_.replay_buffers.log.contains(mapping.range.start);
   });
 }
 

@@ -1,20 +1,18 @@
 // From the snapshot to the start of the twin. replay_freeze.cpp has the rest.
 #include "image/source/replay_source.h"
 
-#include <fcntl.h>
 #include <sys/mman.h>
 #include <sys/resource.h>
 
+#include <future>
 #include <thread>
 
 #include "base/hang_watch.h"
 #include "base/log.h"
 #include "base/timeouts/image.h"
-#include "image/memory/changed_pages.h"
 #include "image/memory/future_locking.h"
 #include "image/memory/pages.h"
 #include "image/precopy/early_layout.h"
-#include "image/precopy/smaps_cursors.h"
 #include "image/proc.h"
 #include "image/source/inspection.h"
 #include "image/wire.h"
@@ -26,18 +24,6 @@ using replay::ControlCopy;
 
 // For what the rank allocates before the snapshot, and for its pages outside plain memory.
 constexpr std::uint64_t buffer_margin_bytes = 512 * mebibyte;
-
-// Keeps the mapping from the process's children and core dumps.
-Result<> map_buffer(Tracee& tracee, Range range) {
-  Calls calls(tracee);
-  calls.add("map a buffer for the replay", SYS_mmap, range.start, range.size,
-            PROT_READ | PROT_WRITE,
-            MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED_NOREPLACE, -1, 0);
-  for (const int advice : {MADV_HUGEPAGE, MADV_DONTFORK, MADV_DONTDUMP})
-    calls.attempt(SYS_madvise, range.start, range.size, advice);
-  FERRY_TRY(calls.run());
-  return {};
-}
 
 }  // namespace
 
@@ -51,13 +37,6 @@ ReplaySource::ReplaySource(LeavingRank& leaving, RemoteMemory memory, TwinOption
       progress_(progress),
       freezer_(leaving.freezer),
       log_range_{replay::pointer_table_address, replay::pointer_table_bytes + options_.log_bytes} {}
-
-Result<> ReplaySource::while_stopped(const std::function<Result<>(Tracee&)>& work) {
-  Frozen& main = *FERRY_TRY(freezer_.stop_one(memory_.pid()));
-  Result<> outcome = freezer_.trace([&] { return work(main.tracee()); });
-  freezer_.thaw();
-  return outcome;
-}
 
 // The buffers would count against these limits, and could make the program's own allocation fail.
 Result<> ReplaySource::check_limits() const {
@@ -74,41 +53,43 @@ Result<> ReplaySource::take_snapshot(const std::optional<Precopy>& precopy, cons
   if (!rank_.group_memory->is_empty())
     return fail("other ranks may write to its shared window, which no log records");
   FERRY_TRY(check_limits());
-  const Fd pagemap = FERRY_TRY(open_file(proc_path(memory_.pid(), "pagemap"), O_RDONLY));
-  const Ranges mappings = FERRY_TRY(anonymous_mappings(memory_.pid()));
-  const Ranges all = FERRY_TRY(changed_pages(pagemap.get(), mappings, Backing::anonymous));
-  FERRY_TRY(while_stopped([&](Tracee& tracee) { return map_buffers(tracee, size_of(all)); }));
-  const Ranges expected = precopy ? difference(all, precopy->seemingly_unchanged()) : all;
-  const auto has_room = [this](std::uint64_t bytes) {
-    if (!options_.has_spare_cpus) options_.rotate_cpu();
-    return options_.has_memory(bytes);
-  };
-  FERRY_TRY(buffer_->allocate(memory_, size_of(expected), has_room));
-  const Range log{replay::log_address, std::min(options_.expected_log_bytes, options_.log_bytes)};
-  FERRY_TRY(allocate_ahead(memory_, log, has_room));
-  early_smaps_ = read_proc(memory_.pid(), "smaps").value_or("");
+  const std::uint64_t room = std::min(options_.buffer_bytes, options_.spare_memory());
+  if (room == 0) return fail("memory ran short at the source");
+  const std::uint64_t expected = options_.expected_bytes;
+  buffer_ = options_.buffers->take();
+  const Instant t0 = Clock::now();
+  FERRY_TRY(buffer_->reset(std::min(room, 2 * expected + buffer_margin_bytes), expected));
+  log_info("XX reset {:.1f}", 1e3 * to_seconds(Clock::now() - t0));
   FERRY_TRY(park_outside_call());
-  const Instant began = Clock::now();
+  stopped_at_ = Clock::now();
   const Result<> captured = capture(precopy, early);
-  freezer_.thaw();
-  FERRY_TRY(captured);
-  taken_at_ = Clock::now();
-  log_info("pid {}: its snapshot of {} MiB stopped it for {:.0f} ms", memory_.pid(),
-           size_of(pages_) / mebibyte, 1e3 * to_seconds(taken_at_ - began));
-  return {};
+  if (!captured) freezer_.thaw();
+  if (captured && unbuffered_.empty()) let_run();
+  return captured;
 }
 
-Result<> ReplaySource::map_buffers(Tracee& tracee, std::uint64_t memory_bytes) {
+void ReplaySource::let_run() {
+  freezer_.thaw();
+  taken_at_ = Clock::now();
+  options_.on_running();
+  log_info("pid {}: its snapshot of {} MiB stopped it for {:.0f} ms, with a buffer of {} MiB",
+           memory_.pid(), (size_of(buffered_) + size_of(unbuffered_)) / mebibyte,
+           1e3 * to_seconds(taken_at_ - stopped_at_), size_of(buffered_) / mebibyte);
+}
+
+// Keeps the log from the process's children and core dumps.
+Result<> ReplaySource::map_log(Tracee& tracee) {
   if (FERRY_TRY(locks_future_mappings(tracee)))
-    return fail("it has called mlockall, so the kernel could not drop a snapshot to free memory");
-  ReplayBuffers& mapped = rank_.replay_buffers;
-  FERRY_TRY(unmap_replay_buffers(mapped, tracee));
-  FERRY_TRY(map_buffer(tracee, log_range_));
-  mapped = {memory_.pid(), options_.control, log_range_};
-  const SnapshotBuffer buffer(2 * memory_bytes + buffer_margin_bytes);
-  FERRY_TRY(map_buffer(tracee, buffer.range()));
-  buffer_ = buffer;
-  mapped.snapshot = buffer.range();
+    return fail("it has called mlockall, so its log would count as locked memory");
+  FERRY_TRY(unmap_replay_buffers(rank_.replay_buffers, tracee));
+  const auto [start, size] = log_range_;
+  Calls calls(tracee);
+  calls.add("map a buffer for the replay", SYS_mmap, start, size, PROT_READ | PROT_WRITE,
+            MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED_NOREPLACE, -1, 0);
+  for (const int advice : {MADV_HUGEPAGE, MADV_DONTFORK, MADV_DONTDUMP})
+    calls.attempt(SYS_madvise, start, size, advice);
+  FERRY_TRY(calls.run());
+  rank_.replay_buffers = {memory_.pid(), options_.control, log_range_};
   return {};
 }
 
@@ -124,53 +105,76 @@ Result<> ReplaySource::park_outside_call() {
   return fail("it stays inside one call of ferry's library");
 }
 
-// Reading smaps takes as long as the copy. A flag that has changed since can only mislead the twin.
-std::optional<std::string> ReplaySource::take_early_smaps() {
-  std::string smaps = std::exchange(early_smaps_, {});
-  if (lists_the_same(smaps, read_proc(memory_.pid(), "maps").value_or(""))) return smaps;
-  return std::nullopt;
-}
-
+// Listing the process's pages takes about as long as copying them. So the copy begins at once, with
+// the pages that the pre-copy has left.
 Result<> ReplaySource::capture(const std::optional<Precopy>& precopy, const Layout& early) {
   Frozen& frozen = *FERRY_TRY(freezer_.stop_one(memory_.pid()));
-  const TreeMembers members = FERRY_TRY(rank_.list_tree());
-  InspectionRequest request = leaving_.request(Purpose::forecast);
-  request.main_smaps = take_early_smaps();
-  Inspection found = FERRY_TRY(leaving_.inspect(members, std::move(request)));
-  return freezer_.trace([&] { return copy_state(frozen, std::move(found), precopy, early); });
+  auto ms = [&] { return 1e3 * to_seconds(Clock::now() - stopped_at_); }; //XX
+  double t1 = ms(), tc = 0; //XX
+  FERRY_TRY(freezer_.trace([&] { return map_log(frozen.tracee()); }));
+  const Ranges unchanged = precopy ? precopy->seemingly_unchanged() : Ranges();
+  const Ranges likely = intersection(difference(precopy ? precopy->pages() : Ranges(), unchanged),
+                                     FERRY_TRY(anonymous_mappings(memory_.pid())));
+  double t2 = ms(); //XX
+  std::future<void> copied = std::async(std::launch::async, [&] { buffer_->add(memory_, likely); 
+  tc = ms(); //XX
+  });
+  FERRY_TRY(capture_image(frozen));
+  double t3 = ms(); //XX
+  const Layout& layout = snapshot_.image.resources.layout;
+  kept_ = still_mapped(early, layout);
+  pages_ = difference(FERRY_TRY(find_pages(memory_.pid(), layout, {})), {log_range_});
+  const Ranges changed = difference(pages_, intersection(unchanged, kept_));
+  double t4 = ms(); //XX
+  copied.get();
+  buffer_->add(memory_, difference(changed, buffer_->pages()));
+  buffered_ = intersection(changed, buffer_->pages());
+  unbuffered_ = difference(changed, buffered_);
+  log_info("XX stop {:.1f} log {:.1f} image {:.1f} pages {:.1f} copy {:.1f} end {:.1f}", t1, t2, t3, t4, tc, ms());
+  options_.on_step(ReplayStep::snapshot);
+  return freezer_.trace([this] { return control_.begin_log(replay::record, options_.log_bytes); });
 }
 
-Result<> ReplaySource::copy_state(Frozen& frozen, Inspection found,
-                                  const std::optional<Precopy>& precopy, const Layout& early) {
-  Image& image = snapshot_.image = FERRY_TRY(frozen.capture(found.table));
-  image.resources = std::move(found.processes.front().resources);
-  Layout& layout = image.resources.layout;
-  std::erase_if(layout.mappings, [&](const Mapping& mapping) {
-    return buffer_->range().contains(mapping.range.start);
+Result<> ReplaySource::capture_image(Frozen& frozen) {
+  const TreeMembers members = FERRY_TRY(rank_.list_tree());
+  Inspection found = FERRY_TRY(leaving_.inspect(members, leaving_.request(Purpose::forecast)));
+  return freezer_.trace([&]() -> Result<> {
+    Image& image = snapshot_.image = FERRY_TRY(frozen.capture(found.table));
+    image.resources = std::move(found.processes.front().resources);
+    FERRY_TRY(frozen.finish_layout(image, found.files));
+    snapshot_.files = std::move(found.files.files);
+    snapshot_.control = options_.control;
+    return {};
   });
-  FERRY_TRY(frozen.finish_layout(image, found.files));
-  snapshot_.files = std::move(found.files.files);
-  snapshot_.control = options_.control;
-  kept_ = still_mapped(early, layout);
-  if (precopy) settled_ = intersection(precopy->seemingly_unchanged(), kept_);
-  pages_ = difference(FERRY_TRY(find_pages(memory_.pid(), layout, settled_)), {log_range_});
-  FERRY_TRY(buffer_->fill(frozen.tracee(), layout, pages_, options_.has_memory));
-  options_.on_step(ReplayStep::snapshot);
-  return control_.begin_log(replay::record, options_.log_bytes);
+}
+
+Result<> ReplaySource::send_unbuffered(Streams streams, PageDigests& page_digests) {
+  log_info("pid {}: it stays stopped for {} MiB that do not fit into its buffer", memory_.pid(),
+           size_of(unbuffered_) / mebibyte);
+  const Layout& layout = snapshot_.image.resources.layout;
+  const PageSource source{.pages = unbuffered_, .read = [&](PageSender& sender, const Ranges& batch) {
+                            return sender.read(memory_, batch);
+                          }};
+  FERRY_TRY(send_pages(source, layout, page_digests, difference(pages_, unbuffered_), streams));
+  let_run();
+  return {};
 }
 
 Result<> ReplaySource::send_snapshot(Streams streams, PageDigests& page_digests) {
   Stream& stream = *streams.front();
-  const Layout& layout = snapshot_.image.resources.layout;
   page_digests.keep_only(kept_);
+  snapshot_.has_two_parts = !unbuffered_.empty();
   FERRY_TRY(send_memory_stage(stream, snapshot_));
+  if (snapshot_.has_two_parts) FERRY_TRY(send_unbuffered(streams, page_digests));
   const PageSource source{
-      .pages = std::move(pages_),
-      .read = [&](PageSender& sender,
-                  const Ranges& batch) { return buffer_->read(sender, memory_, batch); },
+      .pages = buffered_,
+      .read = [&](PageSender& sender, const Ranges& batch) { thread_local Bytes scratch; sender.XX = buffer_->read(batch, scratch); return Result<>(); },
       .compression = options_.has_spare_cpus ? PageSender::Compression::while_it_pays
                                              : PageSender::Compression::never};
-  const Ranges given_up = FERRY_TRY(send_pages(source, layout, page_digests, settled_, streams));
+  const Ranges given_up = FERRY_TRY(send_pages(source, snapshot_.image.resources.layout,
+                                               page_digests, difference(pages_, buffered_), streams));
+  options_.buffers->give_back(std::move(buffer_));
+  log_info("XX sent {:.1f}", 1e3 * to_seconds(Clock::now() - taken_at_));
   options_.on_step(ReplayStep::twin_start);
   FERRY_TRY(send_message(stream, given_up));
   FERRY_TRY(
@@ -178,8 +182,7 @@ Result<> ReplaySource::send_snapshot(Streams streams, PageDigests& page_digests)
   progress_.lag = Clock::now() - taken_at_;
   progress_.has_started = true;
   snapshot_ = {};
-  std::ignore =
-      while_stopped([&](Tracee& tracee) { return unmap_snapshot(rank_.replay_buffers, tracee); });
+  cpu_place_ = stream.cpu_place();
   return {};
 }
 

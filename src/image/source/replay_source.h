@@ -22,7 +22,7 @@ class ReplaySource {
                ReplayProgress& progress);
 
   // An error means that there will be no twin. Nothing has been sent then, and the buffers must be
-  // removed.
+  // removed. Otherwise send_snapshot() must follow, since the process may still be stopped.
   Result<> take_snapshot(const std::optional<Precopy>& precopy, const Layout& early);
 
   // From here on an error means that the move has failed. A twin that fails is no error.
@@ -40,15 +40,13 @@ class ReplaySource {
   Result<HeldMemory> compare(Stream& stream, const Layout& layout, const Digest& digest);
 
  private:
-  // Stops the main process, runs the work on the tracer's thread, and lets the process go on.
-  Result<> while_stopped(const std::function<Result<>(Tracee&)>& work);
   Result<> check_limits() const;
-  Result<> map_buffers(Tracee& tracee, std::uint64_t memory_bytes);
+  Result<> map_log(Tracee& tracee);
   Result<> park_outside_call();
-  std::optional<std::string> take_early_smaps();
   Result<> capture(const std::optional<Precopy>& precopy, const Layout& early);
-  Result<> copy_state(Frozen& frozen, Inspection found, const std::optional<Precopy>& precopy,
-                      const Layout& early);
+  Result<> capture_image(Frozen& frozen);
+  Result<> send_unbuffered(Streams streams, PageDigests& page_digests);
+  void let_run();
   Result<> forward_log_until(const std::function<Result<bool>()>& is_over, bool is_complete,
                              Duration interval, Duration interval_max);
   Result<> await_twin();
@@ -61,17 +59,18 @@ class ReplaySource {
   ReplayProgress& progress_;
   Freezer& freezer_;
   const Range log_range_;  // with the twin's pointer table
-  std::optional<SnapshotBuffer> buffer_;
-
-  std::string early_smaps_;  // read just before the snapshot
 
   // From take_snapshot() until send_snapshot().
+  std::unique_ptr<SnapshotBuffer> buffer_;
   Snapshot snapshot_;
-  Ranges pages_;
-  Ranges kept_;  // of the early layout
-  Ranges settled_;
+  Ranges pages_;       // all that the process has
+  Ranges buffered_;    // those of them that are sent from the buffer
+  Ranges unbuffered_;  // and from the stopped process; the destination has the others
+  Ranges kept_;        // of the early layout
+  Instant stopped_at_;
   Instant taken_at_;
 
+  std::optional<std::size_t> cpu_place_;  // as in Stream
   std::optional<LogSender> log_;  // from send_snapshot() on
   Instant frozen_at_;
 };

@@ -19,8 +19,12 @@ using Stage = move::TwinProgress::Stage;
 constexpr std::uint64_t probe_bytes_max = 64 * mebibyte;
 constexpr std::uint64_t dirty_bytes_per_probe_byte = 32;
 
-constexpr std::uint64_t log_bytes_min = 128 * mebibyte;
-constexpr std::uint64_t memory_reserve_min = 256 * mebibyte;
+// A log has room for a burst of messages, as far as the logs together fit into a part of the memory
+// that is free.
+constexpr std::uint64_t log_bytes_min = 4 * mebibyte;
+constexpr std::uint64_t log_bytes_for_bursts = 128 * mebibyte;
+constexpr std::uint64_t free_bytes_per_log_byte = 8;
+constexpr std::uint64_t memory_reserve = 256 * mebibyte;
 
 // A rank that completes messages this often suffers if they queue behind a snapshot.
 constexpr double completions_per_second_to_pace = 2000;
@@ -75,7 +79,7 @@ bool Planner::advance(const PlannerInput& input, Instant now) {
     choose(input);
   }
   for (auto& [rank, twin] : twins_) {
-    if (is_running(input, rank) && !twin.first_lag) twin = {input.twins.at(rank).lag, now};
+    if (is_running(input, rank) && !twin.first_lag) twin = {input.twins.at(rank).lag, now, twin.log_bytes};
   }
   if (step_ == Step::starting_twins && !has_twin_in(input, Stage::starting))
     start_next_twin(input, now);
@@ -145,8 +149,9 @@ void Planner::start_next_twin(const PlannerInput& input, Instant now) {
     return become_ready(fmt::format("no twin for ranks {}: {}", fmt::join(waiting_, ","), reason));
   if (!input.may_stall(twins_.size() + 1, end_of_waiting(input, now))) return;
   waiting_.erase(waiting_.begin());
-  twins_[rank] = {};
-  actions_.emplace_back(StartTwin{rank, plan_for(rank)});
+  const move::TwinPlan plan = plan_for(rank, input.free_memory_bytes());
+  twins_[rank] = {.log_bytes = plan.log_bytes};
+  actions_.emplace_back(StartTwin{rank, plan});
 }
 
 // The estimate knows only the ranks' slack. A twin also gains if its host is faster, or if its rank
@@ -182,13 +187,11 @@ std::string Planner::find_reason_to_stop(Rank next, const PlannerInput& input, I
   const move::RankProfile& profile = ranks_.at(next);
   if (time_to_spare(input, now) < scaled(copy_time(profile.dirty_bytes), 2 * margin_for_copies))
     return input.due == never ? "the deadline is near" : "the timeout is near";
-  const move::TwinPlan plan = plan_for(next);
-  std::uint64_t needed = profile.snapshot_bytes + plan.log_bytes + plan.memory_reserve;
-  for (const auto& [rank, twin] : twins_) needed += plan_for(rank).log_bytes;
   const std::uint64_t free = input.free_memory_bytes();
-  if (free >= needed) return "";
+  const std::uint64_t needed = plan_for(next, free).memory_reserve;
+  if (free > needed) return "";
   return fmt::format(
-      "a snapshot and the logs need {} MiB, and {} MiB are free with the ranks at their peaks",
+      "the logs and a reserve need {} MiB, and {} MiB are free with the ranks at their peaks",
       needed / mebibyte, free / mebibyte);
 }
 
@@ -199,15 +202,26 @@ std::uint64_t Planner::paced_rate() const {
 }
 
 // The log holds what the twin has not yet read: at first all that arrives during the snapshot.
-move::TwinPlan Planner::plan_for(Rank rank) const {
+std::uint64_t Planner::log_bytes_for(Rank rank, std::uint64_t free_bytes) const {
   const move::RankProfile& profile = ranks_.at(rank);
   const double seconds = to_seconds(copy_time(profile.dirty_bytes)) + 1;
   const double expected =
       std::min(2 * seconds * profile.log_bytes_per_second, 1.0 * replay::log_bytes_max);
-  return {.log_bytes = std::bit_ceil(std::max(log_bytes_min, static_cast<std::uint64_t>(expected))),
-          .expected_log_bytes = static_cast<std::uint64_t>(to_seconds(timeouts::twin_catch_up) *
-                                                           profile.log_bytes_per_second),
-          .memory_reserve = std::max(memory_reserve_min, profile.snapshot_bytes / 4),
+  const std::uint64_t share =
+      (std::max(free_bytes, memory_reserve) - memory_reserve) / free_bytes_per_log_byte / ranks_.size();
+  return std::max(std::bit_ceil(static_cast<std::uint64_t>(expected)),
+                  std::bit_floor(std::clamp(share, log_bytes_min, log_bytes_for_bursts)));
+}
+
+move::TwinPlan Planner::plan_for(Rank rank, std::uint64_t free_bytes) const {
+  const move::RankProfile& profile = ranks_.at(rank);
+  const std::uint64_t log_bytes = log_bytes_for(rank, free_bytes);
+  std::uint64_t reserve = memory_reserve + log_bytes;
+  for (const auto& [other, twin] : twins_) reserve += twin.log_bytes;
+  return {.log_bytes = log_bytes,
+          .snapshot_bytes = profile.snapshot_bytes,
+          .buffer_bytes = std::max(free_bytes, reserve) - reserve,
+          .memory_reserve = reserve,
           .bytes_per_second =
               profile.completions_per_second > completions_per_second_to_pace ? paced_rate() : 0,
           .has_spare_cpus = node_.has_spare_cpus};

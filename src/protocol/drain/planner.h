@@ -65,6 +65,7 @@ class Planner {
   struct Twin {
     std::optional<Duration> first_lag;  // set once it runs
     Instant first_lag_at;
+    std::uint64_t log_bytes = 0;
   };
 
   void choose(const PlannerInput& input);
@@ -77,7 +78,8 @@ class Planner {
 
   std::string find_reason_to_stop(Rank next, const PlannerInput& input, Instant now) const;
   std::uint64_t paced_rate() const;
-  move::TwinPlan plan_for(Rank rank) const;
+  std::uint64_t log_bytes_for(Rank rank, std::uint64_t free_bytes) const;
+  move::TwinPlan plan_for(Rank rank, std::uint64_t free_bytes) const;
   Duration copy_time(std::uint64_t bytes) const;
   Duration frozen_copy_time(const PlannerInput& input) const;
   Duration time_to_spare(const PlannerInput& input, Instant now) const;

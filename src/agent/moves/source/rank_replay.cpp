@@ -1,6 +1,7 @@
 #include "agent/moves/source/rank_replay.h"
 
 #include "agent/hold_point.h"
+#include "agent/memory/memory.h"
 
 namespace ferry::agent {
 namespace {
@@ -67,14 +68,24 @@ void RankReplay::plan(const move::TwinPlan& plan) {
 image::TwinOptions RankReplay::options() const {
   const MoveContext& node = work_.transfer.node;
   const auto addresses = node.counter_addresses.find(work_.rank);
+  auto buffers = work_.transfer.snapshot_buffers.lock();
+  if (!buffers)
+    work_.transfer.snapshot_buffers = buffers = std::make_shared<image::SnapshotBuffers>();
   return {
       .control = addresses != node.counter_addresses.end() ? addresses->second.replay_control : 0,
       .log_bytes = plan_->log_bytes,
-      .expected_log_bytes = plan_->expected_log_bytes,
+      .expected_bytes = plan_->snapshot_bytes,
+      .buffer_bytes = plan_->buffer_bytes,
       .has_spare_cpus = plan_->has_spare_cpus,
-      .has_memory = [reserve = plan_->memory_reserve, available = node.memory.gauge()](
-                        std::uint64_t bytes) { return available() > reserve + bytes; },
-      .rotate_cpu = [throttle = node.throttle] { throttle->cpu_rotation.move_to_next_cpu(); },
+      .spare_memory = [reserve = plan_->memory_reserve,
+                       available = node.memory.gauge()] { return less(available(), reserve); },
+      .buffers = buffers,
+      .on_running =
+          [meter = work_.meter, plan = *plan_] {
+            meter->planned_bytes_per_second = plan.bytes_per_second;
+            meter->yielding = plan.bytes_per_second > 0;
+            meter->shares_cpus = !plan.has_spare_cpus;
+          },
       .on_step =
           [parties = work_.transfer.describe_parties(work_.rank)](image::ReplayStep step) {
             HoldPoint::block(replay_hold_points.at(static_cast<std::size_t>(step)), parties);
@@ -83,16 +94,11 @@ image::TwinOptions RankReplay::options() const {
 
 // The rank keeps its lane from here until its state is sent.
 void RankReplay::start() {
-  Meter& meter = *work_.meter;
-  meter.planned_bytes_per_second = plan_->bytes_per_second;
-  meter.yielding = plan_->bytes_per_second > 0;
-  meter.shares_cpus = !plan_->has_spare_cpus;
   work_.send(
       [twin = options()](RankWork::State& state) {
         return state.checkpointer->start_twin(state.streams, twin, state.replay);
       },
       [this] {
-        work_.meter->shares_cpus = false;
         is_starting_ = false;
         if (progress().stage == move::TwinProgress::Stage::running)
           log_info("{}: its twin runs, {:.2f} s behind", work_.log.subject(),
@@ -105,7 +111,7 @@ void RankReplay::start() {
 void RankReplay::forward_log() {
   work_.send([](RankWork::State& state) { return state.checkpointer->forward_log(); },
              [this] {
-               work_.meter->yielding = false;
+               work_.meter->yielding = work_.meter->shares_cpus = false;
                const std::string failure = work_.state->replay.failure();
                if (!failure.empty()) log_warning("{}: no twin: {}", work_.log.subject(), failure);
                if (failure.empty())

@@ -1,5 +1,6 @@
 #include "agent/moves/source/rank_work.h"
 
+#include "agent/moves/rank_profile.h"
 #include "agent/moves/retry_policy.h"
 #include "base/refusal.h"
 #include "base/timeouts/moves.h"
@@ -23,8 +24,13 @@ RankWork::~RankWork() {
 
 void RankWork::attach(const std::shared_ptr<StreamPool>& pool, bool takes_turns,
                       OnBrokenStream on_broken_stream) {
-  for (auto& stream : pool->stand_ins(rank))
-    state->streams.push_back(metered(std::move(stream), meter, transfer.node.throttle));
+  // A rank's streams are spread over all CPUs, and the next rank's lie one CPU further.
+  const std::size_t stride = std::max<std::size_t>(usable_cpu_count() / pool->width(), 1);
+  meter->cpu_count = std::min<std::size_t>(usable_cpu_count(), pool->width());
+  for (auto& stream : pool->stand_ins(rank)) {
+    const std::size_t place = (rank + stride * state->streams.size()) % usable_cpu_count();
+    state->streams.push_back(metered(std::move(stream), meter, transfer.node.throttle, place));
+  }
   state->give_lane_back = [pool, own = rank, own_meter = meter] {
     Result<> given = pool->give_back(own);
     if (!given) own_meter->note_break(Meter::Break::stream_error);

@@ -4,6 +4,7 @@
 #include "agent/moves/move_context.h"
 #include "base/loss.h"
 #include "image/group_memory/departure.h"
+#include "image/replay/snapshot_buffer.h"
 #include "protocol/transfer/source.h"
 
 namespace ferry::agent {
@@ -17,6 +18,8 @@ struct TransferContext {
   std::function<void(std::function<void(Source&, Instant now)>)> feed;  // as Driver::feed()
   std::shared_ptr<image::GroupMemoryDeparture> group_memory =
       std::make_shared<image::GroupMemoryDeparture>();
+  // Its replays own them, so that the event loop does not have to free them.
+  mutable std::weak_ptr<image::SnapshotBuffers> snapshot_buffers;
 
   NodeId destination() const { return machine.plan().destination; }
 
