@@ -63,6 +63,9 @@ struct BasicControl {
   Field<std::uint64_t> log_bytes = 0;  // a power of two; the host sets it in a stopped process
   Field<std::uint64_t> head = 0;       // bytes written
   Field<std::uint64_t> tail = 0;       // bytes read
+
+  // The host changes this when it has done long work on the ranks' CPUs.
+  Field<std::uint64_t> cpus_returned = 0;
 };
 
 template <class T>

@@ -74,6 +74,7 @@ Result<> MemorySource::add_mappings(Inspection& found, InspectedProcess& process
   const std::string smaps = process.member.is_main && found.main_smaps
                                 ? std::move(*found.main_smaps)
                                 : FERRY_TRY(read_proc(pid, "smaps"));
+  if (process.member.is_main && found.purpose == Purpose::forecast) forecast_smaps_ = smaps;
   process.resources.layout =
       FERRY_TRY(inspect_mappings(pid, smaps, found.table, found.accepted, ask));
   return find_guards(pid, process.resources.layout, has_installed_guards(pid), found.accepted);
@@ -142,13 +143,12 @@ Result<> MemorySource::start_twin(Streams streams, const TwinOptions& options,
   progress.set_failure(FERRY_TRY(receive_message<std::string>(*streams.front())));
   if (!progress.failure().empty()) return {};
   replay_.emplace(rank(), FERRY_TRY(RemoteMemory::open(rank().main_pid)), options, progress);
-  if (const Result<> taken = replay_->take_snapshot(precopy_, early_); !taken) {
+  if (const Result<> taken = replay_->take_snapshot(precopy_, early_, forecast_smaps_); !taken) {
     progress.set_failure(taken.error().message);
     end_replay();
     return {};
   }
   PageDigests held = precopy_ ? std::move(precopy_->page_digests()) : PageDigests();
-  precopy_.reset();
   return replay_->send_snapshot(streams, held);
 }
 

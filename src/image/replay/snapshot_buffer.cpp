@@ -1,13 +1,34 @@
 #include "image/replay/snapshot_buffer.h"
 
+#include <emmintrin.h>
 #include <sys/mman.h>
 
 #include <algorithm>
 
 #include "base/catching.h"
+#include "base/timeouts/slices.h"
 #include "image/numa/slices.h"
 
 namespace ferry::image {
+namespace {
+
+// The memory bus limits the copy, and the kernel's stores would first read their target. So the
+// pages pass through a core's cache, and leave it by stores that do not.
+Result<> copy_past_cache(const RemoteMemory& memory, const Ranges& pages, std::byte* target) {
+  constexpr std::size_t cached_bytes = 256 * kibibyte;
+  alignas(page_bytes) std::array<std::byte, cached_bytes> cached;
+  auto* to = reinterpret_cast<__m128i*>(target);
+  for (const Ranges& part : cut_into_batches(pages, cached_bytes)) {
+    const std::size_t size = size_of(part);
+    FERRY_TRY(memory.gather(part, std::span(cached).first(size)));
+    const auto* const from = reinterpret_cast<const __m128i*>(cached.data());
+    for (std::size_t i = 0; i < size / sizeof *from; ++i) _mm_stream_si128(to++, from[i]);
+  }
+  _mm_sfence();
+  return {};
+}
+
+}  // namespace
 
 SnapshotBuffer::~SnapshotBuffer() {
   if (!memory_.empty()) munmap(memory_.data(), memory_.size());
@@ -43,7 +64,7 @@ void SnapshotBuffer::add(const RemoteMemory& memory, const Ranges& pages) {
   const auto offset_of = [this](std::size_t batch) { return used_bytes_ + batch * huge_page_bytes; };
   on_all_cpus(batches.size(), [&](std::size_t i) {
     const MutableByteView place = memory_.subspan(offset_of(i), size_of(batches[i]));
-    if (!catching([&] { return memory.gather(batches[i], place); })) batches[i].clear();
+    if (!catching([&] { return knob("K_NT", 0) ? copy_past_cache(memory, batches[i], place.data()) : memory.gather(batches[i], place); })) batches[i].clear();
   });
   madvise(memory_.data(), memory_.size(), MADV_FREE);
   for (std::size_t i = 0; i < batches.size(); ++i) {

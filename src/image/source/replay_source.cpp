@@ -10,7 +10,6 @@
 #include "base/hang_watch.h"
 #include "base/log.h"
 #include "base/timeouts/image.h"
-#include "image/memory/future_locking.h"
 #include "image/memory/pages.h"
 #include "image/precopy/early_layout.h"
 #include "image/proc.h"
@@ -36,7 +35,7 @@ ReplaySource::ReplaySource(LeavingRank& leaving, RemoteMemory memory, TwinOption
       control_(memory_, options_.control),
       progress_(progress),
       freezer_(leaving.freezer),
-      log_range_{replay::pointer_table_address, replay::pointer_table_bytes + options_.log_bytes} {}
+      log_range_{replay::pointer_table_address, replay::pointer_table_bytes + std::max(options_.log_bytes, twin_log_bytes)} {}
 
 // The buffers would count against these limits, and could make the program's own allocation fail.
 Result<> ReplaySource::check_limits() const {
@@ -49,7 +48,8 @@ Result<> ReplaySource::check_limits() const {
   return {};
 }
 
-Result<> ReplaySource::take_snapshot(const std::optional<Precopy>& precopy, const Layout& early) {
+Result<> ReplaySource::take_snapshot(const std::optional<Precopy>& precopy, const Layout& early, std::string early_smaps) {
+  early_smaps_ = std::move(early_smaps);
   if (!rank_.group_memory->is_empty())
     return fail("other ranks may write to its shared window, which no log records");
   FERRY_TRY(check_limits());
@@ -79,17 +79,20 @@ void ReplaySource::let_run() {
 
 // Keeps the log from the process's children and core dumps.
 Result<> ReplaySource::map_log(Tracee& tracee) {
-  if (FERRY_TRY(locks_future_mappings(tracee)))
+  Layout& layout = snapshot_.image.resources.layout;
+  if (layout.locks_future_mappings)
     return fail("it has called mlockall, so its log would count as locked memory");
   FERRY_TRY(unmap_replay_buffers(rank_.replay_buffers, tracee));
   const auto [start, size] = log_range_;
+  const Mapping log{.range = log_range_, .protection = PROT_READ | PROT_WRITE, .flags = MAP_PRIVATE | MAP_NORESERVE, .contents = Contents::changed_pages};
   Calls calls(tracee);
-  calls.add("map a buffer for the replay", SYS_mmap, start, size, PROT_READ | PROT_WRITE,
-            MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED_NOREPLACE, -1, 0);
-  for (const int advice : {MADV_HUGEPAGE, MADV_DONTFORK, MADV_DONTDUMP})
+  calls.add("map a buffer for the replay", SYS_mmap, start, size, log.protection, log.flags | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0);
+  for (const int advice : {MADV_NOHUGEPAGE, MADV_DONTFORK, MADV_DONTDUMP})
     calls.attempt(SYS_madvise, start, size, advice);
   FERRY_TRY(calls.run());
   rank_.replay_buffers = {memory_.pid(), options_.control, log_range_};
+  const auto start_of = [](const Mapping& mapping) { return mapping.range.start; };
+  layout.mappings.insert(std::ranges::lower_bound(layout.mappings, start, {}, start_of), log);
   return {};
 }
 
@@ -111,7 +114,6 @@ Result<> ReplaySource::capture(const std::optional<Precopy>& precopy, const Layo
   Frozen& frozen = *FERRY_TRY(freezer_.stop_one(memory_.pid()));
   auto ms = [&] { return 1e3 * to_seconds(Clock::now() - stopped_at_); }; //XX
   double t1 = ms(), tc = 0; //XX
-  FERRY_TRY(freezer_.trace([&] { return map_log(frozen.tracee()); }));
   const Ranges unchanged = precopy ? precopy->seemingly_unchanged() : Ranges();
   const Ranges likely = intersection(difference(precopy ? precopy->pages() : Ranges(), unchanged),
                                      FERRY_TRY(anonymous_mappings(memory_.pid())));
@@ -135,16 +137,21 @@ Result<> ReplaySource::capture(const std::optional<Precopy>& precopy, const Layo
   return freezer_.trace([this] { return control_.begin_log(replay::record, options_.log_bytes); });
 }
 
+// Reading smaps takes longer than the copy. A flag that has changed since can only mislead the twin.
 Result<> ReplaySource::capture_image(Frozen& frozen) {
   const TreeMembers members = FERRY_TRY(rank_.list_tree());
-  Inspection found = FERRY_TRY(leaving_.inspect(members, leaving_.request(Purpose::forecast)));
+  InspectionRequest request = leaving_.request(Purpose::forecast);
+  if (lists_the_same(early_smaps_, read_proc(memory_.pid(), "maps").value_or("")))
+    request.main_smaps = std::move(early_smaps_);
+  log_info("XX smaps {}", request.main_smaps.has_value());
+  Inspection found = FERRY_TRY(leaving_.inspect(members, std::move(request)));
   return freezer_.trace([&]() -> Result<> {
     Image& image = snapshot_.image = FERRY_TRY(frozen.capture(found.table));
     image.resources = std::move(found.processes.front().resources);
     FERRY_TRY(frozen.finish_layout(image, found.files));
     snapshot_.files = std::move(found.files.files);
     snapshot_.control = options_.control;
-    return {};
+    return map_log(frozen.tracee());
   });
 }
 

@@ -23,7 +23,7 @@ class ReplaySource {
 
   // An error means that there will be no twin. Nothing has been sent then, and the buffers must be
   // removed. Otherwise send_snapshot() must follow, since the process may still be stopped.
-  Result<> take_snapshot(const std::optional<Precopy>& precopy, const Layout& early);
+  Result<> take_snapshot(const std::optional<Precopy>& precopy, const Layout& early, std::string early_smaps);
 
   // From here on an error means that the move has failed. A twin that fails is no error.
   Result<> send_snapshot(Streams streams, PageDigests& page_digests);
@@ -61,6 +61,7 @@ class ReplaySource {
   const Range log_range_;  // with the twin's pointer table
 
   // From take_snapshot() until send_snapshot().
+  std::string early_smaps_;
   std::unique_ptr<SnapshotBuffer> buffer_;
   Snapshot snapshot_;
   Ranges pages_;       // all that the process has

@@ -50,6 +50,9 @@ class PollBackoff {
   void yielded(Instant now, bool another_ran);
   void slept(Instant now);
 
+  // What has taken the core so far is gone.
+  void forget_sharing() { core_shared_until_ = {}; }
+
   // The time spent spinning or sleeping since the last call. It excludes time in which other
   // threads ran.
   Duration take_idle_time() { return std::exchange(idle_time_, {}); }

@@ -8,6 +8,7 @@
 #include "rank/engine/engine.h"
 #include "rank/engine/poll_backoff.h"
 #include "rank/mpi/mpich_waits.h"
+#include "rank/replay/log.h"
 
 namespace ferry::rank {
 namespace {
@@ -35,6 +36,13 @@ bool yield_core() {
   sched_yield();
   count = times_displaced();
   return count != before;
+}
+
+// A rank that sleeps may wake on another rank's core, and both then take that for shared.
+bool has_host_returned_cpus() {
+  constinit thread_local std::uint64_t seen = 0;
+  const std::uint64_t mark = replay_control.cpus_returned.load(std::memory_order_relaxed);
+  return std::exchange(seen, mark) != mark;
 }
 
 }  // namespace
@@ -126,6 +134,7 @@ void Engine::relieve_senders(Instant now) {
 void Engine::rest(Lock& lock) {
   const Instant now = Clock::now();
   relieve_senders(now);
+  if (has_host_returned_cpus()) backoff.forget_sharing();
   const PollBackoff::Advice advice = backoff.advise(now);
   core_is_shared_ = backoff.shares_core();
   waiting_clock_.waited += backoff.take_idle_time();
