@@ -159,7 +159,7 @@ Result<> ReplaySource::send_unbuffered(Streams streams, PageDigests& page_digest
   log_info("pid {}: it stays stopped for {} MiB that do not fit into its buffer", memory_.pid(),
            size_of(unbuffered_) / mebibyte);
   const Layout& layout = snapshot_.image.resources.layout;
-  const PageSource source{.pages = unbuffered_, .read = [&](PageSender& sender, const Ranges& batch) {
+  const PageSource source{.pages = unbuffered_, .pid = memory_.pid(), .read = [&](PageSender& sender, const Ranges& batch) {
                             return sender.read(memory_, batch);
                           }};
   FERRY_TRY(send_pages(source, layout, page_digests, difference(pages_, unbuffered_), streams));
@@ -174,8 +174,8 @@ Result<> ReplaySource::send_snapshot(Streams streams, PageDigests& page_digests)
   FERRY_TRY(send_memory_stage(stream, snapshot_));
   if (snapshot_.has_two_parts) FERRY_TRY(send_unbuffered(streams, page_digests));
   const PageSource source{
-      .pages = buffered_,
-      .read = [&](PageSender& sender, const Ranges& batch) { thread_local Bytes scratch; sender.XX = buffer_->read(batch, scratch); return Result<>(); },
+      .pages = buffered_, .pid = memory_.pid(),
+      .read = [&](PageSender&, const Ranges& batch) -> Result<ByteView> { thread_local Bytes scratch; return buffer_->read(batch, scratch); },
       .compression = options_.has_spare_cpus ? PageSender::Compression::while_it_pays
                                              : PageSender::Compression::never};
   const Ranges given_up = FERRY_TRY(send_pages(source, snapshot_.image.resources.layout,
