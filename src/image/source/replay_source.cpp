@@ -12,6 +12,7 @@
 #include "base/timeouts/image.h"
 #include "image/memory/pages.h"
 #include "image/precopy/early_layout.h"
+#include "image/precopy/smaps_cursors.h"
 #include "image/proc.h"
 #include "image/source/inspection.h"
 #include "image/wire.h"
