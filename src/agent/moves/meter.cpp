@@ -124,7 +124,7 @@ Throttle::Turn Throttle::take_at(std::uint64_t rate, std::size_t bytes, Instant 
   const std::uint64_t charged = charged_bytes_.exchange(0);
   if (rate == 0) return {bytes, now};
   bytes = std::min(bytes, std::max<std::size_t>(rate / turns_per_second, 1));
-  const Instant begins = std::max(free_at_, now - timeouts::throttle_oversleep);
+  const Instant begins = std::max(free_at_, now - knob("K_OVER", 2000) * 1us);
   free_at_ =
       begins + from_seconds(static_cast<double>(bytes + charged) / static_cast<double>(rate));
   return {bytes, begins};
