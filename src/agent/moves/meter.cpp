@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <thread>
+#include <sys/socket.h>
 
 #include "base/log.h"
 #include "base/timeouts/moves.h"
@@ -33,6 +34,11 @@ class MeteredStream : public Stream {
       const Throttle::Turn turn = yielding ? throttle_->take_yielding(bytes.size(), now, *meter_, cpu_place_)
                                            : throttle_->take(bytes.size(), now);
       std::this_thread::sleep_until(turn.begins);
+      if (const long r = yielding && meter_->planned_bytes_per_second ? knob("K_PACE", 0) : 0; r != paced_) {
+        paced_ = r; unsigned long v = r ? r * 1000000 / meter_->cpu_count : ~0UL;
+        setsockopt(stream_->socket(), SOL_SOCKET, SO_MAX_PACING_RATE, &v, sizeof v);
+      }
+      if (yielding && turn.bytes > 30000) strict(knob("K_STRICT", 0), turn.bytes);
       const ByteView part = bytes.first(turn.bytes);
       FERRY_TRY(watch(yielding ? throttle_->write_yielding(*stream_, part) : stream_->write(part)));
       meter_->bytes += turn.bytes;
@@ -51,6 +57,10 @@ class MeteredStream : public Stream {
   }
 
   Result<> read(MutableByteView bytes) override {
+    if (knob("K_RR", 0) && bytes.size() > 100000) {
+      int v = knob("K_WIN", 200000); if (!paced_++) setsockopt(stream_->socket(), SOL_SOCKET, SO_RCVBUF, &v, sizeof v);
+      for (auto rest = bytes; !rest.empty();) { auto n = std::min<std::size_t>(rest.size(), 256 * 1024); strict(knob("K_RR", 0), n); FERRY_TRY(watch(stream_->read(rest.first(n)))); rest = rest.subspan(n); }
+    } else
     FERRY_TRY(watch(stream_->read(bytes)));
     meter_->bytes += bytes.size();
     return {};
@@ -68,6 +78,17 @@ class MeteredStream : public Stream {
   }
 
  private:
+  long paced_ = 0;
+  static void strict(long rate, std::size_t bytes) {
+    static std::mutex m; static Instant free_at;
+    for (; rate;) {
+      std::unique_lock l(m); const Instant now = Clock::now();
+      const Duration burst = from_seconds(knob("K_BURST", 500000) / (rate * 1e6));
+      if (free_at <= now + burst) { free_at = std::max(free_at, now) + from_seconds(bytes / (rate * 1e6)); return; }
+      static Instant retry; retry = std::max(retry + from_seconds(bytes / (rate * 1e6)), free_at - burst); const Instant at = retry;
+      l.unlock(); std::this_thread::sleep_until(at);
+    }
+  }
   Result<> watch(Result<> outcome) {
     if (!outcome) meter_->note_break(Meter::Break::stream_error);
     return outcome;
