@@ -123,7 +123,7 @@ Throttle::Turn Throttle::take_yielding(std::size_t wanted, Instant now, const Me
   const std::size_t burst = std::clamp(rate / bursts_per_second, burst_bytes_min, burst_bytes_max);
   if (!meter.shares_cpus || rate == 0) return take_at(rate, std::min(wanted, burst), now);
   const auto slice = static_cast<std::size_t>(to_seconds(rate / meter.cpu_count * timeouts::slice_period));
-  Turn turn = take_at(rate, std::min(wanted, std::max(slice, burst_bytes_min)), now);
+  Turn turn = take_at(rate, wanted / std::max<std::size_t>((wanted + slice / 2) / std::max(slice, burst_bytes_min), 1), now);
   if (knob("K_ALIGN", 1) == 0) return turn;
   Instant& cpu_free_at = cpu_free_at_[cpu_place];
   turn.begins = std::max(turn.begins - timeouts::slice_period, cpu_free_at);
