@@ -121,7 +121,7 @@ Result<> ReplaySource::await_twin() {
 Result<HeldMemory> ReplaySource::compare(Stream& stream, const Layout& layout, Ranges unchanged,
                                          const Digest& digest) {
   // A page that was sent again with the snapshot is no longer the pre-copy's.
-  unchanged = log_->status().tracks_writes ? intersection(unchanged, settled_) : Ranges();
+  unchanged = log_->status().tracks_writes ? intersection(unchanged, difference(pages_, union_of(buffered_, unbuffered_))) : Ranges();
   const Ranges pages = FERRY_TRY(find_pages(memory_.pid(), early_part_of(layout), unchanged));
   const DigestRequest request{pages, random_number(), std::move(unchanged)};
   const auto digest_own = [&] {
