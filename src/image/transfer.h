@@ -46,12 +46,12 @@ enum class ReplayStep : std::uint8_t { snapshot, twin_start, twin_running, twin_
 class SnapshotBuffers;
 
 struct TwinOptions {
-  std::uint64_t control = 0;             // the address of the library's replay::Control
-  std::uint64_t log_bytes = 0;           // a power of two
+  std::uint64_t control = 0;         // the address of the library's replay::Control
+  std::uint64_t log_bytes = 0;       // a power of two
   std::uint64_t expected_bytes = 0;  // of the snapshot
-  std::uint64_t buffer_bytes = 0;  // the most that the snapshot may take
-  bool has_spare_cpus = false;     // for work that would otherwise slow the ranks
-  FreeMemory spare_memory;         // that the snapshot could take now
+  std::uint64_t buffer_bytes = 0;    // the most that the snapshot may take
+  bool has_spare_cpus = false;       // for work that would otherwise slow the ranks
+  FreeMemory spare_memory;           // that the snapshot could take now
   std::shared_ptr<SnapshotBuffers> buffers;
   std::function<void()> on_running = [] {};  // the process runs again, after its snapshot
   std::function<void(ReplayStep)> on_step = [](ReplayStep) {};  // may block, for a test

@@ -5,7 +5,6 @@
 #include <sys/socket.h>
 
 #include <atomic>
-#include <cstring>
 
 #include "base/timeouts/moves.h"
 #include "net/handshake.h"
@@ -31,7 +30,6 @@ class RecordStream final : public Stream {
     fail_when_silent(socket_.fd(), timeouts::state_stream_silence);
     (void)setsockopt(socket_.fd(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &unsent_bytes_max,
                      sizeof unsent_bytes_max);
-    if (const char* cc = getenv("K_CC")) setsockopt(socket_.fd(), IPPROTO_TCP, TCP_CONGESTION, cc, strlen(cc));
   }
 
   Result<> write(ByteView bytes) override {

@@ -2,12 +2,10 @@
 
 #include <algorithm>
 #include <thread>
-#include <sys/socket.h>
 
 #include "base/log.h"
 #include "base/timeouts/moves.h"
 #include "base/timeouts/slices.h"
-#include "image/numa/slices.h"
 
 namespace ferry::agent {
 namespace {
@@ -20,25 +18,30 @@ constexpr std::uint64_t bursts_per_second = 5000;
 constexpr std::size_t burst_bytes_min = 16 * kibibyte;
 constexpr std::size_t burst_bytes_max = 128 * kibibyte;
 
+// A write is cut into equal slices, since a short last one would cost a wake-up like the others.
+std::size_t slice_of(std::size_t wanted, std::uint64_t bytes_per_second_of_cpu) {
+  const std::size_t slice =
+      std::max(bytes_per_second_of_cpu / (1s / timeouts::slice_period), burst_bytes_min);
+  return wanted / std::max<std::size_t>((wanted + slice / 2) / slice, 1);
+}
+
 class MeteredStream : public Stream {
  public:
   MeteredStream(std::unique_ptr<Stream> stream, std::shared_ptr<Meter> meter,
                 std::shared_ptr<Throttle> throttle, std::size_t cpu_place)
-      : stream_(std::move(stream)), meter_(std::move(meter)), throttle_(std::move(throttle)), cpu_place_(cpu_place) {}
+      : stream_(std::move(stream)),
+        meter_(std::move(meter)),
+        throttle_(std::move(throttle)),
+        cpu_place_(cpu_place) {}
 
   Result<> write(ByteView bytes) override {
     if (bytes.empty()) return watch(stream_->write(bytes));  // sends a prefix
     while (!bytes.empty()) {
       const Instant now = Clock::now();
       const bool yielding = meter_->yielding;
-      const Throttle::Turn turn = yielding ? throttle_->take_yielding(bytes.size(), now, *meter_, cpu_place_)
+      const Throttle::Turn turn = yielding ? throttle_->take_yielding(bytes.size(), now, *meter_)
                                            : throttle_->take(bytes.size(), now);
       std::this_thread::sleep_until(turn.begins);
-      if (const long r = yielding && meter_->planned_bytes_per_second ? knob("K_PACE", 0) : 0; r != paced_) {
-        paced_ = r; unsigned long v = r ? r * 1000000 / meter_->cpu_count : ~0UL;
-        setsockopt(stream_->socket(), SOL_SOCKET, SO_MAX_PACING_RATE, &v, sizeof v);
-      }
-      if (yielding && turn.bytes > 30000) strict(knob("K_STRICT", 0), turn.bytes);
       const ByteView part = bytes.first(turn.bytes);
       FERRY_TRY(watch(yielding ? throttle_->write_yielding(*stream_, part) : stream_->write(part)));
       meter_->bytes += turn.bytes;
@@ -57,10 +60,6 @@ class MeteredStream : public Stream {
   }
 
   Result<> read(MutableByteView bytes) override {
-    if (knob("K_RR", 0) && bytes.size() > 100000) {
-      int v = knob("K_WIN", 200000); if (!paced_++) setsockopt(stream_->socket(), SOL_SOCKET, SO_RCVBUF, &v, sizeof v);
-      for (auto rest = bytes; !rest.empty();) { auto n = std::min<std::size_t>(rest.size(), 256 * 1024); strict(knob("K_RR", 0), n); FERRY_TRY(watch(stream_->read(rest.first(n)))); rest = rest.subspan(n); }
-    } else
     FERRY_TRY(watch(stream_->read(bytes)));
     meter_->bytes += bytes.size();
     return {};
@@ -78,17 +77,6 @@ class MeteredStream : public Stream {
   }
 
  private:
-  long paced_ = 0;
-  static void strict(long rate, std::size_t bytes) {
-    static std::mutex m; static Instant free_at;
-    for (; rate;) {
-      std::unique_lock l(m); const Instant now = Clock::now();
-      const Duration burst = from_seconds(knob("K_BURST", 500000) / (rate * 1e6));
-      if (free_at <= now + burst) { free_at = std::max(free_at, now) + from_seconds(bytes / (rate * 1e6)); return; }
-      static Instant retry; retry = std::max(retry + from_seconds(bytes / (rate * 1e6)), free_at - burst); const Instant at = retry;
-      l.unlock(); std::this_thread::sleep_until(at);
-    }
-  }
   Result<> watch(Result<> outcome) {
     if (!outcome) meter_->note_break(Meter::Break::stream_error);
     return outcome;
@@ -114,21 +102,17 @@ Throttle::Turn Throttle::take(std::size_t wanted, Instant now) {
   return take_at(bytes_per_second_, std::min(wanted, turn_bytes_max), now);
 }
 
-Throttle::Turn Throttle::take_yielding(std::size_t wanted, Instant now, const Meter& meter, std::size_t cpu_place) {
+Throttle::Turn Throttle::take_yielding(std::size_t wanted, Instant now, const Meter& meter) {
   const std::lock_guard lock(mutex_);
   const std::uint64_t cap = bytes_per_second_;
-  const std::uint64_t planned = meter.planned_bytes_per_second ? knob("K_RATE", meter.planned_bytes_per_second / 1000000) * 1000000 : 0;
+  const std::uint64_t planned = meter.planned_bytes_per_second;
   const std::uint64_t paced = planned > 0 ? planned : pacer_.bytes_per_second(now);
   const std::uint64_t rate = cap == 0 || paced == 0 ? cap + paced : std::min(cap, paced);
   const std::size_t burst = std::clamp(rate / bursts_per_second, burst_bytes_min, burst_bytes_max);
-  if (!meter.shares_cpus || rate == 0) return take_at(rate, std::min(wanted, burst), now);
-  const auto slice = static_cast<std::size_t>(to_seconds(rate / meter.cpu_count * timeouts::slice_period));
-  Turn turn = take_at(rate, wanted / std::max<std::size_t>((wanted + slice / 2) / std::max(slice, burst_bytes_min), 1), now);
-  if (knob("K_ALIGN", 1) == 0) return turn;
-  Instant& cpu_free_at = cpu_free_at_[cpu_place];
-  turn.begins = std::max(turn.begins - timeouts::slice_period, cpu_free_at);
-  cpu_free_at = turn.begins + from_seconds(static_cast<double>(turn.bytes * meter.cpu_count) / static_cast<double>(rate));
-  return {turn.bytes, image::next_tick(turn.begins, timeouts::slice_period)};
+  if (!meter.shares_cpus) return take_at(rate, std::min(wanted, burst), now);
+  // Catching up would fill the link's queue, and one CPU would then have to empty that alone.
+  free_at_ = std::max(free_at_, now);
+  return take_at(rate, rate == 0 ? wanted : slice_of(wanted, rate / meter.cpu_count), now);
 }
 
 Result<> Throttle::write_yielding(Stream& stream, ByteView bytes) {
@@ -145,7 +129,7 @@ Throttle::Turn Throttle::take_at(std::uint64_t rate, std::size_t bytes, Instant 
   const std::uint64_t charged = charged_bytes_.exchange(0);
   if (rate == 0) return {bytes, now};
   bytes = std::min(bytes, std::max<std::size_t>(rate / turns_per_second, 1));
-  const Instant begins = std::max(free_at_, now - knob("K_OVER", 2000) * 1us);
+  const Instant begins = std::max(free_at_, now - timeouts::throttle_oversleep);
   free_at_ =
       begins + from_seconds(static_cast<double>(bytes + charged) / static_cast<double>(rate));
   return {bytes, begins};
@@ -153,7 +137,8 @@ Throttle::Turn Throttle::take_at(std::uint64_t rate, std::size_t bytes, Instant 
 
 std::unique_ptr<Stream> metered(std::unique_ptr<Stream> stream, std::shared_ptr<Meter> meter,
                                 std::shared_ptr<Throttle> throttle, std::size_t cpu_place) {
-  return std::make_unique<MeteredStream>(std::move(stream), std::move(meter), std::move(throttle), cpu_place);
+  return std::make_unique<MeteredStream>(std::move(stream), std::move(meter), std::move(throttle),
+                                         cpu_place);
 }
 
 }  // namespace ferry::agent

@@ -3,7 +3,6 @@
 #pragma once
 
 #include <atomic>
-#include <map>
 #include <memory>
 #include <mutex>
 
@@ -30,7 +29,7 @@ class Throttle {
   void charge(std::size_t bytes) { charged_bytes_ += bytes; }  // to the next turn
 
   // Like take(), but for a pre-copy, which also leaves room for the job's own traffic.
-  Turn take_yielding(std::size_t wanted, Instant now, const Meter& meter, std::size_t cpu_place);
+  Turn take_yielding(std::size_t wanted, Instant now, const Meter& meter);
   Result<> write_yielding(Stream& stream, ByteView bytes);
 
  private:
@@ -40,7 +39,6 @@ class Throttle {
   std::atomic<std::uint64_t> charged_bytes_ = 0;
   std::mutex mutex_;
   Instant free_at_;
-  std::map<std::size_t, Instant> cpu_free_at_;  // by place
   PrecopyPacer pacer_;
 };
 

@@ -3,7 +3,6 @@
 #include <algorithm>
 
 #include "base/bytes.h"
-#include "base/timeouts/slices.h"
 #include "net/interfaces.h"
 
 namespace ferry::agent {
@@ -12,25 +11,39 @@ namespace {
 using protocol::move::streams_min;
 
 constexpr std::size_t streams_per_path_min = streams_min;
-static_assert(streams_per_path_min * net::striped_paths_max <= lane_width_max);
 
 // For less than this, a stream's handshake and buffers cost more time than its thread saves.
-constexpr std::uint64_t bytes_per_stream_min = 32 * mebibyte;
+constexpr std::uint64_t bytes_per_stream_min = 64 * mebibyte;
 
 // In a replay one rank at a time must fill the link, perhaps on CPUs that it shares with ranks.
-const std::size_t node_streams_min = knob("K_STREAMS", 256);
+constexpr std::size_t node_streams_min = 64;
 
 constexpr std::uint64_t tickets_per_lane = (lane_width_max + 1) * lane_width_max;
 constexpr std::uint64_t tickets_per_transfer = tickets_per_lane << 16;
+
+// So many streams fill a link.
+constexpr std::size_t lane_width_for_link = 8;
+static_assert(streams_per_path_min * net::striped_paths_max <= lane_width_for_link);
+
+std::size_t round_to_paths(std::size_t width, std::size_t path_count) {
+  return path_count * std::max(width / path_count, streams_per_path_min);
+}
 
 }  // namespace
 
 std::size_t choose_lane_width(std::uint64_t largest_rank_bytes, std::size_t leaving_ranks,
                               std::size_t cpu_count, std::size_t path_count) {
   const std::size_t share = std::max(cpu_count, node_streams_min) / leaving_ranks;
-  const std::size_t useful = std::min({share, std::max<std::size_t>(cpu_count, knob("K_WIDTH", 2)), largest_rank_bytes / bytes_per_stream_min});
-  return path_count *
-         std::clamp(useful / path_count, streams_per_path_min, lane_width_max / path_count);
+  return round_to_paths(
+      std::min({share, largest_rank_bytes / bytes_per_stream_min, lane_width_for_link}),
+      path_count);
+}
+
+std::size_t choose_full_node_lane_width(std::uint64_t largest_rank_bytes, std::size_t cpu_count,
+                                        std::size_t path_count) {
+  return round_to_paths(std::min({cpu_count, full_node_streams_max / cpu_count,
+                                  2 * largest_rank_bytes / bytes_per_stream_min, lane_width_max}),
+                        path_count);
 }
 
 std::size_t useful_streams_max(std::size_t ranks, std::size_t cpu_count) {

@@ -17,6 +17,12 @@ std::size_t choose_lane_width(std::uint64_t largest_rank_bytes, std::size_t leav
 // The most streams that are of use to a transfer of so many ranks.
 std::size_t useful_streams_max(std::size_t ranks, std::size_t cpu_count);
 
+// The same two for a node with a rank on every CPU, where each rank's snapshot needs a sender on
+// many of them.
+constexpr std::size_t full_node_streams_max = 512;
+std::size_t choose_full_node_lane_width(std::uint64_t largest_rank_bytes, std::size_t cpu_count,
+                                        std::size_t path_count);
+
 // Of a StreamPool.
 struct PoolShape {
   std::size_t lanes = 0;

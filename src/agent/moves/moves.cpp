@@ -52,9 +52,14 @@ void Moves::advance() {
     if (cap > 0 && (lowest_cap == 0 || cap < lowest_cap)) lowest_cap = cap;
   }
   move_context_.throttle->set_rate(lowest_cap);
-  cpu_share_.set_frozen_ranks(std::ranges::count_if(move_context_.leaving, [](const auto& each) {
-    return each.second->ranks().at(each.first).has_flushed();
-  }));
+  std::size_t frozen = 0;
+  bool replays = false;
+  for (const auto& [rank, transfer] : move_context_.leaving) {
+    const LeavingRank& leaving = transfer->ranks().at(rank);
+    frozen += leaving.has_flushed() ? 1 : 0;
+    replays |= leaving.replay().progress().stage != move::TwinProgress::Stage::none;
+  }
+  cpu_share_.set_ranks(frozen, replays && frozen == 0 ? move_context_.running_ranks() : 0);
 }
 
 std::uint32_t Moves::stalls_ready() const {

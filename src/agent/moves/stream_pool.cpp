@@ -45,7 +45,6 @@ class StreamPool::StandIn final : public Stream {
   }
 
   void cancel() override { pool_->cancel(rank_); }
-  int socket() const override { auto l = pool_->lane_of(rank_); return l ? (*l)->at(index_)->socket() : -1; }
 
  private:
   Result<Stream*> stream() { return FERRY_TRY(pool_->lane_of(rank_))->at(index_).get(); }

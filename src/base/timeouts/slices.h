@@ -1,16 +1,14 @@
 // Durations: sending from a node whose ranks leave no CPU free. See journal/slices.md.
 #pragma once
 
-#include <cstdlib>
 #include "base/time.h"
 
-inline long knob(const char* n, long d) { const char* v = getenv(n); return v ? atol(v) : d; }
 namespace ferry::timeouts {
 
-// The senders on all CPUs wake together at this interval.
-inline const Duration slice_period = knob("K_PERIOD", 1000) * 1us;
-// The turn on a CPU that such a thread asks for. It must be below the kernel's default, 0.7 ms or
-// more.
-inline const Duration pinned_thread_turn = knob("K_TURN", 600) * 1us;
+// In this time the sender on each CPU has one slice. A job whose steps are no shorter loses equally
+// much on all CPUs in each step. Each slice costs a wake-up.
+constexpr Duration slice_period = 2ms;
+// The turn on a CPU that such a thread asks for. The kernel's default is 0.7 ms or more.
+constexpr Duration pinned_thread_turn = 600us;
 
 }  // namespace ferry::timeouts

@@ -50,7 +50,7 @@ class MemorySource : public SourcePart {
   Layout early_;
   std::optional<Precopy> precopy_;
   SmapsCursors smaps_cursors_;
-  std::string forecast_smaps_;  // of the main process
+  std::string forecast_smaps_;          // of the main process
   std::optional<ReplaySource> replay_;  // from start_twin() on, unless the snapshot failed
   PassingState logging_;
   bool is_newly_stopped_ = false;  // from quiesce() until the next inspection

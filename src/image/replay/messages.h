@@ -22,7 +22,7 @@ struct ReplayRequest {
 struct Snapshot {
   Image image;
   std::vector<File> files;
-  Address control = 0;  // of the library's replay::Control
+  Address control = 0;         // of the library's replay::Control
   bool has_two_parts = false;  // the first has the pages that the source's buffer cannot hold
 };
 

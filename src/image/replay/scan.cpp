@@ -70,8 +70,7 @@ Result<> run_threads(Tracee& tracee, std::size_t piece_count) {
   return tracee.run_until_exit(threads, code.start, job_address, stacks);
 }
 
-Result<> scan(Tracee& tracee, std::uint64_t seed,
-              std::span<Piece> pieces) {
+Result<> scan(Tracee& tracee, std::uint64_t seed, std::span<Piece> pieces) {
   if (pieces.empty()) return {};
   const RemoteMemory& memory = tracee.memory();
   const Range list{job_address + sizeof(scanner::Job), pieces.size_bytes()};

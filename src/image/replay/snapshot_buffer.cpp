@@ -6,7 +6,6 @@
 #include <algorithm>
 
 #include "base/catching.h"
-#include "base/timeouts/slices.h"
 #include "image/numa/slices.h"
 
 namespace ferry::image {
@@ -61,10 +60,12 @@ void SnapshotBuffer::add(const RemoteMemory& memory, const Ranges& pages) {
   if (room == 0 || pages.empty()) return;
   const Ranges fitting = cut_into_batches(pages, room).front();
   std::vector<Ranges> batches = cut_into_batches(fitting, huge_page_bytes);
-  const auto offset_of = [this](std::size_t batch) { return used_bytes_ + batch * huge_page_bytes; };
+  const auto offset_of = [this](std::size_t batch) {
+    return used_bytes_ + batch * huge_page_bytes;
+  };
   on_all_cpus(batches.size(), [&](std::size_t i) {
-    const MutableByteView place = memory_.subspan(offset_of(i), size_of(batches[i]));
-    if (!catching([&] { return knob("K_NT", 0) ? copy_past_cache(memory, batches[i], place.data()) : memory.gather(batches[i], place); })) batches[i].clear();
+    if (!catching([&] { return copy_past_cache(memory, batches[i], &memory_[offset_of(i)]); }))
+      batches[i].clear();
   });
   madvise(memory_.data(), memory_.size(), MADV_FREE);
   for (std::size_t i = 0; i < batches.size(); ++i) {

@@ -43,7 +43,8 @@ void log_unread(int pid, const Ranges& unchanged) {
 }
 
 Result<> ReplaySource::forward_log_until(const std::function<Result<bool>()>& is_over,
-                                         bool is_complete, Duration interval, Duration interval_max) {
+                                         bool is_complete, Duration interval,
+                                         Duration interval_max) {
   while (!log_->status().has_ended && !FERRY_TRY(is_over())) {
     const bool has_more = FERRY_TRY(log_->exchange(is_complete));
     progress_.lag = log_->lag();
@@ -58,8 +59,10 @@ Result<> ReplaySource::forward_log_until(const std::function<Result<bool>()>& is
 Result<> ReplaySource::forward_log() {
   options_.on_step(ReplayStep::twin_running);
   const PinnedThread pinned(cpu_place_);
-  FERRY_TRY(forward_log_until([this] { return progress_.end.load(); }, false,
-      cpu_place_ ? timeouts::log_forward_interval_max : timeouts::log_forward_interval, timeouts::log_forward_interval_max));
+  FERRY_TRY(forward_log_until(
+      [this] { return progress_.end.load(); }, false,
+      cpu_place_ ? timeouts::log_forward_interval_max : timeouts::log_forward_interval,
+      timeouts::log_forward_interval_max));
   return log_->status().has_ended ? control_.write(&ControlCopy::requests, 0) : Result<>();
 }
 
@@ -79,7 +82,8 @@ Result<> ReplaySource::await_next_call() {
     is_in_call = control.parked != 0 || now - outside_at > timeouts::waiting_call;
     return is_in_call || now - began > progress_.next_call_max.load();
   };
-  FERRY_TRY(forward_log_until(is_over, false, timeouts::twin_poll_interval, timeouts::twin_poll_interval));
+  FERRY_TRY(forward_log_until(is_over, false, timeouts::twin_poll_interval,
+                              timeouts::twin_poll_interval));
   return is_in_call ? Result<>()
                     : log_->give_up("the rank made no MPI call in time for the freeze");
 }
@@ -121,7 +125,9 @@ Result<> ReplaySource::await_twin() {
 Result<HeldMemory> ReplaySource::compare(Stream& stream, const Layout& layout, Ranges unchanged,
                                          const Digest& digest) {
   // A page that was sent again with the snapshot is no longer the pre-copy's.
-  unchanged = log_->status().tracks_writes ? intersection(unchanged, difference(pages_, union_of(buffered_, unbuffered_))) : Ranges();
+  unchanged = log_->status().tracks_writes
+                  ? intersection(unchanged, difference(pages_, union_of(buffered_, unbuffered_)))
+                  : Ranges();
   const Ranges pages = FERRY_TRY(find_pages(memory_.pid(), early_part_of(layout), unchanged));
   const DigestRequest request{pages, random_number(), std::move(unchanged)};
   const auto digest_own = [&] {

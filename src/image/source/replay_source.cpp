@@ -36,7 +36,8 @@ ReplaySource::ReplaySource(LeavingRank& leaving, RemoteMemory memory, TwinOption
       control_(memory_, options_.control),
       progress_(progress),
       freezer_(leaving.freezer),
-      log_range_{replay::pointer_table_address, replay::pointer_table_bytes + std::max(options_.log_bytes, twin_log_bytes)} {}
+      log_range_{replay::pointer_table_address,
+                 replay::pointer_table_bytes + std::max(options_.log_bytes, twin_log_bytes)} {}
 
 // The buffers would count against these limits, and could make the program's own allocation fail.
 Result<> ReplaySource::check_limits() const {
@@ -49,7 +50,8 @@ Result<> ReplaySource::check_limits() const {
   return {};
 }
 
-Result<> ReplaySource::take_snapshot(const std::optional<Precopy>& precopy, const Layout& early, std::string early_smaps) {
+Result<> ReplaySource::take_snapshot(const std::optional<Precopy>& precopy, const Layout& early,
+                                     std::string early_smaps) {
   early_smaps_ = std::move(early_smaps);
   if (!rank_.group_memory->is_empty())
     return fail("other ranks may write to its shared window, which no log records");
@@ -58,9 +60,7 @@ Result<> ReplaySource::take_snapshot(const std::optional<Precopy>& precopy, cons
   if (room == 0) return fail("memory ran short at the source");
   const std::uint64_t expected = options_.expected_bytes;
   buffer_ = options_.buffers->take();
-  const Instant t0 = Clock::now();
   FERRY_TRY(buffer_->reset(std::min(room, 2 * expected + buffer_margin_bytes), expected));
-  log_info("XX reset {:.1f}", 1e3 * to_seconds(Clock::now() - t0));
   FERRY_TRY(park_outside_call());
   stopped_at_ = Clock::now();
   const Result<> captured = capture(precopy, early);
@@ -85,9 +85,13 @@ Result<> ReplaySource::map_log(Tracee& tracee) {
     return fail("it has called mlockall, so its log would count as locked memory");
   FERRY_TRY(unmap_replay_buffers(rank_.replay_buffers, tracee));
   const auto [start, size] = log_range_;
-  const Mapping log{.range = log_range_, .protection = PROT_READ | PROT_WRITE, .flags = MAP_PRIVATE | MAP_NORESERVE, .contents = Contents::changed_pages};
+  const Mapping log{.range = log_range_,
+                    .protection = PROT_READ | PROT_WRITE,
+                    .flags = MAP_PRIVATE | MAP_NORESERVE,
+                    .contents = Contents::changed_pages};
   Calls calls(tracee);
-  calls.add("map a buffer for the replay", SYS_mmap, start, size, log.protection, log.flags | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0);
+  calls.add("map a buffer for the replay", SYS_mmap, start, size, log.protection,
+            log.flags | MAP_ANONYMOUS | MAP_FIXED_NOREPLACE, -1, 0);
   for (const int advice : {MADV_NOHUGEPAGE, MADV_DONTFORK, MADV_DONTDUMP})
     calls.attempt(SYS_madvise, start, size, advice);
   FERRY_TRY(calls.run());
@@ -113,38 +117,30 @@ Result<> ReplaySource::park_outside_call() {
 // the pages that the pre-copy has left.
 Result<> ReplaySource::capture(const std::optional<Precopy>& precopy, const Layout& early) {
   Frozen& frozen = *FERRY_TRY(freezer_.stop_one(memory_.pid()));
-  auto ms = [&] { return 1e3 * to_seconds(Clock::now() - stopped_at_); }; //XX
-  double t1 = ms(), tc = 0; //XX
   const Ranges unchanged = precopy ? precopy->seemingly_unchanged() : Ranges();
   const Ranges likely = intersection(difference(precopy ? precopy->pages() : Ranges(), unchanged),
                                      FERRY_TRY(anonymous_mappings(memory_.pid())));
-  double t2 = ms(); //XX
-  std::future<void> copied = std::async(std::launch::async, [&] { buffer_->add(memory_, likely); 
-  tc = ms(); //XX
-  });
+  std::future<void> copied = std::async(std::launch::async, [&] { buffer_->add(memory_, likely); });
   FERRY_TRY(capture_image(frozen));
-  double t3 = ms(); //XX
   const Layout& layout = snapshot_.image.resources.layout;
   kept_ = still_mapped(early, layout);
   pages_ = difference(FERRY_TRY(find_pages(memory_.pid(), layout, {})), {log_range_});
   const Ranges changed = difference(pages_, intersection(unchanged, kept_));
-  double t4 = ms(); //XX
   copied.get();
   buffer_->add(memory_, difference(changed, buffer_->pages()));
   buffered_ = intersection(changed, buffer_->pages());
   unbuffered_ = difference(changed, buffered_);
-  log_info("XX stop {:.1f} log {:.1f} image {:.1f} pages {:.1f} copy {:.1f} end {:.1f}", t1, t2, t3, t4, tc, ms());
   options_.on_step(ReplayStep::snapshot);
   return freezer_.trace([this] { return control_.begin_log(replay::record, options_.log_bytes); });
 }
 
-// Reading smaps takes longer than the copy. A flag that has changed since can only mislead the twin.
+// Reading smaps takes longer than the copy. A flag that has changed since can only mislead the
+// twin.
 Result<> ReplaySource::capture_image(Frozen& frozen) {
   const TreeMembers members = FERRY_TRY(rank_.list_tree());
   InspectionRequest request = leaving_.request(Purpose::forecast);
   if (lists_the_same(early_smaps_, read_proc(memory_.pid(), "maps").value_or("")))
     request.main_smaps = std::move(early_smaps_);
-  log_info("XX smaps {}", request.main_smaps.has_value());
   Inspection found = FERRY_TRY(leaving_.inspect(members, std::move(request)));
   return freezer_.trace([&]() -> Result<> {
     Image& image = snapshot_.image = FERRY_TRY(frozen.capture(found.table));
@@ -160,9 +156,10 @@ Result<> ReplaySource::send_unbuffered(Streams streams, PageDigests& page_digest
   log_info("pid {}: it stays stopped for {} MiB that do not fit into its buffer", memory_.pid(),
            size_of(unbuffered_) / mebibyte);
   const Layout& layout = snapshot_.image.resources.layout;
-  const PageSource source{.pages = unbuffered_, .pid = memory_.pid(), .read = [&](PageSender& sender, const Ranges& batch) {
-                            return sender.read(memory_, batch);
-                          }};
+  const PageSource source{
+      .pages = unbuffered_,
+      .pid = memory_.pid(),
+      .read = [&](PageSender& sender, const Ranges& batch) { return sender.read(memory_, batch); }};
   FERRY_TRY(send_pages(source, layout, page_digests, difference(pages_, unbuffered_), streams));
   let_run();
   return {};
@@ -174,15 +171,19 @@ Result<> ReplaySource::send_snapshot(Streams streams, PageDigests& page_digests)
   snapshot_.has_two_parts = !unbuffered_.empty();
   FERRY_TRY(send_memory_stage(stream, snapshot_));
   if (snapshot_.has_two_parts) FERRY_TRY(send_unbuffered(streams, page_digests));
-  const PageSource source{
-      .pages = buffered_, .pid = memory_.pid(),
-      .read = [&](PageSender&, const Ranges& batch) -> Result<ByteView> { thread_local Bytes scratch; return buffer_->read(batch, scratch); },
-      .compression = options_.has_spare_cpus ? PageSender::Compression::while_it_pays
+  const PageSource source{.pages = buffered_,
+                          .pid = memory_.pid(),
+                          .read = [&](PageSender&, const Ranges& batch) -> Result<ByteView> {
+                            thread_local Bytes scratch;
+                            return buffer_->read(batch, scratch);
+                          },
+                          .compression = options_.has_spare_cpus
+                                             ? PageSender::Compression::while_it_pays
                                              : PageSender::Compression::never};
-  const Ranges given_up = FERRY_TRY(send_pages(source, snapshot_.image.resources.layout,
-                                               page_digests, difference(pages_, buffered_), streams));
+  const Ranges given_up =
+      FERRY_TRY(send_pages(source, snapshot_.image.resources.layout, page_digests,
+                           difference(pages_, buffered_), streams));
   options_.buffers->give_back(std::move(buffer_));
-  log_info("XX sent {:.1f}", 1e3 * to_seconds(Clock::now() - taken_at_));
   options_.on_step(ReplayStep::twin_start);
   FERRY_TRY(send_message(stream, given_up));
   FERRY_TRY(

@@ -25,7 +25,8 @@ class ReplaySource {
 
   // An error means that there will be no twin. Nothing has been sent then, and the buffers must be
   // removed. Otherwise send_snapshot() must follow, since the process may still be stopped.
-  Result<> take_snapshot(const std::optional<Precopy>& precopy, const Layout& early, std::string early_smaps);
+  Result<> take_snapshot(const std::optional<Precopy>& precopy, const Layout& early,
+                         std::string early_smaps);
 
   // From here on an error means that the move has failed. A twin that fails is no error.
   Result<> send_snapshot(Streams streams, PageDigests& page_digests);
@@ -75,7 +76,7 @@ class ReplaySource {
   Instant taken_at_;
 
   std::optional<std::size_t> cpu_place_;  // as in Stream
-  std::optional<LogSender> log_;  // from send_snapshot() on
+  std::optional<LogSender> log_;          // from send_snapshot() on
   Instant frozen_at_;
 };
 

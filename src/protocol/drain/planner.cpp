@@ -27,6 +27,10 @@ constexpr std::uint64_t log_bytes_for_bursts = 128 * mebibyte;
 constexpr std::uint64_t free_bytes_per_log_byte = 8;
 constexpr std::uint64_t memory_reserve = 256 * mebibyte;
 
+// With twice as many ranks or more, several snapshots go at once. They share a stop and use more
+// CPUs, and a twin still lags by only this part of the whole copy.
+constexpr std::size_t snapshot_rounds = 16;
+
 // A rank that completes messages this often suffers if they queue behind a snapshot.
 constexpr double completions_per_second_to_pace = 2000;
 
@@ -81,7 +85,8 @@ bool Planner::advance(const PlannerInput& input, Instant now) {
     choose(input);
   }
   for (auto& [rank, twin] : twins_) {
-    if (is_running(input, rank) && !twin.first_lag) twin = {input.twins.at(rank).lag, now, twin.log_bytes};
+    if (is_running(input, rank) && !twin.first_lag)
+      twin = {input.twins.at(rank).lag, now, twin.log_bytes};
   }
   if (step_ == Step::starting_twins && !has_twin_in(input, Stage::starting))
     start_next_twin(input, now);
@@ -113,8 +118,10 @@ void Planner::choose_for_link(const PlannerInput& input) {
   const double bytes_per_second = *input.link_bytes_per_second;
   node_.cpu_seconds_per_byte = input.cpu_seconds_per_byte;
   node_.link_bytes_per_second = std::max(bytes_per_second, 1.0);
+  const Rank rank = *std::exchange(measuring_, std::nullopt);
+  const std::uint64_t free = input.free_memory_bytes();
+  node_.buffer_bytes = plan_for(rank, free).buffer_bytes;
   step_ = Step::starting_twins;
-  measuring_.reset();
   explain(fmt::format(
       "the link carries {:.0f} MB/s for {:.2f} CPU seconds a GB, and the node has {}spare CPUs",
       bytes_per_second / 1e6, 1e9 * node_.cpu_seconds_per_byte, node_.has_spare_cpus ? "" : "no "));
@@ -132,6 +139,8 @@ void Planner::choose_for_link(const PlannerInput& input) {
   if (!waiting_.empty()) {
     explain(fmt::format("replay of ranks {}: the job should lose {:.2f} s, and not {:.2f} s",
                         fmt::join(waiting_, ","), choice.seconds_lost, plain));
+  } else if (node_.buffer_bytes == 0) {
+    explain("no replay: " + find_lack_of_memory(rank, free));
   } else {
     explain(fmt::format("no replay: the copy takes {:.2f} s, and {}", plain,
                         logs_fit(ranks_, {}, node_) ? "twins would not shorten that enough"
@@ -156,10 +165,25 @@ void Planner::start_next_twin(const PlannerInput& input, Instant now) {
   if (const std::string reason = find_reason_to_stop(rank, input, now); !reason.empty())
     return become_ready(fmt::format("no twin for ranks {}: {}", fmt::join(waiting_, ","), reason));
   if (!input.may_stall(twins_.size() + 1, end_of_waiting(input, now))) return;
-  waiting_.erase(waiting_.begin());
-  const move::TwinPlan plan = plan_for(rank, input.free_memory_bytes());
-  twins_[rank] = {.log_bytes = plan.log_bytes};
-  actions_.emplace_back(StartTwin{rank, plan});
+  start_snapshots(input.free_memory_bytes());
+}
+
+// A snapshot joins the first one only if both fit into memory whole.
+void Planner::start_snapshots(std::uint64_t free_bytes) {
+  const std::size_t count =
+      std::clamp<std::size_t>(ranks_.size() / snapshot_rounds, 1, waiting_.size());
+  std::uint64_t taken_bytes = 0;
+  for (std::size_t started = 0; started < count; ++started) {
+    const Rank rank = waiting_.front();
+    move::TwinPlan plan = plan_for(rank, free_bytes - std::min(free_bytes, taken_bytes));
+    if (started > 0 && plan.buffer_bytes < plan.snapshot_bytes) return;
+    plan.buffer_bytes = std::min(
+        plan.buffer_bytes, std::max(plan.buffer_bytes / (count - started), plan.snapshot_bytes));
+    taken_bytes += plan.buffer_bytes;
+    waiting_.erase(waiting_.begin());
+    twins_[rank] = {.log_bytes = plan.log_bytes};
+    actions_.emplace_back(StartTwin{rank, plan});
+  }
 }
 
 // Once after each snapshot, since a wait for other nodes is no cost of the snapshots.
@@ -223,7 +247,10 @@ std::string Planner::find_reason_to_stop(Rank next, const PlannerInput& input, I
   const move::RankProfile& profile = ranks_.at(next);
   if (time_to_spare(input, now) < scaled(copy_time(profile.dirty_bytes), 2 * margin_for_copies))
     return input.due == never ? "the deadline is near" : "the timeout is near";
-  const std::uint64_t free = input.free_memory_bytes();
+  return find_lack_of_memory(next, input.free_memory_bytes());
+}
+
+std::string Planner::find_lack_of_memory(Rank next, std::uint64_t free) const {
   const std::uint64_t needed = plan_for(next, free).memory_reserve;
   if (free > needed) return "";
   return fmt::format(
@@ -243,8 +270,8 @@ std::uint64_t Planner::log_bytes_for(Rank rank, std::uint64_t free_bytes) const 
   const double seconds = to_seconds(copy_time(profile.dirty_bytes)) + 1;
   const double expected =
       std::min(2 * seconds * profile.log_bytes_per_second, 1.0 * replay::log_bytes_max);
-  const std::uint64_t share =
-      (std::max(free_bytes, memory_reserve) - memory_reserve) / free_bytes_per_log_byte / ranks_.size();
+  const std::uint64_t share = (std::max(free_bytes, memory_reserve) - memory_reserve) /
+                              free_bytes_per_log_byte / ranks_.size();
   return std::max(std::bit_ceil(static_cast<std::uint64_t>(expected)),
                   std::bit_floor(std::clamp(share, log_bytes_min, log_bytes_for_bursts)));
 }

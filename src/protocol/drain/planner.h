@@ -1,5 +1,5 @@
 // Plans one common freeze of a drain: chooses between pre-copy and replay from what the moves have
-// measured, starts the twins one at a time, and says when the ranks should freeze. It times what
+// measured, starts the twins a few at a time, and says when the ranks should freeze. It times what
 // the snapshots cost the job, and starts no more once the freeze would carry their bytes for less.
 //
 // A DrainTask makes one when its moves have ended their pre-copy, and passes its actions on.
@@ -77,12 +77,14 @@ class Planner {
   void measure_snapshots(const PlannerInput& input, Instant now);
   bool more_twins_pay() const;
   void start_next_twin(const PlannerInput& input, Instant now);
+  void start_snapshots(std::uint64_t free_bytes);
   void add_twin_if_catching_up(const PlannerInput& input, Instant now);
   void await_catching_up(const PlannerInput& input, Instant now);
   void become_ready(std::string_view why);
   void end_replays(const PlannerInput& input, Instant now);
 
   std::string find_reason_to_stop(Rank next, const PlannerInput& input, Instant now) const;
+  std::string find_lack_of_memory(Rank next, std::uint64_t free) const;
   std::uint64_t paced_rate() const;
   std::uint64_t log_bytes_for(Rank rank, std::uint64_t free_bytes) const;
   move::TwinPlan plan_for(Rank rank, std::uint64_t free_bytes) const;
@@ -99,7 +101,7 @@ class Planner {
   Step step_ = Step::choosing;     // goes back only to measure the link with another move
   std::optional<Rank> measuring_;  // set exactly in measuring_link
   std::vector<Rank> waiting_;      // for their snapshot, in order; none is in twins_
-  std::map<Rank, Twin> twins_;     // that have been started; at most one has not got its snapshot
+  std::map<Rank, Twin> twins_;     // that have been started
   Instant began_ = never;          // the first event
   bool catch_up_ = false;          // the twins are expected or seen to gain on their ranks
 

@@ -39,12 +39,12 @@ struct RankProfile {
 };
 
 struct TwinPlan {
-  std::uint64_t log_bytes = 0;           // a power of two
-  std::uint64_t snapshot_bytes = 0;      // as in RankProfile
-  std::uint64_t buffer_bytes = 0;        // the rank stays stopped while any more than this is sent
-  std::uint64_t memory_reserve = 0;      // that the buffer must leave free
-  std::uint64_t bytes_per_second = 0;    // for all the node's snapshots and logs; 0: no limit
-  bool has_spare_cpus = false;           // so that work beside the ranks does not slow them
+  std::uint64_t log_bytes = 0;         // a power of two
+  std::uint64_t snapshot_bytes = 0;    // as in RankProfile
+  std::uint64_t buffer_bytes = 0;      // the rank stays stopped while any more than this is sent
+  std::uint64_t memory_reserve = 0;    // that the buffer must leave free
+  std::uint64_t bytes_per_second = 0;  // for all the node's snapshots and logs; 0: no limit
+  bool has_spare_cpus = false;         // so that work beside the ranks does not slow them
 };
 
 struct TwinProgress {

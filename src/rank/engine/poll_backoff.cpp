@@ -1,7 +1,6 @@
 #include "rank/engine/poll_backoff.h"
 
 #include <algorithm>
-#include <cstdlib>
 #include <utility>
 
 #include "base/timeouts/rank.h"
@@ -23,8 +22,6 @@ PollBackoff::Advice PollBackoff::advise(Instant now) {
   const Duration round = now - std::exchange(round_began_, now);
   const bool tested = std::exchange(tested_, false);
   if (first_round) {
-    static const bool brief = getenv("K_BRIEF");
-    if (brief) core_shared_until_ = {};
     wait_began_ = now;
     yield_at_ = now + timeouts::yield_interval;
     waits_slept_in_a_row_ = std::exchange(slept_in_wait_, false) ? waits_slept_in_a_row_ + 1 : 0;

@@ -11,9 +11,11 @@
 namespace ferry::agent {
 
 // A session that the agent has not begun belongs to other programs too.
-void CpuShare::set_frozen_ranks(std::size_t count) {
+void CpuShare::set_ranks(std::size_t frozen, std::size_t beside_replay) {
+  // Ranks that wait for a stopped one spin, and would take half of each CPU from its snapshot.
+  constexpr std::size_t weight_beside_replay = 5;
   constexpr double weight_per_step = 1.25;
-  const double sessions = 1.0 + static_cast<double>(count);
+  const double sessions = 1.0 + static_cast<double>(frozen + weight_beside_replay * beside_replay);
   const int niceness =
       std::max(-20, -static_cast<int>(std::log(sessions) / std::log(weight_per_step)));
   if (std::exchange(niceness_, niceness) == niceness || getsid(0) != getpid()) return;

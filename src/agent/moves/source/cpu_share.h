@@ -1,4 +1,5 @@
-// Lets the agent use the share of the CPUs that its frozen ranks leave unused.
+// Lets the agent use the share of the CPUs that its frozen ranks leave unused, and get a CPU
+// at once for the work of a replay.
 //
 // Outside a control group for CPU time, Linux divides busy CPUs evenly among sessions. Each rank
 // has a session, and all the agent's senders together have one. Raising that one's weight needs
@@ -14,9 +15,9 @@ class CpuShare {
  public:
   CpuShare() = default;
   CpuShare(const CpuShare&) = delete;
-  ~CpuShare() { set_frozen_ranks(0); }
+  ~CpuShare() { set_ranks(0, 0); }
 
-  void set_frozen_ranks(std::size_t count);
+  void set_ranks(std::size_t frozen, std::size_t beside_replay);
 
  private:
   int niceness_ = 0;

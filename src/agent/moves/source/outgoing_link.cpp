@@ -54,10 +54,14 @@ void OutgoingLink::make_pool(std::size_t count_max) {
   std::uint64_t largest = 0;
   for (const Rank rank : going) largest = std::max(largest, ranks_.at(rank).memory_bytes());
   const std::size_t cpus = usable_cpu_count();
-  const PoolShape shape = fit_pool(
-      {going.size(),
-       choose_lane_width(largest, transfer_.node.leaving.size(), cpus, paths_.size())},
-      std::min({useful_streams_max(going.size(), cpus), memory_.streams_that_fit(), count_max}));
+  const bool is_full = transfer_.node.running_ranks() == cpus;
+  const std::size_t width =
+      is_full ? choose_full_node_lane_width(largest, cpus, paths_.size())
+              : choose_lane_width(largest, transfer_.node.leaving.size(), cpus, paths_.size());
+  const std::size_t useful =
+      is_full ? full_node_streams_max : useful_streams_max(going.size(), cpus);
+  const PoolShape shape =
+      fit_pool({going.size(), width}, std::min({useful, memory_.streams_that_fit(), count_max}));
   memory_.reserve_streams(shape.lanes * shape.width);
   takes_turns_ = shape.lanes < going.size();
   may_have_twins_.insert(going.data(), going.data() + shape.lanes - (takes_turns_ ? 1 : 0));

@@ -3,9 +3,7 @@
 #include "agent/hold_point.h"
 #include "agent/memory/memory.h"
 #include "base/random.h"
-#include "base/timeouts/slices.h"
 #include "image/replay/remote_control.h"
-#include <fstream>
 
 namespace ferry::agent {
 namespace {
@@ -19,14 +17,16 @@ constexpr std::array replay_hold_points = {"source.snapshot", "source.twin-start
 std::function<void()> make_cpu_returner(const MoveContext& node) {
   std::map<int, image::Address> controls;
   for (const auto& [rank, addresses] : node.counter_addresses) {
-    if (const auto process = node.ranks.process(rank)) controls[process->pid()] = addresses.replay_control;
+    if (const auto process = node.ranks.process(rank))
+      controls[process->pid()] = addresses.replay_control;
   }
   return [controls] {
     for (const auto& [pid, address] : controls) {
       const Result<image::RemoteMemory> memory = image::RemoteMemory::open(pid);
       if (!memory) continue;
       const image::RemoteControl control(*memory, address);
-      if (control.read()) std::ignore = control.write(&replay::ControlCopy::cpus_returned, random_number());
+      if (control.read())
+        std::ignore = control.write(&replay::ControlCopy::cpus_returned, random_number());
     }
   };
 }
@@ -80,7 +80,6 @@ void RankReplay::measure_link(std::uint64_t bytes_max) {
 
 void RankReplay::plan(const move::TwinPlan& plan) {
   plan_ = plan;
-  if (knob("K_NICE", 0)) std::ofstream("/proc/self/autogroup") << -knob("K_NICE", 0);
   is_starting_ = true;
   work_.transfer.node.memory.begin_replay(work_.rank);
   work_.transfer.feed(
@@ -104,7 +103,7 @@ image::TwinOptions RankReplay::options() const {
       .buffers = buffers,
       .on_running =
           [meter = work_.meter, plan = *plan_, return_cpus = make_cpu_returner(node)] {
- if (knob("K_RETURN", 1)) return_cpus();
+            return_cpus();
             meter->planned_bytes_per_second = plan.bytes_per_second;
             meter->yielding = plan.bytes_per_second > 0;
             meter->shares_cpus = !plan.has_spare_cpus;

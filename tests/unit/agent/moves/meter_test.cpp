@@ -20,6 +20,17 @@ TEST(Throttle, SpacesTurnsAtItsRateAndGivesNoCreditForIdleTime) {
   EXPECT_NEAR(to_seconds(turn.begins - start), 2, 0.01);
 }
 
+TEST(Throttle, GivesEachSharedCpuOneSliceInAPeriodAndNeverABurst) {
+  Throttle throttle;
+  const Meter meter{
+      .planned_bytes_per_second = 1'000'000'000, .shares_cpus = true, .cpu_count = 10};
+  for (int cpu = 0; cpu < 10; ++cpu) {
+    const Throttle::Turn turn = throttle.take_yielding(1'000'000, start, meter);
+    EXPECT_EQ(turn.bytes, 200'000);
+    EXPECT_NEAR(to_seconds(turn.begins - start), cpu * 200e-6, 1e-6);
+  }
+}
+
 TEST(Throttle, NeverDelaysWithoutACap) {
   Throttle throttle;
   throttle.take(gibibyte, start);

@@ -10,8 +10,15 @@ namespace {
 TEST(MoveStreams, LargeRanksShareTheCpus) {
   EXPECT_EQ(choose_lane_width(gibibyte, 32, 128, 1), 4);
   EXPECT_EQ(choose_lane_width(gibibyte, 64, 64, 1), 2);
-  EXPECT_EQ(choose_lane_width(gibibyte, 4, 4, 1), lane_width_max);
+  EXPECT_EQ(choose_lane_width(gibibyte, 4, 4, 1), 8);
   EXPECT_EQ(choose_lane_width(mebibyte, 1, 128, 1), 2);
+}
+
+TEST(MoveStreams, AFullNodeHasASenderOnEachCpuAsFarAsItsStreamsGo) {
+  EXPECT_EQ(choose_full_node_lane_width(gibibyte, 15, 1), 15);
+  EXPECT_EQ(choose_full_node_lane_width(gibibyte, 15, 2), 14);
+  EXPECT_EQ(choose_full_node_lane_width(gibibyte, 128, 1), 4);
+  EXPECT_EQ(choose_full_node_lane_width(mebibyte, 15, 1), 2);
 }
 
 TEST(MoveStreams, EachPathGetsEquallyManyAndTwoAtLeast) {

@@ -149,12 +149,41 @@ TEST(Planner, ForcesNoTwinOnARankWithoutALane) {
   EXPECT_THAT(drain.started, ElementsAre(0, 1));
 }
 
-TEST(Planner, StartsNoTwinWithoutMemoryForTheSnapshot) {
-  Drain drain(equal_ranks(4));
-  drain.input.free_memory_bytes = [] { return state_bytes; };
-  drain.run();
-  EXPECT_THAT(drain.started, IsEmpty());
-  EXPECT_THAT(drain.log, HasSubstr("1430 MiB are free"));
+TEST(Planner, StartsNoTwinWithoutMemoryForTheLogAndTheReserve) {
+  for (const Method method : {Method::automatic, Method::replay}) {
+    Drain drain(equal_ranks(4), method);
+    drain.input.free_memory_bytes = [] { return 260 * mebibyte; };
+    drain.run();
+    EXPECT_THAT(drain.started, IsEmpty());
+    EXPECT_THAT(drain.log, HasSubstr("260 MiB are free"));
+  }
+}
+
+std::vector<move::TwinPlan> first_plans(Rank ranks, std::uint64_t free_bytes) {
+  Drain drain(equal_ranks(ranks), Method::automatic, ranks + 1);
+  drain.input.free_memory_bytes = [=] { return free_bytes; };
+  drain.step();
+  drain.planner.advance(drain.input, drain.now);
+  std::vector<move::TwinPlan> plans;
+  std::uint64_t needed = 256 * mebibyte;
+  for (const PlannerAction& action : drain.planner.take_actions()) {
+    if (const auto* start = std::get_if<StartTwin>(&action)) plans.push_back(start->plan);
+  }
+  for (const move::TwinPlan& plan : plans) needed += plan.buffer_bytes + plan.log_bytes;
+  EXPECT_LE(needed, free_bytes);
+  return plans;
+}
+
+TEST(Planner, GivesASnapshotOnlyTheMemoryThatIsFree) {
+  const std::vector<move::TwinPlan> plans = first_plans(4, state_bytes);
+  ASSERT_EQ(plans.size(), 1);
+  EXPECT_GT(plans[0].buffer_bytes, state_bytes / 2);
+}
+
+TEST(Planner, TakesSeveralSnapshotsOfManyRanksAtOnceIfTheyFit) {
+  EXPECT_EQ(first_plans(15, 10 * state_bytes).size(), 1);
+  EXPECT_EQ(first_plans(64, 10 * state_bytes).size(), 4);
+  EXPECT_EQ(first_plans(64, 3 * state_bytes).size(), 2);
 }
 
 TEST(Planner, StartsNoMoreTwinsAfterTheFirstHasFailed) {
