@@ -39,11 +39,11 @@ ReplaySource::ReplaySource(LeavingRank& leaving, RemoteMemory memory, TwinOption
       log_range_{replay::pointer_table_address,
                  replay::pointer_table_bytes + std::max(options_.log_bytes, twin_log_bytes)} {}
 
-// The buffers would count against these limits, and could make the program's own allocation fail.
+// The log would count against these limits, and could make the program's own allocation fail.
 Result<> ReplaySource::check_limits() const {
   const Limits limits = FERRY_TRY(read_limits(memory_.pid()));
   if (limits[RLIMIT_AS].soft != RLIM_INFINITY || limits[RLIMIT_DATA].soft != RLIM_INFINITY)
-    return fail("ulimit -v or -d limits its memory, and a snapshot would count against that");
+    return fail("ulimit -v or -d limits its memory, and a log would count against that");
   if (read_file("/proc/sys/vm/overcommit_memory").value_or("").starts_with('2'))
     return fail("vm.overcommit_memory is 2, and a snapshot would count against the node's limit");
   FERRY_TRY(control_.read());
