@@ -118,9 +118,9 @@ void Planner::choose_for_link(const PlannerInput& input) {
   const double bytes_per_second = *input.link_bytes_per_second;
   node_.cpu_seconds_per_byte = input.cpu_seconds_per_byte;
   node_.link_bytes_per_second = std::max(bytes_per_second, 1.0);
-  const Rank rank = *std::exchange(measuring_, std::nullopt);
+  const Rank first = *std::exchange(measuring_, std::nullopt);
   const std::uint64_t free = input.free_memory_bytes();
-  node_.buffer_bytes = plan_for(rank, free).buffer_bytes;
+  node_.buffer_bytes = plan_for(first, free).buffer_bytes;
   step_ = Step::starting_twins;
   explain(fmt::format(
       "the link carries {:.0f} MB/s for {:.2f} CPU seconds a GB, and the node has {}spare CPUs",
@@ -140,7 +140,7 @@ void Planner::choose_for_link(const PlannerInput& input) {
     explain(fmt::format("replay of ranks {}: the job should lose {:.2f} s, and not {:.2f} s",
                         fmt::join(waiting_, ","), choice.seconds_lost, plain));
   } else if (node_.buffer_bytes == 0) {
-    explain("no replay: " + find_lack_of_memory(rank, free));
+    explain("no replay: " + find_lack_of_memory(first, free));
   } else {
     explain(fmt::format("no replay: the copy takes {:.2f} s, and {}", plain,
                         logs_fit(ranks_, {}, node_) ? "twins would not shorten that enough"
