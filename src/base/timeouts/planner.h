@@ -1,4 +1,4 @@
-// Durations: how a drain measures what it costs the job.
+// Durations: how a drain measures and limits what it costs the job.
 #pragma once
 
 #include "base/time.h"
@@ -13,5 +13,7 @@ constexpr Duration pace_sample_interval_per_rank = 2ms;
 constexpr Duration pace_window_min = 150ms;
 // No pre-copy is ended to save less, since the freeze's own length varies by as much.
 constexpr Duration negligible_loss = 50ms;
+// Without CAP_SYS_ADMIN, the kernel changes a session's weight at most once in this time.
+constexpr Duration autogroup_retry = 100ms;
 
 }  // namespace ferry::timeouts

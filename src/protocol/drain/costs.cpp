@@ -6,6 +6,11 @@
 
 namespace ferry::protocol::drain {
 
+void DrainTask::on_pace(PaceSample sample) {
+  pace_meter_.add(std::move(sample));
+  has_new_pace_ = true;
+}
+
 bool DrainTask::wants_pace(const NodeState& node) const {
   return options_.method == move::Method::automatic && !options_.dry_run && !cancelled() &&
          std::ranges::any_of(moving_, [&](Rank rank) { return !node.leaving.at(rank).flushed; });
@@ -30,7 +35,9 @@ bool DrainTask::may_precopies_pay(const NodeState& node) {
   const double slowdown = pace(node).slowdown;
   Cargo memory;
   for (const Rank rank : moving_) memory.bytes += bytes_of(rank, node);
-  if (may_precopy_pay(memory.copy_time(expected_link_rate(node)), longest_preparation(node), slowdown)) return true;
+  if (may_precopy_pay(memory.copy_time(expected_link_rate(node)), longest_preparation(node),
+                      slowdown))
+    return true;
   log(LogLevel::info, "no pre-copy: the job loses {:.0f}% of its progress while it runs here",
       100 * slowdown);
   return false;

@@ -91,7 +91,10 @@ void DrainTask::advance(const NodeState& node, Instant now) {
     end_costly_precopies(node);
     if (!request_) freeze_together(node, now);
   }
-  if (moving_.empty()) pace_meter_ = {}, precopy_budget_ = {};
+  if (moving_.empty()) {
+    pace_meter_ = {};
+    precopy_budget_ = {};
+  }
   if (moving_.empty() && !request_) common_stalls_.go_on_alone();
   moving_.empty() ? complete_if_due(node, now) : obstacle_.clear();
 }
@@ -200,7 +203,9 @@ bool DrainTask::plan_freeze(const NodeState& node, bool must_wait, Instant now) 
   const auto awaits_freeze = [&](Rank rank) { return node.leaving.at(rank).awaits_freeze(); };
   if (std::ranges::none_of(planned_, awaits_freeze)) planner_.reset();
   if (!planner_ && (must_wait || std::ranges::none_of(moving_, awaits_freeze))) return false;
-  if (!common_stalls_.knows_company(std::min(latest_freeze(node), due_), now)) {
+  // A slow node does not wait for notices that may never come.
+  const Instant end_of_wait = pace(node).slowdown > 0 ? now : std::min(latest_freeze(node), due_);
+  if (!common_stalls_.knows_company(end_of_wait, now)) {
     if (const auto question = common_stalls_.take_question()) actions_.emplace_back(*question);
     return false;
   }

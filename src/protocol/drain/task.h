@@ -157,7 +157,7 @@ class DrainTask {
     common_stalls_.on_answer(stall, readiness);
   }
   void on_probe(NodeId node, std::optional<PathRate> found) { spare_trial_.on_probe(node, found); }
-  void on_pace(PaceSample sample) { pace_meter_.add(std::move(sample)), has_new_pace_ = true; }
+  void on_pace(PaceSample sample);
   // `waiting_for` is empty if the handover is complete.
   void on_handover(std::string waiting_for, const NodeState& node);
   void on_handover_failed(std::string failure, const NodeState& node);

@@ -7,6 +7,7 @@
 
 #include "base/fd.h"
 #include "base/log.h"
+#include "base/timeouts/planner.h"
 
 namespace ferry::agent {
 
@@ -16,11 +17,17 @@ void CpuShare::set_frozen_ranks(std::size_t count) {
   const double sessions = 1.0 + static_cast<double>(count);
   const int niceness =
       std::max(-20, -static_cast<int>(std::log(sessions) / std::log(weight_per_step)));
-  if (std::exchange(niceness_, niceness) == niceness || getsid(0) != getpid()) return;
+  if (std::exchange(niceness_, niceness) != niceness && getsid(0) == getpid()) apply();
+}
+
+void CpuShare::apply() {
   const Result<> set = open_file("/proc/self/autogroup", O_WRONLY).and_then([&](const Fd& file) {
     return write_all(file.get(), as_bytes(std::to_string(niceness)));
   });
-  if (!set) log_debug("the agent keeps its share of the CPUs: {}", set.error().message);
+  if (set) return;
+  log_debug("the agent keeps its share of the CPUs: {}", set.error().message);
+  if (set.error().error_number == EAGAIN)
+    retry_.after(timeouts::autogroup_retry, [this] { apply(); });
 }
 
 }  // namespace ferry::agent

@@ -8,18 +8,23 @@
 
 #include <cstddef>
 
+#include "net/loop.h"
+
 namespace ferry::agent {
 
 class CpuShare {
  public:
-  CpuShare() = default;
+  explicit CpuShare(net::Loop& loop) : retry_(loop) {}
   CpuShare(const CpuShare&) = delete;
   ~CpuShare() { set_frozen_ranks(0); }
 
   void set_frozen_ranks(std::size_t count);
 
  private:
+  void apply();
+
   int niceness_ = 0;
+  net::Timer retry_;
 };
 
 }  // namespace ferry::agent
