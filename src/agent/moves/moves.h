@@ -98,7 +98,7 @@ class Moves {
   DrainForecast forecast_{move_context_};
   LocalSurvey local_survey_{move_context_};
   std::optional<OutputRescue> output_rescue_;
-  CpuShare cpu_share_;
+  CpuShare cpu_share_{move_context_.context.loop};
   std::list<DrainDriver> tasks_;
   std::deque<std::shared_ptr<Client>> clients_;  // the latest clients_max
   std::vector<Caller> cancellers_;
