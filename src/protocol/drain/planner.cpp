@@ -81,7 +81,8 @@ bool Planner::advance(const PlannerInput& input, Instant now) {
     choose(input);
   }
   for (auto& [rank, twin] : twins_) {
-    if (is_running(input, rank) && !twin.first_lag) twin = {input.twins.at(rank).lag, now, twin.log_bytes};
+    if (is_running(input, rank) && !twin.first_lag)
+      twin = {input.twins.at(rank).lag, now, twin.log_bytes};
   }
   if (step_ == Step::starting_twins && !has_twin_in(input, Stage::starting))
     start_next_twin(input, now);
@@ -125,6 +126,9 @@ void Planner::choose_for_link(const PlannerInput& input) {
     catch_up_ = true;
     return explain("replay of every rank: --method is replay");
   }
+  node_.buffer_bytes = plan_for(ranks_.begin()->first, input.free_memory_bytes()).buffer_bytes;
+  if (node_.buffer_bytes == 0)
+    return explain("no replay: " + describe_lack_of_memory(ranks_.begin()->first, input));
   const TwinChoice choice = choose_twins(ranks_, node_);
   waiting_ = choice.twins;
   catch_up_ = choice.catch_up;
@@ -223,6 +227,10 @@ std::string Planner::find_reason_to_stop(Rank next, const PlannerInput& input, I
   const move::RankProfile& profile = ranks_.at(next);
   if (time_to_spare(input, now) < scaled(copy_time(profile.dirty_bytes), 2 * margin_for_copies))
     return input.due == never ? "the deadline is near" : "the timeout is near";
+  return describe_lack_of_memory(next, input);
+}
+
+std::string Planner::describe_lack_of_memory(Rank next, const PlannerInput& input) const {
   const std::uint64_t free = input.free_memory_bytes();
   const std::uint64_t needed = plan_for(next, free).memory_reserve;
   if (free > needed) return "";
@@ -243,8 +251,8 @@ std::uint64_t Planner::log_bytes_for(Rank rank, std::uint64_t free_bytes) const 
   const double seconds = to_seconds(copy_time(profile.dirty_bytes)) + 1;
   const double expected =
       std::min(2 * seconds * profile.log_bytes_per_second, 1.0 * replay::log_bytes_max);
-  const std::uint64_t share =
-      (std::max(free_bytes, memory_reserve) - memory_reserve) / free_bytes_per_log_byte / ranks_.size();
+  const std::uint64_t share = (std::max(free_bytes, memory_reserve) - memory_reserve) /
+                              free_bytes_per_log_byte / ranks_.size();
   return std::max(std::bit_ceil(static_cast<std::uint64_t>(expected)),
                   std::bit_floor(std::clamp(share, log_bytes_min, log_bytes_for_bursts)));
 }

@@ -83,6 +83,7 @@ class Planner {
   void end_replays(const PlannerInput& input, Instant now);
 
   std::string find_reason_to_stop(Rank next, const PlannerInput& input, Instant now) const;
+  std::string describe_lack_of_memory(Rank next, const PlannerInput& input) const;  // or empty
   std::uint64_t paced_rate() const;
   std::uint64_t log_bytes_for(Rank rank, std::uint64_t free_bytes) const;
   move::TwinPlan plan_for(Rank rank, std::uint64_t free_bytes) const;
