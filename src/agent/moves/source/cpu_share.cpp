@@ -22,7 +22,7 @@ void CpuShare::set_frozen_ranks(std::size_t count) {
 
 void CpuShare::apply() {
   const Result<> set = open_file("/proc/self/autogroup", O_WRONLY).and_then([&](const Fd& file) {
-    return write_all(file.get(), as_bytes(std::to_string(niceness)));
+    return write_all(file.get(), as_bytes(std::to_string(niceness_)));
   });
   if (set) return;
   log_debug("the agent keeps its share of the CPUs: {}", set.error().message);
