@@ -20,6 +20,16 @@ std::vector<NodeId> nodes_on_other_hosts(const Context& context) {
   return nodes;
 }
 
+protocol::drain::PaceSample clocks_in(const Counters& counters, const Ranks& ranks) {
+  protocol::drain::PaceSample clocks{.at = counters.read_at};
+  for (const protocol::RankReport& rank : ranks.reports()) {
+    if (!counters.threads.contains(rank.pid) || !counters.waited.contains(rank.pid)) continue;
+    clocks.ranks[rank.rank] = {.queued = from_seconds(counters.threads.at(rank.pid).queued),
+                               .waited = from_seconds(counters.waited.at(rank.pid))};
+  }
+  return clocks;
+}
+
 }  // namespace
 
 SlowNodeWatch::SlowNodeWatch(Context& context, Ranks& ranks, Tree& tree, Moves& moves,
@@ -75,6 +85,7 @@ std::vector<WatchedRank> SlowNodeWatch::find_watched_ranks() {
     has_tried_to_drain_ &= !pids.empty();
     detector_.on_ranks_changed(pids.size(), Clock::now());
     moves_.set_slowdown(0);
+    moves_.set_clocks_at_rest({});
   }
   detector_.on_cordon(!moves_.is_busy() && (moves_.is_open() || has_tried_to_drain_));
   return watched_ranks;
@@ -104,6 +115,7 @@ void SlowNodeWatch::take_metrics() {
 
 void SlowNodeWatch::enter(Counters counters, double probe_rate, double memory_rate) {
   const std::optional<Counters> before = std::exchange(counters_, std::move(counters));
+  moves_.set_clocks_at_rest(clocks_in(before ? *before : *counters_, ranks_));
   if (!before) return;
   health::NodeMetrics metrics = metrics_between(*before, *counters_);
   metrics.probe_rate = probe_rate;

@@ -62,7 +62,7 @@ void DrainDriver::follow_pace(const drain::NodeState& node) {
   if (!machine_.wants_pace(node)) return pace_sampler_.reset();
   if (pace_sampler_) return;
   pace_sampler_.emplace(move_context_, [this](drain::PaceSample clocks) {
-    machine_.on_pace(std::move(clocks));
+    machine_.on_pace(std::move(clocks), move_context_.clocks_at_rest);
     move_context_.on_change();
   });
 }

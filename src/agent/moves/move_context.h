@@ -15,6 +15,7 @@
 #include "net/file_worker.h"
 #include "protocol/directory/holders.h"
 #include "protocol/drain/deadline.h"
+#include "protocol/drain/pace.h"
 #include "protocol/move/messages.h"
 #include "protocol/move/orders.h"
 #include "protocol/move/timing.h"
@@ -65,6 +66,7 @@ struct MoveContext {
 
   double link_bytes_per_second = 0;  // as the DrainForecast has last measured or assumed it
   double slowdown = 0;               // as in health::MetricsWindow::present_slowdown()
+  protocol::drain::PaceSample clocks_at_rest;  // some seconds old; may lack any rank
 
   // No move may begin beside these: they still use the rank, or would remove what arrives here.
   std::map<Rank, AbandonedWork> abandoned_departures;

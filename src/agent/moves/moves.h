@@ -29,6 +29,9 @@ class Moves {
   void reopen_unasked(const std::string& cause);  // calls off its drains, and opens the node
   void set_node_timeout(Duration timeout) { move_context_.timing.node_timeout = timeout; }
   void set_slowdown(double share) { move_context_.slowdown = share; }
+  void set_clocks_at_rest(drain::PaceSample clocks) {
+    move_context_.clocks_at_rest = std::move(clocks);
+  }
   bool is_open() const { return move_context_.cordon == protocol::Cordon::open; }
   bool is_drained() const { return move_context_.cordon == protocol::Cordon::drained; }
   bool is_busy() const;  // whether a rank is arriving or leaving

@@ -6,8 +6,8 @@
 
 namespace ferry::protocol::drain {
 
-void DrainTask::on_pace(PaceSample sample) {
-  pace_meter_.add(std::move(sample));
+void DrainTask::on_pace(PaceSample sample, const PaceSample& at_rest) {
+  pace_meter_.add(std::move(sample), at_rest);
   has_new_pace_ = true;
 }
 
@@ -49,6 +49,7 @@ void DrainTask::end_costly_precopies(const NodeState& node) {
   for (const Rank rank : moving_) {
     const NodeState::Move& move = node.leaving.at(rank);
     if (!move.precopy) continue;
+    // A pre-copy that has only just begun does not know its pages yet.
     const bool has_counted =
         move.precopy->unsent_bytes > 0 || move.precopy->sent_bytes > move.memory_bytes / 2;
     states.push_back(has_counted ? *move.precopy

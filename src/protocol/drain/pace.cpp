@@ -1,8 +1,10 @@
 #include "protocol/drain/pace.h"
 
 #include <algorithm>
+#include <ranges>
 #include <utility>
-#include <vector>
+
+#include "base/timeouts/planner.h"
 
 namespace ferry::protocol::drain {
 namespace {
@@ -15,14 +17,14 @@ constexpr double computing_min = 0.1;
 
 using Clocks = PaceSample::OfRank;
 
-std::vector<Clocks> changes_between(const PaceSample& before, const PaceSample& after) {
-  std::vector<Clocks> changes;
+std::map<Rank, Clocks> changes_between(const PaceSample& before, const PaceSample& after) {
+  std::map<Rank, Clocks> changes;
   for (const auto& [rank, now] : after.ranks) {
     if (!before.ranks.contains(rank)) continue;
     const Clocks& then = before.ranks.at(rank);
-    changes.push_back({now.queued - then.queued, now.ran - then.ran,
-                       std::max(now.other_threads - then.other_threads, Duration()),
-                       now.waited - then.waited});
+    changes[rank] = {now.queued - then.queued, now.ran - then.ran,
+                     std::max(now.other_threads - then.other_threads, Duration()),
+                     now.waited - then.waited};
   }
   return changes;
 }
@@ -34,48 +36,66 @@ Duration held_up_by(const Clocks& rank) {
   return std::max(rank.queued - rank.other_threads - spare, Duration());
 }
 
+Duration computed_by(const Clocks& rank, Duration length) {
+  return std::max(length - rank.queued - rank.waited, Duration());
+}
+
 double share_of(Duration part, Duration whole) {
   return whole > Duration() ? to_seconds(part) / to_seconds(whole) : 0;
 }
 
 }  // namespace
 
-double drag_between(const Pace& before, const Pace& after, const Pace& usual) {
-  const double usually = share_of(usual.computed, usual.length);
+double drag_between(const Pace& before, const Pace& after) {
+  const double usually = std::min(
+      1 - after.slowdown, after.usual_computing.value_or(share_of(before.computed, before.length)));
   if (usually < computing_min || after.length == before.length) return after.slowdown;
   const double lately = share_of(after.computed - before.computed, after.length - before.length);
   return 1 - (1 - after.slowdown) * std::min(1.0, lately / usually);
 }
 
+void PaceMeter::note_usual_pace(const PaceSample& at_rest, const PaceSample& first) {
+  const Duration length = first.at - at_rest.at;
+  if (length < timeouts::pace_window_min) return;
+  double computing = 0;
+  for (const auto& [rank, clocks] : changes_between(at_rest, first)) {
+    usual_slack_[rank] = share_of(clocks.waited, length);
+    computing += share_of(computed_by(clocks, length), length);
+  }
+  if (computing > 0) sums_.usual_computing = computing / static_cast<double>(usual_slack_.size());
+}
+
 // The kernel counts a wait in the queue at its end, so one sample may have more than its length.
-void PaceMeter::add(PaceSample sample) {
+void PaceMeter::add(PaceSample sample, const PaceSample& at_rest) {
   const std::optional<PaceSample> before = std::exchange(last_, std::move(sample));
-  const std::vector<Clocks> ranks =
-      before ? changes_between(*before, *last_) : std::vector<Clocks>();
+  if (!before) return note_usual_pace(at_rest, *last_);
+  const std::map<Rank, Clocks> ranks = changes_between(*before, *last_);
   if (ranks.empty()) return;
   const Duration length = last_->at - before->at;
   const auto count = std::ssize(ranks);
   Duration worst{};
   Duration all{};
   Duration ran{};
-  for (const Clocks& rank : ranks) {
+  for (const Clocks& rank : std::views::values(ranks)) {
     worst = std::max(worst, held_up_by(rank));
     all += held_up_by(rank);
     ran += rank.ran + rank.other_threads;
-    sums_.computed += std::max(length - rank.queued - rank.waited, Duration()) / count;
+    sums_.computed += computed_by(rank, length) / count;
   }
   sums_.length += length;
 
-  // The agent may have taken all its time from one rank. From all alike it takes only what the spare
-  // CPUs cannot give.
+  // The agent may have taken all its time from one rank. From all alike it takes only what the
+  // spare CPUs cannot give.
   const Duration agent = last_->agent_ran - before->agent_ran;
-  const Duration spare = std::max<std::int64_t>(last_->cpus - count, 0) * std::max(length - all / count, Duration());
+  const Duration spare =
+      std::max<std::int64_t>(last_->cpus - count, 0) * std::max(length - all / count, Duration());
   const Duration from_all = std::max(agent - spare, Duration());
   Duration by_others = std::max(worst - agent, (all - from_all) / count);
   const bool ranks_share_cpus = count > last_->cpus;
   if (ranks_share_cpus) by_others = std::min(by_others, length - (ran + agent) / last_->cpus);
   by_others = std::clamp(by_others, Duration(), worst);
   held_up_by_others_ += by_others;
+  sums_.agent_ran += agent;
   sums_.held_up += std::min(worst - by_others, agent);
 }
 

@@ -29,21 +29,31 @@ struct Pace {
   Duration length{};
   Duration held_up{};   // the job, by ranks whose CPUs the agent had
   Duration computed{};  // by the mean rank
+  Duration agent_ran{};
+  std::optional<double> usual_computing;  // the share of `computed` just before the drain
   double slowdown = 0;  // the share of its progress that the job loses by staying on this node
 };
 
-// The share of its progress that the job has lost from one Pace to a later one, if its ranks
-// usually compute as in `usual`.
-double drag_between(const Pace& before, const Pace& after, const Pace& usual);
+// The share of its progress that the job has lost from one Pace to a later one.
+double drag_between(const Pace& before, const Pace& after);
 
 class PaceMeter {
  public:
-  void add(PaceSample sample);
+  // `at_rest` is from before the drain, whose own work makes the ranks wait for each other.
+  void add(PaceSample sample, const PaceSample& at_rest = {});
+
+  // The share of its time that the rank waited just before the drain; 1 if that is unknown.
+  double usual_slack(Rank rank) const {
+    return usual_slack_.contains(rank) ? usual_slack_.at(rank) : 1;
+  }
 
   // `known_slowdown` is from before the drain, and includes causes that no clock here shows.
   Pace pace(double known_slowdown) const;
 
  private:
+  void note_usual_pace(const PaceSample& at_rest, const PaceSample& first);
+
+  std::map<Rank, double> usual_slack_;
   std::optional<PaceSample> last_;
   Pace sums_;                     // without the slowdown
   Duration held_up_by_others_{};  // than the agent and the ranks

@@ -168,14 +168,17 @@ void Planner::start_next_twin(const PlannerInput& input, Instant now) {
 
 // Once after each snapshot, since a wait for other nodes is no cost of the snapshots.
 void Planner::measure_snapshots(const PlannerInput& input, Instant now) {
-  if (twins_.empty()) snapshots_began_ = now, before_snapshots_ = input.pace;
+  if (twins_.empty()) {
+    snapshots_began_ = now;
+    before_snapshots_ = input.pace;
+  }
   if (std::exchange(snapshots_measured_, twins_.size()) == twins_.size() ||
       input.pace.length - before_snapshots_.length < timeouts::pace_window_min)
     return;
   double bytes = 1;
   for (const auto& [rank, twin] : twins_) bytes += static_cast<double>(ranks_.at(rank).dirty_bytes);
-  const double lost = drag_between(before_snapshots_, input.pace, before_snapshots_) *
-                      to_seconds(now - snapshots_began_);
+  const double lost =
+      drag_between(before_snapshots_, input.pace) * to_seconds(now - snapshots_began_);
   node_.seconds_lost_per_snapshot_byte = lost / bytes;
   explain(fmt::format("snapshots of {:.0f} MB have cost the job {:.2f} s", bytes / 1e6, lost));
 }
@@ -282,7 +285,7 @@ void Planner::await_catching_up(const PlannerInput& input, Instant now) {
   if (now < window_ends_) return;
   const double drag = is_forced() || node_.has_spare_cpus
                           ? node_.slowdown
-                          : drag_between(before_window_, input.pace, before_snapshots_);
+                          : drag_between(before_window_, input.pace);
   before_window_ = input.pace;
   if (lag_to_beat_ - lag < scaled(timeouts::twin_progress_window, gain_min + drag))
     return become_ready("the twins do not catch up");

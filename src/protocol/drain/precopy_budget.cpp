@@ -18,6 +18,14 @@ double share_saved(double slowdown) {
   return std::max(0.0, 1 - slowdown / move::precopy_share_of_link);
 }
 
+// At least what the agent has taken from one rank, and at most all that it has used.
+double seconds_taken_by_agent(const Pace& before, const Pace& after) {
+  const double seen =
+      (drag_between(before, after) - after.slowdown) * to_seconds(after.length - before.length);
+  return std::max(to_seconds(after.held_up - before.held_up),
+                  std::min(seen, to_seconds(after.agent_ran - before.agent_ran)));
+}
+
 }  // namespace
 
 bool may_precopy_pay(Duration copy_time, Duration preparation, double slowdown) {
@@ -38,7 +46,7 @@ void PrecopyBudget::update(std::span<const move::PrecopyState> precopies, const 
   update_heating(now);
 
   const double on_slow_node = pace.slowdown * to_seconds(pace.length - before.pace.length);
-  const double held_up = has_spare_cpus ? 0 : to_seconds(pace.held_up - before.pace.held_up);
+  const double held_up = has_spare_cpus ? 0 : seconds_taken_by_agent(before.pace, pace);
   const double saved =
       std::max(0.0, before.unsent_bytes - now.unsent_bytes) / link_bytes_per_second;
   debt_seconds_ = std::max(0.0, debt_seconds_ + on_slow_node + held_up - saved);

@@ -241,6 +241,7 @@ bool DrainTask::plan_freeze(const NodeState& node, bool must_wait, Instant now) 
 
 void DrainTask::start_planner(const PlannerInput& input, const NodeState& node) {
   RankProfiles profiles;
+  const bool has_spare_cpus = node.has_spare_cpus();
   planned_.clear();
   move::Method method = options_.method;
   // A common stall is as long as its worst twin makes it, and every node waits for the last twin.
@@ -249,7 +250,8 @@ void DrainTask::start_planner(const PlannerInput& input, const NodeState& node) 
     method = move::Method::precopy;
   }
   for (const auto& [rank, twin] : input.twins) {
-    const move::RankProfile& profile = profiles[rank] = node.profile(rank);
+    move::RankProfile& profile = profiles[rank] = node.profile(rank);
+    if (!has_spare_cpus) profile.slack = std::min(profile.slack, pace_meter_.usual_slack(rank));
     planned_.push_back(rank);
     if (attempts_.at(rank).twin_did_harm) method = move::Method::precopy;
     if (profile.dirty_bytes == 0) continue;
@@ -258,7 +260,7 @@ void DrainTask::start_planner(const PlannerInput& input, const NodeState& node) 
         rank, 1e-6 * static_cast<double>(profile.dirty_bytes), 1e-6 * profile.log_bytes_per_second,
         100 * profile.slack);
   }
-  planner_.emplace(method, std::move(profiles), node.cpus, node.has_spare_cpus());
+  planner_.emplace(method, std::move(profiles), node.cpus, has_spare_cpus);
 }
 
 void DrainTask::freeze_together(const NodeState& node, Instant now) {

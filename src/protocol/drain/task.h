@@ -157,7 +157,7 @@ class DrainTask {
     common_stalls_.on_answer(stall, readiness);
   }
   void on_probe(NodeId node, std::optional<PathRate> found) { spare_trial_.on_probe(node, found); }
-  void on_pace(PaceSample sample);
+  void on_pace(PaceSample sample, const PaceSample& at_rest = {});  // as in PaceMeter
   // `waiting_for` is empty if the handover is complete.
   void on_handover(std::string waiting_for, const NodeState& node);
   void on_handover_failed(std::string failure, const NodeState& node);

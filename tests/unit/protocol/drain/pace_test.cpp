@@ -54,6 +54,17 @@ TEST(Pace, IncludesWhatWasKnownBefore) {
   EXPECT_EQ(after_a_second({healthy}, 0s, 1, 0.6).slowdown, 0.6);
 }
 
+TEST(Pace, ComparesWithTheTimeBeforeTheDrain) {
+  const PaceSample at_rest{Instant(0s), {{0, {}}}};
+  PaceMeter meter;
+  meter.add({Instant(1s), {{0, {.waited = 200ms}}}}, at_rest);
+  meter.add({Instant(2s), {{0, {.waited = 800ms}}}}, at_rest);
+  const Pace before = meter.pace(0);
+  meter.add({Instant(3s), {{0, {.waited = 1400ms}}}}, at_rest);
+  EXPECT_NEAR(drag_between(before, meter.pace(0)), 0.5, 1e-9);
+  EXPECT_NEAR(meter.usual_slack(0), 0.2, 1e-9);
+}
+
 // Of 6 GB on a link of 1.2 GB/s. The ranks write 1.5 GB a second until they have written `hot`. The
 // pre-copy watches them for that time and 0.3 s more, and then sends the rest.
 struct Precopies {
