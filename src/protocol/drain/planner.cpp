@@ -38,6 +38,9 @@ constexpr double paced_share_min = 0.35;
 // The seconds that a twin must gain in each second, to be worth waiting for.
 constexpr double gain_min = 0.1;
 
+// The first snapshot has costs that do not recur. This share of a plain copy is put down to them.
+constexpr double share_for_first_snapshot = 0.05;
+
 constexpr double margin_for_copies = 1.25;
 
 bool is_running(const PlannerInput& input, Rank rank) {
@@ -179,7 +182,8 @@ void Planner::measure_snapshots(const PlannerInput& input, Instant now) {
   for (const auto& [rank, twin] : twins_) bytes += static_cast<double>(ranks_.at(rank).dirty_bytes);
   const double lost =
       drag_between(before_snapshots_, input.pace) * to_seconds(now - snapshots_began_);
-  node_.seconds_lost_per_snapshot_byte = lost / bytes;
+  const double allowance = share_for_first_snapshot * estimate_loss(ranks_, {}, node_);
+  node_.seconds_lost_per_snapshot_byte = std::max(0.0, lost - allowance) / bytes;
   explain(fmt::format("snapshots of {:.0f} MB have cost the job {:.2f} s", bytes / 1e6, lost));
 }
 

@@ -49,7 +49,7 @@ struct Drain {
     std::visit(Overloaded{[&](MeasureLink) { input.link_bytes_per_second = link_speed; },
                           [&](const StartTwin& start) {
                             EXPECT_GE(now, snapshot_ends) << "two snapshots at once";
-                            snapshot_ends = now + copy_time;
+                            snapshot_ends = now + snapshot_time;
                             input.twins.at(start.rank).stage = Stage::starting;
                             rates.push_back(start.plan.bytes_per_second);
                             started.push_back(start.rank);
@@ -70,6 +70,7 @@ struct Drain {
   Planner planner;
   PlannerInput input{.free_memory_bytes = [] { return std::uint64_t{1} << 36; }};
   std::vector<std::uint64_t> rates;
+  Duration snapshot_time = copy_time;
   Duration gain_per_step{};
   Duration computed_beside_snapshot = 100ms;  // of a step
   Stage stage_reached = Stage::running;
@@ -223,11 +224,12 @@ TEST(Planner, CountsTheCpuTimeOfSendingOnAFullNode) {
   EXPECT_THAT(dear.started, IsEmpty());
 }
 
-TEST(Planner, StartsNoMoreTwinsOnceASnapshotHasCostAsMuchAsItsCopy) {
+TEST(Planner, StartsNoMoreTwinsOnceASnapshotHasCostMoreThanItsCopy) {
   RankProfiles ranks = equal_ranks(4);
   for (auto& [rank, profile] : ranks) profile.memory_bytes = state_bytes;
   Drain dear(ranks, Method::automatic, 4);
-  dear.computed_beside_snapshot = 0ms;
+  dear.computed_beside_snapshot = 30ms;
+  dear.snapshot_time = 2 * copy_time;
   dear.run();
   EXPECT_EQ(dear.started.size(), 1);
   EXPECT_THAT(dear.log, HasSubstr("would cost the job more"));
