@@ -23,9 +23,8 @@ std::vector<NodeId> nodes_on_other_hosts(const Context& context) {
 protocol::drain::PaceSample clocks_in(const Counters& counters, const Ranks& ranks) {
   protocol::drain::PaceSample clocks{.at = counters.read_at};
   for (const protocol::RankReport& rank : ranks.reports()) {
-    if (!counters.threads.contains(rank.pid) || !counters.waited.contains(rank.pid)) continue;
-    clocks.ranks[rank.rank] = {.queued = from_seconds(counters.threads.at(rank.pid).queued),
-                               .waited = from_seconds(counters.waited.at(rank.pid))};
+    if (counters.waited.contains(rank.pid))
+      clocks.ranks[rank.rank].waited = from_seconds(counters.waited.at(rank.pid));
   }
   return clocks;
 }

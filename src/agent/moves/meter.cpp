@@ -6,7 +6,6 @@
 #include "base/log.h"
 #include "base/timeouts/moves.h"
 #include "base/timeouts/slices.h"
-#include "image/numa/slices.h"
 
 namespace ferry::agent {
 namespace {
@@ -19,18 +18,28 @@ constexpr std::uint64_t bursts_per_second = 5000;
 constexpr std::size_t burst_bytes_min = 16 * kibibyte;
 constexpr std::size_t burst_bytes_max = 128 * kibibyte;
 
+// A write is cut into equal slices, since a short last one would cost a wake-up like the others.
+std::size_t slice_of(std::size_t wanted, std::uint64_t bytes_per_second_of_cpu) {
+  const std::size_t slice =
+      std::max(bytes_per_second_of_cpu / (1s / timeouts::slice_period), burst_bytes_min);
+  return wanted / std::max<std::size_t>((wanted + slice / 2) / slice, 1);
+}
+
 class MeteredStream : public Stream {
  public:
   MeteredStream(std::unique_ptr<Stream> stream, std::shared_ptr<Meter> meter,
                 std::shared_ptr<Throttle> throttle, std::size_t cpu_place)
-      : stream_(std::move(stream)), meter_(std::move(meter)), throttle_(std::move(throttle)), cpu_place_(cpu_place) {}
+      : stream_(std::move(stream)),
+        meter_(std::move(meter)),
+        throttle_(std::move(throttle)),
+        cpu_place_(cpu_place) {}
 
   Result<> write(ByteView bytes) override {
     if (bytes.empty()) return watch(stream_->write(bytes));  // sends a prefix
     while (!bytes.empty()) {
       const Instant now = Clock::now();
       const bool yielding = meter_->yielding;
-      const Throttle::Turn turn = yielding ? throttle_->take_yielding(bytes.size(), now, *meter_, cpu_place_)
+      const Throttle::Turn turn = yielding ? throttle_->take_yielding(bytes.size(), now, *meter_)
                                            : throttle_->take(bytes.size(), now);
       std::this_thread::sleep_until(turn.begins);
       const ByteView part = bytes.first(turn.bytes);
@@ -93,21 +102,17 @@ Throttle::Turn Throttle::take(std::size_t wanted, Instant now) {
   return take_at(bytes_per_second_, std::min(wanted, turn_bytes_max), now);
 }
 
-Throttle::Turn Throttle::take_yielding(std::size_t wanted, Instant now, const Meter& meter, std::size_t cpu_place) {
+Throttle::Turn Throttle::take_yielding(std::size_t wanted, Instant now, const Meter& meter) {
   const std::lock_guard lock(mutex_);
   const std::uint64_t cap = bytes_per_second_;
-  const std::uint64_t planned = meter.planned_bytes_per_second ? knob("K_RATE", meter.planned_bytes_per_second / 1000000) * 1000000 : 0;
+  const std::uint64_t planned = meter.planned_bytes_per_second;
   const std::uint64_t paced = planned > 0 ? planned : pacer_.bytes_per_second(now);
   const std::uint64_t rate = cap == 0 || paced == 0 ? cap + paced : std::min(cap, paced);
   const std::size_t burst = std::clamp(rate / bursts_per_second, burst_bytes_min, burst_bytes_max);
-  if (!meter.shares_cpus || rate == 0) return take_at(rate, std::min(wanted, burst), now);
-  const auto slice = static_cast<std::size_t>(to_seconds(rate / meter.cpu_count * timeouts::slice_period));
-  Turn turn = take_at(rate, std::min(wanted, std::max(slice, burst_bytes_min)), now);
-  if (knob("K_ALIGN", 1) == 0) return turn;
-  Instant& cpu_free_at = cpu_free_at_[cpu_place];
-  turn.begins = std::max(turn.begins - timeouts::slice_period, cpu_free_at);
-  cpu_free_at = turn.begins + from_seconds(static_cast<double>(turn.bytes * meter.cpu_count) / static_cast<double>(rate));
-  return {turn.bytes, image::next_tick(turn.begins, timeouts::slice_period)};
+  if (!meter.shares_cpus) return take_at(rate, std::min(wanted, burst), now);
+  // Catching up would fill the link's queue, and one CPU would then have to empty that alone.
+  free_at_ = std::max(free_at_, now);
+  return take_at(rate, rate == 0 ? wanted : slice_of(wanted, rate / meter.cpu_count), now);
 }
 
 Result<> Throttle::write_yielding(Stream& stream, ByteView bytes) {
@@ -132,7 +137,8 @@ Throttle::Turn Throttle::take_at(std::uint64_t rate, std::size_t bytes, Instant 
 
 std::unique_ptr<Stream> metered(std::unique_ptr<Stream> stream, std::shared_ptr<Meter> meter,
                                 std::shared_ptr<Throttle> throttle, std::size_t cpu_place) {
-  return std::make_unique<MeteredStream>(std::move(stream), std::move(meter), std::move(throttle), cpu_place);
+  return std::make_unique<MeteredStream>(std::move(stream), std::move(meter), std::move(throttle),
+                                         cpu_place);
 }
 
 }  // namespace ferry::agent

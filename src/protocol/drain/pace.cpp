@@ -47,8 +47,7 @@ double share_of(Duration part, Duration whole) {
 }  // namespace
 
 double drag_between(const Pace& before, const Pace& after) {
-  const double usually = std::min(
-      1 - after.slowdown, after.usual_computing.value_or(share_of(before.computed, before.length)));
+  const double usually = after.usual_computing.value_or(share_of(before.computed, before.length));
   if (usually < computing_min || after.length == before.length) return after.slowdown;
   const double lately = share_of(after.computed - before.computed, after.length - before.length);
   return 1 - (1 - after.slowdown) * std::min(1.0, lately / usually);
@@ -57,12 +56,13 @@ double drag_between(const Pace& before, const Pace& after) {
 void PaceMeter::note_usual_pace(const PaceSample& at_rest, const PaceSample& first) {
   const Duration length = first.at - at_rest.at;
   if (length < timeouts::pace_window_min) return;
-  double computing = 0;
-  for (const auto& [rank, clocks] : changes_between(at_rest, first)) {
+  for (const auto& [rank, clocks] : changes_between(at_rest, first))
     usual_slack_[rank] = share_of(clocks.waited, length);
-    computing += share_of(computed_by(clocks, length), length);
-  }
-  if (computing > 0) sums_.usual_computing = computing / static_cast<double>(usual_slack_.size());
+}
+
+double PaceMeter::usual_slack(Rank rank, double slack_in_drain) const {
+  if (usual_slack_.contains(rank)) return std::min(slack_in_drain, usual_slack_.at(rank));
+  return std::max(0.0, slack_in_drain - share_of(sums_.agent_ran, sums_.length));
 }
 
 // The kernel counts a wait in the queue at its end, so one sample may have more than its length.
@@ -76,9 +76,11 @@ void PaceMeter::add(PaceSample sample, const PaceSample& at_rest) {
   Duration worst{};
   Duration all{};
   Duration ran{};
+  Duration queued{};
   for (const Clocks& rank : std::views::values(ranks)) {
     worst = std::max(worst, held_up_by(rank));
     all += held_up_by(rank);
+    queued += rank.queued;
     ran += rank.ran + rank.other_threads;
     sums_.computed += computed_by(rank, length) / count;
   }
@@ -96,6 +98,7 @@ void PaceMeter::add(PaceSample sample, const PaceSample& at_rest) {
   by_others = std::clamp(by_others, Duration(), worst);
   held_up_by_others_ += by_others;
   sums_.agent_ran += agent;
+  queued_anyway_ += std::max(queued - from_all, Duration()) / count;
   sums_.held_up += std::min(worst - by_others, agent);
 }
 
@@ -103,6 +106,10 @@ Pace PaceMeter::pace(double known_slowdown) const {
   Pace pace = sums_;
   const double slowdown = std::max(known_slowdown, share_of(held_up_by_others_, sums_.length));
   pace.slowdown = slowdown >= slowdown_min ? std::min(slowdown, 1.0) : 0;
+  if (usual_slack_.empty()) return pace;
+  double busy = 0;
+  for (const auto& [rank, slack] : usual_slack_) busy += (1 - slack) / static_cast<double>(usual_slack_.size());
+  pace.usual_computing = busy * (1 - share_of(queued_anyway_, sums_.length));
   return pace;
 }
 

@@ -30,7 +30,7 @@ struct Pace {
   Duration held_up{};   // the job, by ranks whose CPUs the agent had
   Duration computed{};  // by the mean rank
   Duration agent_ran{};
-  std::optional<double> usual_computing;  // the share of `computed` just before the drain
+  std::optional<double> usual_computing;  // the share that `computed` would have with no drain
   double slowdown = 0;  // the share of its progress that the job loses by staying on this node
 };
 
@@ -39,13 +39,11 @@ double drag_between(const Pace& before, const Pace& after);
 
 class PaceMeter {
  public:
-  // `at_rest` is from before the drain, whose own work makes the ranks wait for each other.
+  // `at_rest` is from before the drain, whose own work makes the ranks wait for each other. Only its waiting times count.
   void add(PaceSample sample, const PaceSample& at_rest = {});
 
-  // The share of its time that the rank waited just before the drain; 1 if that is unknown.
-  double usual_slack(Rank rank) const {
-    return usual_slack_.contains(rank) ? usual_slack_.at(rank) : 1;
-  }
+  // The share of its time that the rank would wait with no drain.
+  double usual_slack(Rank rank, double slack_in_drain) const;
 
   // `known_slowdown` is from before the drain, and includes causes that no clock here shows.
   Pace pace(double known_slowdown) const;
@@ -54,8 +52,9 @@ class PaceMeter {
   void note_usual_pace(const PaceSample& at_rest, const PaceSample& first);
 
   std::map<Rank, double> usual_slack_;
+  Duration queued_anyway_{};  // the mean rank, and not for the agent
   std::optional<PaceSample> last_;
-  Pace sums_;                     // without the slowdown
+  Pace sums_;                     // only its durations
   Duration held_up_by_others_{};  // than the agent and the ranks
 };
 

@@ -251,7 +251,7 @@ void DrainTask::start_planner(const PlannerInput& input, const NodeState& node) 
   }
   for (const auto& [rank, twin] : input.twins) {
     move::RankProfile& profile = profiles[rank] = node.profile(rank);
-    if (!has_spare_cpus) profile.slack = std::min(profile.slack, pace_meter_.usual_slack(rank));
+    if (!has_spare_cpus) profile.slack = pace_meter_.usual_slack(rank, profile.slack);
     planned_.push_back(rank);
     if (attempts_.at(rank).twin_did_harm) method = move::Method::precopy;
     if (profile.dirty_bytes == 0) continue;
