@@ -108,7 +108,8 @@ Pace PaceMeter::pace(double known_slowdown) const {
   pace.slowdown = slowdown >= slowdown_min ? std::min(slowdown, 1.0) : 0;
   if (usual_slack_.empty()) return pace;
   double busy = 0;
-  for (const auto& [rank, slack] : usual_slack_) busy += (1 - slack) / static_cast<double>(usual_slack_.size());
+  for (const auto& [rank, slack] : usual_slack_)
+    busy += (1 - slack) / static_cast<double>(usual_slack_.size());
   pace.usual_computing = busy * (1 - share_of(queued_anyway_, sums_.length));
   return pace;
 }

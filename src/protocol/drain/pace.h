@@ -39,7 +39,8 @@ double drag_between(const Pace& before, const Pace& after);
 
 class PaceMeter {
  public:
-  // `at_rest` is from before the drain, whose own work makes the ranks wait for each other. Only its waiting times count.
+  // `at_rest` is from before the drain, whose own work makes the ranks wait for each other. Only
+  // its waiting times count.
   void add(PaceSample sample, const PaceSample& at_rest = {});
 
   // The share of its time that the rank would wait with no drain.

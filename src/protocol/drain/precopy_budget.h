@@ -12,7 +12,8 @@
 
 namespace ferry::protocol::drain {
 
-// Whether a pre-copy could pay at all, if all that memory is clean. Its start takes about as long as the moves' `preparation` did.
+// Whether a pre-copy could pay at all, if all that memory is clean. Its start takes about as long
+// as the moves' `preparation` did.
 bool may_precopy_pay(Duration copy_time, Duration preparation, double slowdown);
 
 class PrecopyBudget {

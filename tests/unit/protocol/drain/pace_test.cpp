@@ -62,7 +62,7 @@ TEST(Pace, ComparesWithTheTimeBeforeTheDrain) {
   const Pace before = meter.pace(0);
   meter.add({Instant(3s), {{0, {.waited = 1400ms}}}}, at_rest);
   EXPECT_NEAR(drag_between(before, meter.pace(0)), 0.5, 1e-9);
-  EXPECT_NEAR(meter.usual_slack(0), 0.2, 1e-9);
+  EXPECT_NEAR(meter.usual_slack(0, 0.6), 0.2, 1e-9);
 }
 
 // Of 6 GB on a link of 1.2 GB/s. The ranks write 1.5 GB a second until they have written `hot`. The
