@@ -42,6 +42,9 @@ constexpr double paced_share_min = 0.35;
 // The seconds that a twin must gain in each second, to be worth waiting for.
 constexpr double gain_min = 0.1;
 
+// The first snapshot has costs that do not recur. This share of a plain copy is put down to them.
+constexpr double share_for_first_snapshot = 0.05;
+
 constexpr double margin_for_copies = 1.25;
 
 bool is_running(const PlannerInput& input, Rank rank) {
@@ -188,15 +191,19 @@ void Planner::start_snapshots(std::uint64_t free_bytes) {
 
 // Once after each snapshot, since a wait for other nodes is no cost of the snapshots.
 void Planner::measure_snapshots(const PlannerInput& input, Instant now) {
-  if (twins_.empty()) snapshots_began_ = now, before_snapshots_ = input.pace;
+  if (twins_.empty()) {
+    snapshots_began_ = now;
+    before_snapshots_ = input.pace;
+  }
   if (std::exchange(snapshots_measured_, twins_.size()) == twins_.size() ||
       input.pace.length - before_snapshots_.length < timeouts::pace_window_min)
     return;
   double bytes = 1;
   for (const auto& [rank, twin] : twins_) bytes += static_cast<double>(ranks_.at(rank).dirty_bytes);
-  const double lost = drag_between(before_snapshots_, input.pace, before_snapshots_) *
-                      to_seconds(now - snapshots_began_);
-  node_.seconds_lost_per_snapshot_byte = lost / bytes;
+  const double lost =
+      drag_between(before_snapshots_, input.pace) * to_seconds(now - snapshots_began_);
+  const double allowance = share_for_first_snapshot * estimate_loss(ranks_, {}, node_);
+  node_.seconds_lost_per_snapshot_byte = std::max(0.0, lost - allowance) / bytes;
   explain(fmt::format("snapshots of {:.0f} MB have cost the job {:.2f} s", bytes / 1e6, lost));
 }
 
@@ -301,7 +308,7 @@ void Planner::await_catching_up(const PlannerInput& input, Instant now) {
   if (now < window_ends_) return;
   const double drag = is_forced() || node_.has_spare_cpus
                           ? node_.slowdown
-                          : drag_between(before_window_, input.pace, before_snapshots_);
+                          : drag_between(before_window_, input.pace);
   before_window_ = input.pace;
   if (lag_to_beat_ - lag < scaled(timeouts::twin_progress_window, gain_min + drag))
     return become_ready("the twins do not catch up");

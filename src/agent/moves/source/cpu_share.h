@@ -9,18 +9,23 @@
 
 #include <cstddef>
 
+#include "net/loop.h"
+
 namespace ferry::agent {
 
 class CpuShare {
  public:
-  CpuShare() = default;
+  explicit CpuShare(net::Loop& loop) : retry_(loop) {}
   CpuShare(const CpuShare&) = delete;
   ~CpuShare() { set_ranks(0, 0); }
 
   void set_ranks(std::size_t frozen, std::size_t beside_replay);
 
  private:
+  void apply();
+
   int niceness_ = 0;
+  net::Timer retry_;
 };
 
 }  // namespace ferry::agent

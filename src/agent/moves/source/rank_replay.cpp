@@ -57,7 +57,7 @@ move::RankProfile RankReplay::profile(std::uint64_t memory_bytes) const {
       profile_between(first_counters_.value_or(latest_counters_), latest_counters_);
   const std::string& obstacle = work_.transfer.machine.finding(work_.rank).twin_obstacle;
   if (!obstacle.empty()) profile.replay_obstacle = obstacle;
-  profile.memory_bytes = memory_bytes;
+  profile.memory_bytes = memory_bytes - std::min(memory_bytes, precopy.unchanged_bytes.load());
   profile.dirty_bytes = precopy.unsent_bytes;
   profile.snapshot_bytes =
       precopy.dirty_tracking ? profile.dirty_bytes : std::max(memory_bytes, profile.dirty_bytes);
