@@ -85,10 +85,12 @@ std::unique_ptr<Stream> make_stream(TlsSocket socket) {
 Pending open_stream(Loop& loop, const Target& target, const Credentials& credentials, NodeId caller,
                     std::uint64_t ticket, Duration timeout,
                     std::function<void(Result<std::unique_ptr<Stream>>)> done) {
-  return call(loop, target, credentials, {Introduction::Role::stream, caller, ticket}, timeout,
-              [done = std::move(done)](Result<TlsSocket> socket) {
-                done(std::move(socket).map(make_stream));
-              });
+  return call(
+      loop, target, credentials, {Introduction::Role::stream, caller, ticket}, timeout,
+      [done = std::move(done)](Result<TlsSocket> socket) {
+        done(std::move(socket).map(make_stream));
+      },
+      Packets::unpaced);
 }
 
 }  // namespace ferry::net

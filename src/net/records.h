@@ -7,7 +7,9 @@
 namespace ferry::net {
 
 // Large enough that system calls and wake-ups cost little, and small enough for a core's cache.
-constexpr std::size_t record_bytes_max = 256 * kibibyte;
+// It just fits into four of the bundles of packets that the kernel passes to a network card, with
+// an MTU of 1,500 or 9,000. A bundle costs nearly the same CPU time whatever its size.
+constexpr std::size_t record_bytes_max = 244 * kibibyte;
 
 class RecordWriter {
  public:

@@ -30,6 +30,17 @@ Result<Fd> make_socket(const Endpoint& endpoint) {
   return made;
 }
 
+// BBR sets a timer for each packet, and the kernel goes on doing so if BBR is replaced after the
+// connection is made. Any user may choose Reno.
+void avoid_pacing(int socket) {
+  std::array<char, 32> name{};
+  socklen_t size = name.size() - 1;
+  (void)getsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, name.data(), &size);
+  constexpr std::string_view reno = "reno";
+  if (std::string_view(name.data()).starts_with("bbr"))
+    (void)setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, reno.data(), reno.size());
+}
+
 Result<Endpoint> make_endpoint(const std::string& ip, std::uint16_t port) {
   asio::error_code not_numeric;
   const auto numeric = asio::ip::make_address(ip, not_numeric);
@@ -97,6 +108,7 @@ class Connecting {
     socket_ = FERRY_TRY(make_socket(endpoint));
     if (packets_ == Packets::small)
       set_option(socket_.get(), IPPROTO_TCP, TCP_MAXSEG, small_segment_bytes);
+    if (packets_ == Packets::unpaced) avoid_pacing(socket_.get());
     if (connect(socket_.get(), endpoint.data(), endpoint.size()) != 0 && errno != EINPROGRESS) {
       return failure(errno);
     }

@@ -50,8 +50,9 @@ std::string ends_at_callee(int socket);
 
 Result<Fd> accept_from(int listener);
 
-// With `small`, both directions use only packets that every path must accept.
-enum class Packets : bool { usual, small };
+// With `small`, both directions use only packets that every path must accept. With `unpaced`,
+// the caller's leave in bursts, which take less CPU time.
+enum class Packets : std::uint8_t { usual, small, unpaced };
 
 [[nodiscard]] Pending connect_to(Loop& loop, const Target& target, Duration timeout,
                                  std::function<void(Result<Fd>)> done,
