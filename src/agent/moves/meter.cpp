@@ -67,6 +67,7 @@ class MeteredStream : public Stream {
   }
 
   bool is_losing() const override { return stream_->is_losing(); }
+  int socket() const override { return stream_->socket(); }
 
  private:
   void rotate_cpus(std::size_t bytes) {

@@ -45,9 +45,10 @@ class StreamPool::StandIn final : public Stream {
   }
 
   void cancel() override { pool_->cancel(rank_); }
+  int socket() const override { return stream().map(&Stream::socket).value_or(-1); }
 
  private:
-  Result<Stream*> stream() { return FERRY_TRY(pool_->lane_of(rank_))->at(index_).get(); }
+  Result<Stream*> stream() const { return FERRY_TRY(pool_->lane_of(rank_))->at(index_).get(); }
 
   Result<Stream*> announce(ByteView bytes) {
     Stream* const real = FERRY_TRY(stream());

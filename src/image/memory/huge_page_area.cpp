@@ -8,6 +8,7 @@
 
 #include <algorithm>
 
+#include "base/kernel_time.h"
 #include "image/memory/mappings.h"
 #include "image/memory/page_scan.h"
 #include "image/proc.h"
@@ -68,6 +69,17 @@ Result<Address> free_place_in(int pid) {
   return block_of(widest.start + widest.size / 2).start;
 }
 
+// Small pages are judged by a sample. If this write fails, that of the contents will too.
+Duration time_allocation(const RemoteMemory& memory, Address block, bool is_huge) {
+  constexpr int samples_per_block = 16;
+  static const std::array<std::byte, huge_page_bytes / page_bytes / samples_per_block> zeros{};
+  Ranges first_bytes(is_huge ? 1 : zeros.size());
+  for (Range& byte : first_bytes) byte = {std::exchange(block, block + page_bytes), 1};
+  const Duration before = read_clock(CLOCK_THREAD_CPUTIME_ID);
+  std::ignore = memory.scatter(first_bytes, std::span(zeros).first(first_bytes.size()));
+  return (read_clock(CLOCK_THREAD_CPUTIME_ID) - before) * (is_huge ? 1 : samples_per_block);
+}
+
 }  // namespace
 
 Result<HugePageArea> HugePageArea::map(Tracee& restore_target, const Ranges& dense_blocks) {
@@ -84,6 +96,7 @@ Result<HugePageArea> HugePageArea::map(Tracee& restore_target, const Ranges& den
   area.userfaults_ = static_cast<int>(calls.result(0));
   if (area.userfaults_ < 0) return area;
   area.blocks_ = std::move(*blocks);
+  area.places_ = std::vector<Place>(area.blocks_.size());
   area.start_ = FERRY_TRY(free_place_in(pid));
   const auto [start, size] = area.range();
   calls.add("move pages", SYS_ioctl, area.userfaults_, UFFDIO_API,
@@ -101,20 +114,30 @@ Range HugePageArea::range() const {
   return {start_, blocks_.size() * huge_page_bytes};
 }
 
-std::vector<Range> HugePageArea::places_of(const Ranges& bytes) const {
+Address HugePageArea::place_of(const RemoteMemory& memory, Address block) const {
+  const std::size_t index = std::ranges::lower_bound(blocks_, block) - blocks_.begin();
+  if (index == blocks_.size() || blocks_[index] != block) return block;
+  Place& place = places_[index];
+  std::call_once(place.decided, [&] {
+    const bool is_huge = choice_->next_is_huge();
+    place.start = is_huge ? start_ + index * huge_page_bytes : block;
+    choice_->note_allocation(is_huge, time_allocation(memory, place.start, is_huge));
+  });
+  return place.start;
+}
+
+Result<> HugePageArea::scatter(const RemoteMemory& memory, const Ranges& ranges,
+                               ByteView bytes) const {
   std::vector<Range> places;
-  for (Range rest : bytes) {
+  for (Range rest : ranges) {
     while (rest.size > 0) {
       const Range block = block_of(rest.start);
-      Range part{rest.start, std::min(rest.size, block.end() - rest.start)};
-      rest = {part.end(), rest.size - part.size};
-      const auto found = std::ranges::lower_bound(blocks_, block.start);
-      if (found != blocks_.end() && *found == block.start)
-        part.start += start_ + (found - blocks_.begin()) * huge_page_bytes - block.start;
-      append(places, part);
+      const std::uint64_t size = std::min(rest.size, block.end() - rest.start);
+      append(places, {place_of(memory, block.start) + (rest.start - block.start), size});
+      rest = {rest.start + size, rest.size - size};
     }
   }
-  return places;
+  return memory.scatter(places, bytes);
 }
 
 Result<> HugePageArea::move_into_place(Tracee& restore_target) const {

@@ -5,6 +5,7 @@
 #include <thread>
 
 #include "base/catching.h"
+#include "base/check.h"
 #include "base/hang_watch.h"
 #include "base/kernel_time.h"
 #include "base/timeouts/image.h"
@@ -28,7 +29,8 @@ struct Filler {};
 struct End {};
 using Message = std::variant<Pages, Prefault, End, Filler>;
 
-constexpr std::uint32_t compression_backoff_max = 32;
+// One thread sends this many in less time than it takes to start others at both ends.
+constexpr std::size_t few_batches = 8;
 
 Result<> check_pages(const Ranges& runs, std::uint64_t bytes_max) {
   const auto fits = [&](Range run) { return run.size % page_bytes == 0 && run.size <= bytes_max; };
@@ -68,7 +70,7 @@ class PageReceiver {
     }
     if (contents.size() != size) return fail("the image's pages do not match their list");
     place_like(pages.nodes);
-    return memory_.scatter(area_.places_of(pages.runs), contents);
+    return area_.scatter(memory_, pages.runs, contents);
   }
 
   void place_like(const PageNodes& nodes) {
@@ -95,8 +97,7 @@ class PageReceiver {
       for (Address page = run.start; page < run.end(); page += page_bytes)
         first_bytes.push_back({page, 1});
     }
-    return memory_.scatter(area_.places_of(first_bytes),
-                           std::span(zeros).first(first_bytes.size()));
+    return area_.scatter(memory_, first_bytes, std::span(zeros).first(first_bytes.size()));
   }
 
   const RemoteMemory& memory_;
@@ -104,8 +105,9 @@ class PageReceiver {
   const HugePageArea& area_;
   Stream& stream_;
   std::optional<PageNodes> last_nodes_;
-  Bytes buffer_;
-  std::optional<Decompressor> decompressor_;
+  std::shared_ptr<Workspace> workspace_ = borrow_workspace();
+  Bytes& buffer_ = workspace_->received;
+  std::optional<Decompressor>& decompressor_ = workspace_->decompressor;
   Duration prefault_time_{};
 };
 
@@ -132,15 +134,15 @@ Result<> on_each(Streams streams, const std::function<Result<>(Stream&)>& work) 
 }  // namespace
 
 Result<ByteView> PageSender::read(const RemoteMemory& memory, const Ranges& pages) {
-  if (buffer_.size() < size_of(pages)) buffer_.resize(size_of(pages));
+  FERRY_CHECK(size_of(pages) <= buffer_.size());
   pid_ = memory.pid();
-  const MutableByteView contents = std::span(buffer_).first(size_of(pages));
+  const MutableByteView contents = buffer_.first(size_of(pages));
   FERRY_TRY(memory.gather(pages, contents));
   return contents;
 }
 
 Result<> PageSender::send(const Ranges& pages, const Needed& needed) {
-  return send_from(pid_, pages, std::span(buffer_).first(size_of(pages)), needed);
+  return send_from(pid_, pages, buffer_.first(size_of(pages)), needed);
 }
 
 // Copies only if some pages are left out. `contents` may lie in the buffer.
@@ -158,48 +160,36 @@ Result<> PageSender::send_from(int pid, const Ranges& pages, ByteView contents,
   if (chosen.empty()) return {};
   const std::size_t size = size_of(chosen);
   if (offsets.size() == 1) return send_batch(pid, chosen, contents.subspan(offsets[0].start, size));
-  if (buffer_.size() < size) buffer_.resize(size);
+  FERRY_CHECK(size <= buffer_.size());
   for (std::byte* end = buffer_.data(); const Range& part : offsets)
     std::memmove(std::exchange(end, end + part.size), &contents[part.start], part.size);
-  return send_batch(pid, chosen, std::span(buffer_).first(size));
+  return send_batch(pid, chosen, buffer_.first(size));
 }
 
 Result<> PageSender::send_batch(int pid, const Ranges& pages, ByteView contents) {
   const ByteView block = FERRY_TRY(compress_if_it_pays(contents));
   Pages message{pages, find_page_nodes(pid, pages)};
   if (block.data() != contents.data()) message.decompressed_digest = digest_of(contents);
-  const Instant began = Clock::now();
-  const Duration cpu_time_before = read_clock(CLOCK_THREAD_CPUTIME_ID);
   FERRY_TRY(send_prefix_block(stream_, encode(Message(std::move(message)))));
+  if (compression_ == Compression::never) return send_block(stream_, block);
+  const auto time_off_cpu = [] { return Clock::now() - read_clock(CLOCK_THREAD_CPUTIME_ID); };
+  const auto before = time_off_cpu();
   FERRY_TRY(send_block(stream_, block));
-  const Duration waited =
-      Clock::now() - began - (read_clock(CLOCK_THREAD_CPUTIME_ID) - cpu_time_before);
-  const Duration unavoidable =
-      timeouts::compression_wait_per_mebibyte * std::ssize(block) / std::int64_t{mebibyte};
-  idle_ = std::clamp<Duration>(idle_ + waited - unavoidable, 0s, timeouts::compression_credit_max);
+  choice_.note_write(block.size(), waits_.take(time_off_cpu() - before, stream_.socket()));
   return {};
 }
 
-// Compression pays while the thread still has to wait for the link, and the pages shrink. Waiting
-// time counts fourfold, because compression that pays leaves little waiting. Thorough compression
-// gains only a few percent, so it pays in full.
 Result<ByteView> PageSender::compress_if_it_pays(ByteView contents) {
-  if (compression_ == Compression::never || idle_ < timeouts::compression_credit_min)
-    return contents;
-  if (batches_to_skip_ > 0) {
-    --batches_to_skip_;
-    return contents;
-  }
-  if (!compressor_) compressor_.emplace();
-  const Instant began = Clock::now();
-  const bool has_time = idle_ == timeouts::compression_credit_max && backoff_ == 0;
-  const ByteView compressed = FERRY_TRY(compressor_->compress(
-      contents, has_time ? Compressor::Effort::thorough : Compressor::Effort::quick));
-  idle_ -= (Clock::now() - began) / (has_time ? 1 : 4);
-  const bool shrunk = compressed.size() < contents.size() - contents.size() / 16;
-  backoff_ = shrunk ? 0 : std::min(2 * backoff_ + 1, compression_backoff_max);
-  batches_to_skip_ = backoff_ / 2;
-  return shrunk ? compressed : contents;
+  const std::optional<Compressor::Effort> effort = choice_.next_effort();
+  if (!effort) return contents;
+  std::optional<Compressor>& compressor = workspace_->compressor;
+  if (!compressor) compressor.emplace();
+  const Duration before = read_clock(CLOCK_THREAD_CPUTIME_ID);
+  const ByteView compressed = FERRY_TRY(compressor->compress(contents, *effort));
+  const Duration cpu_time = read_clock(CLOCK_THREAD_CPUTIME_ID) - before;
+  return choice_.note_compression(*effort, contents.size(), compressed.size(), cpu_time)
+             ? compressed
+             : contents;
 }
 
 Result<> PageSender::prefault(const RemoteMemory& memory, const Ranges& pages) {
@@ -211,9 +201,9 @@ Result<> PageSender::prefault(const RemoteMemory& memory, const Ranges& pages) {
 }
 
 Result<> PageSender::send_filler(std::size_t bytes) {
-  buffer_.resize(bytes);
+  std::ranges::fill(buffer_.first(bytes), std::byte{});
   FERRY_TRY(send_message(stream_, Message(Filler{})));
-  return send_block(stream_, buffer_);
+  return send_block(stream_, buffer_.first(bytes));
 }
 
 Result<> PageSender::end() {
@@ -223,7 +213,9 @@ Result<> PageSender::end() {
 Result<> send_batches(Streams streams, PageSender::Compression compression, std::size_t count,
                       const SendBatch& send) {
   std::atomic<std::size_t> next = 0;
-  return on_each(streams, [&](Stream& stream) -> Result<> {
+  const bool uses_all = count > few_batches;
+  FERRY_TRY(send_message(*streams.front(), uses_all));
+  return on_each(uses_all ? streams : streams.first(1), [&](Stream& stream) -> Result<> {
     PageSender sender(stream, compression);
     for (std::size_t batch = 0; (batch = next++) < count;) FERRY_TRY(send(sender, batch));
     return sender.end();
@@ -232,7 +224,8 @@ Result<> send_batches(Streams streams, PageSender::Compression compression, std:
 
 Result<> receive_pages(const RemoteMemory& memory, const NearMemory& near, Streams streams,
                        const HugePageArea& area) {
-  return on_each(streams,
+  const bool uses_all = FERRY_TRY(receive_message<bool>(*streams.front()));
+  return on_each(uses_all ? streams : streams.first(1),
                  [&](Stream& stream) { return PageReceiver(memory, near, area, stream).run(); });
 }
 

@@ -5,10 +5,11 @@
 #include <functional>
 
 #include "base/time.h"
-#include "image/memory/compression.h"
+#include "image/memory/compression_choice.h"
 #include "image/memory/huge_page_area.h"
 #include "image/memory/near_memory.h"
 #include "image/memory/ranges.h"
+#include "image/memory/workspace.h"
 #include "image/transfer.h"
 #include "image/wire.h"
 
@@ -49,14 +50,14 @@ class PageSender {
   Stream& stream_;
   Compression compression_;
   int pid_ = 0;  // the process whose pages were last read
-  Bytes buffer_;
-  std::optional<Compressor> compressor_;
-  Duration idle_{};  // spent waiting for the link, and not yet used for compression
-  std::uint32_t batches_to_skip_ = 0;
-  std::uint32_t backoff_ = 0;
+  std::shared_ptr<Workspace> workspace_ = borrow_workspace();
+  MutableByteView buffer_ = workspace_->pages;
+  WaitMeter waits_;
+  CompressionChoice choice_;
 };
 
 // Distributes the batches from 0 up to `count` over the streams, with one thread for each stream.
+// A few batches all take the first stream.
 using SendBatch = std::function<Result<>(PageSender& sender, std::size_t batch)>;
 Result<> send_batches(Streams streams, PageSender::Compression compression, std::size_t count,
                       const SendBatch& send);

@@ -12,7 +12,11 @@ namespace {
 
 // Batches are taken from this many parts of memory in turn. Pages that are only read and compared
 // then mix with pages that are sent, and the link stays busy.
-constexpr std::size_t lanes = 16;
+constexpr std::size_t lanes_max = 16;
+
+// Two whole records of a stream.
+constexpr std::size_t batch_bytes = 488 * kibibyte;
+static_assert(batch_bytes <= block_bytes_max);
 
 bool starts_as_zeros(const Layout& layout, Address page) {
   const auto end_of = [](const Mapping& mapping) { return mapping.range.end(); };
@@ -52,7 +56,8 @@ Result<Ranges> send_pages(const PageSource& source, const Layout& layout, PageDi
                           const Ranges& settled, Streams streams) {
   const Ranges& pages = source.pages;
   FERRY_TRY(send_message(*streams.front(), classify_blocks(source.pid, layout, pages, settled)));
-  std::vector<Ranges> batches = cut_into_batches(pages, block_bytes_max);
+  std::vector<Ranges> batches = cut_into_batches(pages, batch_bytes);
+  const std::size_t lanes = std::clamp<std::size_t>(batches.size(), 1, lanes_max);
   const std::size_t lane_size = (batches.size() + lanes - 1) / lanes;
   batches.resize(lanes * lane_size);
   const auto send = [&](PageSender& sender, std::size_t turn) -> Result<> {

@@ -5,6 +5,7 @@
 #include <cmath>
 #include <random>
 
+#include "image/memory/compression_choice.h"
 #include "unit/image/hosted.h"
 
 namespace ferry::image {
@@ -62,6 +63,28 @@ TEST(Compression, EveryPredictionCanBeUndone) {
       EXPECT_TRUE(std::ranges::equal(joined, pages));
     }
   }
+}
+
+// Of 100 batches, each of which takes a millisecond to compress.
+int batches_compressed(const Waits& waits, std::size_t compressed_bytes = 250'000) {
+  constexpr std::size_t bytes = 500'000;
+  CompressionChoice choice;
+  int count = 0;
+  for (int batch = 0; batch < 100; ++batch) {
+    choice.note_write(bytes, waits);
+    const std::optional<Effort> effort = choice.next_effort();
+    if (effort) choice.note_compression(*effort, bytes, compressed_bytes, 1ms);
+    count += effort ? 1 : 0;
+  }
+  return count;
+}
+
+TEST(Compression, IsOnlyForAStreamThatWaitsForTheLink) {
+  EXPECT_EQ(batches_compressed({.in_writes = 8ms}), 100);
+  EXPECT_LT(batches_compressed({.in_writes = 8ms}, 499'000), 15);
+  EXPECT_EQ(batches_compressed({}), 0);
+  EXPECT_EQ(batches_compressed({.in_writes = 8ms, .for_cpu = 8ms}), 0);
+  EXPECT_EQ(batches_compressed({.in_writes = 8ms, .for_receiver = 8ms}), 0);
 }
 
 TEST(Compression, AnyBitsComeBack) {

@@ -1,4 +1,5 @@
 // Memory without holes arrives on huge pages, and the program sees the mappings that it had.
+#include "image/memory/page_size_choice.h"
 #include "unit/image/kernel_features.h"
 #include "unit/image/memory_scripts.h"
 
@@ -49,6 +50,62 @@ ready(); input(); print(by_advice and entry(BASE)['AnonHugePages'] > 0)
 )");
   move(hosted, GetParam());
   EXPECT_EQ(finish(hosted), "False\n");
+}
+
+TEST(DenseBlocks, MoveWithoutRoomForTwiceTheirAddressSpace) {
+  Hosted hosted = memory_script(R"(
+allocate(BASE, 200 * M); fill(BASE, 200 * M)
+ready(); input(); print(all(holds(BASE + i * M, M) for i in range(200)))
+)");
+  const std::string status = must(read_proc(hosted.process->pid(), "status"));
+  const rlim_t bytes = leading_number(value_after(status, "VmSize:")) * kibibyte + 100 * mebibyte;
+  const rlimit limit{bytes, RLIM_INFINITY};
+  ASSERT_EQ(prlimit(hosted.process->pid(), RLIMIT_AS, &limit, nullptr), 0);
+  Move attempt(hosted);
+  must(attempt.prepare());
+  ASSERT_EQ(prlimit(attempt.restorer->pid(), RLIMIT_AS, &limit, nullptr), 0);
+  must(attempt.checkpointer.freeze());
+  must(Route(2).copy(attempt.checkpointer, *attempt.restorer));
+  must(attempt.commit());
+  EXPECT_EQ(finish(hosted), "True\n");
+}
+
+TEST(DenseBlocks, LoseThePagesThatAreFreedAfterAPrecopy) {
+  for (const bool is_cut_short : {false, true}) {
+    Hosted hosted = memory_script(R"(
+allocate(BASE, 32 * M); fill(BASE, 32 * M); ctypes.memset(BASE + 3 * M, 0, M)
+ready(); input()
+for i in range(16): call('madvise', BASE + 2 * i * M + M, M, mmap.MADV_DONTNEED)
+ready(); input()
+print(entry(BASE)['Rss'] < 24 * 1024, all(holds(BASE + i * M, M, [7, 0][i % 2]) for i in range(32)))
+)");
+    Move attempt(hosted);
+    const auto free_half = [&] {
+      must(write_all(hosted.input.get(), as_bytes("\n")));
+      hosted.read_line();
+    };
+    attempt.copy_ahead(Route(2), Checkpointer::Tracking::if_possible, free_half, is_cut_short);
+    must(attempt.commit());
+    EXPECT_EQ(finish(hosted), "True True\n");
+  }
+}
+
+TEST(DenseBlocks, TakeTheSizeOfPageThatIsQuickerToGet) {
+  PageSizeChoice choice;
+  const auto huge_of_1000 = [&](Duration huge_time, Duration small_time) {
+    int count = 0;
+    for (int block = 0; block < 1000; ++block) {
+      const bool is_huge = choice.next_is_huge();
+      choice.note_allocation(is_huge, is_huge ? huge_time : small_time);
+      count += is_huge ? 1 : 0;
+    }
+    return count;
+  };
+  EXPECT_EQ(huge_of_1000(200us, 900us), 1000);
+  EXPECT_LT(huge_of_1000(5ms, 900us), 50);
+  EXPECT_GT(huge_of_1000(5ms, 6ms), 900);
+  EXPECT_LT(huge_of_1000(5ms, 900us), 100);
+  EXPECT_GT(huge_of_1000(200us, 900us), 700);
 }
 
 }  // namespace
