@@ -33,6 +33,7 @@ class RecordStream final : public Stream {
   }
 
   Result<> write(ByteView bytes) override {
+    reader_.expect_answer();
     FERRY_TRY(write_prefix(bytes));
     return unless_broken([&] { return writer_.flush(); });
   }

@@ -3,7 +3,10 @@
 #include <poll.h>
 #include <sys/socket.h>
 
+#include <thread>
 #include <utility>
+
+#include "base/timeouts/pages.h"
 
 namespace ferry::net {
 namespace {
@@ -12,6 +15,10 @@ constexpr std::size_t tag_bytes = RecordCipher::tag_bytes;
 
 // Enough for the small records that usually follow a large one.
 constexpr std::size_t read_ahead_bytes = 2 * kibibyte;
+
+// After so much in one direction, a stream counts as a long copy.
+constexpr std::uint64_t bulk_bytes_min = 8 * mebibyte;
+constexpr int bulk_buffer_bytes = 2 * mebibyte;
 
 // The size has its own check, because a reader that trusted a damaged size could wait for ever.
 struct Header {
@@ -75,6 +82,7 @@ Result<MutableByteView> RecordReader::next_record() {
   std::memcpy(&header, FERRY_TRY(take(sizeof header)).data(), sizeof header);
   if (header.size != ~header.size_inverted || header.size > record_bytes_max)
     return fail("the connection is damaged: a record has an impossible size");
+  bytes_in_a_row_ += header.size;
   return take(header.size + tag_bytes);
 }
 
@@ -102,12 +110,24 @@ Result<> RecordReader::receive_at_least(std::size_t count) {
 
 // The thread wakes once for the rest of a record, and not for each packet. An earlier, larger
 // count might never be reached.
+//
+// But TCP acknowledges each packet while a reader waits that way, and the sender pays for each
+// acknowledgement. So in a long copy the thread pauses instead, and its next read acknowledges all.
 Result<> RecordReader::wait_for(std::size_t count) {
-  const int wanted = static_cast<int>(count);
-  if (std::exchange(wake_bytes_, wanted) != wanted &&
-      setsockopt(socket_, SOL_SOCKET, SO_RCVLOWAT, &wanted, sizeof wanted) != 0)
-    return fail_errno("cannot wait for the connection");
+  static const bool off = getenv("K_NO_PAUSE") != nullptr;
+  const bool is_bulk = !off && bytes_in_a_row_ >= bulk_bytes_min;
+  // This grows the socket's buffer. SO_RCVBUF has a lower limit, and would end its own growth.
+  if (is_bulk && wake_bytes_ != 1) FERRY_TRY(set_wake_bytes(bulk_buffer_bytes));
+  FERRY_TRY(set_wake_bytes(is_bulk ? 1 : static_cast<int>(count)));
+  if (is_bulk) std::this_thread::sleep_for(timeouts::bulk_read_pause);
   wait_until(socket_, POLLIN);
+  return {};
+}
+
+Result<> RecordReader::set_wake_bytes(int count) {
+  if (std::exchange(wake_bytes_, count) != count &&
+      setsockopt(socket_, SOL_SOCKET, SO_RCVLOWAT, &count, sizeof count) != 0)
+    return fail_errno("cannot wait for the connection");
   return {};
 }
 

@@ -31,18 +31,23 @@ class RecordReader {
 
   Result<> read(MutableByteView bytes);
 
+  // This end has written, so what comes next may be an answer.
+  void expect_answer() { bytes_in_a_row_ = 0; }
+
  private:
   Result<MutableByteView> next_record();
   Result<MutableByteView> take(std::size_t count);
   Result<> receive_at_least(std::size_t count);
   Result<> wait_for(std::size_t count);
+  Result<> set_wake_bytes(int count);
 
   int socket_;
   RecordCipher cipher_;
-  Bytes buffer_;              // a record and the read-ahead at most
-  MutableByteView received_;  // in buffer_: not yet decrypted
-  ByteView plain_;            // in buffer_, before received_: decrypted but not yet read
-  int wake_bytes_ = 1;        // the socket's SO_RCVLOWAT
+  Bytes buffer_;                      // a record and the read-ahead at most
+  MutableByteView received_;          // in buffer_: not yet decrypted
+  ByteView plain_;                    // in buffer_, before received_: decrypted but not yet read
+  int wake_bytes_ = 1;                // the socket's SO_RCVLOWAT
+  std::uint64_t bytes_in_a_row_ = 0;  // received since expect_answer()
 };
 
 }  // namespace ferry::net
