@@ -71,6 +71,7 @@ class MeteredStream : public Stream {
   }
 
   bool is_losing() const override { return stream_->is_losing(); }
+  int socket() const override { return stream_->socket(); }
 
   std::optional<std::size_t> cpu_place() const override {
     return meter_->shares_cpus ? std::optional(cpu_place_) : std::nullopt;
