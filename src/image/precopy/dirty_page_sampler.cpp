@@ -61,9 +61,9 @@ Ranges DirtyPageSampler::look_again() {
     for (const Range& run : piece.pages) append(dirty, run);
   }
   std::erase_if(pieces_, [](const Piece& piece) { return piece.clean_sample.empty(); });
-  const Duration looking =
-      changed_bytes < sweeping_bytes ? timeouts::dirty_sampling_min : timeouts::dirty_sampling_max;
-  needs_another_look_ = !pieces_.empty() && looked_at_ - began_ < looking;
+  if (changed_bytes >= sweeping_bytes) swept_at_ = looked_at_;
+  needs_another_look_ = !pieces_.empty() && looked_at_ - swept_at_ < timeouts::dirty_sampling_min &&
+                        looked_at_ - began_ < timeouts::dirty_sampling_max;
   return dirty;
 }
 

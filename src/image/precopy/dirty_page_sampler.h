@@ -44,6 +44,7 @@ class DirtyPageSampler {
   std::vector<Piece> pieces_;
   Instant began_ = Clock::now();
   Instant looked_at_ = began_;
+  Instant swept_at_ = began_;  // one quiet look may only mean that the job was held up
   bool needs_another_look_ = true;
 };
 

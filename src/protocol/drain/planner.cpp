@@ -31,8 +31,10 @@ constexpr std::uint64_t memory_reserve = 256 * mebibyte;
 // CPUs, and a twin still lags by only this part of the whole copy.
 constexpr std::size_t snapshot_rounds = 16;
 
-// A rank that completes messages this often suffers if they queue behind a snapshot.
+// A rank that completes messages this often suffers if they queue behind a snapshot. Without a
+// spare CPU it also pays for the kernel's work on that queue.
 constexpr double completions_per_second_to_pace = 2000;
+constexpr double completions_per_second_to_pace_on_full_node = 300;
 
 // Of the link, for such ranks' snapshots, the logs and the job together; and for the first two
 // alone.
@@ -288,12 +290,14 @@ move::TwinPlan Planner::plan_for(Rank rank, std::uint64_t free_bytes) const {
   const std::uint64_t log_bytes = log_bytes_for(rank, free_bytes);
   std::uint64_t reserve = memory_reserve + log_bytes;
   for (const auto& [other, twin] : twins_) reserve += twin.log_bytes;
+  const bool is_paced = profile.completions_per_second >
+                        (node_.has_spare_cpus ? completions_per_second_to_pace
+                                              : completions_per_second_to_pace_on_full_node);
   return {.log_bytes = log_bytes,
           .snapshot_bytes = profile.snapshot_bytes,
           .buffer_bytes = std::max(free_bytes, reserve) - reserve,
           .memory_reserve = reserve,
-          .bytes_per_second =
-              profile.completions_per_second > completions_per_second_to_pace ? paced_rate() : 0,
+          .bytes_per_second = is_paced ? paced_rate() : 0,
           .has_spare_cpus = node_.has_spare_cpus};
 }
 
