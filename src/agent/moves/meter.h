@@ -6,7 +6,6 @@
 #include <memory>
 #include <mutex>
 
-#include "agent/moves/cpu_rotation.h"
 #include "agent/moves/precopy_pacer.h"
 #include "base/stream.h"
 #include "base/time.h"
@@ -33,8 +32,6 @@ class Throttle {
   Turn take_yielding(std::size_t wanted, Instant now, const Meter& meter);
   Result<> write_yielding(Stream& stream, ByteView bytes);
 
-  CpuRotation cpu_rotation;
-
  private:
   Turn take_at(std::uint64_t rate, std::size_t bytes, Instant now);
 
@@ -49,6 +46,7 @@ struct Meter {
   std::atomic<bool> yielding = false;
   std::atomic<std::uint64_t> planned_bytes_per_second = 0;  // while yielding; 0: as the pacer says
   std::atomic<bool> shares_cpus = false;  // with running ranks, since none is spare
+  std::size_t cpu_count = 1;              // that its streams are spread over
   std::atomic<std::uint64_t> bytes = 0;
 
   // The bytes that were written without waiting for the throttle. Only these show that the other
@@ -67,6 +65,6 @@ struct Meter {
 };
 
 std::unique_ptr<Stream> metered(std::unique_ptr<Stream> stream, std::shared_ptr<Meter> meter,
-                                std::shared_ptr<Throttle> throttle);
+                                std::shared_ptr<Throttle> throttle, std::size_t cpu_place = 0);
 
 }  // namespace ferry::agent

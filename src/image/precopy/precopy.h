@@ -38,6 +38,7 @@ class Precopy {
   const Ranges& exactly_tracked() const { return exactly_tracked_; }
 
   const std::optional<DirtyTracker>& tracker() const { return tracker_; }
+  const Ranges& pages() const { return page_digests_.pages(); }
   PageDigests& page_digests() { return page_digests_; }
 
  private:

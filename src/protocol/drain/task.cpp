@@ -91,7 +91,10 @@ void DrainTask::advance(const NodeState& node, Instant now) {
     end_costly_precopies(node);
     if (!request_) freeze_together(node, now);
   }
-  if (moving_.empty()) pace_meter_ = {}, precopy_budget_ = {};
+  if (moving_.empty()) {
+    pace_meter_ = {};
+    precopy_budget_ = {};
+  }
   if (moving_.empty() && !request_) common_stalls_.go_on_alone();
   moving_.empty() ? complete_if_due(node, now) : obstacle_.clear();
 }
@@ -200,7 +203,9 @@ bool DrainTask::plan_freeze(const NodeState& node, bool must_wait, Instant now) 
   const auto awaits_freeze = [&](Rank rank) { return node.leaving.at(rank).awaits_freeze(); };
   if (std::ranges::none_of(planned_, awaits_freeze)) planner_.reset();
   if (!planner_ && (must_wait || std::ranges::none_of(moving_, awaits_freeze))) return false;
-  if (!common_stalls_.knows_company(std::min(latest_freeze(node), due_), now)) {
+  // A slow node does not wait for notices that may never come.
+  const Instant end_of_wait = pace(node).slowdown > 0 ? now : std::min(latest_freeze(node), due_);
+  if (!common_stalls_.knows_company(end_of_wait, now)) {
     if (const auto question = common_stalls_.take_question()) actions_.emplace_back(*question);
     return false;
   }
@@ -236,6 +241,7 @@ bool DrainTask::plan_freeze(const NodeState& node, bool must_wait, Instant now) 
 
 void DrainTask::start_planner(const PlannerInput& input, const NodeState& node) {
   RankProfiles profiles;
+  const bool has_spare_cpus = node.has_spare_cpus();
   planned_.clear();
   move::Method method = options_.method;
   // A common stall is as long as its worst twin makes it, and every node waits for the last twin.
@@ -244,7 +250,8 @@ void DrainTask::start_planner(const PlannerInput& input, const NodeState& node) 
     method = move::Method::precopy;
   }
   for (const auto& [rank, twin] : input.twins) {
-    const move::RankProfile& profile = profiles[rank] = node.profile(rank);
+    move::RankProfile& profile = profiles[rank] = node.profile(rank);
+    if (!has_spare_cpus) profile.slack = pace_meter_.usual_slack(rank, profile.slack);
     planned_.push_back(rank);
     if (attempts_.at(rank).twin_did_harm) method = move::Method::precopy;
     if (profile.dirty_bytes == 0) continue;
@@ -253,7 +260,7 @@ void DrainTask::start_planner(const PlannerInput& input, const NodeState& node) 
         rank, 1e-6 * static_cast<double>(profile.dirty_bytes), 1e-6 * profile.log_bytes_per_second,
         100 * profile.slack);
   }
-  planner_.emplace(method, std::move(profiles), node.cpus, node.has_spare_cpus());
+  planner_.emplace(method, std::move(profiles), node.cpus, has_spare_cpus);
 }
 
 void DrainTask::freeze_together(const NodeState& node, Instant now) {

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include "base/bytes.h"
 #include "base/overloaded.h"
 
 namespace ferry::protocol::drain {
@@ -49,7 +50,7 @@ struct Drain {
     std::visit(Overloaded{[&](MeasureLink) { input.link_bytes_per_second = link_speed; },
                           [&](const StartTwin& start) {
                             EXPECT_GE(now, snapshot_ends) << "two snapshots at once";
-                            snapshot_ends = now + copy_time;
+                            snapshot_ends = now + snapshot_time;
                             input.twins.at(start.rank).stage = Stage::starting;
                             rates.push_back(start.plan.bytes_per_second);
                             started.push_back(start.rank);
@@ -70,6 +71,7 @@ struct Drain {
   Planner planner;
   PlannerInput input{.free_memory_bytes = [] { return std::uint64_t{1} << 36; }};
   std::vector<std::uint64_t> rates;
+  Duration snapshot_time = copy_time;
   Duration gain_per_step{};
   Duration computed_beside_snapshot = 100ms;  // of a step
   Stage stage_reached = Stage::running;
@@ -149,12 +151,41 @@ TEST(Planner, ForcesNoTwinOnARankWithoutALane) {
   EXPECT_THAT(drain.started, ElementsAre(0, 1));
 }
 
-TEST(Planner, StartsNoTwinWithoutMemoryForTheSnapshot) {
-  Drain drain(equal_ranks(4));
-  drain.input.free_memory_bytes = [] { return state_bytes; };
-  drain.run();
-  EXPECT_THAT(drain.started, IsEmpty());
-  EXPECT_THAT(drain.log, HasSubstr("1430 MiB are free"));
+TEST(Planner, StartsNoTwinWithoutMemoryForTheLogAndTheReserve) {
+  for (const Method method : {Method::automatic, Method::replay}) {
+    Drain drain(equal_ranks(4), method);
+    drain.input.free_memory_bytes = [] { return 260 * mebibyte; };
+    drain.run();
+    EXPECT_THAT(drain.started, IsEmpty());
+    EXPECT_THAT(drain.log, HasSubstr("260 MiB are free"));
+  }
+}
+
+std::vector<move::TwinPlan> first_plans(Rank ranks, std::uint64_t free_bytes) {
+  Drain drain(equal_ranks(ranks), Method::automatic, ranks + 1);
+  drain.input.free_memory_bytes = [=] { return free_bytes; };
+  drain.step();
+  drain.planner.advance(drain.input, drain.now);
+  std::vector<move::TwinPlan> plans;
+  std::uint64_t needed = 256 * mebibyte;
+  for (const PlannerAction& action : drain.planner.take_actions()) {
+    if (const auto* start = std::get_if<StartTwin>(&action)) plans.push_back(start->plan);
+  }
+  for (const move::TwinPlan& plan : plans) needed += plan.buffer_bytes + plan.log_bytes;
+  EXPECT_LE(needed, free_bytes);
+  return plans;
+}
+
+TEST(Planner, GivesASnapshotOnlyTheMemoryThatIsFree) {
+  const std::vector<move::TwinPlan> plans = first_plans(4, state_bytes);
+  ASSERT_EQ(plans.size(), 1);
+  EXPECT_GT(plans[0].buffer_bytes, state_bytes / 2);
+}
+
+TEST(Planner, TakesSeveralSnapshotsOfManyRanksAtOnceIfTheyFit) {
+  EXPECT_EQ(first_plans(15, 10 * state_bytes).size(), 1);
+  EXPECT_EQ(first_plans(64, 10 * state_bytes).size(), 4);
+  EXPECT_EQ(first_plans(64, 3 * state_bytes).size(), 2);
 }
 
 TEST(Planner, StartsNoMoreTwinsAfterTheFirstHasFailed) {
@@ -223,11 +254,12 @@ TEST(Planner, CountsTheCpuTimeOfSendingOnAFullNode) {
   EXPECT_THAT(dear.started, IsEmpty());
 }
 
-TEST(Planner, StartsNoMoreTwinsOnceASnapshotHasCostAsMuchAsItsCopy) {
+TEST(Planner, StartsNoMoreTwinsOnceASnapshotHasCostMoreThanItsCopy) {
   RankProfiles ranks = equal_ranks(4);
   for (auto& [rank, profile] : ranks) profile.memory_bytes = state_bytes;
   Drain dear(ranks, Method::automatic, 4);
-  dear.computed_beside_snapshot = 0ms;
+  dear.computed_beside_snapshot = 30ms;
+  dear.snapshot_time = 2 * copy_time;
   dear.run();
   EXPECT_EQ(dear.started.size(), 1);
   EXPECT_THAT(dear.log, HasSubstr("would cost the job more"));
