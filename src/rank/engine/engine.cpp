@@ -25,7 +25,7 @@ Engine::Engine(Rank rank, std::uint32_t size, Fd agent_socket,
       channels_(rank, size, *this, limits, heap_),
       backlog_(size),
       mailbox_(channels_, backlog_, heap_),
-      links_(channels_, size, std::move(rdma)),
+      links_(channels_, rank, size, std::move(rdma)),
       agent_(std::move(agent_socket)) {
   channels_.tick(Clock::now());
   channels_.tell_agent(protocol::Initialized{.pid = getpid()});
@@ -51,11 +51,15 @@ void Engine::send(Lane lane, const Label& label, ByteView message, void* context
     const auto may_send = [&] { return lane != Lane::tagged || channels_.may_send(label.peer); };
     if (!may_send()) [[unlikely]]
       wait_until(lock, may_send);
-    links_.begin_message(label.peer, message.size());
-    channels_.send(envelope_of(lane, label), message, context);
-    links_.end_message(label.peer);
+    send_to_peer(lane, label, message, context);
   }
   end_busy_call();
+}
+
+void Engine::send_to_peer(Lane lane, const Label& label, ByteView message, void* context) {
+  links_.begin_message(label.peer, message.size());
+  channels_.send(envelope_of(lane, label), message, context);
+  links_.end_message(label.peer);
 }
 
 void Engine::inject(Lane lane, const Label& label, ByteView message) {

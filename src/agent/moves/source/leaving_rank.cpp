@@ -31,14 +31,20 @@ void LeavingRank::inspect(const NeighbourSurvey::View& survey,
   replay_.read_counters();
   const auto manifest = std::make_shared<image::Manifest>();
   work_.look(
-      [survey, manifest,
+      [survey, manifest, peak = node_.memory.peak_of(work_.rank),
        dry_run = work_.transfer.machine.plan().dry_run](State& state) -> Result<> {
         state.checkpointer->set_survey(survey.host);
         *manifest = FERRY_TRY(state.checkpointer->inspect());
         state.shared_files = state.checkpointer->shared_files(*survey.writers);
+        if (peak) peak->read();
         return dry_run ? state.checkpointer->try_capture() : Result<>();
       },
-      [this, manifest, &memory] { report_inspection(std::move(*manifest), memory); });
+      [this, manifest, &memory] {
+        memory.measure([this, manifest, &memory, alive = lifetime_.watch()] {
+          if (!alive.has_ended() && work_.transfer.machine.goes(work_.rank))
+            report_inspection(std::move(*manifest), memory);
+        });
+      });
 }
 
 void LeavingRank::report_inspection(image::Manifest manifest, CopyMemory& memory) {
@@ -48,7 +54,8 @@ void LeavingRank::report_inspection(image::Manifest manifest, CopyMemory& memory
   const Result<move::MemoryNeeds> reserved = memory.reserve_for(rank, memory_bytes_);
   if (!reserved)
     return work_.transfer.drop(rank, {reserved.error().message, move::RetryPolicy::wait_for_turn});
-  protocol::transfer::Needs needs{rank, *reserved, std::move(manifest.requirements)};
+  protocol::transfer::Needs needs{rank, *reserved, std::move(manifest.requirements),
+                                  manifest.made_at.time_since_epoch()};
   needs.memory.bytes += node_.output.memory_to_unpack(rank);
   work_.transfer.feed(
       [needs = std::move(needs)](Source& source, Instant now) { source.on_inspected(needs, now); });
@@ -58,11 +65,11 @@ void LeavingRank::precopy(bool shares_cpus) {
   work_.meter->yielding = true;
   work_.meter->shares_cpus = shares_cpus;
   precopy_began_ = Clock::now();
+  using Tracking = image::Checkpointer::Tracking;
+  const Tracking tracking = node_.memory.is_polled() ? Tracking::inexact : Tracking::if_possible;
   work_.send(
-      [](State& state) -> Result<> {
-        using Tracking = image::Checkpointer::Tracking;
-        FERRY_TRY(
-            state.checkpointer->send_ahead(state.streams, state.precopy, Tracking::if_possible));
+      [tracking](State& state) -> Result<> {
+        FERRY_TRY(state.checkpointer->send_ahead(state.streams, state.precopy, tracking));
         return state.end_turn();
       },
       [this] {
@@ -94,9 +101,10 @@ void LeavingRank::stop(Step step) {
 
 void LeavingRank::capture(const NeighbourSurvey::View& survey) {
   work_.look(
-      [survey](State& state) -> Result<> {
+      [survey, peak = node_.memory.peak_of(work_.rank)](State& state) -> Result<> {
         state.checkpointer->set_survey(survey.host);
         FERRY_TRY(state.checkpointer->freeze());
+        if (peak) peak->read();
         state.shared_files = state.checkpointer->shared_files(*survey.writers);
         return {};
       },
@@ -181,7 +189,9 @@ move::RankProgress LeavingRank::progress() const {
 std::optional<move::PrecopyState> LeavingRank::precopy_state() const {
   const move::Source& common = work_.transfer.machine.move();
   if (!precopy_began_ || thaw_ || !(common.precopying() || common.prepared())) return std::nullopt;
-  return move::PrecopyState{*precopy_began_, work_.meter->bytes, work_.state->precopy.unsent_bytes};
+  const image::PrecopyProgress& progress = work_.state->precopy;
+  return move::PrecopyState{*precopy_began_, work_.meter->bytes, progress.unsent_bytes,
+                            progress.hot_bytes};
 }
 
 }  // namespace ferry::agent

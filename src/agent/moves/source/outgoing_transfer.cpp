@@ -74,6 +74,8 @@ protocol::drain::NodeState::Move OutgoingTransfer::state_of(Rank rank) const {
   state.precopy = leaving.precopy_state();
   state.twin = leaving.replay().progress();
   state.link_bytes_per_second = leaving.replay().link_bytes_per_second();
+  state.cpu_seconds_per_byte = leaving.replay().cpu_seconds_per_byte();
+  state.keeps_its_cpus = machine().finding(rank).cpus == cpus_;
   state.memory_bytes = leaving.memory_bytes();
   return state;
 }
@@ -135,7 +137,8 @@ void OutgoingTransfer::note_milestone() {
 }
 
 void OutgoingTransfer::act(const protocol::transfer::Send& send) {
-  node_.context.mesh.send(send.to, net::Topic::transfer, send.message);
+  node_.context.mesh.send(send.to, net::Topic::transfer,
+                          send.message.with_times_shifted(-Clock::now().time_since_epoch()));
 }
 
 void OutgoingTransfer::act(const move::Send& send) {
@@ -212,7 +215,9 @@ void OutgoingTransfer::act(move::Source::ConnectProbe) {
 // The pre-copy needs to know how many CPUs the ranks have used meanwhile.
 void OutgoingTransfer::act(move::Source::OpenStreams open) {
   for (const Rank rank : machine().roster().going_ranks()) ranks_.at(rank).replay().read_counters();
-  link_.open_streams(open.count_max);
+  memory_.measure_again([this, open] {
+    if (machine().step() == Step::prepare) link_.open_streams(open.count_max);
+  });
 }
 
 std::string OutgoingTransfer::subject() const {
