@@ -1,10 +1,11 @@
 #include "net/bulk_stream.h"
 
+#include <linux/tcp.h>
 #include <netinet/in.h>
-#include <netinet/tcp.h>
 #include <sys/socket.h>
 
 #include <atomic>
+#include <utility>
 
 #include "base/timeouts/moves.h"
 #include "net/handshake.h"
@@ -20,6 +21,24 @@ constexpr int unsent_bytes_max = 512 * kibibyte;
 // Retransmissions of one packet, with growing waits. They take 6 s in all on a local network.
 constexpr int retransmits_max = 5;
 
+constexpr std::size_t bytes_between_loss_checks = mebibyte;
+
+tcp_info state_of(int socket) {
+  tcp_info state{};
+  socklen_t size = sizeof state;
+  (void)getsockopt(socket, IPPROTO_TCP, TCP_INFO, &state, &size);
+  return state;
+}
+
+// Reno is slow on a link that loses one packet in a hundred, and the host's own choice may not be.
+// A packet that was only overtaken is sent again too, and the receiver reports that.
+void use_default_congestion_control_if_lossy(int socket) {
+  const tcp_info state = state_of(socket);
+  if (state.tcpi_total_retrans <= state.tcpi_dsack_dups + state.tcpi_data_segs_out / 100) return;
+  if (const auto line = read_file("/proc/sys/net/ipv4/tcp_congestion_control"))
+    (void)setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, line->data(), line->size() - 1);
+}
+
 // TLS authenticates the two ends and supplies the keys. It carries nothing after that.
 class RecordStream final : public Stream {
  public:
@@ -34,6 +53,11 @@ class RecordStream final : public Stream {
 
   Result<> write(ByteView bytes) override {
     reader_.expect_answer();
+    unchecked_bytes_ += bytes.size();
+    if (unchecked_bytes_ >= bytes_between_loss_checks) {
+      unchecked_bytes_ = 0;
+      use_default_congestion_control_if_lossy(socket_.fd());
+    }
     FERRY_TRY(write_prefix(bytes));
     return unless_broken([&] { return writer_.flush(); });
   }
@@ -53,10 +77,7 @@ class RecordStream final : public Stream {
   }
 
   bool is_losing() const override {
-    tcp_info state{};
-    socklen_t size = sizeof state;
-    (void)getsockopt(socket_.fd(), IPPROTO_TCP, TCP_INFO, &state, &size);
-    return state.tcpi_retransmits >= retransmits_max;
+    return state_of(socket_.fd()).tcpi_retransmits >= retransmits_max;
   }
 
   int socket() const override { return socket_.fd(); }
@@ -74,6 +95,7 @@ class RecordStream final : public Stream {
   TlsSocket socket_;
   RecordWriter writer_;
   RecordReader reader_;
+  std::size_t unchecked_bytes_ = 0;
   std::atomic<bool> broken_ = false;
 };
 
@@ -85,13 +107,13 @@ std::unique_ptr<Stream> make_stream(TlsSocket socket) {
 
 Pending open_stream(Loop& loop, const Target& target, const Credentials& credentials, NodeId caller,
                     std::uint64_t ticket, Duration timeout,
-                    std::function<void(Result<std::unique_ptr<Stream>>)> done) {
+                    std::function<void(Result<std::unique_ptr<Stream>>)> done, Packets packets) {
   return call(
       loop, target, credentials, {Introduction::Role::stream, caller, ticket}, timeout,
       [done = std::move(done)](Result<TlsSocket> socket) {
         done(std::move(socket).map(make_stream));
       },
-      Packets::unpaced);
+      packets);
 }
 
 }  // namespace ferry::net

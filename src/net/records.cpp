@@ -114,8 +114,7 @@ Result<> RecordReader::receive_at_least(std::size_t count) {
 // But TCP acknowledges each packet while a reader waits that way, and the sender pays for each
 // acknowledgement. So in a long copy the thread pauses instead, and its next read acknowledges all.
 Result<> RecordReader::wait_for(std::size_t count) {
-  static const bool off = getenv("K_NO_PAUSE") != nullptr;
-  const bool is_bulk = !off && bytes_in_a_row_ >= bulk_bytes_min;
+  const bool is_bulk = bytes_in_a_row_ >= bulk_bytes_min;
   // This grows the socket's buffer. SO_RCVBUF has a lower limit, and would end its own growth.
   if (is_bulk && wake_bytes_ != 1) FERRY_TRY(set_wake_bytes(bulk_buffer_bytes));
   FERRY_TRY(set_wake_bytes(is_bulk ? 1 : static_cast<int>(count)));

@@ -18,6 +18,11 @@ constexpr std::size_t lanes_max = 16;
 constexpr std::size_t batch_bytes = 488 * kibibyte;
 static_assert(batch_bytes <= block_bytes_max);
 
+// A stream takes adjacent batches, so that the core which clears a huge page also fills it. With
+// many turns each, the streams still end together.
+constexpr std::size_t batches_per_turn_max = 8;
+constexpr std::size_t turns_per_stream_min = 48;
+
 bool starts_as_zeros(const Layout& layout, Address page) {
   const auto end_of = [](const Mapping& mapping) { return mapping.range.end(); };
   const Mapping& mapping = *std::ranges::upper_bound(layout.mappings, page, {}, end_of);
@@ -57,17 +62,24 @@ Result<Ranges> send_pages(const PageSource& source, const Layout& layout, PageDi
   const Ranges& pages = source.pages;
   FERRY_TRY(send_message(*streams.front(), classify_blocks(source.pid, layout, pages, settled)));
   std::vector<Ranges> batches = cut_into_batches(pages, batch_bytes);
-  const std::size_t lanes = std::clamp<std::size_t>(batches.size(), 1, lanes_max);
-  const std::size_t lane_size = (batches.size() + lanes - 1) / lanes;
-  batches.resize(lanes * lane_size);
-  const auto send = [&](PageSender& sender, std::size_t turn) -> Result<> {
-    const Ranges& batch = batches[turn % lanes * lane_size + turn / lanes];
-    const ByteView bytes = FERRY_TRY(source.read(sender, batch));
-    return sender.send_from(source.pid, batch, bytes, [&](Address page, ByteView contents) {
-      return page_digests.update(page, contents, starts_as_zeros(layout, page));
-    });
+  const std::size_t turn_size = std::clamp<std::size_t>(
+      batches.size() / (streams.size() * turns_per_stream_min), 1, batches_per_turn_max);
+  const std::size_t turns = (batches.size() + turn_size - 1) / turn_size;
+  const std::size_t lanes = std::clamp<std::size_t>(turns, 1, lanes_max);
+  const std::size_t lane_size = (turns + lanes - 1) / lanes;
+  batches.resize(lanes * lane_size * turn_size);
+  const auto is_needed = [&](Address page, ByteView contents) {
+    return page_digests.update(page, contents, starts_as_zeros(layout, page));
   };
-  FERRY_TRY(send_batches(streams, source.compression, batches.size(), send));
+  const auto send = [&](PageSender& sender, std::size_t turn) -> Result<> {
+    const std::size_t first = (turn % lanes * lane_size + turn / lanes) * turn_size;
+    for (const Ranges& batch : std::span(batches).subspan(first, turn_size)) {
+      const ByteView bytes = FERRY_TRY(source.read(sender, batch));
+      FERRY_TRY(sender.send_from(source.pid, batch, bytes, is_needed));
+    }
+    return {};
+  };
+  FERRY_TRY(send_batches(streams, source.compression, lanes * lane_size, send));
   return difference(difference(page_digests.pages(), settled), pages);
 }
 

@@ -106,7 +106,8 @@ void OutgoingLink::dial(StreamPlace place, const net::Path& path, Use use, int d
         if ((number == EPIPE || number == ECONNRESET) && dials < dials_max)
           return dial(place, path, use, dials + 1);
         lose_destination(stream.error(), !path.ip.empty());
-      }));
+      },
+      net::Packets::unpaced));
 }
 
 void OutgoingLink::lose_destination(const Error& error, bool has_lost_stream) {
