@@ -1,4 +1,6 @@
 // Memory without holes arrives on huge pages, and the program sees the mappings that it had.
+#include <sys/resource.h>
+
 #include "image/memory/page_size_choice.h"
 #include "unit/image/kernel_features.h"
 #include "unit/image/memory_scripts.h"
