@@ -1,4 +1,4 @@
-ferry_library(link USES ferry_base ${CMAKE_DL_LIBS})
+ferry_library(link USES ferry_protocol ${CMAKE_DL_LIBS})
 find_package(PkgConfig REQUIRED)
 pkg_check_modules(VERBS REQUIRED libibverbs)  # for its headers alone
 target_include_directories(ferry_link SYSTEM PRIVATE ${VERBS_INCLUDE_DIRS})

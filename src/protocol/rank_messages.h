@@ -60,6 +60,9 @@ struct Dial {
   Greeting greeting;
 };
 
+// Asks for a port of the node's relay. Flush cancels it.
+struct AskForRelay {};
+
 // Every link is closed. The rank sends nothing more until Resume, so it can be frozen at any point.
 struct Flushed {
   std::uint32_t channels = 0;
@@ -106,9 +109,9 @@ struct ReleaseGroupMemory {
   std::uint64_t id = 0;
 };
 
-using FromRank =
-    std::variant<Initialized, Finalized, Abort, Dial, Flushed, Resumed, CounterAddresses, RdmaState,
-                 FreezeQuestion, AskForGroupMemory, ReleaseGroupMemory>;
+using FromRank = std::variant<Initialized, Finalized, Abort, Dial, AskForRelay, Flushed, Resumed,
+                              CounterAddresses, RdmaState, FreezeQuestion, AskForGroupMemory,
+                              ReleaseGroupMemory>;
 
 // ---- From the agent. Links come as descriptors: a non-blocking stream socket and, for a peer on
 // the same node, three memfds after it: the rings, the rank's own inbox and the peer's. The first
@@ -119,6 +122,7 @@ struct Incoming {
   Greeting greeting;
   std::array<std::byte, 32> proof{};
   bool is_translated = false;  // NAT or a proxy lies between the two nodes
+  NodeId node = 0;             // the peer's
 };
 
 struct Connected {
@@ -126,12 +130,20 @@ struct Connected {
   std::uint64_t generation = 0;
   std::uint64_t received = 0;  // from the peer's Welcome
   bool is_translated = false;
+  NodeId node = 0;
 };
 
 struct DialFailed {
   Rank peer = 0;
   std::uint64_t generation = 0;
   bool peer_exited = false;  // final; if false, the peer declined or the link broke
+};
+
+// A link to the relay comes with it, as to a peer on the same node that has sized the rings. If
+// none does, all links of the rank are direct.
+struct RelayAnswer {
+  NodeId node = 0;
+  std::uint32_t ranks_on_node = 0;  // on the job's fullest, at the launch
 };
 
 // After Flush the agent sends nothing but Resume, here or from the rank's new node.
@@ -154,8 +166,8 @@ struct GroupMemoryAnswer {
   std::string failure;  // empty if there is a memfd
 };
 
-using ToRank = std::variant<Incoming, Connected, DialFailed, Flush, Resume, CloseForkGate,
-                            FreezeAnswer, GroupMemoryAnswer>;
+using ToRank = std::variant<Incoming, Connected, DialFailed, RelayAnswer, Flush, Resume,
+                            CloseForkGate, FreezeAnswer, GroupMemoryAnswer>;
 
 // What an MPI program has left unread in the socket must not reach the rank's next one.
 struct Addressed {

@@ -90,6 +90,7 @@ void Process::hear(const ToRank& message, const SocketPointer& socket) {
                    if (channels_.on_connected(connected)) take_link(connected.peer, socket);
                  },
                  [&](const DialFailed& failure) { channels_.on_dial_failed(failure); },
+                 [](const RelayAnswer&) {},
                  [](const CloseForkGate&) {},
                  [](const FreezeAnswer&) {},
                  [](const GroupMemoryAnswer&) {},

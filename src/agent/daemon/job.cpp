@@ -135,6 +135,7 @@ struct Job::Parts {
     if (!protocol::ledger::apply(replacement, spec.nodes)) return;
     mesh.readdress(replacement.node, replacement.machine.address);
     link_broker.paths().forget(replacement.node);
+    link_broker.relay().forget(replacement.node);
     home_service.note_nodes(spec.id, spec.nodes);
     contact.update(spec.nodes);
   }
@@ -179,6 +180,7 @@ struct Job::Parts {
 
   void route(Rank rank, const protocol::FromRank& message) {
     if (const auto* dial = std::get_if<protocol::Dial>(&message)) link_broker.dial(rank, *dial);
+    if (std::holds_alternative<protocol::AskForRelay>(message)) link_broker.relay().give_port(rank);
     if (const auto* rdma = std::get_if<protocol::RdmaState>(&message)) note_rdma(rank, *rdma);
     if (std::holds_alternative<protocol::FreezeQuestion>(message)) tell_of_freezes(rank);
     group_memory.on_rank_message(rank, message);

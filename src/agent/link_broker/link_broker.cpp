@@ -41,6 +41,8 @@ void LinkBroker::answer(Fd socket, ByteView unchecked_hello) {
   const Hello hello = *decode<Hello>(unchecked_hello);
   if (!hello_fits(context_.credentials.key, hello, net::ends_at_callee(socket.get())))
     return refuse_relayed(make_remote_line(std::move(socket)), hello, *call);
+  if (RelayHost::is_for_trunk(*call))
+    return relay_.answer(make_remote_line(std::move(socket)), hello, *call);
   // The port that was forwarded at the launch may have changed hands since.
   const std::string caller = net::remote_endpoint(socket.get());
   if (const auto user = is_tied(hello)
@@ -71,6 +73,7 @@ void LinkBroker::refuse_relayed(const Line& line, const Hello& hello, const Call
 
 void LinkBroker::take_call(Line line, const Hello& hello, const Call& call) {
   refresh(call.callee.rank);
+  relay_.learn(call.caller);
   incoming_.emplace(++last_ticket_, IncomingCall{std::move(line), hello});
   router_.on_call(last_ticket_, call, Clock::now());
 }
@@ -87,18 +90,21 @@ void LinkBroker::refresh(Rank rank) {
 }
 
 void LinkBroker::hold(Rank rank) {
+  relay_.set_held(rank, true);
   router_.hold(rank, Clock::now());
   run();
 }
 
 void LinkBroker::release(Rank rank) {
   refresh(rank);
+  relay_.set_held(rank, false);
   router_.release(rank);
   run();
 }
 
 void LinkBroker::departed(Rank rank, Location now) {
   inboxes_.on_rank_change(rank, std::nullopt);
+  relay_.departed(rank, now);
   router_.departed({rank, now}, Clock::now());
   run();
 }
@@ -107,6 +113,9 @@ std::uint32_t LinkBroker::arrived(Rank rank, std::span<const RankLocation> peers
   const std::optional<protocol::RankReport> report = ranks_.find(rank);
   FERRY_CHECK(report.has_value());
   inboxes_.on_rank_change(rank, report);
+  for (const RankLocation& peer : peers) relay_.learn(peer);
+  relay_.learn({rank, {context_.self, report->epoch}});
+  relay_.set_held(rank, false);
   const std::uint32_t messages = router_.arrived(rank, report->epoch, peers, Clock::now(),
                                                  report->stage, report->program.number);
   run();
@@ -120,6 +129,7 @@ bool LinkBroker::on_copy_sample(MtuDetector::Copy& copy, MtuDetector::CopySample
 }
 
 void LinkBroker::retire() {
+  relay_.retire();
   router_.retire();
   run();
 }
@@ -159,6 +169,7 @@ void LinkBroker::perform(const Place& place) {
   const NodeId node = call.callee.location.node;
   log_debug("link broker: rank {} calls rank {} on node {}", call.caller.rank, call.callee.rank,
             node);
+  relay_.learn(call.callee);
   const Hello hello = seal_call(context_.credentials, call);
   const auto report = [this, attempt = call.serial](const OutgoingCall::Progress& progress) {
     on_progress(attempt, progress);
@@ -183,6 +194,7 @@ void LinkBroker::perform(const HandOver& hand_over) {
   const auto call = outgoing_.extract(hand_over.attempt);
   protocol::Connected connected = hand_over.connected;
   connected.is_translated = call.mapped().path().is_translated;
+  connected.node = router_.location_of(connected.peer).node;
   ranks_.tell(hand_over.caller, connected, descriptors_for_rank(call.mapped().take_line()));
 }
 
@@ -198,7 +210,8 @@ void LinkBroker::perform(const Admit& admit) {
   auto [line, hello] = std::move(incoming_.extract(admit.ticket).mapped());
   const bool is_translated = admit.call.caller.location.node != context_.self && !is_tied(hello);
   const protocol::Incoming incoming{admit.call.caller.rank, admit.call.greeting,
-                                    welcome_proof(context_.credentials.key, hello), is_translated};
+                                    welcome_proof(context_.credentials.key, hello), is_translated,
+                                    admit.call.caller.location.node};
   ranks_.tell(admit.call.callee.rank, incoming, descriptors_for_rank(std::move(line)));
 }
 

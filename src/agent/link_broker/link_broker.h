@@ -7,6 +7,7 @@
 #include "agent/driver.h"
 #include "agent/hosting/ranks.h"
 #include "agent/link_broker/outgoing_call.h"
+#include "agent/link_broker/relay_host.h"
 #include "agent/tree/tree.h"
 #include "protocol/directory/link_router.h"
 
@@ -37,6 +38,7 @@ class LinkBroker final : Driver<protocol::directory::LinkRouter> {
   MtuDetector::Copy begin_copy(NodeId node) { return router_.mtu_detector().begin_copy(node); }
   bool on_copy_sample(MtuDetector::Copy& copy, MtuDetector::CopySample sample);
 
+  RelayHost& relay() { return relay_; }
   PathFinder& paths() { return paths_; }
   const PathFinder& paths() const { return paths_; }
 
@@ -77,6 +79,7 @@ class LinkBroker final : Driver<protocol::directory::LinkRouter> {
   Tree& tree_;
   PathFinder paths_;
   Inboxes inboxes_;
+  RelayHost relay_{context_, ranks_, paths_, inboxes_};
   protocol::directory::LinkRouter& router_ = machine_;
   std::map<protocol::directory::Attempt, OutgoingCall> outgoing_;
   std::map<protocol::directory::Ticket, IncomingCall> incoming_;

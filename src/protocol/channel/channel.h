@@ -87,6 +87,7 @@ struct Channel {
   Instant dial_at = Instant::min();  // no dial starts earlier, except a greeting
   Duration backoff{};                // the delay after the next failure; 0 once a frame has arrived
   std::uint8_t silent_links = 0;     // those that were closed for their silence; never falls
+  bool is_relayed = false;           // of the link or the dial; false if there is neither
   bool queued = false;               // true exactly if the channel is in Channels::dial_queue_
   bool owes_greeting = false;        // the peer may be holding its sends until this rank dials
   bool peer_is_away = false;         // from the peer's flush until the next link

@@ -103,6 +103,7 @@ void Channels::probe_if_silent(Channel& channel) {
     ++channel.silent_links;
     return close_link(channel);
   }
+  if (channel.is_relayed) shared_.host.probe_by_relay(channel.peer);
   link.acknowledge_now = true;
   pump(channel);
 }

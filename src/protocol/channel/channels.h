@@ -67,12 +67,17 @@ class Channels {
   void tell_agent(const FromRank& message);
   bool is_flushed() const { return phase_ == Phase::flushed; }
 
+  // Dials anew, on the route that Host::relays() now gives. The first says whether that may be
+  // done.
+  bool may_replace_link(Rank peer);
+  void replace_link(Rank peer);
+
   // ---- From the agent.
 
   // These two accept or decline a new link. If they accept it, they first close any older link to
   // the peer. The host then writes the Welcome, if there is one, and calls writable() or
   // link_broke(). If they decline it, the host closes the new link.
-  std::optional<Welcome> on_incoming(const Incoming& incoming);
+  std::optional<Welcome> on_incoming(const Incoming& incoming, bool is_relayed = false);
   bool on_connected(const Connected& connected);
 
   void on_dial_failed(const DialFailed& failure);
@@ -133,10 +138,11 @@ class Channels {
   bool wants_to_dial(const Channel& channel);
   void consider_dialing(Channel& channel);
   void dial_while_there_is_room();
+  bool relays(const Channel& channel) const;
   void dial(Channel& channel, std::uint64_t rounds);
-  bool open_link(Channel& channel, std::uint64_t peer_received);
+  bool open_link(Channel& channel, std::uint64_t peer_received, bool is_relayed);
   void close_link(Channel& channel);
-  void set_state(Channel& channel, Channel::State state);
+  void set_state(Channel& channel, Channel::State state, bool is_relayed = false);
   void back_off(Channel& channel);
   bool declines_for_lead(Channel& channel);
   void greet_declined();
@@ -158,7 +164,8 @@ class Channels {
   std::array<ByteView, 128> pieces_;      // scratch space for one write
   Instant now_;                           // the time of the last tick
   Instant next_tick_ = never;             // no later than any timer of a live channel
-  std::size_t dials_ = 0;                 // the number of channels in State::dialing
+  std::size_t dials_ = 0;                 // of direct links: those in State::dialing
+  std::size_t direct_links_ = 0;          // and those in State::open
   bool crowded_ = false;                  // the last answer of Host::crowded()
   bool orders_await_credit_ = false;
   bool withholding_ = false;  // if false, every link has granted all the credit it has earned

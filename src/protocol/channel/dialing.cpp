@@ -5,12 +5,17 @@
 // accepts a call only if its generation is above all that the rank has dialed or accepted. So when
 // two dials cross, both ends choose the same one, and a late or replayed call is declined.
 #include <algorithm>
+#include <functional>
+#include <ranges>
 
 #include "protocol/channel/channels.h"
 
 namespace ferry::protocol::channel {
 
 using State = Channel::State;
+
+// The peer dials again as soon as it sees the old link end, and must not win.
+constexpr std::uint64_t replacement_rounds = 1 << 8;
 
 bool Channels::wants_to_dial(const Channel& channel) {
   return channel.state == State::closed && channel.needs_link() && is_due(channel.dial_at);
@@ -26,10 +31,13 @@ void Channels::consider_dialing(Channel& channel) {
 // Called on each event that can make room. In an all-to-all, thousands of channels wait here.
 void Channels::dial_while_there_is_room() {
   const Limits& limits = shared_.limits;
-  while (phase_ == Phase::running && !dial_queue_.empty() && dials_ < limits.dials) {
+  while (phase_ == Phase::running && !dial_queue_.empty()) {
     Channel& channel = *dial_queue_.front();
     if (wants_to_dial(channel)) {
-      if (open_.size() >= limits.links && !make_room_for_link(false)) return;
+      const auto has_room = [&] {
+        return dials_ < limits.dials && (direct_links_ < limits.links || make_room_for_link(false));
+      };
+      if (!relays(channel) && !has_room()) return;
       dial(channel, 1);
     }
     channel.queued = false;
@@ -37,13 +45,32 @@ void Channels::dial_while_there_is_room() {
   }
 }
 
-void Channels::dial(Channel& channel, std::uint64_t rounds) {
-  channel.generation = 2 * (channel.generation / 2 + rounds) + (self_ < channel.peer ? 1 : 0);
-  set_state(channel, State::dialing);
-  shared_.host.tell_agent(Dial{channel.peer, {channel.generation, channel.received}});
+bool Channels::relays(const Channel& channel) const {
+  return shared_.host.relays(channel.peer, direct_links_ + dials_);
 }
 
-std::optional<Welcome> Channels::on_incoming(const Incoming& incoming) {
+void Channels::dial(Channel& channel, std::uint64_t rounds) {
+  channel.generation = 2 * (channel.generation / 2 + rounds) + (self_ < channel.peer ? 1 : 0);
+  set_state(channel, State::dialing, relays(channel));
+  const Dial request{channel.peer, {channel.generation, channel.received}};
+  channel.is_relayed ? shared_.host.call_by_relay(request) : shared_.host.tell_agent(request);
+}
+
+// A relayed link does not push another out, which would then have to be dialed again.
+bool Channels::may_replace_link(Rank peer) {
+  const Channel& channel = channel_to(peer);
+  const Limits& limits = shared_.limits;
+  return channel.is_open() && !channel.link.marker_due &&
+         (!channel.is_relayed || (dials_ < limits.dials && direct_links_ + dials_ < limits.links));
+}
+
+void Channels::replace_link(Rank peer) {
+  Channel& channel = open_channel(peer);
+  close_link(channel);
+  dial(channel, replacement_rounds);
+}
+
+std::optional<Welcome> Channels::on_incoming(const Incoming& incoming, bool is_relayed) {
   if (phase_ != Phase::running || incoming.peer >= by_peer_.size() || incoming.peer == self_) {
     return std::nullopt;
   }
@@ -51,9 +78,9 @@ std::optional<Welcome> Channels::on_incoming(const Incoming& incoming) {
   if (channel.state == State::peer_exited) return std::nullopt;
   if (incoming.greeting.generation <= channel.generation) return std::nullopt;
   channel.generation = incoming.greeting.generation;
-  if (declines_for_lead(channel)) return std::nullopt;
+  if (!is_relayed && declines_for_lead(channel)) return std::nullopt;
   if (channel.is_open()) close_link(channel);
-  if (!open_link(channel, incoming.greeting.received)) return std::nullopt;
+  if (!open_link(channel, incoming.greeting.received, is_relayed)) return std::nullopt;
   channel.link.is_translated = incoming.is_translated;
   return Welcome{incoming.proof, channel.received};
 }
@@ -63,7 +90,7 @@ std::optional<Welcome> Channels::on_incoming(const Incoming& incoming) {
 bool Channels::declines_for_lead(Channel& channel) {
   const bool can_wait =
       channel.state == State::closed && !channel.needs_link() && !channel.peer_is_away;
-  if (open_.size() < shared_.limits.links || !can_wait || !shared_.host.is_ahead(channel.peer))
+  if (direct_links_ < shared_.limits.links || !can_wait || !shared_.host.is_ahead(channel.peer))
     return false;
   if (!std::exchange(channel.declined, true)) declined_.push_back(&channel);
   return withholding_ = true;
@@ -86,7 +113,7 @@ void Channels::greet_declined() {
 bool Channels::on_connected(const Connected& connected) {
   Channel& channel = channel_to(connected.peer);
   if (channel.state != State::dialing || connected.generation != channel.generation) return false;
-  if (!open_link(channel, connected.received)) return false;
+  if (!open_link(channel, connected.received, channel.is_relayed)) return false;
   channel.link.is_translated = connected.is_translated;
   return true;
 }
@@ -120,15 +147,15 @@ void Channels::link_broke(Rank peer) {
   dial_while_there_is_room();
 }
 
-bool Channels::open_link(Channel& channel, std::uint64_t peer_received) {
+bool Channels::open_link(Channel& channel, std::uint64_t peer_received, bool is_relayed) {
   if (!channel.outbox.restart_link(peer_received)) {
     stop_job(channel, "a count of frames that cannot be true");
     return false;
   }
   const Limits& limits = shared_.limits;
-  if (open_.size() >= limits.links)
-    make_room_for_link(open_.size() >= limits.links + limits.links / 2);
-  set_state(channel, State::open);
+  if (!is_relayed && direct_links_ >= limits.links)
+    make_room_for_link(direct_links_ >= limits.links + limits.links / 2);
+  set_state(channel, State::open, is_relayed);
   channel.link.credit_earned = channel.link.credit_granted = limits.window_bytes;
   channel.link.announced = channel.stamp();
   channel.owes_greeting = channel.peer_is_away = false;
@@ -150,11 +177,18 @@ void Channels::close_link(Channel& channel) {
   finish_flush_if_closed();
 }
 
-void Channels::set_state(Channel& channel, State state) {
+void Channels::set_state(Channel& channel, State state, bool is_relayed) {
   if (channel.is_open()) std::erase(open_, &channel);
   if (state == State::open) open_.push_back(&channel);
-  dials_ += (state == State::dialing) - (channel.state == State::dialing);
+  const auto is_direct_in = [&](State wanted) {
+    return !channel.is_relayed && channel.state == wanted;
+  };
+  dials_ -= is_direct_in(State::dialing);
+  direct_links_ -= is_direct_in(State::open);
   channel.state = state;
+  channel.is_relayed = is_relayed;
+  dials_ += is_direct_in(State::dialing);
+  direct_links_ += is_direct_in(State::open);
 }
 
 // The first failure after a frame has come through is retried at once.
@@ -164,15 +198,16 @@ void Channels::back_off(Channel& channel) {
   channel.backoff = std::clamp(2 * channel.backoff, limits.backoff_min, limits.backoff_max);
 }
 
-// Closes the oldest link that is at rest. If there is none, `by_force` closes the oldest link. A
-// new link does not count as at rest until it has had time to carry a frame.
+// Closes the oldest direct link that is at rest. If there is none, `by_force` closes the oldest
+// link. A new link does not count as at rest until it has had time to carry a frame.
 bool Channels::make_room_for_link(bool by_force) {
-  const auto resting = std::ranges::find_if(open_, [this](const Channel* channel) {
+  auto direct = open_ | std::views::filter(std::not_fn(&Channel::is_relayed));
+  const auto resting = std::ranges::find_if(direct, [this](const Channel* channel) {
     const LinkState& link = channel->link;
     return channel->at_rest() && (link.heard || now_ - link.opened > shared_.limits.active_for);
   });
-  if (resting == open_.end() && !by_force) return false;
-  close_link(resting != open_.end() ? **resting : *open_.front());
+  if (resting == direct.end() && !by_force) return false;
+  close_link(resting != direct.end() ? **resting : *direct.front());
   return true;
 }
 

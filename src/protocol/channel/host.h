@@ -37,6 +37,13 @@ class Host {
   virtual std::size_t write(Rank peer, std::span<const ByteView> pieces) = 0;
   virtual void close_link(Rank peer) = 0;
 
+  // A relayed link takes neither a descriptor nor the agent's time, so no limit counts it. The
+  // second call stands for tell_agent(). The third comes while such a link waits for its peer in
+  // vain.
+  virtual bool relays(Rank /*peer*/, std::size_t /*direct_links*/) const { return false; }
+  virtual void call_by_relay(const Dial& /*dial*/) {}
+  virtual void probe_by_relay(Rank /*peer*/) {}
+
   // The link's own copy of the last write, or nothing. It stays as it is until the peer's channel
   // has received all of it, or until close_link().
   virtual ByteView last_write(Rank /*peer*/) { return {}; }

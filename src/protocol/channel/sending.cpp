@@ -91,7 +91,7 @@ void Channels::send_and_copy(Channel& channel, FrameHeader& header, ByteView mes
 // those can be closed for new links.
 bool Channels::is_short_of_room() const {
   const Limits& limits = shared_.limits;
-  return shared_.copied_bytes >= limits.rank_copies_bytes || open_.size() + dials_ >= limits.links;
+  return shared_.copied_bytes >= limits.rank_copies_bytes || direct_links_ + dials_ >= limits.links;
 }
 
 bool Channels::use_idle_time() {

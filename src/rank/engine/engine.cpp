@@ -25,7 +25,7 @@ Engine::Engine(Rank rank, std::uint32_t size, Fd agent_socket,
       channels_(rank, size, *this, limits, heap_),
       backlog_(size),
       mailbox_(channels_, backlog_, heap_),
-      links_(channels_, rank, size, std::move(rdma)),
+      links_(channels_, rank, size, std::move(rdma), heap_),
       agent_(std::move(agent_socket)) {
   channels_.tick(Clock::now());
   channels_.tell_agent(protocol::Initialized{.pid = getpid()});
@@ -133,7 +133,7 @@ void Engine::note_taken(Rank sender, std::size_t bytes) {
 
 void Engine::linger() {
   Lock lock(mutex_);
-  wait_until(lock, [this] { return channels_.settle(); });
+  wait_until(lock, [this] { return channels_.settle() && links_.relayed().unsent().empty(); });
 }
 
 void Engine::report(const protocol::FromRank& message) {
@@ -187,6 +187,7 @@ void Engine::sent(std::uint8_t lane, void* context) {
 // Performs the actions that had to wait until the channels were done. Links and the RDMA device are
 // released first, because Flushed promises that none is left.
 void Engine::carry_out() {
+  links_.send_packets();
   links_.release_closed();
   if (agent_.all_sent()) return;
   if (channels_.is_flushed()) links_.leave_node();

@@ -69,6 +69,11 @@ class Engine final : protocol::channel::Host {
   std::size_t write(Rank peer, std::span<const ByteView> pieces) override;
   void close_link(Rank peer) override { links_.close(peer); }
   ByteView last_write(Rank peer) override { return links_.last_write(peer); }
+  bool relays(Rank peer, std::size_t direct_links) const override {
+    return links_.relays(peer, direct_links);
+  }
+  void call_by_relay(const protocol::Dial& dial) override { links_.relayed().call(dial); }
+  void probe_by_relay(Rank peer) override { links_.relayed().probe(peer); }
   ReceiveTarget arriving(const Envelope& envelope, std::size_t bytes) override;
   void offered(const Envelope& envelope, std::size_t bytes, std::uint64_t offer) override;
   void landed(void* token) override { mailbox_.landed(token); }
@@ -100,9 +105,7 @@ class Engine final : protocol::channel::Host {
   void flush_once_loans_have_ended();
   void resume();
   void send_counter_addresses();
-  Instant next_housekeeping() const {
-    return std::min(channels_.next_tick(), links_.batching().release_by());
-  }
+  Instant next_housekeeping() const { return std::min(channels_.next_tick(), links_.next_tick()); }
   Duration pause_in_service(Instant now) const;
   void sleep_in_service(Lock& lock, bool program_is_here);
 

@@ -46,13 +46,13 @@ Fd out_of_the_way(Fd socket) {
 
 }  // namespace
 
-// A third of the process's limit must hold the links, and the four descriptors of a call
-// that is arriving. With enough peers, their calls can exceed the result by half.
+// A third of the process's limit must hold the links, the relay's port, and the four descriptors of
+// a call that is arriving. With enough peers, their calls can exceed the result by half.
 std::size_t links_that_fit(std::uint32_t ranks) {
-  constexpr std::size_t arriving = 4;
+  constexpr std::size_t others = 5;
   rlimit limit{};
   getrlimit(RLIMIT_NOFILE, &limit);
-  const std::size_t room = std::max(limit.rlim_cur / 3, arriving) - arriving;
+  const std::size_t room = std::max(limit.rlim_cur / 3, others) - others;
   return std::clamp<std::size_t>(ranks - 1 <= room ? room : room * 2 / 3, 4, 4096);
 }
 
@@ -93,7 +93,8 @@ class Links::Slot final : public link::Sink {
   protocol::channel::Channels& channels_;
 };
 
-Links::Links(protocol::channel::Channels& channels, Rank self, std::uint32_t size, RdmaOptions rdma)
+Links::Links(protocol::channel::Channels& channels, Rank self, std::uint32_t size, RdmaOptions rdma,
+             std::pmr::memory_resource& memory)
     : channels_(channels),
       self_(self),
       epoll_(epoll_create1(EPOLL_CLOEXEC)),
@@ -103,7 +104,10 @@ Links::Links(protocol::channel::Channels& channels, Rank self, std::uint32_t siz
             }),
       rdma_is_required_(rdma.is_required),
       offers_rdma_(size),
-      by_peer_(size) {
+      by_peer_(size),
+      routes_(self, size, memory),
+      relayed_(channels, routes_, size, memory),
+      port_(relayed_, batching_, epoll_.get()) {
   FERRY_CHECK(epoll_);
 }
 
@@ -117,6 +121,31 @@ void Links::leave_node() {
 void Links::arrive_on_node() {
   release_closed();
   rdma_.arrive(rdma_is_required_);
+  if (by_peer_.size() < protocol::relay::ranks_min || rdma_is_required_) return;
+  port_.expect();
+  channels_.tell_agent(protocol::AskForRelay{});
+}
+
+void Links::open_port(const protocol::RelayAnswer& answer, std::vector<Fd> descriptors) {
+  routes_.arrive(answer.node, answer.ranks_on_node);
+  auto made = make_link(std::move(descriptors), /*called=*/false);
+  if (!made) log_debug("no link to the relay: {}", made.error().message);
+  made ? port_.open(std::move(*made)) : port_.close();
+}
+
+// Links that can have RDMA are direct, however many they are.
+bool Links::relays(Rank peer, std::size_t direct_links) const {
+  const std::size_t enough =
+      std::max(protocol::relay::Routes::first_direct_links, rdma_links_ + rdma_.room());
+  return port_.is_usable() && routes_.relays(peer, direct_links >= enough);
+}
+
+void Links::review_routes() {
+  for (const Rank peer : routes_.end_burst()) {
+    if (!port_.is_usable() || !channels_.may_replace_link(peer)) continue;
+    routes_.choose(peer, !relayed_.is_open(peer));
+    channels_.replace_link(peer);
+  }
 }
 
 Result<std::unique_ptr<link::Link>> Links::make_link(std::vector<Fd> descriptors, bool called) {
@@ -132,8 +161,10 @@ Result<std::unique_ptr<link::Link>> Links::make_link(std::vector<Fd> descriptors
                               {called, inbox_, std::move(peer_inbox), self_});
 }
 
-void Links::add(Rank peer, std::vector<Fd> descriptors,
+void Links::add(Rank peer, NodeId node, std::vector<Fd> descriptors,
                 const std::optional<protocol::Welcome>& welcome) {
+  relayed_.close(peer);
+  routes_.note_link(peer, node, /*is_relayed=*/false);
   auto made = make_link(std::move(descriptors), welcome.has_value());
   if (!made) log_debug("no link to rank {}: {}", peer, made.error().message);
   if (!made || (welcome && !(*made)->write_preface(encode(*welcome)))) {
@@ -169,6 +200,7 @@ void Links::replace_link(Slot& slot) {
 }
 
 void Links::tick(Instant now) {
+  relayed_.tick(now);
   if (now < next_probe_) return;
   next_probe_ = now + timeouts::channel_probe;
   // NOLINTNEXTLINE(modernize-loop-convert): breaking one link may add others
@@ -195,21 +227,26 @@ void Links::retry_rdma() {
 }
 
 void Links::begin_message(Rank peer, std::size_t bytes) {
-  if (tcp_links_ == 0) return;
   batching_.note_message(bytes);
   Slot* const slot = by_peer_[peer].get();
-  if (slot == nullptr || slot->in_memory) return;
+  if (slot != nullptr && slot->in_memory) return;
+  if (port_.is_usable() && (slot != nullptr || relayed_.is_open(peer))) {
+    routes_.note_message(peer, bytes);
+    if (slot == nullptr) port_.begin_message(bytes);
+  }
+  if (slot == nullptr) return;
   attend(*slot);
   slot->holds_this_message = slot->burst.add(bytes) && batching_.may_hold(Clock::now());
 }
 
 void Links::end_message(Rank peer) {
   Slot* const slot = by_peer_[peer].get();
-  if (slot == nullptr) return;
+  if (slot == nullptr) return send_packets();
   if (!std::exchange(slot->holds_this_message, false) && slot->held) resume_writing(*slot);
 }
 
 std::size_t Links::write(Rank peer, std::span<const ByteView> pieces) {
+  if (!by_peer_[peer]) return relayed_.write(peer, pieces);
   Slot& slot = *by_peer_[peer];
   slot.held = slot.holds_this_message;
   if (slot.held) batching_.held(Clock::now());
@@ -220,7 +257,7 @@ std::size_t Links::write(Rank peer, std::span<const ByteView> pieces) {
 }
 
 ByteView Links::last_write(Rank peer) const {
-  return rdma_links_ > 0 ? by_peer_[peer]->link->last_write() : ByteView();
+  return rdma_links_ > 0 && by_peer_[peer] ? by_peer_[peer]->link->last_write() : ByteView();
 }
 
 void Links::stop_holding(Slot& slot) {
@@ -228,7 +265,7 @@ void Links::stop_holding(Slot& slot) {
 }
 
 void Links::close(Rank peer) {
-  if (!by_peer_[peer]) return;
+  if (!by_peer_[peer]) return relayed_.close(peer);
   Slot& slot = *closed_.emplace_back(std::move(by_peer_[peer]));
   stop_holding(slot);
   slot.closed = true;
@@ -287,6 +324,7 @@ void Links::answer_bell(std::uint32_t bell) {
 bool Links::progress() {
   bool any = batching_.holding();
   if (any) release_held();
+  if (routes_.has_burst()) review_routes();
   const bool without_epoll = reads_without_epoll();
   if (!without_epoll || ++polls_without_epoll_ > polls_without_epoll_max)
     any |= note_signalled_sockets();
@@ -296,6 +334,7 @@ bool Links::progress() {
   for (std::size_t index = 0; index < attended_.size(); ++index) {
     any |= !attended_[index]->closed && serve(*attended_[index], without_epoll);
   }
+  if (port_.is_usable()) any |= port_.progress();
   if (!without_epoll) dismiss_quiet_sockets();
   if (ring_links_ > rings_always_polled && ++polls_in_period_ >= polls_in_period)
     dismiss_quiet_rings();
@@ -304,6 +343,7 @@ bool Links::progress() {
 
 // This runs before anything is read, because peers are waiting for these messages.
 void Links::release_held() {
+  port_.release();
   // NOLINTNEXTLINE(modernize-loop-convert): as above
   for (std::size_t index = 0; index < attended_.size(); ++index) {
     if (attended_[index]->held) resume_writing(*attended_[index]);
@@ -318,7 +358,9 @@ bool Links::note_signalled_sockets() {
   std::array<epoll_event, 64> events;
   const int count = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
   for (const epoll_event& event : std::span(events.data(), std::max(count, 0))) {
-    if (Slot* const slot = static_cast<Slot*>(event.data.ptr)) {
+    if (event.data.ptr == &port_) {
+      port_.note_signal();
+    } else if (Slot* const slot = static_cast<Slot*>(event.data.ptr)) {
       slot->signalled = true;
       attend(*slot);
     } else {
@@ -371,7 +413,7 @@ void Links::exchange_loans() {
 bool Links::arm() {
   look_at_all_sockets_next();
   if (inbox_ && !inbox_->prepare_sleep()) return false;
-  return rdma_.arm() && std::ranges::all_of(attended_, [this](Slot* slot) {
+  return rdma_.arm() && port_.arm() && std::ranges::all_of(attended_, [this](Slot* slot) {
            const std::uint32_t events = slot->link->arm(slot->full);
            if (events != 0) watch(*slot, events);
            return events != 0;

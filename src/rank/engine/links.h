@@ -5,7 +5,7 @@
 #include "link/link.h"
 #include "link/rdma/transport.h"
 #include "protocol/channel/channels.h"
-#include "rank/engine/batching.h"
+#include "rank/engine/relay_port.h"
 
 namespace ferry::rank {
 
@@ -19,7 +19,8 @@ struct RdmaOptions {
 
 class Links {
  public:
-  Links(protocol::channel::Channels& channels, Rank self, std::uint32_t size, RdmaOptions rdma);
+  Links(protocol::channel::Channels& channels, Rank self, std::uint32_t size, RdmaOptions rdma,
+        std::pmr::memory_resource& memory);
   ~Links();
 
   // No link may be open. Call the first before Flushed is sent, and the second at the start and at
@@ -30,9 +31,16 @@ class Links {
   // Call this for each dial, and pass the result on in its Greeting.
   bool offer_rdma(Rank peer) { return offers_rdma_[peer] = rdma_.room() > 0; }
   void tick(Instant now);
+  Instant next_tick() const { return std::min(batching_.release_by(), relayed_.next_tick()); }
+
+  void open_port(const protocol::RelayAnswer& answer, std::vector<Fd> descriptors);
+  bool relays(Rank peer, std::size_t direct_links) const;
+  protocol::relay::Links& relayed() { return relayed_; }
+  void send_packets() { port_.send_unless_held(); }
 
   // Adds a link that the channels have accepted. Only the rank that was called has a Welcome.
-  void add(Rank peer, std::vector<Fd> descriptors, const std::optional<protocol::Welcome>& welcome);
+  void add(Rank peer, NodeId node, std::vector<Fd> descriptors,
+           const std::optional<protocol::Welcome>& welcome);
   void note_call(const protocol::Incoming& accepted) {
     offers_rdma_[accepted.peer] = accepted.greeting.offers_rdma;
   }
@@ -83,6 +91,7 @@ class Links {
   [[gnu::cold]] void dismiss_quiet_rings();
   void answer_bell(std::uint32_t bell);
   void release_held();
+  void review_routes();
   bool note_signalled_sockets();
   bool serve(Slot& slot, bool without_epoll);
   bool resume_writing(Slot& slot);
@@ -105,11 +114,14 @@ class Links {
       attended_;  // each poll visits these; the others wait for an epoll event or a bell
   std::vector<Slot*> rings_;
   Batching batching_;
+  protocol::relay::Routes routes_;
+  protocol::relay::Links relayed_;
   std::size_t tcp_links_ = 0;
   std::size_t ring_links_ = 0;
   std::size_t rdma_links_ = 0;
   unsigned polls_without_epoll_ = 0;
   unsigned polls_in_period_ = 0;
+  RelayPort port_;
 };
 
 }  // namespace ferry::rank

@@ -45,14 +45,17 @@ bool Engine::answer_agent() {
       const std::optional<Welcome> welcome = channels_.on_incoming(incoming);
       if (!welcome) return;
       links_.note_call(incoming);
-      links_.add(incoming.peer, std::move(call->descriptors), welcome);
+      links_.add(incoming.peer, incoming.node, std::move(call->descriptors), welcome);
     };
     const auto on_connected = [&](const Connected& connected) {
       if (!channels_.on_connected(connected)) return;
-      links_.add(connected.peer, std::move(call->descriptors), std::nullopt);
+      links_.add(connected.peer, connected.node, std::move(call->descriptors), std::nullopt);
     };
     std::visit(Overloaded{on_incoming, on_connected,
                           [&](const DialFailed& failure) { channels_.on_dial_failed(failure); },
+                          [&](const RelayAnswer& answer) {
+                            links_.open_port(answer, std::move(call->descriptors));
+                          },
                           [](CloseForkGate close) { fork_gate::close_for(close.lease); },
                           [&](FreezeAnswer answer) {
                             backlog_.note_freezes(Clock::now(), answer.amid_freezes);

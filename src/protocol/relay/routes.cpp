@@ -1,0 +1,97 @@
+#include "protocol/relay/routes.h"
+
+#include <algorithm>
+
+#include "base/bytes.h"
+
+namespace ferry::protocol::relay {
+namespace {
+
+// A new direct link costs about as much as this many detours through the relays.
+constexpr std::uint32_t points_for_change = 32;
+constexpr std::uint8_t changes_max = 9;
+
+// The relays take as long to copy this much as to pass on a lone message.
+constexpr std::size_t bytes_for_point = 16 * kibibyte;
+// A longer message saves less in system calls than its copies cost.
+constexpr std::size_t short_bytes_max = 2 * kibibyte;
+
+// One write for this many peers on a node repays the detour, if one thread can serve all ranks.
+constexpr std::ptrdiff_t peers_on_node_min = 6;
+constexpr std::uint32_t ranks_for_one_relay_max = 16;
+// A burst to this many peers is part of an all-to-all, whose direct links would be too many.
+constexpr std::size_t wide_burst_min = 40;
+
+}  // namespace
+
+Routes::Routes(Rank self, std::uint32_t size, std::pmr::memory_resource& memory)
+    : self_(self), peers_(size, &memory), burst_(&memory), misrouted_(&memory) {}
+
+void Routes::arrive(NodeId node, std::uint32_t ranks_on_node) {
+  node_ = node;
+  relay_keeps_up_ = ranks_on_node <= ranks_for_one_relay_max;
+}
+
+bool Routes::relays(Rank peer, bool has_enough_direct_links) const {
+  const Route route = peers_[peer].route;
+  return route == Route::undecided ? has_enough_direct_links : route == Route::relayed;
+}
+
+void Routes::choose(Rank peer, bool is_relayed) {
+  Peer& known = peers_[peer];
+  const Route route = is_relayed ? Route::relayed : Route::direct;
+  if (route == known.route) return;
+  if (known.route == Route::relayed && known.changes < changes_max) ++known.changes;
+  known.route = route;
+  known.points = 0;
+}
+
+void Routes::note_link(Rank peer, NodeId node, bool is_relayed) {
+  peers_[peer].node = node;
+  choose(peer, is_relayed);
+}
+
+void Routes::note_message(Rank peer, std::size_t bytes) {
+  Peer& known = peers_[peer];
+  if (!known.is_in_burst) burst_.push_back(peer);
+  known.is_in_burst = true;
+  if (bytes <= short_bytes_max) return;
+  known.has_long_message = true;
+  if (known.route == Route::relayed)
+    known.points = std::min<std::size_t>(known.points + bytes / bytes_for_point, UINT16_MAX);
+}
+
+std::span<const Rank> Routes::end_burst() {
+  misrouted_.clear();
+  const auto node_of = [this](Rank peer) { return peers_[peer].node; };
+  std::ranges::sort(burst_, {}, node_of);
+  for (auto next = burst_.begin(); next != burst_.end();) {
+    const NodeId node = node_of(*next);
+    const auto end = std::ranges::upper_bound(next, burst_.end(), node, {}, node_of);
+    const bool shares_a_write =
+        burst_.size() >= wide_burst_min || (relay_keeps_up_ && end - next >= peers_on_node_min);
+    for (; next != end; ++next)
+      judge(*next, shares_a_write && node != node_ && !peers_[*next].has_long_message);
+  }
+  burst_.clear();
+  return misrouted_;
+}
+
+void Routes::judge(Rank peer, bool gains_from_relay) {
+  Peer& known = peers_[peer];
+  known.is_in_burst = known.has_long_message = false;
+  const bool suits_route = gains_from_relay == (known.route == Route::relayed);
+  known.points = std::clamp(known.points + (suits_route ? -1 : 1), 0, UINT16_MAX);
+  if (known.points >= points_needed(peer)) misrouted_.push_back(peer);
+}
+
+// The two ends of an exchange would otherwise both dial. Ends that disagree change ever more
+// rarely, and are on a direct link most of the time.
+std::uint32_t Routes::points_needed(Rank peer) const {
+  const Peer& known = peers_[peer];
+  const bool goes_first = (self_ < peer) == ((self_ + peer) % 2 == 0);
+  const std::uint32_t points = goes_first ? points_for_change : 3 * points_for_change / 2;
+  return known.route == Route::relayed ? points : points << known.changes;
+}
+
+}  // namespace ferry::protocol::relay

@@ -1,0 +1,61 @@
+#include "protocol/relay/routes.h"
+
+#include <gtest/gtest.h>
+
+#include "base/bytes.h"
+
+namespace ferry::protocol::relay {
+namespace {
+
+// Rank 0, of nodes that have ten ranks each.
+class RoutesTest : public testing::Test {
+ protected:
+  static constexpr int never_changes = 1000;
+
+  RoutesTest() { routes.arrive(0, 10); }
+
+  int bursts_until_change(Rank first, Rank count, bool is_relayed, std::size_t bytes = 100) {
+    for (Rank peer = first; peer < first + count; ++peer)
+      routes.note_link(peer, peer / 10, is_relayed);
+    for (int bursts = 1; bursts < never_changes; ++bursts) {
+      for (Rank peer = first; peer < first + count; ++peer) routes.note_message(peer, bytes);
+      if (!routes.end_burst().empty()) return bursts;
+    }
+    return never_changes;
+  }
+
+  Routes routes{0, 200, *std::pmr::new_delete_resource()};
+};
+
+TEST_F(RoutesTest, OnlyANewLinkDependsOnTheCountOfDirectOnes) {
+  routes.choose(1, false);
+  routes.choose(2, true);
+  EXPECT_FALSE(routes.relays(1, true) || routes.relays(3, false));
+  EXPECT_TRUE(routes.relays(2, false) && routes.relays(3, true));
+}
+
+TEST_F(RoutesTest, LoneLongAndLocalMessagesGoDirect) {
+  EXPECT_EQ(bursts_until_change(10, 1, true), 32);
+  EXPECT_EQ(bursts_until_change(20, 1, true, mebibyte), 1);
+  EXPECT_EQ(bursts_until_change(1, 9, true), 32);
+  EXPECT_EQ(bursts_until_change(30, 5, false), never_changes);
+  EXPECT_EQ(bursts_until_change(40, 10, false, 4 * kibibyte), never_changes);
+}
+
+TEST_F(RoutesTest, ShortMessagesToOneNodeAreRelayedUnlessNodesAreFull) {
+  EXPECT_EQ(bursts_until_change(10, 9, false), 32);
+  EXPECT_EQ(bursts_until_change(10, 9, true), never_changes);
+  routes.arrive(0, 128);
+  EXPECT_EQ(bursts_until_change(10, 9, true), 32);
+  EXPECT_EQ(bursts_until_change(100, 60, true), never_changes);
+}
+
+TEST_F(RoutesTest, ALinkThatWasMadeDirectReturnsEverLater) {
+  for (const int bursts : {32, 64, 128}) {
+    EXPECT_EQ(bursts_until_change(10, 9, false), bursts);
+    for (Rank peer = 10; peer < 19; ++peer) routes.choose(peer, true);
+  }
+}
+
+}  // namespace
+}  // namespace ferry::protocol::relay
