@@ -13,7 +13,7 @@ from harness import Cluster, Ferry, Trial, program
 from test_channels import borrow_links, reset
 
 HALOS = ["--neighbours", 26, "--max-size", "1K", "--state", "10K", "--progress", 10, "--wildcard"]
-HALO_LAYOUT = "-n 16 --local 2 --spares 1 --slots 8"
+HALO_LAYOUT = "-n 16 --local 3 --spares 1 --slots 8"
 
 
 def tcp_connections(pid: int) -> int:
@@ -34,7 +34,7 @@ def wait_until_relayed(trial: Trial) -> None:
 
 
 def test_most_links_of_an_all_to_all_take_no_connection_and_survive_a_drain(ferry: Ferry) -> None:
-    trial = Trial(ferry, "-n 96 --local 12 --spares 1 --slots 8", timing=["--rate", 300],
+    trial = Trial(ferry, "-n 96 --local 13 --spares 1 --slots 8", timing=["--rate", 300],
                   settings=["--every-pair", "--late-pairs", 60, "--state", "10K", "--progress", 5])
     assert direct_links_between_nodes(trial) < 96 * 88 / 2 * 0.6
     trial.job.drain("local1")
