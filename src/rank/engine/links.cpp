@@ -115,6 +115,7 @@ Links::~Links() = default;
 
 void Links::leave_node() {
   rdma_.close_device();
+  port_.close();
   inbox_.reset();
 }
 
