@@ -7,7 +7,13 @@
 namespace ferry::protocol::relay {
 namespace {
 
-// A new direct link costs about as much as this many detours through the relays.
+// Those of a halo in three dimensions, and a few for reductions. An agent's one thread makes the
+// links of all its ranks, and takes most of a second for the second number.
+constexpr std::size_t first_direct_links_of_rank = 32;
+constexpr std::size_t first_direct_links_of_node = 1024;
+
+// A new direct link costs about as much as this many detours through the relays, or one for each
+// rank that waits for the same agent.
 constexpr std::uint32_t points_for_change = 32;
 constexpr std::uint8_t changes_max = 9;
 
@@ -29,7 +35,11 @@ Routes::Routes(Rank self, std::uint32_t size, std::pmr::memory_resource& memory)
 
 void Routes::arrive(NodeId node, std::uint32_t ranks_on_node) {
   node_ = node;
-  relay_keeps_up_ = ranks_on_node <= ranks_for_one_relay_max;
+  ranks_on_node_ = std::max(ranks_on_node, 1U);
+}
+
+std::size_t Routes::first_direct_links() const {
+  return std::min(first_direct_links_of_rank, first_direct_links_of_node / ranks_on_node_);
 }
 
 bool Routes::relays(Rank peer, bool has_enough_direct_links) const {
@@ -69,7 +79,7 @@ std::span<const Rank> Routes::end_burst() {
     const NodeId node = node_of(*next);
     const auto end = std::ranges::upper_bound(next, burst_.end(), node, {}, node_of);
     const bool shares_a_write =
-        burst_.size() >= wide_burst_min || (relay_keeps_up_ && end - next >= peers_on_node_min);
+        burst_.size() >= wide_burst_min || (ranks_on_node_ <= ranks_for_one_relay_max && end - next >= peers_on_node_min);
     for (; next != end; ++next)
       judge(*next, shares_a_write && node != node_ && !peers_[*next].has_long_message);
   }
@@ -90,8 +100,8 @@ void Routes::judge(Rank peer, bool gains_from_relay) {
 std::uint32_t Routes::points_needed(Rank peer) const {
   const Peer& known = peers_[peer];
   const bool goes_first = (self_ < peer) == ((self_ + peer) % 2 == 0);
-  const std::uint32_t points = goes_first ? points_for_change : 3 * points_for_change / 2;
-  return known.route == Route::relayed ? points : points << known.changes;
+  const std::uint32_t points = known.route == Route::relayed ? std::max(points_for_change, ranks_on_node_) : points_for_change << known.changes;
+  return goes_first ? points : 3 * points / 2;
 }
 
 }  // namespace ferry::protocol::relay

@@ -16,13 +16,11 @@ namespace ferry::protocol::relay {
 
 class Routes {
  public:
-  // Those of a halo in three dimensions, and a few for reductions.
-  static constexpr std::size_t first_direct_links = 32;
-
   Routes(Rank self, std::uint32_t size, std::pmr::memory_resource& memory);
 
   void arrive(NodeId node, std::uint32_t ranks_on_node);
 
+  std::size_t first_direct_links() const;
   bool relays(Rank peer, bool has_enough_direct_links) const;
   void choose(Rank peer, bool is_relayed);
   void note_link(Rank peer, NodeId node, bool is_relayed);
@@ -50,7 +48,7 @@ class Routes {
 
   const Rank self_;
   NodeId node_ = 0;
-  bool relay_keeps_up_ = false;
+  std::uint32_t ranks_on_node_ = 1;
   std::pmr::vector<Peer> peers_;
   std::pmr::vector<Rank> burst_;
   std::pmr::vector<Rank> misrouted_;

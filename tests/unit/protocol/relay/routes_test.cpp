@@ -46,7 +46,7 @@ TEST_F(RoutesTest, ShortMessagesToOneNodeAreRelayedUnlessNodesAreFull) {
   EXPECT_EQ(bursts_until_change(10, 9, false), 32);
   EXPECT_EQ(bursts_until_change(10, 9, true), never_changes);
   routes.arrive(0, 128);
-  EXPECT_EQ(bursts_until_change(10, 9, true), 32);
+  EXPECT_EQ(bursts_until_change(10, 9, true), 128);
   EXPECT_EQ(bursts_until_change(100, 60, true), never_changes);
 }
 
