@@ -64,14 +64,26 @@ void Relay::tell(std::function<void(Switchboard&)> news) {
 
 void Relay::add_port(Rank rank, Epoch epoch, std::uint32_t program, std::shared_ptr<Link> link) {
   post([=, this, link = std::move(link)] {
-    if (auto older = ports_.extract(rank)) watch(older.mapped(), EPOLL_CTL_DEL);
+    end_port(rank);
     End& port = ports_[rank];
     port.link = link;
     switchboard_.open_port(rank, epoch, program);
-    if (watch(port, EPOLL_CTL_ADD)) return;
-    switchboard_.close_port(rank);
-    ports_.erase(rank);
+    if (!watch(port, EPOLL_CTL_ADD)) end_port(rank);
   });
+}
+
+// The rank's last packets have the acknowledgements that its peers wait for.
+void Relay::remove_port(Rank rank) {
+  post([=, this] {
+    const auto port = ports_.find(rank);
+    while (port != ports_.end() && read_port(rank, port->second) == ReadResult::something) continue;
+    end_port(rank);
+  });
+}
+
+void Relay::end_port(Rank rank) {
+  if (auto port = ports_.extract(rank)) watch(port.mapped(), EPOLL_CTL_DEL);
+  switchboard_.close_port(rank);
 }
 
 void Relay::add_trunk(NodeId node, std::shared_ptr<Link> link) {
@@ -169,18 +181,18 @@ bool Relay::read_ports(Instant now) {
     const Rank rank = next->first;
     End& port = next++->second;
     if (!port.is_signalled && switchboard_.port_waits_until(rank) > now) continue;
-    const ReadResult result =
-        read_packets(*port.link, port.reader, std::exchange(port.is_signalled, false),
-                     [&](const Header& header, ByteView payload) {
-                       switchboard_.from_port(rank, header, payload);
-                     });
+    const ReadResult result = read_port(rank, port);
     any |= result != ReadResult::nothing;
-    if (result != ReadResult::ended) continue;
-    watch(port, EPOLL_CTL_DEL);
-    switchboard_.close_port(rank);
-    ports_.erase(rank);
+    if (result == ReadResult::ended) end_port(rank);
   }
   return any;
+}
+
+ReadResult Relay::read_port(Rank rank, End& port) {
+  const auto pass_on = [&](const Header& header, ByteView payload) {
+    switchboard_.from_port(rank, header, payload);
+  };
+  return read_packets(*port.link, port.reader, std::exchange(port.is_signalled, false), pass_on);
 }
 
 // An error that TCP has found by waiting, unlike a reset, would meet a new trunk too.

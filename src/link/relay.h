@@ -30,8 +30,9 @@ class Relay {
 
   // ---- For any thread. They take effect later, in their order.
 
-  // A port lasts until the rank closes its end.
+  // A port lasts until the rank closes its end, or until remove_port().
   void add_port(Rank rank, Epoch epoch, std::uint32_t program, std::shared_ptr<Link> link);
+  void remove_port(Rank rank);
   void add_trunk(NodeId node, std::shared_ptr<Link> link);
   void fail_trunk(NodeId node);
   void close_trunk(NodeId node);
@@ -57,10 +58,12 @@ class Relay {
   void await_events(Instant until);
   Instant prepare_sleep(Instant now);
   bool read_ports(Instant now);
+  ReadResult read_port(Rank rank, End& port);
   bool read_trunks();
   bool write_ports();
   void write_trunks();
   bool watch(End& end, int operation) const;
+  void end_port(Rank rank);
   void end_trunk(NodeId node, bool has_failed);
 
   Switchboard switchboard_;

@@ -79,6 +79,7 @@ void LinkBroker::take_call(Line line, const Hello& hello, const Call& call) {
 }
 
 void LinkBroker::on_rank_change(Rank rank) {
+  relay_.on_rank_change(rank);
   refresh(rank);
   run();
 }

@@ -70,6 +70,13 @@ void RelayHost::give_port(Rank rank) {
   ranks_.tell(rank, answer, line ? descriptors_for_rank(std::move(*line)) : std::vector<Fd>());
 }
 
+// A child of the rank may keep the port's socket open, and calls would then wait for ever.
+void RelayHost::on_rank_change(Rank rank) {
+  const std::optional<protocol::RankReport> report = ranks_.find(rank);
+  if (relay_ && (!report || report->exited || !has_mpi_process(report->stage)))
+    relay_->remove_port(rank);
+}
+
 Result<Line> RelayHost::make_port(const protocol::RankReport& report) {
   if (!relay_) FERRY_TRY(start());
   const InboxMemory ranks_inbox = FERRY_TRY(inboxes_.of(report.rank, report.program.number));

@@ -24,6 +24,7 @@ class RelayHost {
   ~RelayHost();
 
   void give_port(Rank rank);
+  void on_rank_change(Rank rank);
 
   static bool is_for_trunk(const Call& call);
   void answer(Line line, const Hello& hello, const Call& call);

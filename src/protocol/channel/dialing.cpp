@@ -76,7 +76,12 @@ std::optional<Welcome> Channels::on_incoming(const Incoming& incoming, bool is_r
   }
   Channel& channel = channel_to(incoming.peer);
   if (channel.state == State::peer_exited) return std::nullopt;
-  if (incoming.greeting.generation <= channel.generation) return std::nullopt;
+  if (incoming.greeting.generation <= channel.generation) {
+    // No relay parks a call, so this rank may have backed off from a peer that was still moving.
+    const bool backs_off = channel.state == State::closed && channel.dial_at != never;
+    if (is_relayed && backs_off) tick_by(channel.dial_at = now_);
+    return std::nullopt;
+  }
   channel.generation = incoming.greeting.generation;
   if (!is_relayed && declines_for_lead(channel)) return std::nullopt;
   if (channel.is_open()) close_link(channel);

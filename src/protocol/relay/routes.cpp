@@ -79,7 +79,8 @@ std::span<const Rank> Routes::end_burst() {
     const NodeId node = node_of(*next);
     const auto end = std::ranges::upper_bound(next, burst_.end(), node, {}, node_of);
     const bool shares_a_write =
-        burst_.size() >= wide_burst_min || (ranks_on_node_ <= ranks_for_one_relay_max && end - next >= peers_on_node_min);
+        burst_.size() >= wide_burst_min ||
+        (ranks_on_node_ <= ranks_for_one_relay_max && end - next >= peers_on_node_min);
     for (; next != end; ++next)
       judge(*next, shares_a_write && node != node_ && !peers_[*next].has_long_message);
   }
@@ -100,7 +101,9 @@ void Routes::judge(Rank peer, bool gains_from_relay) {
 std::uint32_t Routes::points_needed(Rank peer) const {
   const Peer& known = peers_[peer];
   const bool goes_first = (self_ < peer) == ((self_ + peer) % 2 == 0);
-  const std::uint32_t points = known.route == Route::relayed ? std::max(points_for_change, ranks_on_node_) : points_for_change << known.changes;
+  const std::uint32_t points = known.route == Route::relayed
+                                   ? std::max(points_for_change, ranks_on_node_)
+                                   : points_for_change << known.changes;
   return goes_first ? points : 3 * points / 2;
 }
 

@@ -136,8 +136,7 @@ void Links::open_port(const protocol::RelayAnswer& answer, std::vector<Fd> descr
 
 // Links that can have RDMA are direct, however many they are.
 bool Links::relays(Rank peer, std::size_t direct_links) const {
-  const std::size_t enough =
-      std::max(routes_.first_direct_links(), rdma_links_ + rdma_.room());
+  const std::size_t enough = std::max(routes_.first_direct_links(), rdma_links_ + rdma_.room());
   return port_.is_usable() && routes_.relays(peer, direct_links >= enough);
 }
 
