@@ -23,11 +23,22 @@ constexpr std::uint32_t pieces_context = (1U << 20) - 1;
 constexpr std::uint32_t context_max = pieces_context - 1;
 
 constexpr int pieces_shift = 20;
-constexpr std::size_t pieces_max = (1U << (32 - pieces_shift)) - 1;
-constexpr std::size_t piece_bytes = 4 * mebibyte;
+constexpr std::size_t large_piece_bytes = 4 * mebibyte;
+constexpr std::size_t small_piece_bytes = 512 * kibibyte;
+// A number up to this counts small pieces. What a higher one has beyond it counts large ones.
+constexpr std::size_t small_pieces_max = 15;
+constexpr std::size_t large_pieces_max = (1U << (32 - pieces_shift)) - 1 - small_pieces_max;
+
+inline bool has_large_pieces(const Label& label) {
+  return label.data >> pieces_shift > small_pieces_max;
+}
+
+inline std::size_t piece_bytes(const Label& label) {
+  return has_large_pieces(label) ? large_piece_bytes : small_piece_bytes;
+}
 
 inline std::size_t pieces_after(const Label& label) {
-  return label.data >> pieces_shift;
+  return (label.data >> pieces_shift) - (has_large_pieces(label) ? small_pieces_max : 0);
 }
 
 inline int source_of(const Label& label) {
@@ -35,7 +46,7 @@ inline int source_of(const Label& label) {
 }
 
 inline std::size_t whole_bytes(const Label& label, std::size_t head_bytes) {
-  return head_bytes + pieces_after(label) * piece_bytes;
+  return head_bytes + pieces_after(label) * piece_bytes(label);
 }
 
 // Receipts are numbered because matched receives can take messages with the same tag out of order.

@@ -57,7 +57,7 @@ class Pieces {
 
   // A receiver's data may end before the message does.
   std::size_t offset_of(std::size_t part) const {
-    return std::min(data_.bytes(), part == 0 ? 0 : head_bytes_ + (part - 1) * piece_bytes);
+    return std::min(data_.bytes(), part == 0 ? 0 : head_bytes_ + (part - 1) * piece_bytes(label_));
   }
   std::size_t bytes_of(std::size_t part) const { return offset_of(part + 1) - offset_of(part); }
 
@@ -68,8 +68,8 @@ class Pieces {
 
   void post(Part& part, std::size_t number) {
     if (convertor_) {
-      part.buffer =
-          spare_ ? std::move(spare_) : std::make_unique_for_overwrite<std::byte[]>(piece_bytes);
+      part.buffer = spare_ ? std::move(spare_)
+                           : std::make_unique_for_overwrite<std::byte[]>(piece_bytes(label_));
       part.bytes = {part.buffer.get(), bytes_of(number)};
     } else {
       part.bytes = data_.in_place().subspan(offset_of(number), bytes_of(number));
@@ -119,8 +119,11 @@ class Pieces {
 }  // namespace
 
 bool plan_pieces(Label& label, std::size_t bytes) {
-  const std::size_t pieces = (bytes - 1) / piece_bytes;
-  if (pieces > pieces_max) return false;
+  const std::size_t small_pieces = (bytes - 1) / small_piece_bytes;
+  const std::size_t large_pieces = (bytes - 1) / large_piece_bytes;
+  if (large_pieces > large_pieces_max) return false;
+  const std::size_t pieces =
+      small_pieces <= small_pieces_max ? small_pieces : small_pieces_max + large_pieces;
   const std::scoped_lock lock(tags_mutex);
   for (std::uint64_t tries = 0; tries < receipt_numbers; ++tries) {
     const std::uint64_t number = next_receipt_number();
@@ -133,7 +136,7 @@ bool plan_pieces(Label& label, std::size_t bytes) {
 }
 
 void send_in_pieces(const Label& label, const Data& data, std::function<void()> on_end) {
-  const std::size_t head_bytes = data.bytes() - pieces_after(label) * piece_bytes;
+  const std::size_t head_bytes = data.bytes() - pieces_after(label) * piece_bytes(label);
   (new Pieces(label, head_bytes, data, Convertor::Direction::pack, std::move(on_end)))
       ->begin_sending();
 }

@@ -9,7 +9,11 @@
 
 namespace ferry::rank::mpi::open_mpi_4 {
 
-constexpr std::size_t whole_message_bytes_max = 2 * piece_bytes;
+// In small pieces the sender packs while the receiver unpacks, and both stay in their caches.
+inline bool travels_in_pieces(const Data& data) {
+  return data.bytes() > 2 * small_piece_bytes &&
+         (data.bytes() > 2 * large_piece_bytes || !data.contiguous());
+}
 
 // Gives the label a receipt number and its count of pieces. Returns false, and changes nothing, if
 // the message must travel whole after all: it has too many pieces, or no number is free.

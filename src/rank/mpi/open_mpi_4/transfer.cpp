@@ -57,7 +57,7 @@ void Send::begin() {
   Label label = envelope.label();
   describe(label, data.bytes(), &req_status);
   if (mode_ == MCA_PML_BASE_SEND_BUFFERED) return begin_buffered();
-  if (data.bytes() > whole_message_bytes_max && plan_pieces(label, data.bytes())) [[unlikely]]
+  if (travels_in_pieces(data) && plan_pieces(label, data.bytes())) [[unlikely]]
     return begin_in_pieces(label);
   const ByteView message = staging.outgoing(data);
   awaited_.add(1);
