@@ -1,11 +1,13 @@
 #include "link/relay.h"
 
 #include <pthread.h>
+#include <sched.h>
 #include <sys/epoll.h>
 #include <sys/eventfd.h>
 
 #include "base/log.h"
 #include "base/thread_without_signals.h"
+#include "base/timeouts/relay.h"
 #include "link/packet_sink.h"
 
 namespace ferry::link {
@@ -117,6 +119,10 @@ void Relay::close_trunks() {
   });
 }
 
+void Relay::poll_between_packets() {
+  post([this] { polls_for_ = timeouts::relay_polling; });
+}
+
 void Relay::end_trunk(NodeId node, bool has_failed) {
   log_debug("relay: the trunk to node {} has {}", node, has_failed ? "failed" : "ended");
   const auto trunk = trunks_.extract(node);
@@ -133,6 +139,7 @@ bool Relay::watch(End& end, int operation) const {
 }
 
 void Relay::run() {
+  Instant polls_until;
   while (!is_stopping_) {
     const Instant now = Clock::now();
     switchboard_.tick(now);
@@ -141,7 +148,9 @@ void Relay::run() {
     is_busy |= write_ports();
     write_trunks();
     for (const NodeId node : switchboard_.take_wanted_trunks()) want_trunk_(node);
-    await_events(is_busy ? now : prepare_sleep(now));
+    if (is_busy) polls_until = now + polls_for_;
+    if (!is_busy && now < polls_until) sched_yield();
+    await_events(now <= polls_until ? now : prepare_sleep(now));
   }
 }
 

@@ -16,6 +16,11 @@ HALOS = ["--neighbours", 26, "--max-size", "1K", "--state", "10K", "--progress",
 HALO_LAYOUT = "-n 16 --local 3 --spares 1 --slots 8"
 
 
+@pytest.fixture
+def relayed_halos(ferry: Ferry) -> None:
+    ferry.environment["FERRY_RELAY_HALOS"] = "1"
+
+
 def tcp_connections(pid: int) -> int:
     links = borrow_links(pid)
     count = sum(link.family != socket.AF_UNIX for link in links)
@@ -43,6 +48,7 @@ def test_most_links_of_an_all_to_all_take_no_connection_and_survive_a_drain(ferr
 
 
 @pytest.mark.parametrize("method", ["stop-and-copy", "replay"])
+@pytest.mark.usefixtures("relayed_halos")
 def test_short_halos_are_relayed_again_after_each_move(ferry: Ferry, method: str) -> None:
     trial = Trial(ferry, HALO_LAYOUT, settings=HALOS)
     wait_until_relayed(trial)
@@ -54,6 +60,7 @@ def test_short_halos_are_relayed_again_after_each_move(ferry: Ferry, method: str
     trial.finish()
 
 
+@pytest.mark.usefixtures("relayed_halos")
 def test_broken_trunks_a_cut_and_a_drained_nodes_loss_of_power_lose_nothing(
         ferry: Ferry, cluster: Callable[..., Cluster]) -> None:
     hosts = cluster(3, slots=8)
@@ -71,6 +78,7 @@ def test_broken_trunks_a_cut_and_a_drained_nodes_loss_of_power_lose_nothing(
     trial.finish()
 
 
+@pytest.mark.usefixtures("relayed_halos")
 def test_ranks_that_lose_their_ports_go_on_over_direct_links(ferry: Ferry) -> None:
     trial = Trial(ferry, HALO_LAYOUT, settings=HALOS)
     wait_until_relayed(trial)
@@ -83,6 +91,7 @@ def test_ranks_that_lose_their_ports_go_on_over_direct_links(ferry: Ferry) -> No
     trial.finish()
 
 
+@pytest.mark.usefixtures("relayed_halos")
 def test_a_stopped_receiver_holds_up_no_other_relayed_link(ferry: Ferry) -> None:
     job = ferry.start("-n", 16, "--local", 2, program("channels/one_stopped"))
     job.wait_for_output("waiting", 16)

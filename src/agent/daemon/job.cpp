@@ -180,7 +180,8 @@ struct Job::Parts {
 
   void route(Rank rank, const protocol::FromRank& message) {
     if (const auto* dial = std::get_if<protocol::Dial>(&message)) link_broker.dial(rank, *dial);
-    if (std::holds_alternative<protocol::AskForRelay>(message)) link_broker.relay().give_port(rank);
+    if (const auto* ask = std::get_if<protocol::AskForRelay>(&message))
+      link_broker.relay().give_port(rank, *ask);
     if (const auto* rdma = std::get_if<protocol::RdmaState>(&message)) note_rdma(rank, *rdma);
     if (std::holds_alternative<protocol::FreezeQuestion>(message)) tell_of_freezes(rank);
     group_memory.on_rank_message(rank, message);

@@ -61,11 +61,12 @@ Result<> RelayHost::start() {
 }
 
 // A rank that has been told to flush asks again when it resumes.
-void RelayHost::give_port(Rank rank) {
+void RelayHost::give_port(Rank rank, const protocol::AskForRelay& question) {
   const std::optional<protocol::RankReport> report = ranks_.find(rank);
   if (!report || report->exited || ranks_.awaits_resume(rank)) return;
   Result<Line> line = make_port(*report);
   if (!line) log_warning("rank {}: all its links will be direct: {}", rank, line.error().message);
+  if (line && question.relays_halos) relay_->poll_between_packets();
   const protocol::RelayAnswer answer{context_.self, ranks_on_node_};
   ranks_.tell(rank, answer, line ? descriptors_for_rank(std::move(*line)) : std::vector<Fd>());
 }

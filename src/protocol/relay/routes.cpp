@@ -25,13 +25,18 @@ constexpr std::size_t short_bytes_max = 2 * kibibyte;
 // One write for this many peers on a node repays the detour, if one thread can serve all ranks.
 constexpr std::ptrdiff_t peers_on_node_min = 6;
 constexpr std::uint32_t ranks_for_one_relay_max = 16;
-// A burst to this many peers is part of an all-to-all, whose direct links would be too many.
+// A burst to this many peers is part of an all-to-all, whose direct links would be too many. Those
+// that exist are kept.
 constexpr std::size_t wide_burst_min = 40;
 
 }  // namespace
 
-Routes::Routes(Rank self, std::uint32_t size, std::pmr::memory_resource& memory)
-    : self_(self), peers_(size, &memory), burst_(&memory), misrouted_(&memory) {}
+Routes::Routes(Rank self, std::uint32_t size, bool relays_halos, std::pmr::memory_resource& memory)
+    : self_(self),
+      relays_halos_(relays_halos),
+      peers_(size, &memory),
+      burst_(&memory),
+      misrouted_(&memory) {}
 
 void Routes::arrive(NodeId node, std::uint32_t ranks_on_node) {
   node_ = node;
@@ -78,11 +83,13 @@ std::span<const Rank> Routes::end_burst() {
   for (auto next = burst_.begin(); next != burst_.end();) {
     const NodeId node = node_of(*next);
     const auto end = std::ranges::upper_bound(next, burst_.end(), node, {}, node_of);
-    const bool shares_a_write =
-        burst_.size() >= wide_burst_min ||
-        (ranks_on_node_ <= ranks_for_one_relay_max && end - next >= peers_on_node_min);
-    for (; next != end; ++next)
-      judge(*next, shares_a_write && node != node_ && !peers_[*next].has_long_message);
+    const bool is_halo = relays_halos_ && ranks_on_node_ <= ranks_for_one_relay_max &&
+                         end - next >= peers_on_node_min;
+    for (; next != end; ++next) {
+      const Peer& known = peers_[*next];
+      const bool is_wide = known.route == Route::relayed && burst_.size() >= wide_burst_min;
+      judge(*next, (is_halo || is_wide) && node != node_ && !known.has_long_message);
+    }
   }
   burst_.clear();
   return misrouted_;

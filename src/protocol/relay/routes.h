@@ -16,10 +16,11 @@ namespace ferry::protocol::relay {
 
 class Routes {
  public:
-  Routes(Rank self, std::uint32_t size, std::pmr::memory_resource& memory);
+  Routes(Rank self, std::uint32_t size, bool relays_halos, std::pmr::memory_resource& memory);
 
   void arrive(NodeId node, std::uint32_t ranks_on_node);
 
+  bool relays_halos() const { return relays_halos_; }
   std::size_t first_direct_links() const;
   bool relays(Rank peer, bool has_enough_direct_links) const;
   void choose(Rank peer, bool is_relayed);
@@ -47,6 +48,7 @@ class Routes {
   void judge(Rank peer, bool gains_from_relay);
 
   const Rank self_;
+  const bool relays_halos_;
   NodeId node_ = 0;
   std::uint32_t ranks_on_node_ = 1;
   std::pmr::vector<Peer> peers_;

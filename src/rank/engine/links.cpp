@@ -6,6 +6,7 @@
 #include <sys/select.h>
 
 #include <algorithm>
+#include <cstdlib>
 
 #include "base/check.h"
 #include "base/codec.h"
@@ -35,6 +36,13 @@ std::size_t choose_ring_bytes(std::size_t ring_links) {
     return ring_links < large_rings_max ? large_ring_bytes : link::ring_bytes_min;
   stop_process(fmt::format("a link within a node needs a `ulimit -f` of {} bytes, not {}; raise it",
                            2 * large_ring_bytes, limit.rlim_cur));
+}
+
+// This sends a step's short messages for one node in one write: 30,000 messages a second in the row
+// generator-1k, against 20,000. Off, since the relay then polls, and on a full node takes time from
+// one rank. Set it if steps are under a millisecond and packets are costly. See journal/relay.md.
+bool relays_halos() {
+  return std::getenv("FERRY_RELAY_HALOS") != nullptr;
 }
 
 // Leaves most of the numbers that select() can handle to the program, where the limit allows.
@@ -105,7 +113,7 @@ Links::Links(protocol::channel::Channels& channels, Rank self, std::uint32_t siz
       rdma_is_required_(rdma.is_required),
       offers_rdma_(size),
       by_peer_(size),
-      routes_(self, size, memory),
+      routes_(self, size, relays_halos(), memory),
       relayed_(channels, routes_, size, memory),
       port_(relayed_, batching_, epoll_.get()) {
   FERRY_CHECK(epoll_);
@@ -124,7 +132,7 @@ void Links::arrive_on_node() {
   rdma_.arrive(rdma_is_required_);
   if (by_peer_.size() < protocol::relay::ranks_min || rdma_is_required_) return;
   port_.expect();
-  channels_.tell_agent(protocol::AskForRelay{});
+  channels_.tell_agent(protocol::AskForRelay{routes_.relays_halos()});
 }
 
 void Links::open_port(const protocol::RelayAnswer& answer, std::vector<Fd> descriptors) {

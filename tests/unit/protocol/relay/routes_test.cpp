@@ -12,7 +12,10 @@ class RoutesTest : public testing::Test {
  protected:
   static constexpr int never_changes = 1000;
 
-  RoutesTest() { routes.arrive(0, 10); }
+  explicit RoutesTest(bool relays_halos = true)
+      : routes(0, 200, relays_halos, *std::pmr::new_delete_resource()) {
+    routes.arrive(0, 10);
+  }
 
   int bursts_until_change(Rank first, Rank count, bool is_relayed, std::size_t bytes = 100) {
     for (Rank peer = first; peer < first + count; ++peer)
@@ -24,8 +27,19 @@ class RoutesTest : public testing::Test {
     return never_changes;
   }
 
-  Routes routes{0, 200, *std::pmr::new_delete_resource()};
+  Routes routes;
 };
+
+class DefaultRoutesTest : public RoutesTest {
+ protected:
+  DefaultRoutesTest() : RoutesTest(false) {}
+};
+
+TEST_F(DefaultRoutesTest, OnlyTheLinksOfAnAllToAllStayRelayedAndNoDirectOneChanges) {
+  EXPECT_EQ(bursts_until_change(10, 9, true), 32);
+  EXPECT_EQ(bursts_until_change(20, 60, true), never_changes);
+  EXPECT_EQ(bursts_until_change(100, 60, false), never_changes);
+}
 
 TEST_F(RoutesTest, OnlyANewLinkDependsOnTheCountOfDirectOnes) {
   routes.choose(1, false);
