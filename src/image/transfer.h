@@ -33,9 +33,11 @@ using Streams = std::span<const std::unique_ptr<Stream>>;
 // Shared between a pre-copy and another thread, which oversees it.
 struct PrecopyProgress {
   std::atomic<std::uint64_t> unsent_bytes = 0;  // roughly what a freeze would have to send now
+  std::atomic<std::uint64_t> hot_bytes = 0;     // of those, what the process was seen to write
   std::atomic<bool> cut_short = false;
   std::atomic<bool> started = false;  // stays false for a process too small to be worth a pre-copy
   std::atomic<bool> dirty_tracking = false;
+  std::atomic<std::uint64_t> unchanged_bytes = 0;  // roughly what a freeze would not even read
 };
 
 // In their order. The process is stopped at the first and at the last two.
@@ -79,8 +81,13 @@ class ReplayProgress {
   std::string failure_;
 };
 
+struct LinkRate {
+  double bytes_per_second = 0;
+  double cpu_seconds_per_byte = 0;  // of this process
+};
+
 // In bytes a second. Between a pre-copy and the freeze, to a Restorer that is receiving.
-Result<double> measure_link(Streams streams, std::uint64_t bytes_max);
+Result<LinkRate> measure_link(Streams streams, std::uint64_t bytes_max);
 
 // Files that the process's host must ask the other hosts about before the process may leave.
 struct SharedFiles {
@@ -125,9 +132,10 @@ class Checkpointer {
   Result<> send_first(Streams streams);
 
   // While the process still runs: sends what is likely to stay unchanged, for as long as that pays
-  // and is not cut short. Without dirty tracking, which older kernels lack, the freeze has to read
-  // all those pages once more.
-  enum class Tracking : bool { off, if_possible };
+  // and is not cut short. Without exact tracking, which older kernels lack, the freeze has to read
+  // all those pages once more. For exact tracking, a part of them is briefly resident in a child
+  // too.
+  enum class Tracking : std::uint8_t { off, inexact, if_possible };
   Result<> send_ahead(Streams streams, PrecopyProgress& precopy_progress, Tracking tracking);
 
   // After any pre-copy, while the process runs: sends a snapshot, which a twin runs forward at the

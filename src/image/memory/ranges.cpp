@@ -32,6 +32,15 @@ Ranges intersection(const Ranges& first, const Ranges& second) {
   return common;
 }
 
+Ranges union_of(std::vector<Range> ranges, const std::vector<Range>& more) {
+  ranges.insert(ranges.end(), more.begin(), more.end());
+  std::ranges::sort(ranges, {}, &Range::start);
+  Ranges all;
+  for (const Range& range : ranges)
+    append_between(all, std::max(range.start, all.empty() ? 0 : all.back().end()), range.end());
+  return all;
+}
+
 Ranges difference(const Ranges& all, const Ranges& removed) {
   Ranges rest;
   for (const Range& range : all) {
@@ -67,6 +76,26 @@ std::uint64_t size_of(const Ranges& ranges) {
   std::uint64_t size = 0;
   for (const Range& range : ranges) size += range.size;
   return size;
+}
+
+Ranges whole_blocks_in(const Ranges& pages) {
+  Ranges blocks;
+  for (const Range& run : pages)
+    append_between(blocks, block_of(run.start + huge_page_bytes - 1).start,
+                   block_of(run.end()).start);
+  return blocks;
+}
+
+std::vector<Ranges> pieces_of(const Ranges& pages) {
+  std::vector<Ranges> pieces;
+  for (const Range& run : pages) {
+    for (Address at = run.start; at < run.end(); at = pieces.back().back().end()) {
+      const Address start = at - at % huge_page_bytes;
+      if (pieces.empty() || pieces.back().front().start < start) pieces.emplace_back();
+      pieces.back().push_back({at, std::min(run.end(), start + huge_page_bytes) - at});
+    }
+  }
+  return pieces;
 }
 
 }  // namespace ferry::image

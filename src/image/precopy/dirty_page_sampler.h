@@ -10,10 +10,6 @@
 
 namespace ferry::image {
 
-// Divides the pages at the boundaries of huge pages. Protecting a part of a huge page would split
-// it.
-std::vector<Ranges> pieces_of(const Ranges& pages);
-
 class DirtyPageSampler {
  public:
   // Takes the first sample.
@@ -23,6 +19,9 @@ class DirtyPageSampler {
   // them.
   Ranges look_again();
   bool needs_another_look() const { return needs_another_look_; }
+
+  // Those of the pieces that seemed worth sending at the last look.
+  Ranges clean_pages() const;
 
   // Several threads may call clean_in() at once, for different pieces.
   std::size_t piece_count() const { return pieces_.size(); }

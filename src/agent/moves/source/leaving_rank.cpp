@@ -59,11 +59,11 @@ void LeavingRank::precopy(bool shares_cpus) {
   work_.meter->yielding = true;
   work_.meter->shares_cpus = shares_cpus;
   precopy_began_ = Clock::now();
+  using Tracking = image::Checkpointer::Tracking;
+  const Tracking tracking = node_.memory.is_polled() ? Tracking::inexact : Tracking::if_possible;
   work_.send(
-      [](State& state) -> Result<> {
-        using Tracking = image::Checkpointer::Tracking;
-        FERRY_TRY(
-            state.checkpointer->send_ahead(state.streams, state.precopy, Tracking::if_possible));
+      [tracking](State& state) -> Result<> {
+        FERRY_TRY(state.checkpointer->send_ahead(state.streams, state.precopy, tracking));
         return state.end_turn();
       },
       [this] {
@@ -182,7 +182,9 @@ move::RankProgress LeavingRank::progress() const {
 std::optional<move::PrecopyState> LeavingRank::precopy_state() const {
   const move::Source& common = work_.transfer.machine.move();
   if (!precopy_began_ || thaw_ || !(common.precopying() || common.prepared())) return std::nullopt;
-  return move::PrecopyState{*precopy_began_, work_.meter->bytes, work_.state->precopy.unsent_bytes};
+  const image::PrecopyProgress& progress = work_.state->precopy;
+  return move::PrecopyState{*precopy_began_, work_.meter->bytes, progress.unsent_bytes,
+                            progress.hot_bytes};
 }
 
 }  // namespace ferry::agent
