@@ -46,3 +46,15 @@ Halos among ten ranks (`bench/interfaces halos`) went from 0.8 of `mpirun`'s tim
 
 The agent keeps each inbox's memfd, and at first dropped it whenever the rank was not on its node. But a call can be parked for a rank that is about to arrive. That rank then mapped
 the call's inbox, while later peers wrote to a new one, and `test_windows.py` ended with "a malformed frame". Now the parked call keeps the inbox alive, and a rank checks that each new link names the inbox that it has.
+
+## Strided messages
+
+Under Open MPI 4 a strided message of up to 8 MiB was packed whole, sent, and then unpacked. From 1 MiB on it now travels in pieces of 512 KiB, so both ranks work at once and stay in their caches.
+`bench/interfaces strided:4194304`, µs for a round trip, in three turns:
+
+| | Before | After |
+|---|---|---|
+| Open MPI 4 | 2,260, 2,480, 2,200 | 1,190, 1,260, 1,280, which is 0.6 of `mpirun`'s |
+| Open MPI 5, with fragments of 64 KiB for 256 | 1,610, 1,740, 1,580 | 1,050, 1,330, 1,990 |
+
+The second row is within the noise, and would cost four times the writes between nodes. It is in 601c1d4c, and was taken out again.

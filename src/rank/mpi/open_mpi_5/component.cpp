@@ -76,8 +76,7 @@ void set_limits(Module& module) {
   module.exclusivity = carries_own_messages ? above_open_mpis_own : 0;
   module.flags = Module::can_send | Module::can_read;
   module.eager_bytes_max = module.rendezvous_first_bytes = 64 * kibibyte;  // as on its own TCP
-  // In fragments this short, the sender packs while the receiver unpacks.
-  module.fragment_bytes_max = module.eager_bytes_max;
+  module.fragment_bytes_max = Transport::fragment_bytes;
   module.read_bytes_max = 1024 * mebibyte;
   module.write_pipeline_bytes.fill(PTRDIFF_MAX);  // never
 }
