@@ -67,6 +67,17 @@ std::size_t Engine::poll(Lane lane, std::span<Completion> completions) {
   return count;
 }
 
+// The caller polls between these calls, and so spins, yields or sleeps as in any other wait.
+std::optional<collectives::Outcome> Engine::advance(const collectives::Call& call) {
+  constexpr int looks = 32;
+  const Lock lock(mutex_);
+  const auto [has_advanced, outcome] =
+      collectives_.advance(call, backoff.takes_turns() ? 0 : looks);
+  if (links_.batching().holding()) progress();
+  if (has_advanced) end_busy_call();
+  return outcome;
+}
+
 bool Engine::progress() {
   calls_since_progress_ = 0;
   if (backlog_.take_news()) channels_.release_credit();
@@ -126,7 +137,7 @@ void Engine::relieve_senders(Instant now) {
 void Engine::rest(Lock& lock) {
   const Instant now = Clock::now();
   relieve_senders(now);
-  const PollBackoff::Advice advice = backoff.advise(now);
+  const PollBackoff::Advice advice = backoff.advise(now, channels_.is_dialing());
   core_is_shared_ = backoff.shares_core();
   waiting_clock_.waited += backoff.take_idle_time();
   if (advice == PollBackoff::Advice::spin) return;
@@ -137,7 +148,7 @@ void Engine::rest(Lock& lock) {
     const bool another_ran = yield_core();
     backoff.yielded(Clock::now(), another_ran);
     lock.lock();
-  } else if (links_.arm()) {
+  } else if (collectives_.prepare_to_sleep() && links_.arm()) {
     program_wakeup_.sleep(lock, backoff.wake_at(), {.fd = links_.signal(), .events = POLLIN});
     links_.look_at_all_sockets_next();
     backoff.slept(Clock::now());
