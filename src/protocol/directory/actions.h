@@ -45,9 +45,14 @@ struct Join {
   Call call;
   Greeting crossing;  // the callee's, whose generation is the lower
 
-  Incoming incoming() const { return {call.caller.rank, call.greeting}; }
+  Incoming incoming() const {
+    return {.peer = call.caller.rank, .greeting = call.greeting, .node = call.caller.location.node};
+  }
   Connected connected() const {
-    return {call.callee.rank, call.greeting.generation, crossing.received};
+    return {.peer = call.callee.rank,
+            .generation = call.greeting.generation,
+            .received = crossing.received,
+            .node = call.callee.location.node};
   }
 };
 
