@@ -18,13 +18,22 @@ bool CommonStalls::knows_company(Instant latest, Instant now) {
   return company_ == Company::few;
 }
 
-// Nodes of one job take about equally long, so a node waits at most as long as it has worked.
+// A few nodes take about equally long, so a node waits as long as it has worked. The slowest of
+// many takes several times as long as the fastest.
+Duration CommonStalls::longest_wait(Instant latest, Instant now) const {
+  constexpr int slowest_over_fastest = 5;
+  const Duration worked = now - began_;
+  const Duration usual = std::clamp(worked, timeouts::common_stall_min, timeouts::common_stall_max);
+  if (!has_heard_of_storm_) return usual;
+  return std::max(usual, std::min((slowest_over_fastest - 1) * worked, (latest - now) / 2));
+}
+
 bool CommonStalls::may_begin(std::uint32_t stall, Instant latest, Instant now) {
   if (stall <= granted_) return true;
   const bool has_waited = stall <= ready_;
   if (!has_waited) {
     ready_ = stall;
-    until_ = now + std::clamp(now - began_, timeouts::common_stall_min, timeouts::common_stall_max);
+    until_ = now + longest_wait(latest, now);
     question_ = {stall};
   }
   if (now < std::min(until_, latest)) return false;
@@ -35,6 +44,7 @@ bool CommonStalls::may_begin(std::uint32_t stall, Instant latest, Instant now) {
 }
 
 void CommonStalls::on_answer(std::uint32_t stall, StallReadiness readiness) {
+  has_heard_of_storm_ |= readiness == StallReadiness::storm;
   if (stall == 0 && company_ == Company::asked)
     company_ = readiness == StallReadiness::storm ? Company::storm : Company::few;
   if (stall != ready_ || stall <= granted_) return;

@@ -38,11 +38,14 @@ class CommonStalls {
  private:
   enum class Company : std::uint8_t { unknown, asked, few, storm };
 
+  Duration longest_wait(Instant latest, Instant now) const;
+
   const Instant began_;
   std::uint32_t ready_ = 0;    // only grows
   std::uint32_t granted_ = 0;  // only grows; at most ready_
   Instant until_;  // the end of the wait, while granted_ is below ready_ or the company is open
   Company company_ = Company::few;
+  bool has_heard_of_storm_ = false;  // even if that came too late to choose the method
   std::optional<AskForStall> question_;
   bool timed_out_ = false;
 };
