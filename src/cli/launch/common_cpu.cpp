@@ -5,7 +5,7 @@
 namespace ferry::cli {
 namespace {
 
-constexpr int questions_at_once = 32;
+constexpr int questions_at_once = 128;
 
 }  // namespace
 

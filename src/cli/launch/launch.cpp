@@ -41,12 +41,15 @@ Result<> Launch::start_agents_and_ranks() {
   agent::keep_own_release();  // before the agents, which may share $FERRY_HOME
   agents_.start(on_step_done());
   FERRY_TRY(await_step());
+  log_info("launch: the agents run");
   if (common_cpu_) {
     const CommonCpu asking(loop_, spec_, credentials_, on_step_done());
     FERRY_TRY(await_step());
+    log_info("launch: every node has told its CPU");
   }
   agent::Offering offering(loop_, spec_, root_key_, {0, spec_.node_count()}, on_step_done());
   FERRY_TRY(await_step());
+  log_info("launch: every node has accepted the job");
   FERRY_TRY(agent::write_contact({spec_.name, credentials_, spec_.nodes}));
   note_launchers_addresses(spec_);
   offering.start();
