@@ -168,8 +168,11 @@ def watch(options: Options) -> None:
     time.sleep(options.seconds)
     wait_for("21 steps", lambda: len(step_ends()) > steps + 20, options, needs="job")
     ended = time.time()
+    subprocess.run([PROGRAMS / "ferry", "status"], check=False, stdout=subprocess.DEVNULL)
+    seconds = round(time.time() - ended, 2)
     status = ferry("status")
-    record("rest", began=began, ended=ended, status_seconds=round(time.time() - ended, 2),
+    record("rest", began=began, ended=ended, status_seconds=seconds,
+           json_seconds=round(time.time() - ended - seconds, 2),
            steps=len(step_ends()) - steps, state=status["state"], ranks=len(status["ranks"]),
            out_of_touch=sum(not node["in_touch"] for node in status["nodes"]))
 
@@ -203,12 +206,11 @@ def drain(options: Options) -> None:
 
 def reclaim(options: Options) -> None:
     """gives this machine's agent its notice at a Unix time, and waits until it has left"""
-    if time.time() > options.at:
-        sys.exit("that time has passed")
     wait_until(options)
+    late = round(time.time() - options.at, 1)  # a busy machine needs 10 s to start this script
     os.kill(pid_of("agent0"), signal.SIGTERM)
     wait_for("the agent to leave", lambda: not is_running("agent0"), options)
-    record("reclaim", began=options.at, seconds=round(time.time() - options.at, 1))
+    record("reclaim", began=options.at, late=late, seconds=round(time.time() - options.at, 1))
 
 
 def wait_until(options: Options) -> None:
@@ -268,7 +270,7 @@ def parse_options() -> Options:
     def verb(action: Callable[[Options], None]) -> Callable[..., object]:
         own = verbs.add_parser(action.__name__.replace("_", "-"), help=action.__doc__)
         own.set_defaults(action=action)
-        own.add_argument("--patience", type=float, default=300, help="seconds for any one wait")
+        own.add_argument("--patience", type=float, default=90, help="seconds for any one wait")
         return own.add_argument
 
     add = verb(agents)
