@@ -205,12 +205,15 @@ def drain(options: Options) -> None:
 
 
 def reclaim(options: Options) -> None:
-    """gives this machine's agent its notice at a Unix time, and waits until it has left"""
+    """gives this machine's agents their notice at a Unix time, and waits until they have left"""
     wait_until(options)
     late = round(time.time() - options.at, 1)  # a busy machine needs 10 s to start this script
-    os.kill(pid_of("agent0"), signal.SIGTERM)
-    wait_for("the agent to leave", lambda: not is_running("agent0"), options)
-    record("reclaim", began=options.at, late=late, seconds=round(time.time() - options.at, 1))
+    names = [path.stem for path in Path().glob("agent*.pid")]
+    for name in names:
+        os.kill(pid_of(name), signal.SIGTERM)
+    wait_for("the agents to leave", lambda: not any(map(is_running, names)), options)
+    record("reclaim", began=options.at, late=late, agents=len(names),
+           seconds=round(time.time() - options.at, 1))
 
 
 def wait_until(options: Options) -> None:

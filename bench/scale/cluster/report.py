@@ -92,7 +92,7 @@ def reclaims(run: Run) -> list[Record]:
     """One record for all machines that had their notice at the same time."""
     found = []
     for began, group in itertools.groupby(run.of_kind("reclaim"), lambda each: each["began"]):
-        seconds = [each["seconds"] for each in group]
+        seconds = [each["seconds"] for each in group for _ in range(each.get("agents", 1))]
         found.append({"began": began, "ended": began + max(seconds) + 0.1, "nodes": seconds,
                       "rest": REST_BEFORE_NOTICE_SECONDS})
     return found
