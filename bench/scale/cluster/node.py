@@ -144,10 +144,12 @@ def sink(_: Options) -> None:
 def launch(options: Options) -> None:
     """on the head: starts the job, and waits for its first step"""
     names = [f"{options.prefix}{machine}:{FIRST_PORT + index}"
-             for machine in range(options.machines) for index in range(options.agents)]
+             for machine in range(options.first, options.first + options.machines)
+             for index in range(options.agents)]
     spares = options.spares * options.agents
-    slots = options.slots or -(-options.ranks // (len(names) - spares))
-    Path("hosts").write_text("".join(f"{name}:{slots}\n" for name in names))
+    fewest, extra = divmod(options.ranks, len(names) - spares)
+    slots = [fewest] * (len(names) - spares - extra) + [fewest + bool(extra)] * (extra + spares)
+    Path("hosts").write_text("".join(map("{}:{}\n".format, names, slots)))
     program = ["--neighbours", "26", "--fewest", "6", "--late-pairs", "4", "--progress", "1G",
                *options.traffic]
     began = time.time()
@@ -193,14 +195,19 @@ def raw_copy_seconds(host: str, total_bytes: float) -> float:
     return round(time.monotonic() - began, 3)
 
 
+def raw_copy(options: Options) -> None:
+    """times a raw copy from this machine, for its later drain to the same one"""
+    record("raw copy", source=socket.gethostname(), to=options.to,
+           seconds=raw_copy_seconds(options.to, options.bytes))
+
+
 def drain(options: Options) -> None:
-    """drains nodes; with --raw, run it on the source, which first times a raw copy"""
-    raw = options.raw and raw_copy_seconds(options.to.partition(":")[0], options.raw)
+    """drains nodes"""
     time.sleep(options.rest)
     began = time.time()
     answer = ferry("drain", *options.nodes, *(["--to", options.to] if options.to else []))
     record("drain", began=began, ended=time.time(), rest=options.rest, nodes=options.nodes,
-           raw_seconds=raw, **answer)
+           to=options.to, **answer)
     sys.exit(0 if answer["ok"] else 1)
 
 
@@ -286,15 +293,17 @@ def parse_options() -> Options:
     add("ranks", type=int)
     add("--spares", type=int, required=True, help="the last so many machines")
     add("--agents", type=int, default=1, help="on each machine; several are named MACHINE:PORT")
-    add("--slots", type=int, help="of each node; by default as many as it needs")
+    add("--first", type=int, default=0, help="the number of the first machine")
     add("--notice", type=float, default=120, help="the seconds that a reclaimed node has")
     add("--traffic", type=str.split, default=[], help="further options for the generator")
     verb(watch)("seconds", type=float)
     add = verb(drain)
     add("nodes", nargs="+")
     add("--to")
-    add("--raw", type=float, metavar="BYTES", help="needs --to with one node")
     add("--rest", type=float, default=5, help="quiet seconds first, which give the step time")
+    add = verb(raw_copy)
+    add("to")
+    add("bytes", type=float)
     verb(reclaim)("at", type=float)
     verb(wait_until)("at", type=float)
     add = verb(slow_move)

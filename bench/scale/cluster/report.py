@@ -102,10 +102,11 @@ def print_drains(run: Run) -> None:
     print("\n| Nodes | Drained | Last drained, s | Raw copy, s | Progress lost, s | Stalls "
           "| Longest stall, s | Control messages | Failed moves |\n" + "|---" * 9 + "|")
     shares = []
+    raw_seconds = {(each["source"], each["to"]): each["seconds"] for each in run.of_kind("raw copy")}
     for each in run.of_kind("drain") + reclaims(run):
         drained = run.logged("event drained", each["began"], each["ended"])
         lost, stalls = run.disturbance(each["began"], each["ended"], each["rest"])
-        moves, raw = each.get("moves", []), each.get("raw_seconds")
+        moves, raw = each.get("moves", []), raw_seconds.get((each["nodes"][0], each.get("to")))
         failed = sum(move["outcome"] != "committed" for move in moves) if moves else ""
         print(f"| {len(each['nodes'])} | {len(drained)} | {max(drained, default=0):.2f} "
               f"| {raw or ''} | {lost:.2f} | {len(stalls)} | {max(stalls, default=0):.2f} "
