@@ -31,6 +31,7 @@ LinkBroker::LinkBroker(Context& context, Ranks& ranks, Tree& tree)
 
 void LinkBroker::dial(Rank caller, const protocol::Dial& dial) {
   refresh(caller);
+  router_.set_job_unmoved(tree_.event_history().events().empty());
   router_.dial(caller, dial, Clock::now());
   run();
 }

@@ -15,6 +15,9 @@ constexpr std::size_t few_calls = 8;
 // A connect takes a few turns of the agent's loop. One that is always late must still look up.
 constexpr std::uint32_t excuses_max = 3;
 
+// These take 1.7 s. The first connect between two machines of a busy network may take nearly that.
+constexpr std::uint32_t lookups_for_a_slow_connect = 4;
+
 Duration pause_after(std::uint32_t failures) {
   return std::min<Duration>(timeouts::redial_backoff_min * (1U << std::min(failures, 10U)),
                             timeouts::redial_backoff_max);
@@ -105,11 +108,14 @@ void Dialer::pause(PendingDial& pending_dial, Instant now) {
 
 // A node that has taken the connection names the rank's new place itself, unless it dies first. It
 // is far more often busy, and three handshakes with holders would add to the load. The root is
-// reached on the tree's connections.
+// reached on the tree's connections. Before the job's first move, a slow connect is most likely
+// just slow too.
 void Dialer::look_up(PendingDial& pending_dial, Instant now) {
   const Rank peer = pending_dial.call.callee.rank;
   const Duration interval = interval_after(++pending_dial.lookups);
-  if (!pending_dial.connected) directory_.ask_holders(peer, interval / 2, now);
+  const bool may_be_slow = job_is_unmoved_ && pending_dial.failures == 0 &&
+                           pending_dial.lookups <= lookups_for_a_slow_connect;
+  if (!pending_dial.connected && !may_be_slow) directory_.ask_holders(peer, interval / 2, now);
   if (pending_dial.lookups > 1) directory_.ask_root(peer, interval / 2, now);
   pending_dial.next_lookup_at = now + interval;
 }

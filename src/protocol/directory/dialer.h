@@ -19,6 +19,7 @@ class Dialer {
       : locations_(locations), directory_(directory), actions_(actions) {}
 
   void dial(const RankLocation& caller, const Dial& dial, Instant now, std::uint32_t program = 0);
+  void set_job_unmoved(bool is_unmoved) { job_is_unmoved_ = is_unmoved; }
   void drop_dials_of(Rank caller, Instant now);
 
   // The call of an attempt, unless the attempt has ended. The events below ignore ended attempts.
@@ -79,6 +80,7 @@ class Dialer {
   std::map<Attempt, Key> attempts_;        // the attempts under way; each key is in active_
   Attempt last_attempt_ = 0;               // only rises, so no serial is used twice
   std::map<Key, std::uint32_t> closures_;  // calls in a row that were closed without an answer
+  bool job_is_unmoved_ = false;            // as far as this node has heard; only delays lookups
 };
 
 }  // namespace ferry::protocol::directory

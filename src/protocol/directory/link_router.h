@@ -23,6 +23,7 @@ class LinkRouter {
   Actions take_actions() { return std::exchange(actions_, {}); }
   Instant deadline() const { return dialer_.deadline(); }  // or `never`
   void tick(Instant now);
+  void set_job_unmoved(bool is_unmoved) { dialer_.set_job_unmoved(is_unmoved); }
 
   // ---- This node's ranks.
   void on_rank_change(Rank rank, const std::optional<RankReport>& report, Instant now);

@@ -35,6 +35,15 @@ TEST_F(Dialing, ASilentNodeStartsALookupWithTheHoldersAndThenTheRoot) {
   EXPECT_THAT(only<AskRoot>(wait(25ms)), SizeIs(1));
 }
 
+TEST_F(Dialing, BeforeTheFirstMoveASlowConnectCostsNoHandshake) {
+  router.set_job_unmoved(true);
+  dial();
+  const Actions early = wait(1500ms);
+  EXPECT_THAT(only<Send>(early), IsEmpty());
+  EXPECT_THAT(only<AskRoot>(early), SizeIs(1));
+  EXPECT_THAT(receivers_of<Lookup>(wait(500ms)), SizeIs(3));
+}
+
 TEST_F(Dialing, ACallParkedAtANodeThatDiesSilentlyRecovers) {
   const Call parked = dial();
   router.on_connected(parked.serial, now);
