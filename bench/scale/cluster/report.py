@@ -1,7 +1,7 @@
 #!/usr/bin/python3
 """Reports on a run from the archives of `node.py collect`, and checks its digest.
 
-A drain's time is from the agents' logs. Lost progress and stalls are from the clock of the last
+A drain's time and its freezes are from the agents' logs. Lost progress is from the clock of the last
 rank, which stays put. The exit status is 1 unless the job ended well, with the right digest.
 """
 
@@ -56,8 +56,13 @@ class Run:
         """The seconds after `began` at which any agent logged these words."""
         return [when - began for when, what in self.log if began <= when <= ended and words in what]
 
-    def disturbance(self, began: float, ended: float, rest: float) -> tuple[float, list[float]]:
-        """The progress lost, and the steps that took over twice the longest before the drain."""
+    def freezes(self, began: float, ended: float) -> list[tuple[float, float]]:
+        """When each rank's freeze began and ended, in order."""
+        return sorted((when - float(found[1]), when) for when, what in self.log
+                      if began <= when <= ended and (found := re.search(r"frozen for (\S+) s", what))
+                      and float(found[1]) > 0)
+
+    def progress_lost(self, began: float, ended: float, rest: float) -> float:
         def step_at(moment: float) -> int:
             return max(0, bisect.bisect_right(self.ends, moment) - 1)
 
@@ -68,8 +73,18 @@ class Run:
         before = lengths(min(step_at(began - rest), first - 1), first)
         last = min(back + STEPS_AFTER, max(back, step_at(ended + SECONDS_AFTER_MAX)))
         during = lengths(first, last)
-        return (sum(during) - len(during) * statistics.mean(before),
-                [length for length in during if length > 2 * max(before)])
+        return sum(during) - len(during) * statistics.mean(before)
+
+
+def stall_lengths(freezes: list[tuple[float, float]]) -> list[float]:
+    """The unbroken times during which some rank was frozen."""
+    stalls: list[list[float]] = []
+    for began, ended in freezes:
+        if stalls and began <= stalls[-1][1]:
+            stalls[-1][1] = max(stalls[-1][1], ended)
+        else:
+            stalls.append([began, ended])
+    return [ended - began for began, ended in stalls]
 
 
 def print_launch(run: Run, launch: Record) -> None:
@@ -99,22 +114,39 @@ def reclaims(run: Run) -> list[Record]:
 
 
 def print_drains(run: Run) -> None:
-    print("\n| Nodes | Drained | Last drained, s | Raw copy, s | Progress lost, s | Stalls "
-          "| Longest stall, s | Control messages | Failed moves |\n" + "|---" * 9 + "|")
+    print("\n| Nodes | Drained | Last drained, s | Raw copy, s | Progress lost, s | Stalls, s "
+          "| Median freeze, s | Control messages | Failed moves |\n" + "|---" * 9 + "|")
     shares = []
     raw_seconds = {(each["source"], each["to"]): each["seconds"] for each in run.of_kind("raw copy")}
     for each in run.of_kind("drain") + reclaims(run):
         drained = run.logged("event drained", each["began"], each["ended"])
-        lost, stalls = run.disturbance(each["began"], each["ended"], each["rest"])
+        lost = run.progress_lost(each["began"], each["ended"], each["rest"])
+        freezes = run.freezes(each["began"], each["ended"])
+        stalls = ", ".join(f"{length:.2f}" for length in stall_lengths(freezes))
+        median_freeze = statistics.median([ended - began for began, ended in freezes] or [0])
         moves, raw = each.get("moves", []), raw_seconds.get((each["nodes"][0], each.get("to")))
         failed = sum(move["outcome"] != "committed" for move in moves) if moves else ""
         print(f"| {len(each['nodes'])} | {len(drained)} | {max(drained, default=0):.2f} "
-              f"| {raw or ''} | {lost:.2f} | {len(stalls)} | {max(stalls, default=0):.2f} "
+              f"| {raw or ''} | {lost:.2f} | {stalls} | {median_freeze:.2f} "
               f"| {sum(move['control_messages'] for move in moves) or ''} | {failed} |")
         shares += [lost / raw] if raw else []
     if shares:
         print(f"\nProgress lost, in raw copies: median {statistics.median(shares):.2f}, "
               f"worst {max(shares):.2f}.")
+
+
+def plot_steps(run: Run, launch: Record, path: Path) -> None:
+    from matplotlib.figure import Figure  # only a plot needs that package
+
+    figure = Figure(figsize=(8, 3), layout="constrained")
+    axes = figure.subplots()
+    axes.plot([end - launch["began"] for end in run.ends], range(len(run.ends)))
+    for each in run.of_kind("drain") + reclaims(run):
+        axes.axvspan(each["began"] - launch["began"], each["ended"] - launch["began"],
+                     color="tab:orange", alpha=0.25, linewidth=0)
+    axes.set(xlabel="Seconds since the launch; drains are shaded", ylabel="Steps done", xlim=0,
+             title=f"{launch['ranks']:,} ranks on {launch['nodes']:,} nodes")
+    figure.savefig(path)
 
 
 def check_result(run: Run, launch: Record, build: Path) -> bool:
@@ -135,6 +167,7 @@ def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("directory", type=Path, help="has the archives of one run, at any depth")
     parser.add_argument("--build", type=Path, default=Path("build"))
+    parser.add_argument("--plot", type=Path, help="draw the steps over time into this file")
     options = parser.parse_args()
     run = Run(options.directory)
     if not run.of_kind("launch"):
@@ -142,6 +175,8 @@ def main() -> None:
     launch = run.of_kind("launch")[-1]
     print_launch(run, launch)
     print_drains(run)
+    if options.plot:
+        plot_steps(run, launch, options.plot)
     sys.exit(0 if check_result(run, launch, options.build) else 1)
 
 
