@@ -252,16 +252,13 @@ Instant JobMonitor::lost_at(const NodeTable::Row* row) const {
   return row != nullptr ? std::max(row->lost_at, since_) : since_;
 }
 
-// Nodes that are being drained may all leave at once, so the list goes on to the lowest open ones.
 std::vector<NodeId> JobMonitor::root_candidates() const {
   std::vector<NodeId> root_candidates;
-  std::size_t open = 0;
   for (const auto& [identity, row] : table_.rows()) {
-    const Cordon cordon = row.record.report.cordon;
-    if (!row.record.in_touch || cordon == Cordon::drained) continue;
-    if (cordon == Cordon::open || root_candidates.size() < root_candidates_max)
+    if (root_candidates.size() == root_candidates_max) break;
+    if (row.record.in_touch && row.record.report.cordon != Cordon::drained) {
       root_candidates.push_back(identity.node);
-    if (cordon == Cordon::open && ++open == root_candidates_max) break;
+    }
   }
   return root_candidates;
 }

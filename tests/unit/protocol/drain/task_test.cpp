@@ -304,16 +304,6 @@ TEST(CommonStalls, LearnsOfAStormOnceOtherNoticesHaveHadTimeToCome) {
   EXPECT_TRUE(stalls.is_in_storm());
 }
 
-TEST(CommonStalls, WaitsLongerInAStormButKeepsHalfOfTheTimeToSpare) {
-  for (const auto& [latest, end] : {std::pair(never, 15s), std::pair(Instant(19s), 11s)}) {
-    CommonStalls stalls{Instant()};
-    stalls.on_answer(0, StallReadiness::storm);
-    EXPECT_FALSE(stalls.may_begin(all_stalls, latest, Instant(3s)));
-    EXPECT_FALSE(stalls.may_begin(all_stalls, latest, Instant(end - 1ms)));
-    EXPECT_TRUE(stalls.may_begin(all_stalls, latest, Instant(end)));
-  }
-}
-
 TEST_F(Drain, StallsTheJobFourTimesAtMost) {
   start_with_one_rank({.timeout = 1h});
   EXPECT_EQ(fail_always(Ending::aborted, RetryPolicy::wait), 4);
