@@ -12,6 +12,9 @@ namespace {
 
 constexpr std::uint32_t silent_links_max = 3;
 
+// A longer wait for a starved stream would cost more than most copies do.
+constexpr int starved_waits_max = 7;
+
 }  // namespace
 
 bool MtuBlackholeDetector::on_welcome(const Call& call, std::uint64_t received, Instant now,
@@ -39,11 +42,23 @@ bool MtuBlackholeDetector::on_welcome(const Call& call, std::uint64_t received, 
   return true;
 }
 
+MtuBlackholeDetector::CopySample MtuBlackholeDetector::Copy::sample(bool any_stream_is_losing,
+                                                                    std::uint64_t bytes) {
+  const bool stands_still = std::exchange(sent_bytes, bytes) == bytes;
+  if (any_stream_is_losing && stands_still) return CopySample::losing;
+  starved_for = any_stream_is_losing ? starved_for + timeouts::copy_sample_interval : 0s;
+  return CopySample::delivering;
+}
+
 // The small packets of the heartbeat are known to get through: otherwise the move would have ended.
+// TCP doubles its pauses, so a stream that has starved may send nothing for as long again.
 bool MtuBlackholeDetector::on_copy_sample(Copy& copy, CopySample sample) {
   copy.losing_for =
       sample == CopySample::delivering ? 0s : copy.losing_for + timeouts::copy_sample_interval;
-  const bool is_lost = sample == CopySample::timed_out || copy.losing_for >= timeouts::copy_loss;
+  const bool is_lost =
+      sample == CopySample::timed_out ||
+      copy.losing_for >=
+          timeouts::copy_loss + std::min(copy.starved_for, starved_waits_max * timeouts::copy_loss);
   if (!is_lost || copy.mss_clamped) return false;
   clamp_mss(copy.destination, "the copy of a rank does not get there");
   return true;

@@ -27,12 +27,10 @@ class MtuBlackholeDetector {
     bool mss_clamped = false;  // when its streams were opened
     Duration losing_for{};
     std::uint64_t sent_bytes = 0;  // on all its streams, at the last sample
+    Duration starved_for{};        // how long a stream has been losing while the others delivered
 
     // On a congested link one stream can starve while the others deliver.
-    CopySample sample(bool any_stream_is_losing, std::uint64_t bytes) {
-      const bool stands_still = std::exchange(sent_bytes, bytes) == bytes;
-      return any_stream_is_losing && stands_still ? CopySample::losing : CopySample::delivering;
-    }
+    CopySample sample(bool any_stream_is_losing, std::uint64_t bytes);
   };
 
   MtuBlackholeDetector(const JobSpec& spec, NodeId self, Actions& actions)

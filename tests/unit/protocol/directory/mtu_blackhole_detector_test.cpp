@@ -46,6 +46,16 @@ TEST_F(Stalls, OneStarvedStreamIsNoLossWhileOthersDeliver) {
   EXPECT_EQ(copy.sample(false, 2000), delivering);
 }
 
+TEST_F(Stalls, AStreamThatHasStarvedGetsAsLongAgainOnceTheOthersAreDone) {
+  MtuBlackholeDetector& detector = router.mtu_detector();
+  auto copy = detector.begin_copy(0);
+  for (int count = 1; count <= 100; ++count)
+    EXPECT_FALSE(detector.on_copy_sample(copy, copy.sample(true, count)));
+  for (int count = 1; count < 100 + 40; ++count)
+    EXPECT_FALSE(detector.on_copy_sample(copy, copy.sample(true, 100)));
+  EXPECT_TRUE(detector.on_copy_sample(copy, copy.sample(true, 100)));
+}
+
 TEST_F(Stalls, ACopyThatLosesFor8SecondsOnEndIsBlamedUnlessItBeganClamped) {
   using enum MtuBlackholeDetector::CopySample;
   MtuBlackholeDetector& detector = router.mtu_detector();
