@@ -89,7 +89,8 @@ struct RingEnd {
 };
 
 // A link of two rings in shared memory, one for each direction. Its socket only wakes a sleeping
-// peer and signals the end. One side must size the memory before the other side makes its link.
+// peer and signals the end. The memory must have its size first. If it allows seals, both sides may
+// size it at once, and one of them wins.
 // `ring_bytes` is a power of two.
 //
 // After arm(), the next input rings the peer's bell in this end's inbox. It signals the socket only
