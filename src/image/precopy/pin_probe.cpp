@@ -73,6 +73,11 @@ void await_end_of(int child) {
   }
 }
 
+void allow_all_cpus(int thread) {
+  if (cpu_set_t cpus{}; sched_getaffinity(getpid(), sizeof cpus, &cpus) == 0)
+    sched_setaffinity(thread, sizeof cpus, &cpus);
+}
+
 void advise(Calls& calls, const Ranges& ranges, int advice) {
   for (const auto [start, size] : ranges) calls.attempt(SYS_madvise, start, size, advice);
 }
@@ -158,8 +163,7 @@ class PinProbe {
   Result<Ranges> probe(const Ranges& blocks, const Ranges& pages) {
     const int child = FERRY_TRY(fork_with(blocks));
     Result<Ranges> shared = catching([&] { return shared_anonymous_pages(pagemap_.get(), pages); });
-    if (cpu_set_t cpus{}; sched_getaffinity(getpid(), sizeof cpus, &cpus) == 0)
-      sched_setaffinity(child, sizeof cpus, &cpus);
+    allow_all_cpus(child);
     kill(child, SIGKILL);
     if (const auto earlier = std::exchange(ending_child_, child)) await_end_of(*earlier);
     FERRY_TRY(kept_.set_last_pid(last_pid_));
@@ -183,6 +187,7 @@ Result<Ranges> find_unpinned(Tracee& stopped, const Kept& kept, const Ranges& pa
   FERRY_TRY(check_no_seccomp_filter(stopped));
   FERRY_TRY(check_no_asynchronous_io(stopped));
   FERRY_TRY(check_no_pending_child_signal(stopped));
+  allow_all_cpus(gettid());  // the rank does not need its own now
   const HiddenChildren hidden(stopped.pid());
   PinProbe probe(stopped, kept);
   Result<Ranges> unpinned = catching([&] { return probe.run(pages); });

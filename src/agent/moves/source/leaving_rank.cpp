@@ -55,14 +55,15 @@ void LeavingRank::report_inspection(image::Manifest manifest, CopyMemory& memory
       [needs = std::move(needs)](Source& source, Instant now) { source.on_inspected(needs, now); });
 }
 
-void LeavingRank::precopy(bool shares_cpus) {
+void LeavingRank::precopy(bool shares_cpus, const SpareCpus& spare_cpus) {
   work_.meter->yielding = true;
   work_.meter->shares_cpus = shares_cpus;
   precopy_began_ = Clock::now();
   using Tracking = image::Checkpointer::Tracking;
   const Tracking tracking = node_.memory.is_polled() ? Tracking::inexact : Tracking::if_possible;
   work_.send(
-      [tracking](State& state) -> Result<> {
+      [tracking, spare_cpus](State& state) -> Result<> {
+        const OnCpus placed(spare_cpus.valid() ? spare_cpus.get() : std::vector<int>());
         FERRY_TRY(state.checkpointer->send_ahead(state.streams, state.precopy, tracking));
         return state.end_turn();
       },

@@ -8,6 +8,7 @@
 #include "agent/moves/source/rank_replay.h"
 #include "agent/moves/source/rank_retirement.h"
 #include "agent/moves/source/rank_thaw.h"
+#include "agent/moves/source/spare_cpus.h"
 #include "protocol/move/precopy_time.h"
 
 namespace ferry::agent {
@@ -19,7 +20,7 @@ class LeavingRank {
   // The steps, in their order. Each reports its end to the machine.
   void inspect(const NeighbourSurvey::View& survey, const std::shared_ptr<image::LocalFiles>& files,
                CopyMemory& memory);
-  void precopy(bool shares_cpus);
+  void precopy(bool shares_cpus, const SpareCpus& spare_cpus);
   void flush();
   void stop(Source::Step step);
   void capture(const NeighbourSurvey::View& survey);

@@ -155,7 +155,8 @@ void OutgoingTransfer::act(Source::Work work) {
                              memory_);
     case Step::precopy:
       if (!has_spare_cpus_) has_spare_cpus_ = has_spare_cpus(node_);
-      return leaving.precopy(!*has_spare_cpus_);
+      if (*has_spare_cpus_ && !spare_cpus_.valid()) spare_cpus_ = find_spare_cpus(node_.ranks);
+      return leaving.precopy(!*has_spare_cpus_, spare_cpus_);
     case Step::flush:
       return leaving.flush();
     case Step::capture:

@@ -62,6 +62,7 @@ class OutgoingTransfer final : public Driver<Source, Pauses::skip> {
   OutgoingLink link_{context_, ranks_, memory_};
   std::optional<Milestone> milestone_;
   std::optional<bool> has_spare_cpus_;  // when the pre-copy began
+  SpareCpus spare_cpus_;                // if so
   const std::uint64_t cpus_ = cpus_digest();
   Lifetime lifetime_;
 };
