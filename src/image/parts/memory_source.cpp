@@ -120,16 +120,23 @@ Result<> MemorySource::try_dirty_tracking() {
 Result<> MemorySource::send_ahead(Streams streams, PrecopyProgress& progress,
                                   Checkpointer::Tracking tracking) {
   FERRY_CHECK(!precopy_);
+  ProbeMeeting meeting;
   FERRY_TRY(begin_precopy(tracking));
   if (!precopy_) return {};
   progress.started = true;
   progress.dirty_tracking = tracks_writes();
-  const std::jthread marking = place_smaps_cursors();
+  std::jthread marking = place_smaps_cursors();
   Stream& stream = *streams.front();
   FERRY_TRY(send_memory_stage(stream, early_));
   FERRY_TRY(send_message(
       stream, classify_blocks(rank().main_pid, early_, precopy_->page_digests().pages())));
   while (precopy_->another_round_pays()) {
+    if (precopy_->is_first_pass_next()) {
+      if (marking.joinable()) marking.join();  // the probe splits the mappings that it looks for
+      if (tracks_writes() && tracking == Checkpointer::Tracking::if_possible && !progress.cut_short)
+        track_exactly(meeting);
+      meeting.leave();
+    }
     FERRY_TRY(send_memory_stage(stream, PrecopyRound{}));
     FERRY_TRY(precopy_->send_round(streams, progress));
     FERRY_TRY(receive_message<bool>(stream));
@@ -237,12 +244,15 @@ Result<> MemorySource::begin_precopy(Checkpointer::Tracking tracking) {
     if (!started)
       log_info("pid {}: pre-copy without dirty tracking: {}", pid, started.error().message);
   }
-  Precopy::FindUnpinned probe;
-  if (tracking == Checkpointer::Tracking::if_possible)
-    probe = std::bind_front(&MemorySource::probe_pins, this);
-  precopy_.emplace(FERRY_TRY(RemoteMemory::open(pid)), std::move(pages), std::move(tracker),
-                   std::move(probe));
+  precopy_.emplace(FERRY_TRY(RemoteMemory::open(pid)), std::move(pages), std::move(tracker));
   return {};
+}
+
+void MemorySource::track_exactly(ProbeMeeting& meeting) {
+  const Ranges pages = precopy_->protect_clean_pages();
+  if (pages.empty()) return;
+  meeting.join();
+  precopy_->set_unpinned(probe_pins(pages));
 }
 
 Ranges MemorySource::probe_pins(const Ranges& pages) {

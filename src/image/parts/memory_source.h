@@ -6,6 +6,7 @@
 
 #include "image/leaving_rank.h"
 #include "image/parts/passing_state.h"
+#include "image/precopy/probe_meeting.h"
 #include "image/precopy/smaps_cursors.h"
 #include "image/source/replay_source.h"
 
@@ -39,6 +40,7 @@ class MemorySource : public SourcePart {
   void end_replay();
   Result<DirtyTracker> track_writes(const Ranges& pages);
   Result<> begin_precopy(Checkpointer::Tracking tracking);
+  void track_exactly(ProbeMeeting& meeting);
   Ranges probe_pins(const Ranges& pages);
   bool tracks_writes() const;
   std::jthread place_smaps_cursors();

@@ -15,7 +15,7 @@ constexpr std::uint64_t negligible_bytes = mebibyte;
 constexpr std::uint64_t closing_bytes_max = 32 * mebibyte;
 
 // The freeze reads less than this as quickly as the process can be stopped for a pin probe.
-constexpr std::uint64_t probed_bytes_min = 8 * mebibyte;
+constexpr std::uint64_t probed_bytes_min = 24 * mebibyte;
 
 using Batch = std::span<PageDigests::Entry* const>;
 
@@ -45,12 +45,10 @@ Ranges spans_of_pieces(const Ranges& pages) {
 
 }  // namespace
 
-Precopy::Precopy(RemoteMemory memory, Ranges pages, std::optional<DirtyTracker> tracker,
-                 FindUnpinned find_unpinned)
+Precopy::Precopy(RemoteMemory memory, Ranges pages, std::optional<DirtyTracker> tracker)
     : memory_(std::move(memory)),
       page_digests_(std::move(pages)),
       tracker_(std::move(tracker)),
-      find_unpinned_(std::move(find_unpinned)),
       unsettled_(page_digests_.pages()),
       unwatched_(page_digests_.pages()) {}
 
@@ -59,11 +57,9 @@ Result<> Precopy::send_round(Streams streams, PrecopyProgress& precopy_progress)
   if (!closing_ && !sampler_) sampler_.emplace(memory_, page_digests_, unsettled_);
   if (sampler_ && sampler_->needs_another_look() && !precopy_progress.cut_short)
     return look_again(streams, precopy_progress);
-  const Ranges unpinned =
-      sampler_ ? protect_and_probe(sampler_->clean_pages(), precopy_progress) : Ranges();
   FERRY_TRY(closing_ ? send_written(streams, precopy_progress)
                      : send_clean(streams, precopy_progress));
-  update_exactly_tracked(unpinned);
+  update_exactly_tracked();
   sampler_.reset();
   ++passes_;
   update_progress(precopy_progress);
@@ -130,26 +126,19 @@ Ranges Precopy::unchanged() const {
   return tracker_ ? tracker_->unwritten(exactly_tracked_) : Ranges();
 }
 
-// Returns the pages that are not pinned. What was read of them before does not count, since a pin
-// may have come to its end in between.
-Ranges Precopy::protect_and_probe(const Ranges& pages, const PrecopyProgress& precopy_progress) {
-  if (!tracker_ || !find_unpinned_ || precopy_progress.cut_short ||
-      size_of(pages) < probed_bytes_min)
-    return {};
+Ranges Precopy::protect_clean_pages() {
+  Ranges pages = sampler_->clean_pages();
+  if (size_of(pages) < probed_bytes_min) return {};
   for (const Range& span : spans_of_pieces(pages)) protect(span);
-  update_exactly_tracked({});
-  Ranges unpinned = find_unpinned_(pages);
-  if (unpinned.empty()) find_unpinned_ = nullptr;
-  for (const Range& run : difference(unpinned, unwatched_)) {
-    for (PageDigests::Entry& entry : page_digests_.entries(run)) entry.watched = false;
-  }
-  return unpinned;
+  update_exactly_tracked();
+  return pages;
 }
 
-void Precopy::update_exactly_tracked(const Ranges& unpinned) {
-  const Ranges read = difference(unpinned, page_digests_.unwatched_in(unpinned));
-  exactly_tracked_ =
-      difference(union_of(exactly_tracked_, read), union_of(std::exchange(newly_protected_, {})));
+void Precopy::update_exactly_tracked() {
+  if (!unpinned_.empty())
+    exactly_tracked_ = difference(unpinned_, page_digests_.unwatched_in(unpinned_));
+  unpinned_.clear();
+  exactly_tracked_ = difference(exactly_tracked_, union_of(std::exchange(newly_protected_, {})));
 }
 
 // Skips a batch if one of its pages has just been unmapped.

@@ -20,11 +20,14 @@ namespace ferry::image {
 
 class Precopy {
  public:
-  // See pin_probe.h. It returns no pages if it cannot tell.
-  using FindUnpinned = std::function<Ranges(const Ranges& pages)>;
+  Precopy(RemoteMemory memory, Ranges pages, std::optional<DirtyTracker> tracker);
 
-  Precopy(RemoteMemory memory, Ranges pages, std::optional<DirtyTracker> tracker,
-          FindUnpinned find_unpinned = {});
+  // For exact tracking, call the last two in turn once the first is true. Both need a tracker.
+  bool is_first_pass_next() const {
+    return passes_ == 0 && sampler_ && !sampler_->needs_another_look();
+  }
+  Ranges protect_clean_pages();  // returns none if they are too few for a pin probe
+  void set_unpinned(Ranges pages) { unpinned_ = std::move(pages); }
 
   Result<> send_round(Streams streams, PrecopyProgress& precopy_progress);
   bool another_round_pays() const { return another_round_pays_; }
@@ -51,16 +54,15 @@ class Precopy {
   Result<> prefault(PageSender& sender, const Ranges& pages);
   void watch(const PageDigests::Entries& entries);
   void protect(Range span);
-  Ranges protect_and_probe(const Ranges& pages, const PrecopyProgress& precopy_progress);
-  void update_exactly_tracked(const Ranges& unpinned);
+  void update_exactly_tracked();
 
   RemoteMemory memory_;
   PageDigests page_digests_;
   std::optional<DirtyTracker> tracker_;
-  FindUnpinned find_unpinned_;
   std::optional<DirtyPageSampler> sampler_;
   Ranges unsettled_;  // as last seen; includes all pages that are not watched
   Ranges unwatched_;
+  Ranges unpinned_;                     // until the first pass has read them
   Ranges exactly_tracked_;              // up to date between rounds
   std::mutex mutex_;                    // for the next field
   std::vector<Range> newly_protected_;  // since exactly_tracked_ was updated, in any order

@@ -151,7 +151,7 @@ Result<HeldMemory> ReplaySource::compare(Stream& stream, const Layout& layout, R
       "{:.0f} ms more; {} of {} MiB match",
       memory_.pid(), 1e3 * to_seconds(twin_ended_at - frozen_at_), log_->sent_bytes() / mebibyte,
       1e3 * to_seconds(Clock::now() - twin_ended_at), size_of(right) / mebibyte,
-      size_of(pages) / mebibyte);
+      (size_of(pages) + size_of(request.unchanged)) / mebibyte);
   return HeldMemory{std::move(right), std::move(others)};
 }
 
