@@ -1,4 +1,5 @@
 // A link within a node: a Ring for each direction, and the Inbox of each end.
+#include <fcntl.h>
 #include <poll.h>
 #include <sys/socket.h>
 #include <unistd.h>
@@ -307,8 +308,10 @@ class RingLink final : public Link {
 }  // namespace
 
 Result<> size_rings(int memory, std::size_t ring_bytes) {
-  if (ftruncate(memory, static_cast<off_t>(2 * ring_bytes)) != 0)
+  if (lseek(memory, 0, SEEK_END) > 0) return {};
+  if (ftruncate(memory, static_cast<off_t>(2 * ring_bytes)) != 0 && errno != EPERM)
     return fail_errno("cannot size a ring");
+  fcntl(memory, F_ADD_SEALS, F_SEAL_GROW | F_SEAL_SHRINK);
   return {};
 }
 
