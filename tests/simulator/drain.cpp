@@ -67,6 +67,7 @@ drain::NodeState Moves::sample() const {
   };
   node.free_memory_bytes = [this] { return stage_.dice.percent(10) ? 0 : std::uint64_t{1} << 40; };
   node.cpus = 64;
+  node.has_spare_cpus = [this] { return slowdown_.value_or(0) == 0; };
   node.known_link_bytes_per_second = 1e9;
   return node;
 }

@@ -73,9 +73,11 @@ Result<> Precopy::send_round(Streams streams, PrecopyProgress& precopy_progress)
 Result<> Precopy::look_again(Streams streams, PrecopyProgress& precopy_progress) {
   const std::vector<Ranges> dirty = cut_into_batches(sampler_->look_again(), prefault_bytes_max);
   for (const Ranges& batch : dirty) precopy_progress.hot_bytes += passes_ == 0 ? size_of(batch) : 0;
-  return send_batches(
-      streams, PageSender::Compression::never, dirty.size(),
-      [&](PageSender& sender, std::size_t part) { return prefault(sender, dirty[part]); });
+  return send_batches(streams, PageSender::Compression::never, dirty.size(),
+                      [&](PageSender& sender, std::size_t part) {
+                        return precopy_progress.cut_short ? Result<>()
+                                                          : prefault(sender, dirty[part]);
+                      });
 }
 
 Result<> Precopy::send_clean(Streams streams, PrecopyProgress& precopy_progress) {

@@ -40,6 +40,7 @@ void DrainTask::on_move_ended(move::Outcome outcome, bool found_child, Instant h
   const std::size_t ended = std::erase(moving_, outcome.rank);
   FERRY_CHECK(ended == 1);
   std::erase(planned_, outcome.rank);
+  if (measuring_link_ == outcome.rank) measuring_link_.reset();
   attempts_[outcome.rank].forks = found_child;
   // If this node hears from no node at all, the failure says nothing about the destination.
   const bool cut_off = now - heard_at > timeouts::source_isolated;

@@ -1,6 +1,7 @@
 // How a DrainTask keeps its pre-copies from costing the job more than they save.
 #include <algorithm>
 
+#include "base/bytes.h"
 #include "base/hostlist.h"
 #include "protocol/drain/task.h"
 
@@ -24,7 +25,35 @@ Pace DrainTask::pace(const NodeState& node) const {
   return pace;
 }
 
+const NodeState::Move* DrainTask::find_measured_move(const NodeState& node) const {
+  for (const Rank rank : moving_) {
+    if (node.leaving.at(rank).link_bytes_per_second) return &node.leaving.at(rank);
+  }
+  return nullptr;
+}
+
+std::uint64_t DrainTask::moving_bytes(const NodeState& node) const {
+  std::uint64_t bytes = 0;
+  for (const Rank rank : moving_) bytes += bytes_of(rank, node);
+  return bytes;
+}
+
+// On a full node a pre-copy pays only if the link is slow, and one stream cannot show that it is.
+bool DrainTask::awaits_link_rate(Rank ready, const NodeState& node) {
+  constexpr std::uint64_t bytes_min = 256 * mebibyte;
+  if (find_measured_move(node) != nullptr) return false;
+  if (measuring_link_) return true;
+  if (!wants_pace(node) || node.has_spare_cpus() || moving_bytes(node) < bytes_min) return false;
+  measuring_link_ = ready;
+  actions_.emplace_back(measurement_for(ready, moving_bytes(node)));
+  return true;
+}
+
 double DrainTask::expected_link_rate(const NodeState& node) const {
+  if (const NodeState::Move* const move = find_measured_move(node)) {
+    return frozen_bytes_per_second({std::max(*move->link_bytes_per_second, 1.0), node.cpus,
+                                    node.has_spare_cpus(), move->cpu_seconds_per_byte});
+  }
   const double rate =
       spare_trial_.rate_for(find_loads(node)).value_or(node.known_link_bytes_per_second);
   const auto cap = static_cast<double>(options_.bytes_per_second);
@@ -33,8 +62,7 @@ double DrainTask::expected_link_rate(const NodeState& node) const {
 
 bool DrainTask::may_precopies_pay(const NodeState& node) {
   const double slowdown = pace(node).slowdown;
-  Cargo memory;
-  for (const Rank rank : moving_) memory.bytes += bytes_of(rank, node);
+  const Cargo memory{moving_bytes(node)};
   if (may_precopy_pay(memory.copy_time(expected_link_rate(node)), longest_preparation(node),
                       slowdown))
     return true;

@@ -105,13 +105,14 @@ void DrainTask::choose_methods(const NodeState& node, Instant now) {
   if (ranks.empty()) return;
   const Instant latest = latest_freeze(node);
   const bool has_time = now + timeouts::precopy_worthwhile < latest;
+  const bool precopies = has_time && may_precopies_pay(node);
+  if (precopies && awaits_link_rate(ranks.front(), node)) return;
   if (const auto copy = power_off_.is_set() ? copy_time(node) : std::nullopt) {
     log(LogLevel::info, "ranks {}: a copy of everything takes {:.1f} s, so the deadline leaves {}",
         compress_ranges(ranks), to_seconds(*copy),
         has_time ? fmt::format("{:.1f} s until the freeze", to_seconds(latest - now))
                  : "no time for a pre-copy");
   }
-  const bool precopies = has_time && may_precopies_pay(node);
   using enum SteerMove::Kind;
   for (const Rank rank : ranks)
     actions_.emplace_back(SteerMove{rank, precopies ? allow_precopy : skip_precopy});

@@ -70,6 +70,10 @@ Duration scaled(Duration time, double factor) {
 
 }  // namespace
 
+MeasureLink measurement_for(Rank rank, std::uint64_t unsent_bytes) {
+  return {rank, std::min(probe_bytes_max, unsent_bytes / dirty_bytes_per_probe_byte)};
+}
+
 Planner::Planner(Method method, RankProfiles ranks, std::uint32_t cpus, bool has_spare_cpus)
     : method_(method),
       ranks_(std::move(ranks)),
@@ -113,8 +117,8 @@ void Planner::choose(const PlannerInput& input) {
   for (const auto& [each, profile] : ranks_) dirty_bytes += profile.dirty_bytes;
   step_ = Step::measuring_link;
   measuring_ = rank->first;
-  actions_.emplace_back(MeasureLink{
-      rank->first, std::min(probe_bytes_max, dirty_bytes / dirty_bytes_per_probe_byte)});
+  if (!input.link_bytes_per_second)
+    actions_.emplace_back(measurement_for(rank->first, dirty_bytes));
 }
 
 void Planner::choose_for_link(const PlannerInput& input) {

@@ -19,6 +19,8 @@ struct MeasureLink {  // answered by PlannerInput::link_bytes_per_second
   Rank rank = 0;      // on whose streams
   std::uint64_t bytes_max = 0;
 };
+MeasureLink measurement_for(Rank rank, std::uint64_t unsent_bytes);
+
 struct StartTwin {  // answered by PlannerInput::twins
   Rank rank = 0;
   move::TwinPlan plan;

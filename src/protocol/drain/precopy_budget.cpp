@@ -13,6 +13,9 @@ namespace {
 constexpr double share_of_possible_saving = 0.08;
 constexpr double share_of_likely_saving = 0.5;
 
+// By the time that they have sent this much, all pre-copies have paid for their start.
+constexpr double share_sent_min = 0.05;
+
 // Of the time that clean pages would take in the freeze.
 double share_saved(double slowdown) {
   return std::max(0.0, 1 - slowdown / move::precopy_share_of_link);
@@ -53,7 +56,11 @@ void PrecopyBudget::update(std::span<const move::PrecopyState> precopies, const 
 
   // Pages that the ranks write before the freeze are sent in vain.
   const double cold_seconds = (now.unsent_bytes - now.hot_bytes) / link_bytes_per_second;
-  const double share_kept = std::max(0.0, 1 - heating_bytes_per_second_ / link_bytes_per_second);
+  saved_seconds_ += saved;
+  if (saved_seconds_ > share_sent_min * cold_seconds && !std::exchange(is_sending_, true))
+    debt_seconds_ = 0;
+  const double share_kept =
+      is_sending_ ? 0 : std::max(0.0, 1 - heating_bytes_per_second_ / link_bytes_per_second);
   const double risked = share_saved(pace.slowdown) * cold_seconds *
                         std::max(share_of_possible_saving, share_of_likely_saving * share_kept);
   is_spent_ |= debt_seconds_ > std::max(risked, to_seconds(timeouts::negligible_loss));

@@ -36,6 +36,8 @@ class PrecopyBudget {
   Look heating_since_;
   double heating_bytes_per_second_ = 0;  // at which memory was last found to be written
   double debt_seconds_ = 0;  // lost since the best moment for a freeze so far; never negative
+  double saved_seconds_ = 0;
+  bool is_sending_ = false;  // the watch is over, and what sending costs is being seen
   bool is_spent_ = false;    // only turns true
 };
 

@@ -262,7 +262,10 @@ class DrainTask {
 
   // costs.cpp
   Pace pace(const NodeState& node) const;
+  std::uint64_t moving_bytes(const NodeState& node) const;
   double expected_link_rate(const NodeState& node) const;
+  const NodeState::Move* find_measured_move(const NodeState& node) const;  // may be null
+  bool awaits_link_rate(Rank ready, const NodeState& node);
   bool may_precopies_pay(const NodeState& node);
   void end_costly_precopies(const NodeState& node);
 
@@ -296,6 +299,7 @@ class DrainTask {
   // These two start anew whenever no move is under way.
   PaceMeter pace_meter_;
   PrecopyBudget precopy_budget_;
+  std::optional<Rank> measuring_link_;   // before the pre-copies; it is in moving_
   bool has_new_pace_ = false;            // that precopy_budget_ has not seen
   std::vector<Rank> planned_;            // the ranks of moving_ that planner_ was made for
   std::vector<move::Outcome> outcomes_;  // in the order of their ends; only grows

@@ -23,6 +23,7 @@ constexpr double share_of_link_max = 0.5;
 constexpr double slack_min = 0.15;
 
 constexpr double contended_share_of_cpus = 0.4;
+constexpr double speedup_on_free_cpus = 1.4;  // see journal/planner.md
 
 // On a slower node, the start and the end of twins cost more than twins can save.
 constexpr double slowdown_max = 0.65;
@@ -53,14 +54,6 @@ double lag_after_catching_up(const move::RankProfile& profile, double lag) {
   return std::max(0.0, lag - gain / std::max(1 - profile.slack, slack_min));
 }
 
-// Senders get about half of a CPU that a rank uses too. If they needed that, the link was not what
-// limited them, and they are faster once the ranks are frozen.
-double frozen_bytes_per_second(const NodeResources& node) {
-  const double share_of_cpus = node.link_bytes_per_second * node.cpu_seconds_per_byte / node.cpus;
-  const bool lacked_cpus = !node.has_spare_cpus && share_of_cpus >= contended_share_of_cpus;
-  return node.link_bytes_per_second / (lacked_cpus ? std::min(1.0, share_of_cpus) : 1);
-}
-
 // While the snapshot is taken and sent.
 double loss_to_snapshot(const move::RankProfile& profile, double rate, const NodeResources& node) {
   const auto dirty = static_cast<double>(profile.dirty_bytes);
@@ -83,6 +76,14 @@ std::vector<Rank> candidates_by_size(const RankProfiles& ranks) {
 }
 
 }  // namespace
+
+// Senders get about half of a CPU that a rank uses too. If they needed that, the link was not what
+// limited them, and they are faster once the ranks are frozen.
+double frozen_bytes_per_second(const NodeResources& node) {
+  const double share_of_cpus = node.link_bytes_per_second * node.cpu_seconds_per_byte / node.cpus;
+  const bool lacked_cpus = !node.has_spare_cpus && share_of_cpus >= contended_share_of_cpus;
+  return node.link_bytes_per_second * (lacked_cpus ? speedup_on_free_cpus : 1);
+}
 
 // A twin on a healthy node needs less time than its slow rank did. To wait for it there would cost
 // as much as it does in the freeze.

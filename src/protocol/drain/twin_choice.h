@@ -42,6 +42,8 @@ std::string rule_out_twins(const RankProfiles& ranks, double slowdown);
 
 TwinChoice choose_twins(const RankProfiles& ranks, const NodeResources& node);
 
+double frozen_bytes_per_second(const NodeResources& node);
+
 // The seconds of progress that the job loses from now until it runs again, with these twins.
 double estimate_loss(const RankProfiles& ranks, std::span<const Rank> twins,
                      const NodeResources& node);

@@ -104,7 +104,7 @@ TEST(PrecopyBudget, DoesNotWatchASlowNodeRewriteItsMemory) {
 }
 
 TEST(PrecopyBudget, EndsAPrecopyThatSendsDearerThanTheFreeze) {
-  EXPECT_TRUE(Precopies{.agents_share = 1}.cut_at());
+  EXPECT_LT(Precopies{.agents_share = 1}.cut_at().value(), 2500ms);
 }
 
 TEST(PrecopyBudget, BeginsNoneThatCannotEarnItsStart) {

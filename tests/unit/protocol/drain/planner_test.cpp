@@ -249,7 +249,7 @@ TEST(Planner, CountsTheCpuTimeOfSendingOnAFullNode) {
   cheap.run();
   EXPECT_EQ(cheap.started.size(), 3);
   Drain dear(equal_ranks(4), Method::automatic, 4);
-  dear.input.cpu_seconds_per_byte = 1.6e-9;
+  dear.input.cpu_seconds_per_byte = 2e-9;
   dear.run();
   EXPECT_THAT(dear.started, IsEmpty());
 }

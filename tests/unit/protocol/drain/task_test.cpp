@@ -632,6 +632,30 @@ TEST_F(Drain, DoesNotCountAnAbortInThePrecopyAsAStall) {
   EXPECT_GT(fail_always(Ending::aborted, RetryPolicy::wait), 100);
 }
 
+TEST_F(Drain, MeasuresTheLinkOfAFullNodeBeforeThePrecopy) {
+  node.has_spare_cpus = [] { return false; };
+  start_with_one_rank({.only = {1}});
+  node.leaving[0] = {.preparing = true, .awaits_method = true, .memory_bytes = 1024 * mebibyte};
+  advance();
+  advance();
+  EXPECT_THAT(take<MeasureLink>(), SizeIs(1));
+  EXPECT_THAT(take<SteerMove>(), IsEmpty());
+  node.leaving[0].link_bytes_per_second = 1e9;
+  advance();
+  EXPECT_THAT(take<SteerMove>(), ElementsAre(steers(SteerMove::Kind::allow_precopy)));
+}
+
+TEST_F(Drain, SkipsThePrecopyOnAVerySlowNodeUnlessTheRanksKeepTheirCpus) {
+  node.known_slowdown = 0.9;
+  start_with_one_rank();
+  node.leaving[0].awaits_method = true;
+  advance();
+  EXPECT_THAT(take<SteerMove>(), ElementsAre(steers(SteerMove::Kind::skip_precopy)));
+  node.leaving[0].keeps_its_cpus = true;
+  advance();
+  EXPECT_THAT(take<SteerMove>(), ElementsAre(steers(SteerMove::Kind::allow_precopy)));
+}
+
 TEST_F(Drain, TriesUntilItsDeadline) {
   start_with_one_rank({.deadline = 50s});
   const Instant began = now;
