@@ -7,6 +7,7 @@
 #include <thread>
 
 #include "base/catching.h"
+#include "base/hang_watch.h"
 #include "base/timeouts/slices.h"
 #include "image/numa/binding.h"
 
@@ -52,7 +53,8 @@ PinnedThread::~PinnedThread() {
 
 void on_all_cpus(std::size_t count, const std::function<void(std::size_t piece)>& work) {
   std::atomic<std::size_t> next = 0;
-  const auto take_pieces = [&](std::optional<std::size_t> place) {
+  const auto take_pieces = [&, watch = HangWatch::current()](std::optional<std::size_t> place) {
+    const WatchedThread watched(watch);
     const PinnedThread pinned(place);
     for (std::size_t piece = 0; (piece = next++) < count;) work(piece);
   };

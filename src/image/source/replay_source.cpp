@@ -83,6 +83,7 @@ Result<> ReplaySource::map_log(Tracee& tracee) {
   Layout& layout = snapshot_.image.resources.layout;
   if (layout.locks_future_mappings)
     return fail("it has called mlockall, so its log would count as locked memory");
+  hide_own_mappings(layout);
   FERRY_TRY(unmap_replay_buffers(rank_.replay_buffers, tracee));
   const auto [start, size] = log_range_;
   const Mapping log{.range = log_range_,
