@@ -47,6 +47,10 @@ constexpr double gain_min = 0.1;
 // The first snapshot has costs that do not recur. This share of a plain copy is put down to them.
 constexpr double share_for_first_snapshot = 0.05;
 
+// A twin that is given up costs its rank's whole copy. So the freeze risks this share of a plain
+// copy on twins that are later than their lag suggests.
+constexpr double share_for_late_twins = 0.1;
+
 constexpr double margin_for_copies = 1.25;
 
 bool is_running(const PlannerInput& input, Rank rank) {
@@ -335,12 +339,14 @@ void Planner::end_replays(const PlannerInput& input, Instant now) {
   if (twins_.empty()) return;
   std::uint64_t dirty_bytes = 0;
   for (const auto& [rank, profile] : ranks_) dirty_bytes += profile.dirty_bytes;
+  const Duration margin =
+      std::max(timeouts::twin_arrival_margin, scaled(copy_time(dirty_bytes), share_for_late_twins));
   const Duration spare = std::max(time_to_spare(input, now), Duration());
   for (const auto& [rank, twin] : twins_) {
     if (!input.twins.contains(rank)) continue;
     const Duration lag = input.twins.at(rank).lag;
-    Duration wait = std::min(2 * lag + timeouts::twin_arrival_margin,
-                             copy_time(dirty_bytes) + timeouts::twin_arrival_margin);
+    Duration wait =
+        std::min(2 * lag + margin, copy_time(dirty_bytes) + timeouts::twin_arrival_margin);
     if (wait < lag) wait = {};
     if (is_forced()) wait = timeouts::forced_twin_arrival;
     const Duration next_call = std::min(timeouts::next_mpi_call, spare / 2 + timeouts::drain_tick);

@@ -269,6 +269,15 @@ TEST(Planner, StartsNoMoreTwinsOnceASnapshotHasCostMoreThanItsCopy) {
   EXPECT_EQ(bearable.started.size(), 3);
 }
 
+TEST(Planner, WaitsLongerForALateTwinIfItsCopyWouldTakeLong) {
+  RankProfiles ranks = equal_ranks(4);
+  for (auto& [rank, profile] : ranks)
+    profile.dirty_bytes = profile.snapshot_bytes = 15 * state_bytes;
+  Drain drain(ranks);
+  drain.run();
+  EXPECT_GT(drain.limits.at(0).twin, 7s);
+}
+
 TEST(Planner, ObeysTheMethod) {
   Drain forced(equal_ranks(1), Method::replay);
   forced.run();
