@@ -10,6 +10,7 @@
 #include "image/lent_memfd.h"
 #include "image/parts/java_counters.h"
 #include "image/parts/list.h"
+#include "image/source/listing_watch.h"
 
 namespace ferry::image {
 namespace {
@@ -59,11 +60,14 @@ class LocksSource : public SourcePart {
     return {};
   }
 
-  void observe(std::span<const int> pids) override { watch_.observe(pids); }
+  void observe(std::span<const int> pids) override {
+    watch_.observe(pids);
+    has_lasting_locks_ = watch_.locking_of(pids) == Locking::lasting;
+  }
 
   Result<> quiesce() override {
+    stops_ = has_lasting_locks_ ? give_chances_while_running() : 0;
     first_stop_ = Clock::now();
-    stops_ = 0;
     is_contended_ = rank().process.has_lock_waiter.exchange(false);
     return {};
   }
@@ -96,7 +100,22 @@ class LocksSource : public SourcePart {
   }
 
  private:
+  // A look costs far less than a stop. Returns their number, if all have found only lasting locks.
+  int give_chances_while_running() const {
+    const std::vector<int> pids = rank().host_pids();
+    const Instant deadline = Clock::now() + timeouts::lock_stop_pause_max;
+    int looks = 0;
+    while (looks < stops_for_lasting_locks - 1) {
+      if (watch_.locking_of(pids) != Locking::lasting) return 0;
+      for (const int pid : pids) let_run(pid, deadline);
+      if (Clock::now() >= deadline) break;
+      ++looks;
+    }
+    return looks;
+  }
+
   LockWatch watch_;
+  bool has_lasting_locks_ = false;
   Instant first_stop_;
   int stops_ = 0;
   bool is_contended_ = false;

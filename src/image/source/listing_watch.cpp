@@ -46,7 +46,8 @@ Listings listings_of(std::span<const int> pids) {
   return found;
 }
 
-// A process that only waits for a CPU has had no chance to end its listing.
+}  // namespace
+
 void let_run(int pid, Instant deadline) {
   const auto cpu_use = [&] { return read_proc(pid, "schedstat").value_or(""); };
   const auto is_runnable = [&] {
@@ -57,8 +58,6 @@ void let_run(int pid, Instant deadline) {
     std::this_thread::sleep_for(timeouts::listing_sample_interval);
   } while (!before.empty() && cpu_use() == before && is_runnable() && Clock::now() < deadline);
 }
-
-}  // namespace
 
 void ListingWatch::observe(std::span<const int> pids, std::vector<HeldDirectory>& directories) {
   lasting_ = listings_of(pids);

@@ -12,6 +12,9 @@
 
 namespace ferry::image {
 
+// Pauses between two looks at a process. One that only waits for a CPU has had no chance to get on.
+void let_run(int pid, Instant deadline);
+
 class ListingWatch {
  public:
   // While the process runs. Finds out which listings last, and unmarks the directories of the rest.
