@@ -36,4 +36,4 @@ One agent with 128 sleeping ranks, over 256 s, on 32 cores at a load of 120 to 1
 workers 0.38, 0.37 and 0.05%. They were not told apart. By their periods, the two large ones should be the slow node's counters, which do not back off
 because their windows are counted in samples, and the thorough check for obstacles. Nothing was tuned, and the load inflates all of these.
 
-A booking and the start of a drain still read every rank on the loop, a fixed number of times for each transfer.
+[A later entry](stall.md) has the counters in turns, and the bookings off the loop.

@@ -38,13 +38,27 @@ A walk that begins in `/proc/PID` takes a reference on each directory, so `Place
 | **Keep the first greeting until the second comes, and hand both ranks their link at once** | Built, in the router, so the simulator runs it. Both ends may size the ring, and a seal decides |
 
 A rank reports that it runs only after its greetings, so the measured stall now includes the agent's work on these links. Before, up to all of them could still be queued.
+It leaves out the links that had rested and were closed without a flush, a sixth to a third in this slow job, and any join that becomes a call because a rank's socket is full.
 
 **A wrong guess.** The resume was taken for the work of one busy thread. The thread was busy for only 40% of it. An earlier attempt, in [the transfer's entry](transfer.md), showed no gain for that reason.
 
 **Locks.** Each rank read `/proc/locks`, which admits one reader at a time. One reading now serves all who asked before it began. A new process asks less often for a lock of `flock`, which its source keeps meanwhile.
+A rank with a lasting lock was stopped four times, to give it a chance to unlock. Three of those are now looks at the running rank. None of the three changes has been measured by itself.
 
 **Memory.** Bookings, the start of an order and a transfer's own needs are measured on a worker. A booking's measurement is repeated if a rank has begun to run meanwhile, since that rank is then in neither the measurement nor the table.
 That took about 0.12 s off the source's loop for 128 ranks, and gains the job no time. Reports still read the size of each arriving process on the loop, and so does the planner.
+
+## On 32 cores of their own, at ddf52864
+
+One run of `bench/full-node --drains 4` for each row, as its median and its worst. The figures before are those of [the transfer's entry](transfer.md), and were not taken in turn with these.
+That commit has the changes of the table, but not those to locks, the reuse of the senders' buffers or the inboxes of rings.
+
+| Row | Before | After | Target | Freeze, copy and resume |
+|---|---|---|---|---|
+| 128 ranks | 2.8 to 3.3 s | 1.27 s (1.58) | 2 s | |
+| Their stall | 1.7 to 2.2 s | **0.63 s (0.69)** | 0.4 s | 0.09, 0.33 and 0.17 s |
+| 192 ranks with 4,096 descriptors | 3.6 to 4.2 s without that limit | 1.72 s (2.13) | 3 s | 0.14, 0.45 and 0.30 s |
+| The stall with a lock for each rank | Failed | **0.95 s (1.06)** | 0.6 s | 0.25, 0.35 and 0.32 s |
 
 ## Pipes
 
@@ -60,6 +74,8 @@ Beyond the limit the kernel gives only small pipes, so a move could not make the
 ## The agent at rest
 
 The ranks of a node with over 32 take turns for their threads' counters, so that each is read twice within the window of slowness. Each rank's CPU time and waiting time are still read in every sample.
+With 128 ranks, over 64 s under a profiler on a machine with a load of 100, the counters took 0.21% of a core where they had taken 0.38, and the loop 0.29. No check for obstacles fell into that time. **The goal of 0.3% is missed.**
+The loop wakes ten times a second, and most of its work is several walks over all ranks for each report and each tick of the output. `bench/full-node rest` measures the sum.
 
 ## What is left
 
