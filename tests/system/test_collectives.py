@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from harness import program
+from harness import SOURCE, program
 from harness.ferry import Ferry, Job
 from harness.hold_points import HoldPoints
 from harness.other_mpis import PACKAGES, OtherMpi
@@ -68,13 +68,24 @@ def test_one_ranks_setting_leaves_all_collectives_to_the_library(ferry: Ferry, s
     assert run.ok().stdout == "ok\n"
 
 
-@pytest.mark.parametrize("manner", ["progress", "eager", "errors", "rounding", "short-lived"])
+@pytest.mark.parametrize("manner", ["progress", "eager", "errors", "rounding", "short-lived", "files"])
 def test_collectives_keep_the_librarys_manners(ferry: Ferry, build: Build, manner: str) -> None:
     assert ferry.run("--local", 2, "-n", 4, build("collectives/manners"), manner).ok().stdout == "ok\n"
 
 
 def test_a_probe_finds_what_a_neighbour_sent_before_a_barrier(ferry: Ferry, build: Build) -> None:
     assert ferry.run("--local", 1, "-n", 2, build("collectives/manners"), "probe").ok().stdout == "ok\n"
+
+
+@pytest.mark.parametrize("library", ["openmpi4", *PACKAGES])
+def test_ranks_may_enter_one_collective_through_different_bindings(ferry: Ferry, library: str) -> None:
+    in_fortran, in_c = program("collectives/bindings"), program("collectives/manners")
+    if library in PACKAGES:
+        other = OtherMpi(ferry, library)
+        in_fortran = other.compile_fortran("bindings", [SOURCE / "tests/programs/collectives/bindings.f90"])
+        in_c = other.program("collectives/manners")
+    run = ferry.run("--local", 1, "-n", 2, in_fortran, ":", "-n", 2, in_c, "beside-fortran")
+    assert run.ok().stdout == "ok\n"
 
 
 def test_a_profiling_tool_sees_the_programs_calls_and_no_others(ferry: Ferry, build: Build) -> None:

@@ -1,5 +1,6 @@
 // manners NAME: what must hold round a collective, on a communicator that has been much used.
 #include <fenv.h>
+#include <pthread.h>
 #include <unistd.h>
 
 #include "cases.h"
@@ -92,6 +93,43 @@ static void probe(void) {
   }
 }
 
+static void beside_fortran(void) {
+  for (int turn = 1; turn <= 500; turn++) {
+    double total = turn;
+    MPI_Allreduce(MPI_IN_PLACE, &total, 1, MPI_DOUBLE, MPI_SUM, WORLD);
+    MPI_Bcast(&total, 1, MPI_DOUBLE, 1, WORLD);
+    MPI_Barrier(WORLD);
+    REQUIRE(total == turn * size, "a sum with ranks in Fortran");
+  }
+}
+
+// MPI-IO calls collectives from within the library. The ranks' numbers alternate in the file.
+static void* use_file(void* opened) {
+  MPI_File file = *(MPI_File*)opened;
+  for (int turn = 0; turn < 100; turn++) {
+    double back[8];
+    MPI_File_write_at_all(file, 0, in + turn, 8, MPI_DOUBLE, MPI_STATUS_IGNORE);
+    MPI_File_read_at_all(file, 0, back, 8, MPI_DOUBLE, MPI_STATUS_IGNORE);
+    REQUIRE(memcmp(back, in + turn, sizeof back) == 0, "a collective read");
+  }
+  return NULL;
+}
+
+static void files(void) {
+  MPI_Datatype spaced;
+  MPI_Type_create_resized(MPI_DOUBLE, 0, size * sizeof(double), &spaced);
+  MPI_Type_commit(&spaced);
+  MPI_File file;
+  MPI_File_open(WORLD, "numbers", MPI_MODE_CREATE | MPI_MODE_RDWR, MPI_INFO_NULL, &file);
+  MPI_File_set_view(file, rank * sizeof(double), MPI_DOUBLE, spaced, "native", MPI_INFO_NULL);
+  // With MPI-IO in both threads, MPICH and Intel MPI hang under their own launchers too.
+  pthread_t thread;
+  pthread_create(&thread, NULL, use_file, &file);
+  for (int call = 0; call < warm_calls; call++) require_librarys_sum(100, WORLD);
+  pthread_join(thread, NULL);
+  MPI_File_close(&file);
+}
+
 static int class_of(int error) {
   MPI_Error_class(error, &error);
   return error;
@@ -176,12 +214,14 @@ static void short_lived(void) {
 }
 
 int main(int argc, char** argv) {
-  MPI_Init(&argc, &argv);
+  int level = strcmp(argv[1], "files") == 0 ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE;
+  MPI_Init_thread(&argc, &argv, level, &level);
   MPI_Comm_rank(WORLD, &rank);
   MPI_Comm_size(WORLD, &size);
   uint64_t state = rank;
   for (int i = 0; i < large; i++) in[i] = draw_real(&state, 0);
-  for (int call = 0; call < warm_calls; call++) sum(100, WORLD);
+  const int runs_on_all_ranks = strcmp(argv[1], "beside-fortran") != 0;
+  for (int call = 0; runs_on_all_ranks && call < warm_calls; call++) sum(100, WORLD);
   const struct {
     const char* name;
     void (*run)(void);
@@ -190,6 +230,8 @@ int main(int argc, char** argv) {
                {"left-alone", left_alone},
                {"progress", progress},
                {"eager", eager},
+               {"beside-fortran", beside_fortran},
+               {"files", files},
                {"probe", probe},
                {"errors", errors},
                {"rounding", rounding},
