@@ -4,6 +4,7 @@
 #include <xmmintrin.h>
 
 #include <cstring>
+#include <utility>
 
 #include "rank/mpi/collective_calls/reduction.h"
 

@@ -9,6 +9,7 @@
 #include "rank/mpi/collective_calls/communicator.h"
 #include "rank/mpi/collective_calls/settings.h"
 #include "rank/mpi/one_sided/communicators.h"
+#include "rank/mpi/one_sided/datatypes.h"
 
 namespace ferry::rank::mpi::collective_calls {
 namespace {
@@ -50,6 +51,7 @@ void take_over(std::string_view version) {
       library.is_open_mpi ? find_next<Handle(int)>("PMPI_Comm_f2c")(0) : mpich_world;
   if (one_sided::size_of(handle) == 1) return;
   read_settings();
+  one_sided::forget_datatypes_of_earlier_starts();
   // Intel MPI cuts a collective's block short without a word.
   if (!version.starts_with("Intel")) truncation_error = library.errors.truncate;
   FERRY_MPI(_Comm_create_keyval, copy_as_null, destroy, &attribute_key, nullptr);

@@ -1,7 +1,7 @@
 // Watches the MPI library reduce. Each element is the number of a term, and at first that of a
 // rank. The operation gives each pair of terms a new number, and notes the pair.
 #include <cstring>
-#include <numeric>
+#include <utility>
 
 #include "rank/mpi/collective_calls/reduction.h"
 #include "rank/mpi/one_sided/communicators.h"

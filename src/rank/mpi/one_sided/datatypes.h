@@ -10,8 +10,8 @@ namespace ferry::rank::mpi::one_sided {
 const window::Datatype& datatype_of(Handle type);
 const window::Datatype* find_predefined(Handle type);  // null for a derived datatype
 
-// Call this for each new window. Sessions can end the library and start it again, and it then gives
-// the numbers of keys and datatypes out anew.
+// Call this for each new window, and before the first collective. Sessions can end the library and
+// start it again, and it then gives the numbers of keys and datatypes out anew.
 void forget_datatypes_of_earlier_starts();
 
 }  // namespace ferry::rank::mpi::one_sided
