@@ -43,6 +43,13 @@ void Routes::arrive(NodeId node, std::uint32_t ranks_on_node) {
   ranks_on_node_ = std::max(ranks_on_node, 1U);
 }
 
+void Routes::leave() {
+  ranks_on_node_ = 1;
+  for (Peer& known : peers_) {
+    if (known.route == Route::relayed) known.route = Route::undecided;
+  }
+}
+
 std::size_t Routes::first_direct_links() const {
   return std::min(first_direct_links_of_rank, first_direct_links_of_node / ranks_on_node_);
 }

@@ -19,6 +19,8 @@ class Routes {
   Routes(Rank self, std::uint32_t size, bool relays_halos, std::pmr::memory_resource& memory);
 
   void arrive(NodeId node, std::uint32_t ranks_on_node);
+  // The first greetings after a move are direct, since an agent joins those that cross at once.
+  void leave();
 
   bool relays_halos() const { return relays_halos_; }
   std::size_t first_direct_links() const;

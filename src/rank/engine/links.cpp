@@ -124,6 +124,7 @@ Links::~Links() = default;
 void Links::leave_node() {
   rdma_.close_device();
   port_.close();
+  routes_.leave();
   inbox_.reset();
 }
 

@@ -48,6 +48,15 @@ TEST_F(RoutesTest, OnlyANewLinkDependsOnTheCountOfDirectOnes) {
   EXPECT_TRUE(routes.relays(2, false) && routes.relays(3, true));
 }
 
+TEST_F(RoutesTest, TheFirstGreetingsAfterAMoveAreDirectOnAFullNodeToo) {
+  routes.arrive(0, 128);
+  routes.choose(1, true);
+  EXPECT_EQ(routes.first_direct_links(), 8);
+  routes.leave();
+  EXPECT_EQ(routes.first_direct_links(), 32);
+  EXPECT_FALSE(routes.relays(1, false));
+}
+
 TEST_F(RoutesTest, LoneLongAndLocalMessagesGoDirect) {
   EXPECT_EQ(bursts_until_change(10, 1, true), 32);
   EXPECT_EQ(bursts_until_change(20, 1, true, mebibyte), 1);
