@@ -43,6 +43,7 @@ The order is protect, probe, read. A pin that ended between an earlier read and 
 | 256 MiB of huge pages | 1.5 | 2.2 | 9.3 |
 
 On a quiet machine all three took 73. Small children were meant to keep those records in the cache, and gain nothing by that. They stay, at 128 MiB, since they bound the memory that a child takes, and one can end while the next is made.
+With that overlap it took 63 ms a GB beside one spare core, but 112 beside four. So its gain is unproven.
 
 ## Hiding the child
 
@@ -64,11 +65,27 @@ Shared windows gain nothing. A fork shares their pages whether they are pinned o
 
 ## Measured
 
-FIGURES
+On a quiet machine of 32 cores with Linux 6.18, in seconds. Every digest was right. These are few drains, not taken in turns, and the last column also has that day's faster cipher and new planner.
+
+| | 73ba6eef | First form (e0dd27d3) | Final form (b5ed56d9) |
+|---|---|---|---|
+| 24 GB clean: the freeze | 3.2, with no spare core | 0.136 | 0.127 |
+| The probe's stop | | 0.44 | 0.38 |
+| Progress lost, with one spare core | 14, with none | 5.2, 6.3 | 2.6 |
+| The drain's length | | 37, 33 | 52 |
+| `tenth`: digests in the freeze | | 0.206 | 0.025, 0.018 |
+| The freeze | | 0.345 | 0.112, 0.185 |
+| The probe's stop | | | 0.153; on huge pages 0.028 |
+| Progress lost | 1.37, 0.63, 1.11 | 1.10, 1.25 | 0.85, 0.93, 1.00, 0.79 |
+
+**The freeze meets its target of 0.15 s. The losses miss theirs, of 1 s and 0.4 s.** The job's longest stop is now the probe.
+The stops explain 0.5 s of the 2.6, and 0.4 s of `tenth`'s 0.85. The rest is about 4% of the time that the drain takes. We have not found its cause, and a sham of 35 s read 1.2 s.
+One core sent only 470 MB/s, so a cheaper path would shorten that time.
 
 - **Probes in turn cost more than they save.** At first each pass had one. A second pass over 8 MiB of scattered pages stopped one rank for 61 ms, since its child got all between them.
   And N probes of 73 ms a GB in turn lose more than N digests at once. Now there is one probe, and a node's ranks wait for each other.
 - **A spare core was not enough.** The kernel spread the senders over the ranks' cores, where ranks waited for up to 0.3 s in each second. The pre-copy's threads now stay on the CPUs that no rank was using.
+  Three ranks with 8.4 GB lost 2.3 s before and 0.6 s after, and their drain took 17 s in place of 12. Three more runs beside compilers lost 4.4 to 8.8 s.
 
 ## The test
 

@@ -11,6 +11,7 @@
 #include "image/memory/pages.h"
 #include "image/memory/sparse_blocks.h"
 #include "image/parts/each_process.h"
+#include "image/precopy/asynchronous_io.h"
 #include "image/precopy/early_layout.h"
 #include "image/precopy/pin_probe.h"
 #include "image/proc.h"
@@ -258,7 +259,8 @@ void MemorySource::track_exactly(ProbeMeeting& meeting) {
 Ranges MemorySource::probe_pins(const Ranges& pages) {
   Freezer& freezer = rank().freezer;
   const Instant began = Clock::now();
-  const Result<Ranges> unpinned = freezer.stop().and_then([&] {
+  const Result<Ranges> unpinned = freezer.stop().and_then([&]() -> Result<Ranges> {
+    FERRY_TRY(check_no_asynchronous_io(rank().main_pid));
     return freezer.trace([&]() -> Result<Ranges> {
       Tracee& main = freezer.tree().main().tracee();
       if (main.pid() != rank().main_pid) return fail("its MPI program has ended");

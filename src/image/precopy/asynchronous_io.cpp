@@ -2,7 +2,6 @@
 
 #include <algorithm>
 
-#include "image/io_uring/ring.h"
 #include "image/proc.h"
 #include "image/trace/smaps.h"
 
@@ -41,13 +40,12 @@ Result<> check_name(std::string_view name) {
 
 }  // namespace
 
-Result<> check_no_asynchronous_io(Tracee& stopped) {
-  for (const int number : FERRY_TRY(list_proc(stopped.pid(), "fd")))
-    FERRY_TRY(
-        read_link(proc_path(stopped.pid(), fmt::format("fd/{}", number))).and_then(check_name));
-  const std::string maps = FERRY_TRY(read_proc(stopped.pid(), "maps"));
+Result<> check_no_asynchronous_io(int pid) {
+  for (const int number : FERRY_TRY(list_proc(pid, "fd")))
+    FERRY_TRY(read_link(proc_path(pid, fmt::format("fd/{}", number))).and_then(check_name));
+  const std::string maps = FERRY_TRY(read_proc(pid, "maps"));
   for (const SmapsEntry& entry : parse_smaps(maps)) FERRY_TRY(check_name(entry.name));
-  return check_no_registered_rings(stopped);
+  return {};
 }
 
 }  // namespace ferry::image

@@ -5,12 +5,12 @@
 // kernel shows such a reference to nobody.
 #pragma once
 
-#include "image/trace/tracee.h"
+#include "base/result.h"
 
 namespace ferry::image {
 
 // An error names a descriptor or mapping through which I/O may be under way. It asks no file
 // system.
-Result<> check_no_asynchronous_io(Tracee& stopped);
+Result<> check_no_asynchronous_io(int pid);
 
 }  // namespace ferry::image

@@ -9,8 +9,8 @@
 
 #include "base/catching.h"
 #include "image/hidden_children.h"
+#include "image/io_uring/ring.h"
 #include "image/memory/changed_pages.h"
-#include "image/precopy/asynchronous_io.h"
 #include "image/precopy/dirty_tracker.h"
 #include "image/proc.h"
 #include "image/threads/signals.h"
@@ -181,11 +181,9 @@ class PinProbe {
 
 }  // namespace
 
-// A fork would also harm asynchronous I/O that holds a page without a pin: the program's next write
-// would give it a copy, and the data would arrive in the original.
 Result<Ranges> find_unpinned(Tracee& stopped, const Kept& kept, const Ranges& pages) {
   FERRY_TRY(check_no_seccomp_filter(stopped));
-  FERRY_TRY(check_no_asynchronous_io(stopped));
+  FERRY_TRY(check_no_registered_rings(stopped));
   FERRY_TRY(check_no_pending_child_signal(stopped));
   allow_all_cpus(gettid());  // the rank does not need its own now
   const HiddenChildren hidden(stopped.pid());

@@ -16,6 +16,8 @@ namespace ferry::image {
 
 // Returns those of the private, anonymous `pages` that are surely not pinned. All of the rank's
 // processes must be stopped, since the end of another child would go unnoticed meanwhile.
+// check_no_asynchronous_io() must have passed in the same stop. After a fork, the program's next
+// write to a page that such I/O holds would give it a copy, and the data would go to the original.
 Result<Ranges> find_unpinned(Tracee& stopped, const Kept& kept, const Ranges& pages);
 
 }  // namespace ferry::image

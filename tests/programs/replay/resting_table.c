@@ -1,5 +1,6 @@
 // Has a table of 64 MiB that rests, and steps until the file "stop" appears. A twin spoils two of
-// its pages. The rank alone changes a third once the file "change" appears, and then makes "changed".
+// its pages. The rank alone changes a third once the file "change" appears, and then makes
+// "changed".
 #include <fcntl.h>
 #include <mpi.h>
 #include <stdbool.h>
@@ -13,7 +14,8 @@ enum { mebibyte = 1 << 20, table_bytes = 64 * mebibyte, changed_byte = 30 * mebi
 
 int main(int argc, char** argv) {
   MPI_Init(&argc, &argv);
-  char* const table = mmap(NULL, table_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  char* const table =
+      mmap(NULL, table_bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   memset(table, 1, table_bytes);
   bool has_changed = false;
   for (int stop = 0, step = 0; !stop; ++step) {
