@@ -13,8 +13,10 @@ void expect_success(gcry_error_t outcome) {
   FERRY_CHECK(outcome == 0);
 }
 
+// The library reads files in /etc as it starts, so it must not start on an event loop.
+const bool is_initialised = gcry_check_version(nullptr) != nullptr;
+
 gcry_cipher_hd_t open_cipher() {
-  static const bool is_initialised = gcry_check_version(nullptr) != nullptr;
   FERRY_CHECK(is_initialised);
   gcry_cipher_hd_t cipher = nullptr;
   expect_success(gcry_cipher_open(&cipher, GCRY_CIPHER_AES128, GCRY_CIPHER_MODE_OCB, 0));

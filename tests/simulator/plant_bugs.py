@@ -44,7 +44,7 @@ BUGS = [
     ("a new link goes on in the middle of a frame", "src/protocol/channel/outbox.cpp",
      "cursor_ = oldest_;\n  cursor_offset_ = 0;", "cursor_ = oldest_;"),
     ("a rank takes a call of an older generation", "src/protocol/channel/dialing.cpp",
-     "if (incoming.greeting.generation <= channel.generation) return std::nullopt;", ""),
+     "if (incoming.greeting.generation <= channel.generation) {", "if (false) {"),
     ("a mover does not greet the peers that hold their sends", "src/protocol/channel/flush.cpp",
      "channel->owes_greeting = channel->link.marker_due = true", "channel->link.marker_due = true"),
     ("a rank waits for an acknowledgement on a dead link", "src/protocol/channel/channels.cpp",

@@ -4,8 +4,6 @@ import os
 import re
 from pathlib import Path
 
-import pytest
-
 from harness import FERRY
 from harness.processes import wait_until
 from test_hostile_twins import SmallNodes

@@ -20,8 +20,9 @@ constexpr std::size_t burst_bytes_max = 128 * kibibyte;
 
 // A write is cut into equal slices, since a short last one would cost a wake-up like the others.
 std::size_t slice_of(std::size_t wanted, std::uint64_t bytes_per_second_of_cpu) {
-  const std::size_t slice =
-      std::max(bytes_per_second_of_cpu / (1s / timeouts::slice_period), burst_bytes_min);
+  // Not a timeout: the unit of the rate.
+  constexpr std::size_t slices_per_second = 1s / timeouts::slice_period;
+  const std::size_t slice = std::max(bytes_per_second_of_cpu / slices_per_second, burst_bytes_min);
   return wanted / std::max<std::size_t>((wanted + slice / 2) / slice, 1);
 }
 

@@ -50,7 +50,8 @@ void Switchboard::learn(Rank rank, Location location) {
   if (location.epoch <= locations_[rank].epoch) return;
   locations_[rank] = location;
   searches_.erase(rank);
-  if (location.node == self_) searches_[rank] = now_;  // nobody need dial while it asks for its port
+  if (location.node == self_)
+    searches_[rank] = now_;  // nobody need dial while it asks for its port
 }
 
 Instant Switchboard::port_waits_until(Rank rank) const {
