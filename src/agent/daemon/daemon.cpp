@@ -99,7 +99,7 @@ Daemon::Daemon(net::Loop& loop, Fd socket, const net::AgentKey& key, Lifetime li
       home_(loop, [this] { stop_if_done(); }),
       idle_after_(loop),
       listener_(loop, std::move(socket), key, listener_handlers()) {
-  if (lifetime == Lifetime::standing) drain_socket_.emplace();
+  if (lifetime == Lifetime::standing) drain_socket_.emplace(loop_);
   // These open what outlasts every job.
   std::ignore = image::local::describe_disks();
   std::ignore = image::own_disk_identity();

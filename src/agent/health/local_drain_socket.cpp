@@ -128,16 +128,32 @@ Result<> send_host_order(const DrainSocketAddress& address, const HostOrder& ord
   return {};
 }
 
-StandingDrainSocket::StandingDrainSocket() : own_(open_or_warn(standing_socket_prefix)) {}
+StandingDrainSocket::StandingDrainSocket(net::Loop& loop)
+    : own_(open_or_warn(standing_socket_prefix)) {
+  if (!own_.socket) return;
+  watch_.emplace(loop, own_.socket.get());
+  listen();
+}
 
-bool StandingDrainSocket::take_orders() const {
-  bool has_order = false;
+// The socket holds only a few orders, and the last one counts.
+void StandingDrainSocket::listen() {
+  watch_->when_readable([this] {
+    hear();
+    listen();
+  });
+}
+
+void StandingDrainSocket::hear() {
   while (const auto packet = receive_packet(own_.socket.get()).value_or(std::nullopt)) {
     if (!starts_with(packet->bytes, own_.address.token)) continue;
     const auto order = order_in(packet->bytes);
-    has_order = !order || !std::holds_alternative<move::UndrainOrder>(*order);
+    has_drain_order_ = !order || !std::holds_alternative<move::UndrainOrder>(*order);
   }
-  return has_order;
+}
+
+bool StandingDrainSocket::take_orders() {
+  hear();
+  return std::exchange(has_drain_order_, false);
 }
 
 LocalDrainSocket::LocalDrainSocket(Context& context, Moves& moves,

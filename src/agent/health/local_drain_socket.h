@@ -65,12 +65,17 @@ struct TokenSocket {
 // that the agent has yet to join, and never answers.
 class StandingDrainSocket {
  public:
-  StandingDrainSocket();
+  explicit StandingDrainSocket(net::Loop& loop);
 
-  bool take_orders() const;  // whether the last since the previous call was a drain
+  bool take_orders();  // whether the last since the previous call was a drain
 
  private:
+  void listen();
+  void hear();
+
   TokenSocket own_;
+  std::optional<net::Watch> watch_;
+  bool has_drain_order_ = false;
 };
 
 class LocalDrainSocket {

@@ -22,7 +22,6 @@ Instant limit_for_strangers(const move::DrainOrder& order, Instant limit) {
   return Clock::now() + order.move_options.deadline.value_or(0s) + timeouts::local_agent_drain;
 }
 
-// A full socket has an order already.
 void tell_standing_agents(const agent::HostOrder& order) {
   for (const LocalAgent& agent : find_standing_agents())
     std::ignore = agent::send_host_order(agent.drain_socket, order, {});
