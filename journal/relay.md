@@ -52,7 +52,12 @@ Only a relay that never sleeps wins. It then shares a core with a rank for good,
 Programs whose steps outlast its polling would get the second row. So halos stay direct since 8e584d18, and the last row is `FERRY_RELAY_HALOS`. **40,000 is missed either way.**
 A relay with a core of its own was not measured.
 
+## Greetings: a wrong guess
+
+We expected greetings through the relay to shorten a move, since they cost the event loop nothing. On a node of 128 ranks, young links are still relayed, and the stall of `bench/full-node ranks-128` rose from 1.1 s to
+1.9 and 3.8, on ten cores of a very busy machine. We suppose that calls to ranks that had yet to arrive were declined and backed off. Now a rank's first 32 greetings are direct whatever their route was,
+and the stall was 0.82 s against 0.80 without a relay.
+
 ## Left out
 
-- Greetings after a move could go through the relay, at no cost to the event loop. But each busy link would then be dialed a little later, with the same stall.
 - The simulator has no relay. `links_test.cpp` runs the ranks' ends under random losses and flushes, and `test_relay.py` runs real jobs.
