@@ -5,6 +5,7 @@
 
 #include "base/log.h"
 #include "base/timeouts/moves.h"
+#include "base/timeouts/slices.h"
 
 namespace ferry::agent {
 namespace {
@@ -17,20 +18,23 @@ constexpr std::uint64_t bursts_per_second = 5000;
 constexpr std::size_t burst_bytes_min = 16 * kibibyte;
 constexpr std::size_t burst_bytes_max = 128 * kibibyte;
 
-// Each burst costs a sleep and a wake-up. Where the job pays for those, longer bursts cost it less.
-constexpr std::size_t burst_factor_on_shared_cpus = 4;
-
-// A few milliseconds of CPU time. On the next CPU the thread may wait as long for its first turn.
-constexpr std::size_t bytes_per_cpu = 4 * mebibyte;
+// A write is cut into equal slices, since a short last one would cost a wake-up like the others.
+std::size_t slice_of(std::size_t wanted, std::uint64_t bytes_per_second_of_cpu) {
+  const std::size_t slice =
+      std::max(bytes_per_second_of_cpu / (1s / timeouts::slice_period), burst_bytes_min);
+  return wanted / std::max<std::size_t>((wanted + slice / 2) / slice, 1);
+}
 
 class MeteredStream : public Stream {
  public:
   MeteredStream(std::unique_ptr<Stream> stream, std::shared_ptr<Meter> meter,
-                std::shared_ptr<Throttle> throttle)
-      : stream_(std::move(stream)), meter_(std::move(meter)), throttle_(std::move(throttle)) {}
+                std::shared_ptr<Throttle> throttle, std::size_t cpu_place)
+      : stream_(std::move(stream)),
+        meter_(std::move(meter)),
+        throttle_(std::move(throttle)),
+        cpu_place_(cpu_place) {}
 
   Result<> write(ByteView bytes) override {
-    rotate_cpus(bytes.size());
     if (bytes.empty()) return watch(stream_->write(bytes));  // sends a prefix
     while (!bytes.empty()) {
       const Instant now = Clock::now();
@@ -67,16 +71,13 @@ class MeteredStream : public Stream {
   }
 
   bool is_losing() const override { return stream_->is_losing(); }
+  int socket() const override { return stream_->socket(); }
 
- private:
-  void rotate_cpus(std::size_t bytes) {
-    if (!meter_->shares_cpus) return;
-    bytes_on_cpu_ += bytes;
-    if (bytes_on_cpu_ <= bytes_per_cpu) return;
-    bytes_on_cpu_ = bytes;
-    throttle_->cpu_rotation.move_to_next_cpu();
+  std::optional<std::size_t> cpu_place() const override {
+    return meter_->shares_cpus ? std::optional(cpu_place_) : std::nullopt;
   }
 
+ private:
   Result<> watch(Result<> outcome) {
     if (!outcome) meter_->note_break(Meter::Break::stream_error);
     return outcome;
@@ -85,7 +86,7 @@ class MeteredStream : public Stream {
   std::unique_ptr<Stream> stream_;
   std::shared_ptr<Meter> meter_;
   std::shared_ptr<Throttle> throttle_;
-  std::size_t bytes_on_cpu_ = 0;
+  std::size_t cpu_place_;
 };
 
 }  // namespace
@@ -109,8 +110,10 @@ Throttle::Turn Throttle::take_yielding(std::size_t wanted, Instant now, const Me
   const std::uint64_t paced = planned > 0 ? planned : pacer_.bytes_per_second(now);
   const std::uint64_t rate = cap == 0 || paced == 0 ? cap + paced : std::min(cap, paced);
   const std::size_t burst = std::clamp(rate / bursts_per_second, burst_bytes_min, burst_bytes_max);
-  const std::size_t factor = meter.shares_cpus ? burst_factor_on_shared_cpus : 1;
-  return take_at(rate, std::min(wanted, factor * burst), now);
+  if (!meter.shares_cpus) return take_at(rate, std::min(wanted, burst), now);
+  // Catching up would fill the link's queue, and one CPU would then have to empty that alone.
+  free_at_ = std::max(free_at_, now);
+  return take_at(rate, rate == 0 ? wanted : slice_of(wanted, rate / meter.cpu_count), now);
 }
 
 Result<> Throttle::write_yielding(Stream& stream, ByteView bytes) {
@@ -134,8 +137,9 @@ Throttle::Turn Throttle::take_at(std::uint64_t rate, std::size_t bytes, Instant 
 }
 
 std::unique_ptr<Stream> metered(std::unique_ptr<Stream> stream, std::shared_ptr<Meter> meter,
-                                std::shared_ptr<Throttle> throttle) {
-  return std::make_unique<MeteredStream>(std::move(stream), std::move(meter), std::move(throttle));
+                                std::shared_ptr<Throttle> throttle, std::size_t cpu_place) {
+  return std::make_unique<MeteredStream>(std::move(stream), std::move(meter), std::move(throttle),
+                                         cpu_place);
 }
 
 }  // namespace ferry::agent

@@ -75,6 +75,7 @@ Result<> MemorySource::add_mappings(Inspection& found, InspectedProcess& process
   const std::string smaps = process.member.is_main && found.main_smaps
                                 ? std::move(*found.main_smaps)
                                 : FERRY_TRY(read_proc(pid, "smaps"));
+  if (process.member.is_main && found.purpose == Purpose::forecast) forecast_smaps_ = smaps;
   process.resources.layout =
       FERRY_TRY(inspect_mappings(pid, smaps, found.table, found.accepted, ask));
   return find_guards(pid, process.resources.layout, has_installed_guards(pid), found.accepted);
@@ -120,16 +121,23 @@ Result<> MemorySource::try_dirty_tracking() {
 Result<> MemorySource::send_ahead(Streams streams, PrecopyProgress& progress,
                                   Checkpointer::Tracking tracking) {
   FERRY_CHECK(!precopy_);
+  ProbeMeeting meeting;
   FERRY_TRY(begin_precopy(tracking));
   if (!precopy_) return {};
   progress.started = true;
   progress.dirty_tracking = tracks_writes();
-  const std::jthread marking = place_smaps_cursors();
+  std::jthread marking = place_smaps_cursors();
   Stream& stream = *streams.front();
   FERRY_TRY(send_memory_stage(stream, early_));
   FERRY_TRY(send_message(
       stream, classify_blocks(rank().main_pid, early_, precopy_->page_digests().pages())));
   while (precopy_->another_round_pays()) {
+    if (precopy_->is_first_pass_next()) {
+      if (marking.joinable()) marking.join();  // the probe splits the mappings that it looks for
+      if (tracks_writes() && tracking == Checkpointer::Tracking::if_possible && !progress.cut_short)
+        track_exactly(meeting);
+      meeting.leave();
+    }
     FERRY_TRY(send_memory_stage(stream, PrecopyRound{}));
     FERRY_TRY(precopy_->send_round(streams, progress));
     FERRY_TRY(receive_message<bool>(stream));
@@ -145,7 +153,7 @@ Result<> MemorySource::start_twin(Streams streams, const TwinOptions& options,
   progress.set_failure(FERRY_TRY(receive_message<std::string>(*streams.front())));
   if (!progress.failure().empty()) return {};
   replay_.emplace(rank(), FERRY_TRY(RemoteMemory::open(rank().main_pid)), options, progress);
-  if (const Result<> taken = replay_->take_snapshot(precopy_, early_); !taken) {
+  if (const Result<> taken = replay_->take_snapshot(precopy_, early_, forecast_smaps_); !taken) {
     progress.set_failure(taken.error().message);
     end_replay();
     return {};
@@ -237,12 +245,15 @@ Result<> MemorySource::begin_precopy(Checkpointer::Tracking tracking) {
     if (!started)
       log_info("pid {}: pre-copy without dirty tracking: {}", pid, started.error().message);
   }
-  Precopy::FindUnpinned probe;
-  if (tracking == Checkpointer::Tracking::if_possible)
-    probe = std::bind_front(&MemorySource::probe_pins, this);
-  precopy_.emplace(FERRY_TRY(RemoteMemory::open(pid)), std::move(pages), std::move(tracker),
-                   std::move(probe));
+  precopy_.emplace(FERRY_TRY(RemoteMemory::open(pid)), std::move(pages), std::move(tracker));
   return {};
+}
+
+void MemorySource::track_exactly(ProbeMeeting& meeting) {
+  const Ranges pages = precopy_->protect_clean_pages();
+  if (pages.empty()) return;
+  meeting.join();
+  precopy_->set_unpinned(probe_pins(pages));
 }
 
 Ranges MemorySource::probe_pins(const Ranges& pages) {

@@ -1,10 +1,16 @@
 // How a DrainTask keeps its pre-copies from costing the job more than they save.
 #include <algorithm>
 
+#include "base/bytes.h"
 #include "base/hostlist.h"
 #include "protocol/drain/task.h"
 
 namespace ferry::protocol::drain {
+
+void DrainTask::on_pace(PaceSample sample, const PaceSample& at_rest) {
+  pace_meter_.add(std::move(sample), at_rest);
+  has_new_pace_ = true;
+}
 
 bool DrainTask::wants_pace(const NodeState& node) const {
   return options_.method == move::Method::automatic && !options_.dry_run && !cancelled() &&
@@ -19,7 +25,35 @@ Pace DrainTask::pace(const NodeState& node) const {
   return pace;
 }
 
+const NodeState::Move* DrainTask::find_measured_move(const NodeState& node) const {
+  for (const Rank rank : moving_) {
+    if (node.leaving.at(rank).link_bytes_per_second) return &node.leaving.at(rank);
+  }
+  return nullptr;
+}
+
+std::uint64_t DrainTask::moving_bytes(const NodeState& node) const {
+  std::uint64_t bytes = 0;
+  for (const Rank rank : moving_) bytes += bytes_of(rank, node);
+  return bytes;
+}
+
+// On a full node a pre-copy pays only if the link is slow, and one stream cannot show that it is.
+bool DrainTask::awaits_link_rate(Rank ready, const NodeState& node) {
+  constexpr std::uint64_t bytes_min = 256 * mebibyte;
+  if (find_measured_move(node) != nullptr) return false;
+  if (measuring_link_) return true;
+  if (!wants_pace(node) || node.has_spare_cpus() || moving_bytes(node) < bytes_min) return false;
+  measuring_link_ = ready;
+  actions_.emplace_back(measurement_for(ready, moving_bytes(node)));
+  return true;
+}
+
 double DrainTask::expected_link_rate(const NodeState& node) const {
+  if (const NodeState::Move* const move = find_measured_move(node)) {
+    return frozen_bytes_per_second({std::max(*move->link_bytes_per_second, 1.0), node.cpus,
+                                    node.has_spare_cpus(), move->cpu_seconds_per_byte});
+  }
   const double rate =
       spare_trial_.rate_for(find_loads(node)).value_or(node.known_link_bytes_per_second);
   const auto cap = static_cast<double>(options_.bytes_per_second);
@@ -28,9 +62,10 @@ double DrainTask::expected_link_rate(const NodeState& node) const {
 
 bool DrainTask::may_precopies_pay(const NodeState& node) {
   const double slowdown = pace(node).slowdown;
-  Cargo memory;
-  for (const Rank rank : moving_) memory.bytes += bytes_of(rank, node);
-  if (may_precopy_pay(memory.copy_time(expected_link_rate(node)), longest_preparation(node), slowdown)) return true;
+  const Cargo memory{moving_bytes(node)};
+  if (may_precopy_pay(memory.copy_time(expected_link_rate(node)), longest_preparation(node),
+                      slowdown))
+    return true;
   log(LogLevel::info, "no pre-copy: the job loses {:.0f}% of its progress while it runs here",
       100 * slowdown);
   return false;
@@ -42,6 +77,7 @@ void DrainTask::end_costly_precopies(const NodeState& node) {
   for (const Rank rank : moving_) {
     const NodeState::Move& move = node.leaving.at(rank);
     if (!move.precopy) continue;
+    // A pre-copy that has only just begun does not know its pages yet.
     const bool has_counted =
         move.precopy->unsent_bytes > 0 || move.precopy->sent_bytes > move.memory_bytes / 2;
     states.push_back(has_counted ? *move.precopy

@@ -45,10 +45,13 @@ class PollBackoff {
     return empty_polls_ % polls_in_round == 0 || (takes_turns() && empty_polls_ > 1);
   }
 
-  // At the end of each round.
-  Advice advise(Instant now);
+  // At the end of each round. A link takes work of the agent, which needs the core more.
+  Advice advise(Instant now, bool awaits_link = false);
   void yielded(Instant now, bool another_ran);
   void slept(Instant now);
+
+  // What has taken the core so far is gone.
+  void forget_sharing() { core_shared_until_ = {}; }
 
   // The time spent spinning or sleeping since the last call. It excludes time in which other
   // threads ran.
@@ -63,7 +66,7 @@ class PollBackoff {
   Instant wake_at() const;
 
  private:
-  bool should_sleep() const;
+  bool should_sleep(bool awaits_link) const;
   void note_wait_without_message();
   void note_quick_yield(bool was_turn);
   void note_slow_yield(Instant began, Instant now);

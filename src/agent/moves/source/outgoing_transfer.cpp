@@ -155,7 +155,8 @@ void OutgoingTransfer::act(Source::Work work) {
                              memory_);
     case Step::precopy:
       if (!has_spare_cpus_) has_spare_cpus_ = has_spare_cpus(node_);
-      return leaving.precopy(!*has_spare_cpus_);
+      if (*has_spare_cpus_ && !spare_cpus_.valid()) spare_cpus_ = find_spare_cpus(node_.ranks);
+      return leaving.precopy(!*has_spare_cpus_, spare_cpus_);
     case Step::flush:
       return leaving.flush();
     case Step::capture:
@@ -215,7 +216,9 @@ void OutgoingTransfer::act(move::Source::ConnectProbe) {
 // The pre-copy needs to know how many CPUs the ranks have used meanwhile.
 void OutgoingTransfer::act(move::Source::OpenStreams open) {
   for (const Rank rank : machine().roster().going_ranks()) ranks_.at(rank).replay().read_counters();
-  link_.open_streams(open.count_max);
+  memory_.measure_again([this, open] {
+    if (machine().step() == Step::prepare) link_.open_streams(open.count_max);
+  });
 }
 
 std::string OutgoingTransfer::subject() const {
