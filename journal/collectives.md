@@ -48,6 +48,27 @@ Microseconds, as the median of five, under Open MPI 4 on an AMD EPYC:
 | The reader's stores bypass the cache | 10 | All-to-all of 64 KiB 146 to 183 | No |
 | `rep movsb`; more or fewer pauses; longer spins; fetching the next cell | 10 | Nothing | No |
 
+## Against the MPI's own launcher
+
+`bench/interfaces`, as ferry's time over the native one. These are single runs on virtual machines whose hosts were busy, so a figure can be off by a factor of two.
+The runs of 32 ranks are of commit 2f35326a, before the changes above. Open MPI 4's run of 32 was too disturbed to use.
+
+| | MPICH | Intel MPI | Open MPI 5 |
+|---|---|---|---|
+| 32 ranks on a node: barrier | 2.1 | 3.5 | 1.8 |
+| Allreduce of 8 bytes; of 8 MiB | 2.0; 0.97 | 1.2; 1.7 | 1.3; 0.85 |
+| Broadcast, three sizes | 0.12 to 0.48 | 0.34 to 0.47 | 0.27 to 0.99 |
+| Allgather, three sizes | 0.11 to 0.20 | 0.03 to 0.39 | 0.08 to 0.89 |
+| All-to-all of 8 bytes; of 64 KiB | 0.17; 1.0 | 0.22; 2.1 | 0.45; 3.7 |
+| Reduce of 8 bytes, which is the library's | 2.7 | 1.7 | 2.4 |
+| 32 ranks on four nodes: barrier; allreduce of 8 bytes; of 8 MiB | 1.6; 1.3; 0.60 | 1.0; 1.8; 0.74 | |
+| 20 ranks on a node, with the changes: barrier; allreduce of 8 bytes | 1.7; 0.70 | 2.3; 0.97 | 1.0; 0.54 |
+
+The targets of 1.0 for a barrier and 0.8 for a short allreduce on 32 ranks are not reached. A barrier through a leader needs four transfers of a cache line between cores, about 1 µs here. It took 1.8 µs on 20 idle cores, and 3 to 8 µs on 32.
+
+Long all-to-alls, scatters and reduce-scatters are furthest from native, at up to 3.9. No way of copying changed an all-to-all's 4 GB/s a rank. Open MPI and Intel MPI can read the sender's own buffer, which is one copy
+for ferry's two. ferry's ranks cannot name each other to the kernel, since each has its own pid namespace.
+
 ## Wrong guesses
 
 - That the receiver's copy bounds a short post. It was the writer, which waits to own lines that others have read.
