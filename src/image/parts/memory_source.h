@@ -6,6 +6,7 @@
 
 #include "image/leaving_rank.h"
 #include "image/parts/passing_state.h"
+#include "image/precopy/probe_meeting.h"
 #include "image/precopy/smaps_cursors.h"
 #include "image/source/replay_source.h"
 
@@ -39,6 +40,7 @@ class MemorySource : public SourcePart {
   void end_replay();
   Result<DirtyTracker> track_writes(const Ranges& pages);
   Result<> begin_precopy(Checkpointer::Tracking tracking);
+  void track_exactly(ProbeMeeting& meeting);
   Ranges probe_pins(const Ranges& pages);
   bool tracks_writes() const;
   std::jthread place_smaps_cursors();
@@ -50,6 +52,7 @@ class MemorySource : public SourcePart {
   Layout early_;
   std::optional<Precopy> precopy_;
   SmapsCursors smaps_cursors_;
+  std::string forecast_smaps_;          // of the main process
   std::optional<ReplaySource> replay_;  // from start_twin() on, unless the snapshot failed
   PassingState logging_;
   bool is_newly_stopped_ = false;  // from quiesce() until the next inspection

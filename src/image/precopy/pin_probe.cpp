@@ -9,8 +9,8 @@
 
 #include "base/catching.h"
 #include "image/hidden_children.h"
+#include "image/io_uring/ring.h"
 #include "image/memory/changed_pages.h"
-#include "image/precopy/asynchronous_io.h"
 #include "image/precopy/dirty_tracker.h"
 #include "image/proc.h"
 #include "image/threads/signals.h"
@@ -71,6 +71,11 @@ void await_end_of(int child) {
   for (int status = W_STOPCODE(0); WIFSTOPPED(status);) {
     if (TEMP_FAILURE_RETRY(waitpid(child, &status, __WALL)) < 0) return;
   }
+}
+
+void allow_all_cpus(int thread) {
+  if (cpu_set_t cpus{}; sched_getaffinity(getpid(), sizeof cpus, &cpus) == 0)
+    sched_setaffinity(thread, sizeof cpus, &cpus);
 }
 
 void advise(Calls& calls, const Ranges& ranges, int advice) {
@@ -158,8 +163,7 @@ class PinProbe {
   Result<Ranges> probe(const Ranges& blocks, const Ranges& pages) {
     const int child = FERRY_TRY(fork_with(blocks));
     Result<Ranges> shared = catching([&] { return shared_anonymous_pages(pagemap_.get(), pages); });
-    if (cpu_set_t cpus{}; sched_getaffinity(getpid(), sizeof cpus, &cpus) == 0)
-      sched_setaffinity(child, sizeof cpus, &cpus);
+    allow_all_cpus(child);
     kill(child, SIGKILL);
     if (const auto earlier = std::exchange(ending_child_, child)) await_end_of(*earlier);
     FERRY_TRY(kept_.set_last_pid(last_pid_));
@@ -177,12 +181,11 @@ class PinProbe {
 
 }  // namespace
 
-// A fork would also harm asynchronous I/O that holds a page without a pin: the program's next write
-// would give it a copy, and the data would arrive in the original.
 Result<Ranges> find_unpinned(Tracee& stopped, const Kept& kept, const Ranges& pages) {
   FERRY_TRY(check_no_seccomp_filter(stopped));
-  FERRY_TRY(check_no_asynchronous_io(stopped));
+  FERRY_TRY(check_no_registered_rings(stopped));
   FERRY_TRY(check_no_pending_child_signal(stopped));
+  allow_all_cpus(gettid());  // the rank does not need its own now
   const HiddenChildren hidden(stopped.pid());
   PinProbe probe(stopped, kept);
   Result<Ranges> unpinned = catching([&] { return probe.run(pages); });

@@ -8,6 +8,7 @@
 #include "base/random.h"
 #include "base/timeouts/image.h"
 #include "image/memory/pages.h"
+#include "image/numa/slices.h"
 #include "image/precopy/early_layout.h"
 #include "image/source/replay_source.h"
 #include "image/wire.h"
@@ -48,7 +49,8 @@ Result<> ReplaySource::forward_log_until(const std::function<Result<bool>()>& is
     const bool has_more = FERRY_TRY(log_->exchange(is_complete));
     progress_.lag = log_->lag();
     if (has_more || log_->status().has_ended) continue;
-    std::this_thread::sleep_for(std::clamp(log_->lag() / 16, interval, interval_max));
+    const Duration pause = std::clamp(log_->lag() / 16, interval, interval_max);
+    std::this_thread::sleep_until(next_tick(Clock::now() + pause - interval, interval));
   }
   progress_.set_failure(log_->status().failure);
   return {};
@@ -56,8 +58,11 @@ Result<> ReplaySource::forward_log_until(const std::function<Result<bool>()>& is
 
 Result<> ReplaySource::forward_log() {
   options_.on_step(ReplayStep::twin_running);
-  FERRY_TRY(forward_log_until([this] { return progress_.end.load(); }, false,
-                              timeouts::log_forward_interval, timeouts::log_forward_interval_max));
+  const PinnedThread pinned(cpu_place_);
+  FERRY_TRY(forward_log_until(
+      [this] { return progress_.end.load(); }, false,
+      cpu_place_ ? timeouts::log_forward_interval_max : timeouts::log_forward_interval,
+      timeouts::log_forward_interval_max));
   return log_->status().has_ended ? control_.write(&ControlCopy::requests, 0) : Result<>();
 }
 
@@ -102,8 +107,7 @@ Result<> ReplaySource::end_recording(Tracee& tracee) {
 
 void ReplaySource::hide_own_mappings(Layout& layout) const {
   std::erase_if(layout.mappings, [&](const Mapping& mapping) {
-    return rank_.replay_buffers.log.contains(mapping.range.start) ||
-           rank_.replay_buffers.snapshot.contains(mapping.range.start);
+    return rank_.replay_buffers.log.contains(mapping.range.start);
   });
 }
 
@@ -121,7 +125,9 @@ Result<> ReplaySource::await_twin() {
 Result<HeldMemory> ReplaySource::compare(Stream& stream, const Layout& layout, Ranges unchanged,
                                          const Digest& digest) {
   // A page that was sent again with the snapshot is no longer the pre-copy's.
-  unchanged = log_->status().tracks_writes ? intersection(unchanged, settled_) : Ranges();
+  unchanged = log_->status().tracks_writes
+                  ? intersection(unchanged, difference(pages_, union_of(buffered_, unbuffered_)))
+                  : Ranges();
   const Ranges pages = FERRY_TRY(find_pages(memory_.pid(), early_part_of(layout), unchanged));
   const DigestRequest request{pages, random_number(), std::move(unchanged)};
   const auto digest_own = [&] {
@@ -151,7 +157,7 @@ Result<HeldMemory> ReplaySource::compare(Stream& stream, const Layout& layout, R
       "{:.0f} ms more; {} of {} MiB match",
       memory_.pid(), 1e3 * to_seconds(twin_ended_at - frozen_at_), log_->sent_bytes() / mebibyte,
       1e3 * to_seconds(Clock::now() - twin_ended_at), size_of(right) / mebibyte,
-      size_of(pages) / mebibyte);
+      (size_of(pages) + size_of(request.unchanged)) / mebibyte);
   return HeldMemory{std::move(right), std::move(others)};
 }
 

@@ -20,11 +20,21 @@ using Stage = move::TwinProgress::Stage;
 constexpr std::uint64_t probe_bytes_max = 64 * mebibyte;
 constexpr std::uint64_t dirty_bytes_per_probe_byte = 32;
 
-constexpr std::uint64_t log_bytes_min = 128 * mebibyte;
-constexpr std::uint64_t memory_reserve_min = 256 * mebibyte;
+// A log has room for a burst of messages, as far as the logs together fit into a part of the memory
+// that is free.
+constexpr std::uint64_t log_bytes_min = 4 * mebibyte;
+constexpr std::uint64_t log_bytes_for_bursts = 128 * mebibyte;
+constexpr std::uint64_t free_bytes_per_log_byte = 8;
+constexpr std::uint64_t memory_reserve = 256 * mebibyte;
 
-// A rank that completes messages this often suffers if they queue behind a snapshot.
+// With twice as many ranks or more, several snapshots go at once. They share a stop and use more
+// CPUs, and a twin still lags by only this part of the whole copy.
+constexpr std::size_t snapshot_rounds = 16;
+
+// A rank that completes messages this often suffers if they queue behind a snapshot. Without a
+// spare CPU it also pays for the kernel's work on that queue.
 constexpr double completions_per_second_to_pace = 2000;
+constexpr double completions_per_second_to_pace_on_full_node = 300;
 
 // Of the link, for such ranks' snapshots, the logs and the job together; and for the first two
 // alone.
@@ -33,6 +43,13 @@ constexpr double paced_share_min = 0.35;
 
 // The seconds that a twin must gain in each second, to be worth waiting for.
 constexpr double gain_min = 0.1;
+
+// The first snapshot has costs that do not recur. This share of a plain copy is put down to them.
+constexpr double share_for_first_snapshot = 0.05;
+
+// A twin that is given up costs its rank's whole copy. So the freeze risks this share of a plain
+// copy on twins that are later than their lag suggests.
+constexpr double share_for_late_twins = 0.1;
 
 constexpr double margin_for_copies = 1.25;
 
@@ -59,6 +76,10 @@ Duration scaled(Duration time, double factor) {
 
 }  // namespace
 
+MeasureLink measurement_for(Rank rank, std::uint64_t unsent_bytes) {
+  return {rank, std::min(probe_bytes_max, unsent_bytes / dirty_bytes_per_probe_byte)};
+}
+
 Planner::Planner(Method method, RankProfiles ranks, std::uint32_t cpus, bool has_spare_cpus)
     : method_(method),
       ranks_(std::move(ranks)),
@@ -77,7 +98,8 @@ bool Planner::advance(const PlannerInput& input, Instant now) {
     choose(input);
   }
   for (auto& [rank, twin] : twins_) {
-    if (is_running(input, rank) && !twin.first_lag) twin = {input.twins.at(rank).lag, now};
+    if (is_running(input, rank) && !twin.first_lag)
+      twin = {input.twins.at(rank).lag, now, twin.log_bytes};
   }
   if (step_ == Step::starting_twins && !has_twin_in(input, Stage::starting))
     start_next_twin(input, now);
@@ -101,16 +123,18 @@ void Planner::choose(const PlannerInput& input) {
   for (const auto& [each, profile] : ranks_) dirty_bytes += profile.dirty_bytes;
   step_ = Step::measuring_link;
   measuring_ = rank->first;
-  actions_.emplace_back(MeasureLink{
-      rank->first, std::min(probe_bytes_max, dirty_bytes / dirty_bytes_per_probe_byte)});
+  if (!input.link_bytes_per_second)
+    actions_.emplace_back(measurement_for(rank->first, dirty_bytes));
 }
 
 void Planner::choose_for_link(const PlannerInput& input) {
   const double bytes_per_second = *input.link_bytes_per_second;
   node_.cpu_seconds_per_byte = input.cpu_seconds_per_byte;
   node_.link_bytes_per_second = std::max(bytes_per_second, 1.0);
+  const Rank first = *std::exchange(measuring_, std::nullopt);
+  const std::uint64_t free = input.free_memory_bytes();
+  node_.buffer_bytes = plan_for(first, free).buffer_bytes;
   step_ = Step::starting_twins;
-  measuring_.reset();
   explain(fmt::format(
       "the link carries {:.0f} MB/s for {:.2f} CPU seconds a GB, and the node has {}spare CPUs",
       bytes_per_second / 1e6, 1e9 * node_.cpu_seconds_per_byte, node_.has_spare_cpus ? "" : "no "));
@@ -128,6 +152,8 @@ void Planner::choose_for_link(const PlannerInput& input) {
   if (!waiting_.empty()) {
     explain(fmt::format("replay of ranks {}: the job should lose {:.2f} s, and not {:.2f} s",
                         fmt::join(waiting_, ","), choice.seconds_lost, plain));
+  } else if (node_.buffer_bytes == 0) {
+    explain("no replay: " + find_lack_of_memory(first, free));
   } else {
     explain(fmt::format("no replay: the copy takes {:.2f} s, and {}", plain,
                         logs_fit(ranks_, {}, node_) ? "twins would not shorten that enough"
@@ -152,22 +178,42 @@ void Planner::start_next_twin(const PlannerInput& input, Instant now) {
   if (const std::string reason = find_reason_to_stop(rank, input, now); !reason.empty())
     return become_ready(fmt::format("no twin for ranks {}: {}", fmt::join(waiting_, ","), reason));
   if (!input.may_stall(twins_.size() + 1, end_of_waiting(input, now))) return;
-  waiting_.erase(waiting_.begin());
-  twins_[rank] = {};
-  actions_.emplace_back(StartTwin{rank, plan_for(rank)});
+  start_snapshots(input.free_memory_bytes());
+}
+
+// A snapshot joins the first one only if both fit into memory whole.
+void Planner::start_snapshots(std::uint64_t free_bytes) {
+  const std::size_t count =
+      std::clamp<std::size_t>(ranks_.size() / snapshot_rounds, 1, waiting_.size());
+  std::uint64_t taken_bytes = 0;
+  for (std::size_t started = 0; started < count; ++started) {
+    const Rank rank = waiting_.front();
+    move::TwinPlan plan = plan_for(rank, free_bytes - std::min(free_bytes, taken_bytes));
+    if (started > 0 && plan.buffer_bytes < plan.snapshot_bytes) return;
+    plan.buffer_bytes = std::min(
+        plan.buffer_bytes, std::max(plan.buffer_bytes / (count - started), plan.snapshot_bytes));
+    taken_bytes += plan.buffer_bytes;
+    waiting_.erase(waiting_.begin());
+    twins_[rank] = {.log_bytes = plan.log_bytes};
+    actions_.emplace_back(StartTwin{rank, plan});
+  }
 }
 
 // Once after each snapshot, since a wait for other nodes is no cost of the snapshots.
 void Planner::measure_snapshots(const PlannerInput& input, Instant now) {
-  if (twins_.empty()) snapshots_began_ = now, before_snapshots_ = input.pace;
+  if (twins_.empty()) {
+    snapshots_began_ = now;
+    before_snapshots_ = input.pace;
+  }
   if (std::exchange(snapshots_measured_, twins_.size()) == twins_.size() ||
       input.pace.length - before_snapshots_.length < timeouts::pace_window_min)
     return;
   double bytes = 1;
   for (const auto& [rank, twin] : twins_) bytes += static_cast<double>(ranks_.at(rank).dirty_bytes);
-  const double lost = drag_between(before_snapshots_, input.pace, before_snapshots_) *
-                      to_seconds(now - snapshots_began_);
-  node_.seconds_lost_per_snapshot_byte = lost / bytes;
+  const double lost =
+      drag_between(before_snapshots_, input.pace) * to_seconds(now - snapshots_began_);
+  const double allowance = share_for_first_snapshot * estimate_loss(ranks_, {}, node_);
+  node_.seconds_lost_per_snapshot_byte = std::max(0.0, lost - allowance) / bytes;
   explain(fmt::format("snapshots of {:.0f} MB have cost the job {:.2f} s", bytes / 1e6, lost));
 }
 
@@ -218,13 +264,14 @@ std::string Planner::find_reason_to_stop(Rank next, const PlannerInput& input, I
   const move::RankProfile& profile = ranks_.at(next);
   if (time_to_spare(input, now) < scaled(copy_time(profile.dirty_bytes), 2 * margin_for_copies))
     return input.due == never ? "the deadline is near" : "the timeout is near";
-  const move::TwinPlan plan = plan_for(next);
-  std::uint64_t needed = profile.snapshot_bytes + plan.log_bytes + plan.memory_reserve;
-  for (const auto& [rank, twin] : twins_) needed += plan_for(rank).log_bytes;
-  const std::uint64_t free = input.free_memory_bytes();
-  if (free >= needed) return "";
+  return find_lack_of_memory(next, input.free_memory_bytes());
+}
+
+std::string Planner::find_lack_of_memory(Rank next, std::uint64_t free) const {
+  const std::uint64_t needed = plan_for(next, free).memory_reserve;
+  if (free > needed) return "";
   return fmt::format(
-      "a snapshot and the logs need {} MiB, and {} MiB are free with the ranks at their peaks",
+      "the logs and a reserve need {} MiB, and {} MiB are free with the ranks at their peaks",
       needed / mebibyte, free / mebibyte);
 }
 
@@ -235,17 +282,30 @@ std::uint64_t Planner::paced_rate() const {
 }
 
 // The log holds what the twin has not yet read: at first all that arrives during the snapshot.
-move::TwinPlan Planner::plan_for(Rank rank) const {
+std::uint64_t Planner::log_bytes_for(Rank rank, std::uint64_t free_bytes) const {
   const move::RankProfile& profile = ranks_.at(rank);
   const double seconds = to_seconds(copy_time(profile.dirty_bytes)) + 1;
   const double expected =
       std::min(2 * seconds * profile.log_bytes_per_second, 1.0 * replay::log_bytes_max);
-  return {.log_bytes = std::bit_ceil(std::max(log_bytes_min, static_cast<std::uint64_t>(expected))),
-          .expected_log_bytes = static_cast<std::uint64_t>(to_seconds(timeouts::twin_catch_up) *
-                                                           profile.log_bytes_per_second),
-          .memory_reserve = std::max(memory_reserve_min, profile.snapshot_bytes / 4),
-          .bytes_per_second =
-              profile.completions_per_second > completions_per_second_to_pace ? paced_rate() : 0,
+  const std::uint64_t share = (std::max(free_bytes, memory_reserve) - memory_reserve) /
+                              free_bytes_per_log_byte / ranks_.size();
+  return std::max(std::bit_ceil(static_cast<std::uint64_t>(expected)),
+                  std::bit_floor(std::clamp(share, log_bytes_min, log_bytes_for_bursts)));
+}
+
+move::TwinPlan Planner::plan_for(Rank rank, std::uint64_t free_bytes) const {
+  const move::RankProfile& profile = ranks_.at(rank);
+  const std::uint64_t log_bytes = log_bytes_for(rank, free_bytes);
+  std::uint64_t reserve = memory_reserve + log_bytes;
+  for (const auto& [other, twin] : twins_) reserve += twin.log_bytes;
+  const bool is_paced = profile.completions_per_second >
+                        (node_.has_spare_cpus ? completions_per_second_to_pace
+                                              : completions_per_second_to_pace_on_full_node);
+  return {.log_bytes = log_bytes,
+          .snapshot_bytes = profile.snapshot_bytes,
+          .buffer_bytes = std::max(free_bytes, reserve) - reserve,
+          .memory_reserve = reserve,
+          .bytes_per_second = is_paced ? paced_rate() : 0,
           .has_spare_cpus = node_.has_spare_cpus};
 }
 
@@ -260,7 +320,7 @@ void Planner::await_catching_up(const PlannerInput& input, Instant now) {
   if (now < window_ends_) return;
   const double drag = is_forced() || node_.has_spare_cpus
                           ? node_.slowdown
-                          : drag_between(before_window_, input.pace, before_snapshots_);
+                          : drag_between(before_window_, input.pace);
   before_window_ = input.pace;
   if (lag_to_beat_ - lag < scaled(timeouts::twin_progress_window, gain_min + drag))
     return become_ready("the twins do not catch up");
@@ -279,12 +339,14 @@ void Planner::end_replays(const PlannerInput& input, Instant now) {
   if (twins_.empty()) return;
   std::uint64_t dirty_bytes = 0;
   for (const auto& [rank, profile] : ranks_) dirty_bytes += profile.dirty_bytes;
+  const Duration margin =
+      std::max(timeouts::twin_arrival_margin, scaled(copy_time(dirty_bytes), share_for_late_twins));
   const Duration spare = std::max(time_to_spare(input, now), Duration());
   for (const auto& [rank, twin] : twins_) {
     if (!input.twins.contains(rank)) continue;
     const Duration lag = input.twins.at(rank).lag;
-    Duration wait = std::min(2 * lag + timeouts::twin_arrival_margin,
-                             copy_time(dirty_bytes) + timeouts::twin_arrival_margin);
+    Duration wait =
+        std::min(2 * lag + margin, copy_time(dirty_bytes) + timeouts::twin_arrival_margin);
     if (wait < lag) wait = {};
     if (is_forced()) wait = timeouts::forced_twin_arrival;
     const Duration next_call = std::min(timeouts::next_mpi_call, spare / 2 + timeouts::drain_tick);
