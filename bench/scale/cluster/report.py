@@ -21,6 +21,7 @@ from typing import Any
 
 Record = dict[str, Any]
 REST_BEFORE_NOTICE_SECONDS = 5
+CLOCK_SKEW_SECONDS = 0.1
 STEPS_AFTER = 20  # two reductions, which need links of their own
 SECONDS_AFTER_MAX = 5  # the next raw copy or drain may then begin
 
@@ -108,8 +109,8 @@ def reclaims(run: Run) -> list[Record]:
     found = []
     for began, group in itertools.groupby(run.of_kind("reclaim"), lambda each: each["began"]):
         seconds = [each["seconds"] for each in group for _ in range(each.get("agents", 1))]
-        found.append({"began": began, "ended": began + max(seconds) + 0.1, "nodes": seconds,
-                      "rest": REST_BEFORE_NOTICE_SECONDS})
+        found.append({"began": began, "ended": began + max(seconds) + CLOCK_SKEW_SECONDS,
+                      "nodes": seconds, "rest": REST_BEFORE_NOTICE_SECONDS})
     return found
 
 
@@ -119,7 +120,7 @@ def print_drains(run: Run) -> None:
     shares = []
     raw_seconds = {(each["source"], each["to"]): each["seconds"] for each in run.of_kind("raw copy")}
     for each in run.of_kind("drain") + reclaims(run):
-        drained = run.logged("event drained", each["began"], each["ended"])
+        drained = run.logged("event drained", each["began"], each["ended"] + CLOCK_SKEW_SECONDS)
         lost = run.progress_lost(each["began"], each["ended"], each["rest"])
         freezes = run.freezes(each["began"], each["ended"])
         stalls = ", ".join(f"{length:.2f}" for length in stall_lengths(freezes))
