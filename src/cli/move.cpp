@@ -35,6 +35,22 @@ std::map<Rank, HostedRank> locate_ranks(std::span<const protocol::NodeView> node
   return ranks;
 }
 
+// The destination's report takes another way than the source's answer. The user's next command must
+// find the ranks' new processes.
+void await_root(const Contact& contact, const std::map<Rank, Epoch>& arrivals) {
+  const Instant limit = Clock::now() + timeouts::cordon_at_root;
+  while (!arrivals.empty() && Clock::now() < limit) {
+    const Result<move::ClusterView> known = fetch_cluster_view(contact, limit);
+    if (!known) return;
+    const std::map<Rank, HostedRank> hosted = locate_ranks(known->nodes);
+    if (std::ranges::all_of(arrivals, [&](const auto& arrival) {
+          return hosted.contains(arrival.first) && hosted.at(arrival.first).epoch >= arrival.second;
+        }))
+      return;
+    std::this_thread::sleep_for(timeouts::rank_search_retry);
+  }
+}
+
 // Asks every source at once. Leaves in `ranks` the ranks that were not where the root said. A rank
 // that the job does not have is bad usage.
 Result<> ask_sources(const Contact& contact, std::set<Rank>& ranks,
@@ -54,10 +70,16 @@ Result<> ask_sources(const Contact& contact, std::set<Rank>& ranks,
     if (!orders.contains(where.node)) orders[where.node] = move::MoveOrder{{}, move_options, known};
     std::get<move::MoveOrder>(orders[where.node]).ranks.push_back(rank);
   }
+  std::map<Rank, Epoch> arrivals;
   for (const auto& [node, completion] : dispatch(contact, orders, limit)) {
     summary.add(contact, node, completion);
-    if (completion) ranks.insert(completion->elsewhere.begin(), completion->elsewhere.end());
+    if (!completion) continue;
+    ranks.insert(completion->elsewhere.begin(), completion->elsewhere.end());
+    for (const move::Outcome& outcome : completion->outcomes) {
+      if (outcome.arrived()) arrivals[outcome.rank] = outcome.epoch;
+    }
   }
+  await_root(contact, arrivals);
   return {};
 }
 

@@ -27,7 +27,8 @@ constexpr Duration notable_drain = 1s;
 // How long to wait for a node to confirm its cordon. A slower node is cordoned a little later, by
 // its own drain.
 constexpr Duration cordon = 2s;
-// How long to wait for the root to learn of a cordon, so that the user's next command finds it.
+// How long to wait for the root to learn of a cordon or a move, so that the user's next command
+// finds it.
 constexpr Duration cordon_at_root = 1s;
 // How long an agent may be silent during an order. It normally reports several times a second. The
 // order outlasts a command that gives up.

@@ -106,6 +106,8 @@ class Cluster:
         self.signal(name, signal.SIGSTOP)
 
     def resume(self, name):
+        """The ranks come first: their agent would take a paused rank's unfinished line for a prompt."""
+        send_signal([pid for pid in self.network.processes(name) if pid != self.agents[name].pid], signal.SIGCONT)
         self.signal(name, signal.SIGCONT)
 
     def __enter__(self):
