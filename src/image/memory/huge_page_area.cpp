@@ -165,6 +165,9 @@ Result<std::vector<HugePageArea::Move>> HugePageArea::moves_left(int pid) const 
 Result<> HugePageArea::move_pages(Tracee& restore_target) const {
   const int pid = restore_target.pid();
   Calls registering(restore_target);
+  // khugepaged would fill a half-moved block with zeros, and those would count as pages left.
+  registering.add("end the advice for huge pages", SYS_madvise, start_, range().size,
+                  MADV_NOHUGEPAGE);
   for (const auto [start, size] : FERRY_TRY(anonymous_mappings(pid))) {
     const auto block = std::ranges::lower_bound(blocks_, start);
     if (block == blocks_.end() || *block >= start + size) continue;

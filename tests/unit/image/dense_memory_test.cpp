@@ -1,7 +1,17 @@
 // Memory without holes arrives on huge pages, and the program sees the mappings that it had.
+#include <sched.h>
+#include <sys/mman.h>
 #include <sys/resource.h>
+#include <sys/uio.h>
 
+#include <thread>
+
+#include "image/borrow.h"
+#include "image/memory/changed_pages.h"
+#include "image/memory/huge_page_area.h"
 #include "image/memory/page_size_choice.h"
+#include "image/trace/calls.h"
+#include "image/trace/smaps.h"
 #include "unit/image/kernel_features.h"
 #include "unit/image/memory_scripts.h"
 
@@ -92,6 +102,59 @@ print(entry(BASE)['Rss'] < 24 * 1024, all(holds(BASE + i * M, M, [7, 0][i % 2]) 
     must(attempt.commit());
     EXPECT_EQ(finish(hosted), "True True\n");
   }
+}
+
+Range mapping_with_huge_page_advice(int pid) {
+  const std::string smaps = must(read_proc(pid, "smaps"));
+  for (const SmapsEntry& entry : parse_smaps(smaps)) {
+    if (entry.has("hg")) return entry.range;
+  }
+  throw std::runtime_error("no mapping has MADV_HUGEPAGE");
+}
+
+// A block has small pages and holes if no huge page was free. khugepaged may fill those holes with
+// zeros at any moment. Here MADV_COLLAPSE does that, as soon as the first page has moved.
+TEST(DenseBlocks, KeepTheirContentsIfTheKernelCollapsesTheAreaMeanwhile) {
+  constexpr int collapse = 25;
+  const Hosted hosted = memory_script("allocate(BASE, 64 * M); ready(); input()");
+  const int pid = hosted.process->pid();
+  const Fd pidfd = must(open_pidfd(pid));
+  const Fd pagemap = must(open_file(proc_path(pid, "pagemap"), O_RDONLY));
+  cpu_set_t one_cpu{};  // so that the moves do not outrun the collapse
+  CPU_SET(sched_getcpu(), &one_cpu);
+  sched_setaffinity(pid, sizeof one_cpu, &one_cpu);
+  Tracee target(pid, must(RemoteMemory::open(pid)));
+  must(target.stop());
+  must(target.plant_stub());
+  for (const Ranges& block : pieces_of({{0x3000'0000'0000, 64 * mebibyte}})) {
+    const HugePageArea area = must(HugePageArea::map(target, block));
+    if (area.is_empty() || geteuid() != 0) {
+      must(target.let_go());
+      GTEST_SKIP() << "the kernel needs no area, or only root may collapse it";
+    }
+    Bytes contents(huge_page_bytes, std::byte{7});
+    must(area.scatter(target.memory(), block, contents));
+    const Range place = mapping_with_huge_page_advice(pid);
+    Calls calls(target);
+    for (std::size_t hole = page_bytes; hole < place.size; hole += 2 * page_bytes) {
+      calls.add("drop a page", SYS_madvise, place.start + hole, page_bytes, MADV_DONTNEED);
+      std::memset(&contents[hole], 0, page_bytes);
+    }
+    must(calls.run());
+    const std::jthread collapser([&](const std::stop_token& stop) {
+      sched_setaffinity(0, sizeof one_cpu, &one_cpu);
+      setpriority(PRIO_PROCESS, gettid(), -20);
+      while (!stop.stop_requested() && must(scan_changed_pages(pagemap.get(), block[0])).empty())
+        usleep(20);
+      const iovec whole{reinterpret_cast<void*>(place.start), place.size};
+      syscall(SYS_process_madvise, pidfd.get(), &whole, 1, collapse, 0);
+    });
+    must(area.move_into_place(target));
+    Bytes moved(huge_page_bytes);
+    must(target.memory().gather(block, moved));
+    EXPECT_TRUE(moved == contents);
+  }
+  must(target.let_go());
 }
 
 TEST(DenseBlocks, TakeTheSizeOfPageThatIsQuickerToGet) {

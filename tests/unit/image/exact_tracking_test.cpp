@@ -226,6 +226,21 @@ TEST_F(ExactTracking, FindsAWriteOfAnOutsiderThatLastsThroughThePrecopy) {
   munmap(zeros, page_bytes);
 }
 
+// An untouched mapping that is moved beside a tracked one joins it, and ends the tracking of both.
+// A page then looks protected even after a write. Only the probe's fork makes it fault again.
+TEST_F(ExactTracking, TrustsNoProtectionThatAnEarlierPrecopyHasLeft) {
+  ask("allocate(BASE + SIZE, 2 * M)");
+  {
+    Move attempt(hosted);
+    attempt.copy_ahead(Route(), exact, [&] {
+      EXPECT_EQ(ask("relocate(BASE + SIZE, 2 * M, BASE - 2 * M)"), "True");
+    });
+    attempt.checkpointer.thaw();
+  }
+  ask("store(BASE, SIZE)");
+  move_and_compare("", [&] { ask("store(BASE + 9 * M, 64)"); });
+}
+
 // The sparse memory takes several children.
 TEST_F(ExactTracking, LeavesNoTraceOfItsChildren) {
   ask("signal.signal(signal.SIGCHLD, lambda *_: print('SIGCHLD'))");
