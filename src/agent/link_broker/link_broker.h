@@ -7,6 +7,7 @@
 #include "agent/driver.h"
 #include "agent/hosting/ranks.h"
 #include "agent/link_broker/outgoing_call.h"
+#include "agent/link_broker/relay_host.h"
 #include "agent/tree/tree.h"
 #include "protocol/directory/link_router.h"
 
@@ -33,10 +34,15 @@ class LinkBroker final : Driver<protocol::directory::LinkRouter> {
   std::uint32_t arrived(Rank rank, std::span<const RankLocation> peers);
   std::vector<RankLocation> known_peers(Rank rank) const { return router_.known_peers(rank); }
 
+  // From a rank's commit until its Resumed. Ranks that greet each other meanwhile need no call.
+  void expect_greetings(Rank rank) { router_.expect_greetings(rank); }
+  void end_greetings(Rank rank);
+
   using MtuDetector = protocol::directory::MtuBlackholeDetector;
   MtuDetector::Copy begin_copy(NodeId node) { return router_.mtu_detector().begin_copy(node); }
   bool on_copy_sample(MtuDetector::Copy& copy, MtuDetector::CopySample sample);
 
+  RelayHost& relay() { return relay_; }
   PathFinder& paths() { return paths_; }
   const PathFinder& paths() const { return paths_; }
 
@@ -63,6 +69,7 @@ class LinkBroker final : Driver<protocol::directory::LinkRouter> {
   void perform(const protocol::directory::HandOver& hand_over);
   void perform(const protocol::directory::ReportFailure& report);
   void perform(const protocol::directory::Admit& admit);
+  void perform(const protocol::directory::Join& join);
   void perform(const protocol::directory::Refuse& refuse);
   void perform(const protocol::directory::Send& send);
   void perform(const protocol::directory::AskRoot& ask);
@@ -77,6 +84,7 @@ class LinkBroker final : Driver<protocol::directory::LinkRouter> {
   Tree& tree_;
   PathFinder paths_;
   Inboxes inboxes_;
+  RelayHost relay_{context_, ranks_, paths_, inboxes_};
   protocol::directory::LinkRouter& router_ = machine_;
   std::map<protocol::directory::Attempt, OutgoingCall> outgoing_;
   std::map<protocol::directory::Ticket, IncomingCall> incoming_;

@@ -6,12 +6,14 @@
 //   service.cpp  the thread that talks to the agent, and serves links while the program computes
 //   unpolled_orders.cpp  that thread's part in one-sided calls
 //   group_memory.cpp     asking the agent for memory that a group shares
+//   collectives.cpp      asking it for boards, and the messages of collectives
 #pragma once
 
 #include <atomic>
 #include <map>
 #include <thread>
 
+#include "rank/collectives/collectives.h"
 #include "rank/engine/agent_line.h"
 #include "rank/engine/links.h"
 #include "rank/engine/mailbox.h"
@@ -50,6 +52,9 @@ class Engine final : protocol::channel::Host {
 
   // As in Endpoint.
   Result<> map_group_memory(const protocol::AskForGroupMemory& question, std::byte* place);
+  collectives::Seat take_seat(std::uint64_t roster, std::uint32_t ranks);
+  void forget_roster(std::uint64_t roster);
+  std::optional<collectives::Outcome> advance(const collectives::Call& call);
 
   // False if the lock is never released, as when a signal handler has interrupted a call and does
   // not return.
@@ -69,6 +74,11 @@ class Engine final : protocol::channel::Host {
   std::size_t write(Rank peer, std::span<const ByteView> pieces) override;
   void close_link(Rank peer) override { links_.close(peer); }
   ByteView last_write(Rank peer) override { return links_.last_write(peer); }
+  bool relays(Rank peer, std::size_t direct_links) const override {
+    return links_.relays(peer, direct_links);
+  }
+  void call_by_relay(const protocol::Dial& dial) override { links_.relayed().call(dial); }
+  void probe_by_relay(Rank peer) override { links_.relayed().probe(peer); }
   ReceiveTarget arriving(const Envelope& envelope, std::size_t bytes) override;
   void offered(const Envelope& envelope, std::size_t bytes, std::uint64_t offer) override;
   void landed(void* token) override { mailbox_.landed(token); }
@@ -76,6 +86,7 @@ class Engine final : protocol::channel::Host {
   void sent(std::uint8_t lane, void* context) override;
   bool crowded() const override { return wants_offers_ && backlog_.crowded(); }
   bool is_ahead(Rank peer) const override { return backlog_.is_ahead(peer); }
+  void send_to_peer(Lane lane, const Label& label, ByteView message, void* context);
   bool copy_out(Lane lane, const Label& label, ByteView message);
   void carry_out();
 
@@ -100,9 +111,7 @@ class Engine final : protocol::channel::Host {
   void flush_once_loans_have_ended();
   void resume();
   void send_counter_addresses();
-  Instant next_housekeeping() const {
-    return std::min(channels_.next_tick(), links_.batching().release_by());
-  }
+  Instant next_housekeeping() const { return std::min(channels_.next_tick(), links_.next_tick()); }
   Duration pause_in_service(Instant now) const;
   void sleep_in_service(Lock& lock, bool program_is_here);
 
@@ -119,6 +128,21 @@ class Engine final : protocol::channel::Host {
   void take_group_memory(const protocol::GroupMemoryAnswer& answer, std::vector<Fd> descriptors);
   void ask_again_for_group_memory();
 
+  // collectives.cpp
+  class CollectiveLane final : public collectives::Carrier {
+   public:
+    explicit CollectiveLane(Engine& engine) : engine_(engine) {}
+    void send(const Label& label, ByteView message, void* context) override;
+    void receive(const Pattern& pattern, MutableByteView buffer, void* context) override;
+    std::optional<ProbeResult> peek(const Pattern& pattern) override;
+    std::size_t take_completions(std::span<Completion> completions) override;
+
+   private:
+    Engine& engine_;
+  };
+  void map_board(const protocol::SeatAnswer& answer, std::span<const Fd> descriptors);
+  void leave_boards();
+
   const Rank rank_;
   const std::uint32_t size_;
   Mutex mutex_;
@@ -129,6 +153,9 @@ class Engine final : protocol::channel::Host {
   Links links_;
   AgentLine agent_;
   std::map<std::uint64_t, WantedMemory*> wanted_memory_;  // by id; one for each thread that waits
+  std::pmr::map<std::uint64_t, std::optional<collectives::Seat>> wanted_seats_{&heap_};  // likewise
+  CollectiveLane collective_lane_{*this};
+  collectives::Collectives collectives_{collective_lane_, heap_};
 
   protocol::WaitingClock waiting_clock_;
   Wakeup program_wakeup_;

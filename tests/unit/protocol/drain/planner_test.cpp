@@ -249,7 +249,7 @@ TEST(Planner, CountsTheCpuTimeOfSendingOnAFullNode) {
   cheap.run();
   EXPECT_EQ(cheap.started.size(), 3);
   Drain dear(equal_ranks(4), Method::automatic, 4);
-  dear.input.cpu_seconds_per_byte = 1.6e-9;
+  dear.input.cpu_seconds_per_byte = 2e-9;
   dear.run();
   EXPECT_THAT(dear.started, IsEmpty());
 }
@@ -267,6 +267,15 @@ TEST(Planner, StartsNoMoreTwinsOnceASnapshotHasCostMoreThanItsCopy) {
   bearable.computed_beside_snapshot = 50ms;
   bearable.run();
   EXPECT_EQ(bearable.started.size(), 3);
+}
+
+TEST(Planner, WaitsLongerForALateTwinIfItsCopyWouldTakeLong) {
+  RankProfiles ranks = equal_ranks(4);
+  for (auto& [rank, profile] : ranks)
+    profile.dirty_bytes = profile.snapshot_bytes = 15 * state_bytes;
+  Drain drain(ranks);
+  drain.run();
+  EXPECT_GT(drain.limits.at(0).twin, 7s);
 }
 
 TEST(Planner, ObeysTheMethod) {
