@@ -21,6 +21,8 @@ constexpr std::uint64_t log_bytes_max = 4096 * mebibyte;
 // The destination holds this much of the log. The rest waits at the source.
 constexpr std::uint64_t twin_log_bytes = 16 * mebibyte;
 
+constexpr std::uint64_t no_home_cpu = UINT64_MAX;
+
 // The bits of Control::requests.
 enum Request : std::uint64_t {
   park = 1,    // wait at the start of the next call
@@ -64,8 +66,8 @@ struct BasicControl {
   Field<std::uint64_t> head = 0;       // bytes written
   Field<std::uint64_t> tail = 0;       // bytes read
 
-  // The host changes this when it has done long work on the ranks' CPUs.
-  Field<std::uint64_t> cpus_returned = 0;
+  // Set by the host for a drain of a full node. It ends with the drain.
+  Field<std::uint64_t> home_cpu = no_home_cpu;
 };
 
 template <class T>

@@ -50,8 +50,11 @@ class PollBackoff {
   void yielded(Instant now, bool another_ran);
   void slept(Instant now);
 
-  // What has taken the core so far is gone.
-  void forget_sharing() { core_shared_until_ = {}; }
+  // For a core that only the host takes, and only for a moment.
+  void forget_sharing() {
+    core_shared_until_ = {};
+    turns_ = lone_yields_left_ = 0;
+  }
 
   // The time spent spinning or sleeping since the last call. It excludes time in which other
   // threads ran.

@@ -7,6 +7,7 @@
 #include "base/timeouts/rank.h"
 #include "rank/background_thread.h"
 #include "rank/engine/engine.h"
+#include "rank/engine/home_cpu.h"
 #include "rank/lent_memory.h"
 #include "rank/replay/log.h"
 
@@ -84,6 +85,7 @@ void Engine::flush_once_loans_have_ended() {
 
 // A rank that is still flushing has not moved, and still has links.
 void Engine::resume() {
+  forget_home_cpu();
   if (channels_.is_flushed()) links_.arrive_on_node();
   channels_.on_resume();
   send_counter_addresses();

@@ -6,9 +6,9 @@
 #include <unistd.h>
 
 #include "rank/engine/engine.h"
+#include "rank/engine/home_cpu.h"
 #include "rank/engine/poll_backoff.h"
 #include "rank/mpi/mpich_waits.h"
-#include "rank/replay/log.h"
 
 namespace ferry::rank {
 namespace {
@@ -36,13 +36,6 @@ bool yield_core() {
   sched_yield();
   count = times_displaced();
   return count != before;
-}
-
-// A rank that sleeps may wake on another rank's core, and both then take that for shared.
-bool has_host_returned_cpus() {
-  constinit thread_local std::uint64_t seen = 0;
-  const std::uint64_t mark = replay_control.cpus_returned.load(std::memory_order_relaxed);
-  return std::exchange(seen, mark) != mark;
 }
 
 }  // namespace
@@ -117,6 +110,10 @@ void Engine::end_call() {
 void Engine::end_busy_call() {
   if (++calls_since_progress_ > calls_without_progress_max) progress();
   backoff.reset();
+  if (has_home_cpu() && !channels_.is_flushed()) [[unlikely]] {
+    backoff.forget_sharing();
+    return_to_home_cpu();
+  }
   program_was_busy_ = true;
   if (service_sleeps_) service_wakeup_.wake();
   program_wakeup_.wake();
@@ -145,7 +142,6 @@ void Engine::relieve_senders(Instant now) {
 void Engine::rest(Lock& lock) {
   const Instant now = Clock::now();
   relieve_senders(now);
-  if (has_host_returned_cpus()) backoff.forget_sharing();
   const PollBackoff::Advice advice = backoff.advise(now, channels_.is_dialing());
   core_is_shared_ = backoff.shares_core();
   waiting_clock_.waited += backoff.take_idle_time();

@@ -28,6 +28,7 @@ void LeavingRank::inspect(const NeighbourSurvey::View& survey,
   checkpointer_ = work_.state->checkpointer = std::make_shared<image::Checkpointer>(
       *work_.state->process, work_.transfer.accepted, node_.memory.gauge(), files);
   work_.state->checkpointer->leave_with(work_.transfer.group_memory);
+  replay_.keep_on_home_cpu(true);
   replay_.read_counters();
   const auto manifest = std::make_shared<image::Manifest>();
   work_.look(
@@ -149,6 +150,7 @@ void LeavingRank::resume() {
     log_progress();
     node_.on_change();
   });
+  replay_.keep_on_home_cpu(false);
 }
 
 void LeavingRank::retire(const StorePtr& left_store) {

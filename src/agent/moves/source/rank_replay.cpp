@@ -2,7 +2,6 @@
 
 #include "agent/hold_point.h"
 #include "agent/memory/memory.h"
-#include "base/random.h"
 #include "image/replay/remote_control.h"
 
 namespace ferry::agent {
@@ -12,24 +11,6 @@ namespace {
 constexpr std::array replay_hold_points = {"source.snapshot", "source.twin-start",
                                            "source.twin-running", "source.twin-wait",
                                            "source.comparison"};
-
-// Any thread may call the result.
-std::function<void()> make_cpu_returner(const MoveContext& node) {
-  std::map<int, image::Address> controls;
-  for (const auto& [rank, addresses] : node.counter_addresses) {
-    if (const auto process = node.ranks.process(rank))
-      controls[process->pid()] = addresses.replay_control;
-  }
-  return [controls] {
-    for (const auto& [pid, address] : controls) {
-      const Result<image::RemoteMemory> memory = image::RemoteMemory::open(pid);
-      if (!memory) continue;
-      const image::RemoteControl control(*memory, address);
-      if (control.read())
-        std::ignore = control.write(&replay::ControlCopy::cpus_returned, random_number());
-    }
-  };
-}
 
 }  // namespace
 
@@ -49,6 +30,22 @@ void RankReplay::read_counters(const net::Task& done) {
         if (!first_counters_) first_counters_ = *counters;
         done();
       });
+}
+
+void RankReplay::keep_on_home_cpu(bool wanted) {
+  MoveContext& node = work_.transfer.node;
+  const auto process = node.ranks.process(work_.rank);
+  const auto addresses = node.counter_addresses.find(work_.rank);
+  if (!process || addresses == node.counter_addresses.end()) return;
+  work_.worker.run([wanted, homes = work_.transfer.home_cpus, rank = work_.rank,
+                    pid = process->pid(), address = addresses->second.replay_control] {
+    if (!homes.get().contains(rank)) return;
+    const Result<image::RemoteMemory> memory = image::RemoteMemory::open(pid);
+    if (!memory) return;
+    const image::RemoteControl control(*memory, address);
+    const std::uint64_t cpu = wanted ? homes.get().at(rank) : replay::no_home_cpu;
+    if (control.read()) std::ignore = control.write(&replay::ControlCopy::home_cpu, cpu);
+  });
 }
 
 move::RankProfile RankReplay::profile(std::uint64_t memory_bytes) const {
@@ -102,8 +99,7 @@ image::TwinOptions RankReplay::options() const {
                        available = node.memory.gauge()] { return less(available(), reserve); },
       .buffers = buffers,
       .on_running =
-          [meter = work_.meter, plan = *plan_, return_cpus = make_cpu_returner(node)] {
-            return_cpus();
+          [meter = work_.meter, plan = *plan_] {
             meter->planned_bytes_per_second = plan.bytes_per_second;
             meter->yielding = plan.bytes_per_second > 0;
             meter->shares_cpus = !plan.has_spare_cpus;

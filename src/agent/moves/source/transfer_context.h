@@ -2,6 +2,7 @@
 #pragma once
 
 #include "agent/moves/move_context.h"
+#include "agent/moves/source/home_cpus.h"
 #include "base/loss.h"
 #include "image/group_memory/departure.h"
 #include "image/replay/snapshot_buffer.h"
@@ -20,6 +21,7 @@ struct TransferContext {
       std::make_shared<image::GroupMemoryDeparture>();
   // Its replays own them, so that the event loop does not have to free them.
   mutable std::weak_ptr<image::SnapshotBuffers> snapshot_buffers;
+  HomeCpus home_cpus = find_home_cpus(node.ranks);
 
   NodeId destination() const { return machine.plan().destination; }
 
