@@ -1,5 +1,7 @@
 #include "agent/moves/move_streams.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 
 #include "base/bytes.h"
@@ -21,6 +23,8 @@ constexpr std::size_t node_streams_min = 64;
 constexpr std::uint64_t tickets_per_lane = (lane_width_max + 1) * lane_width_max;
 constexpr std::uint64_t tickets_per_transfer = tickets_per_lane << 16;
 
+constexpr std::size_t full_node_streams_max = 512;
+
 // So many streams fill a link.
 constexpr std::size_t lane_width_for_link = 8;
 static_assert(streams_per_path_min * net::striped_paths_max <= lane_width_for_link);
@@ -39,6 +43,12 @@ std::size_t choose_lane_width(std::uint64_t largest_rank_bytes, std::size_t leav
       path_count);
 }
 
+bool has_descriptors_for_wide_lanes(std::size_t ranks) {
+  constexpr std::size_t per_rank = 32;
+  const std::size_t limit = sysconf(_SC_OPEN_MAX);
+  return limit >= 3 * full_node_streams_max + per_rank * ranks;
+}
+
 std::size_t choose_full_node_lane_width(std::uint64_t largest_rank_bytes, std::size_t cpu_count,
                                         std::size_t path_count) {
   return round_to_paths(std::min({cpu_count, full_node_streams_max / cpu_count,
@@ -47,7 +57,7 @@ std::size_t choose_full_node_lane_width(std::uint64_t largest_rank_bytes, std::s
 }
 
 std::size_t useful_streams_max(std::size_t ranks, std::size_t cpu_count) {
-  return std::min(ranks * lane_width_max, std::max(streams_min * cpu_count, node_streams_min));
+  return std::min(ranks * lane_width_for_link, std::max(streams_min * cpu_count, node_streams_min));
 }
 
 PoolShape fit_pool(PoolShape wanted, std::size_t streams_max) {

@@ -17,9 +17,9 @@ std::size_t choose_lane_width(std::uint64_t largest_rank_bytes, std::size_t leav
 // The most streams that are of use to a transfer of so many ranks.
 std::size_t useful_streams_max(std::size_t ranks, std::size_t cpu_count);
 
-// The same two for a node with a rank on every CPU, where each rank's snapshot needs a sender on
-// many of them.
-constexpr std::size_t full_node_streams_max = 512;
+// On a node with a rank on every CPU, each snapshot needs a sender on many of them. Its lanes are
+// wider, but no more streams are in use at once, and an idle one takes only a descriptor.
+bool has_descriptors_for_wide_lanes(std::size_t ranks);
 std::size_t choose_full_node_lane_width(std::uint64_t largest_rank_bytes, std::size_t cpu_count,
                                         std::size_t path_count);
 

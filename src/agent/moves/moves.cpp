@@ -57,7 +57,7 @@ void Moves::advance() {
   for (const auto& [rank, transfer] : move_context_.leaving) {
     const LeavingRank& leaving = transfer->ranks().at(rank);
     frozen += leaving.has_flushed() ? 1 : 0;
-    replays |= leaving.replay().progress().stage != move::TwinProgress::Stage::none;
+    replays |= leaving.replay().needs_cpus_at_once();
   }
   cpu_share_.set_ranks(frozen, replays && frozen == 0 ? move_context_.running_ranks() : 0);
 }

@@ -214,9 +214,9 @@ Result<> PageSender::end() {
 Result<> send_batches(Streams streams, PageSender::Compression compression, std::size_t count,
                       const SendBatch& send) {
   std::atomic<std::size_t> next = 0;
-  const bool uses_all = count > few_batches;
-  FERRY_TRY(send_message(*streams.front(), uses_all));
-  return on_each(uses_all ? streams : streams.first(1), [&](Stream& stream) -> Result<> {
+  const std::uint32_t used = count > few_batches ? streams.size() : 1;
+  FERRY_TRY(send_message(*streams.front(), used));
+  return on_each(streams.first(used), [&](Stream& stream) -> Result<> {
     const PinnedThread pinned(stream.cpu_place());
     PageSender sender(stream, compression);
     for (std::size_t batch = 0; (batch = next++) < count;) FERRY_TRY(send(sender, batch));
@@ -226,8 +226,10 @@ Result<> send_batches(Streams streams, PageSender::Compression compression, std:
 
 Result<> receive_pages(const RemoteMemory& memory, const NearMemory& near, Streams streams,
                        const HugePageArea& area) {
-  const bool uses_all = FERRY_TRY(receive_message<bool>(*streams.front()));
-  return on_each(uses_all ? streams : streams.first(1),
+  const auto used = FERRY_TRY(receive_message<std::uint32_t>(*streams.front()));
+  if (used == 0 || used > streams.size())
+    return fail("the source names {} streams of {}", used, streams.size());
+  return on_each(streams.first(used),
                  [&](Stream& stream) { return PageReceiver(memory, near, area, stream).run(); });
 }
 

@@ -90,6 +90,7 @@ struct Booked {};
 struct Prepared {
   Bytes disks;                              // see image::Restorer::disks()
   std::uint32_t streams_max = streams_min;  // that its memory allows
+  bool takes_wide_lanes = false;            // whose other streams are idle meanwhile
 };
 
 // The destination has the whole process, rebuilt and frozen.

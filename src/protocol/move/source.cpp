@@ -119,35 +119,36 @@ void Source::hear_destination(const FromDestination& message, Instant now) {
   }
   if (message.voter_id != destination_) return;
   silence_ = {now};
-  std::visit(Overloaded{
-                 [](const Booked&) {},
-                 [&](const Prepared& prepared) {
-                   if (step_ != Step::preparing) return;
-                   destination_disks_ = prepared.disks;
-                   preparation_ = now - began_;
-                   enter(Step::opening, now);
-                   actions_.emplace_back(OpenStreams{prepared.streams_max});
-                 },
-                 [&](const Ready&) {
-                   ready_ = true;
-                   consent_if_ready(now);
-                 },
-                 [&](const RequestCommit&) { grant(); },
-                 [&](const DestinationAborted& destination_aborted) {
-                   if (step_ != Step::withdrawing) {
-                     outcome_.reason = destination_aborted.reason;
-                     outcome_.retry_policy = destination_aborted.retry_policy;
-                     has_destination_lost_stream_ = destination_aborted.has_lost_stream;
-                   }
-                   resume_at_source(now);
-                 },
-                 [&](const Committed&) { kill_source_copy(now); },
-                 [&](const Running& running) {
-                   outcome_.control_messages += running.control_messages;
-                   confirm(now);
-                 },
-             },
-             message.news);
+  std::visit(
+      Overloaded{
+          [](const Booked&) {},
+          [&](const Prepared& prepared) {
+            if (step_ != Step::preparing) return;
+            destination_disks_ = prepared.disks;
+            preparation_ = now - began_;
+            enter(Step::opening, now);
+            actions_.emplace_back(OpenStreams{prepared.streams_max, prepared.takes_wide_lanes});
+          },
+          [&](const Ready&) {
+            ready_ = true;
+            consent_if_ready(now);
+          },
+          [&](const RequestCommit&) { grant(); },
+          [&](const DestinationAborted& destination_aborted) {
+            if (step_ != Step::withdrawing) {
+              outcome_.reason = destination_aborted.reason;
+              outcome_.retry_policy = destination_aborted.retry_policy;
+              has_destination_lost_stream_ = destination_aborted.has_lost_stream;
+            }
+            resume_at_source(now);
+          },
+          [&](const Committed&) { kill_source_copy(now); },
+          [&](const Running& running) {
+            outcome_.control_messages += running.control_messages;
+            confirm(now);
+          },
+      },
+      message.news);
 }
 
 // If no candidate is left, the move continues without a witness. That is just as safe.

@@ -42,6 +42,7 @@ class Source {
   };
   struct OpenStreams {  // on_streams_open()
     std::size_t count_max = 0;
+    bool may_be_wide = false;
   };
   struct Precopy {};  // on_precopied()
   struct Replay {};   // on_replayed(), once the drain has ended it

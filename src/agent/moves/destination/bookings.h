@@ -29,6 +29,7 @@ class Bookings {
     Refusals refusals;
     std::map<Rank, std::string> twin_obstacles;  // why this node should run no twin of the rank
     std::uint32_t streams_max = move::streams_min;
+    bool takes_wide_lanes = false;
     std::uint64_t room_for_files = 0;  // for the local files, if those are on a tmpfs
   };
 

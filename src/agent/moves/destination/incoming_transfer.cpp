@@ -123,7 +123,8 @@ void IncomingTransfer::finish_booking(std::span<const Bookings::Arrival> arrival
                                       const Bookings::Measurement& measured) {
   Bookings::Extras extras = context_.bookings.add_extras(machine().plan().id, arrivals, measured);
   room_for_files_ = extras.room_for_files;
-  move::Prepared prepared{.streams_max = extras.streams_max};
+  move::Prepared prepared{.streams_max = extras.streams_max,
+                          .takes_wide_lanes = extras.takes_wide_lanes};
   for (const Rank rank : arrivals | std::views::transform(&Bookings::Arrival::rank)) {
     ArrivalWork& work = ranks_.at(rank).work();
     Bytes disks = work.state->restorer->disks();

@@ -119,10 +119,16 @@ void LeavingRank::capture(const NeighbourSurvey::View& survey) {
 }
 
 void LeavingRank::send(const NeighbourSurvey::View& survey) {
+  const auto lacks_twin = [](const LeavingRank& leaving) {
+    return leaving.replay().progress().stage != move::TwinProgress::Stage::running;
+  };
+  std::size_t senders = 0;
+  for (const auto& [rank, transfer] : node_.leaving)
+    senders += !lacks_twin(*this) || lacks_twin(transfer->ranks().at(rank)) ? 1 : 0;
   work_.send(
-      [survey](State& state) -> Result<> {
+      [survey, senders = std::max<std::size_t>(senders, 1)](State& state) -> Result<> {
         state.checkpointer->set_survey(survey.host);
-        FERRY_TRY(state.checkpointer->send(state.streams));
+        FERRY_TRY(state.checkpointer->send(state.streams_as_one_of(senders)));
         return state.end_turn();
       },
       [this] {

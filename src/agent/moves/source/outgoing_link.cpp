@@ -37,38 +37,40 @@ void OutgoingLink::probe_port() {
       });
 }
 
-void OutgoingLink::open_streams(std::size_t count_max) {
+void OutgoingLink::open_streams(std::size_t count_max, bool may_be_wide) {
   net::Pending search = transfer_.node.link_broker.paths().find_for_state(
-      transfer_.destination(), [this, count_max](const net::Paths& paths) {
+      transfer_.destination(), [this, count_max, may_be_wide](const net::Paths& paths) {
         paths_ = paths;
         if (std::ranges::any_of(paths, [](const net::Path& path) { return !path.ip.empty(); }))
           transfer_.feed([](Source& source, Instant) { source.on_other_paths_chosen(); });
-        make_pool(count_max);
+        make_pool(count_max, may_be_wide);
       });
   dials_.push_back(std::move(search));
 }
 
-void OutgoingLink::make_pool(std::size_t count_max) {
+void OutgoingLink::make_pool(std::size_t count_max, bool may_be_wide) {
   const std::vector<Rank> going = transfer_.machine.roster().going_ranks();
   if (going.empty() || !transfer_.machine.goes(going.front())) return;
   std::uint64_t largest = 0;
   for (const Rank rank : going) largest = std::max(largest, ranks_.at(rank).memory_bytes());
   const std::size_t cpus = usable_cpu_count();
-  const bool is_full = transfer_.node.running_ranks() == cpus;
-  const std::size_t width =
-      is_full ? choose_full_node_lane_width(largest, cpus, paths_.size())
-              : choose_lane_width(largest, transfer_.node.leaving.size(), cpus, paths_.size());
-  const std::size_t useful =
-      is_full ? full_node_streams_max : useful_streams_max(going.size(), cpus);
-  const PoolShape shape =
-      fit_pool({going.size(), width}, std::min({useful, memory_.streams_that_fit(), count_max}));
+  const PoolShape shape = fit_pool(
+      {going.size(),
+       choose_lane_width(largest, transfer_.node.leaving.size(), cpus, paths_.size())},
+      std::min({useful_streams_max(going.size(), cpus), memory_.streams_that_fit(), count_max}));
+  std::size_t width = shape.width;
+  if (may_be_wide && transfer_.node.running_ranks() == cpus &&
+      has_descriptors_for_wide_lanes(cpus)) {
+    width = std::clamp(choose_full_node_lane_width(largest, cpus, paths_.size()), shape.width,
+                       shape.lanes * shape.width);
+  }
   memory_.reserve_streams(shape.lanes * shape.width);
   takes_turns_ = shape.lanes < going.size();
   may_have_twins_.insert(going.data(), going.data() + shape.lanes - (takes_turns_ ? 1 : 0));
-  pool_ = std::make_shared<StreamPool>(Side::source, shape.width, going);
+  pool_ = std::make_shared<StreamPool>(Side::source, width, going);
   watch_.emplace(transfer_, ranks_, *pool_, paths_);
   for (const Rank rank : going) {
-    ranks_.at(rank).work().attach(pool_, takes_turns_, [this](const Error& error) {
+    ranks_.at(rank).work().attach(pool_, shape, takes_turns_, [this](const Error& error) {
       if (watch_ && error.error_number == ETIMEDOUT) watch_->on_timeout();
       if (heartbeat_) heartbeat_->beat_now();
     });

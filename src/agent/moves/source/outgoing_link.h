@@ -19,7 +19,7 @@ class OutgoingLink {
   // Each tells the machine of its result.
   void open_heartbeat(move::VoterId destination);
   void probe_port();
-  void open_streams(std::size_t count_max);  // and gives each rank its stand-ins
+  void open_streams(std::size_t count_max, bool may_be_wide);  // and gives each rank its stand-ins
 
   void announce(protocol::MovePhase phase);  // to the destination, with the heartbeat
   void on_dropped(Rank rank);                // ends its use of the streams
@@ -31,7 +31,7 @@ class OutgoingLink {
  private:
   using Use = std::function<void(std::unique_ptr<Stream>)>;
 
-  void make_pool(std::size_t count_max);
+  void make_pool(std::size_t count_max, bool may_be_wide);
   void open_lane();
   void dial_next();
   void dial(StreamPlace place, const net::Path& path, Use use, int dials = 1);

@@ -217,7 +217,7 @@ void OutgoingTransfer::act(move::Source::ConnectProbe) {
 void OutgoingTransfer::act(move::Source::OpenStreams open) {
   for (const Rank rank : machine().roster().going_ranks()) ranks_.at(rank).replay().read_counters();
   memory_.measure_again([this, open] {
-    if (machine().step() == Step::prepare) link_.open_streams(open.count_max);
+    if (machine().step() == Step::prepare) link_.open_streams(open.count_max, open.may_be_wide);
   });
 }
 

@@ -62,13 +62,15 @@ move::RankProfile RankReplay::profile(std::uint64_t memory_bytes) const {
 }
 
 void RankReplay::measure_link(std::uint64_t bytes_max) {
+  is_measuring_ = true;
   const auto rate = std::make_shared<image::LinkRate>();
   work_.send(
       [rate, bytes_max](RankWork::State& state) -> Result<> {
-        *rate = FERRY_TRY(image::measure_link(state.streams, bytes_max));
+        *rate = FERRY_TRY(image::measure_link(state.streams_as_one_of(1), bytes_max));
         return state.end_turn();
       },
       [this, rate] {
+        is_measuring_ = false;
         link_bytes_per_second_ = rate->bytes_per_second;
         cpu_seconds_per_byte_ = rate->cpu_seconds_per_byte;
         work_.transfer.node.on_change();
@@ -114,7 +116,7 @@ image::TwinOptions RankReplay::options() const {
 void RankReplay::start() {
   work_.send(
       [twin = options()](RankWork::State& state) {
-        return state.checkpointer->start_twin(state.streams, twin, state.replay);
+        return state.checkpointer->start_twin(state.streams_as_one_of(1), twin, state.replay);
       },
       [this] {
         is_starting_ = false;

@@ -25,6 +25,7 @@ class RankReplay {
   void end(const move::ReplayLimits& limits);
   move::TwinProgress progress() const;
 
+  bool needs_cpus_at_once() const { return is_measuring_ || plan_; }
   void add_to(move::Outcome& outcome) const;
 
  private:
@@ -37,6 +38,7 @@ class RankReplay {
   std::optional<double> link_bytes_per_second_;
   double cpu_seconds_per_byte_ = 0;
   std::optional<move::TwinPlan> plan_;
+  bool is_measuring_ = false;
   bool is_starting_ = false;
 };
 

@@ -22,15 +22,17 @@ RankWork::~RankWork() {
   worker.run([last = std::move(state)] {});
 }
 
-void RankWork::attach(const std::shared_ptr<StreamPool>& pool, bool takes_turns,
+void RankWork::attach(const std::shared_ptr<StreamPool>& pool, PoolShape in_use, bool takes_turns,
                       OnBrokenStream on_broken_stream) {
   // A rank's streams are spread over all CPUs, and the next rank's lie one CPU further.
   const std::size_t stride = std::max<std::size_t>(usable_cpu_count() / pool->width(), 1);
   meter->cpu_count = std::min<std::size_t>(usable_cpu_count(), pool->width());
   for (auto& stream : pool->stand_ins(rank)) {
-    const std::size_t place = (rank + stride * state->streams.size()) % usable_cpu_count();
-    state->streams.push_back(metered(std::move(stream), meter, transfer.node.throttle, place));
+    const std::size_t place = (rank + stride * state->lane.size()) % usable_cpu_count();
+    state->lane.push_back(metered(std::move(stream), meter, transfer.node.throttle, place));
   }
+  state->streams = std::span(state->lane).first(in_use.width);
+  state->streams_in_use = in_use.lanes * in_use.width;
   state->give_lane_back = [pool, own = rank, own_meter = meter] {
     Result<> given = pool->give_back(own);
     if (!given) own_meter->note_break(Meter::Break::stream_error);

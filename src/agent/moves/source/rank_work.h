@@ -4,6 +4,7 @@
 
 #include <semaphore>
 
+#include "agent/moves/move_streams.h"
 #include "agent/moves/source/move_log.h"
 #include "agent/moves/source/transfer_context.h"
 #include "agent/moves/stream_pool.h"
@@ -24,10 +25,16 @@ class RankWork {
     std::counting_semaphore<> may_release_locks{0};
     image::PrecopyProgress precopy;
     image::ReplayProgress replay;
-    StreamPool::Lane streams;
+    StreamPool::Lane lane;
+    image::Streams streams;          // those of the lane that it may use beside all other ranks
+    std::size_t streams_in_use = 0;  // by all ranks together
     std::function<Result<>()> give_lane_back;
     bool takes_turns = false;  // the pool has fewer lanes than ranks
 
+    image::Streams streams_as_one_of(std::size_t senders) const {
+      return std::span(lane).first(
+          std::clamp(streams_in_use / senders, streams.size(), lane.size()));
+    }
     Result<> end_turn() const { return takes_turns ? give_lane_back() : Result<>(); }
   };
   using OnBrokenStream = std::function<void(const Error&)>;
@@ -36,7 +43,7 @@ class RankWork {
   RankWork(const RankWork&) = delete;
   ~RankWork();
 
-  void attach(const std::shared_ptr<StreamPool>& pool, bool takes_turns,
+  void attach(const std::shared_ptr<StreamPool>& pool, PoolShape in_use, bool takes_turns,
               OnBrokenStream on_broken_stream);
 
   // Both run `work` on the thread, and then `done` on the loop unless the rank has dropped out. An
