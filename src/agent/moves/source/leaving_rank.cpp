@@ -1,5 +1,6 @@
 #include "agent/moves/source/leaving_rank.h"
 
+#include "agent/moves/source/outgoing_transfer.h"
 #include "base/timeouts/moves.h"
 
 namespace ferry::agent {
