@@ -3,6 +3,7 @@
 #include <thread>
 
 #include "base/timeouts/image.h"
+#include "image/numa/slices.h"
 #include "image/wire.h"
 
 namespace ferry::image {
@@ -51,7 +52,8 @@ DirtyPageSampler::DirtyPageSampler(const RemoteMemory& memory, PageDigests& page
 }
 
 Ranges DirtyPageSampler::look_again() {
-  std::this_thread::sleep_until(looked_at_ + timeouts::dirty_sample_interval);
+  constexpr auto interval = timeouts::dirty_sample_interval;
+  std::this_thread::sleep_until(next_tick(looked_at_ + interval / 2, interval));
   looked_at_ = Clock::now();
   std::uint64_t changed_bytes = 0;
   Ranges dirty;

@@ -31,6 +31,9 @@ constexpr std::uint64_t memory_reserve = 256 * mebibyte;
 // CPUs, and a twin still lags by only this part of the whole copy.
 constexpr std::size_t snapshot_rounds = 16;
 
+// The first snapshot also allocates the buffer of all. Where many follow, its cost says too little.
+constexpr std::size_t ranks_per_trial_snapshot = 4;
+
 // A rank that completes messages this often suffers if they queue behind a snapshot. Without a
 // spare CPU it also pays for the kernel's work on that queue.
 constexpr double completions_per_second_to_pace = 2000;
@@ -259,7 +262,9 @@ void Planner::add_twin_if_catching_up(const PlannerInput& input, Instant now) {
 std::string Planner::find_reason_to_stop(Rank next, const PlannerInput& input, Instant now) const {
   if (!is_forced() && has_twin_in(input, Stage::failed) && !has_twin_in(input, Stage::running))
     return "no twin has worked so far";
-  if (!is_forced() && !are_twins_gaining_ && !more_twins_pay())
+  const bool is_judged =
+      twins_.empty() || twins_.size() >= ranks_.size() / ranks_per_trial_snapshot;
+  if (!is_forced() && is_judged && !are_twins_gaining_ && !more_twins_pay())
     return "their snapshots would cost the job more than they save";
   const move::RankProfile& profile = ranks_.at(next);
   if (time_to_spare(input, now) < scaled(copy_time(profile.dirty_bytes), 2 * margin_for_copies))

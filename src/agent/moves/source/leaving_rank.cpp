@@ -2,6 +2,7 @@
 
 #include "agent/moves/source/outgoing_transfer.h"
 #include "base/timeouts/moves.h"
+#include "image/numa/slices.h"
 
 namespace ferry::agent {
 
@@ -72,6 +73,7 @@ void LeavingRank::precopy(bool shares_cpus, const SpareCpus& spare_cpus) {
   work_.send(
       [tracking, spare_cpus](State& state) -> Result<> {
         const OnCpus placed(spare_cpus.valid() ? spare_cpus.get() : std::vector<int>());
+        const image::PinnedThread pinned(state.streams.front()->cpu_place());
         FERRY_TRY(state.checkpointer->send_ahead(state.streams, state.precopy, tracking));
         return state.end_turn();
       },

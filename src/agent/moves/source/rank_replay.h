@@ -25,7 +25,7 @@ class RankReplay {
   void end(const move::ReplayLimits& limits);
   move::TwinProgress progress() const;
 
-  bool needs_cpus_at_once() const { return is_measuring_ || plan_; }
+  bool needs_cpus_at_once() const { return is_measuring_ || plan_ || work_.meter->shares_cpus; }
   void add_to(move::Outcome& outcome) const;
 
  private:
