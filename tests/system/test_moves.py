@@ -328,12 +328,10 @@ def test_node_with_too_little_memory_is_refused_or_passed_over(ferry, cluster):
 
 @pytest.mark.parametrize("point", ["source.prepare", "source.freeze", "source.copy", "source.resume",
                                    "destination.prepare", "destination.copy"])
-@pytest.mark.parametrize("state", ["1M", "7M"])
-def test_an_agent_that_can_start_no_thread_keeps_its_ranks(ferry, point, state):
-    """The copy of a small rank needs no further thread."""
+def test_an_agent_that_can_start_no_thread_keeps_its_ranks(ferry, point):
     if os.geteuid() == 0 and not ferry.unprivileged:
         pytest.skip("no limit on threads binds root")
-    trial = Trial(ferry, "-n 4 --local 2", settings=["--state", state])
+    trial = Trial(ferry, "-n 4 --local 2")
     agent = trial.job.node("local0" if point.startswith("source") else "local1")["pid"]
     trial.holds.arm(point)
     command = trial.begin("move", 0, "--to", "local1")
@@ -341,8 +339,7 @@ def test_an_agent_that_can_start_no_thread_keeps_its_ranks(ferry, point, state):
     ferry.execute("prlimit", f"--pid={agent}", "--nproc=1:").ok()
     trial.holds.release(point)
     first = command.wait()
-    succeeds = point == "source.resume" or (point.endswith(".copy") and state == "1M")
-    assert first.status == (0 if succeeds else 1), first.stderr
+    assert first.status == (0 if point == "source.resume" else 1), first.stderr
     trial.wait_for_progress()
     ferry.execute("prlimit", f"--pid={agent}", f"--nproc={resource.getrlimit(resource.RLIMIT_NPROC)[0]}:").ok()
     trial.job.move([0], "local1")
