@@ -329,6 +329,11 @@ std::vector<protocol::RankReport> Ranks::reports() const {
   return all;
 }
 
+std::size_t Ranks::running_count() const {
+  return std::ranges::count_if(hosted_,
+                               [](const auto& each) { return !each.second->report.exited; });
+}
+
 std::optional<protocol::RankReport> Ranks::find(Rank rank) const {
   const auto found = hosted_.find(rank);
   if (found == hosted_.end()) return std::nullopt;

@@ -39,6 +39,7 @@ class Ranks {
   void start_first_ranks();
 
   std::vector<protocol::RankReport> reports() const;
+  std::size_t running_count() const;
   std::optional<protocol::RankReport> find(Rank rank) const;
 
   // Messages arrive in order. They are queued while the rank's socket is full.

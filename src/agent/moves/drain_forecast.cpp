@@ -93,9 +93,10 @@ void DrainForecast::probe(std::vector<NodeId> peers, std::optional<double> best)
 }
 
 void DrainForecast::warn_if_late() {
+  if (!is_measured_) return;
   const Duration notice = move_context_.context.spec.auto_drain_config.notice;
   const auto [bytes, time] = estimate();
-  if (!is_measured_ || time <= notice || std::exchange(has_warned_, true)) return;
+  if (time <= notice || std::exchange(has_warned_, true)) return;
   move_context_.tree.record(
       Note{Note::Kind::long_drain,
            fmt::format("it would take {:.1f} s for {} MiB at {:.0f} MB/s, and --notice is {:g} s",

@@ -139,9 +139,7 @@ struct MoveContext {
     return report && !report->exited;
   }
 
-  std::size_t running_ranks() const {
-    return std::ranges::count(ranks.reports(), false, &protocol::RankReport::exited);
-  }
+  std::size_t running_ranks() const { return ranks.running_count(); }
 
   std::string name_of(NodeId node) const {
     return node < context.spec.node_count() ? context.spec.nodes[node].name : "the launcher";

@@ -91,6 +91,7 @@ Bytes Output::pack(Rank rank) {
   if (const auto streams = ranks_.find(rank); streams != ranks_.end()) {
     streams->second.frozen = true;
     packed.outputs = {streams->second.outputs[0]->freeze(), streams->second.outputs[1]->freeze()};
+    was_settled_ &= streams->second.empty();
   }
   if (rank == 0 && input_) {
     auto inlet = input_->freeze();
@@ -186,7 +187,7 @@ void Output::pump(Rank rank) {
   if (attended) spool_limit_.note_launcher();
   for (const auto& pipe : streams.outputs) {
     pipe->refill(!attended && spool_limit_.allows_more(spooled_bytes(), Clock::now()));
-    if (attended) send_lines(pipe->outlet());
+    if (attended && !pipe->empty()) send_lines(pipe->outlet());
   }
   if (streams.finished && streams.empty()) {
     ranks_.erase(rank);
@@ -220,7 +221,7 @@ void Output::ask_for_input() {
 void Output::tick() {
   if (!tree_.toward_launcher()) return pump_all();  // the limit may have risen
   if (++ticks_ % input_request_ticks == 0) ask_for_input();
-  if (settled()) return;
+  if (was_settled_ || settled()) return;
   for (const auto& [rank, streams] : ranks_) {
     for (const auto& pipe : streams.outputs) {
       if (const auto poll = pipe->outlet().tick(streams.frozen)) send_own(*poll);
