@@ -30,8 +30,11 @@ struct Filler {};
 struct End {};
 using Message = std::variant<Pages, Prefault, End, Filler>;
 
-// One thread sends this many in less time than it takes to start others at both ends.
+// While many ranks are sent at once, their threads compete for the agent's table of mappings. One
+// thread then sends a few batches in less time than it takes to start others at both ends. With
+// fewer ranks each needs all its streams, which may take different networks.
 constexpr std::size_t few_batches = 8;
+constexpr long many_senders = 8;
 
 Result<> check_pages(const Ranges& runs, std::uint64_t bytes_max) {
   const auto fits = [&](Range run) { return run.size % page_bytes == 0 && run.size <= bytes_max; };
@@ -214,7 +217,9 @@ Result<> PageSender::end() {
 Result<> send_batches(Streams streams, PageSender::Compression compression, std::size_t count,
                       const SendBatch& send) {
   std::atomic<std::size_t> next = 0;
-  const bool uses_all = count > few_batches;
+  static const auto senders = std::make_shared<char>();  // each has a reference
+  const std::shared_ptr<char> counted(senders, nullptr);
+  const bool uses_all = count > few_batches || counted.use_count() <= many_senders;
   FERRY_TRY(send_message(*streams.front(), uses_all));
   return on_each(uses_all ? streams : streams.first(1), [&](Stream& stream) -> Result<> {
     const PinnedThread pinned(stream.cpu_place());
