@@ -60,6 +60,10 @@ void Tree::report_now() {
   report_.after(0s, [this] { membership_.apply(std::mem_fn(&Member::report_now)); });
 }
 
+void Tree::send_waiting_report() {
+  membership_.apply(std::mem_fn(&Member::send_waiting_report));
+}
+
 void Tree::handed_over(Rank rank, Location to) {
   membership_.apply([&](Member& member, Instant now) { member.handed_over(rank, to, now); });
 }

@@ -28,6 +28,7 @@ class Tree {
 
   // own_report() is read at every heartbeat; this sends it at once.
   void report_now();
+  void send_waiting_report();  // at once, if one waits for the reply to the last
 
   // Call this before the first report that no longer lists the rank.
   void handed_over(Rank rank, Location to);

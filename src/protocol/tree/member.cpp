@@ -157,6 +157,12 @@ void Member::report_now(Instant now) {
   settle();
 }
 
+void Member::send_waiting_report(Instant now) {
+  advance(now);
+  if (state_.parent && state_.news_for_parent) state_.parent->reply_due = false;
+  settle();
+}
+
 void Member::handed_over(Rank rank, Location to, Instant now) {
   advance(now);
   state_.handovers[rank] = {to, state_.now};

@@ -72,7 +72,12 @@ void IncomingTransfer::on_rest() {
   if (std::exchange(has_news_, false) || machine().done()) context_.node.on_change();
 }
 
+// The command ends with Running, and a status that follows it must show the new pids.
 void IncomingTransfer::act(const protocol::transfer::Send& send) {
+  const auto* word =
+      std::get_if<move::FromDestination>(std::get_if<move::ToSource>(&send.message.body));
+  if (word != nullptr && std::holds_alternative<move::Running>(word->news))
+    context_.node.tree.send_waiting_report();
   context_.node.context.mesh.send(send.to, net::Topic::transfer, send.message);
 }
 
