@@ -1,39 +1,21 @@
 #include "image/memory/changed_pages.h"
 
-#include <unistd.h>
-
 #include "image/memory/page_scan.h"
+#include "image/trace/pagemap.h"
 
 namespace ferry::image {
 namespace {
 
-// In memory or swap, and neither a file's page nor a guard.
-bool is_changed(std::uint64_t entry) {
-  return (entry >> 62) != 0 && (entry >> 61 & 1) == 0 && (entry >> 58 & 1) == 0;
-}
-
-bool is_exclusive(std::uint64_t entry) {
-  return (entry >> 56 & 1) != 0;
-}
-
-bool is_present(std::uint64_t entry) {
-  return entry >> 63 != 0;
-}
+using pagemap_entry::is_changed;
+using pagemap_entry::is_exclusive;
+using pagemap_entry::is_present;
 
 template <class Predicate>
 Result<Ranges> read_pagemap(int pagemap, Range range, Predicate is_wanted) {
   Ranges runs;
-  std::vector<std::uint64_t> entries;
-  for (Address page = range.start; page < range.end();) {
-    entries.resize(std::min<std::uint64_t>((range.end() - page) / page_bytes, 16 * kibibyte));
-    const auto size = static_cast<ssize_t>(std::span(entries).size_bytes());
-    if (pread(pagemap, entries.data(), size, static_cast<off_t>(page / page_bytes * 8)) != size)
-      return fail("the process has ended");
-    for (const std::uint64_t entry : entries) {
-      if (is_wanted(entry)) append_page(runs, page);
-      page += page_bytes;
-    }
-  }
+  FERRY_TRY(pagemap_entry::for_each(pagemap, range, [&](Address page, std::uint64_t entry) {
+    if (is_wanted(entry)) append_page(runs, page);
+  }));
   return runs;
 }
 

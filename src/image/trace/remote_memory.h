@@ -18,7 +18,7 @@ class RemoteMemory {
  public:
   static Result<RemoteMemory> open(int pid);
   // Memory that no process stands for. Its addresses are the file's offsets, and its pid is 0.
-  static RemoteMemory of_file(Fd file) { return {0, std::move(file)}; }
+  static RemoteMemory of_file(Fd file) { return {0, std::move(file), Fd()}; }
 
   int pid() const { return pid_; }
 
@@ -42,10 +42,12 @@ class RemoteMemory {
   }
 
  private:
-  RemoteMemory(int pid, Fd file) : pid_(pid), file_(std::move(file)) {}
+  RemoteMemory(int pid, Fd file, Fd pagemap)
+      : pid_(pid), file_(std::move(file)), pagemap_(std::move(pagemap)) {}
 
   int pid_;
   Fd file_;
+  Fd pagemap_;
 };
 
 }  // namespace ferry::image
