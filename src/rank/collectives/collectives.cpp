@@ -18,7 +18,7 @@ Collectives::Progress Collectives::advance(const Call& call, int looks) {
   const bool begins = !member.is_in_call();
   if (begins) member.begin(call);
   // Ranks that arrive together should not lose time in a poll for other messages.
-  const bool goes_on = can_go_on_soon(member, begins ? 4 * looks : looks);
+  const bool goes_on = can_go_on_soon(member, begins ? 16 * looks : looks);
   if (goes_on) member.go_on();
   take_completions();  // those of waking messages would pile up in a rank that never waits
   return {begins || goes_on, member.take_outcome()};

@@ -108,12 +108,10 @@ Task share_result(Member& member, const Batch& batch, ByteView result) {
       member.post(own_piece, member.to_all(own_piece.size()));
     }
     co_await member.posts_from_first(batch.workers);
-    const auto piece_from = [&](int worker) {
-      return worker == own ? own_piece : member.read(worker);
-    };
-    for (int worker = 0; worker < batch.workers; ++worker) piece_from(worker);
+    member.add_notes(member.team.notes_seen());
     for (int worker = 0; worker < batch.workers && is_sure(member.notes()); ++worker)
-      take_result(member.call, batch.offset_of(worker) + done, piece_from(worker));
+      take_result(member.call, batch.offset_of(worker) + done,
+                  worker == own ? own_piece : member.read(worker));
     member.team.end_step();
   }
 }

@@ -57,7 +57,8 @@ struct Gathering {
   }
 
   void fill_parcel(MutableByteView parcel) const {
-    for (int place = 0; place < roster.mate_count(); ++place) {
+    member.add_notes(member.team.notes_seen());
+    for (int place = 0; place < roster.mate_count() && !parcel.empty(); ++place) {
       const std::size_t bytes = call.out[roster.mates()[place]].size();
       member.deliver(place == roster.place ? contribution() : member.read(place),
                      parcel.first(bytes));

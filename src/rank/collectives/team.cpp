@@ -136,9 +136,12 @@ bool Team::has_copy_from(const Mate& mate) {
 bool Team::has_posts_from_first(int count) {
   for (int place = posts_seen_; board_ && place < count; ++place)
     board_->prefetch(mates_[place].seat, step_);
-  while (posts_seen_ < count && (posts_seen_ == place_ || has_post_from(posts_seen_)))
-    ++posts_seen_;
-  return posts_seen_ >= count;
+  for (; posts_seen_ < count; ++posts_seen_) {
+    if (posts_seen_ == place_) continue;
+    if (!has_post_from(posts_seen_)) return false;
+    notes_seen_ |= part_from(posts_seen_).notes;
+  }
+  return true;
 }
 
 Team::Part Team::part_from(int place) const {
@@ -160,6 +163,7 @@ void Team::end_step() {
   }
   ++step_;
   posts_seen_ = 0;
+  notes_seen_ = 0;
 }
 
 }  // namespace ferry::rank::collectives

@@ -44,6 +44,7 @@ class Team {
 
   bool has_post_from(int place);
   bool has_posts_from_first(int count);
+  Notes notes_seen() const { return notes_seen_; }  // in those posts
   Part part_from(int place) const;
 
   void end_step();
@@ -86,6 +87,7 @@ class Team {
   std::uint64_t step_ = 1;
   std::uint64_t finished_by_all_ = 0;  // as last seen
   int posts_seen_ = 0;                 // in this step, from so many of the first places
+  Notes notes_seen_ = 0;
   std::optional<int> awaited_seat_;
   bool is_patient_ = true;
   Instant patience_ends_at_ = never;
