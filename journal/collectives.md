@@ -74,4 +74,6 @@ for ferry's two. ferry's ranks cannot name each other to the kernel, since each 
 - That the receiver's copy bounds a short post. It was the writer, which waits to own lines that others have read.
 - That closing a board could decide each seat's last post lazily. A rank that saw no post would have left, and the writer would then have counted its post as in time.
 - That ferry could set its attribute whenever it liked. MPICH's call comes back through ferry's own wrapper, and the two attributes of ferry's each wanted to be first.
+- That ranks agree on `MPI_IN_PLACE` in a reduce-scatter, and on passing one address for both buffers of an all-to-all. Legal programs hung, since one rank went to the library alone.
+- That a datatype's name tells how it is compared. Open MPI takes `MPI_OFFSET` as unsigned, so ferry now asks the library.
 - That all libraries report a short receive buffer. Intel MPI does not, so under it ferry does not either.

@@ -88,6 +88,11 @@ def test_ranks_may_enter_one_collective_through_different_bindings(ferry: Ferry,
     assert run.ok().stdout == "ok\n"
 
 
+@pytest.mark.parametrize("nodes", [1, 2])
+def test_odd_arguments_give_what_the_library_gives(ferry: Ferry, build: Build, nodes: int) -> None:
+    assert ferry.run("--local", nodes, "-n", 4, build("collectives/manners"), "oddities").ok().stdout == "ok\n"
+
+
 def test_a_profiling_tool_sees_the_programs_calls_and_no_others(ferry: Ferry, build: Build) -> None:
     run = ferry.run("--local", 1, "-n", 3, build("collectives/mixed"), 1, 20, 12, WARM_ROUNDS,
                     env=preload_counter(ferry, "-DAS_TOOL"))

@@ -79,6 +79,15 @@ bool goes_by_speaker(const Call& call, int team, std::size_t block_bytes) {
   return block_bytes * call.roster->teams[team].size() <= Board::post_bytes_max;
 }
 
+// The root's blocks may have another length than those of the ranks. MPI forbids that, but
+// libraries let a receive have more room than it needs. All ranks go by the length that they have
+// in common.
+std::size_t common_block_bytes(const Call& call) {
+  const bool gathers = call.kind == Call::Kind::gather;
+  const Blocks& own = gathers ? call.in : call.out;
+  return own.count > 0 ? own.bytes : (gathers ? call.out : call.in).bytes;
+}
+
 // `block_of` takes a place.
 Task collect_from_team(Member& member, auto block_of) {
   const Roster& roster = member.roster();
@@ -91,10 +100,11 @@ Task collect_from_team(Member& member, auto block_of) {
   member.team.end_step();
 }
 
-// As many blocks as fit make one post.
+// As many blocks as fit make one post. Only the dealer's `bytes` count.
 Task deal_to_team(Member& member, int dealer, std::size_t bytes, auto block_of) {
   const Roster& roster = member.roster();
-  const auto in_post = static_cast<int>(Board::post_bytes_max / bytes);
+  const auto in_post = static_cast<int>(Board::post_bytes_max / common_block_bytes(member.call));
+  bytes = std::min(bytes, Board::post_bytes_max / std::min(in_post, roster.mate_count()));
   for (int first = 0; first < roster.mate_count(); first += in_post) {
     const Address address =
         member.address(first, std::min(in_post, roster.mate_count() - first), bytes, bytes);
@@ -103,7 +113,7 @@ Task deal_to_team(Member& member, int dealer, std::size_t bytes, auto block_of) 
       std::byte* room = member.team.room(address.all_bytes());
       const PartWriter writer(address.all_bytes(), PartWriter::Writers::one);
       for (int place = first; address.includes(place); ++place, room += bytes) {
-        if (place != dealer) writer.copy(block_of(place), room);
+        if (place != dealer) writer.copy(block_of(place).first(bytes), room);
       }
       member.team.post(address);
     } else if (address.includes(roster.place)) {
@@ -120,8 +130,10 @@ class Parcels {
   Parcels(Member& member, const Blocks& blocks)
       : call_(member.call),
         blocks_(blocks),
-        parcel_bytes_(
-            std::min(Board::post_bytes_max, blocks.bytes * call_.roster->largest_team_size)),
+        block_bytes_(call_.in.count > 0 ? call_.in.bytes : blocks.bytes),
+        parcel_bytes_(block_bytes_ *
+                      std::min<std::size_t>(call_.roster->largest_team_size,
+                                            Board::post_bytes_max / common_block_bytes(call_))),
         scratch_(member.memory(), parcel_bytes_ * (call_.roster->team_count() - 1)) {}
 
   // `visit` takes a rank and its message.
@@ -129,7 +141,7 @@ class Parcels {
     for (int distance = 1; distance < call_.roster->team_count(); ++distance) {
       const std::span<const int> ranks = call_.roster->ranks_at(distance);
       if (is_packed(distance)) {
-        visit(ranks.front(), MutableByteView(start_of(distance), ranks.size() * blocks_.bytes));
+        visit(ranks.front(), MutableByteView(start_of(distance), ranks.size() * block_bytes_));
       } else {
         for (const int rank : ranks) visit(rank, blocks_[rank]);
       }
@@ -141,20 +153,21 @@ class Parcels {
     for (int distance = 1; distance < call_.roster->team_count(); ++distance) {
       if (!is_packed(distance)) continue;
       for (const int rank : call_.roster->ranks_at(distance)) {
-        std::byte* const start = start_of(distance) + call_.roster->place_of[rank] * blocks_.bytes;
-        visit(blocks_[rank], MutableByteView(start, blocks_.bytes));
+        std::byte* const start = start_of(distance) + call_.roster->place_of[rank] * block_bytes_;
+        visit(blocks_[rank], MutableByteView(start, block_bytes_));
       }
     }
   }
 
  private:
   bool is_packed(int distance) const {
-    return goes_by_speaker(call_, call_.roster->team_at(distance), blocks_.bytes);
+    return goes_by_speaker(call_, call_.roster->team_at(distance), common_block_bytes(call_));
   }
   std::byte* start_of(int distance) const { return scratch_.at((distance - 1) * parcel_bytes_); }
 
   const Call& call_;
   const Blocks& blocks_;
+  const std::size_t block_bytes_;  // as sent
   const std::size_t parcel_bytes_;
   const Scratch scratch_;
 };
@@ -164,7 +177,7 @@ Task gather_at_root(Member& member) {
   const Parcels parcels(member, out);
   parcels.for_each_message([&](int rank, MutableByteView room) { member.receive(rank, room); });
   const auto block_of = [&](int place) { return out[member.roster().mates()[place]]; };
-  if (goes_by_speaker(member.call, member.roster().team, out.bytes)) {
+  if (goes_by_speaker(member.call, member.roster().team, common_block_bytes(member.call))) {
     co_await collect_from_team(member, block_of);
   } else {
     for (const int rank : member.roster().mates()) {
@@ -173,7 +186,7 @@ Task gather_at_root(Member& member) {
   }
   co_await member.all_received();
   parcels.for_each_packed_block(
-      [](MutableByteView block, ByteView packed) { copy_bytes(packed, block.data()); });
+      [&](MutableByteView block, ByteView packed) { member.deliver(packed, block); });
 }
 
 Task gather_at_speaker(Member& member) {
@@ -204,7 +217,7 @@ Task scatter_from_root(Member& member) {
   const Blocks& in = member.call.in;
   const Parcels parcels(member, in);
   const auto block_of = [&](int place) { return in[roster.mates()[place]]; };
-  if (goes_by_speaker(member.call, roster.team, in.bytes)) {
+  if (goes_by_speaker(member.call, roster.team, common_block_bytes(member.call))) {
     co_await deal_to_team(member, roster.place, in.bytes, block_of);
   } else {
     for (const int rank : roster.mates()) {
@@ -225,15 +238,15 @@ Task take_from_scatter(Member& member) {
   const int speaker = speaker_of(call, roster.team);
   const Scratch parcel(member.memory(),
                        speaker == roster.rank ? own.size() * roster.mate_count() : 0);
-  const auto block_of = [&](int place) {
-    return parcel.all().subspan(place * own.size(), own.size());
-  };
+  std::size_t bytes = own.size();
+  const auto block_of = [&](int place) { return parcel.all().subspan(place * bytes, bytes); };
   if (speaker == roster.rank) {
     member.receive(call.root, parcel.all());
     co_await member.all_received();
+    bytes = std::min(bytes, member.last_received_bytes() / roster.mate_count());
     copy_bytes(block_of(roster.place), own.data());
   }
-  co_await deal_to_team(member, roster.place_of[speaker], own.size(), block_of);
+  co_await deal_to_team(member, roster.place_of[speaker], bytes, block_of);
 }
 
 }  // namespace

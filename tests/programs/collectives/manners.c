@@ -130,6 +130,42 @@ static void files(void) {
   MPI_File_close(&file);
 }
 
+#define REQUIRE_SAME_OUTPUT(name, ...)                                  \
+  do {                                                                  \
+    double* to = memcpy(out, in, sizeof in);                            \
+    MPI_##name(__VA_ARGS__);                                            \
+    to = memcpy(librarys, in, sizeof in);                               \
+    LIBRARYS(name)(__VA_ARGS__);                                        \
+    REQUIRE(memcmp(out, librarys, compared * sizeof *out) == 0, #name); \
+  } while (0)
+
+// Arguments that differ between ranks, or that only the libraries' lenience allows. It needs 4
+// ranks.
+static void oddities(void) {
+  const int counts[] = {30000, 30000, 30000, 0};
+  MPI_Datatype distant, uncommitted = MPI_DOUBLE;
+  MPI_Type_create_hindexed_block(1, 1, (MPI_Aint[]){800}, MPI_DOUBLE, &distant);
+  MPI_Type_commit(&distant);
+  for (int turn = 0; turn < 40; turn++) {
+    int compared = 200;
+    REQUIRE_SAME_OUTPUT(Alltoall, rank == 1 ? to : in, 1, distant, to, 1, MPI_DOUBLE, WORLD);
+    REQUIRE_SAME_OUTPUT(Allreduce, in, to, 100, MPI_OFFSET, turn % 2 ? MPI_MAX : MPI_MIN, WORLD);
+#ifdef OPEN_MPI
+    MPI_Type_contiguous(1, MPI_DOUBLE, &uncommitted);
+#endif
+    const double own = rank;
+    MPI_Gather(&own, 1, MPI_DOUBLE, out, 1, uncommitted, 0, WORLD);
+    REQUIRE(rank != 0 || out[3] == 3, "a gather into a datatype that is not committed");
+    int roomy[3] = {-1, -1, -1};
+    MPI_Scatter((int[]){0, 1, 2, 3}, 1, MPI_INT, roomy, 3, MPI_INT, 0, WORLD);
+    REQUIRE(roomy[0] == rank && roomy[1] == -1, "a scatter with room to spare");
+    compared = counts[rank];
+    if (turn == 35) in[50000] = NAN;
+    REQUIRE_SAME_OUTPUT(Reduce_scatter, rank == 3 ? (void*)in : MPI_IN_PLACE, to, counts,
+                        MPI_DOUBLE, MPI_SUM, WORLD);
+  }
+}
+
 static int class_of(int error) {
   MPI_Error_class(error, &error);
   return error;
@@ -230,6 +266,7 @@ int main(int argc, char** argv) {
                {"left-alone", left_alone},
                {"progress", progress},
                {"eager", eager},
+               {"oddities", oddities},
                {"beside-fortran", beside_fortran},
                {"files", files},
                {"probe", probe},

@@ -28,6 +28,8 @@ static uint64_t run_round(const Case* cases, uint64_t (*expected)[variants], int
   uint64_t all = 0;
   for (int i = 0; i < case_count; i++) {
     const Case* const c = &cases[i];
+    // A twin's log must fit through its link, however fast the machine is.
+    if (rewritten && world_rank == 0) usleep(2000);
     const uint64_t digest = run_case(c, round % variants, 0);
     REQUIRE(digest == expected[i][round % variants],
             "rank %d, round %d, case %d: kind %d count %d type %d op %d in place %d values %d",

@@ -32,6 +32,7 @@ bool Buffer::read_type() {
   FERRY_MPI(_Type_size_x, type_, &type_bytes_);
   FERRY_MPI(_Type_get_extent, type_, &lower_bound, &extent_);
   needs_copy_ = !one_sided::is_plain_array(type_);
+  if (Handle type = type_; data_.may_be_uncommitted) return FERRY_MPI(_Type_commit, &type) == 0;
   // This fails if the datatype is not committed.
   int position = 0;
   return FERRY_MPI(_Pack, &lower_bound, 0, type_, &lower_bound, 0, &position, communicator_) == 0;

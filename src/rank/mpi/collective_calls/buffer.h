@@ -38,6 +38,7 @@ struct Data {
   bool is_uneven = false;
   Numbers counts;
   Numbers displacements;
+  bool may_be_uncommitted = false;
 };
 
 class Buffer {

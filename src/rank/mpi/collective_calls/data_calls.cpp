@@ -65,7 +65,7 @@ struct Rooted {
         all(communicator, all_data, is_root ? communicator.size : 0) {}
 
   bool try_begin(Communicator& communicator, Call& call) const {
-    const std::size_t bytes = is_root ? all.all_bytes() / communicator.size : own.all_bytes();
+    const std::size_t bytes = is_in_place ? all.all_bytes() / communicator.size : own.all_bytes();
     if (!own.is_valid() || !all.is_valid() || bytes == 0 || !communicator.has_rank(call.root))
       return false;
     call.roster = communicator.begin_rooted_call(bytes);
@@ -123,9 +123,7 @@ Status all_to_all(Communicator& communicator, const Data& sent, const Data& rece
   const bool is_aliased = sent.start == received.start && !received.is_uneven;
   if (sent.start == in_place() || is_aliased) in.require_copy();
   const std::size_t known_bytes = received.is_uneven ? 0 : out.all_bytes();
-  if (!in.is_valid() || !out.is_valid() || (is_aliased && !library.is_open_mpi) ||
-      (known_bytes == 0 && !received.is_uneven))
-    return {};
+  if (!in.is_valid() || !out.is_valid() || (known_bytes == 0 && !received.is_uneven)) return {};
   Call call{Kind::all_to_all, communicator.begin_call_of_all(known_bytes, communicator.size)};
   if (call.roster == nullptr ||
       !can_all_afford(communicator, received.is_uneven ? SIZE_MAX : known_bytes, in, out))
@@ -135,6 +133,12 @@ Status all_to_all(Communicator& communicator, const Data& sent, const Data& rece
   call.in = in.open_and_pack();
   return finish(communicator, call, out,
                 copy_own_block(call.in[communicator.rank], call.out[communicator.rank]));
+}
+
+// Open MPI takes a receive's datatype that is not committed, but its MPI_Unpack does not.
+Data to_receive(Data data) {
+  data.may_be_uncommitted = library.is_open_mpi;
+  return data;
 }
 
 Data uneven(const void* start, Handle type, const auto* counts, const auto* displacements) {
@@ -149,16 +153,16 @@ FERRY_WRAP_COLLECTIVE(Barrier, (Handle comm), (comm), barrier(communicator))
 
 #define FERRY_BOTH_BUFFERS(Count) \
   const void *in, Count in_count, Handle in_type, void *out, Count out_count, Handle out_type
-#define FERRY_WRAP_ROOTED(name, Count, function)                     \
-  FERRY_WRAP_COLLECTIVE(                                             \
-      name, (FERRY_BOTH_BUFFERS(Count), int root, Handle comm),      \
-      (in, in_count, in_type, out, out_count, out_type, root, comm), \
-      function(communicator, Data{in, in_type, in_count}, Data{out, out_type, out_count}, root))
+#define FERRY_WRAP_ROOTED(name, Count, function)                                       \
+  FERRY_WRAP_COLLECTIVE(name, (FERRY_BOTH_BUFFERS(Count), int root, Handle comm),      \
+                        (in, in_count, in_type, out, out_count, out_type, root, comm), \
+                        function(communicator, Data{in, in_type, in_count},            \
+                                 to_receive({out, out_type, out_count}), root))
 #define FERRY_WRAP_UNROOTED(name, Count, function)             \
   FERRY_WRAP_COLLECTIVE(                                       \
       name, (FERRY_BOTH_BUFFERS(Count), Handle comm),          \
       (in, in_count, in_type, out, out_count, out_type, comm), \
-      function(communicator, Data{in, in_type, in_count}, Data{out, out_type, out_count}))
+      function(communicator, Data{in, in_type, in_count}, to_receive({out, out_type, out_count})))
 
 // With `_c`, the calls take large counts. Ranks may mix the two forms in one collective.
 #define FERRY_WRAP_DATA_CALLS(suffix, Count)                                                      \
@@ -169,12 +173,12 @@ FERRY_WRAP_COLLECTIVE(Barrier, (Handle comm), (comm), barrier(communicator))
   FERRY_WRAP_ROOTED(Scatter##suffix, Count, scatter)                                              \
   FERRY_WRAP_UNROOTED(Allgather##suffix, Count, allgather)                                        \
   FERRY_WRAP_UNROOTED(Alltoall##suffix, Count, all_to_all)                                        \
-  FERRY_WRAP_COLLECTIVE(                                                                          \
-      Allgatherv##suffix,                                                                         \
-      (const void* in, Count count, Handle in_type, void* out, const Count* counts,               \
-       const Count* places, Handle out_type, Handle comm),                                        \
-      (in, count, in_type, out, counts, places, out_type, comm),                                  \
-      allgather(communicator, Data{in, in_type, count}, uneven(out, out_type, counts, places)))   \
+  FERRY_WRAP_COLLECTIVE(Allgatherv##suffix,                                                       \
+                        (const void* in, Count count, Handle in_type, void* out,                  \
+                         const Count* counts, const Count* places, Handle out_type, Handle comm), \
+                        (in, count, in_type, out, counts, places, out_type, comm),                \
+                        allgather(communicator, Data{in, in_type, count},                         \
+                                  to_receive(uneven(out, out_type, counts, places))))             \
   FERRY_WRAP_COLLECTIVE(                                                                          \
       Alltoallv##suffix,                                                                          \
       (const void* in, const Count* in_counts, const Count* in_places, Handle in_type, void* out, \

@@ -11,6 +11,20 @@ namespace {
 using collectives::Plan;
 using Function = Reduction::Function;
 
+// Open MPI compares MPI_OFFSET as unsigned, though C's type is signed.
+window::Element as_library_compares(Handle type, Handle minimum_or_maximum,
+                                    window::Operation operation, window::Element element) {
+  using enum window::Element::Kind;
+  if (operation > window::Operation::min ||
+      element != window::Element{signed_integer, sizeof(std::int64_t)})
+    return element;
+  const std::int64_t negative = -1;
+  std::int64_t chosen = 1;
+  FERRY_MPI(_Reduce_local, &negative, &chosen, 1, type, minimum_or_maximum);
+  return {(chosen < 0) == (operation == window::Operation::min) ? signed_integer : unsigned_integer,
+          element.bytes};
+}
+
 bool find_arithmetic(Reduction& reduction) {
   const Handle type = library.handle(reduction.type);
   const std::optional<window::Operation> operation = one_sided::operation_of(reduction.operation);
@@ -18,7 +32,8 @@ bool find_arithmetic(Reduction& reduction) {
   const window::Datatype* const known = one_sided::find_predefined(type);
   if (known == nullptr) return false;
   reduction.element_bytes = known->bytes;
-  reduction.arithmetic = collectives::find_arithmetic(*operation, known->element);
+  reduction.arithmetic = collectives::find_arithmetic(
+      *operation, as_library_compares(type, reduction.operation, *operation, known->element));
   return reduction.arithmetic != nullptr;
 }
 
@@ -31,7 +46,7 @@ bool has_valid_buffers(const Reduction& reduction, const void* in, const void* o
   if (reduction.own_count > 0 &&
       (out == nullptr || (in == out && !(library.is_open_mpi && may_alias))))
     return false;
-  return out != in_place();
+  return out != in_place() && (in != in_place() || out != nullptr);
 }
 
 KnownReduction& entry_for(KnownReductions& known, const Reduction& reduction) {
@@ -87,7 +102,10 @@ void update_plan(Communicator& communicator, const Roster& roster, const Reducti
 
 // The library's order depends on the count, so it gets the whole input. What has been overwritten
 // of that is no longer needed, since each element is reduced by itself.
-int finish_in_library(MutableByteView finished, auto next) {
+int finish_in_library(const Call& call, std::size_t finished_bytes, auto next) {
+  if (call.in.start != call.out.start) return next();
+  const MutableByteView finished = call.out[0].first(
+      std::min(call.out.bytes, finished_bytes - std::min(finished_bytes, call.out_offset)));
   const Bytes kept(finished.begin(), finished.end());
   std::ranges::fill(finished, std::byte{0});
   const int error = next();
@@ -104,19 +122,21 @@ Status reduce(Communicator& communicator, Reduction reduction, const void* in, v
   // In ferry's, all ranks wait for the result. In the library's short MPI_Reduce, only the root
   // does.
   if (reduction.function == Function::reduce && reduction.bytes() <= 64 * kibibyte) return {};
-  if (reduction.scatters() && in == in_place()) return {};
+
   const Roster* const roster = communicator.begin_call_of_all(reduction.bytes());
   if (roster == nullptr) return {};
   KnownReduction& entry = entry_for(communicator.reductions, reduction);
   ++entry.calls;
   update_plan(communicator, *roster, reduction, entry);
   if (!entry.plan || entry.calls <= entry.last_call_for_library) return {};
-  const Call call = reduction.call_for(*roster, in == in_place() ? out : in, out, *entry.plan);
+  Call call = reduction.call_for(*roster, in == in_place() ? out : in, out, *entry.plan);
   if (!is_worthwhile(call)) return {};
+  // No trial covers this, since it can crash MPICH. The other ranks may not be in place.
+  if (reduction.scatters() && in == in_place()) call.notes |= collectives::note::for_library;
   const std::size_t finished_bytes = communicator.run(call).bytes;
   if (finished_bytes == reduction.bytes()) return 0;
   entry.last_call_for_library = entry.calls + calls_left_to_library;
-  return finish_in_library(call.out[0].first(in == in_place() ? finished_bytes : 0), next);
+  return finish_in_library(call, finished_bytes, next);
 }
 
 Reduction for_all(Handle type, Handle operation, Address count) {
