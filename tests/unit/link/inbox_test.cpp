@@ -32,9 +32,9 @@ class InboxTest : public testing::Test {
     EXPECT_TRUE(size_rings(memory.get(), ring_bytes_min));
     auto [one, other] = make_socket_pair(SOCK_STREAM | SOCK_NONBLOCK).value();
     const auto writers_inbox = make_inbox();
-    return {
-        make_ring_link(std::move(one), memory.get(), {true, writers_inbox, inbox, bell}).value(),
-        make_ring_link(std::move(other), memory.get(), {false, inbox, writers_inbox}).value()};
+    return {make_ring_link(std::move(one), memory.get(), {true, writers_inbox, map_inbox(), bell})
+                .value(),
+            make_ring_link(std::move(other), memory.get(), {false, inbox, writers_inbox}).value()};
   }
 
   std::size_t take_free_blocks() {
@@ -56,7 +56,17 @@ class InboxTest : public testing::Test {
     return text;
   }
 
-  std::shared_ptr<Inbox> inbox = make_inbox();
+  // Each end has its own mapping, as of the rings. ThreadSanitizer would otherwise see the blocks
+  // change hands, and not the seals that order that.
+  std::shared_ptr<Inbox> map_inbox() const { return Inbox::map(inbox_memory.get()).value(); }
+
+  void SetUp() override {
+    ASSERT_TRUE(Inbox::size(inbox_memory.get()));
+    inbox = map_inbox();
+  }
+
+  const Fd inbox_memory{memfd_create("inbox", MFD_CLOEXEC)};
+  std::shared_ptr<Inbox> inbox;
 };
 
 TEST_F(InboxTest, KeepsTheBytesOfConcurrentWritersApart) {
