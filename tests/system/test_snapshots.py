@@ -4,7 +4,9 @@ import os
 import re
 from pathlib import Path
 
-from harness import FERRY
+import pytest
+
+from harness import FERRY, Trial
 from harness.processes import wait_until
 from test_hostile_twins import SmallNodes
 from test_replay import SLOW_LINK, STATE_BYTES, Stepper, assert_predicted
@@ -79,3 +81,16 @@ def test_a_full_node_is_drained_with_twins_and_no_thread_stays_pinned(ferry, clu
     lists = hosts.network.hosts["host1"].shell(f"grep -hs Cpus_allowed_list /proc/{agent}/task/*/status || true")
     assert len(set(lists.splitlines())) == 1 and os.sched_getaffinity(agent) == cpus
     stepper.finish()
+
+
+@pytest.mark.parametrize("method", ["replay", "pre-copy"])
+def test_ranks_leave_a_full_node_on_wide_lanes_and_keep_their_affinity(ferry, cluster, method: str) -> None:
+    cpus = sorted(os.sched_getaffinity(0))[-3:]
+    hosts = cluster(2, wrappers={"host0": ["taskset", "--cpu-list", ",".join(map(str, cpus))]})
+    trial = Trial(ferry, "-n 3 --spares 1 --bind-to none", settings=["--state", "110M", "--rewrite", 0.05, "--wander"],
+                  start=hosts.start)
+    moves = trial.job.drain("host0", "--method", method)["moves"]
+    assert [move["method"] for move in moves] == [method] * 3
+    for rank in trial.job.status()["ranks"]:
+        assert os.sched_getaffinity(rank["pid"]) == os.sched_getaffinity(0)
+    trial.finish()
