@@ -15,7 +15,8 @@ A job's usual step varies from 2.12 to 2.45 ms between runs, which alone moves a
 | Sending them | 0.37 | 1.0 to 2.1 | A slice of about 250 KB takes 0.15 to 0.3 ms, mostly in the emulated network. The job waits for the longest in each step |
 | The freeze | 0.5 | 0.60 to 0.76 | The last twin lags by 0.47 s. With all twins level it is still 0.42 |
 
-The whole drain lost 3.2 to 4.7 s in nine runs, with the snapshots held at 2.3 GB/s and various slices. At 100 Gbit/s the planner chose no twins, and one run lost 2.2 s.
+The whole drain lost 3.2 to 4.7 s in nine runs, with the snapshots held at 2.3 GB/s and various slices; a tenth lost 7.6 (see below). The one run at the planner's own rate lost 5.5 s.
+Eight more, whose usual step was taken from too short a spell, read from -2.7 to 4.6 s. Aligning the samples and the planner's wait came after all these, and are not measured here. At 100 Gbit/s the planner chose no twins, and one run lost 2.2 s.
 
 ## What each change gained
 
