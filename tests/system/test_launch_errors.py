@@ -7,7 +7,7 @@ import subprocess
 
 import pytest
 
-from harness import FERRY, example, is_alive, program, wait_until
+from harness import FERRY, Ferry, example, is_alive, program, wait_until
 
 ENDS = program("launch/ends")
 
@@ -254,3 +254,9 @@ def test_a_launch_with_too_few_processes_ends_with_an_error(ferry):
             break
         assert finished.status == 125 and "ulimit -u" in finished.stderr, (limit, finished)
     assert limit > 5 and "digest" in finished.stdout
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no descriptor is left for the pipe of errors")
+def test_a_very_low_limit_of_descriptors_is_named(ferry: Ferry) -> None:
+    finished = ferry.execute("prlimit", "--nofile=100", FERRY, "run", "--local", 1, "-n", 1, "true")
+    assert finished.status == 0 or "ulimit -n" in finished.stderr, finished
