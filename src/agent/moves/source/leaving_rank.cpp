@@ -1,6 +1,8 @@
 #include "agent/moves/source/leaving_rank.h"
 
+#include "agent/moves/source/outgoing_transfer.h"
 #include "base/timeouts/moves.h"
+#include "image/numa/slices.h"
 
 namespace ferry::agent {
 
@@ -28,6 +30,7 @@ void LeavingRank::inspect(const NeighbourSurvey::View& survey,
   checkpointer_ = work_.state->checkpointer = std::make_shared<image::Checkpointer>(
       *work_.state->process, work_.transfer.accepted, node_.memory.gauge(), files);
   work_.state->checkpointer->leave_with(work_.transfer.group_memory);
+  replay_.keep_on_home_cpu(true);
   replay_.read_counters();
   const auto manifest = std::make_shared<image::Manifest>();
   work_.look(
@@ -70,6 +73,7 @@ void LeavingRank::precopy(bool shares_cpus, const SpareCpus& spare_cpus) {
   work_.send(
       [tracking, spare_cpus](State& state) -> Result<> {
         const OnCpus placed(spare_cpus.valid() ? spare_cpus.get() : std::vector<int>());
+        const image::PinnedThread pinned(state.streams.front()->cpu_place());
         FERRY_TRY(state.checkpointer->send_ahead(state.streams, state.precopy, tracking));
         return state.end_turn();
       },
@@ -118,10 +122,16 @@ void LeavingRank::capture(const NeighbourSurvey::View& survey) {
 }
 
 void LeavingRank::send(const NeighbourSurvey::View& survey) {
+  const auto lacks_twin = [](const LeavingRank& leaving) {
+    return leaving.replay().progress().stage != move::TwinProgress::Stage::running;
+  };
+  std::size_t senders = 0;
+  for (const auto& [rank, transfer] : node_.leaving)
+    senders += !lacks_twin(*this) || lacks_twin(transfer->ranks().at(rank)) ? 1 : 0;
   work_.send(
-      [survey](State& state) -> Result<> {
+      [survey, senders = std::max<std::size_t>(senders, 1)](State& state) -> Result<> {
         state.checkpointer->set_survey(survey.host);
-        FERRY_TRY(state.checkpointer->send(state.streams));
+        FERRY_TRY(state.checkpointer->send(state.streams_as_one_of(senders)));
         return state.end_turn();
       },
       [this] {
@@ -149,6 +159,7 @@ void LeavingRank::resume() {
     log_progress();
     node_.on_change();
   });
+  replay_.keep_on_home_cpu(false);
 }
 
 void LeavingRank::retire(const StorePtr& left_store) {

@@ -14,6 +14,8 @@ class RankReplay {
   void read_counters(const net::Task& done = [] {});
   move::RankProfile profile(std::uint64_t memory_bytes) const;
 
+  void keep_on_home_cpu(bool wanted);  // if its node is full
+
   void measure_link(std::uint64_t bytes_max);
   std::optional<double> link_bytes_per_second() const { return link_bytes_per_second_; }
   double cpu_seconds_per_byte() const { return cpu_seconds_per_byte_; }
@@ -23,6 +25,7 @@ class RankReplay {
   void end(const move::ReplayLimits& limits);
   move::TwinProgress progress() const;
 
+  bool needs_cpus_at_once() const { return is_measuring_ || plan_ || work_.meter->shares_cpus; }
   void add_to(move::Outcome& outcome) const;
 
  private:
@@ -35,6 +38,7 @@ class RankReplay {
   std::optional<double> link_bytes_per_second_;
   double cpu_seconds_per_byte_ = 0;
   std::optional<move::TwinPlan> plan_;
+  bool is_measuring_ = false;
   bool is_starting_ = false;
 };
 
