@@ -156,6 +156,11 @@ static void oddities(void) {
     const double own = rank;
     MPI_Gather(&own, 1, MPI_DOUBLE, out, 1, uncommitted, 0, WORLD);
     REQUIRE(rank != 0 || out[3] == 3, "a gather into a datatype that is not committed");
+#ifndef OPEN_MPI
+    double blocks[4] = {-1, -1, -1, -1};
+    MPI_Gather(&own, rank > 0, MPI_DOUBLE, blocks, 1, MPI_DOUBLE, 0, WORLD);
+    REQUIRE(rank != 0 || (blocks[0] == -1 && blocks[3] == 3), "a root that gives no block");
+#endif
     int roomy[3] = {-1, -1, -1};
     MPI_Scatter((int[]){0, 1, 2, 3}, 1, MPI_INT, roomy, 3, MPI_INT, 0, WORLD);
     REQUIRE(roomy[0] == rank && roomy[1] == -1, "a scatter with room to spare");

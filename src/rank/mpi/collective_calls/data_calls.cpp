@@ -56,11 +56,12 @@ Status broadcast(Communicator& communicator, const Data& data, int root) {
                 false);
 }
 
-// The two buffers of a gather or a scatter.
+// The two buffers of a gather or a scatter. MPICH lets a root give no block of its own, which is as
+// if that were in place.
 struct Rooted {
   Rooted(const Communicator& communicator, const Data& own_data, const Data& all_data, int root)
       : is_root(root == communicator.rank),
-        is_in_place(is_root && own_data.start == in_place()),
+        is_in_place(is_root && (own_data.start == in_place() || own_data.count == 0)),
         own(communicator, own_data, is_in_place ? 0 : 1),
         all(communicator, all_data, is_root ? communicator.size : 0) {}
 
