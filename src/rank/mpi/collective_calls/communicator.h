@@ -63,6 +63,7 @@ class Communicator {
   bool do_all_agree(bool agrees);
   // Calls the error handler, as the library would.
   int report(const Outcome& outcome) const;
+  int report_truncation() const;
 
   const Handle handle;
   const int size;

@@ -33,6 +33,10 @@ bool copy_own_block(ByteView block, MutableByteView room) {
 int finish(Communicator& communicator, const Call& call, const Buffer& out, bool is_truncated) {
   Outcome outcome = communicator.run(call);
   out.unpack(call.kind == Kind::broadcast ? outcome.bytes : SIZE_MAX);
+  // A root that sends less than the others has cut blocks which the library would have kept whole.
+  if (outcome.is_truncated && call.kind == Kind::gather && call.in.count > 0 &&
+      call.in.bytes < call.out.bytes)
+    return communicator.report_truncation();
   outcome.is_truncated |= is_truncated;
   return communicator.report(outcome);
 }

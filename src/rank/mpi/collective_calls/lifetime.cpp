@@ -18,7 +18,7 @@ namespace {
 // MPI.
 constinit std::atomic<Communicator*> world = nullptr;
 int attribute_key = 0;
-int truncation_error = 0;
+bool library_reports_truncation = true;
 
 // A duplicate keeps the attribute's place among the program's, and gets a state of its own.
 int copy_as_null(Handle /*old*/, int /*key*/, void* /*state*/, void* /*value*/, Communicator** copy,
@@ -53,7 +53,7 @@ void take_over(std::string_view version) {
   read_settings();
   one_sided::forget_datatypes_of_earlier_starts();
   // Intel MPI cuts a collective's block short without a word.
-  if (!version.starts_with("Intel")) truncation_error = library.errors.truncate;
+  library_reports_truncation = !version.starts_with("Intel");
   FERRY_MPI(_Comm_create_keyval, copy_as_null, destroy, &attribute_key, nullptr);
   world = new Communicator(handle);
 }
@@ -78,9 +78,12 @@ Communicator* Communicator::find(Handle raw) {
 }
 
 int Communicator::report(const Outcome& outcome) const {
-  if (!outcome.is_truncated || truncation_error == 0) return 0;
-  FERRY_MPI(_Comm_call_errhandler, handle, truncation_error);
-  return truncation_error;
+  return outcome.is_truncated && library_reports_truncation ? report_truncation() : 0;
+}
+
+int Communicator::report_truncation() const {
+  FERRY_MPI(_Comm_call_errhandler, handle, library.errors.truncate);
+  return library.errors.truncate;
 }
 
 }  // namespace ferry::rank::mpi::collective_calls
