@@ -3,8 +3,26 @@
 **The problem.** The planner chose the method with the shortest stall. On a source at a quarter of its speed it kept the job there for 23 s, to shorten a stall of 5.5 s to 1.2. The job lost 17.6 s, against 5.9 by a plain copy.
 On full nodes its constants for the CPU time of sending were several times off.
 
-The figures here are from the benchmark's rows, scaled down to ten cores: three or four ranks on four cores, and 2.4 to 6.4 GB. The other cores of that machine had a load of 70 to 300, and
-shams read up to 2.8 s. Each figure is one drain, and every digest was right. **They show factors of two, and not tenths.** So it is not shown that the choice is within a tenth of the best forced method.
+The figures are, except in the next section, from the benchmark's rows, scaled down to ten cores: three or four ranks on four cores, and 2.4 to 6.4 GB. The other cores of that machine had a load of 70 to 300, and
+shams read up to 2.8 s. Each figure is one drain, and every digest was right. **They show factors of two, and not tenths.**
+
+## At full size
+
+On a quiet machine of 32 cores, with the methods in turn within one job. Two of the smaller rows ran side by side on separate cores. Each figure is the seconds lost in one drain, and every digest was right.
+
+| Row | Automatic | Stop-and-copy | Replay or pre-copy | Against the best |
+|---|---|---|---|---|
+| `slow` | 5.94, 5.61 | 5.53 | Not run | 1.0 to 1.1 |
+| `fine` | 3.53, 3.34 | 5.60, 5.17 | 2.97 | 1.1 to 1.2 |
+| `clean` | 7.07, 5.66 | 3.79 | 6.14 | **1.5 to 1.9** |
+| `full-fast` | 5.04, 6.14 | 1.92, 1.79 | 5.58 | **3** |
+| `crowded`, without `CAP_SYS_NICE` | 17.7 | The same method | Not run | |
+
+`full-ocean` and `full-lammps` gave no result in that run, for no known reason.
+
+On `full-fast` the probe read 0.86 GB/s, and the frozen copy ran at 9. The probe's threads had only the agent's share of CPUs that the ranks kept busy. Since 0655fe61 they get the ranks' share, if the agent may take it:
+in one later run the probe read 6.65 GB/s, no twin was started, and the job lost 2.2 s. `clean` may have had the same cause, and was not run again.
+The measure of the snapshots did not save `full-fast` either: it read 0.00 s for the first. The ranks had arrived seconds before, so there was probably no baseline yet.
 
 ## What each change gained
 
