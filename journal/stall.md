@@ -75,10 +75,11 @@ Beyond the limit the kernel gives only small pipes, so a move could not make the
 
 The ranks of a node with over 32 take turns for their threads' counters, so that each is read twice within the window of slowness. Each rank's CPU time and waiting time are still read in every sample.
 With 128 ranks, over 64 s under a profiler on a machine with a load of 100, the counters took 0.21% of a core where they had taken 0.38, and the loop 0.29. No check for obstacles fell into that time. **The goal of 0.3% is missed.**
-The loop wakes ten times a second, and most of its work is several walks over all ranks for each report and each tick of the output. `bench/full-node rest` measures the sum.
+The loop wakes ten times a second, and most of its work is several walks over all ranks for each report and each tick of the output. Some of those walks have gone since, with no new measurement. `bench/full-node rest` measures the sum.
 
 ## What is left
 
 - Control messages stay at about 454 for 4 ranks. Each channel to another node takes two markers, a hello and a welcome, and the welcome proves the callee's key.
+- The source made 8.4 times as many system calls for 64 ranks as for 4, at a load of 100. That proves little: the count for 4 ranks was 37,000, against 19,500 earlier, for a reason that was not sought.
 - A transfer's 64 handshakes took 0.26 s before the freeze, on a machine whose OpenSSL prefers P-384. That choice is the site's.
 - Libraries are still mapped in the freeze. That is 11% of its CPU time.
