@@ -153,3 +153,38 @@ No seed, time limit or count of runs changed. Files that only gained tests, or f
 | Test | What remains |
 |---|---|
 | `test_slurm_reboots.py`, a new test | Its draft failed, since an open file was "different at the destination", and its program was changed from `chatter` to `traffic`. That node had a new boot id and its source's very disk, as no real node has, so the harness is the likely cause. The reader did not reproduce it. `rolls` in `tests/promises` moves open files to rebooted nodes with their own disks, but not under Slurm |
+
+## With collectives, relays, exact tracking and the snapshot's buffer
+
+The reader wrote none of these changes, and read every line of `git diff bf30191f --diff-filter=MD -- tests`. No limit, timing or seed was loosened. Files that only gained tests are not listed.
+
+### Weaker, because the product now promises less
+
+| Test | What it no longer holds |
+|---|---|
+| `tree-walks`, `static-helper-on-own-disk`, `static-interpreter`, `test_generated_files.py` | That these jobs move with no option. They now give `--accept listing-order`, although none depends on that order after a move. Their assertions are the same |
+| `drain-here-is-not-kept` | That a job starts after root's `drain --here`. It now demands the refusal, and the old move after `undrain --here` |
+
+### As strict as before
+
+| Test | Change | Verdict |
+|---|---|---|
+| `Planner.StartsNoTwinWithoutMemoryForTheSnapshot` | Replaced, as a snapshot needs no room | Two tests: no twin without room for the log, and no more than is free at the old 1,430 MiB |
+| The fixture of `planner_test.cpp` | A pace, and a count of CPUs | Spare CPUs now follow from the count of ranks |
+| `link_test.cpp` | A ring has 60 lines, and starts at offset 0 | The forged seals still fill the ring, and the bad record is still the first. Its inboxes have no blocks, so it tests the ring alone |
+| `move_streams_test.cpp` | `lane_width_max` became 8 | That is its old value |
+| `plant-bugs`, `plant_bugs.py` | Two patterns follow their sources | The same bugs |
+| The simulator | Joined greetings, of which a tenth fail; slow nodes, but not in storms; three new checks | Stricter. A seed draws other dice now, so it is another run |
+| `listing-order-of-static-program`, `root-stores-to-system-tmpfs` | Out of `open-bugs` | Same jobs and rules. The first passes by a refusal, which its rule allowed |
+| `test_mpi_corners.py` | Four more exported names | The list is still exact |
+| `system_disks.bash`, `openmp_stepper.c`, `test_replay.py`, `local_copy.h`, `runtime_objects_test.cpp` | Optional arguments | The old cases make the same calls |
+| `kernel_features.h`, `moving.h`, `precopy_test.cpp`, `small_job.h`, `outgoing_call_test.cpp` | Moved helpers and new signatures | No check changed |
+| P30, P14 and P13 in the audit's checker | `undrain --here` counts as an undrain | No older scenario gives that command. The reader made this change |
+
+### New tests that were changed after they had failed
+
+| Test of `manners.c` | Change | Verdict |
+|---|---|---|
+| `errors` | The library's own error class, in place of `MPI_ERR_TRUNCATE` | That is what the manual promises. Under Intel MPI it therefore demands no error |
+| `taken-over` | Two to three times the warm calls. On two nodes, `MPI_Reduce` and reduce-scatter may stay with the library | Weaker than its draft, and within the manual. It holds speed, not results |
+| `files` | One thread does MPI-IO, not two | Weaker than its draft. Its author saw two hang under MPICH's and Intel's own `mpiexec`; the reader did not repeat that |

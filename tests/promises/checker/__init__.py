@@ -5,6 +5,7 @@ from .commands import Commands
 from .clauses import Clauses
 from .emergencies import Emergencies
 from .endgames import Endgames
+from .full_nodes import FullNodes
 from .homes import Homes
 from .launchers import Launchers
 from .maintenance import Maintenance
@@ -18,6 +19,6 @@ from .trials import Trials
 
 class Checker(
     Outcome, Ranks, Commands, Answers, Endgames, Refusals, Nodes, Homes, Emergencies, Launchers, Site, Trials, Clauses,
-    Maintenance,
+    Maintenance, FullNodes,
 ):
-    """Runs every method whose name begins with check_."""
+    """Runs every method whose name begins with check_, and then `conclude`."""

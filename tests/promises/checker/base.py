@@ -6,7 +6,7 @@ from datetime import datetime
 
 NEVER = float("inf")
 # These promise a speed or a count that depends on one, which the short form cannot ask of a busy machine.
-OF_SPEED = {8, 9, 19, 89}
+OF_SPEED = {8, 9, 19, 89, 128}
 
 
 def option(command, name):
@@ -79,6 +79,7 @@ class Checks:
         for name in dir(self):
             if name.startswith("check_"):
                 getattr(self, name)()
+        self.conclude()
         self.count()
 
     def hold(self, promise, holds, text="", checks=1):
@@ -144,6 +145,7 @@ class Checks:
     def reopened(self, node, time):
         """When the driver first did what may open that node, after `time`."""
         events = [command for command in self.record.commands("undrain", "rejoin") if node in command["words"]]
+        events += [command for command in self.record.commands("undrain") if node in command.get("nodes", [])]
         events += [event for event in self.record.of("power-on", "resume") if event["node"] == node]
         return min((event["time"] for event in events if event.get("end", event["time"]) > time), default=NEVER)
 

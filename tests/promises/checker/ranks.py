@@ -19,6 +19,9 @@ PROMISE_OF_VALUE = {
     "held": 83,
     **dict.fromkeys(["table", "table-offset", "table-ticks-lost"], 116),
     "library": 123,
+    "teams": 124,
+    "childless": 130,
+    "huge-pages": 132,
     "mpi-io": 64,
     "giant": 64,
     "session": 64,
@@ -34,7 +37,11 @@ PROMISE_OF_VALUE = {
     "listing": 75,
     **dict.fromkeys(["system", "popen", "pclose", "worker", "worker-status", "sink", "sink-status"], 65),
 }
-PROMISE_OF_CONSTANT = {"name": 79, "traits": 78}
+PROMISE_OF_CONSTANT = {"name": 79, "traits": 78, "team": 125}
+
+
+def promise_of_constant(kind: str) -> int:
+    return PROMISE_OF_CONSTANT.get(kind.partition(":")[0], 60)
 
 
 class Ranks(Checks):
@@ -64,9 +71,9 @@ class Ranks(Checks):
             for line in facts["F"]:
                 kind, bits = line.split()
                 sums[rank, kind].add(bits)
-                self.made[PROMISE_OF_CONSTANT.get(kind, 60)] += 1
+                self.made[promise_of_constant(kind)] += 1
         for (rank, kind), seen in sums.items():
-            self.hold(PROMISE_OF_CONSTANT.get(kind, 60), len(seen) == 1, f"rank {rank} saw {sorted(seen)[:3]}", 0)
+            self.hold(promise_of_constant(kind), len(seen) == 1, f"rank {rank} saw {sorted(seen)[:3]}", 0)
 
     def promise_of(self, name):
         promise = PROMISE_OF_VALUE.get("state" if name.startswith("state-") else name, 74)

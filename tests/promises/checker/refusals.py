@@ -100,7 +100,7 @@ class Refusals(Checks):
         closings += [event for event in record.of("sick") if node in event["nodes"]]
         closings += [c for c in record.commands("drain") if node in named_nodes(c) and "--dry-run" not in c["words"]]
         closed = max((event.get("end", event["time"]) for event in closings if event["time"] < time), default=None)
-        undrains = [c for c in record.commands("undrain") if node in c["words"] and c["end"] < time]
+        undrains = [c for c in record.commands("undrain") if node in named_nodes(c) and c["end"] < time]
         words = [(undrain["time"], undrain["status"] == 0) for undrain in undrains]
         words += [
             (status["time"], found["state"] in ("spare", "active"))

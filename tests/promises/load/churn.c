@@ -135,7 +135,7 @@ static void fork_briefly(void) {
 
 u64 churn_memory(void) {
   if (step == 0) claim_memory(options.mb << 20);
-  if (digest % 300 == 0) fork_briefly();
+  if (digest % 300 == 0 && !with("childless")) fork_briefly();
   u64 learned = step % 4 ? digest : rework(&plots[digest % plot_count], mix(digest, step));
   if (step % 8 == 1) learned = rezone(learned);
   for (int count = 0; count < 16; count++) learned = mix(learned, touch_page(learned));

@@ -21,6 +21,8 @@
 //   N NAME=DEVICE:INODE...            the numbers of files that exist at one time
 //   O GREETING CPU...                 a variable from the launcher, and its CPUs
 //   H FIRST SIZE                      the ranks that MPI_Comm_split_type puts on its node
+//   A EXACT INEXACT                   the collectives of a step that did not reach the library
+//   Y KIBIBYTES                       what a dense mapping has on huge pages
 //   W                                 it has seen a file `halt` in its working directory
 //   X WHAT                            a call has failed
 //   Q LINES                           it fails on request, after so many lines of standard output
@@ -123,6 +125,8 @@ void file_traits(void), project(void), job_tmpdir(void), common_log(void);
 void process_state(void), oddity(void), note_launch(void), stay_aloof(void);
 u64 churn_memory(void), hash_memory(void);
 void tend_estate(void);
+void team_collectives(void), use_areas(void), look_for_children(void);
+void write_by_system_calls(u64* state, size_t words);
 void share_table(void), close_table(void), note_library(void);
 void give_advice(void), exchange_cards(void), run_shell(void);
 void keep_ledgers(void), close_ledgers(void), start_locking(void), stop_locking(void);

@@ -5,6 +5,7 @@ void compute(void) {
   static u64* state;
   size_t words = options.mb << 17, part = words / 100 * options.dirty;
   if (!state) fill(state = malloc(8 * words), 8 * words, mix(options.seed, rank));
+  if (with("kernel-writes")) write_by_system_calls(state, words);
   u64 h = digest;
   for (size_t i = 0, at = dice(8, rank, 0) % (words - part + 1); i < part; i++, at++)
     h += state[at] = (state[at] ^ state[at] >> 31) * 0x9e3779b97f4a7c15u + digest;

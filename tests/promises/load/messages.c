@@ -26,6 +26,7 @@ static int sparse_length(u64 roll, int index) {
 static int messages_between(int lane, int from, int to) {
   int distance = (to - from + ranks) % ranks;
   u64 roll = dice(lane, from, to);
+  if (with("gossip")) return 1 + roll % 2;
   if (with("sparse")) return sparse_count(roll, distance);
   if (distance != 1 && distance != ranks - 1 && roll % 3) return 0;
   int flood = (roll >> 8) % 40 == 0 || to == (int)(mix(options.seed, step / 64) % ranks);
@@ -34,6 +35,8 @@ static int messages_between(int lane, int from, int to) {
 
 static int length_of(int lane, int from, int to, int index) {
   u64 roll = mix(dice(lane, from, to), index);
+  // Short messages keep links relayed, and a spell of longer ones makes them direct.
+  if (with("gossip")) return 8 + (roll >> 8) % (step % 400 < 340 ? 900 : 9000);
   if (with("sparse")) return sparse_length(roll, index);
   int class = roll % 200;
   long most = class < 4     ? 1

@@ -179,6 +179,9 @@ int run_step(void) {
   if (with("odd-")) oddity();
   if (with("launch")) note_launch();
   if (step % 4 == 0) collectives();
+  if (with("teams")) team_collectives();
+  if (with("areas")) use_areas();
+  if (with("childless")) look_for_children();
   if (with("windows")) one_sided();
   if (with("passive")) passive_targets();
   if (with("tables")) share_table();

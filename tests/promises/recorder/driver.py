@@ -140,11 +140,11 @@ class Driver:
         while port not in proc(host.init, "net/tcp") and time.time() < end:
             time.sleep(0.02)
 
-    def command(self, *words, on="head", kill_after=None, wants_json=True, **fields):
+    def command(self, *words, on="head", kill_after=None, wants_json=True, uid=None, **fields):
         words = [*map(str, words), *["--json"] * wants_json]
         event = self.note("command", words=words, on=on, status=None, answer=None, errors="", **fields)
         try:
-            process = self.hosts[on].spawn(FERRY, *words, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
+            process = self.hosts[on].spawn(FERRY, *words, uid=uid, stdout=subprocess.PIPE, stderr=subprocess.PIPE)
         except OSError:
             event.update(end=time.time(), killed=True)
             return event

@@ -8,6 +8,7 @@ from .lab import ROOT
 
 HERE = Path(__file__).resolve().parent.parent
 NAME = "load"
+COUNTER = ROOT / "programs/counter.so"
 
 
 def build(mpi, directory, mpis=ROOT / "mpis"):
@@ -38,6 +39,8 @@ def build(mpi, directory, mpis=ROOT / "mpis"):
             ],
             check=True,
         )
+        counter = HERE.parent / "system/count_collectives.c"
+        subprocess.run(["cc", "-shared", "-fPIC", counter, "-o", directory / COUNTER.name], check=True)
         shutil.copy(HERE / "load/main.py", library.parent)
 
 

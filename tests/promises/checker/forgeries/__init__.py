@@ -6,7 +6,9 @@ A forgery that the record has no material for raises LookupError or StopIteratio
 import copy
 
 from .. import Checker
-from . import answers, clauses, launchers, maintenance, moves, refusals, site, trials, whole_nodes  # they fill FORGERIES
+
+# These fill FORGERIES.
+from . import answers, clauses, full_nodes, launchers, maintenance, moves, refusals, site, trials, whole_nodes
 from .common import FORGERIES
 
 

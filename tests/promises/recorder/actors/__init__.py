@@ -7,6 +7,7 @@ from .faults import *
 from .emergencies import *
 from .endgames import *
 from .finales import *
+from .hosts import *
 from .maintenance import *
 from .operators import *
 from .outages import *

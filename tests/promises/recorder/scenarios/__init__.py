@@ -2,7 +2,8 @@
 
 import random
 
-from . import clauses, endurance, launchers, maintenance, moves, site, trials, whole_nodes  # they fill SCENARIOS
+# These fill SCENARIOS.
+from . import clauses, endurance, full_nodes, launchers, maintenance, moves, site, trials, whole_nodes
 from .common import SCENARIOS
 
 MPIS = ["openmpi4", "mpich", "intel", "openmpi5"]
