@@ -170,11 +170,11 @@ The reader wrote none of these changes, and read every line of `git diff bf30191
 | Test | Change | Verdict |
 |---|---|---|
 | `Planner.StartsNoTwinWithoutMemoryForTheSnapshot` | Replaced, as a snapshot needs no room | Two tests: no twin without room for the log, and no more than is free at the old 1,430 MiB |
-| The fixture of `planner_test.cpp` | A pace, and a count of CPUs | Spare CPUs now follow from the count of ranks |
+| The fixture of `planner_test.cpp` | A pace, and a count of CPUs | Spare CPUs now follow from the count of ranks, and the old tests still have them |
 | `link_test.cpp` | A ring has 60 lines, and starts at offset 0 | The forged seals still fill the ring, and the bad record is still the first. Its inboxes have no blocks, so it tests the ring alone |
 | `move_streams_test.cpp` | `lane_width_max` became 8 | That is its old value |
 | `plant-bugs`, `plant_bugs.py` | Two patterns follow their sources | The same bugs |
-| The simulator | Joined greetings, of which a tenth fail; slow nodes, but not in storms; three new checks | Stricter. A seed draws other dice now, so it is another run |
+| The simulator | Joined greetings, of which a tenth fail; slow nodes, but not in storms; two new checks | Stricter. A seed draws other dice now, so it is another run |
 | `listing-order-of-static-program`, `root-stores-to-system-tmpfs` | Out of `open-bugs` | Same jobs and rules. The first passes by a refusal, which its rule allowed |
 | `test_mpi_corners.py` | Four more exported names | The list is still exact |
 | `system_disks.bash`, `openmp_stepper.c`, `test_replay.py`, `local_copy.h`, `runtime_objects_test.cpp` | Optional arguments | The old cases make the same calls |
