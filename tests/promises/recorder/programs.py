@@ -68,6 +68,7 @@ def run_under_mpirun(program, ranks, directory, homes=()):
         cwd=directory,
         env={"PATH": "/usr/bin:/bin", "TMPDIR": directory / "tmp"},
         stdin=subprocess.DEVNULL,
+        start_new_session=True,  # for a share of the CPUs like that of a host
         capture_output=True,
         text=True,
     )
