@@ -188,3 +188,11 @@ The reader wrote none of these changes, and read every line of `git diff bf30191
 | `errors` | The library's own error class, in place of `MPI_ERR_TRUNCATE` | That is what the manual promises. Under Intel MPI it therefore demands no error |
 | `taken-over` | Two to three times the warm calls. On two nodes, `MPI_Reduce` and reduce-scatter may stay with the library | Weaker than its draft, and within the manual. It holds speed, not results |
 | `files` | One thread does MPI-IO, not two | Weaker than its draft. Its author saw two hang under MPICH's and Intel's own `mpiexec`; the reader did not repeat that |
+
+### Changed after a full run had failed
+
+| Test | Change | Verdict |
+|---|---|---|
+| `test_an_agent_that_can_start_no_thread_keeps_its_ranks` | With 1 MB of state a move now succeeds at the two `copy` points. With 7 MB every old expectation stays | As strict: each case still demands one exact status |
+| `Cluster.resume`, for `test_a_host_that_is_back_within_the_timeout_costs_only_time` | A paused host's ranks go on before its agent | Passed, although it changes a fault's order. A host wakes whole, and the harness searched `/proc` between the agent and the ranks. What the old order showed remains: if rank 0 alone is stopped in mid-line for a second, other ranks' lines come inside its line. The reader did not reproduce the failure |
+| `open-bugs` | One new case | No case that passed is now excused |

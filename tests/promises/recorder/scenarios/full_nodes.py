@@ -71,6 +71,12 @@ def halos(rng: Random) -> dict:
 
 
 @scenario
+def leavers(rng: Random) -> dict:
+    """Nodes with relayed links are drained and lose power, and nothing else delays the job"""
+    return rng.choice([trunks, halos])(rng) | {"ragged": False, "seconds": 15, "actors": ["leaver"]}
+
+
+@scenario
 def fallows(rng: Random) -> dict:
     """Most memory is clean, so that the freeze skips it, and the rest changes in every way"""
     return {
