@@ -193,6 +193,9 @@ The reader wrote none of these changes, and read every line of `git diff bf30191
 
 | Test | Change | Verdict |
 |---|---|---|
-| `test_an_agent_that_can_start_no_thread_keeps_its_ranks` | With 1 MB of state a move now succeeds at the two `copy` points. With 7 MB every old expectation stays | As strict: each case still demands one exact status |
+| `test_an_agent_that_can_start_no_thread_keeps_its_ranks` | Changed, and restored once the copy was fixed | It is as before |
 | `Cluster.resume`, for `test_a_host_that_is_back_within_the_timeout_costs_only_time` | A paused host's ranks go on before its agent | Passed, although it changes a fault's order. A host wakes whole, and the harness searched `/proc` between the agent and the ranks. What the old order showed remains: if rank 0 alone is stopped in mid-line for a second, other ranks' lines come inside its line. The reader did not reproduce the failure |
 | `open-bugs` | One new case | No case that passed is now excused |
+| `test_a_twin_gets_every_result`, a new test | Rank 0 sleeps 2 ms before each collective, after a twin's log had overflowed | Passed, although the workload is lighter. The test was wrong: the manual promises twins only while messages and logs take under half of the link. Its cases and assertions stay. A twin of unpaced collectives is no longer tried |
+| `inbox_test.cpp`, a new test | Each end maps the inbox itself | The same assertions. ThreadSanitizer no longer sees the blocks as shared |
+| `oddities` in `manners.c`, a new test | The rank with a count of 0 is the last | Its author saw MPICH itself abort otherwise. The first rank is not tried |
