@@ -33,6 +33,10 @@ bool copy_own_block(ByteView block, MutableByteView room) {
 int finish(Communicator& communicator, const Call& call, const Buffer& out, bool is_truncated) {
   Outcome outcome = communicator.run(call);
   out.unpack(call.kind == Kind::broadcast ? outcome.bytes : SIZE_MAX);
+  // A root that sends less than the others has cut blocks which the library would have kept whole.
+  if (outcome.is_truncated && call.kind == Kind::gather && call.in.count > 0 &&
+      call.in.bytes < call.out.bytes)
+    return communicator.report_truncation();
   outcome.is_truncated |= is_truncated;
   return communicator.report(outcome);
 }
@@ -56,11 +60,12 @@ Status broadcast(Communicator& communicator, const Data& data, int root) {
                 false);
 }
 
-// The two buffers of a gather or a scatter.
+// The two buffers of a gather or a scatter. MPICH lets a root give no block of its own, which is as
+// if that were in place.
 struct Rooted {
   Rooted(const Communicator& communicator, const Data& own_data, const Data& all_data, int root)
       : is_root(root == communicator.rank),
-        is_in_place(is_root && own_data.start == in_place()),
+        is_in_place(is_root && (own_data.start == in_place() || own_data.count == 0)),
         own(communicator, own_data, is_in_place ? 0 : 1),
         all(communicator, all_data, is_root ? communicator.size : 0) {}
 
