@@ -114,3 +114,29 @@ That a seed holds later proves little, as it does not fix timing; the bugs have 
 The audit missed bugs that were found otherwise. Open MPI 5 could not move for an ordinary user, unless a job of root's had
 once run on the machine (fixed in 6f12ae8). And a moved rank could [lose data](files.md#deleted-but-not-gone) in a file that was,
 or only looked, deleted (2287711, cbf0189, 0da43d7).
+
+## Collectives, relays and full nodes
+
+**Problem.** The audit's jobs hardly reached the new code. They had at most 32 ranks, and a rank's first 32 links are direct. They repeated a sum once in 12 steps, and ferry learns its order after up to 1,040 calls.
+P124 to P134 come from the manual, and nine new scenarios hold them. [The results](../tests/promises/results.md) list the runs. No job was repeated, and none of the new scenarios is in `make test`.
+
+| New code | How a job reaches it | Seen in the first 111 jobs |
+|---|---|---|
+| Collectives | 48 calls a step, on three lasting communicators | 949,278 exact calls and 724,658 sums of reals never reached the library. No log shows that, so a preloaded library counts |
+| Relays | 48 ranks that all talk, or 14 with `FERRY_RELAY_HALOS` | The logs have 502 ends of trunks |
+| Exact tracking | 64 or 128 MiB that are seldom written | 338 lines of the logs on memory that the freeze skips |
+| A snapshot without room | Four ranks of 520 MiB in a cgroup of 2,500 MiB. Most of these jobs had four cores, and so no spare one | 64 snapshots. The buffers that were looked at had 76 to 108 MiB |
+| Huge pages | A dense mapping with no advice | Ranks saw it on huge pages 120 times |
+
+- **Sums of reals** cannot be compared with `mpirun`'s, whose order differs. The first sum of each kind is the library's, so all later ones must equal it. Equal terms would hide a stale post, so each step scales them by another power of two.
+- **P128 first had no checks at all**, since a fault was always near. `leavers` has no faults. It still has only 6 checks.
+
+| Found | Now |
+|---|---|
+| `janitors`, in 3 of 6 jobs: all ranks succeed, and the status is 125. The scenario starts a second job of the same user, whose logs lie in `/tmp`. They travel with the first job, although no rank touches them, and are then taken for its own version. The manual says that what the group has not changed is left alone. The checker files this under P11, for a loss of power nearby | Open. The scenario stays as it is, and fails about every other time |
+| `lost_destinations`, `casualty`: a killed destination leaves directories behind | Open, and known before, but for the ranks' scratch directories |
+| A new process that is killed during the comparison gives the reason "it has 15 descriptors, and would have 0" | The move aborts rightly. Only its words mislead |
+| Some twins got `SIGSEGV`. The one such record that was kept had threads and windows | No result changed. The cause was not sought |
+
+Reading the commands with `--here` gave two more points, which no job has shown. An idle standing agent queues about ten orders, and further ones are dropped in silence, although a drain and an undrain now differ.
+And `undrain --here` answers before the job's root knows of it, where `undrain NODE` waits.
