@@ -120,7 +120,7 @@ or only looked, deleted (2287711, cbf0189, 0da43d7).
 **Problem.** The audit's jobs hardly reached the new code. They had at most 32 ranks, and a rank's first 32 links are direct. They repeated a sum once in 12 steps, and ferry learns its order after up to 1,040 calls.
 P124 to P134 come from the manual, and nine new scenarios hold them. [The results](../tests/promises/results.md) list the runs. No job was repeated, and none of the new scenarios is in `make test`.
 
-| New code | How a job reaches it | Seen in the first 111 jobs |
+| New code | How a job reaches it | Seen in 111 jobs |
 |---|---|---|
 | Collectives | 48 calls a step, on three lasting communicators | 949,278 exact calls and 724,658 sums of reals never reached the library. No log shows that, so a preloaded library counts |
 | Relays | 48 ranks that all talk, or 14 with `FERRY_RELAY_HALOS` | The logs have 502 ends of trunks |
@@ -138,5 +138,5 @@ P124 to P134 come from the manual, and nine new scenarios hold them. [The result
 | A new process that is killed during the comparison gives the reason "it has 15 descriptors, and would have 0" | The move aborts rightly. Only its words mislead |
 | Some twins got `SIGSEGV`. The one such record that was kept had threads and windows | No result changed. The cause was not sought |
 
-Reading the commands with `--here` gave two more points, which no job has shown. An idle standing agent queues about ten orders, and further ones are dropped in silence, although a drain and an undrain now differ.
+Reading the commands with `--here` gave two more points, which no job has shown. An idle standing agent queued about ten orders, and dropped further ones in silence, although a drain and an undrain differ. 5f2e3024 fixes that, without a test.
 And `undrain --here` answers before the job's root knows of it, where `undrain NODE` waits.
