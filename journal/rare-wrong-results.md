@@ -115,3 +115,12 @@ excuse nothing any more. The job stops with 125, which is no fix.
   would bar those programs, and the old contents are not known. The refusal is now as narrow as the kernel allows: a file on a tmpfs, outside the roots, not empty,
   that the job has had open for writing. Where no watch reports that, as in a container, the agent digests those files when the job's first rank starts, and compares (`process/root-stores-to-unwatched-tmpfs`).
   The time of access was no way out: `mmap` sets it, but under `relatime` only once a day. An ordinary user's move is refused for any such file that the user may write.
+
+## An outsider's rename during the walk
+
+`test_input_that_an_outsider_replaces_all_the_time_travels` failed once: the rank read an empty file, although the outsider only ever renames whole ones into place.
+Reading the sender gave two ways to that, and a unit test shows each. We do not know which of them the failed run took.
+
+- The walk met one file twice, as the empty draft and under its final name, and the pass took the names for hard links. It read the contents by the first name, which led to the next draft by then.
+  Names that share a file with one link are now looked at again, up to eight times.
+- A file that took a name after the walk was sent with the size of the old one. It now has its own.

@@ -139,6 +139,8 @@ def test_what_a_loss_of_power_within_the_commit_has_left_bars_no_later_move(ferr
 def test_a_disk_that_fails_at_the_destination_costs_only_the_move(site, fault, point):
     site.ranks.must(0, WRITE.format(b"one"))
     drain = site.hold_drain(point)
+    if fault == "fail_writes":  # Only new blocks fail, and the first pass is on the disk already.
+        site.shell("host0", "cp -p run/out/restart run/out/late")
     getattr(site.nodes.disks["host1"], fault)()
     site.holds.release(point)
     assert drain.wait().status == 1

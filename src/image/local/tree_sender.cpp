@@ -63,6 +63,7 @@ class TreeSender::Pass {
         plans_(tree.size()) {}
 
   Result<> run() {
+    look_again_at_renamed();
     compare();
     note_old_versions();
     FERRY_TRY(digest_suspects());
@@ -73,6 +74,8 @@ class TreeSender::Pass {
   }
 
  private:
+  using Place = std::pair<const Directory*, Entry*>;
+
   struct Task {
     Entry* entry = nullptr;
     bool is_new_name = false;
@@ -105,6 +108,39 @@ class TreeSender::Pass {
   }
 
   std::string shown(const std::string& path) const { return joined(sender_.options_.root, path); }
+
+  // A walk can meet one file before and after a rename. Those names are no hard links.
+  void look_again_at_renamed() {
+    constexpr int looks_max = 8;
+    for (int look = 0; look < looks_max; ++look) {
+      const std::set<Place> places = find_renamed();
+      if (places.empty()) return;
+      for (const auto& [directory, entry] : places) {
+        const std::string path = joined(directory->path, entry->name);
+        const WorkingAt working(shown(path));
+        const Fd file = open_below(sender_.top_, path, O_PATH);
+        const std::optional<Status> now = file ? status_at(file.get(), "") : std::nullopt;
+        if (now && S_ISREG(now->mode) && now->owner == entry->status.owner) entry->status = *now;
+      }
+    }
+  }
+
+  std::set<Place> find_renamed() {
+    std::vector<Place> all;
+    for (Directory& directory : tree_) {
+      for (Entry& entry : directory.entries) {
+        if (S_ISREG(entry.status.mode) && entry.status.links == 1)
+          all.emplace_back(&directory, &entry);
+      }
+    }
+    const auto id_at = [](const Place& place) { return place.second->status.id; };
+    std::ranges::sort(all, {}, id_at);
+    std::set<Place> renamed;
+    for (std::size_t at = 1; at < all.size(); ++at) {
+      if (id_at(all[at - 1]) == id_at(all[at])) renamed.insert({all[at - 1], all[at]});
+    }
+    return renamed;
+  }
 
   void compare() {
     std::vector<std::vector<bool>> is_new(tree_.size());
@@ -285,6 +321,10 @@ class TreeSender::Pass {
   Result<> send_file(const std::string& path, const Entry& entry, Work& work) {
     const Fd file = FERRY_TRY(open_source(path, entry.status.type()));
     if (!file) return leave_as_it_is(entry, work);
+    // Another file that has taken the name since the walk must not be cut to the old one's size.
+    if (const auto now = work.has_copy ? std::nullopt : status_at(file.get(), "");
+        now && now->id != work.status.id)
+      work.status.size = now->size;
     SentFile& sent = sender_.files_[key_of(entry)];
     const bool is_same = work.has_copy && !work.has_new_name && work.blocks == sent.blocks &&
                          sent.status == work.status && sent.status.times.changed < sender_.walked_;
