@@ -42,18 +42,32 @@ print(call('mremap', BASE + PAGE, 64 * M, 80 * M, 1) > 0)
   EXPECT_EQ(finish(hosted), "True True True\nTrue\n");
 }
 
-// Where huge pages are slow to get, only the process's first dense block may have one.
-TEST_P(DenseMemory, GetsHugePagesUnlessItHasAdviceAgainstThem) {
+// Whether later blocks get one depends on how long the first has taken.
+TEST(DenseBlocks, TheFirstGetsAHugePage) {
   if (!kernel_moves_huge_pages()) GTEST_SKIP() << "the kernel cannot move huge pages";
+  Hosted hosted = memory_script(R"(
+allocate(BASE, 8 * M); ready(); input(); print(holds(BASE, 2 * M), entry(BASE)['AnonHugePages'])
+)");
+  Tracee target(hosted.process->pid(), must(RemoteMemory::open(hosted.process->pid())));
+  must(target.stop());
+  must(target.plant_stub());
+  const Ranges block{{0x3000'0000'0000, huge_page_bytes}};
+  const HugePageArea area = must(HugePageArea::map(target, block));
+  must(area.scatter(target.memory(), block, Bytes(huge_page_bytes, std::byte{7})));
+  if (!area.is_empty()) must(area.move_into_place(target));
+  must(target.let_go());
+  EXPECT_EQ(finish(hosted), "True 2048\n");
+}
+
+TEST_P(DenseMemory, GetsNoHugePagesIfItHasAdviceAgainstThem) {
   Hosted hosted = memory_script(R"(
 allocate(BASE, 48 * M); call('madvise', BASE + 24 * M, 24 * M, mmap.MADV_NOHUGEPAGE)
 fill(BASE, 48 * M)
 ready(); input()
-huge = int(open('/proc/self/smaps_rollup').read().split('AnonHugePages:')[1].split()[0])
-print(holds(BASE, 48 * M), huge > 0, entry(BASE + 24 * M)['AnonHugePages'])
+print(holds(BASE, 48 * M), entry(BASE + 24 * M)['AnonHugePages'])
 )");
   move(hosted, GetParam());
-  EXPECT_EQ(finish(hosted), "True True 0\n");
+  EXPECT_EQ(finish(hosted), "True 0\n");
 }
 
 TEST_P(DenseMemory, GetsNoHugePagesIfTheProcessHasSwitchedThemOff) {
