@@ -200,10 +200,11 @@ The reader wrote none of these changes, and read every line of `git diff bf30191
 | `inbox_test.cpp`, a new test | Each end maps the inbox itself | The same assertions. ThreadSanitizer no longer sees the blocks as shared |
 | `oddities` in `manners.c`, a new test | The rank with a count of 0 is the last | Its author saw MPICH itself abort otherwise. The first rank is not tried |
 
-## Three later changes
+## Four later changes
 
 | Test | Change | Why |
 |---|---|---|
 | `test_a_disk_that_fails_at_the_destination_costs_only_the_move[fail_writes]` | A new file appears before the last pass | The drain once succeeded. The fault fails only new blocks, and the first pass was on the disk already. That cause is inferred, not reproduced |
 | `DenseMemory.GetsHugePages...` | The huge page is now checked on one block, without a whole move | Which blocks of a move get one depends on measured times. No test now checks that a whole move uses the area |
 | `InboxTest` | Each end maps the inbox itself | ThreadSanitizer saw the shared blocks, but not the seals in the rings' two mappings |
+| `test_fault[...-lookup]` | The job leaves collectives to the library, and its 3 s of rest begin after the 128th | The case needs ranks 0 and 2 to have been silent. ferry's search for ranks on one node is an allgather, and once came just before the move, so rank 2 greeted rank 0 and nothing was looked up |

@@ -155,7 +155,9 @@ def set_scene(stage, twist):
     if twist == Twist.LOOKUP:
         # Reductions join rank 1 to both others. Rank 0 stays on a node that knows no better.
         scene = stage(*layout, [*LIGHT_TRAFFIC, "--neighbours", 0, "--late-pairs", 1],
-                      timing=["--compute", 0.001])
+                      timing=["--compute", 0.001], wrapper=["env", "FERRY_LIBRARY_COLLECTIVES=1"])
+        # At its 128th collective ferry asks all ranks for their nodes, and without that variable again later.
+        scene.trial.job.wait_for_output("step 1300 ")
         time.sleep(3)  # until the links of the start are too old to be greeted
         return scene
     scene = stage(*layout, LIGHT_TRAFFIC + (LARGE_STATE if twist == Twist.LARGE else []),
