@@ -208,3 +208,5 @@ The reader wrote none of these changes, and read every line of `git diff bf30191
 | `DenseMemory.GetsHugePages...` | The huge page is now checked on one block, without a whole move | Which blocks of a move get one depends on measured times. No test now checks that a whole move uses the area |
 | `InboxTest` | Each end maps the inbox itself | ThreadSanitizer saw the shared blocks, but not the seals in the rings' two mappings |
 | `test_fault[...-lookup]` | The job leaves collectives to the library, and its 3 s of rest begin after the 128th | The case needs ranks 0 and 2 to have been silent. ferry's search for ranks on one node is an allgather, and once came just before the move, so rank 2 greeted rank 0 and nothing was looked up |
+
+A second reader found the first as strict as before. The second and third are weaker, as their rows say. The fourth is as strict on lookups, but those faults no longer meet ferry's own collectives.

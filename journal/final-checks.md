@@ -18,3 +18,7 @@ so each row names its own. The last change to `src` is ec609a7a.
 | `make lab` | | **Not run in full.** `make test` has five of its tests, and the audit had emulated NFS, RDMA and mixed CPUs |
 
 The search for bugs has not converged. Each round of attacks on the fixes found faults in them, the last one too.
+
+## Generated file programs
+
+At b1737c3d, the seeds 0 to 599 of `make generated-files` passed: 1,200 of its 10,000 programs.

@@ -124,3 +124,6 @@ Reading the sender gave two ways to that, and a unit test shows each. We do not 
 - The walk met one file twice, as the empty draft and under its final name, and the pass took the names for hard links. It read the contents by the first name, which led to the next draft by then.
   Names that share a file with one link are now looked at again, up to eight times.
 - A file that took a name after the walk was sent with the size of the old one. It now has its own.
+
+A second reader found three ways that remain, all within the last pass. A draft that is absent at each of the eight looks keeps its stale identity. A file that already has a copy, and is replaced after the walk,
+is sent at the old size. And a new file that gets the old one's inode number is not noticed. None has been reproduced or fixed.
