@@ -22,3 +22,7 @@ The search for bugs has not converged. Each round of attacks on the fixes found 
 ## Generated file programs
 
 At b1737c3d, the seeds 0 to 599 of `make generated-files` passed: 1,200 of its 10,000 programs.
+
+## After the collectives, the relay and the new copy
+
+At 84f458bc, 500,000 seeds of the simulator, from 3,000,000 on, kept every promise. Of eight jobs of the audit, seven kept theirs. `twins --seed 416146` left three stores on a node (P45).
