@@ -80,6 +80,12 @@ def test_output_gets_through_a_path_that_loses_large_packets(ferry, cluster):
     assert job.wait().ok().stdout.split() == list(map(str, range(5001)))
 
 
+def test_a_job_is_launched_over_a_path_that_loses_large_packets(cluster):
+    nodes = cluster(2)
+    nodes.network.shrink_port("host1", 1000)
+    assert nodes.start("-n", 2, "echo", "here").wait().ok().stdout.split() == ["here"] * 2
+
+
 def test_a_rank_that_stands_still_is_no_cut(stage):
     scene = stage(4, "-n 3 --spares 1", NODE_TIMEOUT)
     pid = scene.status()["ranks"][2]["pid"]

@@ -288,7 +288,8 @@ std::optional<protocol::Declined> Daemon::objection_to(const protocol::Offer& of
   if (!is_permitted(offer)) {
     return Declined{"its agent takes a job only from a holder of the root key"};
   }
-  if (reservation_ && reservation_->offer.spec.id == offer.spec.id) {
+  if (reservation_ && reservation_->offer.spec.id == offer.spec.id &&
+      reservation_->offer.nodes.first != offer.nodes.first) {
     const protocol::Offer& first = reservation_->offer;
     return Declined{fmt::format("its agent is also that of node {}; list each agent once",
                                 first.spec.nodes[first.nodes.first].name)};

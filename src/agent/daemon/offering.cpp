@@ -52,13 +52,20 @@ void Offering::start() {
 }
 
 void Offering::offer(Branch& branch) {
+  branch.answer_due = Clock::now() + timeout_for(branch.nodes);
   branch.asking = request(
       loop_, spec_.nodes[branch.nodes.first].address, credentials_,
       protocol::Offer{FERRY_VERSION, spec_, branch.nodes, permit_}, timeout_for(branch.nodes),
-      [this, &branch](Result<Response> answer) { hear(branch, std::move(answer)); });
+      [this, &branch](Result<Response> answer) { hear(branch, std::move(answer)); },
+      branch.packets);
 }
 
 void Offering::hear(Branch& branch, Result<Response> answer) {
+  // A path that loses large packets carries the handshake, and TCP then gives up on the offer.
+  const bool has_stalled =
+      !answer && answer.error().error_number == ETIMEDOUT && Clock::now() < branch.answer_due;
+  if (has_stalled && std::exchange(branch.packets, net::Packets::small) == net::Packets::usual)
+    return offer(branch);
   if (!answer) {
     return finish(fail("cannot use node {}: {}{}", spec_.nodes[branch.nodes.first].name,
                        answer.error().message, advice_for(answer.error())));

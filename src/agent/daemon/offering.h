@@ -22,7 +22,9 @@ class Offering {
     Branch(net::Loop& loop, protocol::NodeRange range) : nodes(range), retry(loop) {}
     protocol::NodeRange nodes;
     net::Timer retry;
+    net::Packets packets = net::Packets::usual;
     net::Pending asking;
+    Instant answer_due;
     std::shared_ptr<net::Connection> accepted;
   };
 
