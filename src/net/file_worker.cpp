@@ -4,7 +4,8 @@
 
 namespace ferry::net {
 
-FileWorker::FileWorker(Loop& loop) : look_timer_(loop), failure_timer_(loop), worker_(loop) {}
+FileWorker::FileWorker(Loop& loop, ThreadStart when)
+    : look_timer_(loop), failure_timer_(loop), worker_(loop, when) {}
 
 void FileWorker::run(Task work) {
   count_work();

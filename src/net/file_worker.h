@@ -13,7 +13,7 @@ namespace ferry::net {
 
 class FileWorker {
  public:
-  explicit FileWorker(Loop& loop);
+  explicit FileWorker(Loop& loop, ThreadStart when = ThreadStart::at_once);
 
   // As Worker::run(), so `work` must own everything that it uses. If work stays blocked in one
   // system call for the time limit, it is abandoned: its `done` gets an error with the path, for

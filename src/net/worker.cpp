@@ -41,10 +41,16 @@ struct Worker::State : std::enable_shared_from_this<State> {
   }
 };
 
-Worker::Worker(Loop& loop) : state_(std::make_shared<State>()) {
+Worker::Worker(Loop& loop, ThreadStart when) : state_(std::make_shared<State>()) {
   state_->loop = &loop;
-  started_ = catching([this] {
+  if (when == ThreadStart::at_once) std::ignore = start();
+}
+
+Result<> Worker::start() {
+  if (has_thread_) return {};
+  return catching([this] {
     start_thread_without_signals([state = state_] { state->serve(); }).detach();
+    has_thread_ = true;
     return Result<>();
   });
 }
@@ -58,7 +64,7 @@ Worker::~Worker() {
 
 void Worker::enqueue(Task work, Task done) {
   state_->callbacks.push_back(std::move(done));
-  if (!started_) return state_->loop->post([state = state_] { state->call_back(); });
+  if (!has_thread_) return state_->loop->post([state = state_] { state->call_back(); });
   const std::lock_guard lock(state_->mutex);
   state_->work.push_back(std::move(work));
   state_->changed.notify_one();

@@ -41,7 +41,7 @@ SlowNodeWatch::SlowNodeWatch(Context& context, Ranks& ranks, Tree& tree, Moves& 
       moves_(moves),
       link_prober_(context, paths),
       next_sample_(context.loop),
-      worker_(context.loop) {
+      worker_(context.loop, net::ThreadStart::with_first_work) {
   context.mesh.subscribe<health::Message>(net::Topic::health,
                                           [this](NodeId from, const health::Message& message) {
                                             find_watched_ranks();

@@ -18,7 +18,8 @@ struct SeenElsewhere {
 class ExitedFiles {
  public:
   explicit ExitedFiles(MoveContext& move_context)
-      : move_context_(move_context), worker_(move_context.context.loop) {}
+      : move_context_(move_context),
+        worker_(move_context.context.loop, net::ThreadStart::with_first_work) {}
 
   // Starts the sync unless it has been started. True once that has ended, well or not. After
   // on_seen() it starts again, and also looks at the disks which that node does not see.

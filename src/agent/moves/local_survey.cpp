@@ -30,7 +30,7 @@ Result<Estimate> measure_all(const std::map<StorePtr, image::local::Scope>& grou
 LocalSurvey::LocalSurvey(MoveContext& move_context)
     : move_context_(move_context),
       next_round_(move_context.context.loop),
-      worker_(move_context.context.loop) {}
+      worker_(move_context.context.loop, net::ThreadStart::with_first_work) {}
 
 void LocalSurvey::start() {
   const protocol::JobSpec& spec = move_context_.context.spec;

@@ -18,7 +18,8 @@ class PaceSampler {
   const MoveContext& node_;
   OnSample on_sample_;
   net::Timer timer_{node_.context.loop};
-  net::Worker worker_{node_.context.loop};  // a rank's memory may be locked for long
+  // A rank's memory may be locked for long.
+  net::Worker worker_{node_.context.loop, net::ThreadStart::with_first_work};
 };
 
 }  // namespace ferry::agent

@@ -2,6 +2,7 @@
 
 #include <gmock/gmock.h>
 
+#include <filesystem>
 #include <future>
 
 #include "base/result.h"
@@ -23,6 +24,16 @@ TEST(Worker, AnswersInOrderOnTheLoop) {
   }
   loop.run();
   EXPECT_THAT(heard, testing::ElementsAre("one", "two"));
+}
+
+TEST(Worker, CanDoWithoutAThreadUntilItHasWork) {
+  const auto count_threads = [] {
+    return std::ranges::distance(std::filesystem::directory_iterator("/proc/self/task"));
+  };
+  Loop loop;
+  const auto before = count_threads();
+  const Worker worker(loop, ThreadStart::with_first_work);
+  EXPECT_LE(count_threads(), before);  // those of earlier tests may end meanwhile
 }
 
 TEST(Worker, FinishesItsQueueAfterItAndItsLoopAreGone) {
