@@ -41,7 +41,11 @@ struct Stay {};  // answered by Accepted
 struct Dismiss {};
 struct Ping {};     // answered by Serving
 struct AskSpec {};  // answered by JobSpec
-struct AskCpu {};   // answered by Cpu
+// Answered by the Cpu that the receiver has in common with the others, or by Declined.
+struct AskCpu {
+  std::vector<NodeSpec> others;
+  std::array<std::byte, 32> permit{};  // as in an Offer
+};
 // Answered by a list of Interface.
 struct AskInterfaces {
   NodeId asker = 0;

@@ -136,6 +136,20 @@ def test_a_lesser_cpu(ferry, mixed_cpus):
     finish(ferry, job)
 
 
+def test_the_common_cpu_counts_a_node_that_another_has_asked(cluster) -> None:
+    """With over 16 nodes the launcher asks only some, and host0 answers for host1."""
+    if " avx2 " not in Path("/proc/cpuinfo").read_text():
+        pytest.skip("this CPU has no AVX2 to hide")
+    hosts = cluster(17, wrappers={"host1": ["env", "GLIBC_TUNABLES=glibc.cpu.hwcaps=-AVX2"]})
+    command = "-n", 1, "--spares", 16, "--common-cpu", "/lib64/ld-linux-x86-64.so.2", "--help"
+    levels = hosts.start(*command).wait().ok().stdout
+    assert "x86-64-v2 (supported" in levels and "x86-64-v3 (supported" not in levels
+    hosts.agents["host1"].kill()
+    hosts.agents["host1"].wait()
+    failed = hosts.start(*command).wait()
+    assert failed.status == 125 and "cannot use node host1:" in failed.stderr
+
+
 def test_a_job_on_the_common_cpu_moves_anywhere(ferry, mixed_cpus):
     job = mixed_cpus.start("-n", 1, "--spares", 1, "--common-cpu", "sh", "-c",
                            '/lib64/ld-linux-x86-64.so.2 --help; exec "$@"', "sh", *ENDLESS)

@@ -221,8 +221,8 @@ void Daemon::handle_launch_request(const net::Callee& callee, ConnectionPointer 
     reply(*connection, protocol::Accepted{});
     await_offer();
   };
-  const auto tell_cpu = [&](protocol::AskCpu) {
-    reply(*connection, protocol::Cpu{image::host_cpu_features()});
+  const auto tell_cpu = [&](protocol::AskCpu& question) {
+    survey_cpus(callee.job, question, connection);
   };
   const auto tell_interfaces = [&](protocol::AskInterfaces question) {
     const Job* job = start_if_reserved(callee);
@@ -233,6 +233,25 @@ void Daemon::handle_launch_request(const net::Callee& callee, ConnectionPointer 
                  [&](protocol::Offer& offer) { consider(callee, connection, std::move(offer)); },
                  [&](auto&) { other_commands_.remove(connection); }},
       request);
+}
+
+// As with an offer, only a holder of the root key can have this agent call other addresses.
+void Daemon::survey_cpus(JobId job, const protocol::AskCpu& question,
+                         const ConnectionPointer& asker) {
+  if (question.others.empty()) return reply(*asker, protocol::Cpu{image::host_cpu_features()});
+  if (key_.only_job || !net::equal_in_constant_time(question.permit, key_.key.permit_for(job)))
+    return reply(*asker,
+                 protocol::Declined{"an agent calls others only for a holder of the root key"});
+  const auto survey = cpu_surveys_.emplace(cpu_surveys_.end());
+  survey->emplace(
+      loop_, question.others, job, key_.key, [=, this](const Result<image::CpuFeatures>& theirs) {
+        if (theirs) {
+          reply(*asker, protocol::Cpu{image::common_features(*theirs, image::host_cpu_features())});
+        } else {
+          reply(*asker, protocol::Declined{theirs.error().message});
+        }
+        cpu_surveys_.erase(survey);
+      });
 }
 
 // Whoever may bring files may write anywhere. So the key of a job that is long over is not enough.

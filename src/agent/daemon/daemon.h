@@ -5,6 +5,7 @@
 #include <deque>
 #include <set>
 
+#include "agent/daemon/cpu_survey.h"
 #include "agent/daemon/job.h"
 #include "agent/daemon/offering.h"
 #include "agent/health/local_drain_socket.h"
@@ -48,6 +49,7 @@ class Daemon {
                      const protocol::LaunchRequest& request);
   void handle_launch_request(const net::Callee& callee, ConnectionPointer connection,
                              protocol::LaunchRequest request);
+  void survey_cpus(JobId job, const protocol::AskCpu& question, const ConnectionPointer& asker);
   void handle_home(const net::Callee& callee, ConnectionPointer connection,
                    const home::Message& message);
   void consider(const net::Callee& callee, ConnectionPointer connection, protocol::Offer offer);
@@ -71,6 +73,7 @@ class Daemon {
   std::string name_;
   // Connections of commands for any other job than the current one.
   std::list<ConnectionPointer> other_commands_;
+  std::list<std::optional<CpuSurvey>> cpu_surveys_;  // each ends by its timeout
   std::optional<Reservation> reservation_;
   home::Service home_;
   std::unique_ptr<Job> job_;

@@ -12,11 +12,8 @@ constexpr std::uint32_t fan_out = 16;
 // The timeout grows with each level below. So the parent of a silent node times out first, and the
 // error names that node.
 Duration timeout_for(protocol::NodeRange nodes) {
-  Duration timeout = timeouts::offer_answer;
-  for (std::uint32_t below = nodes.end - nodes.first - 1; below > 0; below /= fan_out) {
-    timeout += timeouts::busy_agent + timeouts::offer_margin_per_level;
-  }
-  return timeout;
+  return timeouts::offer_answer +
+         levels_below(nodes) * (timeouts::busy_agent + timeouts::offer_margin_per_level);
 }
 
 std::string advice_for(const Error& error) {
@@ -27,6 +24,20 @@ std::string advice_for(const Error& error) {
 
 }  // namespace
 
+std::vector<protocol::NodeRange> branches_of(protocol::NodeRange nodes) {
+  std::vector<protocol::NodeRange> branches;
+  const std::uint32_t share = (nodes.end - nodes.first + fan_out - 1) / fan_out;
+  for (NodeId first = nodes.first; first < nodes.end; first += share)
+    branches.push_back({first, std::min(first + share, nodes.end)});
+  return branches;
+}
+
+int levels_below(protocol::NodeRange branch) {
+  int levels = 0;
+  for (std::uint32_t below = branch.end - branch.first - 1; below > 0; below /= fan_out) ++levels;
+  return levels;
+}
+
 Offering::Offering(net::Loop& loop, const protocol::JobSpec& spec, const net::Key& root_key,
                    protocol::NodeRange nodes, std::function<void(Result<>)> done)
     : loop_(loop),
@@ -36,11 +47,8 @@ Offering::Offering(net::Loop& loop, const protocol::JobSpec& spec, const net::Ke
       done_(std::move(done)),
       timeout_at_(Clock::now() + timeouts::busy_agent),
       first_check_(loop) {
-  const std::uint32_t share = (nodes.end - nodes.first + fan_out - 1) / fan_out;
-  for (NodeId first = nodes.first; first < nodes.end; first += share) {
-    const protocol::NodeRange part{first, std::min(first + share, nodes.end)};
+  for (const protocol::NodeRange part : branches_of(nodes))
     offer(branches_.emplace_back(loop, part));
-  }
   first_check_.after(0s, [this] { finish_if_all_accepted(); });
 }
 

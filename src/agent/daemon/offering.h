@@ -8,6 +8,10 @@
 
 namespace ferry::agent {
 
+// The first node of each branch is called, and passes the call on to the rest of it.
+std::vector<protocol::NodeRange> branches_of(protocol::NodeRange nodes);
+int levels_below(protocol::NodeRange branch);
+
 class Offering {
  public:
   // `done` is called once: when all nodes have accepted, or with an error that names a node that

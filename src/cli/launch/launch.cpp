@@ -1,10 +1,10 @@
 #include "cli/launch/launch.h"
 
 #include "agent/contact.h"
+#include "agent/daemon/cpu_survey.h"
 #include "agent/daemon/offering.h"
 #include "agent/kept_release.h"
 #include "base/log.h"
-#include "cli/launch/common_cpu.h"
 #include "cli/launch/node_addresses.h"
 #include "cli/launch/own_host.h"
 #include "cli/launch/reminders.h"
@@ -42,11 +42,7 @@ Result<> Launch::start_agents_and_ranks() {
   agents_.start(on_step_done());
   FERRY_TRY(await_step());
   log_info("launch: the agents run");
-  if (common_cpu_) {
-    const CommonCpu asking(loop_, spec_, credentials_, on_step_done());
-    FERRY_TRY(await_step());
-    log_info("launch: every node has told its CPU");
-  }
+  if (common_cpu_) FERRY_TRY(limit_to_common_cpu());
   agent::Offering offering(loop_, spec_, root_key_, {0, spec_.node_count()}, on_step_done());
   FERRY_TRY(await_step());
   log_info("launch: every node has accepted the job");
@@ -54,6 +50,17 @@ Result<> Launch::start_agents_and_ranks() {
   note_launchers_addresses(spec_);
   offering.start();
   return {};
+}
+
+Result<> Launch::limit_to_common_cpu() {
+  const auto limit = [this](const image::CpuFeatures& features) {
+    for (protocol::Part& part : spec_.parts) image::limit_cpu_features(part.environment, features);
+    log_info("launch: every node has told its CPU");
+  };
+  const agent::CpuSurvey survey(
+      loop_, spec_.nodes, spec_.id, root_key_,
+      [&](const Result<image::CpuFeatures>& shared) { on_step_done()(shared.map(limit)); });
+  return await_step();
 }
 
 void Launch::cancel(Error why) {

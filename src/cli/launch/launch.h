@@ -27,6 +27,7 @@ class Launch {
 
  private:
   Result<> start_agents_and_ranks();
+  Result<> limit_to_common_cpu();
   std::function<void(Result<>)> on_step_done();
   Result<> await_step();
 
