@@ -112,6 +112,9 @@ constexpr Duration next_mpi_call = 8s;
 // upper one leaves most of a reclaim notice of 30 s.
 constexpr Duration common_stall_min = 500ms;
 constexpr Duration common_stall_max = 8s;
+// How long even a quick node waits for the slowest of a storm, if its deadline allows. Among a
+// hundred machines, one has needed 19 s where the others took 2.
+constexpr Duration straggler_wait = 30s;
 // A cloud reclaims many nodes at about the same time. So a drain that has a deadline, and time to
 // spare, lets its ranks run for this long before it first stalls the job.
 constexpr Duration notices_within = 2s;

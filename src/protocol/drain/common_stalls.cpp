@@ -19,13 +19,15 @@ bool CommonStalls::knows_company(Instant latest, Instant now) {
 }
 
 // A few nodes take about equally long, so a node waits as long as it has worked. The slowest of
-// many takes several times as long as the fastest.
+// many takes far longer. The ranks run during the wait, and a straggler that is left behind stalls
+// the job again.
 Duration CommonStalls::longest_wait(Instant latest, Instant now) const {
   constexpr int slowest_over_fastest = 5;
   const Duration worked = now - began_;
   const Duration usual = std::clamp(worked, timeouts::common_stall_min, timeouts::common_stall_max);
   if (!has_heard_of_storm_) return usual;
-  return std::max(usual, std::min((slowest_over_fastest - 1) * worked, (latest - now) / 2));
+  const Duration wanted = std::max((slowest_over_fastest - 1) * worked, timeouts::straggler_wait);
+  return std::max(usual, std::min(wanted, (latest - now) / 2));
 }
 
 bool CommonStalls::may_begin(std::uint32_t stall, Instant latest, Instant now) {

@@ -304,6 +304,15 @@ TEST(CommonStalls, LearnsOfAStormOnceOtherNoticesHaveHadTimeToCome) {
   EXPECT_TRUE(stalls.is_in_storm());
 }
 
+TEST(CommonStalls, InAStormAQuickNodeWaitsForHalfOfItsTimeToSpare) {
+  CommonStalls stalls{Instant()};
+  stalls.on_answer(0, StallReadiness::storm);
+  const Instant latest(52s);
+  EXPECT_FALSE(stalls.may_begin(all_stalls, latest, Instant(2s)));
+  EXPECT_FALSE(stalls.may_begin(all_stalls, latest, Instant(26s)));
+  EXPECT_TRUE(stalls.may_begin(all_stalls, latest, Instant(27s)));
+}
+
 TEST_F(Drain, StallsTheJobFourTimesAtMost) {
   start_with_one_rank({.timeout = 1h});
   EXPECT_EQ(fail_always(Ending::aborted, RetryPolicy::wait), 4);
