@@ -147,8 +147,9 @@ struct MoveContext {
 
   std::string describe_parties(const protocol::MoveReport& report,
                                const std::optional<move::RegisteredWitness>& witness) const {
-    const auto holders = protocol::directory::holders_of(report.rank, context.spec.node_count(),
-                                                         [](NodeId) { return true; });
+    const auto holders =
+        protocol::directory::holders_of(context.spec.first_nodes.at(report.rank),
+                                        context.spec.node_count(), [](NodeId) { return true; });
     return fmt::format(
         R"({{"rank": {}, "source": "{}", "destination": "{}", "witness": "{}", "holders": [{}]}})",
         report.rank, name_of(report.source), name_of(report.destination),

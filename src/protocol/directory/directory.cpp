@@ -27,8 +27,8 @@ bool take_turn(std::map<Rank, Instant>& asked_at, Rank rank, Duration spacing, I
 std::uint32_t Directory::publish(Rank rank, Instant now) {
   std::set<NodeId>& told = told_[rank];
   std::uint32_t messages = 0;
-  for (const NodeId holder :
-       holders_of(rank, node_count_, [&](NodeId node) { return usable(node, now); })) {
+  for (const NodeId holder : holders_of(locations_.first_node_of(rank), node_count_,
+                                        [&](NodeId node) { return usable(node, now); })) {
     if (told.size() == holders_told_max || !told.insert(holder).second) continue;
     actions_.emplace_back(Send{holder, Publish{{rank, locations_.of(rank)}}});
     ++messages;
@@ -43,7 +43,8 @@ void Directory::ask_holders(Rank rank, Duration spacing, Instant now) {
   budget_full_at_ = std::max(budget_full_at_, now) + timeouts::holder_lookup_interval;
   const Location known = locations_.of(rank);
   const auto worth_asking = [&](NodeId node) { return node != known.node && usable(node, now); };
-  for (const NodeId holder : holders_of(rank, node_count_, worth_asking)) {
+  for (const NodeId holder :
+       holders_of(locations_.first_node_of(rank), node_count_, worth_asking)) {
     actions_.emplace_back(Send{holder, Lookup{rank, known.epoch}});
   }
 }

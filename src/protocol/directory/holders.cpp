@@ -6,8 +6,8 @@ namespace ferry::protocol::directory {
 namespace {
 
 // SplitMix64's finalizer. It must be the same on every node, which std::hash does not promise.
-std::uint64_t weight(Rank rank, NodeId node) {
-  std::uint64_t bits = ((std::uint64_t{rank} << 32) | node) + 0x9e37'79b9'7f4a'7c15;
+std::uint64_t weight(NodeId first_node, NodeId node) {
+  std::uint64_t bits = ((std::uint64_t{first_node} << 32) | node) + 0x9e37'79b9'7f4a'7c15;
   bits = (bits ^ (bits >> 30)) * 0xbf58'476d'1ce4'e5b9;
   bits = (bits ^ (bits >> 27)) * 0x94d0'49bb'1331'11eb;
   return bits ^ (bits >> 31);
@@ -15,9 +15,9 @@ std::uint64_t weight(Rank rank, NodeId node) {
 
 }  // namespace
 
-std::vector<NodeId> holders_of(Rank rank, std::uint32_t node_count,
+std::vector<NodeId> holders_of(NodeId first_node, std::uint32_t node_count,
                                const std::function<bool(NodeId)>& usable) {
-  const auto weight_of = [rank](NodeId node) { return weight(rank, node); };
+  const auto weight_of = [first_node](NodeId node) { return weight(first_node, node); };
   std::vector<NodeId> holders;
   for (NodeId node = 0; node < node_count; ++node) {
     if (!usable(node)) continue;

@@ -12,9 +12,11 @@ class Locations {
  public:
   explicit Locations(const JobSpec& spec) : spec_(spec) {}
 
+  NodeId first_node_of(Rank rank) const { return spec_.first_nodes.at(rank); }
+
   Location of(Rank rank) const {
     const auto found = moved_.find(rank);
-    return found != moved_.end() ? found->second : Location{spec_.first_nodes.at(rank), 0};
+    return found != moved_.end() ? found->second : Location{first_node_of(rank), 0};
   }
 
   bool in_job(const RankLocation& rank_location) const {

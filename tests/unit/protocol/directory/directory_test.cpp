@@ -35,7 +35,7 @@ class Publishing : public LinkRouterTest {
 };
 
 TEST_F(Publishing, AnArrivalIsToldToTheHoldersOnly) {
-  EXPECT_EQ(arrive(), holders_of(remote_rank, node_count, any_node));
+  EXPECT_EQ(arrive(), holders_of(spec.first_nodes[remote_rank], node_count, any_node));
 }
 
 TEST_F(Publishing, AHolderThatIsGoneOrRetiredIsReplaced) {
