@@ -93,6 +93,22 @@ def test_odd_arguments_give_what_the_library_gives(ferry: Ferry, build: Build, n
     assert ferry.run("--local", nodes, "-n", 4, build("collectives/manners"), "oddities").ok().stdout == "ok\n"
 
 
+@pytest.mark.parametrize("ranks, nodes", [(3, 1), (7, 3), (12, 6)])
+def test_a_short_block_lands_at_its_place(ferry: Ferry, build: Build, ranks: int, nodes: int) -> None:
+    assert ferry.run("--local", nodes, "-n", ranks, build("collectives/lengths"), "short").ok().stdout == "ok\n"
+
+
+def test_a_short_buffer_cuts_no_other_ranks_block(ferry: Ferry, build: Build) -> None:
+    assert ferry.run("--local", 3, "-n", 7, build("collectives/lengths"), "cut").ok().stdout == "ok\n"
+
+
+@pytest.mark.parametrize("mistake", ["allgather", "long-allgather", "allgatherv", "alltoall", "long-alltoall",
+                                     "long-gather", "empty-broadcast"])
+def test_lengths_that_have_no_right_answer_stop_the_job(ferry: Ferry, mistake: str) -> None:
+    run = ferry.run("--local", 2, "-n", 4, program("collectives/lengths"), mistake)
+    assert run.status == 125 and "the ranks of a collective disagree" in run.stderr and run.stdout == ""
+
+
 def test_a_profiling_tool_sees_the_programs_calls_and_no_others(ferry: Ferry, build: Build) -> None:
     run = ferry.run("--local", 1, "-n", 3, build("collectives/mixed"), 1, 20, 12, WARM_ROUNDS,
                     env=preload_counter(ferry, "-DAS_TOOL"))

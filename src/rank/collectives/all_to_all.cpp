@@ -56,6 +56,27 @@ Task swap_own_blocks(Member& member) {
       [&call](int place) { return call.out[call.roster->mates()[place]]; });
 }
 
+// A bundled block takes a slot as long as its receiver's room, after its own length. One that is
+// too long keeps one byte too many, so that its receiver notices.
+using SlotLength = std::uint16_t;
+
+std::size_t slot_bytes(const Call& call) {
+  return sizeof(SlotLength) + call.out.bytes + 1;
+}
+
+void fill_slot(MutableByteView slot, ByteView block) {
+  block = piece_of(block, 0, slot.size() - sizeof(SlotLength));
+  const auto length = static_cast<SlotLength>(block.size());
+  std::memcpy(slot.data(), &length, sizeof length);
+  copy_bytes(block, &slot[sizeof length]);
+}
+
+ByteView block_in(const std::byte* slot) {
+  SlotLength length = 0;
+  std::memcpy(&length, slot, sizeof length);
+  return {slot + sizeof length, length};
+}
+
 // The ranks of a team take the other teams in turn, and each is the courier for those that it has.
 // This calls `visit` with each of a courier's teams, and how many ranks its earlier ones have.
 std::size_t for_each_team_of(const Roster& roster, int courier, auto visit) {
@@ -73,7 +94,7 @@ std::size_t for_each_team_of(const Roster& roster, int courier, auto visit) {
 // ordered by receiver, and then by sender.
 Task carry_bundles(Member& member, MutableByteView table) {
   const Roster& roster = member.roster();
-  const std::size_t bytes = member.call.in.bytes;
+  const std::size_t bytes = slot_bytes(member.call);
   const std::size_t rows = roster.mate_count();
   const std::size_t row_bytes = table.size() / rows;
   const Scratch sent(member.memory(), table.size());
@@ -103,7 +124,7 @@ Task carry_bundles(Member& member, MutableByteView table) {
 Task bundled_all_to_all(Member& member) {
   const Call& call = member.call;
   const Roster& roster = member.roster();
-  const std::size_t bytes = call.in.bytes;
+  const std::size_t bytes = slot_bytes(call);
   std::pmr::vector<int> strangers(&member.memory());  // by courier
   std::pmr::vector<std::size_t> ends(1, std::size_t{0},
                                      &member.memory());  // of each courier's bytes
@@ -122,14 +143,14 @@ Task bundled_all_to_all(Member& member) {
   const auto row_of = [&](int place) { return table.all().subspan(place * row_bytes, row_bytes); };
 
   for (std::size_t index = 0; index < strangers.size(); ++index)
-    copy_bytes(call.in[strangers[index]], own_row.at(index * bytes));
+    fill_slot({own_row.at(index * bytes), bytes}, call.in[strangers[index]]);
   co_await swap_within_team(member, true, with_courier, row_of);
   copy_bytes(with_courier(roster.place), row_of(roster.place).data());
   co_await carry_bundles(member, table.all());
   copy_bytes(row_of(roster.place), with_courier(roster.place).data());
   co_await swap_within_team(member, true, row_of, with_courier);
   for (std::size_t index = 0; index < strangers.size(); ++index)
-    member.deliver({own_row.at(index * bytes), bytes}, call.out[strangers[index]]);
+    member.deliver(block_in(own_row.at(index * bytes)), call.out[strangers[index]]);
 }
 
 }  // namespace
@@ -151,9 +172,9 @@ Task all_to_all(Member& member) {
   for (int turn = 1; roster.team_count() > 1 && turn < roster.size(); ++turn) {
     const int peer = (roster.rank + turn) % roster.size();
     if (roster.team_of[peer] == roster.team) continue;
-    // Empty blocks are not sent, so that a sparse exchange needs few links.
+    // Empty uneven blocks are not sent, so that a sparse exchange needs few links.
     if (!call.out[peer].empty()) member.receive(peer, call.out[peer]);
-    if (!call.in[peer].empty()) member.send(peer, call.in[peer]);
+    if (call.in.uneven == nullptr || !call.in[peer].empty()) member.send(peer, call.in[peer]);
   }
   return swap_own_blocks(member);
 }

@@ -16,7 +16,7 @@ struct alignas(64) Board::Cell {
 
   std::atomic<std::uint64_t> step;  // written last
   Address address;
-  std::size_t first_block;  // of a longer post
+  std::uint32_t first_block;  // of a longer post
   std::array<std::byte, bytes_max> bytes;
 };
 
@@ -68,7 +68,7 @@ std::byte* Board::take_room(std::uint64_t step, std::size_t bytes) {
   const auto [first, count] = blocks_for(bytes);
   if (count == 0) return cell.bytes.data();
   std::ranges::fill(std::span(last_step_in_block_).subspan(first, count), step);
-  room_block_ = first;
+  room_block_ = static_cast<std::uint32_t>(first);
   next_block_ = first + count;
   return &seats_[own_seat_].blocks[first * block_bytes];
 }

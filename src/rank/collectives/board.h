@@ -26,6 +26,7 @@ struct Address {
   std::uint32_t bytes = 0;  // for each reader
   std::uint32_t stride = 0;
   Notes notes = 0;
+  std::uint32_t stamp = 0;  // see carrier.h
 };
 
 class Board {
@@ -95,7 +96,7 @@ class Board {
   SeatMemory* const seats_;
   const int seat_count_;
   const int own_seat_;
-  std::size_t room_block_ = 0;  // kept out of the cell, whose readers would take its line back
+  std::uint32_t room_block_ = 0;  // kept out of the cell, whose readers would take its line back
   std::size_t next_block_ = 0;
   std::array<std::uint64_t, block_count> last_step_in_block_{};
 };

@@ -36,6 +36,8 @@ namespace note {
 constexpr Notes more = 1;          // the writer has another piece
 constexpr Notes out_of_date = 2;   // some team has lost its board, so a new roster would be faster
 constexpr Notes for_library = 4;   // the MPI library must do this call, or the rest of it
+constexpr Notes gives_data = 8;    // a sender in a rooted call has sent its data
+constexpr Notes asks_first = 16;   // or has held it back, until all know that they can afford it
 constexpr int first_of_modes = 8;  // the bits from this one on belong to arithmetic.cpp
 }  // namespace note
 
@@ -66,6 +68,7 @@ struct Call {
 struct Outcome {
   bool has_notes_of_all = false;  // the same at all ranks
   bool is_truncated = false;      // a block was longer than this rank expected
+  bool is_mismatched = false;     // another rank is in another call, so this one can never end
   Notes notes = 0;
   std::size_t bytes = 0;  // that a broadcast has brought, or that a reduction has finished
 };

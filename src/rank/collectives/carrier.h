@@ -17,22 +17,30 @@ class Carrier {
   ~Carrier() = default;
 };
 
-// An empty message with this tag only wakes its receiver. Any other tag is a roster's id.
+// An empty message with this tag only wakes its receiver. Any other tag is a roster's id, and then
+// a stamp: a hash of what all ranks must agree on in the call. Each post has that stamp too.
 constexpr std::uint64_t waking_tag = 0;
+using Stamp = std::uint32_t;
+constexpr int stamp_bits = 24;
+constexpr std::uint64_t stamp_mask = (1 << stamp_bits) - 1;
 
 // The context of some sends or receives.
 struct OpenMessages {
   void note_completion(const Completion& completion) {
+    if (stamp && (completion.label.tag & stamp_mask) != *stamp) [[unlikely]] {
+      is_mismatched = true;
+      return;
+    }
     --count;
     notes |= completion.label.data;
-    last_bytes = completion.message_bytes;
     is_truncated |= completion.message_bytes > completion.buffer.size();
   }
 
   std::size_t count = 0;
   std::uint32_t notes = 0;
-  std::size_t last_bytes = 0;
   bool is_truncated = false;
+  std::optional<Stamp> stamp;  // a receive stays open if its message has another
+  bool is_mismatched = false;
 };
 
 }  // namespace ferry::rank::collectives

@@ -3,17 +3,37 @@
 #include "rank/collectives/algorithms.h"
 
 namespace ferry::rank::collectives {
+namespace {
+
+// It covers the lengths only where a receiver finds a block by its own idea of them.
+Stamp stamp_of(const Call& call, std::uint64_t number) {
+  std::uint64_t hash = 0;
+  const auto add = [&](std::uint64_t value) { hash = (hash + value) * 0x9e37'79b9'7f4a'7c15; };
+  add(number);
+  add(static_cast<std::uint64_t>(call.kind));
+  add(call.root);
+  if (call.kind == Call::Kind::allgather)
+    call.out.for_each_span([&](ByteView span) { add(span.size()); });
+  if (call.kind == Call::Kind::all_to_all && is_bundled(call)) add(call.out.bytes);
+  if (call.kind == Call::Kind::reduce) add(call.in.bytes);
+  return static_cast<Stamp>(hash >> (64 - stamp_bits));
+}
+
+}  // namespace
 
 void Member::begin(const Call& new_call) {
   call = new_call;
   outcome = {};
   waits_ = 0;
-  receives_ = {.notes = call.notes | (team.has_board() ? 0 : note::out_of_date)};
-  team.learn(roster());
+  const Stamp stamp = stamp_of(call, ++calls_);
+  receives_ = {.notes = call.notes | (team.has_board() ? 0 : note::out_of_date), .stamp = stamp};
+  team.begin_call(roster(), stamp);
   task_.emplace(carry_out(*this)).start();
 }
 
 std::optional<Outcome> Member::take_outcome() {
+  if (is_mismatched()) [[unlikely]]
+    return Outcome{.is_mismatched = true};
   if (!task_->has_ended()) return std::nullopt;
   task_.reset();
   outcome.notes = notes();
@@ -44,12 +64,23 @@ void Member::deliver(ByteView bytes, MutableByteView room) {
 
 void Member::send(int rank, ByteView message) {
   ++sends_.count;
-  carrier_.send({roster().seats[rank].rank, roster().id, notes()}, message, &sends_);
+  carrier_.send({roster().seats[rank].rank, team.tag(), notes()}, message, &sends_);
 }
 
 void Member::receive(int rank, MutableByteView buffer) {
   ++receives_.count;
-  carrier_.receive({roster().seats[rank].rank, roster().id}, buffer, &receives_);
+  carrier_.receive(team.pattern_for(roster().seats[rank].rank), buffer, &receives_);
+}
+
+Task Member::receive_whole(int rank, std::optional<Scratch>& message) {
+  const Rank sender = roster().seats[rank].rank;
+  std::optional<ProbeResult> found;
+  co_await until([&] { return (found = team.peek(sender)).has_value(); });
+  OpenMessages open{.count = 1};
+  carrier_.receive(team.pattern_for(sender), message.emplace(memory_, found->message_bytes).all(),
+                   &open);
+  co_await until([&] { return open.count == 0; });
+  add_notes(open.notes);
 }
 
 }  // namespace ferry::rank::collectives

@@ -18,10 +18,10 @@ class Member {
   void begin(const Call& new_call);
   bool can_go_on() {
     team.forget_wait();
-    return task_->has_ended() || wait_.is_over(wait_.condition);
+    return task_->has_ended() || wait_.is_over(wait_.condition) || is_mismatched();
   }
   void go_on() {
-    if (!task_->has_ended()) wait_.coroutine.resume();
+    if (!task_->has_ended() && !is_mismatched()) wait_.coroutine.resume();
   }
   std::optional<Outcome> take_outcome();
 
@@ -77,7 +77,8 @@ class Member {
   // For ranks of other teams. Messages carry notes too.
   void send(int rank, ByteView message);
   void receive(int rank, MutableByteView buffer);
-  std::size_t last_received_bytes() const { return receives_.last_bytes; }
+  // For a message whose length only its sender knows.
+  Task receive_whole(int rank, std::optional<Scratch>& message);
 
   Notes notes() const { return receives_.notes; }
   void add_notes(Notes more) { receives_.notes |= more; }
@@ -95,6 +96,7 @@ class Member {
     bool (*is_over)(void* condition) = nullptr;
   };
 
+  bool is_mismatched() const { return team.is_mismatched() || receives_.is_mismatched; }
   // A long call that never has to wait still lets go of the engine now and then.
   bool has_time_left() { return ++waits_ % 256 != 0; }
 
@@ -102,6 +104,7 @@ class Member {
   std::pmr::memory_resource& memory_;
   std::optional<Task> task_;
   Wait wait_;
+  std::uint64_t calls_ = 0;
   unsigned waits_ = 0;  // in this call
   OpenMessages sends_;
   OpenMessages receives_;

@@ -32,8 +32,8 @@ void Team::copy_unread_posts() {
       const std::optional<Board::Post> post = board_->find(seat, step);
       if (!post || !(mates_.empty() || post->address.includes(place_))) continue;
       const ByteView part = post->address.part_for(place_, post->start);
-      const auto entry =
-          copies_.try_emplace({step, seat}, memory_, part.size(), post->address.notes);
+      const auto entry = copies_.try_emplace({step, seat}, memory_, part.size(),
+                                             post->address.notes, post->address.stamp);
       copy_bytes(part, entry.first->second.bytes.at(0));
     }
   }
@@ -45,12 +45,23 @@ bool Team::is_on_board() {
   return has_board();
 }
 
-void Team::learn(const Roster& roster) {
+void Team::begin_call(const Roster& roster, Stamp stamp) {
+  stamp_ = stamp;
   if (!mates_.empty()) return;
-  tag_ = roster.id;
+  roster_id_ = roster.id;
   place_ = roster.place;
   for (const int mate : roster.mates())
     mates_.push_back({static_cast<int>(roster.seats[mate].number), roster.seats[mate].rank});
+}
+
+bool Team::is_of_this_call(Stamp stamp) {
+  is_mismatched_ |= stamp != stamp_;
+  return stamp == stamp_;
+}
+
+std::optional<ProbeResult> Team::peek(Rank sender) {
+  const std::optional<ProbeResult> message = carrier_.peek(pattern_for(sender));
+  return message && is_of_this_call(message->label.tag & stamp_mask) ? message : std::nullopt;
 }
 
 bool Team::has_room(std::size_t bytes) {
@@ -81,7 +92,8 @@ std::byte* Team::room(std::size_t bytes) {
   return room_ = board_ ? board_->take_room(step_, bytes) : draft_.emplace(memory_, bytes).at(0);
 }
 
-void Team::post(const Address& address) {
+void Team::post(Address address) {
+  address.stamp = stamp_;
   if (board_) [[likely]] {
     if (board_->publish(step_, address)) [[likely]]
       return wake_sleepers();
@@ -95,8 +107,8 @@ void Team::send_draft(const Address& address) {
   for (int place = address.first; address.includes(place); ++place) {
     if (place == place_) continue;
     ++sends_.count;
-    carrier_.send({mates_[place].rank, tag_, address.notes}, address.part_for(place, draft_->at(0)),
-                  &sends_);
+    carrier_.send({mates_[place].rank, tag(), address.notes},
+                  address.part_for(place, draft_->at(0)), &sends_);
   }
 }
 
@@ -112,22 +124,22 @@ bool Team::has_post_from(int place) {
   if (!is_on_board()) [[unlikely]]
     return has_copy_from(mate);
   awaited_seat_ = mate.seat;
-  return board_->find(mate.seat, step_).has_value();
+  const std::optional<Board::Post> post = board_->find(mate.seat, step_);
+  return post && is_of_this_call(post->address.stamp);
 }
 
 // A writer's posts come in the order of their steps: first those on the board, and then its
 // messages.
 bool Team::has_copy_from(const Mate& mate) {
   if (const auto found = copies_.find({step_, mate.seat}); found != copies_.end())
-    return found->second.receives.count == 0;
-  const Pattern pattern{mate.rank, tag_};
-  if (const std::optional<ProbeResult> message = carrier_.peek(pattern)) {
-    Copy& copy =
-        copies_
-            .try_emplace({step_, mate.seat}, memory_, message->message_bytes, message->label.data)
-            .first->second;
+    return is_of_this_call(found->second.stamp) && found->second.receives.count == 0;
+  if (const std::optional<ProbeResult> message = peek(mate.rank)) {
+    Copy& copy = copies_
+                     .try_emplace({step_, mate.seat}, memory_, message->message_bytes,
+                                  message->label.data, stamp_)
+                     .first->second;
     ++copy.receives.count;
-    carrier_.receive(pattern, copy.bytes.all(), &copy.receives);
+    carrier_.receive(pattern_for(mate.rank), copy.bytes.all(), &copy.receives);
   }
   return false;
 }

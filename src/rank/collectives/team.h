@@ -28,13 +28,21 @@ class Team {
   void leave_board();
 
   // Call this before any of the calls below. The team's first step must be part of a barrier.
-  void learn(const Roster& roster);
+  void begin_call(const Roster& roster, Stamp stamp);
+  // Whether a post or a message has had another stamp. It then counts as not having come.
+  bool is_mismatched() const { return is_mismatched_; }
+
+  // ---- For this call's messages, also those of other teams.
+
+  std::uint64_t tag() const { return roster_id_ << stamp_bits | stamp_; }
+  Pattern pattern_for(Rank sender) const { return {sender, tag(), stamp_mask}; }
+  std::optional<ProbeResult> peek(Rank sender);
 
   // ---- Posting. Call room() once has_room() is true, and then post() without a wait between.
 
   bool has_room(std::size_t bytes);
   std::byte* room(std::size_t bytes);
-  void post(const Address& address);
+  void post(Address address);
   bool has_sent_all() const { return sends_.count == 0; }
   // A wait for room that is not patient soon gives up the board, since messages can be further
   // ahead.
@@ -62,14 +70,16 @@ class Team {
     Rank rank;
   };
   struct Copy {
-    Copy(std::pmr::memory_resource& memory, std::size_t size, Notes its_notes)
-        : bytes(memory, size), notes(its_notes) {}
+    Copy(std::pmr::memory_resource& memory, std::size_t size, Notes its_notes, Stamp its_stamp)
+        : bytes(memory, size), notes(its_notes), stamp(its_stamp) {}
     Scratch bytes;
     Notes notes;
+    Stamp stamp;
     OpenMessages receives;
   };
 
   bool is_on_board();
+  bool is_of_this_call(Stamp stamp);
   bool has_room_on_board(std::size_t bytes);
   bool has_copy_from(const Mate& mate);
   void copy_unread_posts();
@@ -80,9 +90,11 @@ class Team {
   std::pmr::memory_resource& memory_;
   std::optional<SharedMapping> mapping_;
   std::optional<Board> board_;
-  std::pmr::vector<Mate> mates_;  // by place; empty until learn()
-  std::uint64_t tag_ = 0;
+  std::pmr::vector<Mate> mates_;  // by place; empty until the first call
+  std::uint64_t roster_id_ = 0;
   int place_ = 0;
+  Stamp stamp_ = 0;
+  bool is_mismatched_ = false;
 
   std::uint64_t step_ = 1;
   std::uint64_t finished_by_all_ = 0;  // as last seen

@@ -72,9 +72,9 @@ const collectives::Blocks& Buffer::open_and_pack() {
   return blocks_;
 }
 
-void Buffer::unpack(std::size_t bytes_max) const {
+void Buffer::unpack() const {
   for (int block = 0; needs_copy_ && block < blocks_.count; ++block) {
-    const std::size_t bytes = std::min(blocks_[block].size(), bytes_max);
+    const std::size_t bytes = blocks_[block].size();
     int position = 0;
     if (bytes > 0)
       FERRY_MPI(_Unpack, blocks_[block].data(), bytes, &position, start_of(block),

@@ -56,8 +56,8 @@ class Buffer {
   const collectives::Blocks& open();
   void pack(int block) const;
   const collectives::Blocks& open_and_pack();
-  // The first so many bytes of each block.
-  void unpack(std::size_t bytes_max = SIZE_MAX) const;
+  // It writes whole blocks, so one that may come short must have been packed first.
+  void unpack() const;
 
  private:
   bool read_type();

@@ -2,6 +2,7 @@
 
 #include <atomic>
 
+#include "protocol/report.h"
 #include "rank/endpoint.h"
 #include "rank/mpi/collective_calls/settings.h"
 #include "rank/mpi/one_sided/communicators.h"
@@ -57,10 +58,13 @@ const Roster* Communicator::begin_call_of_all(std::size_t bytes, std::size_t lib
   return roster();
 }
 
-const Roster* Communicator::begin_rooted_call(std::size_t bytes) {
-  if (bytes > buffered_bytes_max) return begin_call_of_all(bytes);
+const Roster* Communicator::begin_rooted_call() {
   ++work_;
   return roster();
+}
+
+void Communicator::end_broadcast(std::size_t roots_bytes) {
+  if (roots_bytes > buffered_bytes_max) begin_call_of_all(roots_bytes);
 }
 
 void Communicator::review_roster() {
@@ -118,6 +122,8 @@ Outcome Communicator::run(Call call) {
   Endpoint& endpoint = Endpoint::instance();
   std::optional<Outcome> outcome;
   while (!(outcome = endpoint.advance(call))) make_progress(window::Poll::may_sleep);
+  if (outcome->is_mismatched) [[unlikely]]
+    stop_for_mismatch();
   owes_poll.store(true, std::memory_order_relaxed);
   if (++calls_ % calls_between_polls == 0) make_progress(window::Poll::never_sleeps);
   if (outcome->has_notes_of_all && !is_out_of_date_) {
@@ -125,6 +131,15 @@ Outcome Communicator::run(Call call) {
     next_review_ = work_ + work_between_reviews;
   }
   return *outcome;
+}
+
+// No error handler may return from this, since the other ranks would wait for ever.
+void Communicator::stop_for_mismatch() {
+  Endpoint::instance().abort_job(protocol::exit_stopped_by_ferry,
+                                 "the ranks of a collective disagree on its kind, its root or the "
+                                 "lengths of its blocks, which MPI forbids; "
+                                 "correct the program, or set FERRY_LIBRARY_COLLECTIVES=1 to leave "
+                                 "collectives to the MPI library");
 }
 
 bool Communicator::do_all_agree(bool agrees) {

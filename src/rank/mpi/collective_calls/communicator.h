@@ -56,14 +56,16 @@ class Communicator {
   // Call one of these for each collective whose arguments are valid. They return null if it is the
   // library's. The first is for a call in which each rank waits for all others anyway.
   const Roster* begin_call_of_all(std::size_t bytes, std::size_t librarys_messages = 0);
-  const Roster* begin_rooted_call(std::size_t bytes);
+  // The ranks of a rooted call may give different lengths, so none counts beforehand.
+  const Roster* begin_rooted_call();
+  void end_broadcast(std::size_t roots_bytes);
 
   bool has_rank(int number) const { return number >= 0 && number < size; }
   Outcome run(Call call);
   bool do_all_agree(bool agrees);
   // Calls the error handler, as the library would.
   int report(const Outcome& outcome) const;
-  int report_truncation() const;
+  [[noreturn]] static void stop_for_mismatch();
 
   const Handle handle;
   const int size;

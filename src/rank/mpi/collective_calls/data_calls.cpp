@@ -7,6 +7,7 @@
 namespace ferry::rank::mpi::collective_calls {
 namespace {
 
+namespace note = collectives::note;
 using Kind = Call::Kind;
 
 // Of a packed copy. The library needs none for some calls, so it gets those with more.
@@ -32,11 +33,7 @@ bool copy_own_block(ByteView block, MutableByteView room) {
 
 int finish(Communicator& communicator, const Call& call, const Buffer& out, bool is_truncated) {
   Outcome outcome = communicator.run(call);
-  out.unpack(call.kind == Kind::broadcast ? outcome.bytes : SIZE_MAX);
-  // A root that sends less than the others has cut blocks which the library would have kept whole.
-  if (outcome.is_truncated && call.kind == Kind::gather && call.in.count > 0 &&
-      call.in.bytes < call.out.bytes)
-    return communicator.report_truncation();
+  out.unpack();
   outcome.is_truncated |= is_truncated;
   return communicator.report(outcome);
 }
@@ -46,18 +43,51 @@ Status barrier(Communicator& communicator) {
   return communicator.report(communicator.run({}));
 }
 
+// A rank may lack either buffer. The root's own block is read first or written last, in case its
+// buffers overlap.
+Outcome run_with_data(Communicator& communicator, Call call, Buffer& in, Buffer& out) {
+  call.in = in.open_and_pack();
+  call.out = out.open_and_pack();
+  const bool has_own_block = call.in.count > 0 && call.out.count > 0;
+  const bool is_cut =
+      has_own_block && call.kind == Kind::gather && copy_own_block(call.in[0], call.out[call.root]);
+  Outcome outcome = communicator.run(call);
+  outcome.is_truncated |= is_cut || (has_own_block && call.kind == Kind::scatter &&
+                                     copy_own_block(call.in[call.root], call.out[0]));
+  return outcome;
+}
+
+// Only the senders' lengths decide whether the ranks must first agree
+// that they can afford the call. If so, a round with no data says that to the receivers.
+Status run_rooted(Communicator& communicator, Call call, Buffer& in, Buffer& out) {
+  call.roster = communicator.begin_rooted_call();
+  if (call.roster == nullptr || !is_worthwhile(call)) return {};
+  const bool gathers = call.kind == Kind::gather;
+  const bool is_root = call.root == communicator.rank;
+  const bool is_long = in.all_bytes() * (gathers ? communicator.size : 1) > copy_bytes_max;
+  if (is_root != gathers) call.notes = is_long ? note::asks_first : note::gives_data;
+  const bool can_afford = is_affordable(in) && is_affordable(out);
+  const bool has_data = call.notes == note::gives_data || (call.notes == 0 && can_afford);
+  Outcome outcome = has_data ? run_with_data(communicator, call, in, out) : communicator.run(call);
+  if ((outcome.notes & note::asks_first) != 0) {
+    if ((outcome.notes & note::gives_data) != 0) Communicator::stop_for_mismatch();
+    if (!communicator.do_all_agree(can_afford)) return {};
+    outcome = run_with_data(communicator, call, in, out);
+  } else if (!has_data) {
+    Communicator::stop_for_mismatch();
+  }
+  out.unpack();
+  if (call.kind == Kind::broadcast) communicator.end_broadcast(outcome.bytes);
+  return communicator.report(outcome);
+}
+
 Status broadcast(Communicator& communicator, const Data& data, int root) {
-  Buffer buffer(communicator, data, 1);
-  const std::size_t bytes = buffer.all_bytes();
-  if (!buffer.is_valid() || bytes == 0 || !communicator.has_rank(root)) return {};
-  if (communicator.begin_rooted_call(bytes) == nullptr ||
-      !can_all_afford(communicator, bytes, buffer, buffer))
-    return {};
-  if (root == communicator.rank)
-    return communicator.report(
-        communicator.run({.kind = Kind::broadcast, .in = buffer.open_and_pack(), .root = root}));
-  return finish(communicator, {.kind = Kind::broadcast, .out = buffer.open(), .root = root}, buffer,
-                false);
+  const bool is_root = root == communicator.rank;
+  Buffer own(communicator, data, 1);
+  Buffer none(communicator, data, 0);
+  if (!own.is_valid() || own.all_bytes() == 0 || !communicator.has_rank(root)) return {};
+  return run_rooted(communicator, {.kind = Kind::broadcast, .root = root}, is_root ? own : none,
+                    is_root ? none : own);
 }
 
 // The two buffers of a gather or a scatter. MPICH lets a root give no block of its own, which is as
@@ -67,44 +97,27 @@ struct Rooted {
       : is_root(root == communicator.rank),
         is_in_place(is_root && (own_data.start == in_place() || own_data.count == 0)),
         own(communicator, own_data, is_in_place ? 0 : 1),
-        all(communicator, all_data, is_root ? communicator.size : 0) {}
-
-  bool try_begin(Communicator& communicator, Call& call) const {
-    const std::size_t bytes = is_in_place ? all.all_bytes() / communicator.size : own.all_bytes();
-    if (!own.is_valid() || !all.is_valid() || bytes == 0 || !communicator.has_rank(call.root))
-      return false;
-    call.roster = communicator.begin_rooted_call(bytes);
-    return call.roster != nullptr && is_worthwhile(call) &&
-           can_all_afford(communicator, bytes * communicator.size, own, all);
-  }
+        all(communicator, all_data, is_root ? communicator.size : 0),
+        is_for_library(!own.is_valid() || !all.is_valid() || !communicator.has_rank(root) ||
+                       (is_in_place ? all : own).all_bytes() == 0) {}
 
   const bool is_root;
   const bool is_in_place;
   Buffer own;
   Buffer all;
+  const bool is_for_library;
 };
 
 Status gather(Communicator& communicator, const Data& sent, const Data& received, int root) {
   Rooted buffers(communicator, sent, received, root);
-  Call call{.kind = Kind::gather, .root = root};
-  if (!buffers.try_begin(communicator, call)) return {};
-  call.in = buffers.own.open_and_pack();
-  call.out = buffers.all.open();
-  if (buffers.is_in_place) buffers.all.pack(root);
-  const bool copies = buffers.is_root && !buffers.is_in_place;
-  return finish(communicator, call, buffers.all,
-                copies && copy_own_block(call.in[0], call.out[root]));
+  if (buffers.is_for_library) return {};
+  return run_rooted(communicator, {.kind = Kind::gather, .root = root}, buffers.own, buffers.all);
 }
 
 Status scatter(Communicator& communicator, const Data& sent, const Data& received, int root) {
   Rooted buffers(communicator, received, sent, root);
-  Call call{.kind = Kind::scatter, .root = root};
-  if (!buffers.try_begin(communicator, call)) return {};
-  call.in = buffers.all.open_and_pack();
-  call.out = buffers.own.open();
-  const bool copies = buffers.is_root && !buffers.is_in_place;
-  return finish(communicator, call, buffers.own,
-                copies && copy_own_block(call.in[root], call.out[0]));
+  if (buffers.is_for_library) return {};
+  return run_rooted(communicator, {.kind = Kind::scatter, .root = root}, buffers.all, buffers.own);
 }
 
 Status allgather(Communicator& communicator, const Data& sent, const Data& received) {
@@ -117,7 +130,7 @@ Status allgather(Communicator& communicator, const Data& sent, const Data& recei
   if (call.roster == nullptr || !can_all_afford(communicator, bytes, in, out)) return {};
   call.out = out.open();
   if (!is_worthwhile(call)) return {};
-  if (is_in_place) out.pack(communicator.rank);
+  if (in.all_bytes() < call.out[communicator.rank].size()) out.pack(communicator.rank);
   return finish(communicator, call, out,
                 !is_in_place && copy_own_block(in.open_and_pack()[0], call.out[communicator.rank]));
 }
@@ -133,7 +146,7 @@ Status all_to_all(Communicator& communicator, const Data& sent, const Data& rece
   if (call.roster == nullptr ||
       !can_all_afford(communicator, received.is_uneven ? SIZE_MAX : known_bytes, in, out))
     return {};
-  call.out = out.open();
+  call.out = out.open_and_pack();
   if (!is_worthwhile(call)) return {};
   call.in = in.open_and_pack();
   return finish(communicator, call, out,

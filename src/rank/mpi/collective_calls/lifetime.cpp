@@ -78,10 +78,7 @@ Communicator* Communicator::find(Handle raw) {
 }
 
 int Communicator::report(const Outcome& outcome) const {
-  return outcome.is_truncated && library_reports_truncation ? report_truncation() : 0;
-}
-
-int Communicator::report_truncation() const {
+  if (!outcome.is_truncated || !library_reports_truncation) return 0;
   FERRY_MPI(_Comm_call_errhandler, handle, library.errors.truncate);
   return library.errors.truncate;
 }

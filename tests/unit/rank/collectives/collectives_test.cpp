@@ -100,7 +100,11 @@ double sum_by(const Tree& tree, auto value_of) {
 
 class RandomJob {
  public:
-  explicit RandomJob(unsigned seed) : random_(seed), size_(2 + below(12)), calls_(size_) {
+  // With `uneven`, senders give less than their receivers have room for.
+  enum class Lengths : bool { equal, uneven };
+
+  explicit RandomJob(unsigned seed, Lengths lengths = Lengths::equal)
+      : lengths_(lengths), random_(seed), size_(2 + below(12)), calls_(size_) {
     std::vector<Fd> boards(1 + below(size_ / 2 + 1));
     for (Fd& board : boards) {
       board = Fd(memfd_create("board", MFD_CLOEXEC));
@@ -166,9 +170,12 @@ class RandomJob {
       OwnCall& own = calls_[rank].emplace_back();
       const int blocks =
           kind == Kind::all_to_all || (kind == Kind::scatter && rank == root) ? size_ : 1;
-      own.in.resize(count * blocks);
+      const bool is_short = lengths_ == Lengths::uneven && kind != Kind::barrier &&
+                            kind != Kind::allgather && kind != Kind::reduce;
+      const std::size_t given = is_short ? count >> below(2) * below(12) : count;
+      own.in.resize(given * blocks);
       std::ranges::generate(own.in, [this] { return static_cast<double>(random_()) / 7; });
-      own.call = {kind, &rosters_[rank], blocks_in(own.in, count, blocks), {}, root};
+      own.call = {kind, &rosters_[rank], blocks_in(own.in, given, blocks), {}, root};
     }
     Order order{{.tree = random_tree()}};
     if (rosters_[0].team_count() == 1 && count > 1)
@@ -186,10 +193,12 @@ class RandomJob {
     const Kind kind = own.call.kind;
     const bool is_from_root = kind == Kind::broadcast || kind == Kind::scatter;
     const int blocks = is_from_root ? 1 : kind == Kind::gather && rank != own.call.root ? 0 : size_;
-    const std::size_t first = kind == Kind::scatter || kind == Kind::all_to_all ? rank * count : 0;
+    const int own_block = kind == Kind::scatter || kind == Kind::all_to_all ? rank : 0;
     for (std::size_t index = 0; index < blocks * count; ++index) {
       const int sender = is_from_root ? own.call.root : static_cast<int>(index / count);
-      own.expected.push_back(input_of(sender)[first + index % count]);
+      const std::size_t given = calls_[sender].back().call.in.bytes / sizeof(double);
+      own.expected.push_back(
+          index % count < given ? input_of(sender)[own_block * given + index % count] : -1);
       own.out.push_back(sender == rank ? own.expected.back() : -1);
     }
     own.call.out = blocks_in(own.out, count, blocks);
@@ -213,6 +222,7 @@ class RandomJob {
     own.call.out_offset = first * sizeof(double);
   }
 
+  const Lengths lengths_;
   std::minstd_rand random_;
   const int size_;
   std::vector<std::deque<OwnCall>> calls_;  // by rank
@@ -224,6 +234,11 @@ class RandomJob {
 TEST(Collectives, GiveTheRightBytesWheneverABoardIsClosed) {
   for (unsigned seed = 1; seed <= 500; ++seed)
     ASSERT_NO_FATAL_FAILURE(RandomJob(seed).run()) << "seed " << seed;
+}
+
+TEST(Collectives, PutShortBlocksAtTheirPlaces) {
+  for (unsigned seed = 1; seed <= 300; ++seed)
+    ASSERT_NO_FATAL_FAILURE(RandomJob(seed, RandomJob::Lengths::uneven).run()) << "seed " << seed;
 }
 
 }  // namespace
