@@ -126,4 +126,21 @@ Reading the sender gave two ways to that, and a unit test shows each. We do not 
 - A file that took a name after the walk was sent with the size of the old one. It now has its own.
 
 A second reader found three ways that remain, all within the last pass. A draft that is absent at each of the eight looks keeps its stale identity. A file that already has a copy, and is replaced after the walk,
-is sent at the old size. And a new file that gets the old one's inode number is not noticed. None has been reproduced or fixed.
+is sent at the old size. And a new file that gets the old one's inode number is not noticed.
+
+Those were two patches on one cause: the pass took a file's identity and size from the walk, its digests from one open and its contents from another. A test that replaces a file all the time, and checks the copy
+after each of 30 passes, failed within 0.2 s in spite of both. They are deleted, and the walk now only says which names need a look.
+
+- A name is opened once. Identity, status and contents come from that descriptor.
+- While it is open, no other file can get its inode number. So that is when the file's other names are checked, and only those that still lead to it become hard links.
+- A name that leads to another file than in the walk gets a copy of its own. One that has gone is removed; before, it kept the contents of an earlier pass, which may have been cut short.
+- Digests that the threads have made ahead count only if identity, size and times were the walk's at both opens, and the time of change is from an earlier tick than the walk. Otherwise they are made from the descriptor.
+
+| Option | Why not |
+|---|---|
+| Repeat the walk until nothing has changed | A busy neighbour would bar the drain |
+| Keep each file open from its digest until it is sent | On a tmpfs all files are digested, up to 262,144 of them |
+| Tell files apart by their time of birth | It is as coarse as the other times, and ext4 gives a freed number to the next draft within one tick |
+
+The copy is still no snapshot of the tree. If an outsider renames a changed file after the last walk, to a name that the walk has not met, the group sees it under neither name. The first node keeps it.
+Six of the tests in `renamed_files_test.cpp` fail with the old sender.

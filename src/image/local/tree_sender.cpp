@@ -6,9 +6,11 @@
 #include <unistd.h>
 
 #include "base/hang_watch.h"
+#include "image/files/file.h"
 #include "image/files/reserved_space.h"
 #include "image/local/parallel.h"
 #include "image/local/paths.h"
+#include "image/proc.h"
 #include "image/wire.h"
 
 namespace ferry::image::local {
@@ -50,8 +52,20 @@ bool is_unchanged(Status before, const Status& now) {
   return before == now;
 }
 
+bool is_same_version(const Status& before, const Status& now) {
+  return before.id == now.id && before.times == now.times && before.size == now.size;
+}
+
+Result<Fd> duplicate(const Fd& file) {
+  Fd copy(fcntl(file.get(), F_DUPFD_CLOEXEC, 0));
+  if (!copy) return fail_errno("cannot duplicate a descriptor");
+  return copy;
+}
+
 }  // namespace
 
+// Others may rename files at any time, so the walk only says which names need a look. What a name
+// gets (identity, status and contents) comes from one descriptor, to which that name has led.
 class TreeSender::Pass {
  public:
   Pass(TreeSender& sender, Stream& stream, Tree& tree, const Writers& writers, std::stop_token cut)
@@ -63,19 +77,19 @@ class TreeSender::Pass {
         plans_(tree.size()) {}
 
   Result<> run() {
-    look_again_at_renamed();
     compare();
     note_old_versions();
     FERRY_TRY(digest_suspects());
     FERRY_TRY(park());
     for (std::size_t index = 0; index < tree_.size(); ++index) FERRY_TRY(send_entries(index));
     for (std::size_t index = tree_.size(); index-- > 0;) FERRY_TRY(finish_directory(index));
+    for (const auto& [key, work] : work_) {
+      if (!work.is_done) sender_.files_.erase(key);  // it has lost all its names
+    }
     return out_.end();
   }
 
  private:
-  using Place = std::pair<const Directory*, Entry*>;
-
   struct Task {
     Entry* entry = nullptr;
     bool is_new_name = false;
@@ -91,8 +105,8 @@ class TreeSender::Pass {
 
   // A file that this pass must look at.
   struct Work {
-    std::string path;  // one of its names
     Status status;
+    std::set<std::string> paths;  // once it is done, only those that have led to what was sent
     bool has_copy = false;
     bool has_new_name = false;
     std::optional<BlockDigests> blocks;  // as they are now, if the receiver has a copy
@@ -109,39 +123,6 @@ class TreeSender::Pass {
 
   std::string shown(const std::string& path) const { return joined(sender_.options_.root, path); }
 
-  // A walk can meet one file before and after a rename. Those names are no hard links.
-  void look_again_at_renamed() {
-    constexpr int looks_max = 8;
-    for (int look = 0; look < looks_max; ++look) {
-      const std::set<Place> places = find_renamed();
-      if (places.empty()) return;
-      for (const auto& [directory, entry] : places) {
-        const std::string path = joined(directory->path, entry->name);
-        const WorkingAt working(shown(path));
-        const Fd file = open_below(sender_.top_, path, O_PATH);
-        const std::optional<Status> now = file ? status_at(file.get(), "") : std::nullopt;
-        if (now && S_ISREG(now->mode) && now->owner == entry->status.owner) entry->status = *now;
-      }
-    }
-  }
-
-  std::set<Place> find_renamed() {
-    std::vector<Place> all;
-    for (Directory& directory : tree_) {
-      for (Entry& entry : directory.entries) {
-        if (S_ISREG(entry.status.mode) && entry.status.links == 1)
-          all.emplace_back(&directory, &entry);
-      }
-    }
-    const auto id_at = [](const Place& place) { return place.second->status.id; };
-    std::ranges::sort(all, {}, id_at);
-    std::set<Place> renamed;
-    for (std::size_t at = 1; at < all.size(); ++at) {
-      if (id_at(all[at - 1]) == id_at(all[at])) renamed.insert({all[at - 1], all[at]});
-    }
-    return renamed;
-  }
-
   void compare() {
     std::vector<std::vector<bool>> is_new(tree_.size());
     for (std::size_t index = 0; index < tree_.size(); ++index) {
@@ -149,12 +130,14 @@ class TreeSender::Pass {
       if (before != sender_.directories_.end()) plans_[index].before = before->second;
       is_new[index] = compare_names(tree_[index], plans_[index]);
       for (std::size_t at = 0; at < is_new[index].size(); ++at)
-        find_work(tree_[index], tree_[index].entries[at], is_new[index][at]);
+        find_work(tree_[index].entries[at], is_new[index][at]);
     }
     for (std::size_t index = 0; index < tree_.size(); ++index) {
       for (std::size_t at = 0; at < is_new[index].size(); ++at) {
         Entry& entry = tree_[index].entries[at];
-        if (is_new[index][at] || (!work_.empty() && work_.contains(key_of(entry))))
+        const auto work = work_.empty() ? work_.end() : work_.find(key_of(entry));
+        if (work != work_.end()) work->second.paths.insert(joined(tree_[index].path, entry.name));
+        if (is_new[index][at] || work != work_.end())
           plans_[index].tasks.push_back({&entry, is_new[index][at]});
       }
     }
@@ -201,7 +184,7 @@ class TreeSender::Pass {
     return is_new;
   }
 
-  void find_work(const Directory& directory, const Entry& entry, bool is_new_name) {
+  void find_work(const Entry& entry, bool is_new_name) {
     if (S_ISDIR(entry.status.mode)) return;
     const Key key = key_of(entry);
     const auto sent = sender_.files_.find(key);
@@ -211,53 +194,99 @@ class TreeSender::Pass {
     const bool is_suspect = has_copy && !(sent->second.shows_changes &&
                                           is_unchanged(sent->second.status, entry.status));
     if (!is_new_name && !is_suspect) return;
-    Work& work = work_.try_emplace(key, Work{joined(directory.path, entry.name), entry.status})
-                     .first->second;
+    Work& work = work_.try_emplace(key, Work{entry.status}).first->second;
     work.has_copy = has_copy;
     work.has_new_name |= is_new_name;
-    if (has_copy && S_ISREG(entry.status.mode) && may_have_other_contents(sent->second, entry))
-      work.blocks.emplace();
   }
 
-  static bool may_have_other_contents(const SentFile& sent, const Entry& entry) {
-    return !sent.shows_changes || sent.status.times != entry.status.times ||
-           sent.status.size != entry.status.size;
+  static bool needs_digests(const Work& work, const SentFile& sent) {
+    return work.has_copy && S_ISREG(work.status.mode) && !work.blocks &&
+           !(sent.shows_changes && is_same_version(sent.status, work.status));
   }
 
-  // In pieces, so that the threads share one large file too.
+  // Ahead of their turn, so that the threads share many small files. A file's times must then tell
+  // it from a later one with its inode number.
   Result<> digest_suspects() {
+    std::vector<Work*> suspects;
+    for (auto& [key, work] : work_) {
+      if (work.has_copy && needs_digests(work, sender_.files_.at(key)) &&
+          writers_.is_from_earlier_tick(work.status))
+        suspects.push_back(&work);
+    }
+    return digest(suspects, [&](const Work& work) -> Result<Fd> {
+      const std::string& path = *work.paths.begin();
+      const Fd place = FERRY_TRY(find(path));
+      return is_same_version(work.status, status_of(place)) ? open_to_read(place, path) : Fd();
+    });
+  }
+
+  // In pieces, so that the threads share one large file too. A file that `open` does not give is
+  // left without digests.
+  Result<> digest(const std::vector<Work*>& files,
+                  const std::function<Result<Fd>(const Work&)>& open) const {
     constexpr off_t piece_bytes = 128 * block_bytes;
     struct Piece {
       Work* work = nullptr;
       Extent range;
-      BlockDigests blocks;
+      std::optional<BlockDigests> blocks;
     };
     std::vector<Piece> pieces;
-    for (auto& [key, work] : work_) {
-      const auto size = static_cast<off_t>(work.blocks ? work.status.size : 0);
+    for (Work* const work : files) {
+      work->blocks.emplace();
+      const auto size = static_cast<off_t>(work->status.size);
       const off_t step = std::max(piece_bytes, size / piece_bytes / 64 * piece_bytes);
       for (off_t at = 0; at < size; at += std::min(step, size - at))
-        pieces.push_back({&work, {at, at + std::min(step, size - at)}});
+        pieces.push_back({work, {at, at + std::min(step, size - at)}});
     }
     const auto digest_piece = [&](std::size_t index) -> Result<> {
       auto& [work, range, blocks] = pieces[index];
-      const WorkingAt working(shown(work->path));
-      const Fd file = FERRY_TRY(open_source(work->path, S_IFREG));
-      if (file) blocks = FERRY_TRY(digest_blocks(file.get(), range, shown(work->path)));
+      const std::string name = shown(*work->paths.begin());
+      const WorkingAt working(name);
+      const Fd file = FERRY_TRY(open(*work));
+      if (file) blocks = FERRY_TRY(digest_blocks(file.get(), range, name));
       return {};
     };
     FERRY_TRY(for_each_in_parallel(pieces.size(), digest_piece));
-    for (Piece& piece : pieces) piece.work->blocks->merge(piece.blocks);
+    for (auto& [work, range, blocks] : pieces) {
+      if (!blocks) work->blocks.reset();
+      if (blocks && work->blocks) work->blocks->merge(*blocks);
+    }
     return {};
   }
 
-  // Empty if the name no longer leads to a file of that type.
-  Result<Fd> open_source(const std::string& path, std::uint32_t type) const {
-    Fd file = open_below(sender_.top_, path, type == S_IFREG ? O_RDONLY | O_NONBLOCK : O_PATH);
-    if (!file && !has_vanished(errno))
+  // Holds whatever has the name now, so that no other file can get its inode number. It is empty if
+  // the name has gone.
+  Result<Fd> find(const std::string& path) const {
+    Fd place = open_below(sender_.top_, path, O_PATH);
+    if (!place && !has_vanished(errno))
       FERRY_TRY(refuse_unreadable(shown(path), sender_.options_.accepted));
-    const std::optional<Status> status = file ? status_at(file.get(), "") : std::nullopt;
-    return status && status->type() == type ? std::move(file) : Fd();
+    return place;
+  }
+
+  static Status status_of(const Fd& file) { return status_at(file.get(), "").value_or(Status()); }
+
+  // Empty if the user may not read the file, and has accepted its loss.
+  Result<Fd> open_to_read(const Fd& place, const std::string& path) const {
+    Fd file(::open(path_to(place.get()).c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC));
+    if (!file) FERRY_TRY(refuse_unreadable(shown(path), sender_.options_.accepted));
+    if (file) keep_access_time(file.get());
+    return file;
+  }
+
+  // Empty if the name leads to nothing that could travel in the place of what the walk has met.
+  Result<Fd> open_source(const Directory& directory, const Entry& walked) const {
+    const std::string path = joined(directory.path, walked.name);
+    Fd place = FERRY_TRY(find(path));
+    if (!place) return place;
+    const Status status = FERRY_TRY(read_status(place, path));
+    if (directory.is_shared && status.owner != walked.status.owner) return Fd();
+    if (S_ISREG(status.mode)) return open_to_read(place, path);
+    return S_ISLNK(status.mode) || S_ISFIFO(status.mode) ? std::move(place) : Fd();
+  }
+
+  Result<Status> read_status(const Fd& file, const std::string& path) const {
+    if (const std::optional<Status> status = status_at(file.get(), "")) return *status;
+    return fail_errno("cannot read {}", shown(path));
   }
 
   Result<> park() {
@@ -289,7 +318,7 @@ class TreeSender::Pass {
       if (S_ISDIR(entry->status.mode)) {
         FERRY_TRY(out_.put(step::Make{path, S_IFDIR}));
       } else if ((is_new_name && is_put_off(directory)) ||
-                 !FERRY_TRY(send_name(path, *entry, is_new_name))) {
+                 !FERRY_TRY(send_name(index, *entry, is_new_name))) {
         entry->name.clear();
         continue;
       }
@@ -305,27 +334,73 @@ class TreeSender::Pass {
   }
 
   // False if the receiver does not get the name, since its file has gone.
-  Result<bool> send_name(const std::string& path, const Entry& entry, bool is_new_name) {
+  Result<bool> send_name(std::size_t index, Entry& entry, bool is_new_name) {
+    const std::string path = joined(tree_[index].path, entry.name);
     const WorkingAt working(shown(path));
-    Work& work = work_.at(key_of(entry));
-    if (is_new_name && work.has_copy) FERRY_TRY(out_.put(step::Link{path, work.copy}));
-    if (!work.is_done) FERRY_TRY(send_file(path, entry, work));
-    if (work.finish) {
-      work.finish->path = path;
-      FERRY_TRY(out_.put(*work.finish));
+    const Key walked = key_of(entry);
+    Work* work = &work_.at(walked);
+    Fd file;
+    if (!work->is_done || !work->paths.contains(path)) {
+      file = FERRY_TRY(open_source(tree_[index], entry));
+      if (file) FERRY_TRY(read_entry(file, path, entry));
+      if (!file || work->is_done || key_of(entry) != walked) {
+        if (!is_new_name) FERRY_TRY(remove_outdated(index, path));
+        if (!file) return false;
+        work = &set_apart(path, entry);
+      }
     }
-    return work.has_copy;
+    if (is_new_name && work->has_copy) FERRY_TRY(out_.put(step::Link{path, work->copy}));
+    if (!work->is_done) FERRY_TRY(send_file(file, path, entry, *work));
+    if (work->finish) {
+      work->finish->path = path;
+      FERRY_TRY(out_.put(*work->finish));
+    }
+    return true;
   }
 
-  // The copy of a file that has gone since the walk stays as it is, until the next pass.
-  Result<> send_file(const std::string& path, const Entry& entry, Work& work) {
-    const Fd file = FERRY_TRY(open_source(path, entry.status.type()));
-    if (!file) return leave_as_it_is(entry, work);
-    // Another file that has taken the name since the walk must not be cut to the old one's size.
-    if (const auto now = work.has_copy ? std::nullopt : status_at(file.get(), "");
-        now && now->id != work.status.id)
-      work.status.size = now->size;
+  // A link keeps the time of access that it had before the walk read its target.
+  Result<> read_entry(const Fd& file, const std::string& path, Entry& entry) const {
+    Status now = FERRY_TRY(read_status(file, path));
+    if (S_ISLNK(now.mode)) now.accessed = entry.status.accessed;
+    entry.status = now;
+    entry.target = S_ISLNK(now.mode) ? link_target_at(file.get(), "") : "";
+    return {};
+  }
+
+  Result<> remove_outdated(std::size_t index, const std::string& path) {
+    if (!std::exchange(plans_[index].has_other_names, true))
+      FERRY_TRY(out_.put(step::Unlock{tree_[index].path}));
+    return out_.put(step::Remove{path});
+  }
+
+  // A file that has taken a name since the walk gets a copy for that name alone. No file system has
+  // the device number 0, so the next pass replaces that copy, and finds any hard links.
+  Work& set_apart(const std::string& path, Entry& entry) {
+    Work work{entry.status, {path}};
+    entry.status.id = {0, ++sender_.copies_apart_};
+    return work_[key_of(entry)] = std::move(work);
+  }
+
+  // The names are checked first, so that each gets what the file has held since it had that name.
+  Result<> check_against_walk(const Fd& file, const std::string& path, Work& work) const {
+    for (auto other = work.paths.begin(); other != work.paths.end();) {
+      const bool is_link =
+          *other == path || status_of(FERRY_TRY(find(*other))).id == work.status.id;
+      other = is_link ? std::next(other) : work.paths.erase(other);
+    }
+    if (!S_ISREG(work.status.mode)) return {};
+    const Status now = FERRY_TRY(read_status(file, path));
+    if (is_same_version(work.status, now)) return {};
+    work.blocks.reset();
+    work.status = now;
+    return {};
+  }
+
+  Result<> send_file(const Fd& file, const std::string& path, const Entry& entry, Work& work) {
+    FERRY_TRY(check_against_walk(file, path, work));
     SentFile& sent = sender_.files_[key_of(entry)];
+    if (needs_digests(work, sent))
+      FERRY_TRY(digest({&work}, [&](const Work&) { return duplicate(file); }));
     const bool is_same = work.has_copy && !work.has_new_name && work.blocks == sent.blocks &&
                          sent.status == work.status && sent.status.times.changed < sender_.walked_;
     work.is_done = true;
@@ -334,7 +409,7 @@ class TreeSender::Pass {
                          !(sender_.is_in_memory_ && S_ISREG(work.status.mode));
     if (is_same) return {};
     sent.status = work.status;
-    const Metadata metadata = FERRY_TRY(metadata_as_walked(file, work.status));
+    const Metadata metadata = FERRY_TRY(metadata_with_mode(file, work.status));
     if (S_ISREG(work.status.mode)) {
       FERRY_TRY(out_.put(step::Open{path, !work.has_copy, work.status.size, metadata.flags}));
       FERRY_TRY(send_contents(file.get(), shown(path), work, sent.blocks));
@@ -347,22 +422,10 @@ class TreeSender::Pass {
     return {};
   }
 
-  static Result<Metadata> metadata_as_walked(const Fd& file, const Status& status) {
+  static Result<Metadata> metadata_with_mode(const Fd& file, const Status& status) {
     Metadata metadata = FERRY_TRY(metadata_at(file.get()));
     metadata.mode = status.mode & ALLPERMS;
     return metadata;
-  }
-
-  Result<> leave_as_it_is(const Entry& entry, Work& work) {
-    if (!work.has_copy) return {};
-    SentFile& sent = sender_.files_.at(key_of(entry));
-    sent.shows_changes = false;
-    const Status& status = sent.status;
-    if (work.has_new_name) {
-      work.finish = {"", status, Metadata{status.mode & ALLPERMS, status.owner, status.group},
-                     contents_digest(entry, sent), step::Finish::Loss::is_expected};
-    }
-    return {};
   }
 
   step::Finish::Loss loss_of(const Status& status) const {
@@ -425,8 +488,8 @@ class TreeSender::Pass {
     const Status& status = directory.status;
     step::Finish finish{directory.path, status,
                         Metadata{status.mode & ALLPERMS, status.owner, status.group}};
-    if (const Fd opened = FERRY_TRY(open_source(directory.path, S_IFDIR)))
-      finish.metadata = FERRY_TRY(metadata_as_walked(opened, status));
+    if (const Fd opened = FERRY_TRY(find(directory.path)); S_ISDIR(status_of(opened).mode))
+      finish.metadata = FERRY_TRY(metadata_with_mode(opened, status));
     // The site has made these, often with an owner or a group that the user cannot give.
     const bool is_given = directory.is_shared || index == 0;
     finish.loss = is_given ? step::Finish::Loss::is_expected : loss_of(status);

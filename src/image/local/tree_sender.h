@@ -70,6 +70,7 @@ class TreeSender {
   Duration
       walked_{};  // before the last walk; a time of change from then on may hide a second change
   std::uint64_t passes_ = 0;
+  std::uint64_t copies_apart_ = 0;
   std::uint64_t sent_bytes_ = 0;
 };
 

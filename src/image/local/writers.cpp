@@ -44,6 +44,11 @@ bool Writers::shows_changes(const Status& status) const {
   if (is_mapped(status)) return false;
   if (open_.contains(status.id.inode) || open_.contains(0))
     return changed < looked_ - timeouts::longest_write_call;
+  return is_from_earlier_tick(status);
+}
+
+bool Writers::is_from_earlier_tick(const Status& status) const {
+  const Duration changed = status.times.changed;
   const bool has_whole_seconds = changed == std::chrono::floor<std::chrono::seconds>(changed);
   return changed < (has_whole_seconds ? looked_ - timeouts::coarsest_file_time : looked_);
 }

@@ -22,6 +22,9 @@ class Writers {
   // Whether every change to the file after the walk will change its time of change.
   bool shows_changes(const Status& status) const;
 
+  // Whether a file that is made after the walk must have a later time of change than this one.
+  bool is_from_earlier_tick(const Status& status) const;
+
   Duration looked() const { return looked_; }
 
  private:

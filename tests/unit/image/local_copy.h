@@ -63,8 +63,12 @@ struct LocalCopy {
   void pass(const std::string& meanwhile = "true", const std::stop_token& cut = {}) {
     const std::array pids{getpid()};
     const Writers writers(pids);
-    Tree tree = must(walk(top.get(), {.root = source.path}));
+    const Tree tree = must(walk(top.get(), {.root = source.path}));
     run_shell(source.path, meanwhile);
+    send(tree, writers, cut);
+  }
+
+  void send(const Tree& tree, const Writers& writers = {}, const std::stop_token& cut = {}) {
     std::set<std::string> warnings;
     const AcceptedLosses none;
     must(at_both_ends([&](Stream& stream) { return sender.send(stream, tree, writers, cut); },
