@@ -9,6 +9,7 @@ import signal
 import time
 from bisect import bisect
 from collections import Counter
+from datetime import datetime
 
 import progress
 from harness import example
@@ -88,7 +89,9 @@ class Trial:
         loss, commanded, returned = self.measure(until_it_succeeds)
         self._record_drain(loss, commanded, returned,
                            [move for answer in answers for move in answer.json()["moves"]])
-        self.log = self.testbed.log_of(watched.sources[0])[log_start:]
+        ends = watched.ends()
+        self.log = [with_loss(line, ends, commanded, self._usual)
+                    for line in self.testbed.log_of(watched.sources[0])[log_start:]]
         for source in watched.sources:
             watched.job.ferry("undrain", source).ok()
         watched.turn_round()
@@ -114,6 +117,15 @@ class Trial:
             time.sleep(seconds)
             return time.time()
         self.record("sham", *self.measure(do_nothing, is_sham=True)[0])
+
+
+def with_loss(line: str, ends: list[float], commanded: float, usual_step: float) -> str:
+    """Puts the seconds that the job had lost by then before the text of a log's line."""
+    if not re.match(r"\d{4}-", line):
+        return line
+    *heading, text = line.split(maxsplit=3)
+    lost = progress.lost_by(ends, commanded, datetime.fromisoformat(heading[0]).timestamp(), usual_step)
+    return " ".join([*heading, f"({lost:.2f})", text])
 
 
 def trace(ends, commanded, returned):

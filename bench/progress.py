@@ -66,6 +66,12 @@ def step_when_back(ends, returned, watched_until, undisturbed_step):
                  and keeps_pace(step, max(1, stretch // STRETCH_STEPS))), None)
 
 
+def lost_by(ends: list[float], commanded: float, moment: float, undisturbed_step: float) -> float:
+    """A step that is under way at that moment counts only for the time by which it is late."""
+    before, last = bisect_right(ends, commanded) - 1, bisect_right(ends, moment) - 1
+    return max(ends[last], moment - undisturbed_step) - ends[before] - (last - before) * undisturbed_step
+
+
 def lost_progress(ends, commanded, returned, watched_until, undisturbed_step):
     """Returns the seconds lost, and whether the rate came back. If not, the whole watch counts."""
     before, last = bisect_right(ends, commanded) - 1, bisect_right(ends, watched_until) - 1

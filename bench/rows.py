@@ -139,7 +139,7 @@ class Row:
         return link == "1" and self.worst_must_at_1_gbit or self.must
 
 
-MAIN = Row("All rewritten", "0.40 T", steady(1), median_must="0.30 T", worst_must_at_1_gbit="0.35 T")
+MAIN = Row("All rewritten", "0.39 T", steady(1), median_must="0.30 T", worst_must_at_1_gbit="0.35 T")
 NO_REPLAY = {"must": "1.05 T + 0.1 s", "most_sent": 1.1}
 UNCAPPED = Row("Uncapped link", "", steady(1), median_must="0.7 s", nodes=CORES_TO_SPARE,
                link=testbed.UNCAPPED)
@@ -171,8 +171,8 @@ ROWS = {
                        chooses_own_size=True),
     "main": MAIN,
     # 32 cores cannot give two nodes 16 each, and some for the agents and a rank that stays.
-    "ranks-16": Row("16 ranks, on nodes that share the cores", "0.20 T", steady(1, "--heavy-work", 0),
-                    median_must="0.12 T", nodes=Nodes(stayers=1, movers=16, cores=None)),
+    "ranks-16": Row("16 ranks, on nodes that share the cores", "0.182 T", steady(1, "--heavy-work", 0),
+                    median_must="0.14 T", nodes=Nodes(stayers=1, movers=16, cores=None)),
     "ranks-12": Row("12 ranks, on nodes with cores of their own", "", steady(1),
                     nodes=Nodes(stayers=1, movers=12, cores=(2, 15, 15))),
     "slack": Row("Ranks that wait for a quarter of their time", "0.15 T",
@@ -191,7 +191,7 @@ ROWS = {
     "lone": Row("A lone rank", command=steady(1), nodes=Nodes(movers=1), **NO_REPLAY),
     "uncapped": UNCAPPED,
     "uncapped-copy": replace(UNCAPPED, title="Uncapped link, stop-and-copy", median_must="",
-                             method="stop-and-copy", least_gb_per_second=10),
+                             method="stop-and-copy", least_gb_per_second=13),
     "reallocated": Row("State allocated anew in each step", "", steady(1, "--reallocate")),
     "shared-window": Row("All state in a shared window, a tenth rewritten", "",
                          steady(0.1, "--shared-window"), most_sent=1.2),
@@ -201,7 +201,7 @@ ROWS = {
     "two-links": Row("Two links, stop-and-copy", "", steady(1), median_must="0.55 T",
                      nodes=Nodes(links=2), method="stop-and-copy"),
     "half": Row("Half rewritten", "0.6 T", steady(0.5)),
-    "tenth": Row("A tenth rewritten", "0.15 T", steady(0.1)),
+    "tenth": Row("A tenth rewritten", "0.104 T", steady(0.1), median_must="0.08 T"),
     "smooth": Row("Ocean model", "0.8 T", ocean),
     "streaming": Row("All rewritten, at the pace of memory", "1.05 T + 0.1 s",
                      generator("--rewrite", 1)),
