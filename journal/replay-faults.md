@@ -62,7 +62,7 @@ These runs shared a machine whose load was about three times its cores. All pass
 
 - The whole matrix, the whole soak and the long audit have not yet run with twins.
 - A twin's reads are real. inotify shows them, and they break another process's write lease.
-- A twin waits for ever for what it has written to a pipe of its own. With `--method replay` the freeze then waits 60 s.
+- A twin waits for ever for what it has written to a pipe of its own. With `--method replay` the freeze then waited 60 s, which [is mended](bugs/twin-waits-for-own-pipe.md).
 - A twin cannot read back what it has written to a file, which ends most twins of the audit's program.
 - A twin cannot fork, so it is of no use to a rank that calls `system()` during the replay.
 - The snapshot's buffer is part of the rank, so `ru_maxrss` can double. That also loosens the next twin's limit.

@@ -41,10 +41,7 @@ constexpr std::array calls_with_directory_and_path = {
     SYS_renameat2,  SYS_linkat,           SYS_fchmodat,   SYS_readlinkat, SYS_fchownat,
     SYS_utimensat,  SYS_name_to_handle_at};
 
-struct Call {
-  long number = -1;  // stays so for a page fault
-  std::array<std::uint64_t, 6> arguments{};
-
+struct Call : SystemCall {
   bool is_among(const auto& numbers) const { return std::ranges::count(numbers, number) > 0; }
   int descriptor() const { return static_cast<int>(arguments[number == SYS_mmap ? 4 : 0]); }
 };
@@ -108,6 +105,10 @@ std::string path_of(int thread, const Call& call) {
 }
 
 }  // namespace
+
+SystemCall find_system_call(int thread) {
+  return parse_call(read_about(thread, "syscall"));
+}
 
 std::optional<BlockedCall> find_blocked_call(int thread) {
   const std::string status = read_about(thread, "status");

@@ -1,10 +1,18 @@
 // What a thread is blocked in, as /proc shows it. Looking never waits for a file system.
 #pragma once
 
+#include <array>
+#include <cstdint>
 #include <optional>
 #include <string>
 
 namespace ferry {
+
+struct SystemCall {
+  long number = -1;  // stays so for a page fault, and for a thread that runs
+  std::array<std::uint64_t, 6> arguments{};
+};
+SystemCall find_system_call(int thread);
 
 struct BlockedCall {
   std::string fingerprint;  // changes when the call returns, or if a long one gets on

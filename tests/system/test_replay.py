@@ -165,6 +165,23 @@ def test_the_freeze_does_not_wait_for_a_twin_that_hangs(ferry):
     stepper.finish()
 
 
+@pytest.mark.parametrize("habit", ["reads", "polls"])
+def test_a_forced_replay_gives_up_a_twin_that_waits_for_its_own_pipe(ferry, habit):
+    def steps():
+        return (ferry.directory / "log.2").read_text().count("\n")
+
+    stepper = Stepper(ferry, "files", "pipe", habit)
+    stepper.holds.arm("source.twin-start")
+    move = ferry.spawn(FERRY, "move", 2, "--to", "local2", "--method", "replay", "--json")
+    stepper.holds.wait("source.twin-start")
+    at_snapshot = steps()
+    wait_until(lambda: steps() > at_snapshot + 1, "a whole step that the twin must repeat")
+    stepper.holds.release("source.twin-start")
+    (outcome,) = move.wait().ok().json()["moves"]
+    assert outcome["twin_failure"] == "it waited for a pipe or a socket", outcome
+    stepper.finish()
+
+
 def test_a_rank_with_a_memory_limit_gets_no_snapshot(ferry):
     stepper = Stepper(ferry, wrapper=["sh", "-c", 'ulimit -v 8000000; exec "$@"', "sh"])
     for move in stepper.drain("--method", "replay"):

@@ -5,11 +5,13 @@
 #include <sys/socket.h>
 
 #include "base/log.h"
+#include "base/timeouts/file_systems.h"
 #include "image/borrow.h"
 #include "image/memory/changed_pages.h"
 #include "image/memory/page_scan.h"
 #include "image/precopy/early_layout.h"
 #include "image/proc.h"
+#include "image/replay/endless_wait.h"
 #include "image/replay/twin_files.h"
 #include "image/wire.h"
 
@@ -114,12 +116,25 @@ TwinStatus TwinHost::status() {
   if (!twin_->has_ended() && twin_->hangs()) return {0, true, "it hung in a file system"};
   const bool has_ended = twin_->has_ended();
   const ControlCopy control = control_.read().value_or(ControlCopy());
+  if (!has_ended && is_stuck(control.tail))
+    return {control.tail, true, "it waited for a pipe or a socket", tracker_.has_value()};
   TwinStatus status{control.tail, has_ended, "", tracker_.has_value()};
   if (!has_ended || (control.state == LogState::played && log_is_closed_)) return status;
   status.failure = control.state == LogState::diverged
                        ? "it made another MPI call than the rank did"
                        : twin_->stop().value_or("");
   return status;
+}
+
+// Another thread may be playing the log while the main one waits.
+bool TwinHost::is_stuck(std::uint64_t log_tail) {
+  if (Clock::now() >= next_look_) {
+    next_look_ = Clock::now() + timeouts::hang_look_interval;
+    const bool waits =
+        std::exchange(log_tail_, log_tail) == log_tail && waits_endlessly(twin_->pid());
+    stuck_time_ = waits ? stuck_time_ + timeouts::hang_look_interval : Duration();
+  }
+  return stuck_time_ > timeouts::twin_hang;
 }
 
 // A mapping that could not move is the twin's own doing, and leaves nothing to keep.

@@ -30,6 +30,7 @@ class TwinHost {
   Result<> append_to_log(Stream& stream, std::uint64_t bytes);
   Result<> track_writes(const Ranges& pages);
   TwinStatus status();
+  bool is_stuck(std::uint64_t log_tail);
   Result<Layout> read_layout() const;
 
   Process::State& rank_;
@@ -43,6 +44,9 @@ class TwinHost {
   std::unique_ptr<Twin> twin_;  // from start() on
   std::uint64_t log_head_ = 0;  // the twin could change the copy in its control block
   bool log_is_closed_ = false;
+  Instant next_look_;
+  std::uint64_t log_tail_ = 0;  // at the last look
+  Duration stuck_time_{};       // counted in looks, so that a pause of the agent adds nothing
   Bytes buffer_;
 };
 

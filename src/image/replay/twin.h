@@ -21,6 +21,7 @@ class Twin {
                                              std::vector<int> cpus, TwinMemoryLimit limit);
   ~Twin() { std::ignore = stop(); }
 
+  int pid() const { return pid_; }
   bool has_ended() const;
 
   // Whether it has been blocked in a file system for a while. Time passes only while this is asked.

@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <linux/futex.h>
 #include <mpi.h>
+#include <poll.h>
 #include <pthread.h>
 #include <stdbool.h>
 #include <stdint.h>
@@ -99,6 +100,16 @@ static void write_by_system_calls(uint64_t* state) {
   close(input);
 }
 
+static uint64_t pass_through_pipe(uint64_t word) {
+  static int ends[2];
+  if (ends[1] == 0 && pipe(ends) != 0) abort();
+  if (write(ends[1], &word, sizeof word) != sizeof word) abort();
+  struct pollfd readable = {.fd = ends[0], .events = POLLIN};
+  if (has("polls") && poll(&readable, 1, -1) != 1) abort();
+  if (read(ends[0], &word, sizeof word) != sizeof word) abort();
+  return word;
+}
+
 // From when the file "burst" appears.
 static void exchange_large(void) {
   int is_due = access("burst", F_OK) == 0;
@@ -123,6 +134,7 @@ static uint64_t misbehave_as_twin(uint64_t* state) {
 static uint64_t* advance(uint64_t* state, long step) {
   uint64_t input = has("threads") ? exchange_on_two_threads(state[1]) : exchange(state[1], 0);
   if (has("files")) input += use_files(step);
+  if (has("pipe")) input = pass_through_pipe(input);
   if (has("kernel-writes")) write_by_system_calls(state);
   if (has("large")) exchange_large();
   if (has("peaks")) munmap(memset(allocate_bytes(peak_bytes), 1, peak_bytes), peak_bytes);
