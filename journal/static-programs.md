@@ -45,6 +45,8 @@ Both are exempt, by their inodes.
 
 ## What is left
 
+[A fourth attempt](raw-calls.md) has since narrowed this list.
+
 - A dynamic program's own `syscall` instructions, and io_uring. Only a filter or a tracer could see them.
 - `syscall()` does not ask the owner service, so it still sees 65534.
 - A program that may be executed but not read, and the loader's directories from `ld.so.cache`, `$LIB` and `$PLATFORM`.

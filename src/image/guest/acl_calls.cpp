@@ -30,16 +30,18 @@ Location location_of(int descriptor) {
   return {descriptor};
 }
 
-// These get the result of the call within the namespace.
-ssize_t finish_get(ssize_t size, Location file, const char* name, void* value, size_t room) {
+}  // namespace
+
+ssize_t ferry::image::finish_getxattr(ssize_t size, Location file, const char* name, void* value,
+                                      size_t room) {
   const auto acl = size > 0 && room > 0 ? acl_named(name) : std::nullopt;
   if (!acl) return size;
   const std::span into(static_cast<char*>(value), room);
   return ask_owner_service({keeper::OwnerCall::get_acl, *acl}, file, {}, into).value_or(size);
 }
 
-int finish_set(int result, Location file, const char* name, const void* value, size_t size,
-               int flags) {
+int ferry::image::finish_setxattr(int result, Location file, const char* name, const void* value,
+                                  size_t size, int flags) {
   const auto acl = result != 0 && errno == EINVAL ? acl_named(name) : std::nullopt;
   if (!acl) return result;
   const std::span data(static_cast<const char*>(value), size);
@@ -47,21 +49,19 @@ int finish_set(int result, Location file, const char* name, const void* value, s
       ask_owner_service({keeper::OwnerCall::set_acl, *acl, flags}, file, data).value_or(result));
 }
 
-}  // namespace
-
-#define FERRY_ACL_CALLS(prefix, Target, ...)                                                      \
-  ssize_t prefix##getxattr(Target target, const char* name, void* value, size_t room) noexcept {  \
-    const Location file = location_of(target __VA_OPT__(, ) __VA_ARGS__);                         \
-    const FreshPath fresh(file.name);                                                             \
-    return finish_get(FERRY_NEXT(prefix##getxattr)(target, name, value, room), file, name, value, \
-                      room);                                                                      \
-  }                                                                                               \
-  int prefix##setxattr(Target target, const char* name, const void* value, size_t size,           \
-                       int flags) noexcept {                                                      \
-    const Location file = location_of(target __VA_OPT__(, ) __VA_ARGS__);                         \
-    const FreshPath fresh(file.name);                                                             \
-    return finish_set(FERRY_NEXT(prefix##setxattr)(target, name, value, size, flags), file, name, \
-                      value, size, flags);                                                        \
+#define FERRY_ACL_CALLS(prefix, Target, ...)                                                     \
+  ssize_t prefix##getxattr(Target target, const char* name, void* value, size_t room) noexcept { \
+    const Location file = location_of(target __VA_OPT__(, ) __VA_ARGS__);                        \
+    const FreshPath fresh(file.name);                                                            \
+    return finish_getxattr(FERRY_NEXT(prefix##getxattr)(target, name, value, room), file, name,  \
+                           value, room);                                                         \
+  }                                                                                              \
+  int prefix##setxattr(Target target, const char* name, const void* value, size_t size,          \
+                       int flags) noexcept {                                                     \
+    const Location file = location_of(target __VA_OPT__(, ) __VA_ARGS__);                        \
+    const FreshPath fresh(file.name);                                                            \
+    return finish_setxattr(FERRY_NEXT(prefix##setxattr)(target, name, value, size, flags), file, \
+                           name, value, size, flags);                                            \
   }
 
 #pragma GCC visibility push(default)

@@ -97,6 +97,15 @@ int finish_chown(int result, Location file, uid_t user, gid_t group) {
   return static_cast<int>(ask_owner_service({OwnerCall::set_group, group}, file).value_or(result));
 }
 
+int finish_getgroups(long shown, int count, gid_t* groups) {
+  const KeptErrno kept;
+  if (shown > 0 && count > 0 && exists(keeper::unmapped_groups_path)) {
+    exchange({OwnerCall::list_groups}, -1, {},
+             {reinterpret_cast<char*>(groups), shown * sizeof(gid_t)});
+  }
+  return static_cast<int>(shown);
+}
+
 }  // namespace ferry::image
 
 #pragma GCC visibility push(default)
@@ -104,14 +113,7 @@ extern "C" {
 
 // Programs compare a file's group with these, to tell their rights.
 int getgroups(int count, gid_t* groups) noexcept {
-  using namespace ferry::image;
-  const long shown = syscall(SYS_getgroups, count, groups);
-  if (shown > 0 && count > 0 && exists(keeper::unmapped_groups_path)) {
-    const KeptErrno kept;
-    exchange({OwnerCall::list_groups}, -1, {},
-             {reinterpret_cast<char*>(groups), shown * sizeof(gid_t)});
-  }
-  return static_cast<int>(shown);
+  return ferry::image::finish_getgroups(syscall(SYS_getgroups, count, groups), count, groups);
 }
 
 // The C library's own checks the bound.

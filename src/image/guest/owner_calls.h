@@ -21,4 +21,10 @@ gid_t true_group_of(Location file, gid_t shown);
 // `result` is that of a chown, which is repeated if the namespace could not name the group.
 int finish_chown(int result, Location file, uid_t user, gid_t group);
 
+// These, too, get the result of the call within the namespace.
+int finish_getgroups(long shown, int count, gid_t* groups);
+ssize_t finish_getxattr(ssize_t size, Location file, const char* name, void* value, size_t room);
+int finish_setxattr(int result, Location file, const char* name, const void* value, size_t size,
+                    int flags);
+
 }  // namespace ferry::image

@@ -38,10 +38,11 @@ void visit_in(std::string_view directory, const char* name, Visit visit) {
 void before_load(const char* name, void* caller) {
   if (move_count() == 0) return;
   const KeptErrno kept;
-  if (std::strchr(name, '/') != nullptr) return refresh_program(name);
   Dl_info place{};
-  void* library = nullptr;
-  if (dladdr1(caller, &place, &library, RTLD_DL_LINKMAP) == 0) return;
+  void* library = _r_debug.r_map;  // the loader counts generated code as the program's
+  dladdr1(caller, &place, &library, RTLD_DL_LINKMAP);
+  before_library(name, static_cast<link_map*>(library)->l_name);
+  if (std::strchr(name, '/') != nullptr) return refresh_program(name);
   for (const std::string& directory : directories_searched_for(static_cast<link_map*>(library)))
     refresh_program((directory + "/" + name).c_str());
 }

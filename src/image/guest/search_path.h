@@ -6,5 +6,6 @@ namespace ferry::image {
 // try for the name. A name with a slash is not searched for.
 void before_search(const char* name, const char* directories, char* const* environment);
 void before_exec(const char* path, char* const* environment);  // in unwrapped/program_start.cpp
+void before_library(const char* name, const char* caller);     // likewise, before a dlopen
 
 }  // namespace ferry::image

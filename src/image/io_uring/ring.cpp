@@ -240,6 +240,20 @@ Result<> check_no_registered_rings(Tracee& frozen) {
   return {};
 }
 
+bool has_used_paths(const IdleRing& ring) {
+  constexpr int set_attribute = 42;  // older headers lack these two
+  constexpr int get_attribute = 44;
+  const std::set<int> with_path{IORING_OP_OPENAT,    IORING_OP_OPENAT2,  IORING_OP_STATX,
+                                IORING_OP_RENAMEAT,  IORING_OP_UNLINKAT, IORING_OP_MKDIRAT,
+                                IORING_OP_SYMLINKAT, IORING_OP_LINKAT,   set_attribute,
+                                get_attribute};
+  for (std::size_t at = offsetof(io_uring_sqe, opcode); at < ring.requests.size();
+       at += sizeof(io_uring_sqe)) {
+    if (with_path.contains(std::to_integer<int>(ring.requests[at]))) return true;
+  }
+  return false;
+}
+
 // The new ring always has an index array. One that counts up is as good as none.
 Result<int> make_ring(Tracee& restore_target, const IdleRing& captured) {
   constexpr std::uint32_t polling_milliseconds = 10;  // the kernel does not tell; this is libuv's

@@ -27,6 +27,9 @@ Result<> check_hidden_state(int ring);
 Result<IdleRing> capture_ring(int ring);
 Result<> check_no_registered_rings(Tracee& frozen);
 
+// Whether one of the ring's latest requests, which stay in their slots, has named a file.
+bool has_used_paths(const IdleRing& ring);
+
 // The process makes the ring, so that it is charged for it and gets its polling thread. The result
 // is its descriptor there.
 Result<int> make_ring(Tracee& restore_target, const IdleRing& captured);

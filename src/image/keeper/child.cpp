@@ -72,13 +72,12 @@ std::string find_program(const std::string& name) {
   return name;
 }
 
-// The exec says what is wrong with a file that cannot be read here.
 void note_first_program(const char* path, int interpreters_left) {
   struct stat status{};
   if (!is_executable_file(path, status)) return;
   ProgramFile program;
   if (const Result<Fd> file = open_file(path, O_RDONLY)) program.read(file->get(), status);
-  if (program.is_static()) note_raw_lister(path);
+  if (program.counts_as_static()) note_raw_lister(path);
   if (const char* const interpreter = program.interpreter();
       interpreter != nullptr && interpreters_left > 0)
     note_first_program(interpreter, interpreters_left - 1);

@@ -44,6 +44,26 @@ std::optional<Segment> find_segment(int file, const auto& is_wanted) {
   return std::nullopt;
 }
 
+// Go's runtime makes its system calls by itself, even in a dynamic program or in a library. Its
+// linker leaves a note.
+inline bool is_built_by_go(int file) {
+  const auto has_its_note = [file](const Elf64_Phdr& segment) {
+    const std::uint64_t step = segment.p_align == 8 ? 8 : 4;
+    const auto padded = [step](std::uint64_t size) { return (size + step - 1) / step * step; };
+    struct {
+      Elf64_Nhdr header;
+      std::array<char, 4> owner;
+    } note{};
+    for (std::uint64_t at = 0; segment.p_type == PT_NOTE && at < segment.p_filesz &&
+                               read_record(file, segment.p_offset + at, note);) {
+      if (note.header.n_namesz > 0 && note.owner == std::array<char, 4>{"Go"}) return true;
+      at += padded(sizeof note.header + note.header.n_namesz) + padded(note.header.n_descsz);
+    }
+    return false;
+  };
+  return find_segment(file, has_its_note).has_value();
+}
+
 // ldd starts the loader, and Python's ctypes starts ldconfig to print its cache. Both are static,
 // but neither asks for a group or lists the user's files.
 inline bool is_tool_of_c_library(const struct stat& program) {
@@ -69,12 +89,15 @@ class ProgramFile {
   void read(int file, const struct stat& status) {
     syscall(SYS_pread64, file, start_.data(), start_.size() - 1, 0L);
     const auto is_loader = [](const auto& segment) { return segment.p_type == PT_INTERP; };
-    is_static_ =
-        std::memcmp(start_.data(), ELFMAG, SELFMAG) == 0 && !find_segment(file, is_loader) &&
-        !find_segment<Elf32_Ehdr, Elf32_Phdr>(file, is_loader) && !is_tool_of_c_library(status);
+    const auto has_loader = [&] {
+      return find_segment(file, is_loader) || find_segment<Elf32_Ehdr, Elf32_Phdr>(file, is_loader);
+    };
+    counts_as_static_ = std::memcmp(start_.data(), ELFMAG, SELFMAG) == 0 &&
+                        (has_loader() ? is_built_by_go(file) : !is_tool_of_c_library(status));
   }
 
-  bool is_static() const { return is_static_; }
+  // A program that could not be read may be anything.
+  bool counts_as_static() const { return counts_as_static_; }
 
   // Null unless it is a script.
   const char* interpreter() {
@@ -86,7 +109,7 @@ class ProgramFile {
 
  private:
   std::array<char, 257> start_{};  // as much as the kernel reads, and a zero
-  bool is_static_ = false;
+  bool counts_as_static_ = true;
 };
 
 }  // namespace ferry::image::keeper

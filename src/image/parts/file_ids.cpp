@@ -14,6 +14,7 @@
 #include "image/files/fuse_mounts.h"
 #include "image/files/mounts.h"
 #include "image/files/nfs_writers.h"
+#include "image/keeper/static_programs.h"
 #include "image/leaving_rank.h"
 #include "image/parts/each_process.h"
 #include "image/parts/list.h"
@@ -88,22 +89,36 @@ bool may_have_old_cache(const FileList& list, const Mounts& used_fuse_mounts,
          std::ranges::any_of(list.served, has_own_cache);
 }
 
+// A program or library that the rank has mapped, and that Go has built.
+std::optional<std::string> find_go_code(const FileList& list, const FileRestorer& files) {
+  for (FileIndex index = 0; index < list.files.size(); ++index) {
+    if (!list.files[index].executed) continue;
+    const Result<Fd> file = files.open(index, O_RDONLY);
+    if (file && keeper::is_built_by_go(file->get())) return list.files[index].path;
+  }
+  return std::nullopt;
+}
+
 // The library revalidates a path before its use. A program's own `syscall` instructions go past it,
 // so what the rank has written is refreshed now. A static program must not run on an old cache.
 Result<> guard_against_old_cache(const Process::State& rank, const TreeImage& image,
-                                 const Mounts& used_fuse_mounts) {
+                                 const FileRestorer& files, const Mounts& used_fuse_mounts) {
   if (!may_have_old_cache(image.files, used_fuse_mounts, FERRY_TRY(read_mounts(getpid()))))
     return {};
+  const auto refuse = [&](const std::string& cause) {
+    Result<> checked = rank.accepted.check(
+        Loss::old_pages, "{}, and could see a file server's outdated cache at the destination",
+        cause);
+    if (!checked) checked.error().transient = true;
+    return checked;
+  };
   for (const Image& process : image.processes) {
     if (process.known_files) continue;
-    Result<> checked = rank.accepted.check(
-        Loss::old_pages,
-        "its process {} runs without ferry's library, as a static program does, and could see a "
-        "file server's outdated cache at the destination",
-        process.pid);
-    if (checked) continue;
-    checked.error().transient = true;
-    return checked;
+    FERRY_TRY(refuse(fmt::format(
+        "its process {} runs without ferry's library, as a static program does", process.pid)));
+  }
+  if (const auto go_code = find_go_code(image.files, files)) {
+    FERRY_TRY(refuse(fmt::format("it runs {}, which Go has built", *go_code)));
   }
   const int pid = rank.kept->pid();
   std::set<FileId> done;
@@ -128,10 +143,11 @@ class FileIdsDestination : public DestinationPart {
   Result<> restore() override {
     ids_ = FERRY_TRY(
         restore_file_ids(*rank().process, memories(), *rank().files, rank().group, rank().image));
-    FERRY_TRY(check_raw_listings(*rank().process, rank().group.copied));
+    FERRY_TRY(check_raw_listings(*rank().process, rank().group.copied,
+                                 [&] { return find_go_code(rank().image.files, *rank().files); }));
     const bool has_library = ids_.own_rules != nullptr;
     if (!has_library) return {};
-    return guard_against_old_cache(*rank().process, rank().image, used_fuse_mounts_);
+    return guard_against_old_cache(*rank().process, rank().image, *rank().files, used_fuse_mounts_);
   }
 
   // The rules were made from the files that the rebuilt processes have, and the kernel holds none.

@@ -7,6 +7,7 @@
 #include "image/arriving_rank.h"
 #include "image/borrow.h"
 #include "image/descriptors/of_kind.h"
+#include "image/file_ids/guest_state.h"
 #include "image/io_uring/ring.h"
 #include "image/leaving_rank.h"
 #include "image/memory/vm_flags.h"
@@ -139,6 +140,7 @@ class IoUringDestination : public DestinationPart {
   // map_ring() compares their addresses, as make_ring() has compared the layout.
   Result<> verify() override {
     if (rings_.mappings.empty()) return {};
+    FERRY_TRY(guard_against_old_cache());
     return rank().for_each([this](RestoreTarget& target, const Image& each) -> Result<> {
       for (const RingMapping& mapping : rings_.mappings) {
         if (mapping.pid == each.pid) FERRY_TRY(map_ring(target.tracee(), mapping));
@@ -148,6 +150,17 @@ class IoUringDestination : public DestinationPart {
   }
 
  private:
+  // A ring's requests go past the library, which revalidates each path before its use.
+  Result<> guard_against_old_cache() const {
+    const Process::State& process = *rank().process;
+    if (std::ranges::none_of(std::views::values(rings_.by_inode), has_used_paths) ||
+        access(seen_by(process.kept->pid(), old_cache_path).c_str(), F_OK) != 0)
+      return {};
+    return process.accepted.check(Loss::old_pages,
+                                  "it names files in requests to an io_uring, which could see a "
+                                  "file server's outdated cache at the destination");
+  }
+
   Rings rings_;
 };
 

@@ -52,24 +52,28 @@ std::optional<std::string> find_reordered(int pid, std::span<const local::Copied
 
 }  // namespace
 
-Result<> check_raw_listings(const Process::State& rank, std::span<const local::CopiedFile> copied) {
+Result<> check_raw_listings(const Process::State& rank, std::span<const local::CopiedFile> copied,
+                            const std::function<std::optional<std::string>()>& find_go_code) {
   if (copied.empty() || rank.accepted.has(Loss::listing_order)) return {};
   const int pid = rank.kept->pid();
   const Result<std::string> noted = read_link(seen_by(pid, keeper::raw_lister_path));
-  if (!noted) return {};
+  const std::optional<std::string> lister = noted ? *noted : find_go_code();
+  if (!lister) return {};
   const std::optional<std::string> directory = find_reordered(pid, copied);
   if (!directory) return {};
-  return rank.accepted.check(Loss::listing_order,
-                             "it has run {}, which is linked statically or calls getdents, and "
-                             "would find the names in {} in another order at the destination",
-                             *noted, *directory);
+  return rank.accepted.check(
+      Loss::listing_order,
+      "it has run {}, which counts as a static program or calls getdents, and "
+      "would find the names in {} in another order at the destination",
+      *lister, *directory);
 }
 
 std::string warning_of_raw_listings(std::string_view who, int keeper_pid) {
   const Result<std::string> noted = read_link(seen_by(keeper_pid, keeper::raw_lister_path));
   if (!noted || access(seen_by(keeper_pid, listing_order_path).c_str(), F_OK) != 0) return "";
   return fmt::format(
-      "ferry: {} has run {}, which is linked statically or calls getdents. After the rank's move, "
+      "ferry: {} has run {}, which counts as a static program or calls getdents. After the rank's "
+      "move, "
       "such a program may list a local directory in another order; if the job does not depend on "
       "that, give `ferry run --accept listing-order`\n",
       who, *noted);

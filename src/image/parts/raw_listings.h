@@ -2,6 +2,7 @@
 // getdents get the kernel's order, which on ext4 follows a seed of each disk's own.
 #pragma once
 
+#include <functional>
 #include <span>
 
 #include "image/local/copied_file.h"
@@ -11,7 +12,8 @@ namespace ferry::image {
 
 // An error if the rank may know the kernel's order of a directory whose copy has another. Call this
 // at the destination, once the rank's notes have arrived.
-Result<> check_raw_listings(const Process::State& rank, std::span<const local::CopiedFile> copied);
+Result<> check_raw_listings(const Process::State& rank, std::span<const local::CopiedFile> copied,
+                            const std::function<std::optional<std::string>()>& find_go_code);
 
 // No move could have been refused for a program that the rank starts only afterwards. So the user
 // is told when the rank ends. Empty if there is nothing to tell.

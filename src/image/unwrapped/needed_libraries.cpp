@@ -1,5 +1,5 @@
 // Which of several files the loader takes depends on its version and on the CPU. So this follows
-// all of them, in all the directories that the files and the environment name.
+// all of them, in all the directories that the files, the environment and its cache name.
 #include "image/unwrapped/needed_libraries.h"
 
 #include <string_view>
@@ -9,6 +9,7 @@
 #include "image/guest/note_text.h"
 #include "image/guest/state.h"
 #include "image/keeper/static_programs.h"
+#include "image/unwrapped/loader_cache.h"
 
 namespace ferry::image {
 namespace {
@@ -27,6 +28,30 @@ std::string_view value_in(char* const* environment, std::string_view prefix) {
       return entry.substr(prefix.size());
   }
   return {};
+}
+
+// Calls `visit` with `done` and each text that the loader may make of `rest`.
+template <class Visit>
+void for_each_expansion(const Path& done, std::string_view rest, std::string_view origin,
+                        const Visit& visit) {
+  const std::size_t dollar = rest.find('$');
+  if (dollar == rest.npos) return visit(Path(done).append("{}", rest));
+  const std::array<std::pair<std::string_view, std::string_view>, 6> values{
+      {{"ORIGIN", origin},
+       {"LIB", "lib"},
+       {"LIB", "lib64"},
+       {"LIB", "lib/x86_64-linux-gnu"},
+       {"PLATFORM", "x86_64"},
+       {"PLATFORM", "haswell"}}};
+  const std::size_t brace = rest.substr(dollar).starts_with("${") ? 1 : 0;
+  const std::string_view token = rest.substr(dollar + 1 + brace);
+  for (const auto& [name, value] : values) {
+    if (!token.starts_with(name)) continue;
+    for_each_expansion(Path(done).append("{}{}", rest.substr(0, dollar), value),
+                       token.substr(std::min(token.size(), name.size() + brace)), origin, visit);
+  }
+  for_each_expansion(Path(done).append("{}", rest.substr(0, dollar + 1)), rest.substr(dollar + 1),
+                     origin, visit);
 }
 
 // An open program or library. Any other file has no entries.
@@ -112,21 +137,41 @@ class LibrarySearch {
     });
   }
 
+  void follow_dlopen(std::string_view name, const char* caller) {
+    Path program;
+    program.read_link("/proc/thread-self/exe");
+    programs_origin_ = program.view().substr(0, program.view().rfind('/'));
+    with_new_file(program.c_str(), [&](int file) {
+      const DynamicSection first(file, program.view(), nullptr);
+      if (*caller == '\0') return search(name, first);
+      with_new_file(caller, [&](int its) { search(name, DynamicSection(its, caller, &first)); });
+    });
+  }
+
+  FoundLibraries found() const { return found_; }
+
  private:
   void search(std::string_view name, const DynamicSection& user) {
-    if (name.find('/') != name.npos) return follow(expanded(name, user.origin()), user);
+    const auto follow_path = [&](const Path& path) { follow(path, user); };
+    if (name.find('/') != name.npos)
+      return for_each_expansion({}, name, user.origin(), follow_path);
     const auto search_in = [&](std::string_view directory, std::string_view origin) {
-      for (const char* part : loader_subdirectories)
-        follow(expanded(directory, origin).append("{}/{}", part, name), user);
+      for_each_expansion({}, directory.empty() ? "." : directory, origin, [&](const Path& each) {
+        for (const char* part : loader_subdirectories)
+          follow_path(Path(each).append("{}/{}", part, name));
+      });
     };
     user.for_each_directory(search_in);
     if (!is_new(note_hash(name))) return;
     for_each_item(library_path_, ":;",
                   [&](std::string_view directory) { search_in(directory, programs_origin_); });
+    cache_.for_each_path(name,
+                         [&](std::string_view path) { follow_path(Path().append("{}", path)); });
   }
 
   void follow(const Path& path, const DynamicSection& user) {
     with_new_file(path.c_str(), [&](int file) {
+      found_.has_go |= keeper::is_built_by_go(file);
       const DynamicSection library(file, path.view(), &user);
       library.for_each_needed([&](std::string_view name) { search(name, library); });
     });
@@ -138,13 +183,6 @@ class LibrarySearch {
     if (struct stat status{}; syscall(SYS_stat, path, &status) == 0 && S_ISREG(status.st_mode) &&
                               is_new(hash_of(id_of(status))))
       with_descriptor_of(path, id_of(status), use);
-  }
-
-  static Path expanded(std::string_view text, std::string_view origin) {
-    for (const std::string_view token : {"$ORIGIN", "${ORIGIN}"}) {
-      if (text.starts_with(token)) return Path().append("{}{}", origin, text.substr(token.size()));
-    }
-    return Path().append("{}", text.empty() ? "." : text);
   }
 
   // A full table ends the search, since libraries may need each other.
@@ -161,14 +199,24 @@ class LibrarySearch {
   std::string_view library_path_;
   std::string_view preloads_;
   std::string_view programs_origin_;
+  LoaderCache cache_;
+  FoundLibraries found_;
   std::array<PathBuffer, 4> seen_;  // the hashes of up to 2,048 names and files
   std::array<std::size_t, 4> seen_bytes_{};
 };
 
 }  // namespace
 
-void refresh_needed_libraries(const char* program, char* const* environment) {
-  LibrarySearch(environment).follow_program(program);
+FoundLibraries refresh_needed_libraries(const char* program, char* const* environment) {
+  LibrarySearch search(environment);
+  search.follow_program(program);
+  return search.found();
+}
+
+FoundLibraries refresh_loaded_libraries(const char* name, const char* caller) {
+  LibrarySearch search(environ);
+  search.follow_dlopen(name, caller);
+  return search.found();
 }
 
 }  // namespace ferry::image

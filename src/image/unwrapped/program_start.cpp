@@ -1,5 +1,5 @@
-// Part of the preloaded library: what must be done before an exec, since the kernel, the loader and
-// a static program pass no wrapper.
+// Part of the preloaded library: what must be done before an exec or a dlopen, since the kernel,
+// the loader and a static program pass no wrapper.
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -20,7 +20,8 @@ bool may_see_old_cache() {
   return is_revalidating() && syscall(SYS_access, old_cache_path, F_OK) == 0;
 }
 
-// A static program revalidates nothing, so it starts only once the old cache has expired.
+// Code that passes no wrapper revalidates nothing, so it starts only once the old cache has
+// expired.
 void before_static_program(const char* path) {
   keeper::note_raw_lister(path);
   const timespec pause = to_timespec(timeouts::attribute_cache_margin);
@@ -35,10 +36,9 @@ void prepare(const char* path, char* const* environment, int interpreters_left) 
   with_descriptor_of(path, id_of(status), [&](int file) { program.read(file, status); });
   if (const char* const interpreter = program.interpreter()) {
     if (interpreters_left > 0) prepare(interpreter, environment, interpreters_left - 1);
-  } else if (program.is_static()) {
+  } else if (program.counts_as_static() ||
+             (may_see_old_cache() && refresh_needed_libraries(path, environment).has_go)) {
     before_static_program(path);
-  } else if (may_see_old_cache()) {
-    refresh_needed_libraries(path, environment);
   }
 }
 
@@ -47,6 +47,11 @@ void prepare(const char* path, char* const* environment, int interpreters_left) 
 void before_exec(const char* path, char* const* environment) {
   const KeptErrno kept;
   prepare(path, environment, keeper::ProgramFile::interpreters_max);
+}
+
+void before_library(const char* name, const char* caller) {
+  if (may_see_old_cache() && refresh_loaded_libraries(name, caller).has_go)
+    before_static_program(name);
 }
 
 }  // namespace ferry::image

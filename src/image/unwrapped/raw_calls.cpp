@@ -13,6 +13,7 @@
 #include "image/guest/next.h"
 #include "image/guest/note_text.h"
 #include "image/guest/notes.h"
+#include "image/guest/owner_calls.h"
 #include "image/guest/search_path.h"
 #include "image/guest/state.h"
 #include "image/keeper/static_programs.h"
@@ -62,6 +63,37 @@ long with_fresh_pages(long descriptor) {
   return descriptor;
 }
 
+// Puts the user's other groups into the result of a call, as the wrappers do.
+struct Owners {
+  template <class Status>
+  long after_stat(long result, Location file, int status_index, gid_t Status::* field) const {
+    Status* const status = pointer<Status>(status_index);
+    if (result == 0) status->*field = true_group_of(file, status->*field);
+    return result;
+  }
+
+  long after_chown(long result, Location file, int user_index) const {
+    return finish_chown(static_cast<int>(result), file, arguments[user_index],
+                        arguments[user_index + 1]);
+  }
+
+  long after_getxattr(long result, Location file) const {
+    return finish_getxattr(result, file, pointer<char>(1), pointer<void>(2), arguments[3]);
+  }
+
+  long after_setxattr(long result, Location file) const {
+    return finish_setxattr(static_cast<int>(result), file, pointer<char>(1), pointer<void>(2),
+                           arguments[3], static_cast<int>(arguments[4]));
+  }
+
+  template <class Target>
+  Target* pointer(int index) const {
+    return reinterpret_cast<Target*>(arguments[index]);
+  }
+
+  const Arguments& arguments;
+};
+
 long call_for_program(long number, const Arguments& arguments) {
   const auto text = [&](int index) { return reinterpret_cast<const char*>(arguments[index]); };
   const auto words = [&](int index) { return reinterpret_cast<char* const*>(arguments[index]); };
@@ -69,21 +101,53 @@ long call_for_program(long number, const Arguments& arguments) {
   const auto path = [&](int index) { return FreshPath(text(index)); };
   const auto path_at = [&](int index) { return FreshPath(file(index), text(index + 1)); };
   const auto call = [&](const auto&... /*fresh*/) { return enter_kernel(number, arguments); };
+  const auto named = [&](int index) {
+    const bool takes_link = number == SYS_lstat || number == SYS_lchown ||
+                            number == SYS_lgetxattr || number == SYS_lsetxattr;
+    return Location{AT_FDCWD, text(index), !takes_link};
+  };
+  const auto named_at = [&](int flags_index) {
+    return Location{file(0), text(1), (arguments[flags_index] & AT_SYMLINK_NOFOLLOW) == 0};
+  };
+  const Owners owners{arguments};
   // clang-format off
   switch (number) {
     case SYS_open: case SYS_creat:
       return with_fresh_pages(call(path(0)));
     case SYS_openat: case SYS_openat2:
       return with_fresh_pages(call(path_at(0)));
-    case SYS_stat: case SYS_lstat: case SYS_statfs: case SYS_access: case SYS_readlink:
-    case SYS_chdir: case SYS_mkdir: case SYS_mknod: case SYS_rmdir: case SYS_unlink:
-    case SYS_truncate: case SYS_chmod: case SYS_chown: case SYS_lchown: case SYS_utime:
-    case SYS_utimes: case SYS_getxattr: case SYS_lgetxattr: case SYS_setxattr: case SYS_lsetxattr:
-    case SYS_listxattr: case SYS_llistxattr: case SYS_removexattr: case SYS_lremovexattr:
+    case SYS_stat: case SYS_lstat:
+      return owners.after_stat(call(path(0)), named(0), 1, &stat::st_gid);
+    case SYS_fstat:
+      return owners.after_stat(call(), {file(0)}, 1, &stat::st_gid);
+    case SYS_newfstatat:
+      return owners.after_stat(call(path_at(0)), named_at(3), 2, &stat::st_gid);
+    case SYS_statx:
+      return owners.after_stat(call(path_at(0)), named_at(2), 4, &statx::stx_gid);
+    case SYS_chown: case SYS_lchown:
+      return owners.after_chown(call(path(0)), named(0), 1);
+    case SYS_fchown:
+      return owners.after_chown(call(), {file(0)}, 1);
+    case SYS_fchownat:
+      return owners.after_chown(call(path_at(0)), named_at(4), 2);
+    case SYS_getxattr: case SYS_lgetxattr:
+      return owners.after_getxattr(call(path(0)), named(0));
+    case SYS_fgetxattr:
+      return owners.after_getxattr(call(), {file(0)});
+    case SYS_setxattr: case SYS_lsetxattr:
+      return owners.after_setxattr(call(path(0)), named(0));
+    case SYS_fsetxattr:
+      return owners.after_setxattr(call(), {file(0)});
+    case SYS_getgroups:
+      return finish_getgroups(call(), file(0), owners.pointer<gid_t>(1));
+    case SYS_statfs: case SYS_access: case SYS_readlink: case SYS_chdir: case SYS_mkdir:
+    case SYS_mknod: case SYS_rmdir: case SYS_unlink: case SYS_truncate: case SYS_chmod:
+    case SYS_utime: case SYS_utimes: case SYS_listxattr: case SYS_llistxattr:
+    case SYS_removexattr: case SYS_lremovexattr:
       return call(path(0));
-    case SYS_newfstatat: case SYS_statx: case SYS_faccessat: case SYS_faccessat2:
-    case SYS_readlinkat: case SYS_mkdirat: case SYS_mknodat: case SYS_unlinkat: case SYS_fchmodat:
-    case SYS_fchownat: case SYS_futimesat: case SYS_utimensat: case SYS_name_to_handle_at:
+    case SYS_faccessat: case SYS_faccessat2: case SYS_readlinkat: case SYS_mkdirat:
+    case SYS_mknodat: case SYS_unlinkat: case SYS_fchmodat: case SYS_futimesat:
+    case SYS_utimensat: case SYS_name_to_handle_at:
       return call(path_at(0));
     case SYS_symlink: case SYS_inotify_add_watch:
       return call(path(1));
