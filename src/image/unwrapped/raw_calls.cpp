@@ -94,6 +94,16 @@ struct Owners {
   const Arguments& arguments;
 };
 
+bool follows_link(long number) {
+  return number != SYS_lstat && number != SYS_lchown && number != SYS_lgetxattr &&
+         number != SYS_lsetxattr;
+}
+
+Location location_at(const Arguments& arguments, int flags_index) {
+  return {static_cast<int>(arguments[0]), reinterpret_cast<const char*>(arguments[1]),
+          (arguments[flags_index] & AT_SYMLINK_NOFOLLOW) == 0};
+}
+
 long call_for_program(long number, const Arguments& arguments) {
   const auto text = [&](int index) { return reinterpret_cast<const char*>(arguments[index]); };
   const auto words = [&](int index) { return reinterpret_cast<char* const*>(arguments[index]); };
@@ -101,14 +111,8 @@ long call_for_program(long number, const Arguments& arguments) {
   const auto path = [&](int index) { return FreshPath(text(index)); };
   const auto path_at = [&](int index) { return FreshPath(file(index), text(index + 1)); };
   const auto call = [&](const auto&... /*fresh*/) { return enter_kernel(number, arguments); };
-  const auto named = [&](int index) {
-    const bool takes_link = number == SYS_lstat || number == SYS_lchown ||
-                            number == SYS_lgetxattr || number == SYS_lsetxattr;
-    return Location{AT_FDCWD, text(index), !takes_link};
-  };
-  const auto named_at = [&](int flags_index) {
-    return Location{file(0), text(1), (arguments[flags_index] & AT_SYMLINK_NOFOLLOW) == 0};
-  };
+  const Location named{AT_FDCWD, text(0), follows_link(number)};
+  const auto named_at = [&](int flags_index) { return location_at(arguments, flags_index); };
   const Owners owners{arguments};
   // clang-format off
   switch (number) {
@@ -117,7 +121,7 @@ long call_for_program(long number, const Arguments& arguments) {
     case SYS_openat: case SYS_openat2:
       return with_fresh_pages(call(path_at(0)));
     case SYS_stat: case SYS_lstat:
-      return owners.after_stat(call(path(0)), named(0), 1, &stat::st_gid);
+      return owners.after_stat(call(path(0)), named, 1, &stat::st_gid);
     case SYS_fstat:
       return owners.after_stat(call(), {file(0)}, 1, &stat::st_gid);
     case SYS_newfstatat:
@@ -125,17 +129,17 @@ long call_for_program(long number, const Arguments& arguments) {
     case SYS_statx:
       return owners.after_stat(call(path_at(0)), named_at(2), 4, &statx::stx_gid);
     case SYS_chown: case SYS_lchown:
-      return owners.after_chown(call(path(0)), named(0), 1);
+      return owners.after_chown(call(path(0)), named, 1);
     case SYS_fchown:
       return owners.after_chown(call(), {file(0)}, 1);
     case SYS_fchownat:
       return owners.after_chown(call(path_at(0)), named_at(4), 2);
     case SYS_getxattr: case SYS_lgetxattr:
-      return owners.after_getxattr(call(path(0)), named(0));
+      return owners.after_getxattr(call(path(0)), named);
     case SYS_fgetxattr:
       return owners.after_getxattr(call(), {file(0)});
     case SYS_setxattr: case SYS_lsetxattr:
-      return owners.after_setxattr(call(path(0)), named(0));
+      return owners.after_setxattr(call(path(0)), named);
     case SYS_fsetxattr:
       return owners.after_setxattr(call(), {file(0)});
     case SYS_getgroups:
