@@ -152,6 +152,7 @@ def launch(options: Options) -> None:
     Path("hosts").write_text("".join(map("{}:{}\n".format, names, slots)))
     program = ["--neighbours", "26", "--fewest", "6", "--late-pairs", "4", "--progress", "1G",
                *options.traffic]
+    Path("steps").unlink(missing_ok=True)  # an earlier job's
     began = time.time()
     start("job", "sh", "-c", '"$@"; echo $? > exit-status', "sh",
           PROGRAMS / "ferry", "run", "--launcher", "none", "--hostfile", "hosts", "--common-cpu",

@@ -2,7 +2,8 @@
 """Reports on a run from the archives of `node.py collect`, and checks its digest.
 
 A drain's time and its freezes are from the agents' logs. Lost progress is from the clock of the last
-rank, which stays put. The exit status is 1 unless the job ended well, with the right digest.
+rank, which stays put. The exit status is 1 unless every job ended well, with the right digest.
+Of several jobs, only the last may have drains.
 """
 
 import argparse
@@ -150,12 +151,11 @@ def plot_steps(run: Run, launch: Record, path: Path) -> None:
     figure.savefig(path)
 
 
-def check_result(run: Run, launch: Record, build: Path) -> bool:
-    ends = run.of_kind("end")
-    if not ends or ends[0]["status"] != 0:
-        print(f"\n**The job did not end well:** {ends}")
+def check_result(launch: Record, end: Record | None, build: Path) -> bool:
+    if not end or end["status"] != 0:
+        print(f"\n**The job did not end well:** {end}")
         return False
-    result: str = ends[0]["result"]
+    result: str = end["result"]
     loop = subprocess.run([build / "bench/traffic-digest", str(launch["ranks"]), *launch["program"],
                            "--steps", result.split()[1]], check=True, text=True,
                           stdout=subprocess.PIPE)
@@ -173,12 +173,15 @@ def main() -> None:
     run = Run(options.directory)
     if not run.of_kind("launch"):
         sys.exit("no archive has the record of a launch; collect the head's too")
-    launch = run.of_kind("launch")[-1]
-    print_launch(run, launch)
+    launches = run.of_kind("launch")
+    for launch in launches:
+        print_launch(run, launch)
     print_drains(run)
     if options.plot:
-        plot_steps(run, launch, options.plot)
-    sys.exit(0 if check_result(run, launch, options.build) else 1)
+        plot_steps(run, launches[-1], options.plot)
+    verdicts = [check_result(launch, end, options.build)
+                for launch, end in itertools.zip_longest(launches, run.of_kind("end"))]
+    sys.exit(0 if all(verdicts) else 1)
 
 
 if __name__ == "__main__":
