@@ -1,4 +1,4 @@
-// The options of each launcher. docs/launchers.md lists every one, and a test holds it to that.
+// The options of each launcher. A test checks that docs/launcher-options.md lists every one.
 #pragma once
 
 #include "cli/launch_line/launch_line.h"
