@@ -20,6 +20,11 @@ class Sink {
   virtual MutableByteView room() = 0;
   virtual void filled(std::size_t bytes) = 0;
 
+  // For what a TCP link reads beyond room(). Without it the link uses the stack, which in a
+  // program's thread may be too small.
+  static constexpr std::size_t scratch_bytes = 36 * kibibyte;
+  virtual MutableByteView scratch() { return {}; }
+
   // False once it drops what it is given.
   virtual bool is_open() const { return true; }
 };

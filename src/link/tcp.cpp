@@ -11,7 +11,6 @@ namespace {
 
 // Up to this size one more copy costs less than the kernel's handling of a list of buffers.
 constexpr std::size_t flatten_bytes_max = 8 * kibibyte;
-constexpr std::size_t scratch_bytes = 36 * kibibyte;
 constexpr std::size_t pieces_max = 128;
 constexpr int reads_in_a_row_max = 8;
 constexpr int send_flags = MSG_NOSIGNAL | MSG_DONTWAIT;
@@ -33,7 +32,20 @@ class TcpLink final : public Link {
   }
 
   ReadResult read(Sink& sink, bool /*signalled*/) override {
-    std::array<std::byte, scratch_bytes> scratch;
+    const MutableByteView scratch = sink.scratch();
+    return scratch.empty() ? read_through_stack(sink) : read_through(scratch, sink);
+  }
+
+  bool in_memory() const override { return false; }
+  std::uint32_t arm(bool wants_room) override { return wants_room ? POLLIN | POLLOUT : POLLIN; }
+
+ private:
+  [[gnu::noinline]] ReadResult read_through_stack(Sink& sink) {
+    std::array<std::byte, Sink::scratch_bytes> scratch;
+    return read_through(scratch, sink);
+  }
+
+  ReadResult read_through(MutableByteView scratch, Sink& sink) {
     for (int reads = 0; reads < reads_in_a_row_max; ++reads) {
       const MutableByteView room = sink.room();
       const ssize_t result = receive(room, scratch);
@@ -42,16 +54,12 @@ class TcpLink final : public Link {
       if (result <= 0) return ReadResult::ended;
       const auto bytes = static_cast<std::size_t>(result);
       if (!room.empty()) sink.filled(std::min(bytes, room.size()));
-      if (bytes > room.size()) sink.take(std::span(scratch).first(bytes - room.size()));
+      if (bytes > room.size()) sink.take(scratch.first(bytes - room.size()));
       if (bytes < room.size() + scratch.size()) break;
     }
     return ReadResult::something;
   }
 
-  bool in_memory() const override { return false; }
-  std::uint32_t arm(bool wants_room) override { return wants_room ? POLLIN | POLLOUT : POLLIN; }
-
- private:
   ssize_t send_flat(std::span<const ByteView> pieces) {
     std::array<std::byte, flatten_bytes_max> flat;
     const std::size_t size = concatenate(pieces, flat.data());

@@ -68,7 +68,7 @@ def test_one_ranks_setting_leaves_all_collectives_to_the_library(ferry: Ferry, s
     assert run.ok().stdout == "ok\n"
 
 
-@pytest.mark.parametrize("manner", ["progress", "eager", "errors", "rounding", "short-lived", "files"])
+@pytest.mark.parametrize("manner", ["progress", "eager", "errors", "rounding", "short-lived", "files", "small-stack"])
 def test_collectives_keep_the_librarys_manners(ferry: Ferry, build: Build, manner: str) -> None:
     assert ferry.run("--local", 2, "-n", 4, build("collectives/manners"), manner).ok().stdout == "ok\n"
 

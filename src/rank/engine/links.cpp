@@ -66,8 +66,13 @@ std::size_t links_that_fit(std::uint32_t ranks) {
 
 class Links::Slot final : public link::Sink {
  public:
-  Slot(protocol::channel::Channels& channels, Rank peer_rank, std::unique_ptr<link::Link> made)
-      : peer(peer_rank), link(std::move(made)), in_memory(link->in_memory()), channels_(channels) {}
+  Slot(protocol::channel::Channels& channels, MutableByteView scratch, Rank peer_rank,
+       std::unique_ptr<link::Link> made)
+      : peer(peer_rank),
+        link(std::move(made)),
+        in_memory(link->in_memory()),
+        channels_(channels),
+        scratch_(scratch) {}
 
   void take(ByteView bytes) override {
     if (!closed) channels_.arrived(peer, bytes);
@@ -76,6 +81,7 @@ class Links::Slot final : public link::Sink {
     return closed ? MutableByteView() : channels_.receive_target_room(peer);
   }
   void filled(std::size_t bytes) override { channels_.arrived_in_place(peer, bytes); }
+  MutableByteView scratch() override { return scratch_; }
   bool is_open() const override { return !closed; }
 
   bool is_ring() const { return in_memory && !is_rdma; }
@@ -99,6 +105,7 @@ class Links::Slot final : public link::Sink {
 
  private:
   protocol::channel::Channels& channels_;
+  const MutableByteView scratch_;
 };
 
 Links::Links(protocol::channel::Channels& channels, Rank self, std::uint32_t size, RdmaOptions rdma,
@@ -179,7 +186,8 @@ void Links::add(Rank peer, NodeId node, std::vector<Fd> descriptors,
   if (!made || (welcome && !(*made)->write_preface(encode(*welcome)))) {
     return channels_.link_broke(peer);
   }
-  Slot& slot = *(by_peer_[peer] = std::make_unique<Slot>(channels_, peer, std::move(*made)));
+  Slot& slot =
+      *(by_peer_[peer] = std::make_unique<Slot>(channels_, scratch_, peer, std::move(*made)));
   slot.awaits_rdma = !slot.in_memory && rdma_.room() == 0 && rdma_.may_get_room();
   if (!slot.in_memory && offers_rdma_[peer])
     slot.link = link::rdma::make_handshake(slot.link->take_socket(), rdma_);

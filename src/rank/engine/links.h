@@ -122,6 +122,7 @@ class Links {
   unsigned polls_without_epoll_ = 0;
   unsigned polls_in_period_ = 0;
   RelayPort port_;
+  std::array<std::byte, link::Sink::scratch_bytes> scratch_;  // for one link at a time
 };
 
 }  // namespace ferry::rank

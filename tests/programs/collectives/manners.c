@@ -130,6 +130,22 @@ static void files(void) {
   MPI_File_close(&file);
 }
 
+static void* sum_all_lengths(void* unused) {
+  for (int count = 1; count <= 100000; count *= 10) {
+    for (int call = 0; call < 30; call++) require_librarys_sum(count, WORLD);
+  }
+  return unused;
+}
+
+static void small_stack(void) {
+  pthread_attr_t attributes;
+  pthread_attr_init(&attributes);
+  pthread_attr_setstacksize(&attributes, 64 * 1024);
+  pthread_t thread;
+  REQUIRE(pthread_create(&thread, &attributes, sum_all_lengths, NULL) == 0, "a thread");
+  pthread_join(thread, NULL);
+}
+
 #define REQUIRE_SAME_OUTPUT(name, ...)                                  \
   do {                                                                  \
     double* to = memcpy(out, in, sizeof in);                            \
@@ -255,7 +271,8 @@ static void short_lived(void) {
 }
 
 int main(int argc, char** argv) {
-  int level = strcmp(argv[1], "files") == 0 ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE;
+  const int has_threads = strcmp(argv[1], "files") == 0 || strcmp(argv[1], "small-stack") == 0;
+  int level = has_threads ? MPI_THREAD_MULTIPLE : MPI_THREAD_SINGLE;
   MPI_Init_thread(&argc, &argv, level, &level);
   MPI_Comm_rank(WORLD, &rank);
   MPI_Comm_size(WORLD, &size);
@@ -274,6 +291,7 @@ int main(int argc, char** argv) {
                {"oddities", oddities},
                {"beside-fortran", beside_fortran},
                {"files", files},
+               {"small-stack", small_stack},
                {"probe", probe},
                {"errors", errors},
                {"rounding", rounding},
