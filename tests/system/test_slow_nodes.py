@@ -4,12 +4,11 @@ The hogs are many, so that they stand out on a machine that is busy anyway. How 
 at its pace is for bench/slow-nodes to say.
 """
 
-import fcntl
 import os
 
 import pytest
 
-from harness.slowness import PinnedJob
+from harness.slowness import PinnedJob, claim_cores
 
 CORES = sorted(os.sched_getaffinity(0))
 HOGS = 10
@@ -21,9 +20,7 @@ def start(ferry, first_core, nodes, spares, *options):
     if len(CORES) < nodes:
         pytest.skip(f"{nodes} nodes need a core each")
     cores = sorted(CORES[-1 - (first_core + node) % len(CORES)] for node in range(nodes))
-    claims = ferry.own(open(os.devnull, "w"))
-    for core in cores:
-        fcntl.lockf(claims, fcntl.LOCK_EX, 1, core)
+    claim_cores(ferry, cores)
     return PinnedJob(ferry, cores, spares, *options)
 
 

@@ -9,7 +9,7 @@ import pytest
 from harness import Cluster, Ferry
 from harness.load import Load
 from harness.processes import wait_until
-from harness.slowness import busy_loops
+from harness.slowness import busy_loops, claim_cores
 
 pytestmark = pytest.mark.usefixtures("namespaces")
 CORE = max(os.sched_getaffinity(0))
@@ -18,6 +18,7 @@ CORE = max(os.sched_getaffinity(0))
 def start_on_one_core(ferry: Ferry) -> tuple[Cluster, Load]:
     if len(os.sched_getaffinity(0)) < 2:
         pytest.skip("the spare needs a CPU that the source lacks")
+    claim_cores(ferry, [CORE])
     hosts = ferry.own(Cluster(ferry, 2, wrappers={"host0": ["taskset", "--cpu-list", str(CORE)]}))
     return hosts, Load(hosts, 1, 1, mib=16, dirty_percent=100, pause_seconds=0)
 

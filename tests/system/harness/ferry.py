@@ -12,8 +12,8 @@ import tempfile
 from pathlib import Path
 
 from .paths import FERRY
-from .processes import (TIMEOUT_SECONDS, Running, family_of, keepers_in, processes_with,
-                        send_signal, wait_until)
+from .processes import (TIMEOUT_SECONDS, Running, family_of, keepers_in, of_those_left,
+                        processes_with, send_signal, wait_until)
 
 NOBODY = 65534
 DAEMON = 1
@@ -154,6 +154,10 @@ class Ferry:
 
     def processes(self):
         return processes_with("FERRY_TEST", self.root) + keepers_in(self.root)
+
+    def command_lines_and_environments(self) -> bytes:
+        paths = (Path(f"/proc/{pid}/{name}") for pid in self.processes() for name in ("cmdline", "environ"))
+        return b"".join(of_those_left(Path.read_bytes, paths))
 
     def wait_all_gone(self, timeout=60):
         wait_until(lambda: not self.processes(), "every process of the job to end", timeout)

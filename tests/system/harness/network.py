@@ -3,6 +3,8 @@
 import os
 import subprocess
 
+from .processes import Pid
+
 
 def _network_of(pid):
     try:
@@ -101,7 +103,7 @@ class Network:
         holders = {self.hosts[name].pid for name in names}
         networks = set(map(_network_of, holders)) - {None}
         pids = (int(entry) for entry in os.listdir("/proc") if entry.isdigit())
-        return [pid for pid in pids if _network_of(pid) in networks and pid not in holders]
+        return [Pid(pid) for pid in pids if _network_of(pid) in networks and pid not in holders]
 
     def bytes_received(self, name, interface="eth0"):
         return int(self.hosts[name].shell(f"awk '/{interface}/ {{print $2}}' /proc/net/dev"))

@@ -1,11 +1,15 @@
 """Starting processes, and waiting for things without ever waiting for ever."""
 
+import contextlib
 import json
 import os
+import signal
 import subprocess
 import time
+from collections.abc import Callable, Iterable
 from dataclasses import dataclass
 from pathlib import Path
+from typing import Any
 
 # Long enough for two busy cores. No test measures speed by it.
 TIMEOUT_SECONDS = 180
@@ -24,11 +28,45 @@ def wait_until(condition, what, timeout=TIMEOUT_SECONDS):
     return value
 
 
-def is_alive(pid):
+def _status_of(pid: int) -> list[bytes]:
+    """The fields of its stat file from the state on, or none if it is gone."""
     try:
-        return Path(f"/proc/{pid}/stat").read_text().rpartition(") ")[2][0] not in "ZX"
+        return Path(f"/proc/{pid}/stat").read_bytes().rpartition(b") ")[2].split()
     except OSError:
-        return False
+        return []
+
+
+class Pid(int):
+    """A pid that knows which process had it. A test run uses all of 32,768 pids several times a minute."""
+
+    def __init__(self, _: int) -> None:
+        self.start_time = _status_of(self)[19:20]
+
+
+def _is_reused(pid: int) -> bool:
+    return isinstance(pid, Pid) and Pid(pid).start_time != pid.start_time
+
+
+def is_alive(pid):
+    status = _status_of(pid)
+    return bool(status) and status[0] not in b"ZX" and not _is_reused(pid)
+
+
+def of_those_left(look: Callable[[Any], Any], things: Iterable[Any]) -> list[Any]:
+    """What `look` gives for each process, thread or descriptor that has not gone since it was listed."""
+    found = []
+    for thing in things:
+        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+            found.append(look(thing))
+    return found
+
+
+def threads_of(pid: int) -> list[int]:
+    return list(map(int, os.listdir(f"/proc/{pid}/task")))
+
+
+def open_files_of(pid: int) -> list[str]:
+    return of_those_left(os.readlink, Path(f"/proc/{pid}/fd").iterdir())
 
 
 def replay_mappings_of(pid):
@@ -42,10 +80,18 @@ def replay_mappings_of(pid):
 
 def send_signal(pids, number):
     for pid in pids:
-        try:
-            os.kill(pid, number)
-        except ProcessLookupError:
-            pass
+        assert pid > 0, "the signal would go to the tests themselves"
+        if not _is_reused(pid):
+            with contextlib.suppress(ProcessLookupError):
+                os.kill(pid, number)
+
+
+def kill_all(search: Callable[[], list[int]], what: str) -> None:
+    """Searches again, since a process may fork between the search and the signal."""
+    def are_gone() -> bool:
+        send_signal(found := search(), signal.SIGKILL)
+        return not found
+    wait_until(are_gone, what)
 
 
 def _read_of_each_process(name):
@@ -58,7 +104,7 @@ def _read_of_each_process(name):
 
 def processes_with(variable, value):
     entry = f"{variable}={value}".encode()
-    return [pid for pid, text in _read_of_each_process("environ") if entry in text.split(b"\0")]
+    return [Pid(pid) for pid, text in _read_of_each_process("environ") if entry in text.split(b"\0")]
 
 
 def keepers_in(directory):
@@ -70,7 +116,7 @@ def keepers_in(directory):
                        for link in [f"/proc/{pid}/cwd", *Path(f"/proc/{pid}/fd").iterdir()])
         except OSError:
             return False
-    return [pid for pid, name in _read_of_each_process("comm")
+    return [Pid(pid) for pid, name in _read_of_each_process("comm")
             if name == b"ferry-keeper\n" and holds(pid)]
 
 
@@ -82,7 +128,7 @@ def family_of(pid):
     family = [pid]
     for member in family:
         family += children.get(member, [])
-    return family
+    return list(map(Pid, family))
 
 
 @dataclass

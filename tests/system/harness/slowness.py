@@ -1,11 +1,26 @@
 """Stand-in nodes with a core each, and hogs to take it from them."""
 
 import contextlib
+import fcntl
+import itertools
 import os
-from pathlib import Path
+import struct
 
 from .paths import program
-from .processes import family_of
+from .processes import family_of, of_those_left, threads_of
+
+
+def claim_cores(ferry, cores) -> None:
+    """Waits until no other test needs these cores or overloads them, and keeps such tests off until this one ends."""
+    # A lock of the process would end as soon as `subprocess` closes a descriptor of /dev/null.
+    claims = ferry.own(open(os.devnull, "w"))
+    for core in sorted(cores):
+        fcntl.fcntl(claims, fcntl.F_OFD_SETLKW, struct.pack("hhqqq", fcntl.F_WRLCK, os.SEEK_SET, core, 1, 0))
+
+
+def _pin_family(pid: int, core: int) -> None:
+    threads = itertools.chain(*of_those_left(threads_of, family_of(pid)))
+    of_those_left(lambda thread: os.sched_setaffinity(thread, {core}), threads)
 
 
 @contextlib.contextmanager
@@ -50,9 +65,7 @@ class PinnedJob(UnevenJob):
                          "--bind-to", "none", *options, work=work)
         self.cores = {f"local{index}": core for index, core in enumerate(cores)}
         for node in self.job.wait_running().status()["nodes"]:
-            for pid in family_of(node["pid"]):
-                for thread in Path(f"/proc/{pid}/task").iterdir():
-                    os.sched_setaffinity(int(thread.name), {self.cores[node["name"]]})
+            _pin_family(node["pid"], self.cores[node["name"]])
 
     def hogs(self, node, count):
         return busy_loops(self._ferry, [self.cores[node]] * count)

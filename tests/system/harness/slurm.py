@@ -1,11 +1,10 @@
 """Real munged, slurmctld and slurmd, with a Network host for each node and one for the controller."""
 
 import os
-import signal
 import time
 
 from .network import Network
-from .processes import processes_with, send_signal, wait_until
+from .processes import kill_all, processes_with, wait_until
 
 CPUS = 2
 
@@ -92,18 +91,11 @@ class Slurm:
 
     def processes_on(self, node):
         """slurmstepd leaves slurmd's family, but not its network."""
-        def network_of(pid):
-            try:
-                return os.readlink(f"/proc/{pid}/ns/net")
-            except OSError:
-                return None
-        holder = self.network.hosts[self.hosts[node]].pid
-        pids = (int(name) for name in os.listdir("/proc") if name.isdigit())
-        return [pid for pid in pids if pid != holder and network_of(pid) == network_of(holder)]
+        return self.network.processes(self.hosts[node])
 
     def power_off(self, node):
         self.network.isolate(self.hosts[node])
-        send_signal(self.processes_on(node), signal.SIGKILL)
+        kill_all(lambda: self.processes_on(node), f"{node} to be off")
 
     def power_on(self, node, *options):
         """A node that was set to DOWN stays out of service until it is set to RESUME."""
@@ -132,7 +124,6 @@ class Slurm:
         return self
 
     def __exit__(self, *_):
-        for node in self.hosts:
-            send_signal(self.processes_on(node), signal.SIGKILL)
-        send_signal(processes_with("SLURM_TEST", self._directory), signal.SIGKILL)
+        kill_all(lambda: self.network.processes(*self.hosts.values()) + processes_with("SLURM_TEST", self._directory),
+                 "Slurm and its jobs to end")
         self.network.close()

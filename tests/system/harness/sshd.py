@@ -1,10 +1,9 @@
 """A real sshd on each host of a Network, that lets root in with a key made for the test."""
 
-import signal
 import subprocess
 
 from .network import Network
-from .processes import send_signal, wait_until
+from .processes import kill_all
 
 
 class SshHosts:
@@ -43,9 +42,8 @@ class SshHosts:
 
     def power_off(self, name):
         self.network.isolate(name)
-        send_signal(self.network.processes(name), signal.SIGKILL)
+        kill_all(lambda: self.network.processes(name), f"{name} to be off")
         self.servers[name].wait()
-        wait_until(lambda: not self.network.processes(name), f"{name} to be off")
 
     def power_on(self, name):
         self.servers[name] = self._serve(name)

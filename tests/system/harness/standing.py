@@ -2,6 +2,7 @@
 
 import os
 import signal
+import socket
 
 from .paths import FERRY
 
@@ -12,9 +13,16 @@ class StandingAgents:
     def __init__(self, ferry, count, key=None, named=False):
         self.ferry, self.named = ferry, named
         self.key = key or self.make_key("key")
-        self.agents, self.ports = [None] * count, [0] * count
+        self.agents, self.ports = [None] * count, [self._reserve_port() for _ in range(count)]
         for index in range(count):
             self.start(index)
+
+    def _reserve_port(self) -> int:
+        """While its agent is stopped, the port refuses calls and the kernel gives it to no other test."""
+        holder = self.ferry.own(socket.socket())
+        holder.setsockopt(socket.SOL_SOCKET, socket.SO_REUSEADDR, 1)
+        holder.bind(("127.0.0.1", 0))
+        return holder.getsockname()[1]
 
     def make_key(self, name):
         path = self.ferry.directory / name
