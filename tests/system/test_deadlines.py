@@ -39,7 +39,7 @@ def test_a_deadline_with_time_to_spare_leaves_the_gentle_method(ferry, cluster):
     load = Load(cluster(3, slots=None), 2, 1, mib=32, dirty_percent=0)
     moves = load.job.drain("host1", "--deadline", 3000)["moves"]
     assert [move["outcome"] for move in moves] == ["committed"]
-    assert "s until the freeze" in (ferry.home / "logs/host1.log").read_text()
+    wait_until(lambda: "s until the freeze" in (ferry.home / "logs/host1.log").read_text(), "the plan in the log")
     assert moves[0]["method"] == "pre-copy"
     load.finish()
 

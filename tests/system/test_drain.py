@@ -270,7 +270,7 @@ def test_drain_tries_again_when_the_rank_holds_a_socket_for_a_moment(ferry):
 def test_exited_ranks_and_their_output_outlive_their_drained_node(ferry):
     job = ferry.start("-n", 3, "--local", 3, "--node-timeout", 3, program("moves/early_exit"))
     job.wait_for_output("rank 2 waits")
-    wait_until(lambda: all(not is_alive(rank["pid"]) for rank in job.status()["ranks"][:2]),
+    wait_until(lambda: all(rank["state"] == "exited" and not is_alive(rank["pid"]) for rank in job.status()["ranks"][:2]),
                "ranks 0 and 1 to exit")
     for node in "local1", "local0":
         assert job.drain(node)["moves"] == []

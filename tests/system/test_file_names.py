@@ -8,6 +8,7 @@ from pathlib import Path
 import pytest
 
 from harness import program, wait_until
+from harness.processes import open_files_of
 
 FILE_USER = program("moves/file_user")
 HIDDEN_BY_NFS = ".nfs" + "0123456789ab" * 2
@@ -59,8 +60,8 @@ def rename_on_server(served, job, name):
     """Returns once host0 has missed the file. Its kernel then calls it deleted, for good."""
     def is_missed():
         served.hosts.network.hosts["host0"].shell(f"test ! -e {served.directory}/count || true")
-        process = Path(f"/proc/{job.rank(0)['pid']}")
-        names = [(process / "maps").read_text(), *map(os.readlink, (process / "fd").iterdir())]
+        pid = job.rank(0)["pid"]
+        names = [Path(f"/proc/{pid}/maps").read_text(), *open_files_of(pid)]
         return any("/count (deleted)" in name for name in names)
     (served.server / "count").rename(served.server / name)
     wait_until(is_missed, "host0 to miss the file")

@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from harness import FERRY, HoldPoints, wait_until
-from harness.processes import send_signal
+from harness.processes import of_those_left, send_signal
 from harness.scripted_ranks import ScriptedRanks
 
 OPEN = "file = open('data', 'a+'); "
@@ -35,7 +35,7 @@ ATTEMPTS = [
 def pause(pid):
     send_signal([pid], signal.SIGSTOP)
     threads = Path(f"/proc/{pid}/task")
-    wait_until(lambda: all("\tT " in path.read_text() for path in threads.glob("*/status")),
+    wait_until(lambda: all("\tT " in status for status in of_those_left(Path.read_text, threads.glob("*/status"))),
                "the agent to stop")
 
 

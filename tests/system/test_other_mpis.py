@@ -1,6 +1,5 @@
 """MPICH, Intel MPI and Open MPI 5 run and move as Debian's Open MPI does, with no flag."""
 
-import contextlib
 import re
 import signal
 from pathlib import Path
@@ -9,7 +8,7 @@ import pytest
 
 from harness import Trial
 from harness.other_mpis import PACKAGES, OtherMpi
-from harness.processes import family_of, send_signal
+from harness.processes import family_of, open_files_of, send_signal
 from test_launch_errors import STATIC_WRAPPER, check_error
 from test_applications import rounds_in
 from test_mpi_corners import CORNERS
@@ -23,12 +22,6 @@ SUMS_THAT_IGNORE_NODES = {"MPIR_CVAR_DEVICE_COLLECTIVES": "none",
 @pytest.fixture(params=PACKAGES)
 def mpi(request, ferry):
     return OtherMpi(ferry, request.param)
-
-
-def links_in(directory):
-    for link in directory.iterdir():
-        with contextlib.suppress(FileNotFoundError):
-            yield str(link.readlink())
 
 
 def test_the_corners_of_mpi_work(ferry, mpi):
@@ -123,8 +116,8 @@ def test_results_are_native_with_every_rank_moved_many_times(ferry, mpi, name, s
             trial.job.move([rank], f"local{(int(node[-1]) + 1) % 3}")
         trial.wait_for_progress()
     # Any other shared memory would have each move search all the processes of the machine.
-    process = Path(f"/proc/{trial.job.rank(0)['pid']}")
-    names = [*(process / "maps").read_text().splitlines(), *links_in(process / "fd")]
+    pid = trial.job.rank(0)["pid"]
+    names = [*Path(f"/proc/{pid}/maps").read_text().splitlines(), *open_files_of(pid)]
     assert [name for name in names if name.endswith("(deleted)") and "memfd:ferry-" not in name] == []
     trial.job.drain("local0")
     trial.job.kill_node("local0")

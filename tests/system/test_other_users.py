@@ -9,6 +9,7 @@ import pytest
 
 from harness import FERRY, HoldPoints, program, wait_until
 from harness.own_disks import seen_by
+from harness.processes import family_of
 
 ENDS = program("launch/ends")
 AS_INTRUDER = ["setpriv", "--reuid=65533", "--regid=65533", "--clear-groups"]
@@ -32,6 +33,8 @@ def test_nothing_of_a_job_is_open_to_others_whatever_the_umask(ferry):
     job = ferry.start("-n", 4, "--local", 3, "--spares", 1, "-x", "TMPDIR=", "sh", "-c",
                       f"touch $TMPDIR/mine; exec {ENDS} never", umask=0).wait_running()
     job.drain("local0")
+    source = job.node("local0")["pid"]
+    job.wait_for(lambda: family_of(source) == [source], "the old keepers to end")
     assert len([*ferry.temporary.glob("*/*/mine")]) >= 4
     found = intrude(f"find {ferry.home} {ferry.temporary} -mindepth 1 "
                     r"\( -readable -o -writable -o -executable \)")

@@ -103,7 +103,7 @@ def test_an_agent_with_another_key_is_not_taken_up(ferry):
     wait_for_state(job, "local1", "lost")
     ferry.execute(FERRY, "agent", "--listen", f"127.0.0.1:{port}", "--key", "-", "--one-job", "--name", "local1",
                   "--rejoin", contact.stem, "--background", input="5a" * 32).ok()
-    (stranger,) = (pid for pid in ferry.processes() if b"--rejoin" in Path(f"/proc/{pid}/cmdline").read_bytes())
+    (stranger,) = (pid for pid in ferry.processes() if b"--rejoin" in proc_cmdline(pid))
     undrain = job.ferry("undrain", "local1")
     assert undrain.status == 1 and job.node("local1")["state"] == "lost"
     send_signal([stranger], signal.SIGKILL)

@@ -211,10 +211,8 @@ def test_the_key_is_in_a_private_file_and_nowhere_else(ferry):
     (key,) = ferry.home.glob(f"keys/{contact.stem}")
     for file in (contact, key):
         assert [stat.S_IMODE(path.stat().st_mode) for path in (file, file.parent)] == [0o600, 0o700]
-    for pid in ferry.processes():
-        shown = b"".join(Path(f"/proc/{pid}/{name}").read_bytes() for name in ("cmdline", "environ"))
-        for secret in re.findall(rb"[0-9a-f]{64}", shown):
-            assert secret.decode() in str(os.environ)
+    for secret in re.findall(rb"[0-9a-f]{64}", ferry.command_lines_and_environments()):
+        assert secret.decode() in str(os.environ)
     finish(ferry, job)
 
 

@@ -173,8 +173,7 @@ def test_keys_are_in_no_command_line_environment_log_or_rank(ferry, standing):
 
     holders = {trial.job.pid, *(agent.pid for agent in nodes.agents)}
     assert all(has_key(memory_of(pid)) for pid in holders), "the search is blind"
-    for pid in ferry.processes():
-        assert not has_key(Path(f"/proc/{pid}/{name}").read_bytes() for name in ("cmdline", "environ"))
+    assert not has_key([ferry.command_lines_and_environments()])
     for rank in trial.job.status()["ranks"]:
         keeper = Path(f"/proc/{rank['pid']}/stat").read_text().rpartition(") ")[2].split()[1]
         assert not has_key([*memory_of(rank["pid"]), *memory_of(keeper)])
@@ -187,9 +186,8 @@ def test_keys_are_in_no_command_line_environment_log_or_rank(ferry, standing):
 def test_a_key_that_the_launcher_makes_is_in_no_command_line_or_environment(ferry):
     job = ferry.start("--local", 2, ENDS, "never").wait_running()
     own = "".join(ferry.environment.values()).encode()
-    for pid in ferry.processes():
-        text = b"".join(Path(f"/proc/{pid}/{name}").read_bytes() for name in ("cmdline", "environ"))
-        assert [digits for digits in re.findall(rb"[0-9a-f]{64}", text) if digits not in own] == []
+    text = ferry.command_lines_and_environments()
+    assert [digits for digits in re.findall(rb"[0-9a-f]{64}", text) if digits not in own] == []
     (ferry.directory / "stop").touch()
     job.wait().ok()
 

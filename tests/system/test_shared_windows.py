@@ -9,6 +9,7 @@ import pytest
 
 from harness import SOURCE, Cluster, Ferry, Finished, HoldPoints, Job, program
 from harness.other_mpis import PACKAGES, OtherMpi
+from harness.processes import of_those_left, open_files_of
 
 Build = Callable[[str], Path]
 LIBRARIES = ["openmpi4", *PACKAGES]
@@ -60,7 +61,7 @@ def shared_bytes(job: Job) -> int:
 
 
 def holds_windows(agent_pid: int) -> bool:
-    return any("ferry-group-memory" in str(link.resolve()) for link in Path(f"/proc/{agent_pid}/fd").iterdir())
+    return any("ferry-group-memory" in name for name in open_files_of(agent_pid))
 
 
 def test_the_calls_do_what_the_standard_says(ferry: Ferry, build: Build) -> None:
@@ -107,8 +108,8 @@ def test_a_large_table_has_gone_ahead_when_the_ranks_stop(ferry: Ferry) -> None:
     holds.arm("source.flush")
     drain = ferry.spawn(ferry.program, "drain", "--json", "local0", "--method", "pre-copy")
     holds.wait("source.flush")
-    arrived = {link.stat().st_ino: link.stat().st_blocks * 512 for link in destination.iterdir()
-               if "ferry-group-memory" in str(link.resolve())}
+    files = of_those_left(lambda link: (str(link.readlink()), link.stat()), destination.iterdir())
+    arrived = {status.st_ino: status.st_blocks * 512 for name, status in files if "ferry-group-memory" in name}
     assert 60 * MEGABYTE < sum(arrived.values()) < 65 * MEGABYTE
     wait_for_rounds(job)
     holds.release("source.flush")
@@ -209,8 +210,7 @@ def test_a_parted_group_is_brought_together_for_its_window(ferry: Ferry, build: 
     job.move([1], "local1")
     job.move([2], "local2")
     share(ferry, job)
-    first, second, third, fourth = placement(job)
-    assert (first, third) == (second, fourth)
+    job.wait_for(lambda: (nodes := placement(job))[::2] == nodes[1::2], "the status to show each group on one node")
     finish(ferry, job)
 
 

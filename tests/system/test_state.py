@@ -6,6 +6,7 @@ import os
 import pytest
 
 from harness import SOURCE, program, wait_until
+from harness.processes import of_those_left, threads_of
 
 MOVES_FOR_EACH_REQUEST = 2
 PROGRAMS = sorted(path.stem for path in (SOURCE / "tests/programs/state").glob("*.c"))
@@ -120,6 +121,6 @@ def test_file_of_someone_else_at_the_destination_is_left_alone(ferry, strangers)
 def test_a_policy_that_came_from_the_agent_stays_behind(ferry, cluster):
     hosts = cluster(3)
     for name, policy in ("host0", os.SCHED_BATCH | os.SCHED_RESET_ON_FORK), ("host1", os.SCHED_IDLE):
-        for thread in os.listdir(f"/proc/{hosts.agents[name].pid}/task"):
-            os.sched_setscheduler(int(thread), policy, os.sched_param(0))
+        of_those_left(lambda thread: os.sched_setscheduler(thread, policy, os.sched_param(0)),
+                      threads_of(hosts.agents[name].pid))
     MovedProgram(ferry, "identity", hosts).finish()
