@@ -26,7 +26,7 @@ def test_memory_that_is_allocated_ahead_counts_once(ferry, cluster):
     destination.shell(f"echo {limit} > /sys/fs/cgroup/memory.max")
 
     holds.arm("source.flush")
-    first = trial.begin("move", 0, "--to", "host3")
+    first = trial.begin("move", 0, "--to", "host3", "--method", "pre-copy")
     holds.wait("source.flush")
     used = max(map(anonymous_bytes, hosts.network.processes("host3")))
     assert used > STATE_BYTES * 3 // 4

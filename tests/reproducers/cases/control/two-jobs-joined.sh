@@ -23,7 +23,7 @@ mkdir disk; make_key
 for i in 0 1 2; do
   unshare --mount sh -c 'mount -t tmpfs d disk; for p in 1 2; do "$0" agent --listen 127.0.0.1$1:760$p --key "$2" 2>/dev/null & done; wait' "$FERRY" $i "$SCRATCH/key" &
 done
-sleep 2
+for address in 127.0.0.1{0,1,2}:760{1,2}; do await 10 listens $address || fail "set-up: an agent did not start"; done
 for i in 0 1; do
   mkdir j$i
   (cd j$i; exec "$FERRY" run --job j$i --bind-to none --launcher none --key "$SCRATCH/key" --host 127.0.0.1$i:760$((i+1)),127.0.0.12:760$((i+1)) --spares 1 -n 1 ../program j$i >>"$OUT" 2>>"$ERR") &

@@ -13,6 +13,7 @@ int main(void) {
   while (access("grow", F_OK) != 0) usleep(2000);
   mmap(arena + part, part, PROT_READ | PROT_WRITE, flags | MAP_FIXED, -1, 0);
   const int grows = mremap(arena, 3 * part, 4 * part, MREMAP_MAYMOVE) != MAP_FAILED;
+  if (rank == 1) close(creat("tried", 0644));
   idle();
   printf("rank %d: %s\n", rank, grows ? "grows" : "cannot grow");
   return MPI_Finalize();
