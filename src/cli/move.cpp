@@ -38,7 +38,7 @@ std::map<Rank, HostedRank> locate_ranks(std::span<const protocol::NodeView> node
 // The destination's report takes another way than the source's answer. The user's next command must
 // find the ranks' new processes.
 void await_root(const Contact& contact, const std::map<Rank, Epoch>& arrivals) {
-  const Instant limit = Clock::now() + timeouts::cordon_at_root;
+  const Instant limit = Clock::now() + timeouts::arrival_at_root;
   while (!arrivals.empty() && Clock::now() < limit) {
     const Result<move::ClusterView> known = fetch_cluster_view(contact, limit);
     if (!known) return;

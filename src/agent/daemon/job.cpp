@@ -72,7 +72,7 @@ struct Job::Parts {
         boards(context.loop, ranks),
         group_memory(ranks),
         reunions(context, ranks, tree, moves, group_memory),
-        drain_socket(context, moves, [this] { return own_report(); }),
+        drain_socket(context, tree, moves, [this] { return own_report(); }),
         contact(loop, {spec.name, credentials, spec.nodes}),
         contact_check(loop),
         quit_deadline(loop),

@@ -156,9 +156,10 @@ bool StandingDrainSocket::take_orders() {
   return std::exchange(has_drain_order_, false);
 }
 
-LocalDrainSocket::LocalDrainSocket(Context& context, Moves& moves,
+LocalDrainSocket::LocalDrainSocket(Context& context, Tree& tree, Moves& moves,
                                    std::function<protocol::NodeReport()> own_report)
     : context_(context),
+      tree_(tree),
       moves_(moves),
       own_report_(std::move(own_report)),
       own_(open_or_warn(drain_socket_prefix)) {
@@ -184,19 +185,21 @@ void LocalDrainSocket::execute(const move::DrainOrder& order,
     answer(*answer_socket, failure);
   };
   if (order.move_options.dry_run) return moves_.try_drain(order.move_options, on_end);
-  moves_.drain_unasked(order.move_options, on_end);
-  if (!order.wait && !moves_.is_open()) answer(*answer_socket, "");
+  moves_.drain_unasked(order.move_options, [=, this](const std::string& failure) {
+    if (failure.empty()) return on_end(failure);  // the root has confirmed that the node is drained
+    tree_.when_root_knows([=] { on_end(failure); });
+  });
+  if (!order.wait && !moves_.is_open()) tree_.when_root_knows([=] { on_end(""); });
 }
 
 void LocalDrainSocket::execute(const move::UndrainOrder&,
                                const std::shared_ptr<Fd>& answer_socket) {
   moves_.reopen_unasked("`ferry undrain --here` was given on its host");
-  answer(*answer_socket, "");
+  tree_.when_root_knows([this, answer_socket] { answer(*answer_socket, ""); });
 }
 
 void LocalDrainSocket::execute(const move::CancelOrder&, const std::shared_ptr<Fd>& answer_socket) {
-  moves_.cancel_unasked();
-  answer(*answer_socket, "");
+  moves_.cancel([this, answer_socket] { answer(*answer_socket, ""); });
 }
 
 void LocalDrainSocket::execute(const StatusOrder&, const std::shared_ptr<Fd>& answer_socket) {

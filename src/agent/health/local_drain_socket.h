@@ -80,7 +80,7 @@ class StandingDrainSocket {
 
 class LocalDrainSocket {
  public:
-  LocalDrainSocket(Context& context, Moves& moves,
+  LocalDrainSocket(Context& context, Tree& tree, Moves& moves,
                    std::function<protocol::NodeReport()> own_report);
 
  private:
@@ -92,6 +92,7 @@ class LocalDrainSocket {
   void answer(const Fd& socket, const std::string& failure) const;
 
   Context& context_;
+  Tree& tree_;
   Moves& moves_;
   std::function<protocol::NodeReport()> own_report_;
   TokenSocket own_;

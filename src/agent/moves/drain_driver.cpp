@@ -11,7 +11,8 @@ DrainDriver::DrainDriver(MoveContext& move_context, HandoverDriver& handover,
     : Driver(move_context.context.loop, move_context.context.spec, move_context.context.self,
              std::move(ranks), options, Clock::now()),
       move_context_(move_context),
-      handover_(handover) {
+      handover_(handover),
+      is_dry_run_(options.dry_run) {
   move_context_.memory.begin_order();
 }
 
@@ -199,10 +200,14 @@ void DrainDriver::act(const drain::Log& log) {
 }
 
 void DrainDriver::act(const drain::Complete& complete) {
-  // The root keeps room for the moves that it has last heard of.
-  if (!std::ranges::all_of(complete.completion.outcomes, &move::Outcome::arrived))
-    move_context_.tree.report_now();
-  for (const auto& client : clients_) client->tell(complete.completion);
+  const auto tell_clients = [clients = clients_, completion = complete.completion] {
+    for (const auto& client : clients) client->tell(completion);
+  };
+  // The root keeps room for the moves that it has last heard of. It has confirmed the last report
+  // of a drained node already.
+  const bool has_news = move_context_.cordon != protocol::Cordon::drained && !is_dry_run_;
+  has_news ? move_context_.tree.when_root_knows(tell_clients) : tell_clients();
+  if (is_dry_run_) move_context_.tree.report_now();
   if (is_drain() && !complete.summary.empty()) {
     const bool unheard = std::ranges::all_of(clients_, &Client::is_gone);
     move_context_.tree.record(Note{Note::Kind::drain_failed, complete.summary, unheard});

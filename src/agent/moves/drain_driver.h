@@ -26,7 +26,7 @@ class DrainDriver final : public Driver<drain::DrainTask> {
   void amend(const move::MoveOptions& options);
   void cancel(const std::string& reason);
   void on_cluster_view(const move::ClusterView& cluster_view);
-  bool advance();  // true once the task is over and its clients have been told
+  bool advance();  // true once the task is over
 
   bool is_drain() const { return machine_.is_drain(); }
   std::uint32_t stalls_ready() const { return machine_.stalls_ready(); }
@@ -59,6 +59,7 @@ class DrainDriver final : public Driver<drain::DrainTask> {
 
   MoveContext& move_context_;
   HandoverDriver& handover_;
+  const bool is_dry_run_;
   std::optional<ExitedFilesTrial> trial_;  // takes its place in a dry run
   std::vector<std::shared_ptr<Client>> clients_;
   std::vector<OnEnd> listeners_;

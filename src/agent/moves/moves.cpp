@@ -42,7 +42,8 @@ void Moves::advance() {
       [](const ExitedRankReceiver& receiver) { return receiver.finished(); });
   tasks_.remove_if([](DrainDriver& task) { return task.advance(); });
   if (std::ranges::none_of(tasks_, &DrainDriver::cancelled)) {
-    for (const Caller& caller : std::exchange(cancellers_, {})) answer_when_root_knows(caller);
+    for (net::Task& done : std::exchange(on_cancelled_, {}))
+      move_context_.tree.when_root_knows(std::move(done));
   }
   if (std::exchange(reported_stalls_, stalls_ready()) != stalls_ready())
     move_context_.tree.report_now();
@@ -192,7 +193,8 @@ void Moves::on_rank_change(Rank rank) {
 void Moves::describe(protocol::NodeReport& report) const {
   report.stores = move_context_.stores.reports();
   report.cordon = move_context_.cordon;
-  report.drain_under_way = std::ranges::any_of(tasks_, &DrainDriver::is_drain);
+  report.drain_under_way = std::ranges::any_of(
+      tasks_, [](const DrainDriver& task) { return task.is_drain() && !task.machine().done(); });
   report.stalls_ready = stalls_ready();
   report.drain_estimate = forecast_.estimate();
   report.disks = image::own_disk_identity();

@@ -19,7 +19,7 @@ class Moves {
   void move_unasked(const std::vector<Rank>& ranks, const move::MoveOptions& move_options,
                     DrainDriver::OnEnd on_end);
   void try_drain(const move::MoveOptions& dry_run, DrainDriver::OnEnd on_end);
-  void cancel_unasked() { execute(Caller(), move::Order(move::CancelOrder{})); }
+  void cancel(net::Task done);  // `done` is called once the moves have ended, and the root knows
   bool has_orders() const { return !tasks_.empty(); }
 
   void cordon();
@@ -78,15 +78,6 @@ class Moves {
   void reopen(const std::string& cause, bool unasked = false);
   DrainDriver& drain(const move::MoveOptions& move_options, bool unasked);
   void answer_when_in_tree(Caller caller);
-  void answer_when_root_knows(Caller caller);
-  struct CordonWait {
-    CordonWait(Caller asker, net::Loop& loop) : caller(std::move(asker)), limit(loop) {}
-    Caller caller;
-    net::Timer limit;
-    bool is_answered = false;
-  };
-  void ask_root_for_cordon(const std::weak_ptr<CordonWait>& weak);
-  void end_cordon_wait(CordonWait& wait);
   void advance();
   std::uint32_t stalls_ready() const;
 
@@ -104,11 +95,10 @@ class Moves {
   CpuShare cpu_share_{move_context_.context.loop};
   std::list<DrainDriver> tasks_;
   std::deque<std::shared_ptr<Client>> clients_;  // the latest clients_max
-  std::vector<Caller> cancellers_;
+  std::vector<net::Task> on_cancelled_;
   std::uint64_t cordon_count_ = 0;
   Instant started_at_ = Clock::now();
   std::uint32_t reported_stalls_ = protocol::all_stalls;
-  std::vector<std::shared_ptr<CordonWait>> cordon_waits_;
   net::Timer advance_;
 };
 

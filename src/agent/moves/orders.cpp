@@ -16,6 +16,10 @@ const move::MoveOptions* move_options_of(const move::Order& order) {
   return nullptr;
 }
 
+net::Task answer_to(Caller caller) {
+  return [caller = std::move(caller)] { answer(caller, move::Completion{}); };
+}
+
 }  // namespace
 
 void Moves::execute(Caller caller, const move::Order& order) {
@@ -45,7 +49,7 @@ void Moves::execute(Caller caller, const move::ClusterViewOrder&) {
 
 void Moves::execute(Caller caller, const move::CordonOrder&) {
   cordon();
-  answer_when_root_knows(caller);
+  move_context_.tree.when_root_knows(answer_to(caller));
 }
 
 void Moves::cordon() {
@@ -80,16 +84,22 @@ void Moves::reopen_unasked(const std::string& cause) {
 void Moves::answer_when_in_tree(Caller caller) {
   if (move_context_.tree.sees_every_rank() ||
       Clock::now() > started_at_ + timeouts::new_agent_in_tree)
-    return answer_when_root_knows(std::move(caller));
+    return move_context_.tree.when_root_knows(answer_to(caller));
   move_context_.tree.request_cluster_view([=, this](const auto&) { answer_when_in_tree(caller); });
 }
 
 void Moves::execute(Caller caller, const move::CancelOrder&) {
+  cancel(answer_to(caller));
+}
+
+void Moves::cancel(net::Task done) {
+  if (move_context_.ended) return done();
   for (DrainDriver& task : tasks_) {
     if (!task.is_drain() || !is_drained()) task.cancel("called off by `ferry cancel`");
   }
   if (!is_drained()) reopen("ferry cancel");
-  cancellers_.push_back(std::move(caller));
+  on_cancelled_.push_back(std::move(done));
+  move_context_.on_change();
 }
 
 void Moves::reopen(const std::string& cause, bool unasked) {
@@ -98,32 +108,6 @@ void Moves::reopen(const std::string& cause, bool unasked) {
   witness_.rejoin();
   handover_.undo();
   move_context_.tree.report_now();
-}
-
-// Answers only when the root has the new cordon, so that the user's next command sees it. A node
-// that has no root gets no view at all.
-void Moves::answer_when_root_knows(Caller caller) {
-  std::erase_if(cordon_waits_, [](const auto& earlier) { return earlier->is_answered; });
-  const auto wait = std::make_shared<CordonWait>(std::move(caller), move_context_.context.loop);
-  cordon_waits_.push_back(wait);
-  wait->limit.after(timeouts::cordon_at_root, [this, &each = *wait] { end_cordon_wait(each); });
-  ask_root_for_cordon(wait);
-}
-
-void Moves::ask_root_for_cordon(const std::weak_ptr<CordonWait>& weak) {
-  move_context_.tree.request_cluster_view([=, this](const std::vector<protocol::NodeView>& nodes) {
-    const auto wait = weak.lock();
-    if (!wait || wait->is_answered) return;
-    const NodeId self = move_context_.context.self;
-    const bool knows = self < nodes.size() &&
-                       nodes[self].report.incarnation == move_context_.context.incarnation &&
-                       nodes[self].report.cordon == move_context_.cordon;
-    knows ? end_cordon_wait(*wait) : ask_root_for_cordon(weak);
-  });
-}
-
-void Moves::end_cordon_wait(CordonWait& wait) {
-  if (!std::exchange(wait.is_answered, true)) answer(wait.caller, move::Completion{});
 }
 
 std::shared_ptr<Client> Moves::find_client(move::OrderId id) const {
@@ -149,7 +133,7 @@ void Moves::execute(Caller caller, const move::DrainOrder& order) {
   if (!known)
     drain(order.move_options, false)
         .add_client(add_client(order.id, order.wait ? caller : Caller()));
-  if (!order.wait) return answer_when_root_knows(caller);
+  if (!order.wait) return move_context_.tree.when_root_knows(answer_to(caller));
   if (!known) return;
   if (auto& end = known->completion; end && end->failure.empty() && !is_drained())
     end->failure = "it was drained, but has been opened to ranks again";

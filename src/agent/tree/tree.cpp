@@ -33,6 +33,21 @@ void log_end(const protocol::JobExit& job_exit, bool has_given_up) {
   log_error("job: ends with status {}: {}", job_exit.exit_status, job_exit.reason);
 }
 
+// Whether a source has handed a rank over to a node in touch whose last report does not list it.
+bool lacks_an_arrival(const tree::Overview& overview) {
+  for (Rank rank = 0; rank < overview.ranks.size(); ++rank) {
+    const tree::RankView& view = overview.ranks[rank];
+    if (view.exited || view.location.epoch == 0 || view.location.node >= overview.nodes.size())
+      continue;
+    const auto& [report, in_touch] = overview.nodes[view.location.node];
+    const auto is_it = [&](const protocol::RankReport& listed) {
+      return listed.rank == rank && listed.epoch == view.location.epoch;
+    };
+    if (in_touch && std::ranges::none_of(report.ranks, is_it)) return true;
+  }
+  return false;
+}
+
 }  // namespace
 
 Tree::Tree(Context& context, std::vector<Incarnation> predecessors,
@@ -62,6 +77,37 @@ void Tree::report_now() {
 
 void Tree::send_waiting_report() {
   membership_.apply(std::mem_fn(&Member::send_waiting_report));
+}
+
+void Tree::when_root_knows(net::Task done) {
+  if (ending()) return done();
+  const auto wait = root_waits_.emplace(root_waits_.end(), context_.loop, std::move(done));
+  wait->limit.after(timeouts::report_at_root, [=, this] { end_wait(wait); });
+  wait->next.after(0s, [=, this] { ask_for_confirmation(wait); });
+}
+
+// A node that has just lost its parent, or is back in service, is the root of a tree of its own.
+// The rest of the job knows nothing of its report until the trees have merged.
+void Tree::ask_for_confirmation(RootWaits::iterator wait) {
+  membership_.apply(
+      [&](Member& member, Instant now) { wait->question = member.report_and_confirm(now); });
+  questions_[*wait->question] = [=, this](const tree::Answer::Content&) {
+    if (!is_root() || !has_new_root() || sees_every_rank()) return end_wait(wait);
+    wait->next.after(timing().hurry, [=, this] { ask_for_confirmation(wait); });
+  };
+}
+
+void Tree::end_wait(RootWaits::iterator wait) {
+  if (wait->question && questions_.erase(*wait->question) > 0)
+    membership_.apply([&](Member& member, Instant) { member.withdraw(*wait->question); });
+  const net::Task done = std::move(wait->done);
+  root_waits_.erase(wait);
+  done();
+}
+
+// Whether other nodes may still be on their way to this node's root.
+bool Tree::has_new_root() const {
+  return Clock::now() < root_changed_at_ + timing().silence + 2 * timing().heartbeat;
 }
 
 void Tree::handed_over(Rank rank, Location to) {
@@ -152,17 +198,15 @@ void Tree::collect_status(std::function<void(const protocol::StatusReply&)> done
   });
 }
 
-// Most nodes have no copy of the root's table, and a new root has yet to hear from the others.
+// Most nodes have no copy of the root's table, and a copy lacks what the last commands have done. A
+// new root has yet to hear from the others.
 bool Tree::may_be_mistaken(const protocol::StatusReply& reply) const {
   const tree::Overview& overview = reply.overview;
-  if (!overview.facts.launched || overview.facts.ending) return false;
-  if (!reply.from_root) {
-    return std::ranges::any_of(overview.nodes, [](const protocol::NodeStatus& node) {
-      return !node.in_touch && node.report.cordon != protocol::Cordon::drained;
-    });
-  }
-  return Clock::now() < root_changed_at_ + timing().silence + 2 * timing().heartbeat &&
-         !std::ranges::all_of(overview.ranks, &tree::RankView::accounted);
+  if (overview.facts.ending) return false;
+  if (!reply.from_root) return true;
+  if (!overview.facts.launched) return false;
+  if (!overview.all_have_answered && lacks_an_arrival(overview)) return true;
+  return has_new_root() && !std::ranges::all_of(overview.ranks, &tree::RankView::accounted);
 }
 
 void Tree::record(protocol::history::Event::Content content) {
@@ -220,6 +264,7 @@ void Tree::handle(const tree::Action& action) {
           },
           [&](const tree::Ended& ended) {
             log_end(ended.job_exit, has_given_up());
+            while (!root_waits_.empty()) end_wait(root_waits_.begin());
             handlers_.on_job_exit(ended.job_exit);
           },
           [&](const tree::Absent& absent) { handlers_.on_absent(absent); },

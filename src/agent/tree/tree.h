@@ -1,6 +1,8 @@
 // This node's place in the tree of agents, which carries reports up and the job's end down.
 #pragma once
 
+#include <list>
+
 #include "agent/context.h"
 #include "agent/tree/membership.h"
 #include "protocol/status_messages.h"
@@ -29,6 +31,11 @@ class Tree {
   // own_report() is read at every heartbeat; this sends it at once.
   void report_now();
   void send_waiting_report();  // at once, if one waits for the reply to the last
+
+  // Reports at once, and calls `done` when the root has that report. A command that is answered
+  // then finds its effect in the next status. `done` is also called if the root stays silent, or
+  // the job ends.
+  void when_root_knows(net::Task done);
 
   // Call this before the first report that no longer lists the rank.
   void handed_over(Rank rank, Location to);
@@ -89,8 +96,9 @@ class Tree {
   const SignalLog& signals() const { return membership_->facts().signals; }
   std::vector<int> catch_up(const SignalLog& seen);
 
-  // For `ferry status`. Every node reports first. If the root does not answer in time, the reply
-  // has what this node knows. A reply that may wrongly call nodes lost is put off for a while.
+  // For `ferry status`. Every node reports first. A reply that may be outdated, or wrongly call
+  // nodes lost, is put off for a while. If no root has answered by then, it has what this node
+  // knows.
   void collect_status(std::function<void(const protocol::StatusReply&)> done);
 
   // Adds an event to the job's history. It reaches the other nodes with the next heartbeats.
@@ -114,7 +122,19 @@ class Tree {
   using Member = protocol::tree::Member;
   using OnAnswer = std::function<void(const protocol::tree::Answer::Content&)>;
 
+  struct RootWait {
+    RootWait(net::Loop& loop, net::Task task) : done(std::move(task)), limit(loop), next(loop) {}
+    net::Task done;
+    net::Timer limit;
+    net::Timer next;
+    std::optional<std::uint64_t> question;
+  };
+  using RootWaits = std::list<RootWait>;
+
   protocol::tree::Record sample() const;
+  void ask_for_confirmation(RootWaits::iterator wait);
+  void end_wait(RootWaits::iterator wait);
+  bool has_new_root() const;
   void collect_status(std::function<void(const protocol::StatusReply&)> done, Instant limit);
   bool may_be_mistaken(const protocol::StatusReply& reply) const;
   void handle(const protocol::tree::Action& action);
@@ -130,6 +150,7 @@ class Tree {
   Instant root_changed_at_;
   net::Task on_left_;
   std::vector<net::Task> on_retired_;
+  RootWaits root_waits_;
   net::Timer report_;
   Membership membership_;
 };

@@ -12,13 +12,13 @@ namespace ferry::timeouts {
 constexpr Duration agent_ping = 10s;
 // How long to wait for an agent to send the job's spec, which grows with the job.
 constexpr Duration attach = 30s;
-// How long to wait for the root, which delays an answer by at most root_answer. After this, an
-// agent answers from its own table.
+// How long to wait for the root of a job that is ending. The root delays an answer by at most
+// root_answer. After this, an agent answers from its own table.
 constexpr Duration status_from_root = 500ms;
 // After this, a command takes the best answer that it has. It is longer than status_from_root.
 constexpr Duration status_complete = 750ms;
-// How long an agent puts off an answer that may wrongly call nodes lost. The root answers in that
-// time, or the tree forms anew.
+// How long an agent puts off an answer that may be outdated, or wrongly call nodes lost. The root
+// answers in that time, or the tree forms anew.
 constexpr Duration status_in_doubt = 10s;
 // How long to wait for any answer at all, before the job counts as out of reach.
 constexpr Duration status_any = 15s;
@@ -27,9 +27,12 @@ constexpr Duration notable_drain = 1s;
 // How long to wait for a node to confirm its cordon. A slower node is cordoned a little later, by
 // its own drain.
 constexpr Duration cordon = 2s;
-// How long to wait for the root to learn of a cordon or a move, so that the user's next command
-// finds it.
-constexpr Duration cordon_at_root = 1s;
+// How long to wait for a node's report to reach the root, so that the user's next command finds it.
+// The tree gives up a silent node after as long.
+constexpr Duration report_at_root = 3s;
+// How long `ferry move` waits for the root to hear from the destination. That spares the next move
+// a search for the ranks.
+constexpr Duration arrival_at_root = 1s;
 // How long an agent may be silent during an order. It normally reports several times a second. The
 // order outlasts a command that gives up.
 constexpr Duration order_silence = 90s;

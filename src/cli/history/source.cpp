@@ -10,7 +10,7 @@ namespace {
 
 Result<History> ask_job(const std::string& job) {
   Contact contact = FERRY_TRY(find_job(job));
-  const auto overview = FERRY_TRY(inquire_and_update(contact));
+  const auto overview = FERRY_TRY(inquire_of_everyone(contact));
   const auto reply = FERRY_TRY(fetch_history(contact, overview));
   History history{.forgotten = reply.forgotten};
   for (const auto& event : reply.events) {

@@ -133,6 +133,17 @@ Result<protocol::tree::Overview> inquire_and_update(Contact& contact) {
   return overview;
 }
 
+Result<protocol::tree::Overview> inquire_of_everyone(Contact& contact) {
+  const Instant limit = Clock::now() + timeouts::report_at_root;
+  for (;;) {
+    protocol::tree::Overview overview = FERRY_TRY(inquire_and_update(contact));
+    if (overview.all_have_answered || overview.facts.ending || Clock::now() > limit)
+      return overview;
+  }
+}
+
+// Only the root is sure to have every event, and only it can replace a machine. So a root that is
+// merely slow is not passed over.
 Result<Bytes> ask_in_touch(const Contact& contact, const protocol::tree::Overview& overview,
                            net::Topic topic, ByteView request) {
   std::vector<NodeId> nodes = contact.all_nodes();
@@ -146,13 +157,20 @@ Result<Bytes> ask_in_touch(const Contact& contact, const protocol::tree::Overvie
     if (!reply) reply = std::move(outcome);
     loop.stop();
   };
-  const net::Pending search = reach_agent(loop, contact, nodes, [&](Result<Reached> reached) {
+  const auto ask = [&](Result<Reached> reached) {
     if (!reached) return end(tl::unexpected(reached.error()));
     connection = reached->connection;
     connection->start([&](net::Topic, ByteView bytes) { end(Bytes(bytes.begin(), bytes.end())); },
                       [&](const Error& error) { end(tl::unexpected(error)); });
     connection->send_bytes(topic, request);
-  });
+  };
+  net::Pending search;
+  const auto ask_or_search = [&](Result<Reached> root) {
+    if (root) return ask(std::move(root));
+    search = reach_agent(loop, contact, nodes, ask);
+  };
+  const net::Pending call = reach_agent(loop, contact, {nodes.front()}, ask_or_search,
+                                        Clock::now() + timeouts::report_at_root);
   net::Timer deadline(loop);
   deadline.after(timeouts::status_any, [&] { loop.stop(); });
   loop.run();

@@ -61,7 +61,9 @@ std::vector<Event> EventHistory::hear(const Gossip& gossip, PeerVersions& neighb
     neighbour = gossip.marks;
   } else if (gossip.digest == digest_of(marks_)) {
     neighbour = marks_;
-  } else if (neighbour && gossip.digest != digest_of(*neighbour)) {
+  } else if (neighbour && digest_of(*neighbour) == digest_of(marks_)) {
+    // This makes tell() send the marks. If they differ it does so anyway, and needs the neighbour's
+    // to send the new events with them.
     neighbour.reset();
   }
   return news;

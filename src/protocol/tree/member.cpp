@@ -157,6 +157,16 @@ void Member::report_now(Instant now) {
   settle();
 }
 
+// The report gets a new version in any case. An earlier one may have gone with a plain heartbeat,
+// and would then wait for a heartbeat at each relay.
+std::uint64_t Member::report_and_confirm(Instant now) {
+  advance(now);
+  state_.sample();
+  state_.enter_own_record();
+  state_.news_for_parent = true;
+  return ask(Confirm{state_.self, state_.own.version}, now);
+}
+
 void Member::send_waiting_report(Instant now) {
   advance(now);
   if (state_.parent && state_.news_for_parent) state_.parent->reply_due = false;
@@ -186,7 +196,8 @@ void Member::retire(Instant now) {
   state_.sample();
   questions_.withdraw_confirmation();
   state_.news_for_parent = true;
-  ask(Confirm{state_.self, state_.own.version}, now);
+  questions_.ask_for_confirmation({state_.self, state_.own.version});
+  settle();
 }
 
 void Member::excuse_silence(Instant now) {

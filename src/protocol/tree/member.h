@@ -42,6 +42,8 @@ class Member {
 
   // For an agent.
   void report_now(Instant now);
+  // Returns the id of a question that the root answers once it has this report.
+  std::uint64_t report_and_confirm(Instant now);
   void send_waiting_report(Instant now);  // without waiting for the reply to the last one
   void handed_over(Rank rank, Location to, Instant now);  // goes with the next report
   void record(Duration unix_time, history::Event::Content content);

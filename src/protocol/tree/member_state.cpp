@@ -68,8 +68,12 @@ void MemberState::sample() {
   if (record == own && !differs_much(free_bytes, own.report.free_memory_bytes)) return;
 
   record.report.free_memory_bytes = free_bytes;
-  ++record.version;
   own = std::move(record);
+  enter_own_record();
+}
+
+void MemberState::enter_own_record() {
+  ++own.version;
   table.take(self.node, {.records = {own}}, now);
 }
 

@@ -46,6 +46,7 @@ struct MemberState {
 
   void send(NodeId to, Message message) { actions.emplace_back(Send{to, std::move(message)}); }
   void sample();
+  void enter_own_record();  // in the table, with the next version
   void merge(const Facts& heard);
   void merge(const SignalLog& log);
   void merge(const NodeTimeout& node_timeout);

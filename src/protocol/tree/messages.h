@@ -173,6 +173,7 @@ struct Overview {
   // Every rank is accounted for, and every node in service has answered a roll call that began
   // after the question. Each has then told the root its entries, and has got the root's.
   bool is_settled = false;
+  bool all_have_answered = false;  // the second half of that alone
 };
 struct Confirmed {};
 

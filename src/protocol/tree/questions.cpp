@@ -13,7 +13,6 @@ std::uint64_t Questions::ask(const Question::Subject& subject) {
   const std::uint64_t id = ++last_id_;
   Asked& asked = asked_[id] = {subject, state_.now};
   if (!std::holds_alternative<Locate>(subject)) pose(id, asked);
-  if (std::holds_alternative<Confirm>(subject)) confirmation_ = id;
   return id;
 }
 

@@ -18,7 +18,8 @@ class Questions {
   void handle(NodeId from, const Question& question);
   void handle(NodeId from, const Answer& answer);
 
-  // Whether the last Confirm was answered. That answer causes no Answered action.
+  // For a member that retires. The answer to this Confirm causes no Answered action.
+  void ask_for_confirmation(const Confirm& confirm) { confirmation_ = ask(confirm); }
   bool is_confirmed() const { return confirmation_ && !asked_.contains(*confirmation_); }
   void withdraw_confirmation();
 
@@ -36,7 +37,7 @@ class Questions {
   RootRole& root_;
   std::map<std::uint64_t, Asked> asked_;       // those without an answer; no id is above last_id_
   std::uint64_t last_id_;                      // only rises
-  std::optional<std::uint64_t> confirmation_;  // the id of the last Confirm, until it is withdrawn
+  std::optional<std::uint64_t> confirmation_;  // the id of that Confirm, until it is withdrawn
 };
 
 }  // namespace ferry::protocol::tree

@@ -256,7 +256,8 @@ std::optional<Answer::Content> RootRole::try_to_answer(const Held& held) {
   const auto status = [&](StatusQuery) -> Content {
     if (must_wait(true)) return std::nullopt;
     Overview overview = state_.overview(rank_table);
-    overview.is_settled = rank_table.complete() && children_.roll_call_answered();
+    overview.all_have_answered = children_.roll_call_answered();
+    overview.is_settled = rank_table.complete() && overview.all_have_answered;
     return overview;
   };
   const auto place = [&](const placement::Request& asked) -> Content {

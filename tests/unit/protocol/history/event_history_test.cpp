@@ -51,6 +51,16 @@ TEST_F(EventHistoryTest, OnlyWhatIsMissingIsSent) {
   EXPECT_FALSE(a.event_history.is_ahead_of(a.other));
 }
 
+TEST_F(EventHistoryTest, AnEventBetweenAHeartbeatAndItsReplyGoesWithTheNextHeartbeat) {
+  talk();
+  a.record(1);
+  b.hear(a.tell());
+  a.record(1);
+  a.hear(b.tell());
+  b.hear(a.tell());
+  EXPECT_EQ(b.learned, 2);
+}
+
 TEST_F(EventHistoryTest, ANewcomerGetsTheLatestAndKnowsHowManyItMissed) {
   a.record(EventHistory::events_max + 7);
   talk();
