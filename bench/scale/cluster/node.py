@@ -145,6 +145,7 @@ def launch(options: Options) -> None:
     """on the head: starts the job, and waits for its first step"""
     names = [f"{options.prefix}{machine}:{FIRST_PORT + index}"
              for machine in range(options.first, options.first + options.machines)
+             if machine not in options.without
              for index in range(options.agents)]
     spares = options.spares * options.agents
     fewest, extra = divmod(options.ranks, len(names) - spares)
@@ -295,6 +296,7 @@ def parse_options() -> Options:
     add("--spares", type=int, required=True, help="the last so many machines")
     add("--agents", type=int, default=1, help="on each machine; several are named MACHINE:PORT")
     add("--first", type=int, default=0, help="the number of the first machine")
+    add("--without", type=int, nargs="*", default=[], help="the numbers of machines that are gone")
     add("--notice", type=float, default=120, help="the seconds that a reclaimed node has")
     add("--traffic", type=str.split, default=[], help="further options for the generator")
     verb(watch)("seconds", type=float)
