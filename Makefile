@@ -22,6 +22,7 @@ install: all
 	cmake --install $(BUILD) --prefix $(PREFIX)
 
 deb: all
+	@scripts/install-packages --check deb
 	cpack --config $(BUILD)/CPackConfig.cmake -B $(BUILD)
 
 examples:
