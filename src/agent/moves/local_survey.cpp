@@ -52,18 +52,21 @@ NodeId LocalSurvey::choose_peer() const {
 void LocalSurvey::ask_peer() {
   next_round_.after(timeouts::local_survey_interval_min, [this] { ask_peer(); });
   if (move_context_.running_ranks() == 0 || !move_context_.leaving.empty()) return;
-  if (peer_) return measure(*peer_);
+  if (peer_) return measure();
   const Context& context = move_context_.context;
   question_ = request(
       context.loop, context.spec.nodes[choose_peer()].address, context.credentials,
       protocol::AskDisks{}, timeouts::local_survey_interval_min, [this](Result<Response> response) {
         const auto* told = response ? std::get_if<protocol::Disks>(&response->reply) : nullptr;
         if (told == nullptr) return;
-        if (auto disks = decode<image::local::Disks>(told->encoded)) measure(*(peer_ = *disks));
+        const auto disks = decode<image::local::Disks>(told->encoded);
+        if (!disks) return;
+        peer_ = std::make_shared<image::local::Disks>(*disks);
+        measure();
       });
 }
 
-void LocalSurvey::measure(const image::local::Disks& peer) {
+void LocalSurvey::measure() {
   next_round_.cancel();
   const AcceptedLosses accepted{move_context_.context.spec.accepted};
   std::map<StorePtr, image::local::Scope> groups;
@@ -74,8 +77,12 @@ void LocalSurvey::measure(const image::local::Disks& peer) {
         local_scope(move_context_.context, report.rank, move_context_.started, accepted);
     scope.unused_disks = move_context_.unused_disks;
   }
-  worker_.run([groups, peer] { return measure_all(groups, peer); },
-              [this](const Result<Estimate>& estimate) { take(estimate); });
+  worker_.run(
+      [groups, peer = peer_] {
+        image::local::remember_kernel(*peer);
+        return measure_all(groups, *peer);
+      },
+      [this](const Result<Estimate>& estimate) { take(estimate); });
 }
 
 void LocalSurvey::take(const Result<Estimate>& estimate) {

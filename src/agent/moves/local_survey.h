@@ -16,12 +16,12 @@ class LocalSurvey {
  private:
   NodeId choose_peer() const;
   void ask_peer();
-  void measure(const image::local::Disks& peer);
+  void measure();
   void take(const Result<image::local::Estimate>& estimate);
   void announce(const image::local::Estimate& estimate);
 
   MoveContext& move_context_;
-  std::optional<image::local::Disks> peer_;
+  std::shared_ptr<image::local::Disks> peer_;  // only the worker looks into it
   bool has_started_ = false;
   bool has_announced_ = false;
   std::string obstacle_;  // the last that was announced

@@ -52,6 +52,10 @@ Result<Disks> describe_disks() {
   return Disks{boot_id(), lock_offset(), without_covered(FERRY_TRY(read_mounts(getpid())))};
 }
 
+void remember_kernel(Disks& other) {
+  if (is_on_this_kernel(other)) other.boot_id = boot_id();
+}
+
 Place place_of(const std::string& path, const Mounts& mounts) {
   const Mount* const mount = mount_at(path, mounts);
   if (mount == nullptr) return {};

@@ -16,6 +16,10 @@ struct Disks {
 // "/", which only a host on the same kernel can see.
 Result<Disks> describe_disks();
 
+// That lock ends with its process. This keeps `other` true for longer: if it is on this kernel, it
+// gets this host's boot id.
+void remember_kernel(Disks& other);
+
 // A place in a file system, whatever path leads there.
 struct Place {
   std::string device;
