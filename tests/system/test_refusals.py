@@ -144,8 +144,7 @@ def test_the_common_cpu_counts_a_node_that_another_has_asked(cluster) -> None:
     command = "-n", 1, "--spares", 16, "--common-cpu", "/lib64/ld-linux-x86-64.so.2", "--help"
     levels = hosts.start(*command).wait().ok().stdout
     assert "x86-64-v2 (supported" in levels and "x86-64-v3 (supported" not in levels
-    hosts.agents["host1"].kill()
-    hosts.agents["host1"].wait()
+    hosts.kill("host1")
     failed = hosts.start(*command).wait()
     assert failed.status == 125 and "cannot use node host1:" in failed.stderr
 
