@@ -12,6 +12,7 @@
 #include "cli/console/standard_input.h"
 #include "cli/directory_options.h"
 #include "cli/foreground.h"
+#include "cli/launch/container.h"
 #include "cli/launch/fuse_notice.h"
 #include "cli/launch/launch.h"
 #include "cli/launch/own_host.h"
@@ -238,7 +239,7 @@ Result<Plan> plan_job(const Options& options) {
   if (options.timeout_seconds && options.detach) {
     return fail("--timeout is kept by the launcher, so it cannot go with --detach");
   }
-  Plan plan = FERRY_TRY(make_plan(options.job));
+  Plan plan = with_agents_in_container(options.job, FERRY_TRY(make_plan(options.job)));
   plan.spec.rejoin_config = FERRY_TRY(plan_rejoin_config(options, plan.launcher));
   if (plan.launcher == Launcher::slurm) scheduler::note_terms_of_allocation(plan.spec);
   FERRY_TRY(plan_streams(options, plan.spec));

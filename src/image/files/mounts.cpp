@@ -66,8 +66,10 @@ Mounts parse_mounts(std::string_view mountinfo) {
     if (dash - words.begin() < 6 || words.end() - dash < 2) continue;
     // The kernel adds that mark when what is mounted loses its name.
     const std::string_view root = words[3].substr(0, words[3].rfind("//deleted"));
+    // An overlay without an upper layer, as a container's root, can be mounted "rw" all the same.
+    const bool is_image = dash[1] == "overlay" && words.back().starts_with("ro,");
     mounts.push_back({unescape(words[4]), std::string(dash[1]), std::string(words[2]),
-                      std::string(root), words[5].starts_with("rw")});
+                      std::string(root), words[5].starts_with("rw") && !is_image});
   }
   return mounts;
 }

@@ -2,10 +2,14 @@
 #include <netinet/in.h>
 #include <poll.h>
 
+#include <cstring>
+
+#include "base/text.h"
 #include "image/borrow.h"
 #include "image/descriptors/socket_state.h"
 #include "image/keeper/owner_requests.h"
 #include "image/parts/list.h"
+#include "image/proc.h"
 #include "image/wire.h"
 
 namespace ferry::image {
@@ -29,6 +33,26 @@ Bytes internet_peer_of(int socket) {
   return getsockopt(socket, SOL_SOCKET, SO_PEERNAME, peer.data(), &size) == 0 ? peer : Bytes();
 }
 
+// A UDP socket that has no port yet, or one such as the kernel gives it for its first datagram.
+bool is_unconnected_udp_client(int socket) {
+  sockaddr_in6 own{};  // the port has the same place in both families
+  socklen_t size = sizeof own;
+  if (option_of(socket, SO_TYPE) != SOCK_DGRAM || option_of(socket, SO_PROTOCOL) != IPPROTO_UDP ||
+      getsockname(socket, reinterpret_cast<sockaddr*>(&own), &size) != 0)
+    return false;
+  sockaddr_in four{};
+  std::memcpy(&four, &own, sizeof four);
+  const bool has_any_address =
+      (own.sin6_family == AF_INET && four.sin_addr.s_addr == INADDR_ANY) ||
+      (own.sin6_family == AF_INET6 && IN6_IS_ADDR_UNSPECIFIED(&own.sin6_addr));
+  const std::string range = read_file("/proc/sys/net/ipv4/ip_local_port_range").value_or("");
+  const auto bounds = split(range, "\t\n");
+  const std::uint64_t port = ntohs(own.sin6_port);
+  return has_any_address &&
+         (port == 0 || (bounds.size() == 2 && port >= leading_number(bounds[0]) &&
+                        port <= leading_number(bounds[1])));
+}
+
 bool leads_to_outside_path(int socket) {
   const std::string path = unix_name(socket, getpeername).value_or("");
   return !path.empty() && !is_in_scratch(path) && path != keeper::owner_service_path;
@@ -43,7 +67,9 @@ class ConnectionsSource : public SourcePart {
     if (!S_ISSOCK(seen.status.st_mode)) return {};
     const Fd socket = FERRY_TRY(borrow(seen.pidfd, seen.number));
     Bytes peer = internet_peer_of(socket.get());
-    if (peer.empty() && !leads_to_outside_path(socket.get())) return {};
+    if (peer.empty() && !leads_to_outside_path(socket.get()) &&
+        !is_unconnected_udp_client(socket.get()))
+      return {};
     Connection connection{FERRY_TRY(shape_of_socket(socket.get()))};
     const bool is_stream = connection.shape.type == SOCK_STREAM;
     // A connection that has ended has only its error left to lose.
@@ -71,9 +97,11 @@ class ConnectionsDestination : public DestinationPart {
 
   Result<Fd> open(ByteView state, int) override {
     const auto [shape, end, peer] = FERRY_TRY(decode<Connection>(state));
-    if (peer.empty()) return make_broken_connection(shape, end);
+    if (shape.family == AF_UNIX || shape.type == SOCK_STREAM)
+      return make_broken_connection(shape, end);
     Fd socket = FERRY_TRY(make_socket(shape));
-    if (connect(socket.get(), reinterpret_cast<const sockaddr*>(peer.data()), peer.size()) != 0)
+    if (!peer.empty() &&
+        connect(socket.get(), reinterpret_cast<const sockaddr*>(peer.data()), peer.size()) != 0)
       return fail_errno("the destination cannot reach the peer of its UDP socket");
     return socket;
   }
