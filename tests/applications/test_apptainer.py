@@ -73,7 +73,7 @@ class Site:
         ferry.environment.update(PATH=search_path, STOP=str(ferry.directory / "stop"), TMPDIR="")
 
     def start(self, *arguments: object, **options: object) -> Any:
-        return self.ferry.start("--ssh", f"sh {self.ferry.root}/rsh", "-H", ",".join(NAMES), "--spares", 1, "--rejoin", "manual",
+        return self.ferry.start("--ssh", f"sh {self.ferry.root}/rsh", "-H", ",".join(NAMES), "--spares", 1, "--rejoin", "manual", "--no-spread",
                                 *arguments, inside=self.inside_head(), **options)
 
     def inside_head(self) -> list[str]:
@@ -83,7 +83,9 @@ class Site:
 
     def finish(self, job: Any) -> Any:
         (self.ferry.directory / "stop").touch()
-        return job.wait().ok()
+        finished = job.wait().ok()
+        self.ferry.wait_all_gone()
+        return finished
 
     def __enter__(self) -> "Site":
         return self
@@ -109,8 +111,10 @@ def test_ranks_move_on_and_keep_the_images_variables(site: Site) -> None:
     for node in "host0", "host2":
         job.drain(node, "--oversubscribe")
         job.kill_node(node)
-    assert job.rank(0)["epoch"] == 2
-    assert "CapPrm:\t0000000000000000" in Path(f"/proc/{job.node('host1')['pid']}/status").read_text()
+    job.ferry("undrain", "host0").ok()
+    job.drain("host1", "--oversubscribe")
+    assert [job.rank(rank)["node"] for rank in range(2)] == ["host0", "host0"]
+    assert "CapPrm:\t0000000000000000" in Path(f"/proc/{job.node('host0')['pid']}/status").read_text()
     assert os.readlink(f"/proc/{job.rank(0)['pid']}/exe") == "/app/ocean"
     assert site.finish(job).lines() == expected("work", "low")
 

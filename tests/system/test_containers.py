@@ -3,11 +3,13 @@
 import os
 import shlex
 import shutil
+from typing import Any
 
 import pytest
 
-from harness import BUILD, FERRY, program
+from harness import BUILD, FERRY, program, wait_until
 from harness.slurm import Slurm
+from harness.sshd import SshHosts
 from test_slurm import Batch
 
 MODEL = "/opt/model/bin"  # only in the image
@@ -78,3 +80,39 @@ def test_a_failed_launch_leaves_no_agent_under_a_runtime_that_passes_no_signal_o
     run = ferry.run("--local", 2, "--agent-prefix", one_fails + prefix_for(ferry, "bubblewrap"), "ocean")
     assert run.status == 125
     ferry.wait_all_gone(timeout=20)  # by itself, an agent waits 40 s for a job
+
+
+def stand_in_for_apptainer(ferry: Any) -> str:
+    """Ranks that ran it themselves could not move. tests/applications has the real one."""
+    path = ferry.root / "apptainer"
+    path.write_text('#!/bin/sh\nwhile [ "$1" != image ]; do shift; done; shift; TIDE=low exec unshare --mount "$@"\n')
+    path.chmod(0o755)
+    ferry.environment.update(STOP=str(ferry.directory / "stop"))
+    return f"{path} exec -B /data image {program('launch/coupled')}"
+
+
+WITH_IMAGES_VARIABLE = [line.replace("unset", "low") for line in EXPECTED]
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="sshd needs root")
+@pytest.mark.privileged
+def test_apptainer_exec_goes_round_the_agents_and_ssh_ends(ferry: Any) -> None:
+    hosts = ferry.own(SshHosts(ferry, 3))
+    job = hosts.start("--host", "host[0-2]", "--spares", 1, *stand_in_for_apptainer(ferry).split()).wait_running()
+    wait_until(lambda: not hosts.network.hosts["head"].shell("ss -Ht state established dport = 22"), "ssh to end")
+    job.drain("host0")
+    (ferry.directory / "stop").touch()
+    assert job.wait().ok().lines() == WITH_IMAGES_VARIABLE
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="slurmd needs root")
+@pytest.mark.privileged
+def test_apptainer_exec_goes_round_the_agents_under_slurm(ferry: Any) -> None:
+    command = stand_in_for_apptainer(ferry)
+    slurm = ferry.own(Slurm(ferry, 3))
+    batch = Batch(slurm, "--nodes=3", "--wrap", f"{FERRY} srun --assume-no-kill -N 2 {command}")
+    batch.wait_for_state("n1", "active")
+    slurm.command(FERRY, "drain", "n1").ok()
+    (ferry.directory / "stop").touch()
+    assert batch.sbatch.wait().status == 0, batch.read("err")
+    assert sorted(batch.read("out").splitlines()) == WITH_IMAGES_VARIABLE

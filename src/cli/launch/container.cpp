@@ -36,6 +36,14 @@ constexpr std::string_view isolating_variables =
     "CLEANENV COMPAT CONTAIN CONTAINALL FAKEROOT FUSESPEC OVERLAY OVERLAYIMAGE SCRATCH SCRATCHDIR "
     "UNSHARE_IPC UNSHARE_NET UNSHARE_PID UNSHARE_UTS HOSTNAME WRITABLE WRITABLE_TMPFS";
 
+// The runtime unmounts the image when its first process ends. So in place of the agent, the whole
+// container goes into the background, and the shell ends once the agent has announced itself.
+constexpr std::string_view start_of_runtime =
+    R"(case $* in *' --background') ;; *) exec env "$@";; esac; )"
+    R"(for word; do shift; [ "$word" = --background ] || set -- "$@" "$word"; done; )"
+    R"(setsid -f env "$@" 2>&1 | (while read -r line; do printf '%s\n' "$line"; )"
+    R"(case $line in *"{} "*) exec setsid -f cat >/dev/null 2>&1;; esac; done))";
+
 bool is_in(std::string_view list, std::string_view word) {
   return std::ranges::count(split(list, " "), word) > 0;
 }
@@ -89,7 +97,8 @@ Result<Words> describe_entry(const protocol::JobSpec& spec, const protocol::Prog
   if (!spec.agents.log_directory.empty()) own_paths.push_back(spec.agents.log_directory);
   std::string script = "mkdir -p -m 700";
   for (const std::string& directory : own_paths) script += " " + quoted_for_shell(directory);
-  script += fmt::format("; cd {}; exec env \"$@\"", quoted_for_shell(part.working_directory));
+  script += fmt::format("; cd {}; ", quoted_for_shell(part.working_directory));
+  script += fmt::format(start_of_runtime, agent_announcement);
   own_paths.insert(own_paths.end(), {own_executable(), installed_file("")});
 
   Words entry{"sh", "-c", script, "sh"};
