@@ -11,6 +11,9 @@ import pytest
 
 from harness import BUILD, FERRY, program
 from harness.network import Network
+from harness.slurm import Slurm
+from test_containers import WITH_IMAGES_VARIABLE, stand_in_for_apptainer
+from test_slurm import Batch
 
 HOME = BUILD / "apptainer"
 IMAGE, BARE_IMAGE = HOME / "ocean.sif", HOME / "bare"  # the second lacks a library that only agents need
@@ -24,7 +27,8 @@ ln -s usr/{bin,lib,lib64} bare
 cp "$MODEL" bare/app/ocean
 echo 'export PATH=/app:$PATH TIDE=${TIDE:-low}' >bare/.singularity.d/env/91-environment.sh
 touch bare/etc/{hosts,localtime,resolv.conf}
-whole=(/usr/bin/{sh,cat} $libraries/{openmpi/lib/openmpi3,pmix2/lib/pmix,pmix2/share} /usr/share/openmpi /etc/{openmpi,passwd,group})
+whole=(/usr/bin/{sh,cat} $libraries/{openmpi/lib/openmpi3,pmix2/lib/pmix,pmix2/share}
+       /usr/share/openmpi /etc/{openmpi,passwd,group})
 needed=$(find "${whole[@]}" "$MODEL" "$FERRY" ../lib/ferry -type f \( -name '*.so' -o -executable \) |
   xargs ldd 2>/dev/null | grep -oE '(/usr)?/lib(64)?/[^ :]+ ' | sort -u)
 cp -rL --parents "${whole[@]}" $needed bare
@@ -42,10 +46,12 @@ def search_path() -> str:
     with (HOME / "lock").open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
         if not shutil.which("apptainer", path=path):
-            subprocess.run(["micromamba", "create", "-qy", "-p", HOME / "conda", "-c", "conda-forge", "apptainer"], check=True)
+            subprocess.run(["micromamba", "create", "-qy", "-p", HOME / "conda", "-c", "conda-forge", "apptainer"],
+                           check=True)
         if not IMAGE.exists():
             settings = {"PATH": path, "MODEL": str(program("launch/coupled")), "FERRY": str(FERRY),
-                        "APPTAINER_TMPDIR": str(HOME), "APPTAINER_CONFIGDIR": str(HOME / "settings"), "APPTAINER_DISABLE_CACHE": "1"}
+                        "APPTAINER_TMPDIR": str(HOME), "APPTAINER_CONFIGDIR": str(HOME / "settings"),
+                        "APPTAINER_DISABLE_CACHE": "1"}
             subprocess.run(["bash", "-ec", MAKE_IMAGES], cwd=HOME, env=settings, check=True)
     return f"/usr/bin:/usr/sbin:{Path(str(shutil.which('apptainer', path=path))).parent}"
 
@@ -68,13 +74,14 @@ class Site:
         choices = "".join(f"{name}) inside='{' '.join(self.network.inside(name))}';; " for name in NAMES)
         (ferry.root / "rsh").write_text(
             f'while [ "${{1#-}}" != "$1" ]; do shift; done; case $1 in {choices} esac; shift\n'
-            f'exec $inside {" ".join(self.as_user)} --inh-caps=-all env -i FERRY_METADATA_URL= FERRY_TEST={ferry.root} sh -c "$*"\n')
+            f'exec $inside {" ".join(self.as_user)} --inh-caps=-all '
+            f'env -i FERRY_METADATA_URL= FERRY_TEST={ferry.root} sh -c "$*"\n')
         subprocess.run(["chown", "-R", f"{USER}:{USER}", ferry.root], check=True)
         ferry.environment.update(PATH=search_path, STOP=str(ferry.directory / "stop"), TMPDIR="")
 
     def start(self, *arguments: object, **options: object) -> Any:
-        return self.ferry.start("--ssh", f"sh {self.ferry.root}/rsh", "-H", ",".join(NAMES), "--spares", 1, "--rejoin", "manual", "--no-spread",
-                                *arguments, inside=self.inside_head(), **options)
+        return self.ferry.start("--ssh", f"sh {self.ferry.root}/rsh", "-H", ",".join(NAMES), "--spares", 1,
+                                "--rejoin", "manual", "--no-spread", *arguments, inside=self.inside_head(), **options)
 
     def inside_head(self) -> list[str]:
         """The remote shell needs these rights to enter a host."""
@@ -121,16 +128,29 @@ def test_ranks_move_on_and_keep_the_images_variables(site: Site) -> None:
 
 def test_options_hold_and_a_bound_local_disk_travels_and_goes_home(site: Site) -> None:
     job = site.start("apptainer", "-s", "exec", "--env", "TIDE=high", "--pwd=/data", IMAGE,
-                     "sh", "-c", "echo before >log; ocean; echo after >>log", env={"APPTAINER_BIND": f"{site.disk}:/data"})
+                     "sh", "-c", "echo before >log; ocean; echo after >>log",
+                     env={"APPTAINER_BIND": f"{site.disk}:/data"})
     job.wait_running().drain("host0")
     assert site.finish(job).lines() == expected("data", "high")
     assert site.network.hosts["host0"].shell(f"cat {site.disk}/log") == "before\nafter\n"
 
 
-@pytest.mark.parametrize(("words", "advice"), [(["--uts", IMAGE], "has --uts; drop that option"), ([BARE_IMAGE], "libxxhash.so.0")],
+@pytest.mark.parametrize(("words", "advice"),
+                         [(["--uts", IMAGE], "has --uts; drop that option"), ([BARE_IMAGE], "libxxhash.so.0")],
                          ids=["option", "library"])
-def test_a_container_that_agents_cannot_enter_runs_as_written_and_is_named(site: Site, words: list[object], advice: str) -> None:
+def test_an_unfit_container_runs_as_written_and_is_named(site: Site, words: list[object], advice: str) -> None:
     job = site.start("apptainer", "exec", "--bind", BUILD / "lib", *words, "ocean").wait_running()
     assert "no rank can move" in job.stderr and advice in job.stderr
     assert "namespace" in job.refusal(0, "host2")
     assert site.finish(job).lines() == expected("work", "low")
+
+
+def test_a_stand_in_for_apptainer_goes_round_the_agents_under_slurm(ferry: Any) -> None:
+    command = stand_in_for_apptainer(ferry)
+    slurm = ferry.own(Slurm(ferry, 3))
+    batch = Batch(slurm, "--nodes=3", "--wrap", f"{FERRY} srun --assume-no-kill -N 2 {command}")
+    batch.wait_for_state("n1", "active")
+    slurm.command(FERRY, "drain", "n1").ok()
+    (ferry.directory / "stop").touch()
+    assert batch.sbatch.wait().status == 0, batch.read("err")
+    assert sorted(batch.read("out").splitlines()) == WITH_IMAGES_VARIABLE

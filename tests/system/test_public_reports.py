@@ -1,4 +1,4 @@
-"""What users of DMTCP, MANA and CRIU have reported moves rightly, or is refused by name. See journal/public-reports.md."""
+"""What users of DMTCP, MANA and CRIU have reported moves rightly, or is refused by name."""
 
 import re
 from pathlib import Path
