@@ -183,11 +183,13 @@ def drain_and_check_traces(ferry, nodes, wrapper, method):
 
 
 @pytest.mark.parametrize("method", ["pre-copy", "replay"])
+@pytest.mark.few_processes
 def test_the_event_loop_and_a_ranks_tracer_touch_no_file_on_a_disk(ferry, cluster, method):
     wrapper = ["sh", "-c", 'echo >closed.$$; exec 7<. 8>>log.$$; flock -s 8; exec "$@"', "sh"]
     drain_and_check_traces(ferry, cluster(3), wrapper, method)
 
 
+@pytest.mark.few_processes
 def test_the_event_loop_touches_no_file_when_it_is_asked_who_writes_one(ferry, cluster):
     nodes, server = cluster(3), Server(ferry)
     server.mount(nodes)
@@ -195,6 +197,7 @@ def test_the_event_loop_touches_no_file_when_it_is_asked_who_writes_one(ferry, c
     drain_and_check_traces(ferry, nodes, wrapper, "pre-copy")
 
 
+@pytest.mark.few_processes
 def test_the_tracer_touches_no_file_that_it_finds_a_thread_writing(ferry, cluster):
     writer = "open(F, '>', qq(busy.$ENV{FERRY_RANK})); $x = 'x' x 4e6; until (-e 'stop') { sysseek(F, 0, 0); syswrite(F, $x) }"
     drain_and_check_traces(ferry, cluster(3), ["sh", "-c", 'perl -e "$0" & "$@"; wait', writer], "pre-copy")

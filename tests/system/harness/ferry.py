@@ -17,6 +17,7 @@ from .processes import (TIMEOUT_SECONDS, Running, family_of, keepers_in, of_thos
 
 NOBODY = 65534
 DAEMON = 1
+SYS = 3
 
 
 def as_user(user):

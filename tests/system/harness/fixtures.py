@@ -2,7 +2,7 @@
 
 import pytest
 
-from .ferry import DAEMON, NOBODY, Ferry
+from .ferry import DAEMON, NOBODY, SYS, Ferry
 
 FAILED = pytest.StashKey[bool]()
 
@@ -26,4 +26,5 @@ def use_and_close(request, instance, *others):
 def ferry(request):
     """A private home for ferry. A test that leaves a process behind fails."""
     marks = {mark.name for mark in request.node.iter_markers()}
-    yield from use_and_close(request, Ferry("privileged" in marks, user=DAEMON if "many_pipes" in marks else NOBODY))
+    user = DAEMON if "many_pipes" in marks else SYS if "few_processes" in marks else NOBODY
+    yield from use_and_close(request, Ferry("privileged" in marks, user=user))
