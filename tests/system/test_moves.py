@@ -124,18 +124,27 @@ def test_a_thousand_moves_leave_memory_and_descriptors_flat(ferry):
     trial = Trial(ferry, "-n 5 --local 3 --spares 1", settings=["--state", "64K"],
                   timing=["--rate", 600])
 
-    def move_and_measure(rounds):
+    def move(rounds):
         for turn in range(rounds):
             assert len(trial.job.move([0, 1, 2, 3], f"local{1 + turn % 2}")["moves"]) >= 3
         trial.wait_for_progress()
+
+    def measure():
         status = trial.job.status()
         return [resources(each["pid"]) for each in status["nodes"] + status["ranks"]]
-    before = move_and_measure(50)
-    after = move_and_measure(202)
-    assert sum(rank["epoch"] for rank in trial.job.status()["ranks"]) >= 1000
+
+    def is_flat():
+        grown = [(what, early[what], late[what]) for early, late in zip(before, measure())
+                 for what in slack if late[what] > early[what] + slack[what]]
+        print(grown)
+        return not grown
+
     slack = {"kibibytes": 4096, "threads": 2, "descriptors": 6, "mappings": 40}
-    for early, late in zip(before, after):
-        assert all(late[what] <= early[what] + slack[what] for what in slack), (before, after)
+    move(50)
+    before = measure()
+    move(202)
+    assert sum(rank["epoch"] for rank in trial.job.status()["ranks"]) >= 1000
+    wait_until(is_flat, "the agents to give back what the last move has used", 10)
     trial.finish()
 
 

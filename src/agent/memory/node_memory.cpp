@@ -1,5 +1,6 @@
 #include "agent/memory/node_memory.h"
 
+#include <malloc.h>
 #include <unistd.h>
 
 #include "agent/memory/memory.h"
@@ -76,6 +77,10 @@ void NodeMemory::begin_order() {
   measure(std::mem_fn(&MemoryMeter::room_of_ranks), [this](const Result<std::uint64_t>& bytes) {
     room_ = {bytes ? random_number() : 0, bytes.value_or(0)};
   });
+}
+
+void NodeMemory::trim_heap() {
+  worker_.run([] { malloc_trim(0); });
 }
 
 protocol::move::MemoryNeeds NodeMemory::needs_of(Rank rank, std::uint64_t bytes) {

@@ -38,6 +38,8 @@ class NodeMemory {
 
   // Notes the room that the ranks have here, before any move of the order takes some of it.
   void begin_order();
+  // Gives the kernel what the agent has freed. Each thread's arena would keep about 1 MiB of it.
+  void trim_heap();
   // For a leaving rank of this present size. Its peak is that on any node, up to its last reading.
   protocol::move::MemoryNeeds needs_of(Rank rank, std::uint64_t bytes);
 

@@ -61,6 +61,7 @@ void Moves::advance() {
     replays |= leaving.replay().needs_cpus_at_once();
   }
   cpu_share_.set_ranks(frozen, replays && frozen == 0 ? move_context_.running_ranks() : 0);
+  if (std::exchange(was_busy_, is_busy()) && !was_busy_) move_context_.memory.trim_heap();
 }
 
 std::uint32_t Moves::stalls_ready() const {

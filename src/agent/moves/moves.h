@@ -99,6 +99,7 @@ class Moves {
   std::uint64_t cordon_count_ = 0;
   Instant started_at_ = Clock::now();
   std::uint32_t reported_stalls_ = protocol::all_stalls;
+  bool was_busy_ = false;
   net::Timer advance_;
 };
 
