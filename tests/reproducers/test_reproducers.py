@@ -1,11 +1,13 @@
 """Runs each case in cases/, and holds its verdict against the list in open-bugs."""
 
+import contextlib
 import os
 import subprocess
 from pathlib import Path
 
 import pytest
 
+from harness.claims import a_stuck_process
 from harness.other_mpis import PACKAGES, OtherMpi
 from harness.paths import BUILD
 
@@ -47,8 +49,9 @@ def test_every_open_bug_has_a_case():
 def test_case(case):
     if os.geteuid() != 0:
         pytest.skip("a case's namespaces need root")
-    run = subprocess.run([HERE / "run", case], capture_output=True, text=True, errors="replace",
-                         env=os.environ | {"FERRY": str(BUILD / "bin/ferry"), "VERBOSE": "1"})
+    with a_stuck_process() if "stuck-stranger" in case else contextlib.nullcontext():
+        run = subprocess.run([HERE / "run", case], capture_output=True, text=True, errors="replace",
+                             env=os.environ | {"FERRY": str(BUILD / "bin/ferry"), "VERBOSE": "1"})
     print(run.stdout, run.stderr)
     verdict = run.stdout.partition("\n")[0]
     if verdict.startswith("skip "):

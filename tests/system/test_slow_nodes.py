@@ -8,7 +8,8 @@ import os
 
 import pytest
 
-from harness.slowness import PinnedJob, claim_cores
+from harness.claims import own_cores
+from harness.slowness import PinnedJob
 
 CORES = sorted(os.sched_getaffinity(0))
 HOGS = 10
@@ -20,7 +21,7 @@ def start(ferry, first_core, nodes, spares, *options):
     if len(CORES) < nodes:
         pytest.skip(f"{nodes} nodes need a core each")
     cores = sorted(CORES[-1 - (first_core + node) % len(CORES)] for node in range(nodes))
-    claim_cores(ferry, cores)
+    ferry.own(own_cores(cores))
     return PinnedJob(ferry, cores, spares, *options)
 
 

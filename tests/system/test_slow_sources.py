@@ -7,9 +7,10 @@ from pathlib import Path
 import pytest
 
 from harness import Cluster, Ferry
+from harness.claims import own_cores
 from harness.load import Load
 from harness.processes import wait_until
-from harness.slowness import busy_loops, claim_cores
+from harness.slowness import busy_loops
 
 pytestmark = pytest.mark.usefixtures("namespaces")
 CORE = max(os.sched_getaffinity(0))
@@ -18,7 +19,7 @@ CORE = max(os.sched_getaffinity(0))
 def start_on_one_core(ferry: Ferry) -> tuple[Cluster, Load]:
     if len(os.sched_getaffinity(0)) < 2:
         pytest.skip("the spare needs a CPU that the source lacks")
-    claim_cores(ferry, [CORE])
+    ferry.own(own_cores([CORE]))
     hosts = ferry.own(Cluster(ferry, 2, wrappers={"host0": ["taskset", "--cpu-list", str(CORE)]}))
     return hosts, Load(hosts, 1, 1, mib=16, dirty_percent=100, pause_seconds=0)
 

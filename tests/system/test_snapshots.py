@@ -7,8 +7,8 @@ from pathlib import Path
 import pytest
 
 from harness import FERRY, Trial
+from harness.claims import own_cores
 from harness.processes import wait_until
-from harness.slowness import claim_cores
 from test_hostile_twins import SmallNodes
 from test_replay import SLOW_LINK, STATE_BYTES, Stepper, assert_predicted
 
@@ -75,7 +75,7 @@ def test_a_snapshot_is_not_the_ranks_memory_and_ends_with_its_drain(ferry) -> No
 
 def test_a_full_node_is_drained_with_twins_and_no_thread_stays_pinned(ferry, cluster) -> None:
     cpus = set(sorted(os.sched_getaffinity(0))[-2:])
-    claim_cores(ferry, cpus)
+    ferry.own(own_cores(cpus))
     hosts = cluster(3, wrappers={"host1": ["taskset", "--cpu-list", ",".join(map(str, cpus))]})
     stepper = Stepper(ferry, "tests", hosts=hosts, options=["--bind-to", "none"])
     agent = stepper.job.node("host1")["pid"]
@@ -88,7 +88,7 @@ def test_a_full_node_is_drained_with_twins_and_no_thread_stays_pinned(ferry, clu
 @pytest.mark.parametrize("method", ["replay", "pre-copy"])
 def test_ranks_leave_a_full_node_on_wide_lanes_and_keep_their_affinity(ferry, cluster, method: str) -> None:
     cpus = sorted(os.sched_getaffinity(0))[-3:]
-    claim_cores(ferry, cpus)
+    ferry.own(own_cores(cpus))
     hosts = cluster(2, wrappers={"host0": ["taskset", "--cpu-list", ",".join(map(str, cpus))]})
     trial = Trial(ferry, "-n 3 --spares 1 --bind-to none", settings=["--state", "110M", "--rewrite", 0.05, "--wander"],
                   start=hosts.start)

@@ -1,21 +1,11 @@
 """Stand-in nodes with a core each, and hogs to take it from them."""
 
 import contextlib
-import fcntl
 import itertools
 import os
-import struct
 
 from .paths import program
 from .processes import family_of, of_those_left, threads_of
-
-
-def claim_cores(ferry, cores) -> None:
-    """Waits until no other test needs these cores or overloads them, and keeps such tests off until this one ends."""
-    # A lock of the process would end as soon as `subprocess` closes a descriptor of /dev/null.
-    claims = ferry.own(open(os.devnull, "w"))
-    for core in sorted(cores):
-        fcntl.fcntl(claims, fcntl.F_OFD_SETLKW, struct.pack("hhqqq", fcntl.F_WRLCK, os.SEEK_SET, core, 1, 0))
 
 
 def _pin_family(pid: int, core: int) -> None:

@@ -1,0 +1,47 @@
+# Tests that fail now and then
+
+## The problem
+
+Four of six runs of `make test` failed, mostly on different tests. With 2,600 tests, a run passes nine times in ten only if the average test fails less than once in 25,000 times.
+Repetition cannot show that. So all system tests and their harness were also read, as were the reproducers that are new or depend on a move's phase.
+
+## What runs found
+
+The machine had a load of 150 to 330 on 32 cores. A shuffled run of 528 system tests and one of 690 reproducers, with two workers for each core, had no failure. Whole runs had these:
+
+| Test | Cause | At fault | Now |
+|---|---|---|---|
+| `test_groups_on_one_node_keep_their_own_tables` | After a move had returned, the status gave a pid that had ended | ferry | [Fixed](fresh-status.md). The test is unchanged |
+| `test_a_thousand_moves_...` | Probably the agents' memory. The report cut the figures off, but it grew by 3.4 MiB of the 4 allowed in a run that was watched, while threads and descriptors stayed level | ferry | [Fixed](bugs/agent-keeps-freed-memory.md). It grows by 0.1 to 1.0 MiB, and ends at 6 and not 14 |
+| `test_the_event_loop_touches_no_file_when_...` | An agent looks into every process of its user, so into those of all other tests. Under strace that took 60 s, twice | The test | Tests under strace have a user of their own |
+| `test_generated_files.py`, as root | A process elsewhere on the machine was stuck in the kernel, and ferry rightly refused. Three reproducers make such a process | The tests | They take turns. A process that is stuck for another reason still fails them |
+| `memory/many-files-near-memory-limit` | It takes 21 s, and had not ended after 120 | Not known; probably the load | Unchanged |
+| Two of `test_hostile_twins.py` | Not known. The output was lost, and they then passed 21 times | | Unchanged |
+
+## What reading found
+
+None of these has been seen to fail.
+
+| Kind | Where | Change |
+|---|---|---|
+| A pid is used again | The machine starts 1,200 processes a second and has 32,768 pids. The harness searched `/proc`, which can take seconds, and then signalled what it had found | A `Pid` knows its process's start time, and a signal to a later process is left out |
+| A process forks between the search and the signal | The loss of power of a host with sshd or slurmd | `kill_all` searches until none is left |
+| A port is given away | A standing agent that is stopped and started again | The harness keeps the port bound |
+| A lock that holds nothing | The claims on cores were POSIX locks on `/dev/null`, which `subprocess` closes at every start | Locks of the open file. The tests of snapshots and slow sources claim their cores too |
+| A thread, descriptor or process goes after it was listed | Pinning a node's threads, and reads of `/proc` in nine files | `of_those_left`, or a wait for the old keepers |
+| An assertion comes before its effect | A line of the log; the status after a move that no command had ordered; new links after a reset; an agent's knowledge of an exit | Each waits for its condition |
+| The planner's choice | Faults that must strike in a pre-copy or in a long copy. A starved node skips the first, and a twin shortens the second | They name the method |
+| A known bug shows only within a second | `mremap-of-part-replaced-in-pre-copy` must fail, and would pass if its shell came late | A hold point keeps the move in its pre-copy |
+
+No short stage draws a fresh seed: the fuzzers and `promises-short` use 1, and `differential-short`, the simulator and the generated files count from 0. Their timing still differs from run to run.
+
+## Wrong guesses
+
+- **The tests of the planner's own choice would fail on a busy core.** They passed three times each with two hogs a core, and those that were tried passed with eight. They are unchanged, and still depend on measured times.
+- **A spare might have no pid yet when the job is `running`,** and an agent might still open files after it has said that it listens. Neither showed in about 20 starts each. The harness now refuses to signal pid 0.
+- **A family could be read from the `children` files,** which spares the search. But a child changes its parent thread when that thread ends, and could be missed.
+
+## What is left
+
+- A rank grows by about 4.5 KiB with each of its moves, and its neighbour by 2. The cause was not looked for.
+- Some reproducers wait for a minute by design, under a limit of two. At a load of 250 five cases took over 90 s.
