@@ -7,7 +7,7 @@ Repetition cannot show that. So all system tests and their harness were also rea
 
 ## What runs found
 
-The machine had a load of 150 to 330 on 32 cores. A shuffled run of 528 system tests and one of 690 reproducers, with two workers for each core, had no failure. Whole runs had these:
+The machine had a load of 150 to 330 on 32 cores. A shuffled run of 528 system tests and one of 690 reproducers, with two workers for each core, had no failure. Other runs had these:
 
 | Test | Cause | At fault | Now |
 |---|---|---|---|
@@ -15,7 +15,8 @@ The machine had a load of 150 to 330 on 32 cores. A shuffled run of 528 system t
 | `test_a_thousand_moves_...` | Probably the agents' memory. The report cut the figures off, but it grew by 3.4 MiB of the 4 allowed in a run that was watched, while threads and descriptors stayed level | ferry | [Fixed](bugs/agent-keeps-freed-memory.md). It grows by 0.1 to 1.0 MiB, and ends at 6 and not 14 |
 | `test_the_event_loop_touches_no_file_when_...` | An agent looks into every process of its user, so into those of all other tests. Under strace that took 60 s, twice | The test | Tests under strace have a user of their own |
 | `test_generated_files.py`, as root | A process elsewhere on the machine was stuck in the kernel, and ferry rightly refused. Three reproducers make such a process | The tests | They take turns. A process that is stuck for another reason still fails them |
-| `memory/many-files-near-memory-limit` | It takes 21 s, and had not ended after 120 | Not known; probably the load | Unchanged |
+| `memory/many-files-near-memory-limit` and `limits/pids-of-large-job` | They take 21 s and 3, and had not ended after 120 | Not known; probably the load | Unchanged |
+| `test_nodes_drained_together_...` and `test_every_first_node_...[ocean]` | In two separate jobs the destination's agent was silent, for 14 s and for 8, and both went on in the same second. One drain gave up. The other [repeated its messages beyond the bound](bugs/messages-in-long-freeze.md) | Not known. Something that the whole machine shares held both up, at a load of 200 | Unchanged |
 | Two of `test_hostile_twins.py` | Not known. The output was lost, and they then passed 21 times | | Unchanged |
 
 ## What reading found

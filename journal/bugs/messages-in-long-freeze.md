@@ -8,6 +8,6 @@
 
 **Cost.** None.
 
-**Test.** `tests/promises/run --seed 7700008 medley` showed it three times under such a load. No test of `make test` does.
+**Test.** `tests/promises/run --seed 7700008 medley` showed it three times under such a load. `test_every_first_node_is_drained_and_killed[ocean]` has shown it once, with 63 messages for 60, when the destination stood still for 8 s.
 
 **Found by.** The audit.
