@@ -16,8 +16,12 @@ The machine had a load of 150 to 330 on 32 cores. A shuffled run of 528 system t
 | `test_the_event_loop_touches_no_file_when_...` | An agent looks into every process of its user, so into those of all other tests. Under strace that took 60 s, twice | The test | Tests under strace have a user of their own |
 | `test_generated_files.py`, as root | A process elsewhere on the machine was stuck in the kernel, and ferry rightly refused. Three reproducers make such a process | The tests | They take turns. A process that is stuck for another reason still fails them |
 | `memory/many-files-near-memory-limit` and `limits/pids-of-large-job` | They take 21 s and 3, and had not ended after 120 | Not known; probably the load | Unchanged |
-| `test_nodes_drained_together_...` and `test_every_first_node_...[ocean]` | In two separate jobs the destination's agent was silent, for 14 s and for 8, and both went on in the same second. One drain gave up. The other [repeated its messages beyond the bound](bugs/messages-in-long-freeze.md) | Not known. Something that the whole machine shares held both up, at a load of 200 | Unchanged |
+| `test_nodes_drained_together_...` and `test_every_first_node_...[ocean]` | In two separate jobs the destination's agent was silent, for 14 s and for 8, and both went on in the same second. One drain gave up. The other [repeated its messages beyond the bound](bugs/messages-in-long-freeze.md) | Probably ferry; see below | An agent asks before it locks a CPU |
 | Two of `test_hostile_twins.py` | Not known. The output was lost, and they then passed 21 times | | Unchanged |
+
+An agent claims CPUs by file locks, on its event loop. Where other jobs held them all, it made two lock calls for each CPU and rank. Each such call waits for any reader of `/proc/locks`, and some tests poll that file.
+At a load of 200, 16 calls took 1 to 7 ms alone, and up to 515 ms beside one reader. 16 questions by `F_OFD_GETLK` took at most 18 ms. So the agent now asks first.
+That fits the silence, which lasted 1.7 s for each arriving rank, but no stack was taken during it, and no test shows it. A claim that succeeds, and its release, can still wait.
 
 ## What reading found
 

@@ -22,6 +22,7 @@ class CpuLocks {
   // All of them or none.
   bool try_lock(std::span<const Cpu> cpus) {
     const auto lock = [this](const Cpu& cpu) { return set(F_WRLCK, first_byte + cpu.number(), 1); };
+    if (std::ranges::any_of(cpus, [this](const Cpu& cpu) { return is_taken(cpu); })) return false;
     if (std::ranges::all_of(cpus, lock)) return true;
     unlock_all();
     return false;
@@ -29,6 +30,14 @@ class CpuLocks {
 
  private:
   static constexpr off_t first_byte = 0x6665'7272'7900'0000;  // "ferry"
+
+  // Each change of a lock waits for any reader of /proc/locks, which can take half a second on a
+  // busy host. A question does not wait, and the event loop may have to try every CPU.
+  bool is_taken(const Cpu& cpu) const {
+    flock lock{
+        .l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = first_byte + cpu.number(), .l_len = 1};
+    return fcntl(file_.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type != F_UNLCK;
+  }
 
   void unlock_all() { set(F_UNLCK, 0, 0); }
 
