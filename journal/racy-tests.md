@@ -17,6 +17,9 @@ The machine had a load of 150 to 330 on 32 cores. A shuffled run of 528 system t
 | `test_generated_files.py`, as root | A process elsewhere on the machine was stuck in the kernel, and ferry rightly refused. Three reproducers make such a process | The tests | They take turns. A process that is stuck for another reason still fails them |
 | `memory/many-files-near-memory-limit` and `limits/pids-of-large-job` | They take 21 s and 3, and had not ended after 120 | Not known; probably the load | Unchanged |
 | `test_nodes_drained_together_...` and `test_every_first_node_...[ocean]` | In two separate jobs the destination's agent was silent, for 14 s and for 8, and both went on in the same second. One drain gave up. The other [repeated its messages beyond the bound](bugs/messages-in-long-freeze.md) | Probably ferry; see below | An agent asks before it locks a CPU |
+| Eleven of `test_collectives.py`, in one run | Each move that was read had been refused after about 8 s, for a silent destination | Probably the same | Likewise |
+| `test_a_twin_that_is_wrong_and_harms_ferry_...[no-log]` | It saw a change of a semaphore, which that twin never touches. It sought its key in every column of `/proc/sysvipc`, so another test's id could match | The test | It reads only the column of keys |
+| Six of `test_failing_calls.py`, and LAMMPS under `mpirun` | Out of time, at a load of 200. The former take up to 345 s of their 900 | Not known; probably the load | Unchanged |
 | Two of `test_hostile_twins.py` | Not known. The output was lost, and they then passed 21 times | | Unchanged |
 
 An agent claims CPUs by file locks, on its event loop. Where other jobs held them all, it made two lock calls for each CPU and rank. Each such call waits for any reader of `/proc/locks`, and some tests poll that file.

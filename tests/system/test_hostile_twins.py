@@ -102,7 +102,7 @@ class Outside(contextlib.ExitStack):
         seen |= {name: f":{(self.path / name).stat().st_ino} " in locks for name in LOCKED}
         seen |= {name: bool(select.select([end], [], [], 0)[0])
                  for name, end in {**self._readable, "screen": self._screen}.items()}
-        seen |= {kind: f" {self._key} " in Path(f"/proc/sysvipc/{kind}").read_text()
+        seen |= {kind: bool(re.search(rf"^ *{self._key} ", Path(f"/proc/sysvipc/{kind}").read_text(), re.M))
                  for kind in ("msg", "sem", "shm")}
         queue = LIBC.mq_open(f"/{self._key}".encode(), os.O_RDONLY)
         return seen | {"message queue": LIBC.close(queue) == 0, "futex": self._count_futex_waiters(),
