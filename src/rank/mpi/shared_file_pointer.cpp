@@ -3,14 +3,19 @@
 // closing either would delete it. So each open adds a serial number to the name.
 #include "rank/mpi/shared_file_pointer.h"
 
+#include <fcntl.h>
 #include <fmt/core.h>
 #include <link.h>
+#include <sched.h>
+#include <sys/syscall.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
 #include <cstdint>
 #include <span>
 
+#include "base/time.h"
 #include "rank/export.h"
 #include "rank/symbols.h"
 
@@ -63,6 +68,32 @@ FERRY_EXPORT int mca_sharedfp_lockedfile_file_open(void* communicator, const cha
   if (const int error = broadcast(serial, communicator); error != 0) return error;
   return find_next<int(void*, const char*, int, void*, void*)>(__func__)(
       communicator, fmt::format("{}-{}", name, serial).c_str(), mode, info, file);
+}
+
+FERRY_EXPORT int mca_sharedfp_lockedfile_request_position(int** shared, int bytes, long* offset) {
+  static const int way =
+      std::getenv("FERRY_POINTER_WAY") ? std::atoi(std::getenv("FERRY_POINTER_WAY")) : 0;
+  static const auto original = find_next<int(int**, int, long*)>(__func__);
+  if (way == 0) return original(shared, bytes, offset);
+  const int file = *shared[1];
+  struct flock whole{.l_type = F_WRLCK};
+  const auto looks_free = [&] {
+    struct flock holder = whole;
+    return syscall(SYS_fcntl, file, F_GETLK, &holder) != 0 || holder.l_type == F_UNLCK;
+  };
+  if (way == 1) fcntl(file, F_SETLKW, &whole);
+  for (int wait = 10; way > 1 && !(looks_free() && fcntl(file, F_SETLK, &whole) == 0);
+       wait = std::min(2 * wait, 640)) {
+    if (way == 3) usleep(wait);
+    for (const Instant end = Clock::now() + std::chrono::microseconds(wait);
+         way == 2 && Clock::now() < end;)
+      sched_yield();
+  }
+  const bool has_read = pread(file, offset, sizeof *offset, 0) == sizeof *offset;
+  const long next = *offset + bytes;
+  const bool has_written = has_read && pwrite(file, &next, sizeof next, 0) == sizeof next;
+  whole.l_type = F_UNLCK;
+  return fcntl(file, F_SETLK, &whole) == 0 && has_written ? 0 : -1;
 }
 
 // Opening the framework loads its components, as the first MPI_File_open would.
