@@ -132,7 +132,8 @@ def test_the_library_shows_only_c_functions_and_needs_only_the_c_library():
         execve execvp execvpe faccessat fchmodat fchownat fcntl fcntl64 fi_prov_ini flock
         fopen fopen64 freopen freopen64 fstat fstat64 fstatat fstatat64 fts64_close fts64_open
         fts64_read fts_close fts_open fts_read ftw ftw64 getdents64 getrusage glob glob64
-        lchown link linkat lockf lockf64 lstat lstat64 mca_sharedfp_lockedfile_file_open mkdir
+        lchown link linkat lockf lockf64 lstat lstat64 mca_sharedfp_lockedfile_file_open
+        mca_sharedfp_lockedfile_request_position mkdir
         mkdirat mkfifo mkfifoat mknod mkostemp mkostemp64 mkostemps mkostemps64 mkstemp
         mkstemp64 mkstemps mkstemps64 nftw nftw64 open open64 openat openat64 opendir
         popen posix_spawn posix_spawnp readdir readdir64 readdir64_r readdir_r readlink readlinkat

@@ -1,6 +1,7 @@
 // Open MPI keeps an MPI file's shared pointer in a lock file, which it names after the file and the
 // pid of the communicator's first rank. Two handles of one file would share that pointer, and
-// closing either would delete it. So each open adds a serial number to the name.
+// closing either would delete it. So each open adds a serial number to the name. ferry also moves
+// the pointer itself, which is faster when many ranks want it.
 #include "rank/mpi/shared_file_pointer.h"
 
 #include <fcntl.h>
@@ -15,7 +16,7 @@
 #include <cstdint>
 #include <span>
 
-#include "base/time.h"
+#include "base/timeouts/mpi_io.h"
 #include "rank/export.h"
 #include "rank/symbols.h"
 
@@ -58,6 +59,31 @@ int replace_pointers(dl_phdr_info* library, std::size_t /*size*/, void* wanted) 
   return 1;
 }
 
+// The beginning of Open MPI's record, in series 4 and 5.
+struct SharedPointer {
+  void* file;
+  const int* lock_file;
+};
+
+// A mere look need not pass the gate that fcntl() puts before each lock.
+bool try_lock(int file) {
+  const struct flock whole{.l_type = F_WRLCK};
+  struct flock holder = whole;
+  return syscall(SYS_fcntl, file, F_GETLK, &holder) == 0 && holder.l_type == F_UNLCK &&
+         fcntl(file, F_SETLK, &whole) == 0;
+}
+
+bool poll_for_lock(int file) {
+  const Instant end = Clock::now() + timeouts::file_pointer_polling;
+  for (Duration pause = timeouts::file_pointer_pause_min; !try_lock(file);
+       pause = std::min(2 * pause, timeouts::file_pointer_pause_max)) {
+    const Instant next_look = Clock::now() + pause;
+    if (next_look > end) return false;
+    while (Clock::now() < next_look) sched_yield();
+  }
+  return true;
+}
+
 }  // namespace
 
 // Collective. The original uses `name` only for the lock file.
@@ -70,30 +96,20 @@ FERRY_EXPORT int mca_sharedfp_lockedfile_file_open(void* communicator, const cha
       communicator, fmt::format("{}-{}", name, serial).c_str(), mode, info, file);
 }
 
-FERRY_EXPORT int mca_sharedfp_lockedfile_request_position(int** shared, int bytes, long* offset) {
-  static const int way =
-      std::getenv("FERRY_POINTER_WAY") ? std::atoi(std::getenv("FERRY_POINTER_WAY")) : 0;
-  static const auto original = find_next<int(int**, int, long*)>(__func__);
-  if (way == 0) return original(shared, bytes, offset);
-  const int file = *shared[1];
-  struct flock whole{.l_type = F_WRLCK};
-  const auto looks_free = [&] {
-    struct flock holder = whole;
-    return syscall(SYS_fcntl, file, F_GETLK, &holder) != 0 || holder.l_type == F_UNLCK;
-  };
-  if (way == 1) fcntl(file, F_SETLKW, &whole);
-  for (int wait = 10; way > 1 && !(looks_free() && fcntl(file, F_SETLK, &whole) == 0);
-       wait = std::min(2 * wait, 640)) {
-    if (way == 3) usleep(wait);
-    for (const Instant end = Clock::now() + std::chrono::microseconds(wait);
-         way == 2 && Clock::now() < end;)
-      sched_yield();
-  }
+// The original sleeps for the lock, and a lock that has sleepers takes three times as long to
+// change hands (journal/shared-file-pointer.md). The lock and the file's format are the original's.
+FERRY_EXPORT int mca_sharedfp_lockedfile_request_position(void* pointer, int bytes,
+                                                          std::int64_t* offset) {
+  constexpr int open_mpi_error = -1;
+  static const auto original = find_next<int(void*, int, std::int64_t*)>(__func__);
+  const int file = *static_cast<const SharedPointer*>(pointer)->lock_file;
+  if (!poll_for_lock(file)) return original(pointer, bytes, offset);
+  *offset = 0;
   const bool has_read = pread(file, offset, sizeof *offset, 0) == sizeof *offset;
-  const long next = *offset + bytes;
+  const std::int64_t next = *offset + bytes;
   const bool has_written = has_read && pwrite(file, &next, sizeof next, 0) == sizeof next;
-  whole.l_type = F_UNLCK;
-  return fcntl(file, F_SETLK, &whole) == 0 && has_written ? 0 : -1;
+  const struct flock release{.l_type = F_UNLCK};
+  return fcntl(file, F_SETLK, &release) == 0 && has_written ? 0 : open_mpi_error;
 }
 
 // Opening the framework loads its components, as the first MPI_File_open would.
