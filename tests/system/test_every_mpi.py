@@ -52,6 +52,15 @@ def test_two_handles_of_one_file_have_a_shared_pointer_each_and_move(ferry, buil
     assert sorted(path.name for path in ferry.directory.iterdir()) == ["records", "stop"]
 
 
+# Under their own mpiexec too, MPICH and Intel MPI give one pointer to handles opened in one second.
+@pytest.mark.parametrize("library", ["openmpi4", "openmpi5"])
+def test_ranks_that_compete_for_a_shared_pointer_lose_no_record_in_a_move(ferry, build):
+    job = ferry.start("--local", 2, "-n", 4, build("lifetime/shared_pointer"))
+    job.wait_for_output("ready")
+    assert move_both_ranks_and_finish(ferry, job) == "ready\nok\n"
+    assert sorted(path.name for path in ferry.directory.iterdir()) == ["records", "stop"]
+
+
 def test_waitany_and_testany_end_each_request_once_across_moves(ferry, build):
     job = ferry.start("--local", 2, "-n", 2, build("lifetime/wait_any"))
     job.wait_for_output("ready")
