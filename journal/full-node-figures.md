@@ -61,7 +61,10 @@ One job for each row of `bench/full-node --drains 3`:
 | The stall of `locks` | 0.76 s | 0.90 | 0.6, missed |
 | `rest`, one spell of 128 s | 3.82% of a core | | 0.3, missed |
 
-[A profile of 64 s](stall.md#the-agent-at-rest) had shown about 0.5% at rest. No check for obstacles fell into that one; whether those make the difference is not known.
+[A profile of 64 s](stall.md#the-agent-at-rest) had shown about 0.5% at rest. The difference is [the relay](quiet-agents.md#why-the-benchmark-shows-38).
+
+The row `wear` ran once, at 281f74d1, on another such machine: 100 drains of 192 ranks, no failed attempt, and the right output. The median was 2.33 s and the worst 3.29, against a target of 3.
+That median is well above the 1.48 s of three drains. Commit, machine and the job's age all differ, and the tool prints no single drains, so the cause is not known.
 
 `bench/interfaces barrier allreduce:8 --ranks 32`, as ferry's microseconds and their ratio to native, each the median of three turns. The tool prints no single turns.
 

@@ -37,3 +37,28 @@ workers 0.38, 0.37 and 0.05%. They were not told apart. By their periods, the tw
 because their windows are counted in samples, and the thorough check for obstacles. Nothing was tuned, and the load inflates all of these.
 
 [A later entry](stall.md) has the counters in turns, and the bookings off the loop.
+
+## Why the benchmark shows 3.8%
+
+`bench/full-node rest` gave 3.8% of a core at 4d560b65. The first guess was the check for obstacles. The same job was then watched for 270 s at 3c1264d3, thread by thread, under a profiler and at a load of about 150.
+
+| Thread; percent of a core | Seconds 0 to 130 | Seconds 130 to 270 |
+|---|---|---|
+| The relay | 4.70 | 0.10 |
+| Obstacles | 0.95 | 0.69 |
+| The event loop | 0.31 | 0.19 |
+| A slow node's counters | 0.18 | 0.19 |
+| Peaks of memory | 0.05 | 0.07 |
+
+The agent is not at rest in the benchmark's window. On a node of 128 ranks, a rank dials its first 8 peers directly. It reaches the others through [the relay](relay.md), until a pair has had 128 exchanges.
+The benchmark's job takes one step a second, so that lasts for two minutes, which is just the time that is measured. The relay is newer than the figure of 0.95% above.
+
+Nothing was changed, and **the goal of 0.3% is missed in both spells.**
+
+| Option | Why not |
+|---|---|
+| Make relayed links direct sooner | The agent's one thread makes each link, and a move flushes each. That needs a measurement of the stall and of a first all-to-all |
+| Let the relay visit only the ports that have rung | It now walks all 128 several times for each wake. But over a quarter of its time is the writing to ranks, so this alone cannot reach the goal. Not built |
+| Start the benchmark's window later | It would hide a cost that such a job does pay |
+
+In the second spell, a single round of the check for obstacles took 0.97 s, where two earlier rounds had taken 0.12 s each. It was probably a thorough look, set off by the ranks' new links. Without it the sum is 0.55%.
