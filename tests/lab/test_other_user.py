@@ -17,6 +17,6 @@ def test_a_descriptor_that_is_slow_to_close_does_not_keep_root_from_draining(fer
         until test -s {ferry.local}/attack; do sleep 0.1; done
         kill -CONT {agent}""", undo="pkill -KILL -U 65533")
     assert host.shell(f"cat {ferry.local}/attack") == "ready\n"
-    assert "host0 is drained" in host.shell(f"{FERRY} drain --here")
+    assert "host0 is drained" in host.change(f"{FERRY} drain --here", undo=f"{FERRY} undrain --here")
     hosts.shell("head", f"touch {stop}")
     job.wait().ok()

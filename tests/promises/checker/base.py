@@ -82,6 +82,9 @@ class Checks:
         self.conclude()
         self.count()
 
+    def conclude(self) -> None:
+        """For checks that need the results of all the others."""
+
     def hold(self, promise, holds, text="", checks=1):
         if promise in OF_SPEED and self.plan.get("short"):
             return
