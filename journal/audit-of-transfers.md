@@ -21,7 +21,7 @@ There are 21 new forgeries, and the checker caught each.
 | Promise | Jobs | What happened | Now |
 |---|---|---|---|
 | P13, P69, P107 | `--seed 52006` and `52101 successions`, `52202 daemons`, `54012 thirds` | For an ordinary user's job, ferry took any change in a system directory for the job's. One line in `/var/log/syslog` refused every drain | Fixed in f76c6533, on which 52006, 52202 and 54012 pass. `daemons` is in the short form, where it takes 10 s, and fails without the fix |
-| P45 | `--seed 53018` and `55010 lost_destinations` | A killed agent that never returns leaves the stores of a pre-copy | Open |
+| P45 | `--seed 53018` and `55010 lost_destinations` | A killed agent that never returns leaves the stores of a pre-copy | [Fixed](store-in-a-move.md#a-destination-whose-agent-is-killed) |
 | P69 | `--seed 55011` and `55039 reunions` | A failed reunion is announced as a node that could not be drained | Open |
 
 The first was found by accident: the recorder appends a new machine to `/etc/hosts`, and the launcher called the ranks unmovable. The audit's hosts have a read-only root,

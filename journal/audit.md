@@ -133,7 +133,7 @@ P124 to P134 come from the manual, and nine new scenarios hold them. [The result
 
 | Found | Now |
 |---|---|
-| `janitors`, in 3 of 6 jobs: all ranks succeed, and the status is 125. The scenario starts a second job of the same user, whose logs lie in `/tmp`. They travel with the first job, although no rank touches them, and are then taken for its own version. The manual says that what the group has not changed is left alone. The checker files this under P11, for a loss of power nearby | Open. The scenario stays as it is, and fails about every other time |
+| `janitors`, in 3 of 6 jobs: all ranks succeed, and the status is 125. The scenario starts a second job of the same user, whose logs lie in `/tmp`. They travel with the first job, although no rank touches them, and are then taken for its own version. The manual says that what the group has not changed is left alone. The checker files this under P11, for a loss of power nearby | [Fixed](files-go-home.md#a-file-that-is-made-anew-on-a-wiped-first-node). The scenario is unchanged |
 | `lost_destinations`, `casualty`: a killed destination leaves directories behind | Open, and known before, but for the ranks' scratch directories |
 | A new process that is killed during the comparison gives the reason "it has 15 descriptors, and would have 0" | The move aborts rightly. Only its words mislead |
 | Some twins got `SIGSEGV`. The one such record that was kept had threads and windows | No result changed. The cause was not sought |

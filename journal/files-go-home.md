@@ -84,3 +84,22 @@ A second reading found them, and each has a test in `test_files_beside_others.py
 - A passed-on file was replaced while a rank had it open, if the original was touched again. One with a writer now counts as the group's.
 
 Not changed: for a silent first node, the real names are hard links into the kept store. So a later write into one reaches the first node by `ferry recover`. Copies would double the disk space in the usual case, a reclaimed node.
+
+## A file that is made anew on a wiped first node
+
+In the audit's scenario `janitors` a second job writes logs into `/tmp`. They travel with the first job, the node reboots, and the second job writes them anew. The first job then exited with 125 in 3 of 6 runs.
+The plan saw a file that was written during the job, that the group had not changed since it left, and in whose place the node had a younger one.
+A restart file that the job wrote before the drain, and that a prolog has staged again, looks just the same, and there the script must not go on with status 0.
+
+| Option | Why not |
+|---|---|
+| Leave the node's file alone, as on a node whose agent has stayed | It drops the only copy of that restart file |
+| Keep both, and never give 125 for a file that the group has only carried | The script would copy the staged restart file home, with status 0 |
+| Give the group's version the name | It harms the other job |
+| List all names at the launch, and give 125 only for those | Exact only if the walk ends before the ranks start, so each launch would wait for it |
+| Ask whether the file is younger than the node's new agent | Standing agents start before a prolog, and other jobs run before a node rejoins |
+| **Keep both, and give 125 unless no input can have been staged there** | Chosen |
+
+Input is staged before the launch, so its directory is older than the job, unless the job has replaced the whole directory. Models do that with their restart directories, so the job's own directories always give 125.
+The store's record now names them, since a new agent may not know the job. Two errors remain, and in both ferry keeps and names both versions. Another job's file in an old or a shared working directory still gives 125,
+as on a disk without times of birth. And a directory that the job has replaced outside its own gives 0.

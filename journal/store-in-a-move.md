@@ -61,3 +61,11 @@ Neither the store nor the deletion was measured alone: the old way and the new n
 - A dry run does not find that a copy cannot have its file's group or attributes.
 - A closed file is not checked against the mappings of processes outside the job. That check would let any other job in the same directory bar a drain.
 - A store that arrives changes its root's time of modification, which ranks on the real paths see. Only the root's owner could set it back.
+
+## A destination whose agent is killed
+
+Its unfinished stores stayed until the node's next arrival or `ferry recover`, and a spare that is never used again has neither. The keeper of the arriving rank outlives the agent, and already removes that rank's `TMPDIR`.
+It is now told of each store before that is made, and removes those that still have the unfinished mark once their lock is free. An agent that lives releases the keeper first, or the keeper would wait for that lock.
+The keeper must unmount its own view first, since the kernel removes no name that has a mount in the caller's namespace.
+
+A process of its own for each arrival would need no unmounting, but would add a spawn, and one more thing that can fail, to each move. If the keeper is killed too, the next arrival still does the work.

@@ -16,3 +16,7 @@ They could keep the source's order only by recording every listing in full. To r
 `glob`, `ftw`, `nftw` and `fts` [followed later](../rare-wrong-results.md#listings): `process/tree-walks`. A rank that has run a static program or `getdents` [is refused](../static-programs.md#the-order-of-a-listing): `process/listing-order-of-static-program`, `process/listing-order-by-getdents`. One that first does so after its move only gets a warning.
 
 **Found by.** A tester of the core promises.
+
+**Found too late.** At first only the freeze found that refusal, since it compared the finished copy. Now the source sends up to 64 names of each root first, and the destination makes and lists them in a directory of its own.
+That costs such ranks one more walk. To refuse between any two ext4 disks would need no trial, but disks that are clones of one image share their seed. The freeze still compares all directories.
+A status has no destination, and expects one like its own node (`test_another_order_of_listings_is_refused_before_the_freeze`).

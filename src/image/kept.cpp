@@ -122,6 +122,7 @@ Result<std::unique_ptr<Kept>> Kept::start(keeper::Orders orders,
 }
 
 Kept::~Kept() {
+  if (guards_stores_) ask(keeper::ReleaseStores{});
   socket_.reset();
   const Result<> begun = catching([this] {
     std::packaged_task<void(int, std::string, keeper::SetLeftovers)> cleanup(clean_up);
@@ -213,6 +214,11 @@ void Kept::ask(const keeper::Request& request) const {
 void Kept::set_leftovers(keeper::SetLeftovers leftovers) {
   ask(leftovers);
   leftovers_ = std::move(leftovers);
+}
+
+void Kept::guard(const keeper::GuardStore& store) {
+  guards_stores_ = true;
+  ask(store);
 }
 
 Result<std::string> Kept::ask_and_wait(const keeper::Request& request) const {

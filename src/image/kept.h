@@ -39,6 +39,7 @@ class Kept {
   Result<> await_end() const;  // of a first process that is known to be ending
   void ask(const keeper::Request& request) const;
   void set_leftovers(keeper::SetLeftovers leftovers);
+  void guard(const keeper::GuardStore& store);  // until this is destroyed
   const std::string& scratch_directory() const { return scratch_directory_; }  // on the host
 
   // The counter of the process's pid namespace. The kernel shows it only to processes inside.
@@ -62,6 +63,7 @@ class Kept {
   int pid_ = 0;
   std::string scratch_directory_;  // to remove if the keeper is killed
   keeper::SetLeftovers leftovers_;
+  bool guards_stores_ = false;
 };
 
 }  // namespace ferry::image

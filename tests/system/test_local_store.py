@@ -346,6 +346,56 @@ def test_another_busy_job_neither_bars_the_drain_nor_is_harmed(nodes, ferry):
         other.wait().ok()
 
 
+def test_an_agent_that_is_killed_in_an_arrival_leaves_nothing(nodes: Nodes) -> None:
+    nodes.user("host0", "mkdir closed; echo 1 >closed/file; chmod 500 closed")
+    others = nodes.scratch / "others"  # which the ranks see through a mount in the store
+    for name in "host0", "host2":
+        nodes.admin(name, f"echo kept >{others}; chown {OTHER} {others}")
+    ranks = nodes.ranks()
+    ranks.must(0, "state = os.urandom(32 << 20)")
+    ranks.job.ferry("drain", "host0", "--to", "host2", "--no-wait", "--method", "pre-copy", "--bandwidth", "0.2MB/s").ok()
+
+    def shows_the_store() -> bool:
+        tables = " ".join(f"/proc/{pid}/mountinfo" for pid in nodes.network.processes("host2"))
+        return str(others) in nodes.admin("host2", f"cat {tables} 2>/dev/null || true")
+
+    wait_until(shows_the_store, "the store to be mounted")
+    assert len(nodes.stores("host2")) == 2
+    nodes.agents["host2"].process.kill()
+    wait_until(lambda: not nodes.stores("host2"), "the unfinished stores to go")
+    assert nodes.admin("host2", f"cat {others}") == "kept\n"
+    assert shell(ranks, "cat closed/file") == "1"
+    ranks.finish()
+
+
+def test_an_agent_that_is_killed_after_an_arrival_leaves_the_only_copy(nodes: Nodes) -> None:
+    ranks = nodes.ranks()
+    ranks.job.drain("host0", "--to", "host2")
+    shell(ranks, "echo 1 >result")
+    nodes.agents["host2"].process.kill()
+    nodes.agents["host2"].wait()
+    wait_until(lambda: not nodes.network.processes("host2"), "the keeper to end")
+    assert nodes.admin("host2", "cat .ferry-store-*/tree/result") == "1\n"
+
+
+LIST_BY_GETDENTS = "import ctypes; ctypes.CDLL(None).getdents64(top := os.open('.', 0), bytes(4096), 4096); os.close(top)"
+
+
+@pytest.mark.parametrize("option", ["--dry-run", "--method=stop-and-copy"])
+def test_another_order_of_listings_is_refused_before_the_freeze(nodes: Nodes, option: str) -> None:
+    nodes.user("host0", "touch $(seq 50)")
+    ranks = nodes.ranks()
+    ranks.must(0, LIST_BY_GETDENTS)
+    ranks.job.wait_for(lambda: "--accept listing-order" in ranks.job.rank(0)["obstacle"], "the status to name it")
+    drained = ranks.job.ferry("drain", "host0", "--to", "host2", "--json", option)
+    moves = json.loads(drained.stdout)["moves"]
+    assert drained.status == 1 and moves
+    assert all("--accept listing-order" in move["reason"] and move["freeze_seconds"] == 0 for move in moves), moves
+    assert not nodes.stores("host2")
+    ranks.job.ferry("drain", "host0", "--to", "host2", "--accept", "listing-order", option).ok()
+    ranks.finish()
+
+
 def test_the_next_arrival_removes_an_unfinished_store_but_not_one_that_may_be_the_only_copy(nodes):
     nodes.user("host2", "for s in unfinished record; do mkdir -p .ferry-store-$s/tree; cd .ferry-store-$s\n"
                         "touch lock $s tree/file; cd ..; done")

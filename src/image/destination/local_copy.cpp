@@ -19,11 +19,12 @@ std::shared_ptr<LocalCopy> LocalCopy::find_or_add(std::uint64_t id, const local:
 LocalCopy::LocalCopy(const local::Scope& scope)
     : arrival_(scope, [this] { return free_memory_ ? free_memory_() : UINT64_MAX; }) {}
 
-Result<> LocalCopy::receive(Stream& stream, FreeMemory free_memory) {
+Result<> LocalCopy::receive(Stream& stream, FreeMemory free_memory,
+                            const local::Arrival::OnNewStore& on_new_store) {
   const std::scoped_lock lock(mutex_);
   if (arrival_.is_complete()) return fail("the source has sent local files after the last pass");
   free_memory_ = std::move(free_memory);
-  FERRY_TRY(arrival_.receive(stream));
+  FERRY_TRY(arrival_.receive(stream, on_new_store));
   return arrival_.is_complete() ? send_message(stream, true) : Result<>();
 }
 

@@ -15,7 +15,8 @@ class LocalCopy {
   static std::shared_ptr<LocalCopy> find_or_add(std::uint64_t id, const local::Scope& scope);
   explicit LocalCopy(const local::Scope& scope);
 
-  Result<> receive(Stream& stream, FreeMemory free_memory);
+  Result<> receive(Stream& stream, FreeMemory free_memory,
+                   const local::Arrival::OnNewStore& on_new_store);
   Result<> mount_for(int pid);
 
   // An error unless the last pass has come. The list lasts as long as this object.

@@ -31,6 +31,7 @@
 #include "image/keeper/pid_behind.h"
 #include "image/keeper/pid_counter.h"
 #include "image/keeper/probe_target.h"
+#include "image/keeper/unfinished_stores.h"
 #include "image/local/change_records.h"
 #include "protocol/topic.h"
 
@@ -69,6 +70,7 @@ class Keeper {
  public:
   Result<> run() {
     std::vector<Fd> external_fds = FERRY_TRY(take_orders());
+    host_root_ = FERRY_TRY(open_file("/", O_PATH | O_DIRECTORY));
     if (!orders_.scratch_directory.empty()) FERRY_TRY(make_scratch_directory());
     if (!orders_.identity) {
       prctl(PR_SET_CHILD_SUBREAPER, 1);
@@ -95,7 +97,9 @@ class Keeper {
   void clean_up() {
     do kill_children();
     while (wait(nullptr) > 0);
-    if (!scratch_lock_ || fchdir(host_root_.get()) != 0) return;
+    if (fchdir(host_root_.get()) != 0) return;
+    if (getpid() == 1) remove_unfinished(stores_);
+    if (!scratch_lock_) return;
     const auto& [fate, directory, temporary] = leftovers_;
     clear_scratch_directory("." + (directory.empty() ? orders_.scratch_directory : directory), fate,
                             temporary.empty() ? "" : "." + temporary);
@@ -127,7 +131,6 @@ class Keeper {
   Result<> make_scratch_directory() {
     const std::filesystem::path path = orders_.scratch_directory;
     const std::string parent = path.parent_path();
-    host_root_ = FERRY_TRY(open_file("/", O_PATH | O_DIRECTORY));
     for (int attempt = 0; attempt < 3; ++attempt) {
       FERRY_TRY(make_private_directories(parent));
       scratch_lock_.reset(open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
@@ -233,6 +236,8 @@ class Keeper {
                           },
                           [&](const Signal& signal) { signal_child(signal.number); },
                           [&](const SetLeftovers& request) { leftovers_ = request; },
+                          [&](const GuardStore& store) { stores_.push_back(store); },
+                          [&](const ReleaseStores&) { stores_.clear(); },
                           [&](const ListUnusedMounts&) {
                             std::ignore = write_all(packet.descriptors.at(0).get(),
                                                     encode(mount_use_.list_unused()));
@@ -277,6 +282,7 @@ class Keeper {
   Fd scratch_lock_;  // on the parent directory; without it, the directory counts as orphaned
   Fd host_root_;     // in these namespaces a store may cover the scratch directory
   SetLeftovers leftovers_;
+  std::vector<GuardStore> stores_;
   int child_ = 0;  // until it has ended
   int group_ = 0;
   std::optional<PidRange> pid_range_;

@@ -87,7 +87,17 @@ using PidCounterReply = std::variant<PidCounter, Error>;
 // Comes with the write end of a pipe, which gets those `fuse_mounts` that the rank has not used.
 struct ListUnusedMounts {};
 
-using Request = std::variant<AccessPidCounter, Signal, SetLeftovers, ListUnusedMounts>;
+// The host is about to build this store. If it dies before that is finished, the keeper removes it.
+struct GuardStore {
+  std::string directory;
+  std::vector<std::string> mount_points;  // at which the keeper's namespace may come to show it
+};
+
+// The host lives, and removes its unfinished stores itself.
+struct ReleaseStores {};
+
+using Request = std::variant<AccessPidCounter, Signal, SetLeftovers, ListUnusedMounts, GuardStore,
+                             ReleaseStores>;
 
 // ---- From the keeper: Isolated if there are to be namespaces, then Started, then a wait status.
 

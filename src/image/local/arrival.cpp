@@ -113,6 +113,17 @@ struct Arrival::State {
     return all;
   }
 
+  Result<> add_root(const RootPlan& wanted, const std::vector<Alias>& aliases,
+                    const OnNewStore& on_new_store) {
+    NewRoot& root = roots.emplace_back(scope, wanted);
+    std::vector<std::string> paths{wanted.path};
+    for (const Alias& alias : aliases) {
+      if (is_within(alias.original, wanted.path)) paths.push_back(alias.path);
+    }
+    if (on_new_store) on_new_store(root.stored().directory, std::move(paths));
+    return root.create();
+  }
+
   Result<> receive_roots(Stream& stream, const Plan& all) {
     auto next = roots.begin();
     for (const RootPlan& root : all.roots) {
@@ -225,7 +236,7 @@ Arrival::Arrival(Scope scope, std::function<std::uint64_t()> free_memory)
 
 Arrival::~Arrival() = default;
 
-Result<> Arrival::receive(Stream& stream) {
+Result<> Arrival::receive(Stream& stream, const OnNewStore& on_new_store) {
   State& state = *state_;
   if (!state.plan) {
     const Disks here = FERRY_TRY(describe_disks());
@@ -239,7 +250,7 @@ Result<> Arrival::receive(Stream& stream) {
     return fail("the source has changed its roots");
   FERRY_TRY(state.check_room_for(plan));
   for (std::size_t index = state.roots.size(); index < plan.roots.size(); ++index)
-    FERRY_TRY(state.roots.emplace_back(state.scope, plan.roots[index]).create());
+    FERRY_TRY(state.add_root(plan.roots[index], plan.aliases, on_new_store));
   FERRY_TRY(state.receive_roots(stream, all));
   if (state.plan) FERRY_TRY(state.check_views(plan));
   state.plan = std::move(plan);

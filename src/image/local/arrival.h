@@ -18,8 +18,11 @@ class Arrival {
   explicit Arrival(Scope scope, std::function<std::uint64_t()> free_memory = {});
   ~Arrival();
 
+  // Called before a store's directory is made, with the paths at which mount_for() will show it.
+  using OnNewStore = std::function<void(std::string directory, std::vector<std::string> paths)>;
+
   // One pass. It checks the room first. After an error at either end, cancel the stream.
-  Result<> receive(Stream& stream);
+  Result<> receive(Stream& stream, const OnNewStore& on_new_store = {});
   bool is_complete() const;  // the pass was the source's capture()
 
   // After the last pass, and before the host says that it is ready. Earlier passes sync themselves.

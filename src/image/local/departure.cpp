@@ -216,6 +216,20 @@ bool lacks_a_name_of(const Ledger& ledger, const Tree& tree) {
   });
 }
 
+// Two orders agree on this many names by chance less than once in a billion times.
+void sample_listings(const std::string& root, const Tree& tree,
+                     std::vector<ListingSample>& samples) {
+  std::size_t names_left = 64;
+  for (const Directory& directory : tree) {
+    const std::size_t count = std::min(directory.entries.size(), names_left);
+    if (count < 2) continue;
+    names_left -= count;
+    samples.push_back({root, joined(root, directory.path)});
+    for (const Entry& entry : std::span(directory.entries).first(count))
+      samples.back().names.push_back(entry.name);
+  }
+}
+
 Result<> send_file_of_store(Stream& stream, const std::string& path) {
   const std::string text = FERRY_TRY(read_file(path));
   for (ByteView rest = as_bytes(text);;) {
@@ -264,6 +278,8 @@ struct Departure::State {
       plan.bytes += room_for(entry.status);
       ++plan.files;
     });
+    const std::set<std::string>& work = sources->roots.work_directories;
+    plan.work_directories.assign(work.begin(), work.end());
     plan.oldest = oldest_times_in(tree);
     plan.is_unused = is_unused_root(*sources, source, tree);
     return plan;
@@ -463,6 +479,7 @@ Result<Estimate> Departure::inspect(const Disks& destination) const {
     estimate.usage.push_back({source.path,
                               {bytes, estimate.files - files_before},
                               state_->is_unused_root(sources, source, trees.back())});
+    sample_listings(source.path, trees.back(), estimate.listings);
     if (estimate.files > files_before) by_size.emplace(bytes, source.path);
   }
   FERRY_TRY(check_count(trees));

@@ -18,6 +18,13 @@ struct RootUsage {
   bool is_unused = false;  // see RootPlan
 };
 
+// Some names of one directory, in the order of the source's kernel.
+struct ListingSample {
+  std::string root;
+  std::string directory;  // as the ranks see it
+  std::vector<std::string> names;
+};
+
 struct Estimate {
   std::uint64_t bytes = 0;
   std::uint64_t memory_bytes = 0;  // the part of `bytes` that is on a tmpfs
@@ -27,7 +34,8 @@ struct Estimate {
   std::string root_with_removal;   // a real one that has lost a name which a departure has taken
   std::vector<std::string> roots;  // that hold any file, the largest first
   std::vector<RootUsage> usage;    // of each root
-  Duration walk{};                 // how long it took to look at them all
+  std::vector<ListingSample> listings;  // enough to tell whether another disk has that order
+  Duration walk{};                      // how long it took to look at them all
   std::shared_ptr<const UnusedDisks> unused_disks;  // among those of the real paths
 };
 

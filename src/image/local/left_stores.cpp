@@ -39,12 +39,6 @@ std::vector<std::string> left_stores_in(const std::string& root) {
   return found;
 }
 
-// A store that has lost its record to a cleaner has lost this mark too, and so is kept.
-bool is_unfinished(const std::string& directory) {
-  const auto has = [&](const char* name) { return status_at(AT_FDCWD, joined(directory, name)); };
-  return !has("record") && (has(unfinished_mark) || !has("tree"));
-}
-
 }  // namespace
 
 std::vector<std::string> stores_in(const std::string& root) {

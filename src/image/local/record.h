@@ -21,17 +21,15 @@
 #include "base/time.h"
 #include "image/local/ledger.h"
 #include "image/local/store_name.h"
+#include "image/local/unfinished.h"
 
 namespace ferry::image::local {
 
-constexpr std::uint32_t store_format_version = 2;
+constexpr std::uint32_t store_format_version = 3;
 
 // What an active store has beside its tree.
 inline constexpr std::array store_files{"canary",  "record", "origin", "baseline",
                                         "arrived", "ledger", "lock"};
-
-// The record's name before the store is active, and again while it is being removed.
-constexpr const char* unfinished_mark = "unfinished";
 
 struct FileState {
   std::uint32_t mode = 0;  // with the type
@@ -89,6 +87,7 @@ struct Record {
   std::vector<std::string> left_out;           // at which the ranks see each host's own
   std::vector<std::string> bound_directories;  // other users' on this host, which the ranks see
   std::vector<std::string> made_directories;   // real ones that lead to the root, deepest first
+  std::vector<std::string> work_directories;   // as in Roots
 };
 
 // One root of a store.

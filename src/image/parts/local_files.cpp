@@ -6,6 +6,7 @@
 #include "image/leaving_rank.h"
 #include "image/local/new_root.h"
 #include "image/parts/list.h"
+#include "image/parts/raw_listings.h"
 
 namespace ferry::image {
 namespace {
@@ -28,6 +29,11 @@ Result<SpaceBooking> book_local_files(std::span<const local::RootUsage> roots,
 class LocalFilesSource : public SourcePart {
  public:
   using SourcePart::SourcePart;
+
+  Result<> check(const Inspection& found) override {
+    if (!found.is_for_status() || found.next_mount == NextMount::same) return {};
+    return forecast_raw_listings(rank().process, found.accepted);
+  }
 
   Result<Needs> needs(const Inspection&) override {
     std::optional<LocalOffer> offer;
@@ -65,10 +71,17 @@ class LocalFilesDestination : public DestinationPart {
           FERRY_TRY(book_local_files(trial->roots, *rank().process->kept, rank().room_for_files));
       return send_message(*streams.front(), true);
     }
+    if (const auto* listings = std::get_if<LocalListings>(&stage)) {
+      FERRY_TRY(try_raw_listings(listings->program, listings->samples, rank().process->accepted));
+      return send_message(*streams.front(), true);
+    }
     if (!copy_) return fail("the source has sent local files that nobody has asked for");
     const std::uint64_t room = std::exchange(rank().room_for_files, UINT64_MAX);
-    return copy_->receive(*streams.front(), [gauge = rank().host.free_memory, room] {
+    const auto free_memory = [gauge = rank().host.free_memory, room] {
       return gauge ? std::min(gauge(), room) : room;
+    };
+    return copy_->receive(*streams.front(), free_memory, [&](auto directory, auto paths) {
+      rank().process->kept->guard({std::move(directory), std::move(paths)});
     });
   }
 

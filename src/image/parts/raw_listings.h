@@ -5,9 +5,22 @@
 #include <span>
 
 #include "image/local/copied_file.h"
+#include "image/local/departure.h"
 #include "image/process_state.h"
 
 namespace ferry::image {
+
+// A program by which a rank with one of these processes may know the kernel's order. None if the
+// user accepts another order.
+std::optional<std::string> find_raw_lister(std::span<const int> pids,
+                                           const AcceptedLosses& accepted);
+
+// For a status, which has no destination to ask, and so expects one with disks like this node's.
+Result<> forecast_raw_listings(const Process::State& rank, const AcceptedLosses& accepted);
+
+// At the destination, while the ranks run: makes the names in a directory of its own, and lists it.
+Result<> try_raw_listings(const std::string& program, std::span<const local::ListingSample> samples,
+                          const AcceptedLosses& accepted);
 
 // An error if the rank may know the kernel's order of a directory whose copy has another. Call this
 // at the destination, once the rank's notes have arrived.

@@ -44,4 +44,13 @@ Result<> LocalFiles::try_out(Stream& stream, ByteView disks) const {
   return {};
 }
 
+Result<> LocalFiles::try_listings(Stream& stream, ByteView disks,
+                                  const std::string& program) const {
+  const auto destination = FERRY_TRY(decode<local::Disks>(disks));
+  const LocalListings listings{program, FERRY_TRY(departure_.inspect(destination)).listings};
+  FERRY_TRY(send_section(stream, local_files_part_name, LocalStage(listings)));
+  FERRY_TRY(receive_message<bool>(stream));
+  return {};
+}
+
 }  // namespace ferry::image

@@ -23,7 +23,11 @@ struct LocalPass {};
 struct LocalTrial {  // takes its place in a dry run
   std::vector<local::RootUsage> roots;
 };
-using LocalStage = std::variant<LocalPass, LocalTrial>;
+struct LocalListings {  // goes before either, if a rank may know the kernel's order of a listing
+  std::string program;
+  std::vector<local::ListingSample> samples;
+};
+using LocalStage = std::variant<LocalPass, LocalTrial, LocalListings>;
 
 class LocalFiles {
  public:
@@ -41,6 +45,10 @@ class LocalFiles {
 
   // For a dry run, in place of send_ahead(). `disks` is the destination's Restorer::disks().
   Result<> try_out(Stream& stream, ByteView disks) const;
+
+  // Before send_ahead() or try_out(), for ranks of which one has run `program`; see
+  // parts/raw_listings.h.
+  Result<> try_listings(Stream& stream, ByteView disks, const std::string& program) const;
 
   // Whether the user has said that every node has its own.
   bool is_same_everywhere(const std::string& path) const;

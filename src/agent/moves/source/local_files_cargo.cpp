@@ -1,5 +1,7 @@
 #include "agent/moves/source/local_files_cargo.h"
 
+#include "image/parts/raw_listings.h"
+
 namespace ferry::agent {
 
 LocalFilesCargo::LocalFilesCargo(const TransferContext& transfer, StorePtr store,
@@ -21,13 +23,21 @@ std::vector<Rank> LocalFilesCargo::owners() const {
 
 GroupCargo::Pass LocalFilesCargo::pass(Moment moment) {
   exited_ = transfer_.node.stores.exited_with(store_);
-  return [moment, files = files_, pids = keepers(),
-          disks = transfer_.machine.move().destination_disks()](image::Streams streams) {
-    Stream& stream = *streams.front();
-    if (moment == Moment::trial) return files->try_out(stream, disks);
-    return moment == Moment::frozen ? files->capture(stream, pids)
-                                    : files->send_ahead(stream, pids);
-  };
+  std::vector<int> moving;
+  for (const Rank rank : owners()) {
+    if (const auto process = transfer_.node.ranks.process(rank))
+      moving.push_back(process->keeper_pid());
+  }
+  return
+      [moment, files = files_, pids = keepers(), moving, accepted = transfer_.accepted,
+       disks = transfer_.machine.move().destination_disks()](image::Streams streams) -> Result<> {
+        Stream& stream = *streams.front();
+        if (moment == Moment::frozen) return files->capture(stream, pids);
+        if (const auto program = image::find_raw_lister(moving, accepted))
+          FERRY_TRY(files->try_listings(stream, disks, *program));
+        return moment == Moment::trial ? files->try_out(stream, disks)
+                                       : files->send_ahead(stream, pids);
+      };
 }
 
 // The ranks that stay may write through a mapping too.
