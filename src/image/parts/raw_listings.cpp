@@ -75,7 +75,7 @@ bool would_have_other_order(const local::ListingSample& sample) {
 Result<> refuse(const std::string& program, std::string_view directory,
                 const AcceptedLosses& accepted) {
   return accepted.check(Loss::listing_order,
-                        "it has run {}, which is linked statically or calls getdents, and "
+                        "it has run {}, which counts as a static program or calls getdents, and "
                         "would find the names in {} in another order at the destination",
                         program, directory);
 }
@@ -107,10 +107,12 @@ Result<> try_raw_listings(const std::string& program, std::span<const local::Lis
   return reordered == samples.end() ? Result<>() : refuse(program, reordered->directory, accepted);
 }
 
-Result<> check_raw_listings(const Process::State& rank, std::span<const local::CopiedFile> copied) {
-  if (copied.empty()) return {};
+Result<> check_raw_listings(const Process::State& rank, std::span<const local::CopiedFile> copied,
+                            const std::function<std::optional<std::string>()>& find_go_code) {
+  if (copied.empty() || rank.accepted.has(Loss::listing_order)) return {};
   const int pid = rank.kept->pid();
-  const auto program = find_raw_lister(std::array{pid}, rank.accepted);
+  auto program = find_raw_lister(std::array{pid}, rank.accepted);
+  if (!program) program = find_go_code();
   const auto directory = program ? find_reordered(pid, copied) : std::nullopt;
   return directory ? refuse(*program, *directory, rank.accepted) : Result<>();
 }
@@ -119,7 +121,8 @@ std::string warning_of_raw_listings(std::string_view who, int keeper_pid) {
   const Result<std::string> noted = read_link(seen_by(keeper_pid, keeper::raw_lister_path));
   if (!noted || access(seen_by(keeper_pid, listing_order_path).c_str(), F_OK) != 0) return "";
   return fmt::format(
-      "ferry: {} has run {}, which is linked statically or calls getdents. After the rank's move, "
+      "ferry: {} has run {}, which counts as a static program or calls getdents. After the rank's "
+      "move, "
       "such a program may list a local directory in another order; if the job does not depend on "
       "that, give `ferry run --accept listing-order`\n",
       who, *noted);
