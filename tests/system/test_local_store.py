@@ -5,7 +5,7 @@ from typing import Any
 
 import pytest
 
-from harness import Cluster
+from harness import Cluster, HoldPoints
 from harness.disks import Disk
 from harness.ferry import NOBODY
 from harness.processes import wait_until
@@ -18,7 +18,8 @@ class Nodes(Cluster):
     """Each has a disk at the working directory, and a tmpfs like /tmp at `scratch`. The last is a spare."""
 
     def __init__(self, ferry, count=3):
-        super().__init__(ferry, count, slots=2, disk_directory=ferry.directory)
+        self.holds = HoldPoints(ferry)
+        super().__init__(ferry, count, slots=2, disk_directory=ferry.directory, agent_env=self.holds.environment)
         self.scratch = ferry.make_directory(ferry.root / "scratch")
         for name in self.names:
             self.admin(name, f"mount -t tmpfs -o mode=1777,size=16M scratch {self.scratch}")
@@ -352,14 +353,9 @@ def test_an_agent_that_is_killed_in_an_arrival_leaves_nothing(nodes: Nodes) -> N
     for name in "host0", "host2":
         nodes.admin(name, f"echo kept >{others}; chown {OTHER} {others}")
     ranks = nodes.ranks()
-    ranks.must(0, "state = os.urandom(32 << 20)")
-    ranks.job.ferry("drain", "host0", "--to", "host2", "--no-wait", "--method", "pre-copy", "--bandwidth", "0.2MB/s").ok()
-
-    def shows_the_store() -> bool:
-        tables = " ".join(f"/proc/{pid}/mountinfo" for pid in nodes.network.processes("host2"))
-        return str(others) in nodes.admin("host2", f"cat {tables} 2>/dev/null || true")
-
-    wait_until(shows_the_store, "the store to be mounted")
+    nodes.holds.arm("destination.commit")
+    ranks.job.ferry("drain", "host0", "--to", "host2", "--no-wait").ok()
+    nodes.holds.wait("destination.commit")
     assert len(nodes.stores("host2")) == 2
     nodes.agents["host2"].process.kill()
     wait_until(lambda: not nodes.stores("host2"), "the unfinished stores to go")
@@ -376,9 +372,11 @@ def test_an_agent_that_is_killed_after_an_arrival_leaves_the_only_copy(nodes: No
     nodes.agents["host2"].wait()
     wait_until(lambda: not nodes.network.processes("host2"), "the keeper to end")
     assert nodes.admin("host2", "cat .ferry-store-*/tree/result") == "1\n"
+    ranks.job.process.kill()
+    ranks.job.wait()
 
 
-LIST_BY_GETDENTS = "import ctypes; ctypes.CDLL(None).getdents64(top := os.open('.', 0), bytes(4096), 4096); os.close(top)"
+LIST_BY_GETDENTS = "import ctypes; ctypes.CDLL(None).getdents64(d := os.open('.', 0), bytes(999), 999); os.close(d)"
 
 
 @pytest.mark.parametrize("option", ["--dry-run", "--method=stop-and-copy"])
