@@ -62,3 +62,9 @@ The guess about the application was only a third of the truth. Which of these mo
   Such files now get their names if the working directory has lost every file, and one of those was older than the job (`test_output_gets_its_name_back_in_a_working_directory_that_was_wiped`).
 - **Within the return.** Nothing looked again after the steps, and the store was removed. The recipient now checks its staging directory and each new name last, and plans again as for an empty node (`test_a_disk_that_is_wiped_within_the_return_loses_nothing`).
 - **After the return.** That is the test's fault, as it would be under `mpirun`. It now wipes only while a rank lives, with the node's agent paused.
+
+## Seeds 600 to 1,475
+
+Seeds 600 to 1,433 ran on b6e8e67e, and the rest on f6b78dbb, on a machine with a load of 100 to 330. A job took about 11 CPU seconds. Of the 876 jobs, 869 equalled their undisturbed runs, and none differed.
+Seven were not compared, since a drain was refused, and were not run again. Six jobs of root's (759, 787, 791, 795, 803 and 1,359) met a process that counted as stuck in the kernel, four of them the same one.
+In 1,384 the destination was silent for 8 s. Neither cause was traced. Seeds from 1,476 on have not run.
