@@ -49,18 +49,30 @@ bool DrainTask::awaits_link_rate(Rank ready, const NodeState& node) {
   return true;
 }
 
+std::optional<NodeResources> DrainTask::measured_resources(const NodeState& node) const {
+  const NodeState::Move* const move = find_measured_move(node);
+  if (move == nullptr) return std::nullopt;
+  return NodeResources{std::max(*move->link_bytes_per_second, 1.0), node.cpus,
+                       node.has_spare_cpus(), move->cpu_seconds_per_byte};
+}
+
 double DrainTask::expected_link_rate(const NodeState& node) const {
-  if (const NodeState::Move* const move = find_measured_move(node)) {
-    return frozen_bytes_per_second({std::max(*move->link_bytes_per_second, 1.0), node.cpus,
-                                    node.has_spare_cpus(), move->cpu_seconds_per_byte});
-  }
+  if (const auto resources = measured_resources(node)) return frozen_bytes_per_second(*resources);
   const double rate =
       spare_trial_.rate_for(find_loads(node)).value_or(node.known_link_bytes_per_second);
   const auto cap = static_cast<double>(options_.bytes_per_second);
   return cap > 0 ? std::min(cap, rate) : rate;
 }
 
+// Where the CPUs limit a copy, each byte that goes ahead takes as much time from the ranks as it
+// would add to the freeze. That holds for clean memory too, and for snapshots.
 bool DrainTask::may_precopies_pay(const NodeState& node) {
+  if (const auto resources = measured_resources(node);
+      resources && wants_pace(node) && lacks_cpus_for_link(*resources)) {
+    log(LogLevel::info, "no pre-copy: the link carries {:.0f} MB/s, which takes the ranks' CPUs",
+        resources->link_bytes_per_second / 1e6);
+    return false;
+  }
   const double slowdown = pace(node).slowdown;
   const Cargo memory{moving_bytes(node)};
   if (may_precopy_pay(memory.copy_time(expected_link_rate(node)), longest_preparation(node),

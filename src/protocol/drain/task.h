@@ -265,6 +265,7 @@ class DrainTask {
   std::uint64_t moving_bytes(const NodeState& node) const;
   double expected_link_rate(const NodeState& node) const;
   const NodeState::Move* find_measured_move(const NodeState& node) const;  // may be null
+  std::optional<NodeResources> measured_resources(const NodeState& node) const;
   bool awaits_link_rate(Rank ready, const NodeState& node);
   bool may_precopies_pay(const NodeState& node);
   void end_costly_precopies(const NodeState& node);

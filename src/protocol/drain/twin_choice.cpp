@@ -79,10 +79,13 @@ std::vector<Rank> candidates_by_size(const RankProfiles& ranks) {
 
 // Senders get about half of a CPU that a rank uses too. If they needed that, the link was not what
 // limited them, and they are faster once the ranks are frozen.
-double frozen_bytes_per_second(const NodeResources& node) {
+bool lacks_cpus_for_link(const NodeResources& node) {
   const double share_of_cpus = node.link_bytes_per_second * node.cpu_seconds_per_byte / node.cpus;
-  const bool lacked_cpus = !node.has_spare_cpus && share_of_cpus >= contended_share_of_cpus;
-  return node.link_bytes_per_second * (lacked_cpus ? speedup_on_free_cpus : 1);
+  return !node.has_spare_cpus && share_of_cpus >= contended_share_of_cpus;
+}
+
+double frozen_bytes_per_second(const NodeResources& node) {
+  return node.link_bytes_per_second * (lacks_cpus_for_link(node) ? speedup_on_free_cpus : 1);
 }
 
 // A twin on a healthy node needs less time than its slow rank did. To wait for it there would cost

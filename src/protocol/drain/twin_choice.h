@@ -42,6 +42,9 @@ std::string rule_out_twins(const RankProfiles& ranks, double slowdown);
 
 TwinChoice choose_twins(const RankProfiles& ranks, const NodeResources& node);
 
+// Whether the CPUs of a full node limit a copy, and not its link.
+bool lacks_cpus_for_link(const NodeResources& node);
+
 double frozen_bytes_per_second(const NodeResources& node);
 
 // The seconds of progress that the job loses from now until it runs again, with these twins.

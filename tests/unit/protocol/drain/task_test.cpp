@@ -645,6 +645,22 @@ TEST_F(Drain, MeasuresTheLinkOfAFullNodeBeforeThePrecopy) {
   EXPECT_THAT(take<SteerMove>(), ElementsAre(steers(SteerMove::Kind::allow_precopy)));
 }
 
+TEST_F(Drain, SkipsThePrecopyOfAFullNodeWhoseCpusLimitTheCopy) {
+  node.has_spare_cpus = [] { return false; };
+  node.cpus = 4;
+  start_with_one_rank({.only = {1}});
+  node.leaving[0] = {.preparing = true,
+                     .link_bytes_per_second = 4e9,
+                     .awaits_method = true,
+                     .memory_bytes = 1024 * mebibyte,
+                     .cpu_seconds_per_byte = 0.5e-9};
+  advance();
+  EXPECT_THAT(take<SteerMove>(), ElementsAre(steers(SteerMove::Kind::skip_precopy)));
+  node.leaving[0].link_bytes_per_second = 1e9;
+  advance();
+  EXPECT_THAT(take<SteerMove>(), ElementsAre(steers(SteerMove::Kind::allow_precopy)));
+}
+
 TEST_F(Drain, SkipsThePrecopyOnAVerySlowNodeUnlessTheRanksKeepTheirCpus) {
   node.known_slowdown = 0.9;
   start_with_one_rank();
