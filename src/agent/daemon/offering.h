@@ -8,6 +8,10 @@
 
 namespace ferry::agent {
 
+// The first node of each branch is called, and passes the call on to the rest of it.
+std::vector<protocol::NodeRange> branches_of(protocol::NodeRange nodes);
+int levels_below(protocol::NodeRange branch);
+
 class Offering {
  public:
   // `done` is called once: when all nodes have accepted, or with an error that names a node that
@@ -22,7 +26,9 @@ class Offering {
     Branch(net::Loop& loop, protocol::NodeRange range) : nodes(range), retry(loop) {}
     protocol::NodeRange nodes;
     net::Timer retry;
+    net::Packets packets = net::Packets::usual;
     net::Pending asking;
+    Instant answer_due;
     std::shared_ptr<net::Connection> accepted;
   };
 
