@@ -14,7 +14,6 @@
 #include "image/precopy/early_layout.h"
 #include "image/precopy/smaps_cursors.h"
 #include "image/proc.h"
-#include "image/replay/smaps_guess.h"
 #include "image/source/inspection.h"
 #include "image/wire.h"
 
@@ -141,7 +140,8 @@ Result<> ReplaySource::capture(const std::optional<Precopy>& precopy, const Layo
 Result<> ReplaySource::capture_image(Frozen& frozen) {
   const TreeMembers members = FERRY_TRY(rank_.list_tree());
   InspectionRequest request = leaving_.request(Purpose::forecast);
-  request.main_smaps = guess_smaps(early_smaps_, FERRY_TRY(read_proc(memory_.pid(), "maps")));
+  if (lists_the_same(early_smaps_, read_proc(memory_.pid(), "maps").value_or("")))
+    request.main_smaps = std::move(early_smaps_);
   Inspection found = FERRY_TRY(leaving_.inspect(members, std::move(request)));
   return freezer_.trace([&]() -> Result<> {
     Image& image = snapshot_.image = FERRY_TRY(frozen.capture(found.table));
