@@ -103,3 +103,6 @@ A restart file that the job wrote before the drain, and that a prolog has staged
 Input is staged before the launch, so its directory is older than the job, unless the job has replaced the whole directory. Models do that with their restart directories, so the job's own directories always give 125.
 The store's record now names them, since a new agent may not know the job. Two errors remain, and in both ferry keeps and names both versions. Another job's file in an old or a shared working directory still gives 125,
 as on a disk without times of birth. And a directory that the job has replaced outside its own gives 0.
+
+The rule that spares a neighbour's file was built in 352bf155, and removed on review ("home: keep status 125 whenever another version has the name").
+It guessed the writer from times and directories, and input that a prolog had staged again could then end with status 0. A needless 125 is the lesser harm.

@@ -52,3 +52,5 @@ Nothing was built, so `crowded` is as it was.
 | One sender for each frozen rank, in a process that shares the agent's memory and has its own session | On paper it equals root's share. A scheduler that adds up resident sizes would count the agent once for each, and could end the job |
 
 `clean-spare`, `main`, `ranks-16`, `slow` and `uncapped-copy` were not tuned.
+
+The guess of `smaps` was built in 70507671, and removed in "replay: read smaps in a snapshot's stop again", since it had shown no gain.

@@ -24,8 +24,8 @@ void add_steps(const std::string& root, const Plan& plan, Summary& summary) {
 }
 
 void add_clash(const std::string& root, const Clash& clash, Summary& summary) {
-  summary.has_other_in_place |= !clash.other_path.empty() && !clash.job_has_name &&
-                                !clash.is_duplicate && !clash.is_successor;
+  summary.has_other_in_place |=
+      !clash.other_path.empty() && !clash.job_has_name && !clash.is_duplicate;
   if (++summary.conflict_count > named_files_max) return;
   using enum Conflict::Kind;
   const Conflict::Kind beside = clash.job_has_name ? node_beside : job_beside;

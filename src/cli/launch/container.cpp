@@ -141,7 +141,7 @@ Result<> adopt_containers_settings(Words entry, protocol::Part& part) {
   const std::vector<std::string_view> fields = split(output, std::string_view("\0", 1));
   const auto end = std::ranges::find(fields, "end");
   if (end == fields.end() || end - fields.begin() < 2) {
-    return fail("`ferry check` fails in it ({}); docs/launchers.md says what an image needs",
+    return fail("`ferry check` fails in it ({}); docs/containers.md says what an image needs",
                 complaint_in(output));
   }
   part.working_directory = fields[1];

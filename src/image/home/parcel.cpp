@@ -222,10 +222,7 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
                               fmt::format("ferry-{:08x}", address.job >> 32),
                               history,
                               own_output};
-  // A new agent may not know the job.
-  const bool is_new = address.tenure.site == Site::regained;
-  for (const std::string& given :
-       is_new ? record.work_directories : address.tenure.work_directories) {
+  for (const std::string& given : address.tenure.work_directories) {
     if (local::is_within(given, record.root))
       circumstances.work_directories.push_back(local::relative_to(given, record.root));
   }

@@ -437,22 +437,6 @@ class Planner {
     return after.modified >= given_.job_started && !is_same_file;
   }
 
-  // Whether the node's file has followed one that the group has only carried, as another job's log
-  // does after a reboot. Input that is staged anew is younger too, but outdated. It lies in a
-  // directory that is older than the job, or that the job works in.
-  bool is_successor(const std::string& path, const FileState& here) const {
-    const FileState& after = after_.at(path);
-    const FileState* before = find(before_, path);
-    const FileState* directory = find(before_, directory_of(path));
-    const auto has_path = [&](const std::string& work) {
-      return work == "." || local::is_within(path, work);
-    };
-    return given_.site == Site::regained && is_unchanged(after, before) &&
-           after.modified == before->modified && here.modified > after.modified &&
-           directory != nullptr && directory->born > given_.job_started &&
-           std::ranges::none_of(given_.work_directories, has_path);
-  }
-
   // Sets what the group has changed, and the node has not.
   void adjust(const std::string& path, const FileState& here, const FileState& after,
               const FileState* before) {
@@ -529,9 +513,8 @@ class Planner {
     const FileState& after = after_.at(path);
     const std::string beside = FERRY_TRY(second_name(
         target, given_.tag, [&](const auto& state) { return have_equal_contents(state, after); }));
-    plan_.clashes.push_back({target, beside, false,
-                             is_unchanged(here, find(given_.earlier.written, path)),
-                             is_successor(path, here)});
+    plan_.clashes.push_back(
+        {target, beside, false, is_unchanged(here, find(given_.earlier.written, path))});
     return FERRY_TRY(at(beside)) == nullptr ? put(path, beside) : Result<>();
   }
 

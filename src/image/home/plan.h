@@ -85,7 +85,6 @@ struct Clash {
   std::string other_path;  // of the version that does not have the name; empty if the job has none
   bool job_has_name = false;
   bool is_duplicate = false;  // the name has a later version, of another copy of the job's
-  bool is_successor = false;  // the name has a file that was made after the group's last write
 };
 
 struct Plan {

@@ -278,8 +278,6 @@ struct Departure::State {
       plan.bytes += room_for(entry.status);
       ++plan.files;
     });
-    const std::set<std::string>& work = sources->roots.work_directories;
-    plan.work_directories.assign(work.begin(), work.end());
     plan.oldest = oldest_times_in(tree);
     plan.is_unused = is_unused_root(*sources, source, tree);
     return plan;

@@ -32,8 +32,7 @@ struct RootPlan {
   OldestTimes oldest;
   std::vector<KnownNames> known_names;
   bool is_unused = false;  // so a destination that cannot store it may show its own instead
-  std::vector<StateChange> passed;            // see read_passed()
-  std::vector<std::string> work_directories;  // as in Roots
+  std::vector<StateChange> passed;  // see read_passed()
 };
 
 struct Plan {

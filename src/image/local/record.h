@@ -25,7 +25,7 @@
 
 namespace ferry::image::local {
 
-constexpr std::uint32_t store_format_version = 3;
+constexpr std::uint32_t store_format_version = 2;
 
 // What an active store has beside its tree.
 inline constexpr std::array store_files{"canary",  "record", "origin", "baseline",
@@ -87,7 +87,6 @@ struct Record {
   std::vector<std::string> left_out;           // at which the ranks see each host's own
   std::vector<std::string> bound_directories;  // other users' on this host, which the ranks see
   std::vector<std::string> made_directories;   // real ones that lead to the root, deepest first
-  std::vector<std::string> work_directories;   // as in Roots
 };
 
 // One root of a store.
