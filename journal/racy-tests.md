@@ -53,3 +53,9 @@ No short stage draws a fresh seed: the fuzzers and `promises-short` use 1, and `
 
 - A rank grows by about 4.5 KiB with each of its moves, and its neighbour by 2. The cause was not looked for.
 - Some reproducers wait for a minute by design, under a limit of two. At a load of 250 five cases took over 90 s.
+
+## What a second reader found
+
+The fault tests that had gained `--method pre-copy` no longer struck the default method, and none had been seen to fail. They are as they were, and so is the relay's test of lost ports.
+Four tests without faults stay looser than before. The thousand moves' memory may settle for 10 s, one booking test forces its method, the test of umasks first waits for old keepers,
+and the test of a parted group waits for its status. `ShareTheRanksEvenly` hashes far more keys than a job has first nodes, so it overstates how even the directory's shards are.

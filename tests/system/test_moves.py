@@ -133,18 +133,19 @@ def test_a_thousand_moves_leave_memory_and_descriptors_flat(ferry):
         status = trial.job.status()
         return [resources(each["pid"]) for each in status["nodes"] + status["ranks"]]
 
-    def is_flat():
+    def growth():
         grown = [(what, early[what], late[what]) for early, late in zip(before, measure())
                  for what in slack if late[what] > early[what] + slack[what]]
         print(grown)
-        return not grown
+        return {what for what, _, _ in grown}
 
     slack = {"kibibytes": 4096, "threads": 2, "descriptors": 6, "mappings": 40}
     move(50)
     before = measure()
     move(202)
     assert sum(rank["epoch"] for rank in trial.job.status()["ranks"]) >= 1000
-    wait_until(is_flat, "the agents to give back what the last move has used", 10)
+    assert growth() <= {"kibibytes"}  # An agent trims its heap just after a move.
+    wait_until(lambda: not growth(), "the agents to give back what the last move has used", 10)
     trial.finish()
 
 

@@ -86,8 +86,8 @@ def test_ranks_that_lose_their_ports_go_on_over_direct_links(ferry: Ferry) -> No
         for link in borrow_links(rank["pid"]):
             with link:
                 reset(link)
-    trial.job.wait_for(lambda: direct_links_between_nodes(trial) > 0, "direct links")
     trial.wait_for_progress()
+    assert direct_links_between_nodes(trial) > 0
     trial.finish()
 
 

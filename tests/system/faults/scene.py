@@ -64,7 +64,7 @@ class Scene:
 
     def hold_in_pre_copy(self, *arguments):
         """As hold_at, but pages are flowing. The move stays in that phase until source.flush is disarmed."""
-        command, parties = self.hold_at("source.pre-copy", *arguments, "--method", "pre-copy", "--bandwidth", "10MB/s")
+        command, parties = self.hold_at("source.pre-copy", *arguments, "--bandwidth", "10MB/s")
         enough = self.network.bytes_received(parties["destination"]) + 2e6
         self.holds.arm("source.flush")
         self.holds.release("source.pre-copy")
