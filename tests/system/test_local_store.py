@@ -5,7 +5,8 @@ from typing import Any
 
 import pytest
 
-from harness import Cluster
+from harness import Cluster, HoldPoints
+from harness.claims import no_stuck_process
 from harness.disks import Disk
 from harness.ferry import NOBODY
 from harness.processes import wait_until
@@ -18,7 +19,8 @@ class Nodes(Cluster):
     """Each has a disk at the working directory, and a tmpfs like /tmp at `scratch`. The last is a spare."""
 
     def __init__(self, ferry, count=3):
-        super().__init__(ferry, count, slots=2, disk_directory=ferry.directory)
+        self.holds = HoldPoints(ferry)
+        super().__init__(ferry, count, slots=2, disk_directory=ferry.directory, agent_env=self.holds.environment)
         self.scratch = ferry.make_directory(ferry.root / "scratch")
         for name in self.names:
             self.admin(name, f"mount -t tmpfs -o mode=1777,size=16M scratch {self.scratch}")
@@ -167,6 +169,7 @@ def test_a_dry_run_finds_that_the_destination_has_no_home_directory(ferry: Any, 
 
 
 def test_a_removed_file_that_is_mapped_and_open_twice_stays_one_file(nodes: Nodes) -> None:
+    nodes.ferry.own(no_stuck_process())
     ranks = nodes.ranks()
     ranks.must(0, "import mmap; one, two = (os.open('file', os.O_RDWR | os.O_CREAT) for _ in range(2))\n"
                   "os.write(one, b'abc'); view = mmap.mmap(two, 3); os.remove('file')")
@@ -344,6 +347,53 @@ def test_another_busy_job_neither_bars_the_drain_nor_is_harmed(nodes, ferry):
     stop.touch()
     for other in others:
         other.wait().ok()
+
+
+def test_an_agent_that_is_killed_in_an_arrival_leaves_nothing(nodes: Nodes) -> None:
+    nodes.user("host0", "mkdir closed; echo 1 >closed/file; chmod 500 closed")
+    others = nodes.scratch / "others"  # which the ranks see through a mount in the store
+    for name in "host0", "host2":
+        nodes.admin(name, f"echo kept >{others}; chown {OTHER} {others}")
+    ranks = nodes.ranks()
+    nodes.holds.arm("destination.commit")
+    ranks.job.ferry("drain", "host0", "--to", "host2", "--no-wait").ok()
+    nodes.holds.wait("destination.commit")
+    assert len(nodes.stores("host2")) == 2
+    nodes.agents["host2"].process.kill()
+    wait_until(lambda: not nodes.stores("host2"), "the unfinished stores to go")
+    assert nodes.admin("host2", f"cat {others}") == "kept\n"
+    assert shell(ranks, "cat closed/file") == "1"
+    ranks.finish()
+
+
+def test_an_agent_that_is_killed_after_an_arrival_leaves_the_only_copy(nodes: Nodes) -> None:
+    ranks = nodes.ranks()
+    ranks.job.drain("host0", "--to", "host2")
+    shell(ranks, "echo 1 >result")
+    nodes.agents["host2"].process.kill()
+    nodes.agents["host2"].wait()
+    wait_until(lambda: not nodes.network.processes("host2"), "the keeper to end")
+    assert nodes.admin("host2", "cat .ferry-store-*/tree/result") == "1\n"
+    ranks.job.process.kill()
+    ranks.job.wait()
+
+
+LIST_BY_GETDENTS = "import ctypes; ctypes.CDLL(None).getdents64(d := os.open('.', 0), bytes(999), 999); os.close(d)"
+
+
+@pytest.mark.parametrize("option", ["--dry-run", "--method=stop-and-copy"])
+def test_another_order_of_listings_is_refused_before_the_freeze(nodes: Nodes, option: str) -> None:
+    nodes.user("host0", "touch $(seq 50)")
+    ranks = nodes.ranks()
+    ranks.must(0, LIST_BY_GETDENTS)
+    ranks.job.wait_for(lambda: "--accept listing-order" in ranks.job.rank(0)["obstacle"], "the status to name it")
+    drained = ranks.job.ferry("drain", "host0", "--to", "host2", "--json", option)
+    moves = json.loads(drained.stdout)["moves"]
+    assert drained.status == 1 and moves
+    assert all("--accept listing-order" in move["reason"] and move["freeze_seconds"] == 0 for move in moves), moves
+    assert not nodes.stores("host2")
+    ranks.job.ferry("drain", "host0", "--to", "host2", "--accept", "listing-order", option).ok()
+    ranks.finish()
 
 
 def test_the_next_arrival_removes_an_unfinished_store_but_not_one_that_may_be_the_only_copy(nodes):

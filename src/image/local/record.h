@@ -21,6 +21,7 @@
 #include "base/time.h"
 #include "image/local/ledger.h"
 #include "image/local/store_name.h"
+#include "image/local/unfinished.h"
 
 namespace ferry::image::local {
 
@@ -29,9 +30,6 @@ constexpr std::uint32_t store_format_version = 2;
 // What an active store has beside its tree.
 inline constexpr std::array store_files{"canary",  "record", "origin", "baseline",
                                         "arrived", "ledger", "lock"};
-
-// The record's name before the store is active, and again while it is being removed.
-constexpr const char* unfinished_mark = "unfinished";
 
 struct FileState {
   std::uint32_t mode = 0;  // with the type
