@@ -1,6 +1,6 @@
 # Questions for real machines
 
-The questions were written before the runs. [The answers](#the-answers) are below, and [the manual](../docs/scale.md) has the tables.
+The questions were written before the runs. [The answers](#the-answers) are below, and [later runs](thousand-machines.md) have a file of their own.
 
 | Question | Why one machine cannot tell | Smallest run that can |
 |---|---|---|
@@ -100,3 +100,22 @@ Agents also closed about ten connections each to other agents, which we take for
 A profile of 200 stand-in nodes before that change had 82 ms of CPU for each rank. The ranks' main threads took 44% of it, the keepers 7%, the agents' cryptography 9%, and the first look for obstacles 12%.
 At that cost, 512 nodes need 5.3 s on 32 cores, and 1,000 need 10.3 s. The targets are 6 and 12 s; 512 last took 11.75 s, and neither size was run again.
 Looking for obstacles later would improve the figure, but would only move that work behind the first step, so we left it.
+
+### Heavy ranks
+
+Four machines of four cores each had four ranks of 1.5 GB, which rewrite all their state in each step. Such a machine was drained 20 times, by [replay](../docs/replay.md), and then destroyed.
+Shortly before, 6 GB were copied raw between the same two machines, beside the running job.
+
+| | Median | Least | Most |
+|---|---|---|---|
+| Raw copy, s | 36 | 22 | 55 |
+| The command, s | 53 | 39 | 254 |
+| Frozen, s | 3.7 | 0.25 | 167 |
+| Progress lost, s | 5.2 | -23 | 169 |
+| Progress lost, in raw copies | 0.15 | | 3.5 |
+| Control messages | 472 | 446 | 649 |
+
+Lost progress is measured against the steps of the 8 s before the drain. Those vary so much that four drains seem to gain time.
+In the worst drain no twin matched, and [the copy that followed was aborted](bugs/starved-stream-blames-mtu.md) and repeated. The next worst lost 18 s.
+
+![Steps of the job with heavy ranks](../docs/plots/heavy.svg)

@@ -45,7 +45,7 @@ The table has its first six seeds, before any change below. Heartbeats are inclu
 | Too few slots | 79 | 91 |
 | One node's destination is reclaimed six times | 84 | 91 |
 
-Eight times the nodes cost 1.1 to 1.3 times as much for each, since a question takes one more hop. A later run was cut off after 234 seeds on 1,000 nodes, all of which passed. The scenario found two faults.
+Eight times the nodes cost 1.1 to 1.3 times as much for each, since a question takes one more hop. A later run was cut off after 234 seeds on 1,000 nodes, all of which passed. [Of the other 766, one failed](thousand-machines.md#the-simulator). The scenario found two faults.
 
 **Two stalls, in 1 of 120 storms.** The first node heard of no other drain and froze. Then its destination got a notice, and the job ran again until the common freeze.
 A drain with a deadline now lets its ranks run until 2 s after its notice, if there is time. Commands without a deadline do not wait, since every single drain would pay for it; they can still stall twice.
