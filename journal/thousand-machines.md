@@ -45,7 +45,7 @@ Only the gain in the second row belongs to one change. We do not know what else 
 The full nodes were short of CPU: the median machine computed for 419 of its 536 seconds, and the host took 137 from the busiest.
 
 **Why the stall is still long.** Most nodes froze 5.3 s after the notice, and the last rank ran again at 8.8 s. But 14 gave up waiting, the first at 3.0 s. They had not heard of the storm when they chose their wait,
-since a node gives the root half a second to answer. 74ed3f8a lengthens the wait when that answer comes late. No cluster has run it, and it is taken back. Even 3.5 s would miss the target.
+since a node gives the root half a second to answer. 74ed3f8a lengthens the wait when that answer comes late. No cluster has run that. Even 3.5 s would miss the target.
 
 ## Stand-in nodes
 

@@ -35,9 +35,9 @@ bool CommonStalls::may_begin(std::uint32_t stall, Instant latest, Instant now) {
   const bool has_waited = stall <= ready_;
   if (!has_waited) {
     ready_ = stall;
-    until_ = now + longest_wait(latest, now);
     question_ = {stall};
   }
+  if (!has_waited || until_ == never) until_ = now + longest_wait(latest, now);
   if (now < std::min(until_, latest)) return false;
   timed_out_ = has_waited;
   question_.reset();
@@ -46,7 +46,9 @@ bool CommonStalls::may_begin(std::uint32_t stall, Instant latest, Instant now) {
 }
 
 void CommonStalls::on_answer(std::uint32_t stall, StallReadiness readiness) {
-  has_heard_of_storm_ |= readiness == StallReadiness::storm;
+  const bool is_news =
+      readiness == StallReadiness::storm && !std::exchange(has_heard_of_storm_, true);
+  if (is_news && granted_ < ready_) until_ = never;  // may_begin() chooses a longer wait
   if (stall == 0 && company_ == Company::asked)
     company_ = readiness == StallReadiness::storm ? Company::storm : Company::few;
   if (stall != ready_ || stall <= granted_) return;

@@ -313,6 +313,16 @@ TEST(CommonStalls, InAStormAQuickNodeWaitsForHalfOfItsTimeToSpare) {
   EXPECT_TRUE(stalls.may_begin(all_stalls, latest, Instant(27s)));
 }
 
+TEST(CommonStalls, LateNewsOfAStormLengthensTheWait) {
+  CommonStalls stalls{Instant()};
+  const Instant latest(53s);
+  EXPECT_FALSE(stalls.may_begin(all_stalls, latest, Instant(2s)));
+  stalls.on_answer(0, StallReadiness::storm);
+  EXPECT_FALSE(stalls.may_begin(all_stalls, latest, Instant(3s)));
+  EXPECT_FALSE(stalls.may_begin(all_stalls, latest, Instant(27s)));
+  EXPECT_TRUE(stalls.may_begin(all_stalls, latest, Instant(28s)));
+}
+
 TEST_F(Drain, StallsTheJobFourTimesAtMost) {
   start_with_one_rank({.timeout = 1h});
   EXPECT_EQ(fail_always(Ending::aborted, RetryPolicy::wait), 4);
