@@ -16,7 +16,7 @@ With 4 ranks on one machine and blocks of one or two words, MPICH, Intel MPI and
 Open MPI 5 did not finish the all-to-all. With different lengths to receive in an allgather, MPICH aborted and Intel MPI went on.
 
 A count of 0 still goes to the library, which returns at once. Taking part would have broken a program in which only some ranks make the empty call. So a rank that wrongly gives 0 is one call behind from then on.
-If its next call has the same kind and root, it gets the earlier call's data, as a library's rank would from its queue of messages. Any other call stops the job.
+If its next call has the same kind and root, it gets the earlier call's data, as [under all four libraries](../final-audit.md#a-count-of-0). Another call stops the job, or hangs it, as a barrier after a broadcast did.
 
 **Cost.** A strided receive buffer is read once more. Long broadcasts, gathers and scatters alone no longer make the ranks look for teams.
 
