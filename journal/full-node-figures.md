@@ -1,11 +1,39 @@
 # What a drain of a full node costs
 
-**A full node's first drain loses 3.90 s, where 73ba6eef lost 7.36. The target of 1.25 s is missed**, as are most of the others below. Every run is here, and each job that ended had the right answer.
+**A full node's first drain loses 4.58 s, where 73ba6eef lost 9.24. The target of 1.25 s is missed**, as are most of the others below. On a quieter host ff553b15 lost 3.90 s, and 73ba6eef 7.36. Every run is here, and each job that ended had the right answer.
 
 The machines were virtual, with 32 cores of an AMD EPYC and Linux 6.18. The agents ran as root, which lets them raise their share of the cores. [An ordinary user's agent is slower](slices.md), and was not measured.
 A cell is a drain's lost progress, its stall and the time until the node was empty, in seconds. Each is a job's first drain, unless stated: later ones find the ranks on huge pages.
 
     bench/run --build BUILD --short --drains N [--method stop-and-copy] ROW
+
+## 73ba6eef and 088e368e in turn
+
+Both ran under 088e368e's `bench/run`, with `--drains 1 full full-fast fine`. All 18 jobs ended, with the right digest and no aborted move.
+
+| Row; target | Commit, method | Run 1 | Run 2 | Run 3 |
+|---|---|---|---|---|
+| `full`; 1.25 s | Old: replay of 6, pre-copy of 9 | 9.58/3.57/21.4 | 7.93/3.66/13.9 | 9.24/3.56/18.2 |
+| | New: replay of 14, pre-copy of 1 | 5.29/0.92/12.6 | 4.58/0.75/12.4 | 4.42/0.65/12.7 |
+| | The raw copy before old; new | 5.20; 5.25 | 5.15; 5.06 | 5.63; 5.39 |
+| `full-fast`; 1.0 s | Old: replay of 6, pre-copy of 9 | 5.52/1.56/10.7 | 6.02/1.56/12.8 | 5.11/1.37/10.6 |
+| | New: stop-and-copy | 2.24/1.86/3.9 | 2.32/1.86/3.6 | 2.19/1.79/2.8 |
+| | The raw copy before old; new | 7.83; 4.45 | 5.56; 4.80 | 4.96; 4.84 |
+| `fine`; 2.3 s | Old: replay of 4 | 5.55/0.34/13.6 | 5.61/0.37/14.0 | 5.27/0.34/13.8 |
+| | New: replay of 3, pre-copy of 1 | 4.10/1.42/7.9 | 3.73/1.39/7.6 | 3.70/1.40/7.7 |
+| | The raw copy before old; new | 5.05; 5.04 | 5.03; 5.02 | 5.02; 5.21 |
+| Seconds that the virtual CPUs together waited for the host's, in the run's seconds | Old | 10.57 in 76 | 6.59 in 70 | 1.22 in 71 |
+| | New | 11.12 in 51 | 4.50 in 52 | 2.83 in 51 |
+
+- `full` and `fine` lose 17% and 10% more than ff553b15 did below. The unchanged 73ba6eef loses 26% and 16% more than it did there, so the machine is the likely cause. The two newer commits did not take turns.
+- In `full-fast` and `fine` the loss fell, but the stall grew.
+
+The traces of the three new runs of `full`, from `samples.txt`. Each has the seconds lost; the command's return and the first bar's start, in ms after the command; and each bar's steps and ms.
+[The README's plot](../docs/plots/drain.svg) is the second, drawn by `draw_steps` of `bench/plots.py` under another title.
+
+    trace 5.287 12548 -2001 98 349 151 349 151 348 153 349 153 349 121 285 95 350 123 349 89 350 100 350 107 344 55 347 84 347 63 346 69 348 119 349 100 349 117 349 95 349 98 330 97 350 83 349 110 348 91 349 102 349 83 348 84 306 86 346 78 347 95 348 75 350 93 348 73 348 98 339 59 349 106 349 93 244 1 925 106 346 113 350 151 348 135 349 100 348 155 349 158 349 155 349 63 149
+    trace 4.576 12387 -2002 95 349 160 349 159 349 160 348 162 349 146 349 87 349 138 348 139 350 133 349 128 346 72 348 110 345 77 349 127 348 93 348 124 348 106 349 104 348 121 349 97 348 126 348 103 348 109 324 100 347 95 348 111 347 98 350 120 347 90 348 102 332 83 349 87 349 118 348 87 348 110 349 79 350 110 349 42 133 1 752 127 349 154 349 97 346 117 350 152 348 155 350 96 217
+    trace 4.421 12675 -2003 103 350 156 349 156 348 157 349 156 347 143 347 82 350 135 348 126 348 88 344 101 331 101 350 95 350 123 348 97 349 128 349 103 349 108 300 105 349 100 347 127 348 97 349 121 349 101 350 123 349 99 347 101 327 103 349 94 346 119 348 99 350 122 349 98 348 117 348 94 350 108 347 79 349 117 349 142 348 32 79 1 648 132 349 122 348 87 348 160 349 158 348 159 349 159 348 5 11
 
 ## 73ba6eef and ff553b15 in turn
 
@@ -30,7 +58,7 @@ A cell is a drain's lost progress, its stall and the time until the node was emp
 
 ## 4d560b65 alone
 
-This was another machine. Its host was busy from `main` to `uncapped-copy`, and in the collectives and the drains of many ranks: its CPUs together waited 0.25 to 0.6 s in each second, and at most 0.03 above.
+This was another machine. Its host was busy from `main` to `uncapped-copy`, and in the collectives and the drains of many ranks: its CPUs together waited 0.25 to 0.6 s in each second, and at most 0.03 in the turns of ff553b15.
 
 | Row | Method | Run 1 | Run 2 | Run 3 | Target |
 |---|---|---|---|---|---|
