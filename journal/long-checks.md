@@ -34,3 +34,8 @@ The survey of local files kept its peer's answer, and the lock ended with that p
 
 Asking the peer in every round would cost a connection each time, and fail while that node is off. So the survey remembers what the lock has shown (f390d36e).
 Over 93 reclaims the largest agent then had 5,608 KiB in the second quarter, 6,328 in the last, and 6,432 at most. Descriptors, files and processes stayed level.
+
+## A new Debian root
+
+At a80d2d8c, in a root from `debootstrap`, `make demo` passed. An ordinary user ran the tutorial, with its drain, after `make install` from a clone, and again from the deb.
+At first `make deb` failed inside CPack for want of `file`; it now names that package. `make test` was not run there.

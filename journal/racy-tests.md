@@ -59,3 +59,8 @@ No short stage draws a fresh seed: the fuzzers and `promises-short` use 1, and `
 The fault tests that had gained `--method pre-copy` no longer struck the default method, and none had been seen to fail. They are as they were, and so is the relay's test of lost ports.
 Four tests without faults stay looser than before. The thousand moves' memory may settle for 10 s, one booking test forces its method, the test of umasks first waits for old keepers,
 and the test of a parted group waits for its status. `ShareTheRanksEvenly` hashes far more keys than a job has first nodes, so it overstates how even the directory's shards are.
+
+## A job that ends just after an outage
+
+`test_by_default_a_job_outlasts_an_outage_of_the_switch_and_says_so` failed once, since the launcher never said that the wait was over. Its logs show that the job ended 0.8 s after the launcher had found its root again.
+The notice needed a view with every rank, and none counted once the job was ending. A good end now counts as that view. The test is unchanged, and no other forces this order.

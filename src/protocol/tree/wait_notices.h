@@ -13,8 +13,10 @@ class WaitNotices {
 
   // The launcher speaks to the user, and a root to its log.
   void update() {
-    if (state_.facts.ending) return;
-    if (state_.sees_every_rank()) {
+    // A job that ends well has heard from every rank, though the view that says so may never come.
+    const auto& ending = state_.facts.ending;
+    if (ending && (ending->job_exit.exit_status != 0 || !ending->job_exit.reason.empty())) return;
+    if (ending || state_.sees_every_rank()) {
       if (std::exchange(last_notice_, std::nullopt))
         state_.actions.emplace_back(WaitOver{state_.now - missing_since_});
       missing_since_ = state_.now;
