@@ -3,6 +3,7 @@
 #include <filesystem>
 
 #include "agent/contact.h"
+#include "agent/hosting/scratch_directories.h"
 #include "agent/memory/node_memory.h"
 #include "image/local/paths.h"
 
@@ -49,6 +50,7 @@ image::local::Scope local_scope(const Context& context, Rank rank, Duration star
                             .declared = spec.declared,
                             .accepted = accepted,
                             .free_memory = memory_gauge(context)};
+  if (scope.temporary_directory.empty()) scope.temporary_directory = tmpdir_of_node();
   if (geteuid() == 0) scope.system_changes = context.system_changes;
   if (const std::string home = absolute(ferry_home());
       !image::local::is_within(part.working_directory, home))

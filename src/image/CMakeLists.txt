@@ -19,7 +19,7 @@ add_dependencies(ferry_image ferry-scanner)
 # One runs beside every rank, so it is small and static. It is never sanitized: a sanitizer's own
 # threads would stop it from entering a user namespace.
 file(GLOB keeper_sources CONFIGURE_DEPENDS keeper/*.cpp)
-add_executable(ferry-keeper ${keeper_sources} files/leftovers.cpp ../base/check.cpp ../base/fd.cpp ../base/directories.cpp
+add_executable(ferry-keeper ${keeper_sources} ../base/check.cpp ../base/fd.cpp ../base/directories.cpp
   ../base/log.cpp ../base/packet.cpp)
 target_include_directories(ferry-keeper PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(ferry-keeper PRIVATE ferry_fmt)

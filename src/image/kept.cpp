@@ -18,14 +18,12 @@
 #include "base/hang_watch.h"
 #include "base/installation.h"
 #include "base/packet.h"
-#include "base/random.h"
 #include "base/refusal.h"
 #include "base/retry.h"
 #include "base/scratch_variable.h"
 #include "base/spawn.h"
 #include "base/timeouts/image.h"
 #include "image/files/fuse_mounts.h"
-#include "image/files/leftovers.h"
 #include "image/keeper/pid_behind.h"
 #include "image/local/roots.h"
 #include "image/local/system_changes.h"
@@ -35,24 +33,15 @@
 namespace ferry::image {
 namespace {
 
-// A new directory inside the host's scratch directory, because the previous keeper may still be
-// cleaning up there.
-std::string name_scratch_directory(const HostResources& host_resources) {
-  return std::filesystem::absolute(host_resources.scratch_directory) /
-         fmt::format("{:08x}", random_number() >> 32);
-}
-
 void reap(int pid) {
   TEMP_FAILURE_RETRY(waitpid(pid, nullptr, 0));
 }
 
 // The keeper removes the directory itself, unless it was killed.
-void clean_up(int keeper_pid, const std::string& scratch_directory,
-              const keeper::SetLeftovers& leftovers) {
+void clean_up(int keeper_pid, const std::string& scratch_directory) {
   if (keeper_pid != 0) reap(keeper_pid);
-  if (access(scratch_directory.c_str(), F_OK) == 0)
-    clear_scratch_directory(leftovers.directory.empty() ? scratch_directory : leftovers.directory,
-                            leftovers.fate, leftovers.temporary);
+  std::error_code ignored;
+  std::filesystem::remove_all(scratch_directory, ignored);
 }
 
 void set_variable(std::vector<std::string>& environment, const std::string& name,
@@ -92,25 +81,18 @@ Result<std::vector<ExternalFdMark>> marks_of(const std::vector<ExternalFd>& exte
   return marks;
 }
 
-bool has_own_tmpdir(const std::vector<std::string>& environment) {
-  return std::ranges::any_of(environment, [](const std::string& entry) {
-    return entry.starts_with("TMPDIR=") && entry != "TMPDIR=";
-  });
-}
-
 Result<std::unique_ptr<Kept>> Kept::start(keeper::Orders orders,
                                           const HostResources& host_resources,
                                           std::optional<keeper::ExecSettings> settings) {
   auto kept = std::make_unique<Kept>();
-  if (!orders.identity || orders.identity->scratch_is_tmpdir)
-    kept->scratch_directory_ = name_scratch_directory(host_resources);
+  if (!orders.identity)
+    kept->scratch_directory_ = std::filesystem::absolute(host_resources.scratch_directory);
   orders.scratch_directory = kept->scratch_directory_;
   orders.cpus = host_resources.cpus;
   for (const ExternalFd& external_fd : host_resources.external_fds)
     orders.external_fd_numbers.push_back(external_fd.number);
   const auto& scratch = orders.identity ? orders.identity->scratch_path : orders.scratch_directory;
   set_variable(orders.environment, scratch_variable, scratch);
-  if (!has_own_tmpdir(orders.environment)) set_variable(orders.environment, "TMPDIR", scratch);
   if (orders.identity && host_resources.watches_fuse) FERRY_TRY(add_fuse_mounts(orders));
   if (orders.identity && host_resources.system_changes)
     kept->watch_ = FERRY_TRY(host_resources.system_changes->watch());
@@ -125,13 +107,13 @@ Kept::~Kept() {
   if (guards_stores_) ask(keeper::ReleaseStores{});
   socket_.reset();
   const Result<> begun = catching([this] {
-    std::packaged_task<void(int, std::string, keeper::SetLeftovers)> cleanup(clean_up);
+    std::packaged_task<void(int, std::string)> cleanup(clean_up);
     const std::future<void> cleaned_up = cleanup.get_future();
-    std::thread(std::move(cleanup), keeper_pid_, scratch_directory_, leftovers_).detach();
+    std::thread(std::move(cleanup), keeper_pid_, scratch_directory_).detach();
     cleaned_up.wait_for(timeouts::dropped_process_exit);
     return Result<>();
   });
-  if (!begun) clean_up(keeper_pid_, scratch_directory_, leftovers_);
+  if (!begun) clean_up(keeper_pid_, scratch_directory_);
 }
 
 Result<> Kept::spawn(std::optional<keeper::ExecSettings> settings) {
@@ -209,11 +191,6 @@ Result<> Kept::await_end() const {
 
 void Kept::ask(const keeper::Request& request) const {
   std::ignore = send_packet(socket(), encode(request));  // a dead keeper has nothing left to do
-}
-
-void Kept::set_leftovers(keeper::SetLeftovers leftovers) {
-  ask(leftovers);
-  leftovers_ = std::move(leftovers);
 }
 
 void Kept::guard(const keeper::GuardStore& store) {

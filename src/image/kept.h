@@ -19,9 +19,6 @@ struct ExternalFdMark {
 };
 Result<std::vector<ExternalFdMark>> marks_of(const std::vector<ExternalFd>& external_fds);
 
-// An empty TMPDIR counts as none.
-bool has_own_tmpdir(const std::vector<std::string>& environment);
-
 class Kept {
  public:
   // Fills in the orders' scratch directory, CPUs and external descriptors from `host_resources`.
@@ -38,9 +35,7 @@ class Kept {
   std::optional<int> wait_status() const;
   Result<> await_end() const;  // of a first process that is known to be ending
   void ask(const keeper::Request& request) const;
-  void set_leftovers(keeper::SetLeftovers leftovers);
   void guard(const keeper::GuardStore& store);  // until this is destroyed
-  const std::string& scratch_directory() const { return scratch_directory_; }  // on the host
 
   // The counter of the process's pid namespace. The kernel shows it only to processes inside.
   Result<keeper::PidCounter> pid_counter() const { return access_pid_counter({}); }
@@ -62,7 +57,6 @@ class Kept {
   int keeper_pid_ = 0;
   int pid_ = 0;
   std::string scratch_directory_;  // to remove if the keeper is killed
-  keeper::SetLeftovers leftovers_;
   bool guards_stores_ = false;
 };
 

@@ -33,7 +33,6 @@ keeper::Identity first_identity(const Launch& launch) {
   return {.pid = pids_of_job(launch).first + static_cast<std::int32_t>(launch.index),
           .host_name = names.nodename,
           .scratch_path = fmt::format("{}/{}", scratch_mount, launch.index),
-          .scratch_is_tmpdir = !has_own_tmpdir(launch.environment),
           .clocks = host_clock_offsets(),
           .started = read_clock(CLOCK_REALTIME_COARSE),
           .job_pids = pids_of_job(launch),
@@ -144,18 +143,6 @@ std::vector<std::string> Process::process_names() const {
 
 void Process::send_signal(int number) {
   state_->kept->ask(keeper::Signal{number});
-}
-
-void Process::set_leftovers(Leftovers fate) {
-  keeper::SetLeftovers leftovers{fate};
-  const std::string& scratch = state_->kept->scratch_directory();
-  if (state_->store && fate == Leftovers::publish && !scratch.empty()) {
-    leftovers.directory = scratch;
-    for (const local::StoredRoot& root : state_->store->roots())
-      leftovers.directory = local::original_of(leftovers.directory, root.record.aliases);
-    leftovers.temporary = state_->store->host_path(parent_of(parent_of(scratch)));
-  }
-  state_->kept->set_leftovers(std::move(leftovers));
 }
 
 Result<> Process::block_lock_calls(const std::set<std::uint64_t>& inodes) {

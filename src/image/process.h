@@ -9,7 +9,6 @@
 #include <vector>
 
 #include "base/fd.h"
-#include "image/files/leftovers.h"
 #include "image/keeper/pid_range.h"
 #include "image/local/store.h"
 
@@ -30,7 +29,7 @@ using FreeMemory = std::function<std::uint64_t()>;
 struct HostResources {
   std::vector<ExternalFd> external_fds;  // standard input, output and error among them
   std::vector<int> cpus;                 // empty: wherever the host may run
-  std::string scratch_directory;         // this host's own, for a program that has no TMPDIR
+  std::string scratch_directory;         // a new name, for a process without namespaces
   FreeMemory free_memory;                // if the host can tell
   local::Scope local_scope;              // for an arrival
   std::string cpu_warning;  // for an arrival, why it cannot be bound as the user has asked
@@ -67,7 +66,6 @@ class Process {
   std::vector<std::string> process_names() const;
   bool is_ending() const;  // or has ended, with all its processes
   void send_signal(int number);
-  void set_leftovers(Leftovers fate);
   Result<> deliver(ByteView late_signals);  // from Checkpointer::late_signals() on the last host
 
   void set_main_pid(int own_pid);  // the one that uses MPI, by the id that it sees

@@ -36,7 +36,7 @@ def pytest_terminal_summary(terminalreporter):
 
 @pytest.fixture(autouse=True)
 def host_gets_no_scratch_directory():
-    """The path of the ranks' TMPDIR must exist only in their own mount namespaces."""
+    """The path of the ranks' scratch directory must exist only in their own mount namespaces."""
     was_there = SCRATCH_MOUNT.exists()
     yield
     if not was_there and SCRATCH_MOUNT.exists():

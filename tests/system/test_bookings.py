@@ -48,7 +48,7 @@ def test_files_on_tmpfs_count_as_memory_when_booked_and_again_when_they_arrive(f
     hosts = cluster(2, agent_env=holds.environment)
     hosts.network.make_private("host1", ferry.temporary)
     hosts.network.make_private("host1", "/sys/fs/cgroup")
-    job = hosts.start("-n", 1, "--spares", 1, "sh", "-c", 'touch $TMPDIR/file; exec "$@"', "sh",
+    job = hosts.start("-n", 1, "--spares", 1, "sh", "-c", 'touch $FERRY_SCRATCH/file; exec "$@"', "sh",
                       program("launch/ends"), "never").wait_running()
     pid = job.rank(0)["pid"]
     limit = anonymous_bytes(pid) + (24 << 20)

@@ -15,7 +15,6 @@ def open_bug(reason: str) -> pytest.MarkDecorator:
     return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
-@open_bug("each rank has a TMPDIR of its own")
 def test_a_node_finds_its_leaders_temporary_file(ferry: Ferry) -> None:
     script = NODE + """
         with tempfile.NamedTemporaryFile() as file:

@@ -1,4 +1,4 @@
-"""Nothing is written on a host at the path where ranks see their TMPDIR. Only root could."""
+"""Nothing is written on a host at the path where ranks see their FERRY_SCRATCH. Only root could."""
 
 import pytest
 
@@ -15,8 +15,8 @@ def hosts_with_private_parent(cluster):
 
 def test_a_rank_that_makes_its_tmpdir_again_leaves_none_where_it_moves(ferry, cluster):
     nodes, hosts = hosts_with_private_parent(cluster)
-    script = ('mkdir $TMPDIR $TMPDIR/ $TMPDIR/.; mkdir -p $TMPDIR/a/b made; mv made $TMPDIR; '
-              f'cd $TMPDIR/a; exec 7>b/log 8<$TMPDIR {program("launch/ends")} never')
+    script = ('mkdir $FERRY_SCRATCH $FERRY_SCRATCH/ $FERRY_SCRATCH/.; mkdir -p $FERRY_SCRATCH/a/b made; mv made $FERRY_SCRATCH; '
+              f'cd $FERRY_SCRATCH/a; exec 7>b/log 8<$FERRY_SCRATCH {program("launch/ends")} never')
     job = nodes.start("-n", 1, "--spares", 1, "sh", "-c", script).wait_running()
     job.drain("host0")
     assert [host.shell(f"ls -A {SCRATCH_MOUNT.parent}") for host in hosts] == ["", ""]
@@ -27,5 +27,5 @@ def test_a_rank_that_makes_its_tmpdir_again_leaves_none_where_it_moves(ferry, cl
 def test_a_native_rank_writes_no_notes_into_a_directory_of_that_name(cluster):
     nodes, hosts = hosts_with_private_parent(cluster)
     hosts[0].shell(f"mkdir {SCRATCH_MOUNT}")
-    nodes.start("--native", "-n", 1, "--spares", 1, "sh", "-c", "echo >$TMPDIR/log").wait().ok()
+    nodes.start("--native", "-n", 1, "--spares", 1, "sh", "-c", "echo >$FERRY_SCRATCH/log").wait().ok()
     assert hosts[0].shell(f"ls -A {SCRATCH_MOUNT}") == ""

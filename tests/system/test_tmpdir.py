@@ -1,4 +1,4 @@
-"""A TMPDIR that the job has set is a directory like any other. Without one, each rank gets its own."""
+"""TMPDIR is a directory like any other. A job without one has its node's, or none."""
 
 import signal
 
@@ -57,21 +57,39 @@ def test_pythons_manager_and_fork_server_move_with_the_jobs_tmpdir(ferry, hosts)
     job.wait().ok()
 
 
-def test_no_rank_can_use_the_path_of_anothers_tmpdir(ferry):
-    script = ('echo $TMPDIR >path.$FERRY_RANK; other=path.$((1 - FERRY_RANK)); '
-              'until [ -s $other ]; do sleep 0.1; done; ! mkdir -p $(cat $other)')
-    ferry.run("--local", 1, "-n", 2, *NO_TMPDIR, "sh", "-c", script).ok()
+@pytest.mark.parametrize("mode", [[], ["--native"]])
+def test_ferry_makes_no_tmpdir(ferry, mode):
+    del ferry.environment["TMPDIR"]
+    assert ferry.run("--local", 1, "-n", 1, *mode, "sh", "-c", "echo ${TMPDIR-none}").lines() == ["none"]
 
 
 @pytest.mark.parametrize("mode", [[], ["--native"]])
-def test_what_a_rank_leaves_in_its_own_tmpdir_is_kept_and_replaces_nothing(ferry, mode):
-    (ferry.temporary / "taken").write_text("older\n")
-    script = "mkdir $TMPDIR/out; echo result >$TMPDIR/out/file; echo newer >$TMPDIR/taken"
+def test_a_path_from_mktemp_leads_to_the_file_after_the_job(ferry, mode):
+    script = "path=$(mktemp); echo result >$path; ln -s $path result"
     ferry.run("--local", 1, "-n", 1, *mode, *NO_TMPDIR, "sh", "-c", script).ok()
-    ferry.wait_all_gone()
-    assert (ferry.temporary / "out/file").read_text() == "result\n"
-    assert (ferry.temporary / "taken").read_text() == "older\n"
-    assert [path.read_text() for path in ferry.temporary.glob("ferry-left-*/taken")] == ["newer\n"]
+    assert (ferry.directory / "result").read_text() == "result\n"
+
+
+@pytest.mark.parametrize("mpi", [None, *PACKAGES])
+def test_a_job_with_no_tmpdir_anywhere_moves_between_stand_in_nodes(ferry, mpi):
+    ends = OtherMpi(ferry, mpi).program("launch/ends") if mpi else ENDS
+    del ferry.environment["TMPDIR"]
+    job = ferry.start("--local", 2, "-n", 2, "--spares", 1, ends, "never")
+    job.wait_running().drain("local0")
+    (ferry.directory / "stop").touch()
+    job.wait().ok()
+
+
+def test_pythons_manager_and_fork_server_move_with_no_tmpdir_anywhere(ferry):
+    script = ferry.directory / "workers.py"
+    script.write_text((SOURCE / "tests/programs/moves/workers.py").read_text())
+    del ferry.environment["TMPDIR"]
+    job = ferry.start("--local", 2, "-n", 1, "--spares", 1, "/usr/bin/python3", script, "forkserver")
+    job.wait_for_output("step 1\n")
+    job.wait_running().drain("local0")
+    job.wait_for_output("step ", job.stdout.count("step ") + 2)
+    (ferry.directory / "stop").touch()
+    job.wait().ok()
 
 
 def test_a_rank_that_has_moved_leaves_its_temporary_files_only_where_it_ends(ferry):

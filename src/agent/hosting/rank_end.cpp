@@ -120,7 +120,6 @@ void Ranks::end_if_over(Rank rank) {
   if (!AcceptedLosses{context_.spec.accepted}.has(Loss::listing_order))
     warning += image::warning_of_raw_listings(describe(rank), hosted->process->keeper_pid());
   ++departures_;
-  hosted->process->set_leftovers(image::Leftovers::publish);
   await_cleanup(rank, hosted->process->keeper_pid());
   if (Fd notes = image::hold_notes(hosted->process->keeper_pid()))
     notes_of_exited_[rank] = std::make_shared<Fd>(std::move(notes));
@@ -129,7 +128,7 @@ void Ranks::end_if_over(Rank rank) {
   handlers_.on_change(rank);
 }
 
-// A keeper that hangs on the disk of its scratch directory must not keep the job from ending.
+// A keeper that hangs on a disk, or waits for a process that does, must not keep the job from ending.
 void Ranks::await_cleanup(Rank rank, int keeper_pid) {
   Result<Fd> keeper = image::open_pidfd(keeper_pid);
   if (!keeper) return;

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <map>
 
+#include "agent/hosting/scratch_directories.h"
 #include "base/agent_socket.h"
 #include "base/installation.h"
 #include "base/text.h"
@@ -49,6 +50,9 @@ Values values_for(const protocol::JobSpec& spec, Rank rank, const protocol::Seat
   const protocol::Part& part = spec.part_of(rank);
   Values values;
   if (!spec.agents.prefix.empty()) add_search_paths_of_agent(part, values);
+  // Ranks inherit it from mpirun's daemon too. A site may have set it because /tmp is small.
+  if (find_value(part, "TMPDIR").value_or("").empty() && !tmpdir_of_node().empty())
+    set(values, {"TMPDIR"}, tmpdir_of_node());
   set(values, {protocol::application_variable}, spec.program_of(rank).application);
   set(values, {protocol::agent_socket_variable}, agent_socket_number);
   set(values, {wire_version_variable}, protocol::wire_version);

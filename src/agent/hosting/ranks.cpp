@@ -119,7 +119,7 @@ Result<std::pair<image::HostResources, HostEnds>> Ranks::make_host_resources(Ran
                      .cpus = std::move(claim.token)};
   if (!host_ends.socket_of_rank) return fail_errno("cannot duplicate a socket");
   image::HostResources host_resources{
-      .cpus = claim.cpus, .scratch_directory = name_scratch_directory(context_.spec.id, rank)};
+      .cpus = claim.cpus, .scratch_directory = name_scratch_directory()};
   const auto is_elsewhere = [&](NodeId node) {
     return !context_.spec.share_a_host(node, context_.self);
   };
@@ -151,7 +151,6 @@ void Ranks::adopt(protocol::RankReport report, std::unique_ptr<image::Process> p
   Hosted& hosted = *(hosted_[rank] = std::make_unique<Hosted>(report));
   hosted.cpus = std::move(host_ends.cpus);
   hosted.process = std::move(process);
-  hosted.process->set_leftovers(image::Leftovers::set_aside);
   hosted.socket.emplace(context_.loop, std::move(host_ends.socket),
                         std::move(host_ends.socket_of_rank),
                         [this, rank](const protocol::FromRank& message) {
@@ -291,10 +290,7 @@ std::vector<int> Ranks::take_held_signals(Rank rank) {
 }
 
 void Ranks::forget(Rank rank) {
-  if (Hosted* hosted = alive(rank)) {
-    hosted->process->set_leftovers(image::Leftovers::remove);
-    ++departures_;
-  }
+  if (alive(rank) != nullptr) ++departures_;
   if (hosted_.erase(rank) > 0) handlers_.on_change(rank);
 }
 

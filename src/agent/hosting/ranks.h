@@ -58,7 +58,7 @@ class Ranks {
   // Somebody else has sent the ranks SIGTERM. Until then end_all() leaves them to act on it.
   void grant_grace(Instant until) { grace_ends_at_ = until; }
   bool is_in_grace() const { return Clock::now() < grace_ends_at_; }
-  bool any_alive() const;  // or still has its keeper, which puts its leftovers in place
+  bool any_alive() const;  // or still has its keeper, which ends its last processes
 
   // Shared, so that a move's worker thread can finish with a rank that has just ended.
   // Null if the rank is not here, has not started or has exited.

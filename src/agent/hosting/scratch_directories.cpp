@@ -4,27 +4,20 @@
 #include <sys/file.h>
 #include <unistd.h>
 
-#include <cstdio>
 #include <filesystem>
 
-#include "agent/contact.h"
 #include "base/fd.h"
 #include "base/random.h"
 #include "image/files/file.h"
-#include "image/files/leftovers.h"
+#include "image/local/store_name.h"
 
 namespace ferry::agent {
 namespace {
 
 namespace fs = std::filesystem;
 
-// It is chosen once, as the agent starts. Later the event loop must not wait for that disk.
-const std::string& temporary_directory() {
-  static const std::string directory = [] {
-    const char* chosen = std::getenv("TMPDIR");
-    return chosen != nullptr && *chosen == '/' && access(chosen, W_OK) == 0 ? chosen : "/tmp";
-  }();
-  return directory;
+std::string temporary_directory() {
+  return tmpdir_of_node().empty() ? "/tmp" : tmpdir_of_node();
 }
 
 bool is_writable_by_others(const struct stat& status) {
@@ -39,13 +32,6 @@ bool can_trust_names_in(const std::string& directory) {
          (!is_writable_by_others(status) || (status.st_mode & S_ISVTX) != 0);
 }
 
-bool has_scratch_name(const fs::path& path) {
-  const std::string name = path.filename();
-  int length = 0;
-  std::sscanf(name.c_str(), "ferry-rank-%*16[0-9a-f]-%*[0-9]-%*8[0-9a-f]%n", &length);
-  return length == std::ssize(name);
-}
-
 // Checks st_nlink, because another agent may have removed the directory before the lock was taken,
 // and a rank may have created it again.
 void remove_if_orphaned(const fs::path& path) {
@@ -55,29 +41,34 @@ void remove_if_orphaned(const fs::path& path) {
   if (fstat(directory->get(), &status) != 0 || status.st_uid != geteuid()) return;
   if (is_writable_by_others(status)) return;  // they could have moved it here
   if (status.st_nlink == 0) return;
-  std::error_code error;
-  for (fs::directory_iterator stay(path, error); !error && stay != decltype(stay)();
-       stay.increment(error))
-    image::clear_scratch_directory(stay->path(), image::Leftovers::set_aside);
-  rmdir(path.c_str());
+  std::error_code ignored;
+  fs::remove_all(path, ignored);
 }
 
 }  // namespace
 
-// The random part gives each stay of a rank on one machine its own directory.
-std::string name_scratch_directory(JobId job, Rank rank) {
-  return fmt::format("{}/ferry-rank-{}-{}-{:08x}", temporary_directory(), format_job_id(job), rank,
-                     random_number() >> 32);
+// It is chosen once, as the agent starts. Later the event loop must not wait for that disk.
+const std::string& tmpdir_of_node() {
+  static const std::string directory = [] {
+    const char* chosen = std::getenv("TMPDIR");
+    return chosen != nullptr && *chosen == '/' && access(chosen, W_OK) == 0 ? chosen : "";
+  }();
+  return directory;
+}
+
+std::string name_scratch_directory() {
+  return fmt::format("{}/{}{:016x}", temporary_directory(), image::local::scratch_prefix,
+                     random_number());
 }
 
 void remove_orphaned_scratch_directories() {
-  const std::string& parent = temporary_directory();
+  const std::string parent = temporary_directory();
   if (image::is_networked(parent)) return;  // locks on other machines may not be visible
   if (!can_trust_names_in(parent)) return;
   std::error_code error;
   fs::directory_iterator entry(parent, error);
   for (; !error && entry != decltype(entry)(); entry.increment(error)) {
-    if (has_scratch_name(*entry)) remove_if_orphaned(*entry);
+    if (image::local::has_prefix_and_id(entry->path().filename().native(), image::local::scratch_prefix)) remove_if_orphaned(*entry);
   }
 }
 

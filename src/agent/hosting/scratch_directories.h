@@ -1,16 +1,17 @@
-// Where this node keeps the TMPDIR of each rank whose job has set none.
+// This node's directory for temporary files, and the scratch directories that ranks without
+// namespaces have in it.
 #pragma once
 
 #include <string>
 
-#include "protocol/ids.h"
-
 namespace ferry::agent {
 
-std::string name_scratch_directory(JobId job, Rank rank);
+// The agent's own TMPDIR. Empty if it has none that it can write.
+const std::string& tmpdir_of_node();
 
-// Removes this user's scratch directories that no process holds, as after a loss of power. What
-// a rank has written there is set aside.
+std::string name_scratch_directory();
+
+// Removes this user's scratch directories that no process holds, as after a loss of power.
 void remove_orphaned_scratch_directories();
 
 }  // namespace ferry::agent

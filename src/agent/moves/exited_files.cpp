@@ -82,7 +82,7 @@ std::string ExitedFiles::failure(const AcceptedLosses& accepted) const {
   const std::string cure = fmt::format("give --accept {}", name_of(Loss::exited_files));
   if (hung_rank_) {
     return fmt::format(
-        "rank {} has exited on {}, and the disk of its TMPDIR hangs, so ferry cannot tell what it "
+        "rank {} has exited on {}, and its last processes do not end, so ferry cannot tell what it "
         "has left there; mend that, or {}",
         *hung_rank_, node, cure);
   }

@@ -63,7 +63,7 @@ struct SocketEnd {
   std::int32_t peer_pid = 0;  // from SO_PEERCRED, as the rank sees it; that process may have ended
 };
 
-// A Unix socket in the rank's TMPDIR, where only the tree can reach it. No connection waits.
+// A Unix socket in the scratch directory, where only the tree can reach it. No connection waits.
 struct ListeningSocket {
   std::string path;
   std::uint32_t mode = 0;

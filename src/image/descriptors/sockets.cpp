@@ -286,7 +286,7 @@ Result<> read_peer_pids(Tracee& tracee, std::vector<Descriptor>& descriptors) {
   return {};
 }
 
-// Only a process of the rank has that path. The copy of TMPDIR has a file of that name, to which no
+// Only a process of the rank has that path. The scratch directory has a file of that name, to which no
 // socket can be bound.
 Result<> SocketMaker::listen(const ListeningSocket& listener, const FindOwner& process) {
   sockaddr_un address{.sun_family = AF_UNIX};

@@ -131,7 +131,7 @@ Result<FileRestorer::Place> FileRestorer::place_nameless(const File& file) {
   Place place{file, travels_as_pages(file) ? FileDecision::same_file : FileDecision::nameless};
   if (file.kind == FileKind::unlinked)
     place.directory = FERRY_TRY(choose_nameless_directory(
-        file, list_, *tree_, {identity_.scratch_path, identity_.scratch_is_tmpdir},
+        file, list_, *tree_, identity_.scratch_path,
         policy_.accepted));
   NamelessFile created = FERRY_TRY(create_nameless(file, place.directory.get()));
   place.entry = std::move(created.entry);

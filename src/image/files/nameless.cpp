@@ -56,15 +56,14 @@ Result<> check_suits(const Directory& directory, const File& file, const FileLis
   return fail("{} has room for {} bytes and not {}", directory.path, room, bytes_needed);
 }
 
-// A scratch directory in memory is the last resort, since the file may grow.
+// The scratch directory is the last resort, since it is in memory and the file may grow.
 Result<DirectoryPtr> choose_substitute(const File& file, const FileList& list, DirectoryTree& tree,
-                                       const ScratchPlace& scratch) {
-  if (scratch.is_tmpdir) return tree.open(scratch.path);
+                                       const std::string& scratch_path) {
   for (const char* path : {"/var/tmp", "/tmp"}) {
     Result<DirectoryPtr> directory = tree.open(path);
     if (directory && check_suits(**directory, file, list)) return directory;
   }
-  return tree.open(scratch.path);
+  return tree.open(scratch_path);
 }
 
 }  // namespace
@@ -83,9 +82,9 @@ NamelessNeeds nameless_needs_at(const std::string& path) {
 }
 
 Result<DirectoryPtr> choose_nameless_directory(const File& file, const FileList& list,
-                                               DirectoryTree& tree, const ScratchPlace& scratch,
+                                               DirectoryTree& tree, const std::string& scratch_path,
                                                const AcceptedLosses& accepted) {
-  if (file.path.starts_with(scratch_mount)) return tree.open(scratch.path);
+  if (file.path.starts_with(scratch_mount)) return tree.open(scratch_path);
   Result<DirectoryPtr> own = tree.writable_ancestor(file.path);
   const Result<> suits = own.and_then([&](auto& found) { return check_suits(*found, file, list); });
   if (suits) return own;
@@ -103,7 +102,6 @@ bool is_opened_first(const File& file, int flags) {
   return ((flags ^ file.nameless.flags) & (unchangeable_flags | O_TMPFILE)) == 0;
 }
 
-// A scratch directory on NFS has no O_TMPFILE.
 Result<NamelessFile> create_nameless(const File& file, const Directory* directory) {
   const int flags = file.nameless.flags != 0 ? file.nameless.flags & unchangeable_flags : O_RDWR;
   NamelessFile created;
@@ -118,7 +116,7 @@ Result<NamelessFile> create_nameless(const File& file, const Directory* director
   } else if (made && file.nameless.flags != 0 && !is_linkable(file)) {
     created = FERRY_TRY(create_deleted(*directory, flags));
   }
-  if (directory == nullptr || (!made && errno == EOPNOTSUPP))
+  if (directory == nullptr)
     made.reset(memfd_create(memfd_name(file.path).c_str(), MFD_CLOEXEC | MFD_ALLOW_SEALING));
   if (!made || ftruncate(made.get(), static_cast<off_t>(file.stamp.size)) != 0 ||
       fstat(made.get(), &entry.status) != 0) {

@@ -7,19 +7,14 @@
 
 namespace ferry::image {
 
-struct ScratchPlace {
-  std::string path;
-  bool is_tmpdir = true;  // or else it is in memory
-};
-
 // At the source: the needs that follow from the file system that `path` is on.
 NamelessNeeds nameless_needs_at(const std::string& path);
 
 // Chooses where to create an unlinked file: in its own directory or the nearest one above, if that
-// is suitable, or else in the scratch directory. In the scratch directory, linkat() cannot give a
+// is suitable, or else in /var/tmp, /tmp or the scratch directory. There, linkat() cannot give a
 // name to a file from O_TMPFILE. That counts as a loss.
 Result<DirectoryPtr> choose_nameless_directory(const File& file, const FileList& list,
-                                               DirectoryTree& tree, const ScratchPlace& scratch,
+                                               DirectoryTree& tree, const std::string& scratch_path,
                                                const AcceptedLosses& accepted);
 
 inline bool is_from_tmpfile(int flags) {

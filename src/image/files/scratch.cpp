@@ -10,7 +10,6 @@
 #include "image/files/directory_tree.h"
 #include "image/files/lock_gate_file.h"
 #include "image/files/notes.h"
-#include "image/files/sync.h"
 #include "image/proc.h"
 #include "image/wire.h"
 
@@ -33,7 +32,7 @@ Result<> add_items(int pid, const std::string& directory, std::vector<ScratchIte
       item.first_name = first_names[status.st_ino];
     items.push_back(std::move(item));
   }
-  if (error) return fail("cannot list its TMPDIR: {}", error.message());
+  if (error) return fail("cannot list its scratch directory: {}", error.message());
   return {};
 }
 
@@ -44,20 +43,6 @@ int make_item(int pid, const ScratchItem& item) {
   if (!item.first_name.empty()) return link(seen_by(pid, item.first_name).c_str(), path.c_str());
   if (item.file.link_target) return symlink(item.file.link_target->c_str(), path.c_str());
   return mknod(path.c_str(), item.type | S_IRUSR | S_IWUSR, 0);
-}
-
-// The notes are in memory. Most ranks have nothing in their TMPDIR, and then no disk is waited for.
-Result<> sync_items(const std::vector<ScratchItem>& items, int pid) {
-  std::set<std::string> files;
-  std::set<std::string> directories;
-  for (const ScratchItem& item : items) {
-    const std::string& path = item.file.path;
-    if (is_mount_point(path) || !is_within(path, scratch_mount)) continue;
-    directories.insert(parent_of(path));
-    if (item.has_contents()) files.insert(seen_by(pid, path));
-  }
-  FERRY_TRY(sync_files(files));
-  return sync_directories(pid, directories);
 }
 
 }  // namespace
@@ -111,7 +96,6 @@ Result<> receive_scratch(Stream& stream, const std::vector<ScratchItem>& items, 
 // A directory's own permissions come last, because they may block access to its contents.
 Result<> restrict_scratch(const std::vector<ScratchItem>& items, int pid,
                           const MetadataPolicy& policy) {
-  FERRY_TRY(sync_items(items, pid));
   for (const auto& [file, type, first_name] : std::views::reverse(items)) {
     const std::string path = seen_by(pid, file.path);
     if (!file.link_target)

@@ -196,11 +196,6 @@ Result<> sync_file(const std::string& source, const std::string& name) {
               std::strerror(file ? errno : file.error().error_number));
 }
 
-Result<> sync_directories(int pid, const std::set<std::string>& paths) {
-  for (const std::string& path : paths) FERRY_TRY(sync_directory(seen_by(pid, path)));
-  return {};
-}
-
 // All are started first, so that one commit of the file system's journal takes them all.
 Result<> sync_files(const std::set<std::string>& paths) {
   constexpr int flags = O_RDONLY | O_NONBLOCK | O_NOFOLLOW;

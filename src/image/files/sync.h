@@ -26,9 +26,6 @@ class WriteBehind {
 // The host reaches the file at `source`. An error calls it `name`.
 Result<> sync_file(const std::string& source, const std::string& name);
 
-// The names in these directories, as the process `pid` sees them. Some may be gone.
-Result<> sync_directories(int pid, const std::set<std::string>& paths);
-
 // These files and their names, by the host's paths. Some may be gone.
 Result<> sync_files(const std::set<std::string>& paths);
 

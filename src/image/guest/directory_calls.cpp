@@ -21,13 +21,15 @@ namespace {
 
 template <class Entry>
 bool is_store(const Entry* entry) {
-  return entry != nullptr && std::string_view(entry->d_name).starts_with(local::store_prefix);
+  return entry != nullptr && local::is_store_name(entry->d_name);
 }
 
 // For the path of an entry below the root of a walk.
 bool is_in_store(std::string_view path) {
   const std::size_t place = path.rfind(local::store_prefix);
-  return place != path.npos && place > 0 && path[place - 1] == '/';
+  if (place == path.npos || place == 0 || path[place - 1] != '/') return false;
+  path.remove_prefix(place);
+  return local::is_store_name({path.data(), std::min(path.find('/'), path.size())});
 }
 
 template <class Entry>

@@ -22,7 +22,6 @@
 #include "base/overloaded.h"
 #include "base/packet.h"
 #include "base/timeouts/image.h"
-#include "image/files/leftovers.h"
 #include "image/keeper/change_watch.h"
 #include "image/keeper/child.h"
 #include "image/keeper/mount_use.h"
@@ -99,10 +98,8 @@ class Keeper {
     while (wait(nullptr) > 0);
     if (fchdir(host_root_.get()) != 0) return;
     if (getpid() == 1) remove_unfinished(stores_);
-    if (!scratch_lock_) return;
-    const auto& [fate, directory, temporary] = leftovers_;
-    clear_scratch_directory("." + (directory.empty() ? orders_.scratch_directory : directory), fate,
-                            temporary.empty() ? "" : "." + temporary);
+    std::error_code ignored;
+    if (scratch_lock_) std::filesystem::remove_all(orders_.scratch_directory, ignored);
   }
 
  private:
@@ -126,21 +123,21 @@ class Keeper {
     return std::move(descriptors);
   }
 
-  // The previous keeper may remove the parent directory at any moment as it cleans up, and another
-  // user may then take its name. So the directory is checked and used through one descriptor.
+  // An agent that starts takes the directory for an orphan until it is locked, and another user may
+  // then take its name. So it is checked through the descriptor that has the lock.
   Result<> make_scratch_directory() {
-    const std::filesystem::path path = orders_.scratch_directory;
-    const std::string parent = path.parent_path();
+    const std::string& path = orders_.scratch_directory;
     for (int attempt = 0; attempt < 3; ++attempt) {
-      FERRY_TRY(make_private_directories(parent));
-      scratch_lock_.reset(open(parent.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+      FERRY_TRY(make_private_directories(path));
+      Fd made(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+      flock(made.get(), LOCK_SH);
       struct stat status{};
-      if (!scratch_lock_ || fstat(scratch_lock_.get(), &status) != 0) continue;
-      if (status.st_uid != geteuid()) return fail("{} belongs to user {}", parent, status.st_uid);
-      flock(scratch_lock_.get(), LOCK_SH);
-      if (mkdirat(scratch_lock_.get(), path.filename().c_str(), S_IRWXU) == 0) return {};
+      if (fstat(made.get(), &status) != 0 || status.st_nlink == 0) continue;
+      if (status.st_uid != geteuid()) return fail("{} belongs to user {}", path, status.st_uid);
+      scratch_lock_ = std::move(made);
+      return {};
     }
-    return fail_errno("cannot make a scratch directory in {}", parent);
+    return fail("cannot make the scratch directory {}", path);
   }
 
   // Continues in a new process. That process is the init of the namespaces, and a child of the host
@@ -160,7 +157,7 @@ class Keeper {
     turn.write_end.reset();
     FERRY_TRY(read_to_end(turn.read_end.get()));  // so that the reports are in order
     FERRY_TRY(start_probe_target());
-    FERRY_TRY(set_up_namespaces(*orders_.identity, orders_.scratch_directory));
+    FERRY_TRY(set_up_namespaces(*orders_.identity));
     FERRY_TRY(publish_owner_service(owner_service_));
     pid_range_ = FERRY_TRY(publish_pid_range(*orders_.identity));
     pid_requests_ = FERRY_TRY(open_pid_requests());
@@ -235,7 +232,6 @@ class Keeper {
                             access(request, packet.descriptors.at(0));
                           },
                           [&](const Signal& signal) { signal_child(signal.number); },
-                          [&](const SetLeftovers& request) { leftovers_ = request; },
                           [&](const GuardStore& store) { stores_.push_back(store); },
                           [&](const ReleaseStores&) { stores_.clear(); },
                           [&](const ListUnusedMounts&) {
@@ -279,9 +275,8 @@ class Keeper {
   }
 
   Orders orders_;
-  Fd scratch_lock_;  // on the parent directory; without it, the directory counts as orphaned
-  Fd host_root_;     // in these namespaces a store may cover the scratch directory
-  SetLeftovers leftovers_;
+  Fd scratch_lock_;  // without it, the directory counts as orphaned
+  Fd host_root_;     // in these namespaces a store's tree may cover the store
   std::vector<GuardStore> stores_;
   int child_ = 0;  // until it has ended
   int group_ = 0;

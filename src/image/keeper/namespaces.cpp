@@ -74,25 +74,22 @@ Result<> mount_notes() {
   return fail_errno("cannot make {}", lock_gate_path);
 }
 
-Result<> mount_scratch(const Fd& directory, const std::string& path) {
+Result<> mount_scratch(const std::string& path) {
   if (mkdir(scratch_mount, 0) != 0 || chmod(scratch_mount, 0755) != 0)
     return fail_errno("cannot make {}", scratch_mount);
-  if (!directory) return mount_memory(path.c_str(), "mode=700");
-  return bind_mount(fmt::format("/proc/self/fd/{}", directory.get()), path);
+  return mount_memory(path.c_str(), "mode=700");
 }
 
-// Mounts `directory`, or memory if there is none, at a path where the user cannot create names. In
-// this namespace only, /var/local is covered by a read-only copy with three more entries:
-// `scratch_mount`, `notes_directory` and `guest_mount`.
-Result<> mount_in_new_tree(const std::string& directory, const std::string& path) {
+// Mounts the scratch directory at a path where the user cannot create names. In this namespace
+// only, /var/local is covered by a read-only copy with three more entries: `scratch_mount`,
+// `notes_directory` and `guest_mount`.
+Result<> mount_in_new_tree(const std::string& path) {
   const fs::path parent = fs::path(scratch_mount).parent_path();
   const Fd covered = FERRY_TRY(open_file(parent, O_PATH | O_DIRECTORY));
-  Fd mount_source;
-  if (!directory.empty()) mount_source = FERRY_TRY(open_file(directory, O_PATH | O_DIRECTORY));
   if (mount("ferry", parent.c_str(), "tmpfs", 0, "mode=755") != 0) {
     return fail_errno("cannot mount on {}", parent.native());
   }
-  FERRY_TRY(mount_scratch(mount_source, path));
+  FERRY_TRY(mount_scratch(path));
   FERRY_TRY(mount_notes());
   FERRY_TRY(mount_memory(guest_mount, "mode=755"));
   std::error_code error;
@@ -124,14 +121,14 @@ Result<> make_namespaces(const Identity& identity) {
                            offset_line(CLOCK_BOOTTIME, identity.clocks.boottime));
 }
 
-Result<> set_up_namespaces(const Identity& identity, const std::string& scratch_directory) {
+Result<> set_up_namespaces(const Identity& identity) {
   // As a slave mount, it still sees what the automounter mounts later.
   if (mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr) != 0) {
     return fail_errno("cannot make mounts private");
   }
   const unsigned long flags = MS_NOSUID | MS_NODEV | MS_NOEXEC | access_time_flags();
   if (mount("proc", "/proc", "proc", flags, nullptr) != 0) return fail_errno("cannot mount /proc");
-  FERRY_TRY(mount_in_new_tree(scratch_directory, identity.scratch_path));
+  FERRY_TRY(mount_in_new_tree(identity.scratch_path));
   if (sethostname(identity.host_name.data(), identity.host_name.size()) != 0) {
     return fail_errno("cannot set the host name");
   }

@@ -1,4 +1,4 @@
-// The namespaces that keep a process's pid, clocks, host name and TMPDIR the same on every host.
+// The namespaces that keep a process's pid, clocks, host name and scratch path the same everywhere.
 #pragma once
 
 #include "image/keeper/orders.h"
@@ -9,6 +9,6 @@ namespace ferry::image::keeper {
 Result<> make_namespaces(const Identity& identity);
 
 // Call this in that child.
-Result<> set_up_namespaces(const Identity& identity, const std::string& scratch_directory);
+Result<> set_up_namespaces(const Identity& identity);
 
 }  // namespace ferry::image::keeper

@@ -10,7 +10,6 @@
 
 #include "base/result.h"
 #include "base/time.h"
-#include "image/files/leftovers.h"
 #include "image/keeper/pid_range.h"
 
 namespace ferry::image::keeper {
@@ -27,8 +26,7 @@ struct ClockOffsets {
 struct Identity {
   std::int32_t pid = 0;
   std::string host_name;
-  std::string scratch_path;       // where the process sees its scratch directory
-  bool scratch_is_tmpdir = true;  // or else it has only MPI's own files, and is in memory
+  std::string scratch_path;       // where the process sees its scratch directory, which is in memory
   ClockOffsets clocks;
   Duration started{};  // Unix time
   JobPids job_pids;
@@ -49,7 +47,7 @@ struct Orders {
   std::vector<std::string> arguments;  // none: a restore target, which sleeps until it is traced
   std::vector<std::string> environment;
   std::string working_directory;
-  // Made by the keeper, so that it is removed however the host ends. Empty for one in memory.
+  // Made by the keeper, so that it is removed however the host ends. Only without namespaces.
   std::string scratch_directory;
   std::vector<std::int32_t> external_fd_numbers;
   std::vector<std::int32_t> cpus;
@@ -62,14 +60,6 @@ struct Orders {
 
 struct Signal {
   std::int32_t number = 0;
-};
-
-// What becomes of the files in the scratch directory, however the host ends. At first they go.
-struct SetLeftovers {
-  Leftovers fate = Leftovers::remove;
-  // As for clear_scratch_directory(). A rename needs paths to both through one mount.
-  std::string directory;
-  std::string temporary;
 };
 
 // Comes with the write end of a pipe, which gets a PidCounterReply.
@@ -96,7 +86,7 @@ struct GuardStore {
 // The host lives, and removes its unfinished stores itself.
 struct ReleaseStores {};
 
-using Request = std::variant<AccessPidCounter, Signal, SetLeftovers, ListUnusedMounts, GuardStore,
+using Request = std::variant<AccessPidCounter, Signal, ListUnusedMounts, GuardStore,
                              ReleaseStores>;
 
 // ---- From the keeper: Isolated if there are to be namespaces, then Started, then a wait status.

@@ -1,4 +1,4 @@
-// How the name of a store's directory begins. The preloaded library hides such names in listings.
+// The names of ferry's own directories. The preloaded library hides those of stores in listings.
 #pragma once
 
 #include <string_view>
@@ -6,5 +6,22 @@
 namespace ferry::image::local {
 
 constexpr std::string_view store_prefix = ".ferry-store-";
+constexpr std::string_view scratch_prefix = "ferry-scratch-";  // of a rank without namespaces
+
+constexpr std::size_t id_digits = 16;
+
+constexpr bool has_prefix_and_id(std::string_view name, std::string_view prefix) {
+  return name.starts_with(prefix) && name.size() == prefix.size() + id_digits &&
+         name.find_first_not_of("0123456789abcdef", prefix.size()) == name.npos;
+}
+
+// Also true of the directories that serve a store, which have a word before or after the id.
+constexpr bool is_store_name(std::string_view name) {
+  if (!name.starts_with(store_prefix)) return false;
+  for (; name.size() >= id_digits; name.remove_prefix(1)) {
+    if (has_prefix_and_id({name.data(), id_digits}, "")) return true;
+  }
+  return false;
+}
 
 }  // namespace ferry::image::local

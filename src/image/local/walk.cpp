@@ -162,9 +162,8 @@ Result<Tree> walk(int top, const WalkRules& rules, TableRoom* room) {
 }
 
 bool is_own_name(std::string_view name) {
-  using namespace std::string_view_literals;
-  return std::ranges::any_of(std::array{store_prefix, "ferry-rank-"sv, "ferry-key-"sv},
-                             [&](std::string_view prefix) { return name.starts_with(prefix); });
+  return is_store_name(name) || has_prefix_and_id(name, scratch_prefix) ||
+         has_prefix_and_id(name.substr(0, name.find('.')), "ferry-key-");
 }
 
 Result<> refuse_unreadable(const std::string& path, const AcceptedLosses& accepted) {

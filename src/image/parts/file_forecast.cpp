@@ -61,11 +61,11 @@ Result<> check_shared_mappings(const Inspection& found, Duration started) {
 Result<SpaceNeeds> check_files(const FileNeeds& wanted, const Process::State& target,
                                bool gets_copy) {
   const FileList& list = wanted.list;
-  const ScratchPlace scratch{target.identity->scratch_path, target.identity->scratch_is_tmpdir};
+  const std::string& scratch = target.identity->scratch_path;
   FERRY_TRY(check_served(list.served, list.boot_id, target.accepted, Look::forecast));
   DirectoryTree tree(target.kept->pid(), list.owners);
   SpaceNeeds needs;
-  needs.add(FERRY_TRY(tree.open(scratch.path)), wanted.scratch);
+  needs.add(FERRY_TRY(tree.open(scratch)), wanted.scratch);
   for (const File& file : list.files) {
     if (file.kind == FileKind::named && is_unlinked(file.path) && !gets_copy)
       return with_another_name(file.path);

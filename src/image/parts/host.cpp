@@ -101,7 +101,6 @@ class HostDestination : public DestinationPart {
     Process::State& process = *rank().process;
     auto [ours, theirs] = FERRY_TRY(make_socket_pair(SOCK_SEQPACKET));
     HostResources bare{.cpus = rank().host.cpus,
-                       .scratch_directory = rank().host.scratch_directory,
                        .system_changes = rank().host.system_changes,
                        .watches_fuse = rank().host.watches_fuse};
     bare.external_fds.push_back({0, std::move(theirs)});

@@ -154,7 +154,7 @@ class Site:
         return int(self.hosts[name].shell("cat /sys/class/infiniband/*/ports/1/hw_counters/sent_pkts"))
 
     def start(self, *arguments, on="head", env=None, **options):
-        """`ferry run` on all the nodes. Only the agents have a TMPDIR, so each rank gets its own."""
+        """`ferry run` on all the nodes. Only the agents have a TMPDIR, which the ranks inherit."""
         options["env"] = {"TMPDIR": "", **(env or {})}
         # The default working directory is on each guest's own disk, and tests move ranks one by one.
         parted = () if "cwd" in options else ("--accept", "local-sharing")

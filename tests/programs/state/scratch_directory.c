@@ -1,10 +1,10 @@
-// All that is in TMPDIR comes along, whether it is open or not, and what was removed stays away.
+// All that is in FERRY_SCRATCH comes along, whether it is open or not, and what was removed stays away.
 #include "state.h"
 
 int main(void) {
   begin();
   struct stat before, after;
-  CHECK(chdir(getenv("TMPDIR")) == 0);
+  CHECK(chdir(getenv("FERRY_SCRATCH")) == 0);
   CHECK(mkdir("deep", 0750) == 0 && mkdir("deep/empty", 0700) == 0);
   close(create_file("deep/closed", "closed"));
   close(create_file("doomed", ""));
@@ -22,6 +22,6 @@ int main(void) {
   CHECK(stat("deep/closed", &after) == 0 && after.st_mode == before.st_mode);
   CHECK(after.st_mtim.tv_nsec == before.st_mtim.tv_nsec && after.st_nlink == 2);
   CHECK(lstat("second link", &after) == 0 && S_ISLNK(after.st_mode) && after.st_nlink == 2);
-  CHECK(chdir("/") == 0 && chdir(getenv("TMPDIR")) == 0 && file_holds("opened", "one two"));
+  CHECK(chdir("/") == 0 && chdir(getenv("FERRY_SCRATCH")) == 0 && file_holds("opened", "one two"));
   return pass();
 }

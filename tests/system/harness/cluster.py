@@ -51,7 +51,7 @@ class Cluster:
             lambda: self.network.hosts[name].shell(f"ss -Hltn sport = {PORT}"), f"{name} to listen")
 
     def start(self, *arguments, on="head", env=None, **options):
-        """`ferry run` on all the nodes. Only the agents have a TMPDIR, so each rank gets its own."""
+        """`ferry run` on all the nodes. Only the agents have a TMPDIR, which the ranks inherit."""
         options["env"] = {"TMPDIR": "", **(env or {})}
         return self.ferry.start("--launcher", "none", "--key", self._key, "--hostfile",
                                 self._hostfile, *self._images, *self.run_options, *arguments,

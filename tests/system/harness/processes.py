@@ -109,7 +109,7 @@ def processes_with(variable, value):
 
 def keepers_in(directory):
     """A keeper has no environment to know it by, but has its agent's working directory, and may hold
-    its rank's TMPDIR open."""
+    its rank's scratch directory open."""
     def holds(pid):
         try:
             return any(os.readlink(link).startswith(f"{directory}/")

@@ -188,7 +188,7 @@ TEST(SealedVdso, OfTheDestinationRefusesWithTheCause) {
 }
 
 const std::string maps_a_deleted_file = R"(
-path = os.environ['TMPDIR'] + '/deleted'
+path = os.environ['FERRY_SCRATCH'] + '/deleted'
 with open(path, 'wb') as file: file.write(bytes([5]) * 2 * PAGE)
 descriptor = os.open(path, os.O_RDONLY)
 )";
@@ -231,7 +231,7 @@ TEST(MemoryLosses, ADeletedLibraryMovesUnasked) {
   Hosted hosted = memory_script(R"(
 import shutil
 original = next(line.split()[-1] for line in open('/proc/self/maps') if '/libm.so' in line)
-copy = shutil.copy(original, os.environ['TMPDIR'] + '/copy.so')
+copy = shutil.copy(original, os.environ['FERRY_SCRATCH'] + '/copy.so')
 library = ctypes.CDLL(copy); os.unlink(copy)
 ready(); input(); print(library.ilogb(ctypes.c_double(8)))
 )");

@@ -60,7 +60,7 @@ class EitherWay : public testing::TestWithParam<bool> {};
 INSTANTIATE_TEST_SUITE_P(Movable, EitherWay, testing::Bool());
 
 TEST_P(EitherWay, DroppingLeavesNoDescendantAndNoScratchDirectory) {
-  const std::string script = "touch $TMPDIR/file && echo up; setsid sleep 1000 & sleep 1000";
+  const std::string script = "touch $FERRY_SCRATCH/file && echo up; setsid sleep 1000 & sleep 1000";
   Hosted hosted = Hosted::start({.arguments = {"sh", "-c", script}, .movable = GetParam()});
   ASSERT_EQ(hosted.read_line(), "up");
   const std::string entry = fmt::format("/proc/{}", hosted.process->pid());

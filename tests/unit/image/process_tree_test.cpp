@@ -64,7 +64,7 @@ pid = zombie(lambda: os._exit(5))
 go(); info = signal.sigtimedwait([signal.SIGCHLD], 0); print(info.si_pid == pid, info.si_status))",
          "True 5\n"},
     Case{"SharedOffset", R"(
-file = os.open(os.environ['TMPDIR'] + '/log', os.O_RDWR | os.O_CREAT); os.write(file, b'a')
+file = os.open(os.environ['FERRY_SCRATCH'] + '/log', os.O_RDWR | os.O_CREAT); os.write(file, b'a')
 pid = child(lambda: os.write(file, b'b'))
 go(); status(pid); os.write(file, b'c'); print(os.pread(file, 9, 0)))",
          "b'abc'\n"},
@@ -80,7 +80,7 @@ pid = child(lambda: far.send(far.recv(9) + b'pong'), near.close); far.close()
 go(); print(near.recv(9), status(pid), near.recv(9)))",
          "b'pingpong' 8 b''\n"},
     Case{"ListenerAndItsConnection", R"(
-path = os.environ['TMPDIR'] + '/listener'
+path = os.environ['FERRY_SCRATCH'] + '/listener'
 server = socket.socket(socket.AF_UNIX); server.bind(path); server.listen(); os.chmod(path, 0o640)
 def call(word): client = socket.socket(socket.AF_UNIX); client.connect(path); client.send(word); return client
 old = call(b'old'); accepted = server.accept()[0]
@@ -101,7 +101,7 @@ pid = child(lambda: os.pwrite(file, b'b', 0)); os.close(file)
 go(); status(pid); print(ctypes.string_at(address, 1)))",
          "b'b'\n"},
     Case{"Locks", R"(
-path = os.environ['TMPDIR'] + '/lock'; file = open(path, 'w'); fcntl.flock(file, fcntl.LOCK_EX)
+path = os.environ['FERRY_SCRATCH'] + '/lock'; file = open(path, 'w'); fcntl.flock(file, fcntl.LOCK_EX)
 def is_locked(lock):
     try: lock(open(path, 'w'), fcntl.LOCK_EX | fcntl.LOCK_NB)
     except OSError: return True

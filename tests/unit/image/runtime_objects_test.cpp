@@ -133,7 +133,7 @@ TEST(Inotify, AChangeIsReportedWheneverItComesInAMove) {
 
 TEST(Inotify, AnEventThatStaysUnreadIsAnObstacle) {
   Hosted hosted = python(watching +
-                         "os.chdir(os.environ['TMPDIR']); watch('.', created); os.mkdir('x')\n"
+                         "os.chdir(os.environ['FERRY_SCRATCH']); watch('.', created); os.mkdir('x')\n"
                          "ready(); input(); show()");
   ObstacleCheck check;
   Result<> status;
@@ -277,7 +277,7 @@ keep(socket(type=SOCK_DGRAM), (SOL_IP, IP_TTL, 7), (SOL_IP, IP_TOS, 16), (SOL_SO
 with create_server(('127.0.0.1', 0)) as server:
   keep(socket(), (SOL_TCP, TCP_NODELAY, 1), (SOL_TCP, TCP_KEEPIDLE, 44)).connect(server.getsockname())
 a, b = socketpair(); keep(a, (SOL_SOCKET, SO_RCVLOWAT, 3), (SOL_SOCKET, SO_RCVBUF, 5000))
-keep(create_server(os.environ['TMPDIR'] + '/s', family=AF_UNIX), (SOL_SOCKET, SO_PASSCRED, 1))
+keep(create_server(os.environ['FERRY_SCRATCH'] + '/s', family=AF_UNIX), (SOL_SOCKET, SO_PASSCRED, 1))
 ready(); input()
 print(*[s.getsockopt(level, name) for s, level, name in kept]))");
   Move attempt(hosted, {{"connections"}});
@@ -314,7 +314,7 @@ s.recv(1); s.send(b'leads to EPIPE'); p = select.poll(); p.register(s, 0); p.pol
 
 TEST(JavaCounters, StayLockedThroughTheirMapping) {
   EXPECT_EQ(output_after_moves(R"(
-os.chdir(os.environ['TMPDIR']); os.mkdir('hsperfdata_user'); path = 'hsperfdata_user/1'
+os.chdir(os.environ['FERRY_SCRATCH']); os.mkdir('hsperfdata_user'); path = 'hsperfdata_user/1'
 with open(path, 'w+') as f:
   f.truncate(4096); fcntl.flock(f, fcntl.LOCK_EX); ctypes.CDLL(None).mmap(None, 4096, 3, 1, f.fileno(), None)
 ready(); input()

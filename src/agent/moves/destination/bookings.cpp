@@ -236,7 +236,7 @@ std::optional<move::Failure> Bookings::add_files(Booking& booking, std::uint64_t
   if (free < bytes) {
     return move::Failure{fmt::format(
         "{}: too little memory: the rank's files on tmpfs or in memory need {} MiB, and {} MiB "
-        "are left beside the rank itself; remove files, or give the agent a TMPDIR on a disk",
+        "are left beside the rank itself; remove files, or give the job a TMPDIR on a disk",
         move_context_.name_of(move_context_.context.self), bytes / mebibyte, free / mebibyte)};
   }
   booking.memory_bytes += bytes;
