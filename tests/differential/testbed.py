@@ -19,7 +19,7 @@ from harness import BUILD, Cluster, Ferry, HoldPoints, wait_until
 BINARIES = BUILD / "tests/differential"
 STAGED_TEXT = "".join(f"{number}\n" for number in range(2000))
 # A move waits for what these leave behind to pass, which in a paused program it never does.
-LASTING_OBSTACLES = ["stop_child", "$WORK/many", "$LOCAL/many", "$TMPDIR/many"]
+LASTING_OBSTACLES = ["stop_child", "$WORK/many", "$LOCAL/many", "$FERRY_SCRATCH/many"]
 SHORT_TIMEOUT_SECONDS = 1
 CANCEL_DELIVERY_SECONDS = 0.1
 HOLD_SECONDS_MAX = 1
@@ -49,7 +49,7 @@ def describe_file(path):
 
 
 class Testbed:
-    """On each node WORK is a tmpfs, and LOCAL and TMPDIR are directories of this machine's disk.
+    """On each node WORK is a tmpfs, and LOCAL is a directory of this machine's disk.
 
     So copies of a file in WORK often have one inode number, and those in LOCAL have one device.
     """

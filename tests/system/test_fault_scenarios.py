@@ -263,20 +263,6 @@ def test_a_node_restarts_rejoins_and_takes_a_rank(ferry, stage, role, files):
     assert list(map(int, steps)) == list(range(len(steps)))
 
 
-def test_an_agent_that_restarts_removes_only_the_scratch_directories_that_nobody_uses(ferry, stage):
-    scene = stage(*LAYOUT, LONG_TIMEOUT)
-    used = set(ferry.temporary.glob("*/*"))
-    move, _ = scene.hold_at("source.copy", "move", 1, "--to", "host3")
-    scene.nodes.pause("host3")  # or its keeper might yet clean up
-    scene.nodes.power_off("host3")
-    scene.holds.release("source.copy")
-    assert move.wait().status == 1 and len({path.parent for path in used}) == 2
-    assert set(ferry.temporary.glob("*/*")) > used
-    scene.mend("host3")
-    assert set(ferry.temporary.glob("*/*")) == used
-    finish_without(scene)
-
-
 @pytest.mark.parametrize("point, fault, outcome", [
     ("destination.request", lambda scene: scene.network.cut(["host0"], ["host1"]), "committed"),
     ("destination.request", lambda scene: scene.nodes.power_off("host1"), "aborted"),

@@ -202,9 +202,8 @@ def test_the_destinations_disk_fills_up_in_the_middle_of_a_file(ferry, hosts, di
         return int(destination.shell(f"df --output=used {disk}").split()[1])
 
     def digest():
-        inside = ferry.directory if directory == "." else "/var/local/ferry-tmp/0"
         return subprocess.check_output(
-            ["md5sum", "restart.0"], cwd=f"/proc/{job.rank(0)['pid']}/root{inside}")
+            ["md5sum", "restart.0"], cwd=f"/proc/{job.rank(0)['pid']}/root{disk}")
 
     before = digest()
     move = ferry.spawn(FERRY, "move", "--json", 0, "--to", "host1", "--bandwidth", "10MB/s",
@@ -212,9 +211,8 @@ def test_the_destinations_disk_fills_up_in_the_middle_of_a_file(ferry, hosts, di
     wait_until(lambda: used_kibibytes() > 1024, "the file to begin arriving")
     destination.shell(f"mount -o remount,size=28m {disk}")
     (attempt,) = move.wait().json()["moves"]
-    assert attempt["outcome"] == ("refused" if directory == "." else "aborted")
-    sent = "restart.[01]" if directory == "." else "restart.0"  # the working directory travels whole
-    assert re.search(f"{sent}( at the destination)?: No space left", attempt["reason"])
+    assert attempt["outcome"] == "refused"
+    assert re.search("restart.[01]( at the destination)?: No space left", attempt["reason"])
     wait_until(lambda: used_kibibytes() == 0, "the part that arrived to be removed")
     assert job.rank(0)["node"] == "host0"
     job.move([0], "host2")

@@ -30,12 +30,12 @@ def finish(ferry, job):
 def test_nothing_of_a_job_is_open_to_others_whatever_the_umask(ferry):
     for directory in (ferry.root, ferry.home, ferry.temporary):
         directory.chmod(0o1777)
-    job = ferry.start("-n", 4, "--local", 3, "--spares", 1, "-x", "TMPDIR=", "sh", "-c",
-                      f"touch $TMPDIR/mine; exec {ENDS} never", umask=0).wait_running()
+    job = ferry.start("-n", 4, "--local", 3, "--spares", 1, "sh", "-c",
+                      f"touch $FERRY_SCRATCH/mine; exec {ENDS} never", umask=0).wait_running()
     job.drain("local0")
     source = job.node("local0")["pid"]
     job.wait_for(lambda: family_of(source) == [source], "the old keepers to end")
-    assert len([*ferry.temporary.glob("*/*/mine")]) >= 4
+    assert all(os.path.exists(f"/proc/{job.rank(rank)['pid']}/root/var/local/ferry-tmp/{rank}/mine") for rank in range(4))
     found = intrude(f"find {ferry.home} {ferry.temporary} -mindepth 1 "
                     r"\( -readable -o -writable -o -executable \)")
     assert found.stdout == ""
@@ -132,9 +132,9 @@ def test_a_name_that_another_user_takes_in_the_vote_is_not_the_ranks(ferry, clus
     finish(ferry, apart.job)
 
 
-def test_nobody_can_take_the_name_of_a_ranks_temporary_directory_on_the_next_host(ferry, cluster):
+def test_nobody_can_take_the_name_of_a_ranks_scratch_directory_on_the_next_host(ferry, cluster):
     nodes = cluster(2)
-    job = nodes.start("-n", 1, "--spares", 1, "sh", "-c", f"echo $TMPDIR; exec {ENDS} never")
+    job = nodes.start("-n", 1, "--spares", 1, "sh", "-c", f"echo $FERRY_SCRATCH; exec {ENDS} never")
     job.wait_for_output("ready")
     path = job.stdout.splitlines()[0]
     squatter = intrude(f"test -w {shlex.quote(os.path.dirname(path))} -o -e {shlex.quote(path)}",

@@ -107,3 +107,18 @@ def test_what_a_rank_leaves_is_kept_although_its_keeper_was_killed(ferry, cluste
     send_signal(keepers_in(ferry.temporary), signal.SIGKILL)
     assert job.wait().status != 0
     wait_until(lambda: [path.name for path in ferry.temporary.iterdir()] == ["out"], "the file to be kept")
+
+
+def test_an_agent_that_restarts_removes_only_the_scratch_directories_that_nobody_uses(ferry, cluster):
+    nodes = cluster(2)
+    nodes.start("--native", "--node-timeout", 600, "-n", 2, "sh", "-c", "touch $FERRY_SCRATCH/$FERRY_RANK; exec sleep 600")
+
+    def ranks_with_directories():
+        return sorted(path.name for path in ferry.temporary.glob("ferry-scratch-*/*"))
+
+    wait_until(lambda: ranks_with_directories() == ["0", "1"], "both ranks to start")
+    nodes.pause("host1")  # or its keeper might yet clean up
+    nodes.power_off("host1")
+    assert ranks_with_directories() == ["0", "1"]
+    ferry.run("--job", "later", "--local", 1, "-n", 1, "true").ok()
+    assert ranks_with_directories() == ["0"]

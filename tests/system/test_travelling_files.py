@@ -51,7 +51,7 @@ def test_files_directories_and_links_keep_their_modes_acls_times_and_holes(ferry
 
     def describe_all():
         root = f"/proc/{job.rank(0)['pid']}/root"
-        return [describe(f"{root}{top}/{name}") for top in (ferry.directory, "/var/local/ferry-tmp/0")
+        return [describe(f"{root}{top}/{name}") for top in (ferry.directory, ferry.temporary)
                 for name in NAMES]
 
     before = describe_all()

@@ -10,7 +10,7 @@
 // Programs set only times before this one.
 enum { recent_seconds = 1600000000 };
 
-static const char* const roots[] = {"WORK", "LOCAL", "SHARED", "TMPDIR"};
+static const char* const roots[] = {"WORK", "LOCAL", "SHARED", "FERRY_SCRATCH"};
 
 typedef void (*Visitor)(const char* name, const struct stat* status);
 
@@ -43,13 +43,8 @@ static void say_entry(const char* name, const struct stat* status) {
   if (lgetxattr(name, "user.origin", text, sizeof text - 1) > 0) say(" xattr=%s", text);
 }
 
-// ferry keeps its own records in TMPDIR, whether or not the rank moves.
-static bool is_listed(const char* directory, const char* name) {
-  if (strcmp(name, ".") == 0 || strcmp(name, "..") == 0) return false;
-  if (strncmp(name, ".ferry-", 7) != 0) return true;
-  struct stat here, temporary;
-  return stat(directory, &here) != 0 || stat(getenv("TMPDIR"), &temporary) != 0 ||
-         !is_same_file(&here, &temporary);
+static bool is_listed(const char* name) {
+  return strcmp(name, ".") != 0 && strcmp(name, "..") != 0;
 }
 
 static void walk(const char* directory, Visitor visit) {
@@ -60,7 +55,7 @@ static void walk(const char* directory, Visitor visit) {
     char name[PATH_MAX];
     struct stat status;
     snprintf(name, sizeof name, "%s/%s", directory, entries[i]->d_name);
-    if (!is_listed(directory, entries[i]->d_name) || say_failure(lstat(name, &status) != 0))
+    if (!is_listed(entries[i]->d_name) || say_failure(lstat(name, &status) != 0))
       continue;
     visit(name, &status);
     if (entries[i]->d_ino != status.st_ino) say(" d_ino-differs");

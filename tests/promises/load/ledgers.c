@@ -8,7 +8,7 @@ static char directory[32];
 static int open_ledgers[2];
 
 static const char* open_name(int index) {
-  return index ? path("%s/scratch.%d", getenv("TMPDIR") ?: ".", rank) : path("own.%d", rank);
+  return index ? path("%s/scratch.%d", getenv("TMPDIR") ?: "/tmp", rank) : path("own.%d", rank);
 }
 
 // By name, or without one by descriptor.

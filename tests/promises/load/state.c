@@ -149,7 +149,7 @@ static void open_oddity(int ends[2]) {
     ends[1] = SYS(open(ptsname(ends[0]), O_RDWR | O_NOCTTY));
     cfmakeraw(&raw), SYS(tcsetattr(ends[1], TCSANOW, &raw));
   } else {
-    const char* name = path("%s/pipe.%d", getenv("TMPDIR"), rank);
+    const char* name = path("%s/pipe.%d", getenv("TMPDIR") ?: "/tmp", rank);
     SYS(mkfifo(name, 0600));
     ends[0] = ends[1] = SYS(open(name, O_RDWR | O_CLOEXEC));
   }
@@ -183,7 +183,7 @@ static u64 through_queue(void) {
 
 static u64 through_watch(void) {
   static int watch;
-  const char* name = path("%s/watched.%d", getenv("TMPDIR"), rank);
+  const char* name = path("%s/watched.%d", getenv("TMPDIR") ?: "/tmp", rank);
   struct inotify_event event = {0};
   if (step == 0) {
     SYS(mkdir(name, 0700));
