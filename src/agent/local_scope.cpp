@@ -5,6 +5,7 @@
 #include "agent/contact.h"
 #include "agent/hosting/scratch_directories.h"
 #include "agent/memory/node_memory.h"
+#include "image/local/credentials.h"
 #include "image/local/paths.h"
 
 namespace ferry::agent {
@@ -38,18 +39,20 @@ image::local::Scope local_scope(const Context& context, Rank rank, Duration star
                                 const AcceptedLosses& accepted) {
   const protocol::JobSpec& spec = context.spec;
   const protocol::Part& part = spec.part_of(rank);
-  image::local::Scope scope{.job = spec.id,
-                            .job_name = spec.name,
-                            .group = rank,
-                            .node = spec.nodes[context.self].name,
-                            .started = started,
-                            .working_directory = part.working_directory,
-                            .temporary_directory = path_in_variable(part, "TMPDIR="),
-                            .home_directory = path_in_variable(part, "HOME="),
-                            .own_paths = own_files(),
-                            .declared = spec.declared,
-                            .accepted = accepted,
-                            .free_memory = memory_gauge(context)};
+  image::local::Scope scope{
+      .job = spec.id,
+      .job_name = spec.name,
+      .group = rank,
+      .node = spec.nodes[context.self].name,
+      .started = started,
+      .working_directory = part.working_directory,
+      .temporary_directory = path_in_variable(part, "TMPDIR="),
+      .home_directory = path_in_variable(part, "HOME="),
+      .named_credentials = image::local::credentials_named_in(part.environment),
+      .own_paths = own_files(),
+      .declared = spec.declared,
+      .accepted = accepted,
+      .free_memory = memory_gauge(context)};
   if (scope.temporary_directory.empty()) scope.temporary_directory = tmpdir_of_node();
   if (geteuid() == 0) scope.system_changes = context.system_changes;
   if (const std::string home = absolute(ferry_home());

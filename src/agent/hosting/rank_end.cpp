@@ -128,7 +128,8 @@ void Ranks::end_if_over(Rank rank) {
   handlers_.on_change(rank);
 }
 
-// A keeper that hangs on a disk, or waits for a process that does, must not keep the job from ending.
+// A keeper that hangs on a disk, or waits for a process that does, must not keep the job from
+// ending.
 void Ranks::await_cleanup(Rank rank, int keeper_pid) {
   Result<Fd> keeper = image::open_pidfd(keeper_pid);
   if (!keeper) return;

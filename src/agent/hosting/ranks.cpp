@@ -118,8 +118,8 @@ Result<std::pair<image::HostResources, HostEnds>> Ranks::make_host_resources(Ran
                      .socket_of_rank = Fd(fcntl(rank_end.get(), F_DUPFD_CLOEXEC, 0)),
                      .cpus = std::move(claim.token)};
   if (!host_ends.socket_of_rank) return fail_errno("cannot duplicate a socket");
-  image::HostResources host_resources{
-      .cpus = claim.cpus, .scratch_directory = name_scratch_directory()};
+  image::HostResources host_resources{.cpus = claim.cpus,
+                                      .scratch_directory = name_scratch_directory()};
   const auto is_elsewhere = [&](NodeId node) {
     return !context_.spec.share_a_host(node, context_.self);
   };

@@ -68,7 +68,9 @@ void remove_orphaned_scratch_directories() {
   std::error_code error;
   fs::directory_iterator entry(parent, error);
   for (; !error && entry != decltype(entry)(); entry.increment(error)) {
-    if (image::local::has_prefix_and_id(entry->path().filename().native(), image::local::scratch_prefix)) remove_if_orphaned(*entry);
+    if (image::local::has_prefix_and_id(entry->path().filename().native(),
+                                        image::local::scratch_prefix))
+      remove_if_orphaned(*entry);
   }
 }
 

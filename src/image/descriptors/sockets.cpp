@@ -286,8 +286,8 @@ Result<> read_peer_pids(Tracee& tracee, std::vector<Descriptor>& descriptors) {
   return {};
 }
 
-// Only a process of the rank has that path. The scratch directory has a file of that name, to which no
-// socket can be bound.
+// Only a process of the rank has that path. The scratch directory has a file of that name, to which
+// no socket can be bound.
 Result<> SocketMaker::listen(const ListeningSocket& listener, const FindOwner& process) {
   sockaddr_un address{.sun_family = AF_UNIX};
   if (!is_in_scratch(listener.path) || listener.path.size() > sizeof address.sun_path)

@@ -130,9 +130,8 @@ Result<FileRestorer::Place> FileRestorer::place_nameless(const File& file) {
     return Place{file, FileDecision::same_file, std::move(*hidden)};
   Place place{file, travels_as_pages(file) ? FileDecision::same_file : FileDecision::nameless};
   if (file.kind == FileKind::unlinked)
-    place.directory = FERRY_TRY(choose_nameless_directory(
-        file, list_, *tree_, identity_.scratch_path,
-        policy_.accepted));
+    place.directory = FERRY_TRY(
+        choose_nameless_directory(file, list_, *tree_, identity_.scratch_path, policy_.accepted));
   NamelessFile created = FERRY_TRY(create_nameless(file, place.directory.get()));
   place.entry = std::move(created.entry);
   place.first_opened = std::move(created.first_opened);

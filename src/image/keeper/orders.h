@@ -26,7 +26,7 @@ struct ClockOffsets {
 struct Identity {
   std::int32_t pid = 0;
   std::string host_name;
-  std::string scratch_path;       // where the process sees its scratch directory, which is in memory
+  std::string scratch_path;  // where the process sees its scratch directory, which is in memory
   ClockOffsets clocks;
   Duration started{};  // Unix time
   JobPids job_pids;
@@ -86,8 +86,7 @@ struct GuardStore {
 // The host lives, and removes its unfinished stores itself.
 struct ReleaseStores {};
 
-using Request = std::variant<AccessPidCounter, Signal, ListUnusedMounts, GuardStore,
-                             ReleaseStores>;
+using Request = std::variant<AccessPidCounter, Signal, ListUnusedMounts, GuardStore, ReleaseStores>;
 
 // ---- From the keeper: Isolated if there are to be namespaces, then Started, then a wait status.
 

@@ -204,6 +204,10 @@ struct Arrival::State {
       StoredRoot& stored = root.stored();
       std::ranges::copy_if(plan->left_out, std::back_inserter(stored.record.left_out),
                            [&](const auto& path) { return is_within(path, stored.record.root); });
+      for (const std::string& path : plan->credential_directories) {
+        // Or else the job would make it in the copy, and that would go home over the real one.
+        if (is_within(path, stored.record.root)) FERRY_TRY(root.make_missing(path));
+      }
       views[stored.record.root] =
           FERRY_TRY(prepare_view(stored, plan->roots[index++].known_names, left_out, inner_roots));
     }

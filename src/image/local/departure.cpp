@@ -295,6 +295,7 @@ struct Departure::State {
         plan.roots.back().passed = as_changes(FERRY_TRY(read_passed(*source.stored)));
     }
     plan.left_out.assign(sources->left_out.begin(), sources->left_out.end());
+    plan.credential_directories = credential_directories(scope, sources->mounts);
     const std::set<std::string> working = working_directories_of(pids, sources->roots);
     plan.working_directories.assign(working.begin(), working.end());
     return plan;

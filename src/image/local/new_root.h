@@ -20,6 +20,9 @@ class NewRoot {
   // Makes the root too, if this host lacks it.
   Result<> create();
 
+  // A real directory of this host. It goes with the store, if it is empty then.
+  Result<> make_missing(const std::string& path);
+
   Result<> receive(Stream& stream, const RootPlan& plan, const MetadataPolicy& policy);
   Result<> sync();
   Result<> activate();
@@ -29,7 +32,6 @@ class NewRoot {
   const TreeReceiver& receiver() const { return *receiver_; }
 
  private:
-  Result<> make_missing(const std::string& path);
   Result<> make_files();
 
   HeldRoot held_;

@@ -39,8 +39,9 @@ struct Plan {
   bool is_last = false;
   std::vector<RootPlan> roots;  // the same in every pass
   std::vector<Alias> aliases;
-  std::vector<std::string> left_out;             // for which the ranks get the destination's own
-  std::vector<std::string> working_directories;  // the job's, and those of its processes
+  std::vector<std::string> left_out;                // for which the ranks get the destination's own
+  std::vector<std::string> credential_directories;  // those of them that the source has
+  std::vector<std::string> working_directories;     // the job's, and those of its processes
   AcceptedLosses accepted;
   std::vector<KnownNames> beside_new_caches;  // see check_no_name_returns()
 };

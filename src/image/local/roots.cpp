@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "base/hang_watch.h"
+#include "image/local/credentials.h"
 #include "image/local/paths.h"
 #include "image/local/walk.h"
 
@@ -20,33 +21,6 @@ constexpr std::array unsearched_directories{"/proc", "/sys", "/run"};
 constexpr std::array system_directories{"/bin",   "/boot", "/dev", "/etc",  "/lib", "/lib32",
                                         "/lib64", "/nix",  "/opt", "/proc", "/run", "/sbin",
                                         "/snap",  "/sys",  "/usr", "/var"};
-
-// Below the home directory.
-constexpr std::array credentials{".ssh",
-                                 ".gnupg",
-                                 ".aws",
-                                 ".azure",
-                                 ".config/gcloud",
-                                 ".config/gh",
-                                 ".config/rclone",
-                                 ".oci",
-                                 ".kube",
-                                 ".docker",
-                                 ".netrc",
-                                 ".git-credentials",
-                                 ".pgpass",
-                                 ".my.cnf",
-                                 ".s3cfg",
-                                 ".boto",
-                                 ".pypirc",
-                                 ".npmrc",
-                                 ".vault-token",
-                                 ".globus",
-                                 ".Xauthority",
-                                 ".password-store",
-                                 ".local/share/keyrings",
-                                 ".cache/huggingface/token",
-                                 ".ferry"};
 
 bool is_the_systems(std::string_view path) {
   return is_within_any(path, system_directories) && !is_within_any(path, standard_roots);
@@ -88,15 +62,6 @@ std::set<std::string> mounts_of_parts(const std::string& path, const Mounts& mou
       points.insert(mount.point);
   }
   return points;
-}
-
-std::vector<std::string> credentials_of(const Scope& scope) {
-  std::vector<std::string> paths{fmt::format("/tmp/krb5cc_{}", geteuid()),
-                                 fmt::format("/tmp/x509up_u{}", geteuid())};
-  for (const char* name : credentials) {
-    if (!scope.home_directory.empty()) paths.push_back(joined(scope.home_directory, name));
-  }
-  return paths;
 }
 
 class RootFinder {
@@ -349,6 +314,16 @@ std::set<std::string> staying_paths(const Scope& scope, const Mounts& mounts) {
     }
   }
   return staying;
+}
+
+std::vector<std::string> credential_directories(const Scope& scope, const Mounts& mounts) {
+  std::vector<std::string> directories;
+  for (const std::string& path : credentials_of(scope)) {
+    if (is_on_local_disk(path, mounts) &&
+        S_ISDIR(status_at(AT_FDCWD, path).value_or(Status()).mode))
+      directories.push_back(resolved(path, mounts));
+  }
+  return directories;
 }
 
 std::vector<std::string> system_mount_points(const Mounts& mounts) {

@@ -26,6 +26,7 @@ struct Scope {
   std::string working_directory;
   std::string temporary_directory;  // the job's TMPDIR
   std::string home_directory;
+  std::vector<std::string> named_credentials;  // by the job's variables
   std::vector<std::string> own_paths;  // ferry's files and directories on this host, which stay
   DeclaredDirectories declared;        // the destination takes the source's
   AcceptedLosses accepted;             // likewise

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "base/hang_watch.h"
+#include "image/local/credentials.h"
 #include "image/local/parallel.h"
 #include "image/local/paths.h"
 #include "image/proc.h"
@@ -114,7 +115,7 @@ class Walker {
   bool is_taken(int opened, const std::string& name, const Status& status,
                 const Directory& directory) const {
     if (rules_.is_store) return !rules_.placeholders.contains({status.id.inode, status.times.born});
-    if (status.owner == user_) return true;
+    if (status.owner == user_) return !directory.is_shared || !is_ticket_name(name);
     const bool is_directory = S_ISDIR(status.mode);
     if (is_directory && rules_.entered.contains(joined(directory.path, name))) return true;
     if (directory.is_shared && !(is_directory && rules_.searches_others)) return false;
@@ -151,7 +152,12 @@ class Walker {
 
 WalkRules rules_for(const StoredRoot& root) {
   const Record& record = root.record;
+  std::set<std::string> tickets;  // that the job has got on this host, as by kinit
+  for (const std::string& path : record.left_out) {
+    if (is_ticket_name(last_name_of(path))) tickets.insert(relative_to(path, record.root));
+  }
   return {.root = record.root,
+          .excluded = std::move(tickets),
           .placeholders = {record.placeholders.begin(), record.placeholders.end()},
           .entered = {record.shared_directories.begin(), record.shared_directories.end()},
           .is_store = true};

@@ -55,8 +55,7 @@ static void walk(const char* directory, Visitor visit) {
     char name[PATH_MAX];
     struct stat status;
     snprintf(name, sizeof name, "%s/%s", directory, entries[i]->d_name);
-    if (!is_listed(entries[i]->d_name) || say_failure(lstat(name, &status) != 0))
-      continue;
+    if (!is_listed(entries[i]->d_name) || say_failure(lstat(name, &status) != 0)) continue;
     visit(name, &status);
     if (entries[i]->d_ino != status.st_ino) say(" d_ino-differs");
     if (S_ISDIR(status.st_mode)) walk(name, visit);

@@ -51,7 +51,8 @@ static void check_files(int round, const char* unique) {
 int main(void) {
   begin();
   exchange_directories();
-  CHECK(mkdir(getenv("FERRY_SCRATCH"), 0700) != 0);  // as `mkdir -p` does; it exists only for this rank
+  CHECK(mkdir(getenv("FERRY_SCRATCH"), 0700) !=
+        0);  // as `mkdir -p` does; it exists only for this rank
   for (int round = 0; round < rounds; round++) {
     char unique[] = "uniqueXXXXXX";
     write_files(round, unique);

@@ -1,4 +1,5 @@
-// All that is in FERRY_SCRATCH comes along, whether it is open or not, and what was removed stays away.
+// All that is in FERRY_SCRATCH comes along, whether it is open or not, and what was removed stays
+// away.
 #include "state.h"
 
 int main(void) {

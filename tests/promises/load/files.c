@@ -88,7 +88,8 @@ void files(void) {
   const char* flag = path("%s/flag.%d", own, (int)((roll >> 32) % 16));
   value("flag", hash_of_file(flag));
   if (dice(21, rank, 0) % 4 == 0 && unlink(flag) != 0) write_file(flag, O_EXCL, 64, 0);
-  const char* scratch = path("%s/scratch.%d.%d", getenv("TMPDIR") ?: "/tmp", rank, (int)((roll >> 40) % 4));
+  const char* scratch =
+      path("%s/scratch.%d.%d", getenv("TMPDIR") ?: "/tmp", rank, (int)((roll >> 40) % 4));
   if (!with("no-tmpdir")) {
     value("scratch", hash_of_file(scratch));
     write_file(scratch, O_TRUNC, 8 + roll % 3000, 0);

@@ -32,14 +32,16 @@ INSTANTIATE_TEST_SUITE_P(
              "foreign socket on 127.0.0.1"},
         Case{"AbstractListener", "s = socket.socket(socket.AF_UNIX); s.bind(''); s.listen()",
              "foreign socket"},
-        Case{"ListenerWithoutItsName",
-             "p = os.environ['FERRY_SCRATCH'] + '/s'; s = socket.socket(socket.AF_UNIX); s.bind(p)\n"
-             "s.listen(); os.remove(p); open(p, 'w').close()",
-             "has been renamed, removed"},
-        Case{"ConnectionNotYetAccepted",
-             "p = os.environ['FERRY_SCRATCH'] + '/s'; s = socket.socket(socket.AF_UNIX); s.bind(p)\n"
-             "s.listen(); c = socket.socket(socket.AF_UNIX); c.connect(p)",
-             "yet to accept a connection"},
+        Case{
+            "ListenerWithoutItsName",
+            "p = os.environ['FERRY_SCRATCH'] + '/s'; s = socket.socket(socket.AF_UNIX); s.bind(p)\n"
+            "s.listen(); os.remove(p); open(p, 'w').close()",
+            "has been renamed, removed"},
+        Case{
+            "ConnectionNotYetAccepted",
+            "p = os.environ['FERRY_SCRATCH'] + '/s'; s = socket.socket(socket.AF_UNIX); s.bind(p)\n"
+            "s.listen(); c = socket.socket(socket.AF_UNIX); c.connect(p)",
+            "yet to accept a connection"},
         Case{"Datagrams", "s = socket.socket(type=socket.SOCK_DGRAM); s.connect(('127.0.0.1', 9))",
              "foreign socket to 127.0.0.1 port 9"},
         Case{"ChildWithASocket",
@@ -67,7 +69,8 @@ INSTANTIATE_TEST_SUITE_P(
              "e.register(r, select.EPOLLIN | select.EPOLLONESHOT); e.poll(); os.read(r, 1)",
              "--accept epoll-events"},
         Case{"Terminal", "os.close(os.openpty()[0])", "a terminal"},
-        Case{"NamedPipe", "p = os.environ['FERRY_SCRATCH'] + '/p'; os.mkfifo(p); os.open(p, os.O_RDWR)",
+        Case{"NamedPipe",
+             "p = os.environ['FERRY_SCRATCH'] + '/p'; os.mkfifo(p); os.open(p, os.O_RDWR)",
              "named pipe"},
         Case{"SystemVMemory",
              "c = ctypes.CDLL(None); i = c.shmget(0, 4096, 0o600); c.shmat(i, None, 0); "

@@ -132,9 +132,10 @@ TEST(Inotify, AChangeIsReportedWheneverItComesInAMove) {
 }
 
 TEST(Inotify, AnEventThatStaysUnreadIsAnObstacle) {
-  Hosted hosted = python(watching +
-                         "os.chdir(os.environ['FERRY_SCRATCH']); watch('.', created); os.mkdir('x')\n"
-                         "ready(); input(); show()");
+  Hosted hosted =
+      python(watching +
+             "os.chdir(os.environ['FERRY_SCRATCH']); watch('.', created); os.mkdir('x')\n"
+             "ready(); input(); show()");
   ObstacleCheck check;
   Result<> status;
   for (int run = 0; run < 4 && status; ++run) status = status_of(hosted, check);

@@ -13,8 +13,9 @@ namespace fs = std::filesystem;
 [[noreturn]] void exit_with_count_of_mistakes(const fs::path& temporary) {
   setenv("TMPDIR", temporary.c_str(), 1);
   const fs::path orphan = name_scratch_directory();
-  const std::vector<fs::path> others{temporary / "ferry-scratch-logs", temporary / "ferry-scratch-17", temporary / "ferry-rank-0000000000000abc-17-01234567",
-                                     orphan.native() + ".saved"};
+  const std::vector<fs::path> others{
+      temporary / "ferry-scratch-logs", temporary / "ferry-scratch-17",
+      temporary / "ferry-rank-0000000000000abc-17-01234567", orphan.native() + ".saved"};
   fs::create_directory(orphan);
   for (const fs::path& directory : others) fs::create_directory(directory);
   remove_orphaned_scratch_directories();

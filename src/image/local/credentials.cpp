@@ -1,0 +1,93 @@
+#include "image/local/credentials.h"
+
+#include <fmt/format.h>
+#include <unistd.h>
+
+#include <array>
+
+#include "image/local/paths.h"
+
+namespace ferry::image::local {
+namespace {
+
+// Below the home directory.
+constexpr std::array credentials{".ssh",
+                                 ".gnupg",
+                                 ".aws",
+                                 ".azure",
+                                 ".config/gcloud",
+                                 ".config/gh",
+                                 ".config/rclone",
+                                 ".oci",
+                                 ".kube",
+                                 ".docker",
+                                 ".netrc",
+                                 ".git-credentials",
+                                 ".pgpass",
+                                 ".my.cnf",
+                                 ".s3cfg",
+                                 ".boto",
+                                 ".pypirc",
+                                 ".npmrc",
+                                 ".vault-token",
+                                 ".globus",
+                                 ".Xauthority",
+                                 ".password-store",
+                                 ".local/share/keyrings",
+                                 ".cache/huggingface/token",
+                                 ".ferry"};
+
+// What comes before the path of one file.
+constexpr std::array<std::string_view, 9> settings{
+    "KRB5CCNAME=",      "KRB5CCNAME=FILE:", "KRB5CCNAME=DIR::",
+    "X509_USER_PROXY=", "X509_USER_KEY=",   "XAUTHORITY=",
+    "NETRC=",           "PGPASSFILE=",      "AWS_SHARED_CREDENTIALS_FILE="};
+
+constexpr std::string_view ticket_directory_setting = "KRB5CCNAME=DIR:";
+
+// A directory of tickets may be one that the job uses for its own files too.
+bool holds_work(const std::string& path, const Scope& scope) {
+  const std::array<std::string_view, 6> used{scope.working_directory,
+                                             scope.temporary_directory,
+                                             scope.home_directory,
+                                             "/tmp",
+                                             "/var/tmp",
+                                             "/dev/shm"};
+  return std::ranges::any_of(used, [&](std::string_view each) { return is_within(each, path); });
+}
+
+}  // namespace
+
+std::vector<std::string> credentials_of(const Scope& scope) {
+  std::vector<std::string> paths = scope.named_credentials;
+  std::erase_if(paths, [&](const std::string& path) { return holds_work(path, scope); });
+  paths.push_back(fmt::format("/tmp/krb5cc_{}", geteuid()));
+  paths.push_back(fmt::format("/tmp/x509up_u{}", geteuid()));
+  for (const char* name : credentials) {
+    if (!scope.home_directory.empty()) paths.push_back(joined(scope.home_directory, name));
+  }
+  return paths;
+}
+
+std::vector<std::string> credentials_named_in(const std::vector<std::string>& environment) {
+  std::vector<std::string> paths;
+  const auto add = [&](const std::string& entry, std::string_view setting) {
+    const std::string plain = entry.substr(0, entry.find_last_not_of('/') + 1);
+    if (plain.starts_with(setting) && plain[setting.size()] == '/')
+      paths.push_back(plain.substr(setting.size()));
+  };
+  for (const std::string& entry : environment) {
+    add(entry, ticket_directory_setting);
+    for (const std::string_view setting : settings) add(entry, setting);
+  }
+  return paths;
+}
+
+bool is_ticket_name(std::string_view name) {
+  if (!name.starts_with("krb5cc_") && !name.starts_with("x509up_u")) return false;
+  const std::string cache = fmt::format("krb5cc_{}", geteuid());
+  return name == cache || name.starts_with(cache + '_') ||
+         name == fmt::format("x509up_u{}", geteuid());
+}
+
+}  // namespace ferry::image::local
