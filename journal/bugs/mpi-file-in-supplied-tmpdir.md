@@ -2,12 +2,12 @@
 
 **Symptom.** In a job of one node, rank 0 made a temporary file and all ranks opened it with MPI-IO. Open MPI 4 and 5 hung, and MPICH returned an error. Under `mpirun` that works.
 
-**Cause.** The `TMPDIR` that ferry supplies is [each rank's own](shared-file-in-tmpdir.md). So the open fails on all ranks but one, as it would between real nodes, and Open MPI does not recover from that.
+**Cause.** The `TMPDIR` that ferry supplied was [each rank's own](shared-file-in-tmpdir.md). So the open fails on all ranks but one, as it would between real nodes, and Open MPI does not recover from that.
 
-**Fix.** None was tried. A job that sets `TMPDIR` works.
+**Fix.** ferry [makes no `TMPDIR`](../no-tmpdir.md). So the ranks that `MPI_Comm_split_type` joins find each other's temporary files too.
 
-**Cost.** None.
+**Cost.** See that entry.
 
-**Test.** `process/mpi-file-in-supplied-tmpdir`, which is expected to fail.
+**Test.** `process/mpi-file-in-supplied-tmpdir`, `test_a_node_finds_its_leaders_temporary_file`.
 
 **Found by.** A tester of real programs.

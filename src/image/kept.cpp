@@ -67,6 +67,13 @@ Error with_advice(const Error& error, bool is_from_isolating) {
           .kind = ErrorKind::no_namespaces};
 }
 
+template <class Reply>
+auto value_of(const std::string& text) -> Result<std::variant_alternative_t<0, Reply>> {
+  Reply reply = FERRY_TRY(decode<Reply>(as_bytes(text)));
+  if (const auto* error = std::get_if<Error>(&reply)) return tl::unexpected(*error);
+  return std::get<0>(std::move(reply));
+}
+
 }  // namespace
 
 Result<std::vector<ExternalFdMark>> marks_of(const std::vector<ExternalFd>& external_fds) {
@@ -166,7 +173,8 @@ Result<> Kept::await_start() {
     reap(std::exchange(keeper_pid_, isolated->keeper_pid));
     return await_start();
   }
-  pid_ = std::get<keeper::Started>(report).pid;
+  started_ = std::get<keeper::Started>(report);
+  pid_ = started_.pid;
   if ((*packet)->descriptors.empty()) return {};
   pidfd_ = std::move((*packet)->descriptors.front());
   pid_ = FERRY_TRY(keeper::pid_behind(pidfd()));
@@ -214,10 +222,13 @@ Result<std::vector<std::string>> Kept::unused_fuse_mounts() const {
 }
 
 Result<keeper::PidCounter> Kept::access_pid_counter(const keeper::AccessPidCounter& request) const {
-  const std::string text = FERRY_TRY(ask_and_wait(request));
-  const auto reply = FERRY_TRY(decode<keeper::PidCounterReply>(as_bytes(text)));
-  if (const auto* error = std::get_if<Error>(&reply)) return tl::unexpected(*error);
-  return std::get<keeper::PidCounter>(reply);
+  return value_of<keeper::PidCounterReply>(FERRY_TRY(ask_and_wait(request)));
+}
+
+Result<std::vector<keeper::StartTime>> Kept::start_times(
+    std::vector<keeper::StartTime> restored) const {
+  return value_of<keeper::StartTimesReply>(
+      FERRY_TRY(ask_and_wait(keeper::AccessStartTimes{std::move(restored)})));
 }
 
 Result<> Kept::set_last_pid(std::int32_t pid) const {

@@ -31,6 +31,7 @@ class Kept {
   int pid() const { return wait_status() ? keeper_pid_ : pid_; }
   int keeper_pid() const { return keeper_pid_; }
   int pidfd() const { return pidfd_.get(); }  // only in namespaces
+  const keeper::Started& started() const { return started_; }
   int socket() const { return socket_.get(); }
   std::optional<int> wait_status() const;
   Result<> await_end() const;  // of a first process that is known to be ending
@@ -40,6 +41,10 @@ class Kept {
   // The counter of the process's pid namespace. The kernel shows it only to processes inside.
   Result<keeper::PidCounter> pid_counter() const { return access_pid_counter({}); }
   Result<> set_last_pid(std::int32_t pid) const;
+
+  // Of all its processes, once those in `restored` have been set.
+  Result<std::vector<keeper::StartTime>> start_times(
+      std::vector<keeper::StartTime> restored = {}) const;
 
   // The points of the FUSE mounts that the rank, which must be stopped, has not used on this host.
   Result<std::vector<std::string>> unused_fuse_mounts() const;
@@ -56,6 +61,7 @@ class Kept {
   Fd pidfd_;
   int keeper_pid_ = 0;
   int pid_ = 0;
+  keeper::Started started_;
   std::string scratch_directory_;  // to remove if the keeper is killed
   bool guards_stores_ = false;
 };

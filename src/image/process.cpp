@@ -21,8 +21,8 @@
 namespace ferry::image {
 namespace {
 
-// Consecutive within a job, because programs name files after their pid; spread between jobs; and
-// under the smallest usual pid_max, 32,768, for up to 16,384 processes.
+// For a host with few pids. Consecutive within a job, because programs name files after their pid;
+// spread between jobs; and under the smallest usual pid_max, 32,768, for up to 16,384 processes.
 keeper::JobPids pids_of_job(const Launch& launch) {
   return {static_cast<std::int32_t>(1000 + launch.job % 15000), launch.count};
 }
@@ -93,6 +93,10 @@ Result<std::unique_ptr<Process>> Process::start(const Launch& launch,
     kept = Kept::start(orders, host_resources);
   }
   state->kept = FERRY_TRY(std::move(kept));
+  if (state->identity) {
+    state->identity->pid = state->kept->started().pid;
+    state->identity->range_choice = state->kept->started().range_choice;
+  }
   return std::make_unique<Process>(std::move(state));
 }
 

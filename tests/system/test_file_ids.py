@@ -101,16 +101,18 @@ def test_dlopen_does_not_load_a_library_twice(ferry, hosts):
               ("host2", "assert ctypes.CDLL('./alias2.so')._handle == first"))
 
 
-def test_dlopen_does_not_take_a_new_library_for_one_that_it_has(ferry):
+def test_dlopen_does_not_take_a_new_library_for_one_that_it_has(ferry, cluster):
     """The loaded library moves with TMPDIR, and its old inode goes to another file."""
+    hosts = cluster(2)
+    for name in hosts.names:
+        hosts.network.hosts[name].shell(f"mount --bind {ferry.make_directory(ferry.root / name)} {ferry.temporary}")
     steps = Steps(
-        ferry, None,
+        ferry, hosts,
         f"path = shutil.copy('{program('strangers/liblonely_mpi.so')}', os.environ['TMPDIR']);"
         "first = ctypes.CDLL(path)._handle",
         "assert ctypes.CDLL('./second.so')._handle != first")
-    (old_copy,) = ferry.temporary.rglob("liblonely_mpi.so")
-    (ferry.directory / "second.so").hardlink_to(old_copy)
-    steps.move("local1")
+    (ferry.directory / "second.so").hardlink_to(ferry.root / "host0/liblonely_mpi.so")
+    steps.move("host1")
     steps.finish()
 
 

@@ -206,7 +206,7 @@ def test_a_node_stays_on_while_the_tmpdir_of_an_exited_rank_hangs(ferry, cluster
     ranks.job.wait_for(lambda: ranks.job.rank(1)["state"] == "exited", "rank 1 to exit")
     drain = ranks.job.ferry("drain", "host1")
     nodes.disks["host1"].thaw()
-    assert drain.status == 1 and "the disk of its TMPDIR hangs" in drain.stderr
+    assert drain.status == 1 and f"only copy of {ferry.temporary}/result" in drain.stderr
     wait_until(lambda: f"only copy of {ferry.temporary}/result" in ranks.job.ferry("drain", "host1").stderr,
                "a drain to find the file")
     nodes.network.hosts["host1"].shell(f"rm {ferry.temporary}/result")

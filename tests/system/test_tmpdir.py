@@ -104,7 +104,7 @@ def test_a_rank_that_has_moved_leaves_its_temporary_files_only_where_it_ends(fer
 
 def test_what_a_rank_leaves_is_kept_although_its_keeper_was_killed(ferry, cluster):
     job = cluster(1).start("-n", 1, "sh", "-c", f"echo >$TMPDIR/out; exec {ENDS} never").wait_running()
-    send_signal(keepers_in(ferry.temporary), signal.SIGKILL)
+    send_signal(keepers_in(ferry.root), signal.SIGKILL)
     assert job.wait().status != 0
     wait_until(lambda: [path.name for path in ferry.temporary.iterdir()] == ["out"], "the file to be kept")
 
@@ -120,5 +120,5 @@ def test_an_agent_that_restarts_removes_only_the_scratch_directories_that_nobody
     nodes.pause("host1")  # or its keeper might yet clean up
     nodes.power_off("host1")
     assert ranks_with_directories() == ["0", "1"]
-    ferry.run("--job", "later", "--local", 1, "-n", 1, "true").ok()
+    nodes.command("run", "--job", "later", "--local", 1, "-n", 1, "true").ok()
     assert ranks_with_directories() == ["0"]

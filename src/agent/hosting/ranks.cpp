@@ -49,6 +49,18 @@ void report_binding(const std::string& rank, const CpuClaim& claim, const Fd& er
   (void)write_all(errors.get(), as_bytes(fmt::format("ferry: {} {}\n", rank, state)));
 }
 
+bool has_several_hosts(const protocol::JobSpec& spec) {
+  return std::ranges::any_of(std::views::iota(NodeId{0}, NodeId(spec.nodes.size())),
+                             [&](NodeId node) { return !spec.share_a_host(node, 0); });
+}
+
+// Stand-in nodes draw their pids from one kernel.
+image::keeper::Seat keepers_seat(const protocol::JobSpec& spec, Rank rank,
+                                 const protocol::Seat& seat) {
+  if (!has_several_hosts(spec)) return {seat.index, seat.most_neighbours};
+  return {seat.index, seat.most_neighbours, spec.first_nodes[rank], NodeId(spec.nodes.size())};
+}
+
 image::Launch launch_for(const protocol::JobSpec& spec, Rank rank, const protocol::Seat& seat) {
   return {.arguments = spec.program_of(rank).arguments,
           .environment = environment_of(spec, rank, seat),
@@ -57,7 +69,7 @@ image::Launch launch_for(const protocol::JobSpec& spec, Rank rank, const protoco
           .job = spec.id,
           .index = rank,
           .count = spec.rank_count(),
-          .seat = image::keeper::Seat{seat.index, seat.most_neighbours},
+          .seat = keepers_seat(spec, rank, seat),
           .movable = !spec.native};
 }
 
@@ -120,11 +132,7 @@ Result<std::pair<image::HostResources, HostEnds>> Ranks::make_host_resources(Ran
   if (!host_ends.socket_of_rank) return fail_errno("cannot duplicate a socket");
   image::HostResources host_resources{.cpus = claim.cpus,
                                       .scratch_directory = name_scratch_directory()};
-  const auto is_elsewhere = [&](NodeId node) {
-    return !context_.spec.share_a_host(node, context_.self);
-  };
-  if (std::ranges::any_of(std::views::iota(NodeId{0}, NodeId(context_.spec.nodes.size())),
-                          is_elsewhere)) {
+  if (has_several_hosts(context_.spec)) {
     if (geteuid() == 0) host_resources.system_changes = context_.system_changes;
     host_resources.watches_fuse =
         std::ranges::count(context_.spec.accepted, name_of(Loss::fuse)) == 0;

@@ -221,7 +221,7 @@ bool is_call_to_owner_service(const FdInfo& seen) {
 }
 
 bool is_calling_owner_service(int pid) {
-  if (access(seen_by(pid, keeper::owner_service_path).c_str(), F_OK) != 0) return false;
+  if (access(seen_by(pid, keeper::process_service_path).c_str(), F_OK) != 0) return false;
   const Result<Fd> pidfd = open_pidfd(pid);
   const auto numbers = list_proc(pid, "fd");
   // To close a duplicate of a file could write that file out.

@@ -95,7 +95,7 @@ Result<DirectoryPtr> choose_nameless_directory(const File& file, const FileList&
                        "linkat cannot name it, because at the destination {}",
                        suits.error().message));
   }
-  return choose_substitute(file, list, tree, scratch);
+  return choose_substitute(file, list, tree, scratch_path);
 }
 
 bool is_opened_first(const File& file, int flags) {

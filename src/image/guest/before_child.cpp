@@ -66,10 +66,14 @@ void before_child() {
   before_new_pid();
 }
 
+bool is_beyond_range(int pid) {
+  const KeptErrno kept;
+  return is_true_of_range([&](const keeper::PidRange& range) { return !range.contains(pid); });
+}
+
 void check_child(int pid) {
   const KeptErrno kept;
-  if (is_true_of_range([&](const keeper::PidRange& range) { return !range.contains(pid); }))
-    write_to_keeper(keeper::process_beyond_range);
+  if (is_beyond_range(pid)) write_to_keeper(keeper::process_beyond_range);
 }
 
 void before_new_pid() {

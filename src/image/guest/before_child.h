@@ -11,4 +11,7 @@ void before_new_pid();
 // Has the job stopped if that new process has a pid that is not its rank's to give.
 void check_child(int pid);
 
+// Whether the pid could be that of a process outside the rank. It leaves errno alone.
+bool is_beyond_range(int pid);
+
 }  // namespace ferry::image

@@ -2,6 +2,7 @@
 // this library preloaded. Behind `env -i` nothing else could tell that a program uses MPI.
 #include <alloca.h>
 #include <spawn.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -34,7 +35,7 @@ const char* const own_path = find_own_path();
 // A child of vfork is first seen at its exec, and one of system() or popen() after that. The rank's
 // first process, which is the keeper's child, has a pid in no range.
 [[gnu::constructor]] void check_own_pid() {
-  if (getppid() > 1) ferry::image::check_child(getpid());
+  if (syscall(SYS_getppid) > 1) ferry::image::check_child(getpid());
 }
 
 const char* search_path() {

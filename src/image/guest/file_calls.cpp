@@ -20,6 +20,7 @@
 #include "image/guest/kept_errno.h"
 #include "image/guest/next.h"
 #include "image/guest/notes.h"
+#include "image/guest/process_calls.h"
 #include "image/guest/state.h"
 
 using namespace ferry::image;
@@ -78,7 +79,8 @@ int opening(int directory, const char* name, int flags, Open open) {
   const int descriptor = (flags & (O_TMPFILE | O_PATH)) == O_TMPFILE
                              ? opening_tmpfile((flags & O_EXCL) != 0, open, close)
                              : open();
-  if (descriptor >= 0) note_opened(descriptor, flags);
+  if (descriptor < 0) return open_file_of_other_process(name, flags);
+  note_opened(descriptor, flags);
   return descriptor;
 }
 
@@ -95,6 +97,12 @@ FILE* opening_stream(const char* name, const char* mode, Open open) {
   FILE* const stream = open();
   if (stream != nullptr) note_opened(fileno(stream), flags_of(mode));
   return stream;
+}
+
+FILE* or_file_of_other_process(FILE* stream, const char* name, const char* mode) {
+  const int copy =
+      stream == nullptr ? open_file_of_other_process(name, flags_of(mode) | O_CLOEXEC) : -1;
+  return copy < 0 ? stream : fdopen(copy, mode);
 }
 
 void note_closing_stream(FILE* stream) {
@@ -156,7 +164,9 @@ int renaming(int old_directory, const char* old_name, int directory, const char*
                    [&] { return FERRY_NEXT(creat##size)(path, mode); });                           \
   }                                                                                                \
   FILE* fopen##size(const char* path, const char* mode) {                                          \
-    return opening_stream(path, mode, [&] { return FERRY_NEXT(fopen##size)(path, mode); });        \
+    return opening_stream(path, mode, [&] {                                                        \
+      return or_file_of_other_process(FERRY_NEXT(fopen##size)(path, mode), path, mode);            \
+    });                                                                                            \
   }                                                                                                \
   FILE* freopen##size(const char* path, const char* mode, FILE* stream) {                          \
     return opening_stream(path, mode,                                                              \

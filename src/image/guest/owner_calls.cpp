@@ -27,7 +27,7 @@ bool exists(const char* path) {
 // Raw calls throughout, since the C library's are points of cancellation.
 bool send_request(long socket, keeper::OwnerRequest request, int file, std::span<const char> data) {
   sockaddr_un address{.sun_family = AF_UNIX};
-  std::ranges::copy(std::string_view(keeper::owner_service_path), address.sun_path);
+  std::ranges::copy(std::string_view(keeper::process_service_path), address.sun_path);
   if (TEMP_FAILURE_RETRY(syscall(SYS_connect, socket, &address, sizeof address)) != 0) return false;
   std::array<iovec, 2> parts{
       {{&request, sizeof request}, {const_cast<char*>(data.data()), data.size()}}};
@@ -81,6 +81,11 @@ std::optional<long> ask_owner_service(keeper::OwnerRequest request, std::optiona
       file ? exchange_about(*file, request, data, room) : exchange(request, -1, data, room);
   if (reply < 0) errno = static_cast<int>(-reply);
   return std::max<OwnerReply>(reply, -1);
+}
+
+OwnerReply ask_about_process(keeper::OwnerRequest request, std::span<const char> data,
+                             std::span<char> room) {
+  return exchange(request, -1, data, room);
 }
 
 gid_t true_group_of(Location file, gid_t shown) {

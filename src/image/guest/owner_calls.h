@@ -15,6 +15,10 @@ namespace ferry::image {
 std::optional<long> ask_owner_service(keeper::OwnerRequest request, std::optional<Location> file,
                                       std::span<const char> data = {}, std::span<char> room = {});
 
+// Root's ranks may ask this too. It changes errno.
+keeper::OwnerReply ask_about_process(keeper::OwnerRequest request, std::span<const char> data = {},
+                                     std::span<char> room = {});
+
 // `shown` is what stat has given. The result differs only for one of the user's other groups.
 gid_t true_group_of(Location file, gid_t shown);
 

@@ -15,6 +15,7 @@
 
 #include "image/guest/next.h"
 #include "image/guest/notes.h"
+#include "image/guest/process_calls.h"
 #include "image/guest/state.h"
 
 using ferry::image::FreshPath;
@@ -56,8 +57,14 @@ extern "C" {
 
 using Name = const char*;
 
+int access(Name name, int mode) noexcept {
+  const FreshPath fresh(name);
+  const int result = FERRY_NEXT(access)(name, mode);
+  if (result == 0 || !ferry::image::is_directory_of_other_process(name)) return result;
+  return FERRY_NEXT(access)(ferry::image::own_process_directory, mode);
+}
+
 // clang-format off
-FERRY_PATH_CALL(int, access, (Name name, int mode) noexcept, name, mode)
 FERRY_PATH_CALL(int, eaccess, (Name name, int mode) noexcept, name, mode)
 FERRY_PATH_CALL(int, euidaccess, (Name name, int mode) noexcept, name, mode)
 FERRY_PATH_CALL_AT(int, faccessat, (int directory, Name name, int mode, int flags) noexcept, mode, flags)

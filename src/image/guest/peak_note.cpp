@@ -77,7 +77,7 @@ ShortPath repeat_note_for(pid_t parent) {
 
 void write_repeat_note(long repeats) {
   if (repeats < noted_faults_min) return;
-  const ShortPath note = repeat_note_for(getppid());
+  const ShortPath note = repeat_note_for(static_cast<pid_t>(syscall(SYS_getppid)));
   const long faults = own_faults() + read_children_use().faults;
   syscall(SYS_unlink, note.c_str());
   syscall(SYS_symlink, ShortPath().append("{} {}", faults, repeats).c_str(), note.c_str());

@@ -5,6 +5,7 @@
 #include "base/hidden_rdma_devices.h"
 #include "image/guest/next.h"
 #include "image/guest/owner_calls.h"
+#include "image/guest/process_calls.h"
 #include "image/guest/state.h"
 
 using namespace ferry::image;
@@ -67,6 +68,14 @@ Location location_at(int directory, const char* name, int flags) {
   return {directory, name, (flags & AT_SYMLINK_NOFOLLOW) == 0};
 }
 
+int describe_own_process(struct stat* status) {
+  return stat(own_process_directory, status);
+}
+
+int describe_own_process(struct statx* status) {
+  return statx(AT_FDCWD, own_process_directory, 0, STATX_BASIC_STATS, status);
+}
+
 // Repeats the call if the process has moved meanwhile, because the answer is then from another
 // host.
 template <class Status, class Ask>
@@ -76,6 +85,8 @@ int translated(const Location& location, Status* status, Ask ask) {
   for (;;) {
     const std::uint64_t moves = move_count();
     const int result = ask();
+    if (result != 0 && is_directory_of_other_process(location.name))
+      return describe_own_process(status);
     if (result == 0) {
       gid_t& group = group_of(*status);
       group = true_group_of(location, group);

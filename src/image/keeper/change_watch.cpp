@@ -13,6 +13,7 @@
 
 #include <array>
 #include <bit>
+#include <csignal>
 #include <cstring>
 #include <filesystem>
 #include <map>
@@ -228,6 +229,7 @@ Result<> watch_changes(const std::vector<std::string>& mount_points) {
     return fail_errno("cannot make a pid namespace");
   if (fork() != 0) return {};
   prctl(PR_SET_NAME, "ferry-watch");
+  std::ignore = std::signal(SIGCHLD, SIG_IGN);  // it adopts the owner services
   ChangeWatch watch(mount_points, std::move(packet.descriptors[0]));
   const Fd pids = FERRY_TRY(open_file("/proc/self/ns/pid", O_RDONLY));
   FERRY_TRY(send_packet(host_socket, as_bytes("ready"), std::array{pids.get()}));

@@ -6,6 +6,7 @@
 #include <sys/prctl.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -15,6 +16,8 @@
 
 #include "base/codec.h"
 #include "base/spawn.h"
+#include "image/keeper/pid_behind.h"
+#include "image/keeper/process_stat.h"
 #include "image/keeper/static_programs.h"
 
 namespace ferry::image::keeper {
@@ -36,6 +39,28 @@ Result<Child> fork_as(const std::optional<Identity>& identity) {
   const long pid = syscall(SYS_clone3, &arguments, sizeof arguments);
   if (pid < 0) return fail_errno("cannot start a process with pid {}", identity->pid);
   return Child{static_cast<int>(pid), Fd(pidfd)};
+}
+
+// Only root may choose a pid of the host's. So this guesses the next one, gives the child that in
+// the namespace, and tries again until the two are equal. Each host of the job takes only pids with
+// a remainder of its own, so that no two ranks of the job have one pid.
+Result<Child> fork_with_hosts_pid(Identity identity, const std::string& host_proc) {
+  constexpr int forks_max = 1'000'000;
+  const auto hosts = static_cast<int>(identity.seat.host_count);
+  const auto remainder = static_cast<int>(identity.seat.host_index);
+  for (int forks = 0, last = own_pid_in(host_proc), step = 2; forks < forks_max; ++forks) {
+    const int expected = std::clamp(last + step, probe_target_id + 1, large_pid_max - hosts);
+    identity.pid = expected + (remainder + hosts - expected % hosts) % hosts;
+    Child child = FERRY_TRY(fork_as(identity));
+    const int outside = child.pid == 0 ? own_pid_in(host_proc)
+                                       : FERRY_TRY(pid_behind(child.pidfd.get(), host_proc));
+    if (outside == identity.pid) return child;
+    if (child.pid == 0) _exit(0);
+    waitpid(child.pid, nullptr, 0);
+    step = std::max(1, outside - last);
+    last = outside;
+  }
+  return fail("cannot give the rank one pid inside and outside its namespace");
 }
 
 void bind_to(const std::vector<std::int32_t>& cpus) {
@@ -106,6 +131,8 @@ Result<> become_child(const Orders& orders, std::vector<Fd>& external_fds, Fd& e
   setpgid(0, 0);
   // The death of a namespace's init does this anyway.
   if (!orders.identity) prctl(PR_SET_PDEATHSIG, SIGKILL);
+  if (orders.identity && symlink(std::to_string(getpid()).c_str(), first_pid_path) != 0)
+    return fail("cannot make {}: {}", first_pid_path, std::strerror(errno));
   bind_to(orders.cpus);
   FERRY_TRY(place_external_fds(orders, external_fds, error_pipe));
   if (!orders.arguments.empty()) return execute(orders);
@@ -115,9 +142,11 @@ Result<> become_child(const Orders& orders, std::vector<Fd>& external_fds, Fd& e
 
 }  // namespace
 
-Result<Child> start_child(const Orders& orders, std::vector<Fd> external_fds) {
+Result<Child> start_child(const Orders& orders, std::vector<Fd> external_fds,
+                          const std::optional<std::string>& host_proc) {
   Pipe error_pipe = FERRY_TRY(make_pipe());
-  Child child = FERRY_TRY(fork_as(orders.identity));
+  Child child = FERRY_TRY(host_proc ? fork_with_hosts_pid(*orders.identity, *host_proc)
+                                    : fork_as(orders.identity));
   if (child.pid == 0) {
     const Error error = become_child(orders, external_fds, error_pipe.write_end).error();
     _exit(write_all(error_pipe.write_end.get(), encode(error)) ? 127 : 126);

@@ -11,7 +11,9 @@ struct Child {
   Fd pidfd;  // only in namespaces
 };
 
-// Returns once the program has been executed, or the restore target sleeps.
-Result<Child> start_child(const Orders& orders, std::vector<Fd> external_fds);
+// Returns once the program has been executed, or the restore target sleeps. With the path of the
+// host's /proc, the child gets the pid that it has there, in place of its Identity's.
+Result<Child> start_child(const Orders& orders, std::vector<Fd> external_fds,
+                          const std::optional<std::string>& host_proc);
 
 }  // namespace ferry::image::keeper

@@ -26,10 +26,13 @@
 #include "image/keeper/child.h"
 #include "image/keeper/mount_use.h"
 #include "image/keeper/namespaces.h"
+#include "image/keeper/node_processes.h"
 #include "image/keeper/owner_service.h"
 #include "image/keeper/pid_behind.h"
 #include "image/keeper/pid_counter.h"
 #include "image/keeper/probe_target.h"
+#include "image/keeper/range_booking.h"
+#include "image/keeper/start_times.h"
 #include "image/keeper/unfinished_stores.h"
 #include "image/local/change_records.h"
 #include "protocol/topic.h"
@@ -59,10 +62,10 @@ Result<Fd> watch_deaths() {
   return deaths;
 }
 
-void answer(const AccessPidCounter& request, const Fd& pipe) {
-  const Result<PidCounter> counter = access_pid_counter(request);
-  const PidCounterReply reply = counter ? PidCounterReply(*counter) : counter.error();
-  std::ignore = write_all(pipe.get(), encode(reply));
+template <class Value>
+void answer(const Result<Value>& result, const Fd& pipe) {
+  using Reply = std::variant<Value, Error>;
+  std::ignore = write_all(pipe.get(), encode(result ? Reply(*result) : Reply(result.error())));
 }
 
 class Keeper {
@@ -78,7 +81,7 @@ class Keeper {
       return {};
     }
     const Fd deaths = FERRY_TRY(watch_deaths());
-    Result<Child> started = start_child(orders_, std::move(external_fds));
+    Result<Child> started = start_child(orders_, std::move(external_fds), host_proc_);
     // Some containers allow namespaces but hide clone3.
     if (!started && orders_.identity && started.error().error_number == ENOSYS) {
       tell_host(Report{CannotIsolate{shortened(started.error())}});
@@ -87,8 +90,10 @@ class Keeper {
     const Child child = FERRY_TRY(std::move(started));
     child_ = group_ = child.pid;
     const int pidfd = child.pidfd.get();
-    FERRY_TRY(send_packet(host_socket, encode(Report{Started{child.pid}}),
-                          std::span(&pidfd, child.pidfd ? 1 : 0)));
+    FERRY_TRY(send_packet(
+        host_socket,
+        encode(Report{Started{child.pid, orders_.identity.value_or(Identity()).range_choice}}),
+        std::span(&pidfd, child.pidfd ? 1 : 0)));
     serve(deaths);
     return {};
   }
@@ -143,7 +148,7 @@ class Keeper {
   // Continues in a new process. That process is the init of the namespaces, and a child of the host
   // like this one.
   Result<> isolate() {
-    owner_service_ = FERRY_TRY(start_owner_service());
+    owner_service_ = FERRY_TRY(start_owner_service(orders_.identity->host_name));
     FERRY_TRY(make_namespaces(*orders_.identity));
     Pipe turn = FERRY_TRY(make_pipe());
     int pidfd = -1;
@@ -159,12 +164,28 @@ class Keeper {
     FERRY_TRY(start_probe_target());
     FERRY_TRY(set_up_namespaces(*orders_.identity));
     FERRY_TRY(publish_owner_service(owner_service_));
-    pid_range_ = FERRY_TRY(publish_pid_range(*orders_.identity));
+    FERRY_TRY(publish_host_name(orders_.identity->host_name));
+    pid_range_ = take_pid_range(*orders_.identity, FERRY_TRY(read_pid_max()));
+    FERRY_TRY(publish_pid_range(*pid_range_));
     pid_requests_ = FERRY_TRY(open_pid_requests());
     if (orders_.arguments.empty()) return {};
     mount_use_.watch(std::exchange(orders_.fuse_mounts, {}));
     watch_for_overrun();
     return start_pid_counter(*pid_range_);
+  }
+
+  // Where pids are few, any that the host could give lies in some rank's range.
+  PidRange take_pid_range(Identity& identity, std::int32_t pid_max) {
+    const Seat& seat = identity.seat;
+    if (pid_max < large_pid_max)
+      return pid_range_of(identity.job_pids, seat.index, pid_max, seat.neighbours);
+    const RangeChoices choices(identity.job_pids, seat);
+    if (!orders_.arguments.empty()) {
+      host_proc_ = fmt::format("/proc/self/fd/{}/proc", host_root_.get());
+      identity.range_choice = booking_.choose(choices, own_pid_in(*host_proc_));
+    }
+    booking_.share(choices[identity.range_choice]);
+    return choices[identity.range_choice];
   }
 
   // Under mpirun, too, ranks on different nodes have children with equal pids.
@@ -197,7 +218,7 @@ class Keeper {
   void access(const AccessPidCounter& request, const Fd& pipe) {
     if (overrun_watch_) look_at_pid_counter();
     if (request.new_last_pid) mount_use_.watch(std::exchange(orders_.fuse_mounts, {}));
-    answer(request, pipe);
+    answer(access_pid_counter(request), pipe);
     if (!request.new_last_pid || !pid_range_) return;
     std::ignore = keep_pid_counter_in(*pid_range_);
     watch_for_overrun();
@@ -230,6 +251,9 @@ class Keeper {
     Packet packet = *FERRY_TRY(std::move(received));
     std::visit(Overloaded{[&](const AccessPidCounter& request) {
                             access(request, packet.descriptors.at(0));
+                          },
+                          [&](const AccessStartTimes& request) {
+                            answer(access_start_times(request), packet.descriptors.at(0));
                           },
                           [&](const Signal& signal) { signal_child(signal.number); },
                           [&](const GuardStore& store) { stores_.push_back(store); },
@@ -281,6 +305,8 @@ class Keeper {
   int child_ = 0;  // until it has ended
   int group_ = 0;
   std::optional<PidRange> pid_range_;
+  RangeBooking booking_;
+  std::optional<std::string> host_proc_;  // if the child is to have its pid there
   std::optional<OverrunWatch> overrun_watch_;
   Fd pid_requests_;
   Fd owner_service_;

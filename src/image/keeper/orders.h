@@ -31,6 +31,7 @@ struct Identity {
   Duration started{};  // Unix time
   JobPids job_pids;
   Seat seat;
+  std::uint32_t range_choice = 0;  // among its RangeChoices
 };
 
 // The settings by which the kernel lays out an address space. A keeper that gets these as its two
@@ -74,6 +75,19 @@ struct PidCounter {
 
 using PidCounterReply = std::variant<PidCounter, Error>;
 
+struct StartTime {
+  std::int32_t pid = 0;
+  std::uint64_t ticks = 0;  // as the rank has first seen them in /proc/PID/stat
+};
+
+// Comes with the write end of a pipe, which gets a StartTimesReply about all processes. The times
+// in `restored` are set first.
+struct AccessStartTimes {
+  std::vector<StartTime> restored;
+};
+
+using StartTimesReply = std::variant<std::vector<StartTime>, Error>;
+
 // Comes with the write end of a pipe, which gets those `fuse_mounts` that the rank has not used.
 struct ListUnusedMounts {};
 
@@ -86,7 +100,8 @@ struct GuardStore {
 // The host lives, and removes its unfinished stores itself.
 struct ReleaseStores {};
 
-using Request = std::variant<AccessPidCounter, Signal, ListUnusedMounts, GuardStore, ReleaseStores>;
+using Request = std::variant<AccessPidCounter, AccessStartTimes, Signal, ListUnusedMounts,
+                             GuardStore, ReleaseStores>;
 
 // ---- From the keeper: Isolated if there are to be namespaces, then Started, then a wait status.
 
@@ -94,9 +109,11 @@ struct Isolated {
   std::int32_t keeper_pid = 0;  // the init, which takes over from the keeper that was spawned
 };
 
-// In namespaces, the pid is not valid for the host, so a pidfd comes with this message.
+// In namespaces, the pid is not valid for the host, so a pidfd comes with this message. For a
+// program, both fields replace those of its Identity.
 struct Started {
   std::int32_t pid = 0;
+  std::uint32_t range_choice = 0;
 };
 
 struct CannotIsolate {

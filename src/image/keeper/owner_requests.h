@@ -1,6 +1,7 @@
 // An ordinary user's namespace can map only one user and one group. In it every other id reads as
 // one number, and cannot be written. So the preloaded library passes the file to a process outside
-// the namespace, the owner service, which repeats the call with the user's own rights.
+// the namespace, the owner service, which repeats the call with the user's own rights. For
+// any user, that process also reaches the node's other processes: see node_processes.h.
 #pragma once
 
 #include <array>
@@ -8,8 +9,10 @@
 
 namespace ferry::image::keeper {
 
-// These are in `guest_mount`. The first is a socket, with a connection for each request.
+// These are in `guest_mount`. The first is a socket, with a connection for each request. It
+// has that name only in a user namespace, and always has the second.
 constexpr const char* owner_service_path = "/var/local/ferry-guest/owners";
+constexpr const char* process_service_path = "/var/local/ferry-guest/processes";
 // An empty file, if the user has groups that the namespace does not map.
 constexpr const char* unmapped_groups_path = "/var/local/ferry-guest/unmapped-groups";
 
@@ -18,19 +21,23 @@ constexpr std::uint32_t overflow_id = 65534;
 
 inline constexpr std::array acl_names{"system.posix_acl_access", "system.posix_acl_default"};
 
+constexpr std::size_t process_file_bytes_max = 4096;
+
 enum class OwnerCall : std::uint32_t {
   list_groups,  // the reply has them
   get_group,    // the result is the file's group, if it is one of the user's
   set_group,
   get_acl,  // the reply has it
   set_acl,  // the request has it
+  send_signal,
+  read_process,  // the request has the name of a file in /proc/PID, and the reply its contents
 };
 
 // Its data follow it in one packet, which carries the file's descriptor.
 struct OwnerRequest {
   OwnerCall call = OwnerCall::list_groups;
-  std::uint32_t argument = 0;  // the group, or an index into `acl_names`
-  std::int32_t flags = 0;      // of setxattr
+  std::uint32_t argument = 0;  // the group, the pid, or an index into `acl_names`
+  std::int32_t flags = 0;      // of setxattr, or the signal
 };
 
 // A result or a negated errno. Its data follow it in one packet.

@@ -15,6 +15,7 @@
 #include <cstring>
 
 #include "base/packet.h"
+#include "image/keeper/node_processes.h"
 #include "image/keeper/owner_requests.h"
 
 namespace ferry::image::keeper {
@@ -45,7 +46,8 @@ OwnerReply get_group(int file) {
 }
 
 // `data` is that of the request, and becomes that of the reply.
-OwnerReply execute(const OwnerRequest& request, int file, Bytes& data) {
+OwnerReply execute(const OwnerRequest& request, int file, Bytes& data,
+                   const NodeProcesses& processes) {
   const Bytes given = std::exchange(data, {});
   // The calls for attributes take no descriptor that has only a path.
   const std::string path = fmt::format("/proc/self/fd/{}", file);
@@ -68,12 +70,24 @@ OwnerReply execute(const OwnerRequest& request, int file, Bytes& data) {
     }
     case OwnerCall::set_acl:
       return or_errno(setxattr(path.c_str(), acl, given.data(), given.size(), request.flags));
+    case OwnerCall::send_signal: {
+      const Result<> sent =
+          processes.send_signal(static_cast<int>(request.argument), request.flags);
+      return sent ? 0 : -sent.error().error_number;
+    }
+    case OwnerCall::read_process: {
+      const auto text = processes.read(static_cast<int>(request.argument), as_text(given));
+      if (!text) return -text.error().error_number;
+      std::ranges::copy(as_bytes(text->substr(0, process_file_bytes_max)),
+                        std::back_inserter(data));
+      return std::ssize(data);
+    }
   }
   return -EINVAL;
 }
 
 // A request that is malformed gets no reply.
-void answer(int connection) {
+void answer(int connection, const NodeProcesses& processes) {
   static std::array<std::byte, XATTR_SIZE_MAX> room;
   OwnerRequest request;
   std::array<iovec, 2> parts{{{&request, sizeof request}, {room.data(), room.size()}}};
@@ -89,7 +103,7 @@ void answer(int connection) {
   Fd file(number);
   if (size < ssize_t{sizeof request} || (message.msg_flags & MSG_TRUNC) != 0) return;
   Bytes data(room.begin(), room.begin() + (size - sizeof request));
-  OwnerReply reply = execute(request, file.get(), data);
+  OwnerReply reply = execute(request, file.get(), data, processes);
   file.reset();  // the caller may go on to remove it, or to unmount its disk
   parts = {{{&reply, sizeof reply}, {data.data(), data.size()}}};
   message = {.msg_iov = parts.data(), .msg_iovlen = parts.size()};
@@ -97,7 +111,7 @@ void answer(int connection) {
 }
 
 // A caller may be stopped between its connection and its request, so none is waited for.
-void serve(int keeper) {
+void serve(int keeper, const NodeProcesses& processes) {
   const auto packet = receive_packet(keeper);
   if (!packet || (*packet)->descriptors.empty()) return;
   const int listener = (*packet)->descriptors.front().get();
@@ -106,7 +120,7 @@ void serve(int keeper) {
     if (poll(events.data(), events.size(), -1) < 0) continue;
     for (auto connection = events.end() - 1; connection > events.begin() + 1; --connection) {
       if (connection->revents == 0) continue;
-      answer(connection->fd);
+      answer(connection->fd, processes);
       close(connection->fd);
       connection = events.erase(connection);
     }
@@ -115,37 +129,40 @@ void serve(int keeper) {
   }
 }
 
-[[noreturn]] void become_service(int keeper) {
+[[noreturn]] void become_service(int keeper, const std::string& host_name) {
   dup2(keeper, STDIN_FILENO);
   closefrom(STDERR_FILENO + 1);
-  if (chdir("/") == 0) serve(STDIN_FILENO);
+  if (chdir("/") == 0) serve(STDIN_FILENO, NodeProcesses(host_name));
   _exit(0);
 }
 
 // In the namespace, all groups but the mapped one look alike.
 bool has_unmapped_groups = false;
+bool needs_user_namespace = false;
 
 }  // namespace
 
-Result<Fd> start_owner_service() {
-  if (may_make_namespaces()) return Fd();
-  has_unmapped_groups =
-      std::ranges::any_of(list_groups(), [](gid_t group) { return group != getegid(); });
+Result<Fd> start_owner_service(const std::string& host_name) {
+  needs_user_namespace = !may_make_namespaces();
+  has_unmapped_groups = needs_user_namespace && std::ranges::any_of(list_groups(), [](gid_t group) {
+                          return group != getegid();
+                        });
   auto [ours, theirs] = FERRY_TRY(make_socket_pair(SOCK_SEQPACKET));
   const pid_t pid = fork();
   if (pid < 0) return fail_errno("cannot start the service for groups and ACLs");
-  if (pid == 0) become_service(theirs.get());
+  if (pid == 0) become_service(theirs.get(), host_name);
   return std::move(ours);
 }
 
 Result<> publish_owner_service(const Fd& service) {
-  if (!service) return {};
   sockaddr_un address{.sun_family = AF_UNIX};
   std::ranges::copy(std::string_view(owner_service_path), address.sun_path);
   const Fd listener(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC | SOCK_NONBLOCK, 0));
   if (bind(listener.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) != 0 ||
-      chmod(owner_service_path, S_IRUSR | S_IWUSR) != 0 || listen(listener.get(), SOMAXCONN) != 0)
+      chmod(owner_service_path, S_IRUSR | S_IWUSR) != 0 || listen(listener.get(), SOMAXCONN) != 0 ||
+      link(owner_service_path, process_service_path) != 0)
     return fail_errno("cannot make {}", owner_service_path);
+  if (!needs_user_namespace) unlink(owner_service_path);
   if (has_unmapped_groups && mknod(unmapped_groups_path, S_IFREG, 0) != 0)
     return fail_errno("cannot make {}", unmapped_groups_path);
   FERRY_TRY(send_packet(service.get(), as_bytes("listener"), std::array{listener.get()}));

@@ -5,9 +5,8 @@
 
 namespace ferry::image::keeper {
 
-// Call this before entering a user namespace. The service ends once the result is closed. That is
-// empty if the caller is privileged, and so will need no such namespace.
-Result<Fd> start_owner_service();
+// Call this before entering the namespaces. The service ends once the result is closed.
+Result<Fd> start_owner_service(const std::string& host_name);
 
 // Call this once `guest_mount` is there.
 Result<> publish_owner_service(const Fd& service);

@@ -19,11 +19,6 @@ Result<std::int32_t> read_number(const char* path) {
   return std::atoi(FERRY_TRY(read_file(path)).c_str());
 }
 
-// Since Linux 6.14 each namespace has its own.
-Result<std::int32_t> read_pid_max() {
-  return read_number("/proc/sys/kernel/pid_max");
-}
-
 Result<> write_last_pid(std::int32_t pid) {
   const Fd file = FERRY_TRY(open_file(last_pid_path, O_WRONLY));
   if (write_all(file.get(), as_bytes(std::to_string(pid)))) return {};
@@ -54,16 +49,18 @@ std::int32_t count_further_threads() {
 
 }  // namespace
 
-Result<PidRange> publish_pid_range(const Identity& identity) {
-  const PidRange range = pid_range_of(identity.job_pids, identity.seat.index,
-                                      FERRY_TRY(read_pid_max()), identity.seat.neighbours);
+Result<std::int32_t> read_pid_max() {
+  return read_number("/proc/sys/kernel/pid_max");
+}
+
+Result<> publish_pid_range(const PidRange& range) {
   std::error_code unknown;
   const std::string text =
       fmt::format("{} {} {} {}", range.first, range.count, range.pid_max,
                   std::filesystem::read_symlink("/proc/self/ns/pid", unknown).native());
   if (symlink(text.c_str(), pid_range_path) != 0)
     return fail_errno("cannot make {}", pid_range_path);
-  return range;
+  return {};
 }
 
 Result<Fd> open_pid_requests() {

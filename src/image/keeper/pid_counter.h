@@ -6,8 +6,11 @@
 
 namespace ferry::image::keeper {
 
-// Tells the preloaded library the range too.
-Result<PidRange> publish_pid_range(const Identity& identity);
+// Since Linux 6.14 each namespace has its own.
+Result<std::int32_t> read_pid_max();
+
+// For the preloaded library.
+Result<> publish_pid_range(const PidRange& range);
 
 Result<Fd> open_pid_requests();
 

@@ -9,7 +9,7 @@
 
 namespace ferry::image::keeper {
 
-// The job's own processes have consecutive pids.
+// Where pids are few, the job's own processes have consecutive ones.
 struct JobPids {
   std::int32_t first = 0;
   std::uint32_t count = 1;
@@ -19,6 +19,8 @@ struct JobPids {
 struct Seat {
   std::uint32_t index = 0;
   std::uint32_t neighbours = 1;  // the most that start on one node
+  std::uint32_t host_index = 0;
+  std::uint32_t host_count = 1;
 };
 
 // At pid_max the kernel goes on from here.
@@ -29,11 +31,12 @@ inline std::int32_t wrap_pid(std::int64_t pid, std::int32_t pid_max) {
   return static_cast<std::int32_t>(pid_after_wrap + (pid - pid_max) % (pid_max - pid_after_wrap));
 }
 
+constexpr std::int32_t small_pid_max = 1 << 15;
+constexpr std::int32_t large_pid_max = 1 << 22;
+
 // A limit between the two usual ones comes from the number of CPUs, and differs between hosts.
 inline std::int32_t common_pid_max(std::int32_t pid_max) {
-  constexpr std::int32_t usual_small = 1 << 15;
-  constexpr std::int32_t usual_large = 1 << 22;
-  return pid_max >= usual_large ? usual_large : std::min(pid_max, usual_small);
+  return std::min(pid_max, small_pid_max);
 }
 
 inline std::int64_t free_pids(JobPids job, std::int32_t pid_max) {
@@ -65,7 +68,7 @@ struct PidRange {
   std::int32_t offset_of(std::int32_t pid) const {
     return pid >= first ? pid - first : pid + pid_max - pid_after_wrap - first;
   }
-  bool contains(std::int32_t pid) const { return offset_of(pid) < count; }
+  bool contains(std::int32_t pid) const { return pid >= pid_after_wrap && offset_of(pid) < count; }
   bool is_before_reserve(std::int32_t pid) const { return offset_of(pid) < count - reserve(); }
 };
 
@@ -73,9 +76,9 @@ struct PidRange {
 // beyond its range. It reads as an exit with 125.
 constexpr int wait_status_of_pid_overrun = 1 << 16 | 125 << 8;
 
-// In a small range a rank's children soon have the pids of its earlier ones, so a large job has
-// fewer ranges than ranks. Ranks that start on one node never share one. Those that do begin at
-// different places in it.
+// Under any limit but the large one, a job needs all pids for itself. In a small range a rank's
+// children soon have the pids of its earlier ones, so a large job has fewer ranges than ranks.
+// Ranks that start on one node never share one. Those that do begin at different places in it.
 inline PidRange pid_range_of(JobPids job, std::uint32_t index, std::int32_t pid_max,
                              std::uint32_t ranks_on_a_node = 1) {
   constexpr std::int64_t ample_pids = 1000;
@@ -94,6 +97,34 @@ inline PidRange pid_range_of(JobPids job, std::uint32_t index, std::int32_t pid_
   return {pid_at(0), static_cast<std::int32_t>(count), pid_max,
           pid_at(count * (index / ranges) / sharers)};
 }
+
+// Under the large limit, several jobs fit above the small one, where most hosts' own pids end. A
+// rank may choose among ranges that no other of its job can have, unless the job is very large.
+class RangeChoices {
+ public:
+  RangeChoices(JobPids job, Seat seat)
+      : job_(job),
+        index_(seat.index),
+        ranges_(std::min(job.count, std::max(2048U, seat.neighbours))),
+        slots_(std::max({2 * ranges_, 4 * seat.neighbours, 128U})) {}
+
+  std::uint32_t size() const { return slots_ / ranges_; }
+
+  PidRange operator[](std::uint32_t choice) const {
+    const std::uint32_t count = (large_pid_max - small_pid_max) / slots_;
+    const std::uint32_t slot = (job_.first + choice * ranges_ + index_ % ranges_) % slots_;
+    const std::uint32_t sharers = std::max(job_.count - 1, index_) / ranges_ + 1;
+    const auto first = static_cast<std::int32_t>(small_pid_max + slot * count);
+    return {first, static_cast<std::int32_t>(count), large_pid_max,
+            first + static_cast<std::int32_t>(count * (index_ / ranges_) / sharers)};
+  }
+
+ private:
+  JobPids job_;
+  std::uint32_t index_;
+  std::uint32_t ranges_;  // that the job uses
+  std::uint32_t slots_;   // for all jobs
+};
 
 // A symbolic link in `guest_mount`. Its target has the fields of the PidRange, and the name of the
 // pid namespace.

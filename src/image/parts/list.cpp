@@ -20,6 +20,7 @@ std::vector<StatePart>& state_parts() {
       memory_part(),
       threads_part(),
       // These need the memory or the threads, and take no mapping.
+      start_times_part(),
       inotify_part(),
       io_uring_part(),
       java_counters_part(),

@@ -18,6 +18,7 @@ StatePart daemons_part();
 StatePart connections_part();
 StatePart memory_part();
 StatePart threads_part();
+StatePart start_times_part();
 StatePart inotify_part();
 StatePart io_uring_part();
 StatePart java_counters_part();

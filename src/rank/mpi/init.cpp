@@ -2,6 +2,7 @@
 // so the scripts and children that inherit the preload are not disturbed. Fortran calls the PMPI
 // names.
 #include <fmt/core.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 #include <unwind.h>
 
@@ -135,7 +136,7 @@ int initialize(const char* name, Arguments... arguments) {
 // profiling interface. A stub is still an error in the rank's own command, whose parent is
 // process 1.
 bool is_serial_tool() {
-  return find_next_symbol("PMPI_Init") == nullptr && getppid() != 1;
+  return find_next_symbol("PMPI_Init") == nullptr && syscall(SYS_getppid) != 1;
 }
 
 template <class... Arguments>

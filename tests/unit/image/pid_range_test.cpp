@@ -2,7 +2,9 @@
 
 #include <gtest/gtest.h>
 
+#include <map>
 #include <set>
+#include <utility>
 
 namespace ferry::image::keeper {
 namespace {
@@ -27,7 +29,7 @@ void expect_outside_of_job(const std::set<std::int32_t>& pids, JobPids job, std:
 }
 
 TEST(PidRange, EachProcessHasItsShareOfTheFreePids) {
-  for (const std::int32_t pid_max : {32'768, 4'194'304}) {
+  for (const std::int32_t pid_max : {24'000, 32'768}) {
     for (const std::uint32_t count : {1U, 5U, 2048U, 4096U}) {
       for (const std::int32_t first : {1000, 15'999}) {
         const std::int64_t share = (pid_max - pid_after_wrap - count) / std::bit_ceil(count);
@@ -39,8 +41,32 @@ TEST(PidRange, EachProcessHasItsShareOfTheFreePids) {
   }
 }
 
-TEST(PidRange, TheLargestJobHas254ForEachProcessUnderTheUsualLimit) {
-  EXPECT_EQ(first_pids({15'999, 16'384}, 16'384, 4'194'304, 254).size(), 2 * 16'384);
+TEST(PidRange, NoTwoChoicesOfAJobOverlap) {
+  for (const std::uint32_t count : {1U, 5U, 128U, 2048U}) {
+    std::map<std::int32_t, std::int32_t> ends;
+    for (std::uint32_t index = 0; index < count; ++index) {
+      const RangeChoices choices({15'999, count}, {index, std::min(count, 128U)});
+      ASSERT_GE(choices.size(), 2);
+      for (std::uint32_t choice = 0; choice < choices.size(); ++choice) {
+        const PidRange range = choices[choice];
+        ASSERT_GE(range.count, 1000);
+        ASSERT_TRUE(ends.emplace(range.first, range.first + range.count).second);
+      }
+    }
+    std::int32_t free = small_pid_max;
+    for (const auto& [first, end] : ends) ASSERT_GE(first, std::exchange(free, end));
+    EXPECT_LE(free, large_pid_max);
+  }
+}
+
+TEST(PidRange, TheRanksOfTheLargestJobBeginApartUnderTheLargeLimit) {
+  std::set<std::int32_t> starts;
+  for (std::uint32_t index = 0; index < 16'384; ++index) {
+    const PidRange range = RangeChoices({15'999, 16'384}, {index, 128})[0];
+    EXPECT_TRUE(range.contains(range.start));
+    starts.insert(range.start);
+  }
+  EXPECT_EQ(starts.size(), 16'384);
 }
 
 TEST(PidRange, NeighboursStayApartWhenThereAreTooFewPidsForAll) {

@@ -34,10 +34,19 @@ TEST(Process, MissingProgramGivesItsErrorNumber) {
   EXPECT_EQ(process.error().error_number, ENOENT);
 }
 
-TEST(Process, PidsFollowTheIndex) {
-  const Hosted first = Hosted::start({.arguments = {"sh", "-c", "echo $$"}, .job = 5, .index = 0});
-  const Hosted last = Hosted::start({.arguments = {"sh", "-c", "echo $$"}, .job = 5, .index = 900});
-  EXPECT_EQ(std::stoi(last.read_line()) - std::stoi(first.read_line()), 900);
+TEST(Process, PidsDifferBetweenTheHostsOfAJob) {
+  for (const std::uint32_t index : {0, 3, 6}) {
+    const Hosted hosted = Hosted::start(
+        {.arguments = {"sh", "-c", "echo $$; cat /proc/sys/kernel/pid_max; read line"},
+         .job = 1,
+         .index = index,
+         .count = 7,
+         .seat = keeper::Seat{index, 1, index, 7}});
+    const int pid = std::stoi(hosted.read_line());
+    EXPECT_EQ(pid % 7, index);
+    const bool has_few_pids = std::stoi(hosted.read_line()) < keeper::large_pid_max;
+    EXPECT_EQ(pid, has_few_pids ? 1001 + index : hosted.process->pid());
+  }
 }
 
 // The limit kills the host as it writes the keeper's orders.

@@ -1,0 +1,111 @@
+#include "image/keeper/node_processes.h"
+
+#include <fcntl.h>
+#include <sys/syscall.h>
+#include <sys/utsname.h>
+#include <unistd.h>
+
+#include <csignal>
+#include <filesystem>
+
+#include "base/fd.h"
+#include "image/keeper/pid_behind.h"
+#include "image/keeper/start_times.h"
+
+namespace ferry::image::keeper {
+namespace {
+
+constexpr const char* host_name_path = "/var/local/ferry-guest/host-name";
+
+// What every user may read of a process.
+constexpr std::array public_files{"stat", "statm", "status", "cmdline", "comm"};
+
+tl::unexpected<Error> with_errno(int number) {
+  return tl::unexpected(Error{.error_number = number});
+}
+
+// Any user may give a process that name, and any root directory.
+bool is_own_keeper(int pid) {
+  const auto text_of = [&](const char* name) {
+    return read_file(fmt::format("/proc/{}/{}", pid, name)).value_or("");
+  };
+  return text_of("comm") == "ferry-keeper\n" &&
+         text_of("status").find(fmt::format("\nUid:\t{}\t", getuid())) != std::string::npos;
+}
+
+Result<> signal_through(const std::string& directory, int number) {
+  const Result<Fd> process = open_file(directory, O_RDONLY | O_DIRECTORY);
+  if (!process)
+    return with_errno(process.error().error_number == ENOENT ? ESRCH
+                                                             : process.error().error_number);
+  if (syscall(SYS_pidfd_send_signal, process->get(), number, nullptr, 0) == 0) return {};
+  // Under a watch of changes, the kernel lets no signal leave the watch's pid namespace.
+  if (errno == EINVAL) return number == 0 ? Result<>() : with_errno(EPERM);
+  return with_errno(errno);
+}
+
+// With hidepid, /proc lacks other users' processes.
+Result<> signal_hosts_own(int pid, int number) {
+  if (own_pid_in("/proc") != getpid()) return signal_through(fmt::format("/proc/{}", pid), number);
+  return kill(pid, number) == 0 ? Result<>() : with_errno(errno);
+}
+
+}  // namespace
+
+std::vector<int> list_pids() {
+  std::vector<int> pids;
+  std::error_code error;
+  std::filesystem::directory_iterator entry("/proc", error);
+  for (; !error && entry != decltype(entry)(); entry.increment(error)) {
+    if (const int pid = std::atoi(entry->path().filename().c_str())) pids.push_back(pid);
+  }
+  return pids;
+}
+
+Result<> publish_host_name(const std::string& host_name) {
+  if (symlink(('@' + host_name).c_str(), host_name_path) == 0) return {};
+  return fail_errno("cannot make {}", host_name_path);
+}
+
+// A rank that moves within this host is here twice. Its move delivers such a signal once.
+Result<> NodeProcesses::send_signal(int pid, int number) const {
+  if (pid <= 0 || number < 0 || number >= NSIG) return with_errno(EINVAL);
+  const std::vector<std::string> roots = roots_of_ranks_with(pid);
+  if (roots.empty() && is_at_home()) return signal_hosts_own(pid, number);
+  Result<> outcome = with_errno(ESRCH);
+  for (const std::string& root : roots) {
+    Result<> sent = signal_through(fmt::format("{}/proc/{}", root, pid), number);
+    if (!outcome) outcome = std::move(sent);
+  }
+  return outcome;
+}
+
+Result<std::string> NodeProcesses::read(int pid, std::string_view name) const {
+  if (std::ranges::count(public_files, name) == 0) return with_errno(EACCES);
+  const std::string path = fmt::format("/proc/{}/{}", pid, name);
+  for (const std::string& root : roots_of_ranks_with(pid)) {
+    if (const auto text = read_file(root + path))
+      return name == "stat" ? translated_stat(*text, root) : *text;
+  }
+  return is_at_home() ? read_file(path) : with_errno(ENOENT);
+}
+
+std::vector<std::string> NodeProcesses::roots_of_ranks_with(int pid) const {
+  std::vector<std::string> roots;
+  for (const int keeper : list_pids()) {
+    const std::string root = fmt::format("/proc/{}/root", keeper);
+    std::error_code gone;
+    if (is_own_keeper(keeper) &&
+        std::filesystem::read_symlink(root + host_name_path, gone) == '@' + host_name_ &&
+        std::filesystem::exists(fmt::format("{}/proc/{}", root, pid), gone))
+      roots.push_back(root);
+  }
+  return roots;
+}
+
+bool NodeProcesses::is_at_home() const {
+  utsname names{};
+  return uname(&names) == 0 && host_name_ == names.nodename;
+}
+
+}  // namespace ferry::image::keeper
