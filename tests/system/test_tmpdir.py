@@ -111,7 +111,7 @@ def test_what_a_rank_leaves_is_kept_although_its_keeper_was_killed(ferry, cluste
 
 def test_an_agent_that_restarts_removes_only_the_scratch_directories_that_nobody_uses(ferry, cluster):
     nodes = cluster(2)
-    nodes.start("--native", "--node-timeout", 600, "-n", 2, "sh", "-c", "touch $FERRY_SCRATCH/$FERRY_RANK; exec sleep 600")
+    job = nodes.start("--native", "--node-timeout", 600, "-n", 2, "sh", "-c", "touch $FERRY_SCRATCH/$FERRY_RANK; exec sleep 600")
 
     def ranks_with_directories():
         return sorted(path.name for path in ferry.temporary.glob("ferry-scratch-*/*"))
@@ -122,3 +122,5 @@ def test_an_agent_that_restarts_removes_only_the_scratch_directories_that_nobody
     assert ranks_with_directories() == ["0", "1"]
     nodes.command("run", "--job", "later", "--local", 1, "-n", 1, "true").ok()
     assert ranks_with_directories() == ["0"]
+    send_signal(ferry.processes(), signal.SIGKILL)  # the job would wait for its lost node
+    job.wait()
