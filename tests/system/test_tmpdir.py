@@ -8,6 +8,7 @@ from harness import SOURCE, program, wait_until
 from harness.other_mpis import PACKAGES, OtherMpi
 from harness.own_disks import names_seen_by
 from harness.processes import keepers_in, send_signal
+from harness.scripted_ranks import ScriptedRanks
 
 ENDS = program("launch/ends")
 NO_TMPDIR = "-x", "TMPDIR="
@@ -55,6 +56,21 @@ def test_pythons_manager_and_fork_server_move_with_the_jobs_tmpdir(ferry, hosts)
     job.wait_for_output("step ", job.stdout.count("step ") + 2)
     (ferry.directory / "stop").touch()
     job.wait().ok()
+
+
+def test_a_rank_reaches_its_neighbours_manager_after_a_drain(ferry, hosts):
+    ranks = ScriptedRanks(ferry.make_directory(ferry.root / "orders"),
+                          lambda *words: hosts.start("-n", 2, "--spares", 1, *words))
+    imports = "from multiprocessing.managers import SyncManager; "
+    address = ranks.run(0, imports + "manager = SyncManager(authkey=b'job'); manager.start(); result = manager.address")
+    ranks.job.drain("host0")
+    use = f"other = SyncManager('{address}', b'job'); other.connect(); kept = other.list([42]); result = kept[0]"
+    assert ranks.run(1, imports + use) == "42"
+    ranks.job.ferry("undrain", "host0").ok()
+    assert "foreign socket" in ranks.job.ferry("drain", "host1").stderr
+    assert ranks.run(1, "result = kept[0]; del kept") == "42"
+    ranks.job.drain("host1")
+    ranks.finish()
 
 
 @pytest.mark.parametrize("mode", [[], ["--native"]])

@@ -84,8 +84,8 @@ std::optional<long> ask_owner_service(keeper::OwnerRequest request, std::optiona
 }
 
 OwnerReply ask_about_process(keeper::OwnerRequest request, std::span<const char> data,
-                             std::span<char> room) {
-  return exchange(request, -1, data, room);
+                             std::span<char> room, int file) {
+  return exchange(request, file, data, room);
 }
 
 gid_t true_group_of(Location file, gid_t shown) {

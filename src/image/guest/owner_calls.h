@@ -17,7 +17,7 @@ std::optional<long> ask_owner_service(keeper::OwnerRequest request, std::optiona
 
 // Root's ranks may ask this too. It changes errno.
 keeper::OwnerReply ask_about_process(keeper::OwnerRequest request, std::span<const char> data = {},
-                                     std::span<char> room = {});
+                                     std::span<char> room = {}, int file = -1);
 
 // `shown` is what stat has given. The result differs only for one of the user's other groups.
 gid_t true_group_of(Location file, gid_t shown);

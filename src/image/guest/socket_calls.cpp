@@ -12,6 +12,7 @@
 #include "image/guest/kept_errno.h"
 #include "image/guest/next.h"
 #include "image/guest/note_text.h"
+#include "image/guest/owner_calls.h"
 
 namespace ferry::image {
 namespace {
@@ -49,6 +50,15 @@ bool bind_in_scratch(int socket, std::string_view name) {
   return false;
 }
 
+// Such a link of another rank's leads nowhere here. Returns a negated errno, or zero.
+long connect_to_other_rank(int socket, std::string_view name) {
+  SocketPath real;
+  if (!real.read_link(SocketPath().append("{}", name).c_str()) ||
+      !real.view().starts_with(scratch_mount))
+    return -ENOENT;
+  return ask_about_process({keeper::OwnerCall::connect}, real.view(), {}, socket);
+}
+
 }  // namespace
 }  // namespace ferry::image
 
@@ -58,6 +68,15 @@ int bind(int socket, const sockaddr* address, socklen_t size) noexcept {
   const std::string_view name = ferry::image::name_for_workers(address, size);
   if (!name.empty() && ferry::image::bind_in_scratch(socket, name)) return 0;
   return FERRY_NEXT(bind)(socket, address, size);
+}
+
+int connect(int socket, const sockaddr* address, socklen_t size) {
+  const int result = FERRY_NEXT(connect)(socket, address, size);
+  if (result == 0 || errno != ENOENT) return result;
+  const std::string_view name = ferry::image::name_for_workers(address, size);
+  const long reply = ferry::image::connect_to_other_rank(socket, name);
+  if (reply != 0) errno = static_cast<int>(-reply);
+  return reply == 0 ? 0 : -1;
 }
 
 #pragma GCC visibility pop

@@ -1,12 +1,17 @@
 #include "image/keeper/node_processes.h"
 
 #include <fcntl.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/un.h>
 #include <sys/utsname.h>
 #include <unistd.h>
 
 #include <csignal>
 #include <filesystem>
+#include <map>
+#include <ranges>
 
 #include "base/fd.h"
 #include "image/keeper/pid_behind.h"
@@ -70,7 +75,7 @@ Result<> publish_host_name(const std::string& host_name) {
 // A rank that moves within this host is here twice. Its move delivers such a signal once.
 Result<> NodeProcesses::send_signal(int pid, int number) const {
   if (pid <= 0 || number < 0 || number >= NSIG) return with_errno(EINVAL);
-  const std::vector<std::string> roots = roots_of_ranks_with(pid);
+  const std::vector<std::string> roots = roots_of_ranks_with(fmt::format("/proc/{}", pid));
   if (roots.empty() && is_at_home()) return signal_hosts_own(pid, number);
   Result<> outcome = with_errno(ESRCH);
   for (const std::string& root : roots) {
@@ -83,24 +88,37 @@ Result<> NodeProcesses::send_signal(int pid, int number) const {
 Result<std::string> NodeProcesses::read(int pid, std::string_view name) const {
   if (std::ranges::count(public_files, name) == 0) return with_errno(EACCES);
   const std::string path = fmt::format("/proc/{}/{}", pid, name);
-  for (const std::string& root : roots_of_ranks_with(pid)) {
+  for (const std::string& root : roots_of_ranks_with(path)) {
     if (const auto text = read_file(root + path))
       return name == "stat" ? translated_stat(*text, root) : *text;
   }
   return is_at_home() ? read_file(path) : with_errno(ENOENT);
 }
 
-std::vector<std::string> NodeProcesses::roots_of_ranks_with(int pid) const {
-  std::vector<std::string> roots;
+// After a move within this host, the rank's old processes may still be there.
+Result<> NodeProcesses::connect(int socket, const std::string& path) const {
+  const std::vector<std::string> roots = roots_of_ranks_with(path);
+  if (roots.empty()) return with_errno(ENOENT);
+  sockaddr_un address{.sun_family = AF_UNIX};
+  (roots.front() + path).copy(address.sun_path, sizeof address.sun_path - 1);
+  if (::connect(socket, reinterpret_cast<sockaddr*>(&address), sizeof address) == 0) return {};
+  return with_errno(errno);
+}
+
+std::vector<std::string> NodeProcesses::roots_of_ranks_with(const std::string& path) const {
+  std::multimap<std::pair<time_t, long>, std::string> by_age;
   for (const int keeper : list_pids()) {
     const std::string root = fmt::format("/proc/{}/root", keeper);
     std::error_code gone;
+    struct stat link{};
     if (is_own_keeper(keeper) &&
         std::filesystem::read_symlink(root + host_name_path, gone) == '@' + host_name_ &&
-        std::filesystem::exists(fmt::format("{}/proc/{}", root, pid), gone))
-      roots.push_back(root);
+        std::filesystem::exists(root + path, gone) &&
+        lstat((root + host_name_path).c_str(), &link) == 0)
+      by_age.emplace(std::pair(-link.st_mtim.tv_sec, -link.st_mtim.tv_nsec), root);
   }
-  return roots;
+  const auto roots = std::views::values(by_age);
+  return {roots.begin(), roots.end()};
 }
 
 bool NodeProcesses::is_at_home() const {

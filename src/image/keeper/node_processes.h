@@ -22,9 +22,10 @@ class NodeProcesses {
 
   Result<> send_signal(int pid, int number) const;
   Result<std::string> read(int pid, std::string_view name) const;  // of a file in /proc/PID
+  Result<> connect(int socket, const std::string& path) const;     // that only another rank sees
 
  private:
-  std::vector<std::string> roots_of_ranks_with(int pid) const;
+  std::vector<std::string> roots_of_ranks_with(const std::string& path) const;  // newest first
   bool is_at_home() const;
 
   std::string host_name_;

@@ -30,6 +30,7 @@ enum class OwnerCall : std::uint32_t {
   get_acl,  // the reply has it
   set_acl,  // the request has it
   send_signal,
+  connect,  // the file is a socket, and the request has a path in another rank's scratch directory
   read_process,  // the request has the name of a file in /proc/PID, and the reply its contents
 };
 

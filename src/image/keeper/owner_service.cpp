@@ -38,6 +38,10 @@ OwnerReply or_errno(ssize_t result) {
   return result < 0 ? -errno : result;
 }
 
+OwnerReply or_errno(const Result<>& result) {
+  return result ? 0 : -result.error().error_number;
+}
+
 // The caller has just asked the file's server.
 OwnerReply get_group(int file) {
   struct statx status{};
@@ -70,11 +74,10 @@ OwnerReply execute(const OwnerRequest& request, int file, Bytes& data,
     }
     case OwnerCall::set_acl:
       return or_errno(setxattr(path.c_str(), acl, given.data(), given.size(), request.flags));
-    case OwnerCall::send_signal: {
-      const Result<> sent =
-          processes.send_signal(static_cast<int>(request.argument), request.flags);
-      return sent ? 0 : -sent.error().error_number;
-    }
+    case OwnerCall::send_signal:
+      return or_errno(processes.send_signal(static_cast<int>(request.argument), request.flags));
+    case OwnerCall::connect:
+      return or_errno(processes.connect(file, std::string(as_text(given))));
     case OwnerCall::read_process: {
       const auto text = processes.read(static_cast<int>(request.argument), as_text(given));
       if (!text) return -text.error().error_number;
