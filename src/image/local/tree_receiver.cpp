@@ -180,7 +180,7 @@ Result<> TreeReceiver::reorder(int directory, const step::Order& order) const {
   for (const std::string& name : present) {
     if (next != wanted.end() && *next == name) ++next;
   }
-  const std::string aside = fmt::format("{}aside", store_prefix);
+  const std::string aside = fmt::format("{}aside-{:016x}", store_prefix, 0);
   for (; next != wanted.end(); ++next) {
     FERRY_TRY(check(renameat(directory, next->c_str(), directory, aside.c_str()) == 0 &&
                         renameat(directory, aside.c_str(), directory, next->c_str()) == 0,
