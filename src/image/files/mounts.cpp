@@ -41,6 +41,15 @@ bool is_made_by_keeper(const Mount& mount) {
          is_within(mount.point, std::filesystem::path(scratch_mount).parent_path().native());
 }
 
+// A mount follows when a directory above it is renamed.
+bool has_followed_rename(const Mount& mount, const Mounts& before, const Mounts& now) {
+  return std::ranges::any_of(before, [&](const Mount& old) {
+    return old.device == mount.device && old.root == mount.root &&
+           last_name_of(old.point) == last_name_of(mount.point) &&
+           std::ranges::count(now, old) == 0;
+  });
+}
+
 // The automounter, or a server that exports several file systems, may mount the point at its first
 // use. A directory that has entries is assumed to hold the same files, as it does on the file
 // server itself.
@@ -84,7 +93,8 @@ Result<> check_no_own_mounts(int pid, const Mounts& first_mounts, const Accepted
   const Mounts hosts = FERRY_TRY(read_mounts(getpid()));
   for (const Mount& mount : seen) {
     if (is_made_by_keeper(mount) || std::ranges::count(hosts, mount) > 0 ||
-        std::ranges::count(first_mounts, mount) > 0)
+        std::ranges::count(first_mounts, mount) > 0 ||
+        has_followed_rename(mount, first_mounts, seen))
       continue;
     FERRY_TRY(
         accepted.check(Loss::mounts, "it has mounted {}, which a move cannot keep", mount.point));

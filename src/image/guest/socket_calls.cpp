@@ -19,17 +19,20 @@ namespace {
 
 using SocketPath = Text<sizeof(sockaddr_un::sun_path) - 1>;
 
-// Empty unless it is one of those.
-std::string_view name_for_workers(const sockaddr* address, socklen_t size) {
+// Empty for another family.
+std::string_view path_in(const sockaddr* address, socklen_t size) {
   constexpr std::size_t start = offsetof(sockaddr_un, sun_path);
   if (address == nullptr || size <= start || size > sizeof(sockaddr_un) ||
       address->sa_family != AF_UNIX)
     return {};
   const char* const text = reinterpret_cast<const sockaddr_un*>(address)->sun_path;
-  const std::string_view name(text, strnlen(text, size - start));
-  if (!name.starts_with('/') || name.starts_with(scratch_mount)) return {};
+  return {text, strnlen(text, size - start)};
+}
+
+bool is_for_workers(std::string_view name) {
+  if (!name.starts_with('/') || name.starts_with(scratch_mount)) return false;
   const std::string_view directory = name.substr(0, name.rfind('/'));
-  return directory.substr(directory.rfind('/') + 1).starts_with("pymp-") ? name : "";
+  return directory.substr(directory.rfind('/') + 1).starts_with("pymp-");
 }
 
 bool bind_in_scratch(int socket, std::string_view name) {
@@ -50,13 +53,14 @@ bool bind_in_scratch(int socket, std::string_view name) {
   return false;
 }
 
-// Such a link of another rank's leads nowhere here. Returns a negated errno, or zero.
+// No rank sees another's scratch directory. Returns a negated errno, or zero.
 long connect_to_other_rank(int socket, std::string_view name) {
-  SocketPath real;
-  if (!real.read_link(SocketPath().append("{}", name).c_str()) ||
-      !real.view().starts_with(scratch_mount))
+  SocketPath target;
+  if (is_for_workers(name) && target.read_link(SocketPath().append("{}", name).c_str()))
+    name = target.view();
+  if (!name.starts_with(scratch_mount) || name.find(runtime_directory_name) == name.npos)
     return -ENOENT;
-  return ask_about_process({keeper::OwnerCall::connect}, real.view(), {}, socket);
+  return ask_about_process({keeper::OwnerCall::connect}, name, {}, socket);
 }
 
 }  // namespace
@@ -65,15 +69,15 @@ long connect_to_other_rank(int socket, std::string_view name) {
 #pragma GCC visibility push(default)
 
 int bind(int socket, const sockaddr* address, socklen_t size) noexcept {
-  const std::string_view name = ferry::image::name_for_workers(address, size);
-  if (!name.empty() && ferry::image::bind_in_scratch(socket, name)) return 0;
+  const std::string_view name = ferry::image::path_in(address, size);
+  if (ferry::image::is_for_workers(name) && ferry::image::bind_in_scratch(socket, name)) return 0;
   return FERRY_NEXT(bind)(socket, address, size);
 }
 
 int connect(int socket, const sockaddr* address, socklen_t size) {
   const int result = FERRY_NEXT(connect)(socket, address, size);
   if (result == 0 || errno != ENOENT) return result;
-  const std::string_view name = ferry::image::name_for_workers(address, size);
+  const std::string_view name = ferry::image::path_in(address, size);
   const long reply = ferry::image::connect_to_other_rank(socket, name);
   if (reply != 0) errno = static_cast<int>(-reply);
   return reply == 0 ? 0 : -1;

@@ -170,8 +170,7 @@ struct Arrival::State {
 
   Result<> check_views(const Plan& next) {
     for (std::size_t index = 0; NewRoot & root : roots) {
-      FERRY_TRY(
-          check_view(root.stored(), plan->roots[index].known_names, next.roots[index].known_names));
+      FERRY_TRY(check_view(root.stored(), plan->roots[index], next.roots[index]));
       ++index;
     }
     return {};
@@ -190,6 +189,15 @@ struct Arrival::State {
     return {};
   }
 
+  // It is no refusal, since the option also names what the job does not use.
+  void warn_of_lacking_inputs() {
+    for (const std::string& path : plan->same_everywhere) {
+      if (!status_at(AT_FDCWD, path) && errno == ENOENT)
+        warnings.insert(
+            fmt::format("the destination lacks {}, which --same-everywhere has left behind", path));
+    }
+  }
+
   Result<> prepare_binds() {
     std::set<std::string> inner_roots;
     for (const RootPlan& root : plan->roots) inner_roots.insert(root.path);
@@ -199,6 +207,7 @@ struct Arrival::State {
     left_out.insert(plan->left_out.begin(), plan->left_out.end());
     left_out.insert(inner_roots.begin(), inner_roots.end());
     for (const Mount& mount : mounts) left_out.insert(mount.point);
+    warn_of_lacking_inputs();
     std::map<std::string, std::vector<Bind>> views;
     for (std::size_t index = 0; NewRoot & root : roots) {
       StoredRoot& stored = root.stored();
@@ -209,7 +218,7 @@ struct Arrival::State {
         if (is_within(path, stored.record.root)) FERRY_TRY(root.make_missing(path));
       }
       views[stored.record.root] =
-          FERRY_TRY(prepare_view(stored, plan->roots[index++].known_names, left_out, inner_roots));
+          FERRY_TRY(prepare_view(stored, plan->roots[index++], left_out, inner_roots));
     }
     for (const Alias& alias : plan->aliases) {
       const auto root = std::find_if(roots.rbegin(), roots.rend(), [&](NewRoot& each) {

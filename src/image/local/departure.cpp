@@ -11,6 +11,7 @@
 #include "image/local/plan.h"
 #include "image/local/tree_sender.h"
 #include "image/local/unused_disks.h"
+#include "image/local/view.h"
 #include "image/proc.h"
 #include "image/wire.h"
 
@@ -267,6 +268,7 @@ struct Departure::State {
       const Record& record = source.stored->record;
       plan = {source.path, record.home_node, record.left_home, record.generation + 1,
               record.started};
+      plan.renamed = find_renamed(*source.stored, tree);
     }
     for (const Directory& directory : tree) {
       if (!directory.is_shared) continue;
@@ -296,6 +298,10 @@ struct Departure::State {
     }
     plan.left_out.assign(sources->left_out.begin(), sources->left_out.end());
     plan.credential_directories = credential_directories(scope, sources->mounts);
+    for (const std::string& path : scope.declared.same_everywhere) {
+      if (is_on_local_disk(path, sources->mounts) && status_at(AT_FDCWD, path))
+        plan.same_everywhere.push_back(path);
+    }
     const std::set<std::string> working = working_directories_of(pids, sources->roots);
     plan.working_directories.assign(working.begin(), working.end());
     return plan;

@@ -53,6 +53,7 @@ NewRoot::NewRoot(const Scope& scope, const RootPlan& plan) {
   held_.stored = {joined(plan.path, name),
                   {scope.job, scope.job_name, scope.group, plan.path, plan.home_node,
                    plan.left_home, plan.generation, plan.started}};
+  held_.stored.is_on_first_node = plan.home_node == scope.node;
 }
 
 NewRoot::~NewRoot() {

@@ -18,6 +18,14 @@ struct KnownNames {
   std::vector<std::string> names;
 };
 
+// The job has renamed a directory above a path that is left out, and sees it at another path now.
+struct RenamedPath {
+  std::string seen;
+  std::string real;
+
+  auto operator<=>(const RenamedPath&) const = default;
+};
+
 using LedgerBatch = std::vector<Ledger::Line>;  // an empty one is the last
 
 struct RootPlan {
@@ -31,6 +39,7 @@ struct RootPlan {
   std::uint64_t files = 0;
   OldestTimes oldest;
   std::vector<KnownNames> known_names;
+  std::vector<RenamedPath> renamed;  // sorted
   bool is_unused = false;  // so a destination that cannot store it may show its own instead
   std::vector<StateChange> passed;  // see read_passed()
 };
@@ -41,6 +50,7 @@ struct Plan {
   std::vector<Alias> aliases;
   std::vector<std::string> left_out;                // for which the ranks get the destination's own
   std::vector<std::string> credential_directories;  // those of them that the source has
+  std::vector<std::string> same_everywhere;         // likewise
   std::vector<std::string> working_directories;     // the job's, and those of its processes
   AcceptedLosses accepted;
   std::vector<KnownNames> beside_new_caches;  // see check_no_name_returns()

@@ -94,6 +94,9 @@ struct StoredRoot {
   std::string directory;  // ROOT/.ferry-store-ID
   Record record;
   std::shared_ptr<Ledgers> departures = std::make_shared<Ledgers>();  // from this copy
+  // These two are known only to the agent that has made the store.
+  bool is_on_first_node = false;
+  std::map<Placeholder, std::string> shown_paths;  // the real path that each of these shows
 
   std::string file(const char* name) const { return directory + '/' + name; }
   std::string tree() const { return file("tree"); }

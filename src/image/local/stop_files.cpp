@@ -164,7 +164,9 @@ bool StopFiles::review(const std::string& path, const FileState& passed) {
   const Place real = place_below(root_.record.root, path);
   const std::optional<Status> original = real.status();
   if (original && is_same_version(*original, originals_.at(path))) {
-    if (!now) real.remove();
+    // On any other node it may be another program's. It is passed on again at its next write.
+    if (!now && root_.is_on_first_node) real.remove();
+    if (!now) watched_.at(directory_of(path)).unclosed.insert(real.name);
     return now.has_value();
   }
   if (now && has_writer(joined(root_.tree(), path))) return false;

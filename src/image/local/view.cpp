@@ -16,22 +16,25 @@ namespace {
 
 class ViewMaker {
  public:
-  ViewMaker(StoredRoot& root, Fd top) : record_(root.record), top_(std::move(top)) {
+  ViewMaker(StoredRoot& root, Fd top) : root_(root), record_(root.record), top_(std::move(top)) {
     binds_.push_back({root.tree(), record_.root});
   }
 
+  Result<bool> show_own(const std::string& path) { return show_own(path, path); }
+
   // The copy's own entry wins, and a path whose directory is not in the copy is left out.
-  Result<bool> show_own(const std::string& path) {
+  Result<bool> show_own(const std::string& path, const std::string& real_path) {
     const std::string below = relative_to(path, record_.root);
     const Fd directory = open_below(top_.get(), directory_of(below), O_PATH | O_DIRECTORY);
     if (!directory || is_within_any(path, shown_) || status_at(top_.get(), below)) return false;
     struct statx real{};
     // A file server that is mounted there is not asked.
-    if (statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | AT_STATX_DONT_SYNC,
-              STATX_TYPE, &real) != 0)
+    if (statx(AT_FDCWD, real_path.c_str(),
+              AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | AT_STATX_DONT_SYNC, STATX_TYPE, &real) != 0)
       return false;
-    FERRY_TRY(make_placeholder(below, real.stx_mode, path));
-    if (!S_ISLNK(real.stx_mode)) binds_.push_back({path, path});
+    FERRY_TRY(make_placeholder(below, real.stx_mode, real_path));
+    root_.shown_paths[record_.placeholders.back()] = real_path;
+    if (!S_ISLNK(real.stx_mode)) binds_.push_back({real_path, path});
     if (S_ISDIR(real.stx_mode)) shown_.push_back(path);
     return S_ISDIR(real.stx_mode);
   }
@@ -81,6 +84,7 @@ class ViewMaker {
     return {};
   }
 
+  StoredRoot& root_;
   Record& record_;
   Fd top_;
   std::vector<Bind> binds_;
@@ -129,10 +133,11 @@ Result<Fd> open_namespace(int pid, const char* name) {
 
 }  // namespace
 
-Result<std::vector<Bind>> prepare_view(StoredRoot& root, const std::vector<KnownNames>& known,
+Result<std::vector<Bind>> prepare_view(StoredRoot& root, const RootPlan& plan,
                                        const std::set<std::string>& left_out,
                                        const std::set<std::string>& inner_roots) {
   const std::string& top = root.record.root;
+  const std::vector<KnownNames>& known = plan.known_names;
   const WorkingAt working(top);
   ViewMaker maker(root, FERRY_TRY(open_file(root.tree(), O_PATH | O_DIRECTORY)));
   for (const std::string& path : root.record.shared_directories) {
@@ -140,17 +145,42 @@ Result<std::vector<Bind>> prepare_view(StoredRoot& root, const std::vector<Known
     FERRY_TRY(maker.show_other_users(joined(top, path), left_out,
                                      only != known.end() ? &*only : nullptr));
   }
+  for (const RenamedPath& path : plan.renamed) {
+    const auto is_inside = [&](const std::string& inner) { return is_within(inner, path.real); };
+    if (std::ranges::any_of(inner_roots, is_inside))
+      return fail("it has renamed a directory above the mount {}, which travels; rename that back",
+                  path.real);
+    FERRY_TRY(maker.show_own(path.seen, path.real));
+  }
   for (const std::string& path : left_out) {
-    if (path == top || !is_within(path, top)) continue;
+    if (path == top || !is_within(path, top) ||
+        std::ranges::count(plan.renamed, path, &RenamedPath::real) > 0)
+      continue;
     if (inner_roots.contains(path)) FERRY_TRY(maker.show_way_to(path));
     FERRY_TRY(maker.show_own(path));
   }
   return maker.take();
 }
 
-Result<> check_view(const StoredRoot& root, const std::vector<KnownNames>& before,
-                    const std::vector<KnownNames>& now) {
-  for (const auto& [directory, names] : now) {
+std::vector<RenamedPath> find_renamed(const StoredRoot& root, const Tree& tree) {
+  std::vector<RenamedPath> renamed;
+  for (const Directory& directory : tree) {
+    for (const Entry& entry : directory.placeholders) {
+      const auto real = root.shown_paths.find({entry.status.id.inode, entry.status.times.born});
+      const std::string seen = joined(root.record.root, joined(directory.path, entry.name));
+      if (real != root.shown_paths.end() && real->second != seen)
+        renamed.push_back({seen, real->second});
+    }
+  }
+  std::ranges::sort(renamed);
+  return renamed;
+}
+
+Result<> check_view(const StoredRoot& root, const RootPlan& earlier_plan, const RootPlan& plan) {
+  if (plan.renamed != earlier_plan.renamed)
+    return fail_transient("a directory in {} was renamed during the move", root.record.root);
+  const std::vector<KnownNames>& before = earlier_plan.known_names;
+  for (const auto& [directory, names] : plan.known_names) {
     const auto earlier = std::ranges::find(before, directory, &KnownNames::directory);
     if (earlier == before.end()) continue;
     std::vector<std::string> lost;

@@ -4,6 +4,7 @@
 #include <set>
 
 #include "image/local/plan.h"
+#include "image/local/walk.h"
 
 namespace ferry::image::local {
 
@@ -17,14 +18,16 @@ struct Bind {
 // Makes placeholders in the copy, and notes them in its record. The ranks get this host's own for
 // the `left_out` paths, and for other users' entries in the shared directories. `inner_roots` are
 // the paths at which later binds will be made.
-Result<std::vector<Bind>> prepare_view(StoredRoot& root, const std::vector<KnownNames>& known,
+Result<std::vector<Bind>> prepare_view(StoredRoot& root, const RootPlan& plan,
                                        const std::set<std::string>& left_out,
                                        const std::set<std::string>& inner_roots);
 
+// `tree` is a walk of the copy.
+std::vector<RenamedPath> find_renamed(const StoredRoot& root, const Tree& tree);
+
 // After a later pass. Fails if the view shows an entry of this host's under a name that the source
-// has lost since the pass `before`. Another attempt makes a view without it.
-Result<> check_view(const StoredRoot& root, const std::vector<KnownNames>& before,
-                    const std::vector<KnownNames>& now);
+// has lost since the earlier one. Another attempt makes a view without it.
+Result<> check_view(const StoredRoot& root, const RootPlan& earlier_plan, const RootPlan& plan);
 
 // In the mount namespace of that process.
 Result<> bind_for(int pid, const std::vector<Bind>& binds);

@@ -100,6 +100,10 @@ class Walker {
     if (!status && (has_vanished(errno) || (directory.is_shared && errno == EACCES))) return {};
     if (!status)
       return refuse_unreadable(joined(rules_.root, joined(directory.path, name)), rules_.accepted);
+    if (rules_.placeholders.contains({status->id.inode, status->times.born})) {
+      directory.placeholders.push_back({name, *status});
+      return {};
+    }
     if (!can_travel(*status) || !is_taken(opened, name, *status, directory)) return {};
     Entry entry{name, *status};
     if (S_ISLNK(status->mode)) {
@@ -114,7 +118,7 @@ class Walker {
 
   bool is_taken(int opened, const std::string& name, const Status& status,
                 const Directory& directory) const {
-    if (rules_.is_store) return !rules_.placeholders.contains({status.id.inode, status.times.born});
+    if (rules_.is_store) return true;
     if (status.owner == user_) return !directory.is_shared || !is_ticket_name(name);
     const bool is_directory = S_ISDIR(status.mode);
     if (is_directory && rules_.entered.contains(joined(directory.path, name))) return true;

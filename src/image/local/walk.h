@@ -22,6 +22,7 @@ struct Directory {
   // directory all that the user can read travels, such as input that root has staged.
   bool is_shared = false;
   std::vector<Entry> entries;  // in the order of the listing
+  std::vector<Entry> placeholders;
 };
 
 // Each directory comes before those in it.
