@@ -8,6 +8,6 @@
 
 **Cost.** A stop file that the job has consumed stays on the spare.
 
-**Test.** `home/clean-up-beside-spares-files`.
+**Test.** `home/clean-up-beside-spares-files`. In `sites/clean-up-takes-other-jobs-result` and its namesake in `returns`, the file is another job's only result.
 
 **Found by.** An independent tester (a model), from the manual.

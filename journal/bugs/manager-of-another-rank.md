@@ -6,8 +6,8 @@ the job had set `TMPDIR`. It works under `mpirun`.
 **Cause.** The manager's socket is bound in its rank's scratch directory, so that it can move. No other rank sees that
 directory.
 
-**Fix.** A `connect` that finds such a link dangling hands its socket to the owner service, which [finds the node's other ranks](../pids-of-a-node.md) and connects it through the owner's root directory.
-That works after a move too.
+**Fix.** A `connect` that does not find such a socket hands its socket to the owner service, which [finds the node's other ranks](../pids-of-a-node.md) and connects it through the owner's root directory.
+That works after a move too. The first version followed only the link in `TMPDIR`, but Python passes on the name that `getsockname` gives.
 
 Earlier attempts failed. With a `TMPDIR` of the job's, the scratch directory is memory in the rank's own mount namespace, so no path leads another
 rank there. An abstract address would, but every user of the node could then reach the fork server, which asks for no key. A socket that is bound

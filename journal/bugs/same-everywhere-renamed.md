@@ -4,7 +4,7 @@
 
 **Cause.** The mount that shows the node's own input follows a rename. The next node made its mount at the old path, whose directory the copy no longer had.
 
-**Fix.** The walk reports where it meets each mount's placeholder, and the next node shows its own input there. A rename between two passes repeats the move. A drain warns if the destination lacks a declared path that the source has; it cannot refuse, since the option also names what the job does not use.
+**Fix.** The walk reports where it meets each mount's placeholder, and the next node shows its own input there. A rename between two passes repeats the move. One above an inner root is refused by name. For root, a mount that has followed a rename no longer counts as one that the rank has made. A drain warns if the destination lacks a declared path that the source has; it cannot refuse, since the option also names what the job does not use.
 
 **Cost.** None.
 

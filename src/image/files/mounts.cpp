@@ -18,9 +18,9 @@ constexpr std::array<std::string_view, 16> network_types = {
     "fuse.daos", "fuse.ceph-fuse"};
 
 // As in is_local_file_system().
-constexpr std::array<std::string_view, 13> local_types = {
-    "bcachefs", "btrfs", "erofs",    "ext2",  "ext3", "ext4", "f2fs",
-    "overlay",  "ramfs", "squashfs", "tmpfs", "xfs",  "zfs"};
+constexpr std::array<std::string_view, 14> local_types = {
+    "bcachefs", "btrfs", "erofs",  "ext2",     "ext3",  "ext4", "f2fs",
+    "overlay",  "ramfs", "rootfs", "squashfs", "tmpfs", "xfs",  "zfs"};
 
 // The kernel writes spaces and backslashes as a backslash and three octal digits.
 std::string unescape(std::string_view text) {

@@ -13,6 +13,7 @@
 #include "image/guest/notes.h"
 #include "image/guest/ordered_listing.h"
 #include "image/guest/state.h"
+#include "image/keeper/owner_requests.h"
 #include "image/local/store_name.h"
 
 using namespace ferry::image;
@@ -93,13 +94,14 @@ auto* open_walk(char* const* roots, Open open) {
 // fts returns a directory twice, so its numbers are fetched anew and not translated in place.
 template <class Entry>
 Entry* with_virtual_id(int options, Entry* entry) {
-  if (entry == nullptr || move_count() == 0 || (options & FTS_NOSTAT) != 0) return entry;
-  if (entry->fts_info == FTS_NS) return entry;
+  if (entry == nullptr || (options & FTS_NOSTAT) != 0 || entry->fts_info == FTS_NS) return entry;
+  if (move_count() == 0 && entry->fts_statp->st_gid != keeper::overflow_id) return entry;
   const KeptErrno kept;
   const int flags = S_ISLNK(entry->fts_statp->st_mode) ? AT_SYMLINK_NOFOLLOW : 0;
   if (struct stat status{}; fstatat(AT_FDCWD, entry->fts_accpath, &status, flags) == 0) {
     entry->fts_statp->st_dev = status.st_dev;
     entry->fts_statp->st_ino = status.st_ino;
+    entry->fts_statp->st_gid = status.st_gid;
   }
   return entry;
 }

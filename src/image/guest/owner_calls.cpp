@@ -121,6 +121,12 @@ int getgroups(int count, gid_t* groups) noexcept {
   return ferry::image::finish_getgroups(syscall(SYS_getgroups, count, groups), count, groups);
 }
 
+int group_member(gid_t group) noexcept {
+  const int count = std::max(0, getgroups(0, nullptr));
+  const std::span groups(static_cast<gid_t*>(alloca(count * sizeof(gid_t))), count);
+  return getgroups(count, groups.data()) == count && std::ranges::count(groups, group) > 0 ? 1 : 0;
+}
+
 // The C library's own checks the bound.
 int __getgroups_chk(int count, gid_t* groups, size_t bound) noexcept {
   const int shown = FERRY_NEXT(__getgroups_chk)(count, groups, bound);

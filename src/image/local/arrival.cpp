@@ -1,19 +1,22 @@
 #include "image/local/arrival.h"
 
 #include <fcntl.h>
-#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include <list>
 
 #include "base/check.h"
+#include "base/hang_watch.h"
 #include "base/log.h"
 #include "base/random.h"
+#include "image/files/nameless.h"
+#include "image/local/disk_room.h"
 #include "image/local/empty_copies.h"
 #include "image/local/left_stores.h"
 #include "image/local/new_root.h"
 #include "image/local/outside_roots.h"
 #include "image/local/paths.h"
+#include "image/local/root_links.h"
 #include "image/local/table_room.h"
 #include "image/local/tree_sender.h"
 #include "image/local/unused_disks.h"
@@ -26,33 +29,10 @@ namespace {
 // Its own files and directories, and those with which it probes the order of listings.
 constexpr std::uint64_t inodes_of_a_store = 18;
 
-// What a pass adds to one file system.
-struct Need {
-  Fd directory;
-  std::string root;
-  std::uint64_t bytes = 0;
-  std::uint64_t files = 0;
-};
-
 // The root may be missing, until its store is made.
 Result<Fd> open_nearest(const std::string& path) {
   Result<Fd> opened = open_file(path, O_PATH);
   return is_missing(opened) && path != "/" ? open_nearest(directory_of(path)) : std::move(opened);
-}
-
-// A file system that has no limit gives its size as zero.
-Result<> check_room(const Need& need) {
-  struct statvfs disk{};
-  if (fstatvfs(need.directory.get(), &disk) != 0) return fail_errno("cannot measure {}", need.root);
-  const std::uint64_t free_bytes = disk.f_bavail * disk.f_frsize;
-  constexpr std::string_view fix = "make room, or leave some out with --same-everywhere";
-  if (disk.f_blocks > 0 && free_bytes < need.bytes) {
-    return fail("its files need {} bytes, and {} at the destination has room for {}; {}",
-                need.bytes, need.root, free_bytes, fix);
-  }
-  if (disk.f_files == 0 || disk.f_favail >= need.files) return {};
-  return fail("its files need {} inodes, and {} at the destination has room for {}; {}", need.files,
-              need.root, disk.f_favail, fix);
 }
 
 // The name is one that the next arrival removes.
@@ -60,6 +40,24 @@ bool can_store_in(const std::string& root) {
   const std::string trial = fmt::format("{}/{}{:016x}", root, store_prefix, random_number());
   if (mkdir(trial.c_str(), 0) == 0) return rmdir(trial.c_str()) == 0;
   return errno == ENOENT && geteuid() == 0;
+}
+
+Result<> check_roots_suit(const Plan& plan) {
+  for (const RootPlan& root : plan.roots) {
+    const WorkingAt working(root.path);
+    FERRY_TRY(check_links(root, plan.accepted));
+    if (const RootPlan* const other = find_overlapping(root, plan.roots))
+      return fail(
+          "its files are in {} and in {}, and at the destination a link leads from one into the "
+          "other; leave one out with --same-everywhere",
+          root.path, other->path);
+    const Fd directory = FERRY_TRY(open_nearest(root.path));
+    if (root.program.empty() || nameless_needs_at(path_to(directory.get())).executable) continue;
+    FERRY_TRY(plan.accepted.check(
+        Loss::mounts, "it has the program {}, and the destination has that disk mounted noexec",
+        root.program));
+  }
+  return {};
 }
 
 Result<> discard_pass(Stream& stream, const RootPlan& root, bool is_first) {
@@ -97,7 +95,9 @@ struct Arrival::State {
   // What earlier arrivals have left goes before the room is measured.
   void look_at_roots(const Plan& first) {
     for (const RootPlan& root : first.roots) {
-      if (root.is_unused && !works_in_time([path = root.path] { return can_store_in(path); })) {
+      if (root.is_unused && !works_in_time([root, all = first.roots] {
+            return find_overlapping(root, all) == nullptr && can_store_in(root.path);
+          })) {
         log_info("{} cannot be written here; the job has no files in it", root.path);
         passed_over.insert(root.path);
       } else {
@@ -144,7 +144,7 @@ struct Arrival::State {
         files, bytes / mebibyte);
   }
 
-  Result<> check_room_for(const Plan& next) {
+  Result<> check_room_for(const Plan& next, DiskRoom& room) {
     std::map<std::uint64_t, Need> needs;
     std::uint64_t in_memory = 0;
     std::uint64_t new_files = 0;
@@ -159,7 +159,7 @@ struct Arrival::State {
       new_files += now.files - std::min(now.files, before.files);
       need.files += now.files - std::min(now.files, before.files) + (plan ? 0 : inodes_of_a_store);
     }
-    for (const auto& [device, need] : needs) FERRY_TRY(check_room(need));
+    for (const auto& [device, need] : needs) FERRY_TRY(room.book(device, need));
     const std::uint64_t more = in_memory - std::min(in_memory, memory_bytes);
     memory_bytes = in_memory;
     if (more == 0 || !free_memory || more <= free_memory())
@@ -236,7 +236,19 @@ struct Arrival::State {
       }
     }
     binds.emplace();
+    for (NewRoot& root : roots) FERRY_TRY(follow_own_links(root.stored(), mounts));
     for (const auto& [path, view] : views) binds->insert(binds->end(), view.begin(), view.end());
+    return {};
+  }
+
+  // The kernel will name the ranks' files by the real path, so later hosts must show that too.
+  Result<> follow_own_links(StoredRoot& stored, const Mounts& mounts) {
+    const std::string real = real_path_of(stored.record.root);
+    if (real == stored.record.root) return {};
+    if (std::ranges::count(stored.record.aliases, real, &Alias::path) == 0)
+      stored.record.aliases.push_back({real, stored.record.root});
+    std::ranges::move(FERRY_TRY(prepare_relative_links(stored, mounts)),
+                      std::back_inserter(*binds));
     return {};
   }
 };
@@ -261,10 +273,13 @@ Result<> Arrival::receive(Stream& stream, const OnNewStore& on_new_store) {
   Plan plan = state.without_passed_over(all);
   if (state.plan && plan.roots.size() != state.roots.size())
     return fail("the source has changed its roots");
-  FERRY_TRY(state.check_room_for(plan));
+  FERRY_TRY(check_roots_suit(plan));
+  DiskRoom room;
+  FERRY_TRY(state.check_room_for(plan, room));
   for (std::size_t index = state.roots.size(); index < plan.roots.size(); ++index)
     FERRY_TRY(state.add_root(plan.roots[index], plan.aliases, on_new_store));
   FERRY_TRY(state.receive_roots(stream, all));
+  room.mark_filled();
   if (state.plan) FERRY_TRY(state.check_views(plan));
   state.plan = std::move(plan);
   if (all.roots.empty()) return {};
@@ -272,7 +287,9 @@ Result<> Arrival::receive(Stream& stream, const OnNewStore& on_new_store) {
   FERRY_TRY(state.check_aliases());
   if (is_complete()) return {};
   FERRY_TRY(sync());
-  return send_message(stream, true);
+  std::vector<std::string> directories;
+  for (NewRoot& root : state.roots) directories.push_back(root.stored().directory);
+  return send_message(stream, directories);
 }
 
 bool Arrival::is_complete() const {

@@ -5,10 +5,12 @@
 
 #include "base/hang_watch.h"
 #include "base/log.h"
+#include "image/files/nameless.h"
 #include "image/local/canary.h"
 #include "image/local/outside_roots.h"
 #include "image/local/paths.h"
 #include "image/local/plan.h"
+#include "image/local/root_links.h"
 #include "image/local/tree_sender.h"
 #include "image/local/unused_disks.h"
 #include "image/local/view.h"
@@ -262,6 +264,26 @@ struct Departure::State {
            std::ranges::none_of(all.roots.work_directories, is_in_root);
   }
 
+  // A link within a root travels with that.
+  std::vector<RootLink> links_to(const Source& source) const {
+    if (source.stored != nullptr) return source.stored->links;
+    std::vector<RootLink> links = find_links_to(source.path, scope, sources->mounts);
+    std::erase_if(links,
+                  [&](const RootLink& link) { return sources->source_of(link.path) != nullptr; });
+    return links;
+  }
+
+  // The ranks would get a private copy of what all other nodes share.
+  Result<> check_not_served(const std::vector<std::string>& new_stores) const {
+    for (const std::string& path : new_stores) {
+      const Source* const source = sources->source_of(path);
+      if (source != nullptr && source->stored == nullptr && status_at(AT_FDCWD, path))
+        return fail("its node serves {0} to the destination; give --same-everywhere {0}",
+                    source->path);
+    }
+    return {};
+  }
+
   RootPlan plan_for(const Source& source, const Tree& tree) const {
     RootPlan plan{source.path, scope.node, began, 1, scope.started};
     if (source.stored != nullptr) {
@@ -276,7 +298,12 @@ struct Departure::State {
       if (may_remove_any_name(source.top.get(), directory))
         plan.known_names.push_back(known_names_in(source.top.get(), directory.path));
     }
-    for_each_file(tree, [&](const Directory&, const Entry& entry) {
+    plan.links = links_to(source);
+    const bool may_execute = nameless_needs_at(path_to(source.top.get())).executable;
+    for_each_file(tree, [&](const Directory& directory, const Entry& entry) {
+      if (may_execute && plan.program.empty() && S_ISREG(entry.status.mode) &&
+          (entry.status.mode & S_IXUSR) != 0)
+        plan.program = joined(source.path, joined(directory.path, entry.name));
       plan.bytes += room_for(entry.status);
       ++plan.files;
     });
@@ -377,8 +404,8 @@ struct Departure::State {
     FERRY_TRY(send_message(stream, plan));
     for (std::size_t index = 0; index < trees.size(); ++index)
       FERRY_TRY(send_root(stream, sources->all[index], std::move(trees[index]), writers, is_last));
-    if (!is_last && !trees.empty()) FERRY_TRY(receive_message<bool>(stream));
-    return {};
+    if (is_last || trees.empty()) return {};
+    return check_not_served(FERRY_TRY(receive_message<std::vector<std::string>>(stream)));
   }
 
   // A disk that has been left out stays unused only as long as the earlier watches say so.

@@ -54,6 +54,7 @@ NewRoot::NewRoot(const Scope& scope, const RootPlan& plan) {
                   {scope.job, scope.job_name, scope.group, plan.path, plan.home_node,
                    plan.left_home, plan.generation, plan.started}};
   held_.stored.is_on_first_node = plan.home_node == scope.node;
+  held_.stored.links = plan.links;
 }
 
 NewRoot::~NewRoot() {

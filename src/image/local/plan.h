@@ -3,7 +3,7 @@
 // Before the first plan, the Arrival sends its Disks. After a plan come, for each root, the files
 // "origin" and "baseline" if it is the first pass from a store, then the steps, and then what is
 // new in the ledger. The Arrival answers a pass that has roots and is not the last, when it has
-// synced it.
+// synced it, with the directories of its store.
 #pragma once
 
 #include "image/local/canary.h"
@@ -40,6 +40,8 @@ struct RootPlan {
   OldestTimes oldest;
   std::vector<KnownNames> known_names;
   std::vector<RenamedPath> renamed;  // sorted
+  std::vector<RootLink> links;
+  std::string program;     // the path of one that the job can execute there, if there is any
   bool is_unused = false;  // so a destination that cannot store it may show its own instead
   std::vector<StateChange> passed;  // see read_passed()
 };

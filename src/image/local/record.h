@@ -68,6 +68,12 @@ struct Alias {
   bool is_read_only = false;
 };
 
+// See root_links.h.
+struct RootLink {
+  std::string path;
+  std::string target;  // without links
+};
+
 std::string original_of(const std::string& path, const std::vector<Alias>& aliases);
 
 struct Record {
@@ -94,8 +100,9 @@ struct StoredRoot {
   std::string directory;  // ROOT/.ferry-store-ID
   Record record;
   std::shared_ptr<Ledgers> departures = std::make_shared<Ledgers>();  // from this copy
-  // These two are known only to the agent that has made the store.
+  // These are known only to the agent that has made the store.
   bool is_on_first_node = false;
+  std::vector<RootLink> links;
   std::map<Placeholder, std::string> shown_paths;  // the real path that each of these shows
 
   std::string file(const char* name) const { return directory + '/' + name; }

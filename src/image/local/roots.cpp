@@ -339,7 +339,8 @@ std::vector<std::string> system_mount_points(const Mounts& mounts) {
 
 bool hides_stores(const std::string& path, const Mounts& mounts) {
   const Mount* const mount = mount_at(path, mounts);
-  return mount != nullptr && (mount->type == "tmpfs" || mount->type == "ramfs");
+  return mount != nullptr &&
+         (mount->type == "tmpfs" || mount->type == "ramfs" || mount->type == "rootfs");
 }
 
 Result<> refuse_changed_outside(const std::string& path, const AcceptedLosses& accepted) {

@@ -117,7 +117,8 @@ BindFailure make_binds(int user, int mounts, const std::vector<Bind>& binds,
   for (std::size_t index = 0; index < binds.size(); ++index) {
     if (trees[index] >= 0 &&
         move_mount(trees[index], "", AT_FDCWD, binds[index].to.c_str(),
-                   MOVE_MOUNT_F_EMPTY_PATH | MOVE_MOUNT_T_SYMLINKS) != 0 &&
+                   MOVE_MOUNT_F_EMPTY_PATH |
+                       (binds[index].covers_link ? 0 : MOVE_MOUNT_T_SYMLINKS)) != 0 &&
         !is_harmless(index))
       return {index, errno};
   }

@@ -13,6 +13,7 @@ struct Bind {
   std::string from;
   std::string to;
   bool is_read_only = false;
+  bool covers_link = false;  // and not its target
 };
 
 // Makes placeholders in the copy, and notes them in its record. The ranks get this host's own for

@@ -1,0 +1,90 @@
+#include "image/local/root_links.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "image/local/paths.h"
+#include "image/proc.h"
+
+namespace ferry::image::local {
+namespace {
+
+namespace fs = std::filesystem;
+
+// A file server is not asked, since it may hang.
+void add_links_on_way_to(const std::string& path, const Mounts& mounts,
+                         std::set<std::string>& links) {
+  fs::path step;
+  for (const fs::path& name : fs::path(path).lexically_normal()) {
+    step /= name;
+    if (!is_on_local_disk(step, mounts)) return;
+    const std::string target = link_target_at(AT_FDCWD, step);
+    if (target.empty()) continue;
+    if (!is_on_local_disk((step.parent_path() / target).lexically_normal(), mounts)) return;
+    links.insert(step);
+  }
+}
+
+}  // namespace
+
+std::vector<RootLink> find_links_to(const std::string& root, const Scope& scope,
+                                    const Mounts& mounts) {
+  FilePaths ways = list_directory("/").value_or(FilePaths());
+  ways.insert(ways.end(), scope.declared.local.begin(), scope.declared.local.end());
+  ways.insert(ways.end(),
+              {scope.working_directory, scope.temporary_directory, scope.home_directory});
+  std::set<std::string> paths;
+  for (const fs::path& way : ways) add_links_on_way_to(way, mounts, paths);
+  std::vector<RootLink> links;
+  for (const std::string& path : paths) {
+    const std::string target = real_path_of(path);
+    if (is_within(target, root) || is_within(root, target)) links.push_back({path, target});
+  }
+  return links;
+}
+
+Result<> check_links(const RootPlan& root, const AcceptedLosses& accepted) {
+  for (const auto& [path, target] : root.links) {
+    if (root.is_unused || real_path_of(path) == real_path_of(target)) continue;
+    FERRY_TRY(accepted.check(
+        Loss::local_files,
+        "{} leads to {} on its first node, and not at the destination; make that link there", path,
+        target));
+  }
+  return {};
+}
+
+std::string real_path_of(const std::string& path) {
+  std::error_code error;
+  std::string real = fs::weakly_canonical(path, error);
+  return error ? path : real;
+}
+
+const RootPlan* find_overlapping(const RootPlan& root, const std::vector<RootPlan>& roots) {
+  const std::string real = real_path_of(root.path);
+  if (real == root.path) return nullptr;
+  const auto found = std::ranges::find_if(roots, [&](const RootPlan& other) {
+    const std::string others = real_path_of(other.path);
+    return is_within(real, others) != is_within(root.path, other.path) ||
+           is_within(others, real) != is_within(other.path, root.path);
+  });
+  return found == roots.end() ? nullptr : &*found;
+}
+
+Result<std::vector<Bind>> prepare_relative_links(const StoredRoot& root, const Mounts& mounts) {
+  std::set<std::string> links;
+  add_links_on_way_to(root.record.root, mounts, links);
+  std::vector<Bind> binds;
+  for (const std::string& link : links) {
+    const std::string own = root.file("link.") + std::to_string(binds.size());
+    const fs::path target =
+        fs::path(real_path_of(link)).lexically_relative(real_path_of(directory_of(link)));
+    if (symlink(target.c_str(), own.c_str()) != 0) return fail_errno("cannot make {}", own);
+    binds.push_back({.from = own, .to = link, .covers_link = true});
+  }
+  return binds;
+}
+
+}  // namespace ferry::image::local
