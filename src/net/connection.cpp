@@ -26,6 +26,18 @@ Connection::Connection(Loop& loop, TlsSocket socket, std::size_t bytes_max)
   fail_when_silent(socket_.fd(), timeouts::connection_silence);
 }
 
+// The owners have a count of their own, so the last one closes it even while it calls a handler.
+std::shared_ptr<Connection> Connection::make(Loop& loop, TlsSocket socket, std::size_t bytes_max) {
+  std::shared_ptr<Connection> self(new Connection(loop, std::move(socket), bytes_max));
+  return {self.get(), [self](Connection*) mutable { std::exchange(self, nullptr)->close(); }};
+}
+
+void Connection::close() {
+  closed_ = true;
+  on_message_ = nullptr;
+  on_broken_ = nullptr;
+}
+
 void Connection::start(OnMessage on_message, OnBroken on_broken) {
   on_message_ = std::move(on_message);
   on_broken_ = std::move(on_broken);
@@ -44,18 +56,18 @@ void Connection::read_messages() {
   const auto self = shared_from_this();
   std::array<std::byte, tls_record_bytes> record;
   for (int turn = 0; turn < records_in_one_turn; ++turn) {
-    if (broken_) return;
+    if (broken_ || closed_) return;
     const auto count = socket_.read(record);
     if (!count) return break_off(count.error());
     if (*count == 0) return watch_.when_readable([this] { read_messages(); });
     input_.insert(input_.end(), record.begin(), record.begin() + static_cast<long>(*count));
-    if (!deliver_messages(self)) return;
+    if (!deliver_messages()) return;
   }
   read_soon();
 }
 
-// Returns false if reading should stop, for example because a handler has dropped the connection.
-bool Connection::deliver_messages(const std::shared_ptr<Connection>& self) {
+// Returns false if reading should stop, for example because a handler has closed the connection.
+bool Connection::deliver_messages() {
   ByteView rest = input_;
   while (rest.size() >= header_bytes) {
     const Header header = *decode<Header>(rest.first(header_bytes));
@@ -66,7 +78,7 @@ bool Connection::deliver_messages(const std::shared_ptr<Connection>& self) {
     if (rest.size() < header_bytes + header.message_bytes) break;
     const OnMessage handle = on_message_;  // a copy, because the handler may replace itself
     handle(header.topic, rest.subspan(header_bytes, header.message_bytes));
-    if (self.use_count() == 1) return false;
+    if (closed_) return false;
     rest = rest.subspan(header_bytes + header.message_bytes);
   }
   if (rest.size() < input_.size()) input_ = Bytes(rest.begin(), rest.end());
@@ -125,7 +137,7 @@ Pending dial_agent(Loop& loop, const Target& target, const Credentials& credenti
       loop, target, credentials, {.role = Introduction::Role::command}, timeout,
       [&loop, done = std::move(done)](Result<TlsSocket> socket) {
         if (!socket) return done(tl::unexpected(socket.error()));
-        done(std::make_shared<Connection>(loop, std::move(*socket)));
+        done(Connection::make(loop, std::move(*socket)));
       },
       packets);
 }

@@ -15,17 +15,20 @@ using protocol::Topic;
 // each rank. A receiver allocates only what has arrived.
 constexpr std::size_t message_bytes_max = gibibyte;
 
-// A connection stays open while any shared_ptr to it exists.
+// A connection stays open until close(), or until the last shared_ptr to it goes.
 class Connection : public std::enable_shared_from_this<Connection> {
  public:
   using OnMessage = std::function<void(Topic, ByteView)>;
   using OnBroken = std::function<void(const Error&)>;
 
   // A message of more than `bytes_max` breaks the connection, at whichever end sees it first.
-  Connection(Loop& loop, TlsSocket socket, std::size_t bytes_max = message_bytes_max);
+  static std::shared_ptr<Connection> make(Loop& loop, TlsSocket socket,
+                                          std::size_t bytes_max = message_bytes_max);
 
   // Starts reading, or replaces the handlers. Neither is called from within a call to this class.
   void start(OnMessage on_message, OnBroken on_broken);
+  // Ends the reading for good: no handler is called again, even for messages that have arrived.
+  void close();
 
   // The connection breaks if the reader falls 64 MiB behind, not counting the longest message.
   // Bulk senders must check queued_bytes().
@@ -39,9 +42,11 @@ class Connection : public std::enable_shared_from_this<Connection> {
   int socket() const { return socket_.fd(); }
 
  private:
+  Connection(Loop& loop, TlsSocket socket, std::size_t bytes_max);
+
   void read_soon();
   void read_messages();
-  bool deliver_messages(const std::shared_ptr<Connection>& self);
+  bool deliver_messages();
   void write_queue();
   void break_off(Error error);
 
@@ -57,6 +62,7 @@ class Connection : public std::enable_shared_from_this<Connection> {
   std::size_t queued_bytes_ = 0;
   std::size_t longest_queued_bytes_ = 0;  // of one message, since the queue was last empty
   bool broken_ = false;
+  bool closed_ = false;
 };
 
 // For a command that talks to one agent. The error distinguishes a wrong key from an unreachable

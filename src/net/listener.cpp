@@ -72,15 +72,15 @@ class Listener::Unauthenticated {
     const Handlers& handlers = listener_.handlers_;
     const Introduction& who = caller.other;
     if (tls_acceptor_.callee.by_ticket) {
-      return handlers.on_ticket(tls_acceptor_.callee, std::make_shared<Connection>(
-                                                          listener_.loop_, std::move(caller.socket),
-                                                          ticket_message_bytes_max));
+      return handlers.on_ticket(
+          tls_acceptor_.callee,
+          Connection::make(listener_.loop_, std::move(caller.socket), ticket_message_bytes_max));
     }
     if (who.role == Introduction::Role::stream) {
       return handlers.on_stream(tls_acceptor_.callee, who.node, who.ticket,
                                 make_stream(std::move(caller.socket)));
     }
-    auto connection = std::make_shared<Connection>(listener_.loop_, std::move(caller.socket));
+    auto connection = Connection::make(listener_.loop_, std::move(caller.socket));
     if (who.role == Introduction::Role::node) {
       return handlers.on_node(tls_acceptor_.callee, who.node, who.ticket, std::move(connection));
     }

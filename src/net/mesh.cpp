@@ -77,7 +77,7 @@ void Mesh::dial(NodeId node, Peer& peer) {
   const auto on_answer = [this, node, &peer](Result<TlsSocket> socket) {
     peer.dialing.reset();
     if (!socket) return drop(node, nullptr, socket.error());
-    peer.dialed = std::make_shared<Connection>(loop_, std::move(*socket));
+    peer.dialed = Connection::make(loop_, std::move(*socket));
     serve(node, peer, *peer.dialed);
   };
   // After a broken connection, use small packets. A wrong MTU would break each new connection too,

@@ -175,22 +175,31 @@ void Daemon::start_reserved() {
 }
 
 void Daemon::adopt_other_command(const net::Callee& callee, ConnectionPointer connection) {
-  if (other_commands_.size() == other_commands_max) other_commands_.pop_front();
-  const auto place = other_commands_.insert(other_commands_.end(), connection);
+  if (other_commands_.size() == other_commands_max) close_other_command(other_commands_.front());
+  const std::weak_ptr caller = connection;
   connection->start(
-      [this, callee, place](net::Topic topic, ByteView bytes) {
-        auto request = decode<protocol::LaunchRequest>(bytes);
-        if (topic == net::Topic::launch && request) {
-          if (callee.by_ticket) return handle_ticket(callee, *place, *request);
-          return handle_launch_request(callee, *place, std::move(*request));
-        }
-        const ConnectionPointer caller = std::move(*place);
-        other_commands_.erase(place);
-        if (topic != net::Topic::home || callee.by_ticket) return;
-        if (const auto message = decode<home::Message>(bytes))
-          handle_home(callee, caller, *message);
+      [this, callee, caller](net::Topic topic, ByteView bytes) {
+        handle_other_command(callee, caller.lock(), topic, bytes);
       },
-      [this, place](const Error&) { other_commands_.erase(place); });
+      [this, caller](const Error&) { close_other_command(caller.lock()); });
+  other_commands_.push_back(std::move(connection));
+}
+
+void Daemon::close_other_command(const ConnectionPointer& connection) {
+  connection->close();
+  other_commands_.remove(connection);
+}
+
+void Daemon::handle_other_command(const net::Callee& callee, const ConnectionPointer& connection,
+                                  net::Topic topic, ByteView bytes) {
+  auto request = decode<protocol::LaunchRequest>(bytes);
+  if (topic == net::Topic::launch && request) {
+    if (callee.by_ticket) return handle_ticket(callee, connection, *request);
+    return handle_launch_request(callee, connection, std::move(*request));
+  }
+  if (topic != net::Topic::home || callee.by_ticket) return close_other_command(connection);
+  other_commands_.remove(connection);
+  if (const auto message = decode<home::Message>(bytes)) handle_home(callee, connection, *message);
 }
 
 // Whoever reads a file server's traffic has the ticket. So it gets no other request through.
@@ -231,7 +240,7 @@ void Daemon::handle_launch_request(const net::Callee& callee, ConnectionPointer 
   std::visit(
       Overloaded{ping, dismiss, stay, tell_cpu, tell_interfaces,
                  [&](protocol::Offer& offer) { consider(callee, connection, std::move(offer)); },
-                 [&](auto&) { other_commands_.remove(connection); }},
+                 [&](auto&) { close_other_command(connection); }},
       request);
 }
 

@@ -45,6 +45,9 @@ class Daemon {
   Job* start_if_reserved(const net::Callee& callee);
 
   void adopt_other_command(const net::Callee& callee, ConnectionPointer connection);
+  void close_other_command(const ConnectionPointer& connection);
+  void handle_other_command(const net::Callee& callee, const ConnectionPointer& connection,
+                            net::Topic topic, ByteView bytes);
   void handle_ticket(const net::Callee& callee, const ConnectionPointer& connection,
                      const protocol::LaunchRequest& request);
   void handle_launch_request(const net::Callee& callee, ConnectionPointer connection,

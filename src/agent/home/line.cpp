@@ -12,9 +12,8 @@ net::Pending dial_line(net::Loop& loop, const protocol::Address& address,
   return net::call(
       loop, address, credentials, {.role = net::Introduction::Role::home}, timeouts::home_dial,
       [&loop, done = std::move(done)](Result<net::TlsSocket> socket) {
-        done(std::move(socket).map([&](net::TlsSocket open) {
-          return std::make_shared<net::Connection>(loop, std::move(open));
-        }));
+        done(std::move(socket).map(
+            [&](net::TlsSocket open) { return net::Connection::make(loop, std::move(open)); }));
       },
       net::Packets::small);
 }
@@ -30,9 +29,8 @@ Line::Line(net::Loop& loop, std::shared_ptr<net::Connection> connection, OnMessa
   beat_timer_.every(timeouts::home_beat, [this] { beat(); });
 }
 
-// The connection may outlast this, while it calls a handler.
 Line::~Line() {
-  connection_->start([](net::Topic, ByteView) {}, [](const Error&) {});
+  connection_->close();
 }
 
 void Line::hear(ByteView bytes) {

@@ -70,7 +70,7 @@ class Conversation {
   void end(Result<move::Completion> completion) {
     timeout_.cancel();
     search_.reset();
-    if (connection_) connection_->start([](net::Topic, ByteView) {}, [](const Error&) {});
+    if (connection_) connection_->close();
     if (!completion && connection_)
       completion = fail_as(ErrorKind::unanswered, "{}", completion.error().message);
     handlers_.on_end(std::move(completion));

@@ -45,7 +45,7 @@ TEST_F(MeshTest, CarriesAMessageThatIsLongerThanItsQueueAndThoseBehindIt) {
 
 TEST_F(MeshTest, AMessageOverTheLimitBreaksItsConnectionAndNothingElse) {
   const auto adopt = [&](Result<TlsSocket> socket) {
-    first.mesh->adopt(1, std::make_shared<Connection>(loop, std::move(socket.value()), kibibyte));
+    first.mesh->adopt(1, Connection::make(loop, std::move(socket.value()), kibibyte));
   };
   const Pending calling =
       call(loop, second->address, first.mesh->credentials(), Introduction{}, 60s, adopt);
