@@ -98,8 +98,8 @@ struct Job::Parts {
         connection->send(net::Topic::history, tree.history());
     });
     commands.subscribe<protocol::StopRequest>(net::Topic::stop,
-                                              [this](Caller caller, auto request) {
-                                                tree.stop_job(std::move(request.job_exit));
+                                              [this](Caller caller, const auto& request) {
+                                                tree.order_stop(request.job_exit);
                                                 if (const auto connection = caller.lock())
                                                   connection->send_bytes(net::Topic::stop, {});
                                               });

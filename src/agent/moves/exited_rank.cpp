@@ -39,14 +39,14 @@ void ExitedRankSender::choose_receiver(const std::vector<protocol::NodeView>& no
   std::uint32_t& views = move_context_.views_with_closed_hosts;
   views = protocol::drain::are_all_hosts_closed(nodes) ? views + 1 : 0;
   if (!host) return finish(false);
-  dial_ =
-      net::open_stream(context.loop, context.spec.nodes.at(*host).address, context.credentials,
-                       context.self, exited_rank_ticket, timeouts::exited_rank_dial,
-                       [this](auto stream) { stream ? send(std::move(*stream)) : finish(false); });
+  dial_ = net::open_stream(
+      context.loop, context.spec.nodes.at(*host).address, context.credentials, context.self,
+      exited_rank_ticket, timeouts::exited_rank_dial,
+      [this, host](auto stream) { stream ? send(*host, std::move(*stream)) : finish(false); });
 }
 
-void ExitedRankSender::send(std::unique_ptr<Stream> stream) {
-  ExitedRank exited_rank{*move_context_.ranks.find(rank_), move_context_.output.pack(rank_),
+void ExitedRankSender::send(NodeId host, std::unique_ptr<Stream> stream) {
+  ExitedRank exited_rank{*move_context_.ranks.find(rank_), move_context_.output.pack(rank_, host),
                          is_copy_};
   exited_rank.report.epoch += 1;
   packed_ = true;

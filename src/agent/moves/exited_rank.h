@@ -40,7 +40,7 @@ class ExitedRankSender {
 
  private:
   void choose_receiver(const std::vector<protocol::NodeView>& nodes, std::uint32_t attempt);
-  void send(std::unique_ptr<Stream> stream);
+  void send(NodeId host, std::unique_ptr<Stream> stream);
   void finish(bool accepted);
 
   MoveContext& move_context_;

@@ -49,6 +49,7 @@ void Output::attach(Rank rank, StandardPipes pipes) {
       arrived ? std::move(arrived.mapped()) : Packed{.inlet = first_inlet(context_.spec)};
   Streams& streams = ranks_[rank] = {.finished = !pipes.output};
   for (const bool is_error : {false, true}) {
+    drop_written({rank, is_error}, packed.outputs[is_error]);
     streams.outputs[is_error] = std::make_unique<OutputPipe>(
         context_.loop, output::StreamId{rank, is_error}, packed.outputs[is_error],
         std::move(is_error ? pipes.error : pipes.output), [this, rank] { pump(rank); });
@@ -59,6 +60,15 @@ void Output::attach(Rank rank, StandardPipes pipes) {
                                     std::move(pipes.unread_input), [this] { ask_for_input(); });
   }
   pump(rank);
+}
+
+void Output::drop_written(output::StreamId stream, OutputPipe::Packed& packed) {
+  const auto written = written_.extract(stream);
+  if (!written) return;
+  const std::uint64_t offset =
+      std::clamp(written.mapped(), packed.offset, packed.offset + packed.bytes.size());
+  const auto count = static_cast<std::ptrdiff_t>(offset - std::exchange(packed.offset, offset));
+  packed.bytes.erase(packed.bytes.begin(), packed.bytes.begin() + count);
 }
 
 bool Output::has_writer(Rank rank) const {
@@ -86,11 +96,12 @@ void Output::on_settled(net::Task task) {
   on_settled_ = std::move(task);
 }
 
-Bytes Output::pack(Rank rank) {
+Bytes Output::pack(Rank rank, NodeId next) {
   Packed packed;
   if (const auto streams = ranks_.find(rank); streams != ranks_.end()) {
-    streams->second.frozen = true;
+    streams->second.next_node = next;
     packed.outputs = {streams->second.outputs[0]->freeze(), streams->second.outputs[1]->freeze()};
+    streams->second.packed_from = {packed.outputs[0].offset, packed.outputs[1].offset};
     was_settled_ &= streams->second.empty();
   }
   if (rank == 0 && input_) {
@@ -109,7 +120,7 @@ std::uint64_t Output::memory_to_unpack(Rank rank) const {
 void Output::resume(Rank rank) {
   const auto streams = ranks_.find(rank);
   if (streams == ranks_.end()) return;
-  streams->second.frozen = false;
+  streams->second.next_node.reset();
   for (const auto& pipe : streams->second.outputs) pipe->thaw();
   if (rank == 0 && input_) input_->thaw();
   pump(rank);
@@ -169,9 +180,26 @@ void Output::send_own(output::Chunk chunk) {
 
 void Output::take(const output::Receipt& receipt) {
   const auto streams = ranks_.find(receipt.stream.rank);
-  if (streams == ranks_.end() || receipt.launcher != tree_.launcher()) return;
+  if (receipt.launcher != tree_.launcher() || receipt.stream.rank >= context_.spec.rank_count())
+    return;
+  if (streams == ranks_.end()) {
+    written_[receipt.stream] = std::max(written_[receipt.stream], receipt.written);
+    return;
+  }
   streams->second.outputs[receipt.stream.is_error]->outlet().take(receipt);
+  tell_next_node(streams->first, streams->second);
   pump(receipt.stream.rank);
+}
+
+// Otherwise that node would give a later launcher the same lines again.
+void Output::tell_next_node(Rank rank, const Streams& streams) {
+  for (const bool is_error : {false, true}) {
+    const std::uint64_t written = streams.outputs[is_error]->outlet().acknowledged();
+    if (!streams.next_node || written == streams.packed_from[is_error]) continue;
+    send(*streams.next_node,
+         output::Receipt{
+             .stream = {rank, is_error}, .written = written, .launcher = tree_.launcher()});
+  }
 }
 
 std::uint64_t Output::spooled_bytes() const {
@@ -219,12 +247,13 @@ void Output::ask_for_input() {
 }
 
 void Output::tick() {
+  for (const auto& [rank, streams] : ranks_) tell_next_node(rank, streams);
   if (!tree_.toward_launcher()) return pump_all();  // the limit may have risen
   if (++ticks_ % input_request_ticks == 0) ask_for_input();
   if (was_settled_ || settled()) return;
   for (const auto& [rank, streams] : ranks_) {
     for (const auto& pipe : streams.outputs) {
-      if (const auto poll = pipe->outlet().tick(streams.frozen)) send_own(*poll);
+      if (const auto poll = pipe->outlet().tick(streams.next_node.has_value())) send_own(*poll);
     }
   }
   pump_all();

@@ -36,8 +36,9 @@ class Output {
   void on_settled(net::Task task);
 
   // Call this while the rank is frozen. Returns what its next node needs: the unacknowledged output
-  // and the unread input. Either resume() or forget() must follow.
-  Bytes pack(Rank rank);
+  // and the unread input. Either resume() or forget() must follow. Until then `next` is told what
+  // the launcher acknowledges.
+  Bytes pack(Rank rank, NodeId next);
   std::uint64_t memory_to_unpack(Rank rank) const;  // at the next node
   void resume(Rank rank);
   void forget(Rank rank);
@@ -54,7 +55,8 @@ class Output {
   struct Streams {
     std::array<std::unique_ptr<OutputPipe>, 2> outputs;  // standard output, standard error
     bool finished = false;
-    bool frozen = false;
+    std::optional<NodeId> next_node;  // while they are packed
+    std::array<std::uint64_t, 2> packed_from{};
     bool empty() const { return outputs[0]->empty() && outputs[1]->empty(); }
     std::uint64_t spooled_bytes() const {
       return outputs[0]->spooled_bytes() + outputs[1]->spooled_bytes();
@@ -66,6 +68,8 @@ class Output {
   void send_up(const protocol::output::Message& message);
   void send_own(protocol::output::Chunk chunk);
   void take(const protocol::output::Receipt& receipt);
+  void tell_next_node(Rank rank, const Streams& streams);
+  void drop_written(protocol::output::StreamId stream, OutputPipe::Packed& packed);
   std::uint64_t spooled_bytes() const;
   void pump(Rank rank);
   void pump_all();
@@ -81,6 +85,8 @@ class Output {
   SpoolLimit spool_limit_;
   std::map<Rank, Streams> ranks_;
   std::map<Rank, Packed> unpacked_;
+  // How far launchers have written the streams of ranks that are on their way here.
+  std::map<protocol::output::StreamId, std::uint64_t> written_;
   std::unique_ptr<InputPipe> input_;
   net::Task on_settled_;
   net::Timer tick_;

@@ -118,6 +118,10 @@ void Tree::note_extremes(const protocol::health::JobExtremes& own) {
   membership_.apply([=](Member& member, Instant) { member.note_extremes(own); });
 }
 
+void Tree::order_stop(const protocol::JobExit& job_exit) {
+  membership_.apply([&](Member& member, Instant now) { member.order_stop(job_exit, now); });
+}
+
 void Tree::stop_job(protocol::JobExit job_exit) {
   membership_.apply([&](Member& member, Instant now) { member.stop_job(job_exit, now); });
 }
@@ -247,7 +251,7 @@ std::vector<int> Tree::catch_up(const SignalLog& seen) {
 tree::Record Tree::sample() const {
   tree::Record record{.report = handlers_.own_report(), .predecessors = predecessors_};
   record.owes_output = std::ranges::any_of(record.report.ranks, [this](const auto& rank) {
-    return rank.exited && output_.owes && output_.owes(rank.rank);
+    return (rank.exited || has_ended_) && output_.owes && output_.owes(rank.rank);
   });
   return record;
 }
@@ -263,6 +267,7 @@ void Tree::handle(const tree::Action& action) {
             handlers_.on_signal(signal.number);
           },
           [&](const tree::Ended& ended) {
+            has_ended_ = true;
             log_end(ended.job_exit, has_given_up());
             while (!root_waits_.empty()) end_wait(root_waits_.begin());
             handlers_.on_job_exit(ended.job_exit);

@@ -41,6 +41,7 @@ class Tree {
   void handed_over(Rank rank, Location to);
 
   void stop_job(protocol::JobExit job_exit);
+  void order_stop(const protocol::JobExit& job_exit);
 
   bool sees_every_rank() const { return membership_->sees_every_rank(); }
   bool has_met_the_job() const { return membership_->has_been_in_tree(); }
@@ -152,6 +153,7 @@ class Tree {
   std::vector<net::Task> on_retired_;
   RootWaits root_waits_;
   net::Timer report_;
+  bool has_ended_ = false;
   Membership membership_;
 };
 

@@ -99,6 +99,8 @@ void Console::State::handle(const tree::Action& action) {
     say("{}", agent::describe(*waiting, spec, membership.machine()));
   } else if (const auto* over = std::get_if<tree::WaitOver>(&action)) {
     say("{}", agent::describe(*over));
+  } else if (const auto* awaited = std::get_if<tree::AwaitingOutput>(&action)) {
+    say("the job has ended; waiting for the last output of {}, out of touch", awaited->ranks);
   }
 }
 
@@ -151,7 +153,7 @@ void Console::State::on_written(const Result<std::size_t>& outcome) {
   if (!outcome) {
     has_dropped_output = true;
     membership.apply([](tree::Member& member, Instant now) {
-      member.stop_job(job_exit_for_closed_pipe(), now);
+      member.order_stop(job_exit_for_closed_pipe(), now);
     });
   }
   for (auto& receipt : printer.written(Clock::now(), outcome.value_or(output::Printer::all))) {
@@ -179,6 +181,8 @@ void Console::State::conclude() {
         "the job may have ended while this launcher was suspended, and then `ferry stop` or `ferry "
         "attach` has had its status; or else ");
   }
+  if (on_end && ending.binding && membership->facts().launched && !ending.missing_output.empty())
+    say("the last output of {} may be missing", ending.missing_output);
   const DetachOutcome detach_outcome =
       ending.binding ? DetachOutcome::job_over : DetachOutcome::lost_touch;
   if (const auto done = std::exchange(on_end, {})) done(ending.job_exit, detach_outcome);
@@ -211,7 +215,7 @@ void Console::signal(int number) {
 
 void Console::stop_job(JobExit job_exit) {
   state_->membership.apply(
-      [&](tree::Member& member, Instant now) { member.stop_job(job_exit, now); });
+      [&](tree::Member& member, Instant now) { member.order_stop(job_exit, now); });
 }
 
 void Console::on_event(std::function<void(const protocol::history::Event&)> handle) {

@@ -56,9 +56,12 @@ struct Waiting {  // from time to time, while ranks are missing
 struct WaitOver {  // after Waiting: no rank is missing any more
   Duration length{};
 };
+struct AwaitingOutput {  // to the launcher, once: see Ending::missing_output
+  std::string ranks;
+};
 
 using Action = std::variant<Send, Signalled, Ended, Dismissed, Released, Superseded, Absent,
                             Answered, Retired, Rerouted, Learned, Disconnect, Inquire, Retimed,
-                            Waiting, WaitOver, MachineReplaced, TurnOver>;
+                            Waiting, AwaitingOutput, WaitOver, MachineReplaced, TurnOver>;
 
 }  // namespace ferry::protocol::tree

@@ -110,7 +110,9 @@ void Member::take_reply(const Reply& reply) {
   if (reply.facts.ending) {
     state_.end(*reply.facts.ending);
     state_.news_for_parent |= state_.is_launcher() && reply.facts.ending->is_final;
+    const bool is_ordered = state_.facts.ending->is_ordered;
     state_.facts.ending = reply.facts.ending;  // if there are several endings, the root's counts
+    state_.facts.ending->is_ordered |= is_ordered;
   }
   RootBroadcast root_broadcast = reply.root_broadcast;
   root_broadcast.path.push_back(state_.self.node);

@@ -188,56 +188,84 @@ bool JobMonitor::is_expected(NodeId node) const {
   return !is_dead(node) && silence_of(node) < timing_.silence + 2 * timing_.heartbeat;
 }
 
-bool JobMonitor::awaits_anyone() const {
-  return any_node(spec_, [this](NodeId node) {
+bool JobMonitor::awaits_anyone(const Ending& ending) const {
+  const auto has_yet_to_finish = [this](NodeId node) {
     const NodeTable::Row* row = table_.latest_incarnation(node);
     if (row == nullptr) return is_expected(node);
-    if (row->record.finished) return false;
-    return row->record.in_touch || is_expected(node) || is_silent_with_output(node);
+    return !row->record.finished && (row->record.in_touch || is_expected(node));
+  };
+  return any_node(spec_, has_yet_to_finish) || awaits_output_of_silent_node(ending);
+}
+
+// A job that has failed keeps its status whatever is lost, so it waits only briefly.
+bool JobMonitor::awaits_output_of_silent_node(const Ending& ending) const {
+  const bool has_failed = ending.job_exit.exit_status != 0;
+  if (has_failed && ending.is_ordered) return false;
+  return std::ranges::any_of(rank_table_.entries(), [&](const RankTable::Entry& entry) {
+    const NodeId node = entry.view.location.node;
+    return is_output_missing(entry) && !is_host_dead(node, entry.host) &&
+           silence_of(node) < (has_failed ? timing_.brief_loss : timing_.loss);
   });
 }
 
-bool JobMonitor::awaits_output_of_silent_node() const {
-  return any_node(spec_, [this](NodeId node) { return is_silent_with_output(node); });
+const NodeTable::Row* JobMonitor::host_of(const RankTable::Entry& entry) const {
+  return table_.find({entry.view.location.node, entry.host.value_or(0)});
 }
 
-bool JobMonitor::is_silent_with_output(NodeId node) const {
-  const NodeTable::Row* row = table_.latest_incarnation(node);
-  return row != nullptr && !row->record.in_touch && !row->record.finished &&
-         row->record.owes_output && !is_dead(node) && silence_of(node) < timing_.loss;
+// A rank that ran when its node last reported may have written since.
+bool JobMonitor::is_output_missing(const RankTable::Entry& entry) const {
+  const NodeTable::Row* row = host_of(entry);
+  if (row == nullptr) return !entry.view.accounted;
+  const Record& record = row->record;
+  return !record.in_touch && !record.finished && (record.owes_output || !entry.view.exited);
+}
+
+std::map<NodeId, std::vector<Rank>> JobMonitor::find_missing_output() const {
+  std::map<NodeId, std::vector<Rank>> missing;
+  for (Rank rank = 0; rank < spec_.rank_count(); ++rank) {
+    const RankTable::Entry& entry = rank_table_.entries()[rank];
+    if (is_output_missing(entry)) missing[entry.view.location.node].push_back(rank);
+  }
+  return missing;
+}
+
+std::string JobMonitor::describe_missing_output() const {
+  const auto is_silent = [](const auto& entry) {
+    return !entry.second.record.in_touch && !entry.second.record.report.ranks.empty();
+  };
+  if (rank_table_.complete() && std::ranges::none_of(table_.rows(), is_silent)) return "";
+  std::vector<std::string> nodes;
+  std::vector<Rank> all;
+  for (const auto& [node, ranks] : find_missing_output()) {
+    nodes.push_back(spec_.nodes[node].name);
+    all.insert(all.end(), ranks.begin(), ranks.end());
+  }
+  std::ranges::sort(all);
+  return all.empty() ? "" : fmt::format("{} on {}", name_ranks(all), compress_hostlist(nodes));
 }
 
 std::optional<JobExit> JobMonitor::job_exit_on_lost_output() const {
-  for (const auto& [identity, row] : table_.rows()) {
-    if (!row.record.owes_output || row.record.finished) continue;
-    std::vector<Rank> ranks;
-    for (const RankReport& rank : row.record.report.ranks) {
-      const bool known = rank.rank < spec_.rank_count();
-      if (known && rank_table_.entries()[rank.rank].host == identity.incarnation) {
-        ranks.push_back(rank.rank);
-      }
-    }
-    if (ranks.empty()) continue;
-    return JobExit{exit_stopped_by_ferry,
-                   fmt::format("every rank succeeded, but node {} was lost with the last output "
-                               "of {}",
-                               spec_.nodes[identity.node].name, name_ranks(ranks))};
-  }
-  // A new root may have no report of a rank's node, and then cannot tell what that node owed.
-  std::vector<Rank> unknown;
-  for (Rank rank = 0; rank < spec_.rank_count(); ++rank) {
-    if (!rank_table_.entries()[rank].view.accounted) unknown.push_back(rank);
-  }
-  if (unknown.empty()) return std::nullopt;
+  const auto missing = find_missing_output();
+  if (missing.empty()) return std::nullopt;
+  const auto& [node, ranks] = *missing.begin();
   return JobExit{
       exit_stopped_by_ferry,
-      fmt::format("every rank succeeded, but the last output of {} may have been lost with a node",
-                  name_ranks(unknown))};
+      fmt::format("every rank succeeded, but node {} was lost with the last output of {}",
+                  spec_.nodes[node].name, name_ranks(ranks))};
+}
+
+bool JobMonitor::is_minority_without_output() const {
+  std::ptrdiff_t hosts_in_touch = 0;
+  for (const auto& [identity, row] : table_.rows()) {
+    if (row.record.in_touch && !row.record.finished) return false;
+    if (row.record.in_touch && !row.record.report.ranks.empty()) ++hosts_in_touch;
+  }
+  return hosts_in_touch < std::ssize(find_missing_output());
 }
 
 bool JobMonitor::lost_host_between(Instant earliest, Instant latest) const {
   return std::ranges::any_of(rank_table_.entries(), [&](const RankTable::Entry& entry) {
-    const NodeTable::Row* row = table_.find({entry.view.location.node, entry.host.value_or(0)});
+    const NodeTable::Row* row = host_of(entry);
     if (row != nullptr && row->record.in_touch) return false;
     return lost_at(row) >= earliest && lost_at(row) <= latest;
   });

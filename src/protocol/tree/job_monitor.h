@@ -43,10 +43,13 @@ class JobMonitor {
   bool expects_anyone() const;
 
   // After the job's end: whether any node has yet to finish, or is still worth waiting for.
-  bool awaits_anyone() const;
-  bool awaits_output_of_silent_node() const;
+  bool awaits_anyone(const Ending& ending) const;
+  bool awaits_output_of_silent_node(const Ending& ending) const;
+  std::string describe_missing_output() const;
   std::optional<JobExit> job_exit_on_lost_output() const;
 
+  // Whether most hosts of ranks are out of touch, and no node in touch has output to give.
+  bool is_minority_without_output() const;
   // Whether a host of ranks went out of touch between these times.
   bool lost_host_between(Instant earliest, Instant latest) const;
 
@@ -58,7 +61,9 @@ class JobMonitor {
   bool is_dead(NodeId node) const;
   bool is_host_dead(NodeId node, std::optional<Incarnation> host) const;
   bool is_expected(NodeId node) const;
-  bool is_silent_with_output(NodeId node) const;
+  const NodeTable::Row* host_of(const RankTable::Entry& entry) const;
+  bool is_output_missing(const RankTable::Entry& entry) const;
+  std::map<NodeId, std::vector<Rank>> find_missing_output() const;
   std::string describe_fate(const RankTable::Entry& entry) const;
   Instant lost_at(const NodeTable::Row* row) const;
   std::string describe_loss(NodeId node, const std::vector<Rank>& ranks) const;

@@ -146,7 +146,14 @@ std::optional<std::string> Member::replace(const ledger::Replacement& replacemen
 
 void Member::stop_job(const JobExit& job_exit, Instant now) {
   advance(now);
+  state_.end({.job_exit = job_exit, .is_ordered = state_.is_launcher()});
+  settle();
+}
+
+void Member::order_stop(const JobExit& job_exit, Instant now) {
+  advance(now);
   state_.end({.job_exit = job_exit});
+  state_.facts.ending->is_ordered = state_.news_for_parent = true;
   settle();
 }
 

@@ -36,6 +36,7 @@ class Member {
   void receive(NodeId from, const Message& message, Instant now);
   void trouble(NodeId node, Instant now);  // a connection to it broke, or could not be made
   void stop_job(const JobExit& job_exit, Instant now);
+  void order_stop(const JobExit& job_exit, Instant now);  // for the user: see Ending::is_ordered
   // The answer to Inquire, or the scheduler's word. An agent that has left the job may know its
   // end.
   void hear_of(NodeId node, Finding finding, const std::optional<Ending>& ending, Instant now);

@@ -32,7 +32,7 @@ struct Record {
   NodeReport report;
   std::vector<Handover> handovers;  // only recent moves
   std::uint64_t version = 0;
-  bool owes_output = false;  // output of ranks that have exited is not yet written
+  bool owes_output = false;  // of ranks that have exited, or that end with their job
   bool finished = false;     // the node has acted on the job's end, and only relays now
   bool in_touch = false;     // as the sender sees it
   std::vector<Incarnation> predecessors;  // the node's earlier agents, which this one replaces
@@ -54,7 +54,10 @@ struct Ending {
   // never stops a rank.
   bool binding = true;
   bool told_launcher = false;
-  bool is_final = false;  // no output is awaited any more, and the status counts what was lost
+  bool is_final = false;    // no output is awaited any more, and the status counts what was lost
+  bool is_ordered = false;  // somebody has asked for the stop, and does not wait for silent nodes
+  // The ranks whose last output is on a node that is out of touch, for the user. Empty if none.
+  std::string missing_output;
 };
 
 // The job's node timeout. Of two settings the greater counts.

@@ -84,6 +84,8 @@ void RootRole::publish() {
   state_.adopt(root_broadcast);
   if (!state_.facts.ending || state_.dismissed_at) return;
   state_.facts.ending->told_launcher |= root_broadcast.attended;
+  if (!state_.facts.ending->is_final)
+    state_.facts.ending->missing_output = job_monitor_->describe_missing_output();
   if (!may_dismiss()) return;
 
   if (!state_.facts.ending->is_final) make_final(*state_.facts.ending);
@@ -169,7 +171,7 @@ bool RootRole::death_is_proved() {
 
 bool RootRole::may_dismiss() const {
   if (state_.root_broadcast.attended || state_.is_launcher())
-    return state_.facts.ending->is_final || !job_monitor_->awaits_anyone();
+    return state_.facts.ending->is_final || !job_monitor_->awaits_anyone(*state_.facts.ending);
   if (state_.has_given_up() || state_.now - state_.ended_at >= state_.spec.unattended_timeout)
     return true;
   return heard_of_dismissal_ || has_outlived_the_job() || is_left_behind();
@@ -192,12 +194,13 @@ bool RootRole::is_left_behind() const {
       job_monitor_->rest_is_gone() ? state_.timing.brief_loss : state_.timing.loss;
   if (state_.launcher_lost_at && state_.now - *state_.launcher_lost_at < wait) return false;
   if (state_.facts.ending->told_launcher && state_.now - state_.ended_at >= wait &&
-      !job_monitor_->awaits_anyone()) {
+      !job_monitor_->awaits_anyone(*state_.facts.ending)) {
     return true;
   }
-  if (!state_.launcher_lost_at) return false;
+  if (!state_.launcher_lost_at || !job_monitor_->is_minority_without_output()) return false;
 
-  // The launcher was lost together with hosts of ranks, and the job ended at about that time.
+  // The launcher was lost together with hosts of ranks, and the job ended at about that time. It
+  // may have died with them, and then the greater part keeps the status.
   const Duration margin = state_.timing.loss + 2 * state_.timing.silence;
   return job_monitor_->lost_host_between(
       std::max(*state_.launcher_lost_at, state_.ended_at) - margin,

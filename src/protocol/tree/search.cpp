@@ -48,7 +48,7 @@ bool ParentSearch::wants_to_search() const {
     return state_.facts.launched || state_.self.node != 0;
   if (state_.facts.ending)
     return state_.root_broadcast.attended
-               ? root_.job_monitor().awaits_output_of_silent_node()
+               ? root_.job_monitor().awaits_output_of_silent_node(*state_.facts.ending)
                : state_.now - state_.ended_at < state_.timing.rejoin_timeout;
   return root_.job_monitor().longest_missing(true) >= state_.patience.silence();
 }

@@ -13,6 +13,20 @@ class WaitNotices {
 
   // The launcher speaks to the user, and a root to its log.
   void update() {
+    update_for_ranks();
+    if (state_.is_launcher() && state_.facts.ending) update_for_output(*state_.facts.ending);
+  }
+
+ private:
+  void update_for_output(const Ending& ending) {
+    if (ending.is_final || ending.missing_output.empty() ||
+        state_.now - state_.ended_at < timeouts::first_wait_notice)
+      return;
+    if (!std::exchange(has_told_of_output_, true))
+      state_.actions.emplace_back(AwaitingOutput{ending.missing_output});
+  }
+
+  void update_for_ranks() {
     // A job that ends well has heard from every rank, though the view that says so may never come.
     const auto& ending = state_.facts.ending;
     if (ending && (ending->job_exit.exit_status != 0 || !ending->job_exit.reason.empty())) return;
@@ -26,7 +40,6 @@ class WaitNotices {
     }
   }
 
- private:
   Instant next_notice() const {
     if (last_notice_) return *last_notice_ + timeouts::wait_notice_interval;
     return missing_since_ +
@@ -36,6 +49,7 @@ class WaitNotices {
   MemberState& state_;
   Instant missing_since_;               // when the member last saw every rank
   std::optional<Instant> last_notice_;  // since then
+  bool has_told_of_output_ = false;
 };
 
 }  // namespace ferry::protocol::tree

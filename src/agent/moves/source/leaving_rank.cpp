@@ -116,7 +116,7 @@ void LeavingRank::capture(const NeighbourSurvey::View& survey) {
       [this] {
         if (!work_.began_with_mpi()) node_.ranks.hear_all(work_.rank);
         if (!work_.check_unchanged()) return;
-        hold_->pack();
+        hold_->pack(work_.transfer.destination());
         report(Step::capture)();
       });
 }

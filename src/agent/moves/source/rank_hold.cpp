@@ -9,12 +9,12 @@ RankHold::RankHold(MoveContext& node, Rank rank) : node_(node), rank_(rank) {
   node_.ranks.tell(rank_, protocol::Flush{});
 }
 
-void RankHold::pack() {
+void RankHold::pack(NodeId destination) {
   is_packed_ = true;
   const protocol::RankReport report = node_.ranks.find(rank_).value();
   state_.stage = report.stage;
   state_.program = report.program;
-  state_.output = node_.output.pack(rank_);
+  state_.output = node_.output.pack(rank_, destination);
   state_.peers = node_.link_broker.known_peers(rank_);
   state_.peak_memory_bytes = node_.memory.needs_of(rank_, 0).peak_bytes;
 }

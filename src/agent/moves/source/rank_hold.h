@@ -12,7 +12,7 @@ class RankHold {
  public:
   RankHold(MoveContext& node, Rank rank);  // tells the rank to flush
 
-  void pack();  // once the rank is frozen
+  void pack(NodeId destination);  // once the rank is frozen
   // Adds the fences. No other transfer can fence the rank from now on.
   AgentRankState seal(std::vector<std::string> written_by_other_ranks);
 

@@ -283,6 +283,49 @@ TEST(TreeJobExit, OutputThatDiedWithItsNodeIsNoSuccess) {
   expect_loss(world, "node n2 was lost with the last output of ranks 4-5");
 }
 
+TEST(TreeJobExit, AFailedJobWaitsBrieflyForASilentHostAndThenNamesItsOutput) {
+  for (const bool returns : {true, false}) {
+    World world({.node_timeout = 15min});
+    world.pause(2);
+    stop_job(world, 1, {3, "rank 2 failed"});
+    world.run_for(world.timing.brief_timeout - 5s);
+    EXPECT_FALSE(world.launcher().detach_outcome);
+    EXPECT_EQ(world.launcher().awaited_output, "ranks 4-5 on n2");
+    if (returns) world.resume(2);
+    world.run_for(20s);
+    ASSERT_TRUE(world.launcher().detach_outcome);
+    EXPECT_EQ(world.launcher().detach_outcome->job_exit.exit_status, 3);
+    EXPECT_EQ(world.launcher().detach_outcome->missing_output, returns ? "" : "ranks 4-5 on n2");
+  }
+}
+
+TEST(TreeJobExit, AnOrderedStopNamesASilentHostsOutputWithoutWaiting) {
+  for (const NodeId asked : {NodeId{0}, NodeId{3}, launcher_node}) {
+    World world({.node_timeout = 15min});
+    world.pause(2);
+    stop_job(world, 1, {3, "rank 2 failed"});
+    world.run_for(1s);
+    world.apply(asked, [](Member& member, Instant now) { member.order_stop({143, "stop"}, now); });
+    world.run_for(15s);
+    ASSERT_TRUE(world.launcher().detach_outcome);
+    EXPECT_EQ(world.launcher().detach_outcome->missing_output, "ranks 4-5 on n2");
+  }
+}
+
+TEST(TreeJobExit, TheStatusOutlastsALauncherThatDiesWithAHost) {
+  for (const NodeId nodes : {2, 4}) {
+    World world({.nodes = nodes});
+    world.power_off(launcher_node);
+    world.power_off(0);
+    world.run_for(5min);
+    world.start(launcher_node);
+    world.run_for(1min);
+    ASSERT_TRUE(world.launcher().detach_outcome);
+    EXPECT_TRUE(world.launcher().detach_outcome->binding);
+    EXPECT_EQ(world.launcher().detach_outcome->missing_output, "ranks 0-1 on n0");
+  }
+}
+
 TEST(TreeJobExit, ALauncherThatIsBrieflyCutOffAtTheEndGetsTheStatus) {
   for (Duration delay = 0ms; delay < 40ms; delay += 500us) {
     World world({.hosts = {0}});

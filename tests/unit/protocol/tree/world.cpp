@@ -81,6 +81,7 @@ void World::carry_out(NodeId node, const Action& action) {
                  [&](const Inquire& inquiry) { inquire(node, inquiry.node); },
                  [&](const Waiting& waiting) { self.waits.push_back(waiting.length); },
                  [&](const WaitOver&) { self.wait_is_over = true; },
+                 [&](const AwaitingOutput& output) { self.awaited_output = output.ranks; },
                  [](const Retimed&) {},
                  [](const MachineReplaced&) {},
                  [](const TurnOver&) {},

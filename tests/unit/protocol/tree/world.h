@@ -27,6 +27,7 @@ struct Participant {
   std::optional<Answer::Content> answer;
   std::vector<Duration> waits;  // from Waiting
   bool wait_is_over = false;
+  std::string awaited_output;
   std::set<NodeId> absentees;
   std::set<NodeId> addressees;
   bool retired = false;
