@@ -12,7 +12,7 @@ import pytest
 from harness import SOURCE, program
 from harness.ferry import Ferry, Job
 from harness.hold_points import HoldPoints
-from harness.other_mpis import PACKAGES, OtherMpi
+from harness.other_mpis import PACKAGES, STANDARD_ABIS, OtherMpi
 from harness.processes import send_signal
 from test_replay import SLOW_LINK, assert_predicted
 from test_windows import NODES, finish, wait_for_rounds
@@ -22,7 +22,7 @@ Build = Callable[[str], Path]
 WARM_ROUNDS = 140
 
 
-@pytest.fixture(params=["openmpi4", *PACKAGES])
+@pytest.fixture(params=["openmpi4", *PACKAGES, *STANDARD_ABIS])
 def build(request: pytest.FixtureRequest, ferry: Ferry) -> Build:
     return program if request.param == "openmpi4" else OtherMpi(ferry, request.param).program
 

@@ -8,7 +8,7 @@ from typing import Any
 import pytest
 
 from harness import SOURCE, Cluster, Ferry, Finished, HoldPoints, Job, program
-from harness.other_mpis import PACKAGES, OtherMpi
+from harness.other_mpis import PACKAGES, STANDARD_ABIS, OtherMpi
 from harness.processes import of_those_left, open_files_of
 
 Build = Callable[[str], Path]
@@ -17,7 +17,7 @@ MEGABYTE = 10**6
 TABLE = "windows/shared_table"
 
 
-@pytest.fixture(params=LIBRARIES)
+@pytest.fixture(params=[*LIBRARIES, *STANDARD_ABIS])
 def build(request: pytest.FixtureRequest, ferry: Ferry) -> Build:
     return program if request.param == "openmpi4" else OtherMpi(ferry, request.param).program
 

@@ -7,13 +7,13 @@ from pathlib import Path
 import pytest
 
 from harness import program
-from harness.other_mpis import PACKAGES, OtherMpi
+from harness.other_mpis import PACKAGES, STANDARD_ABIS, OtherMpi
 from harness.processes import send_signal
 
 NODES = ["local0", "local1", "local2"]
 
 
-@pytest.fixture(params=["openmpi4", *PACKAGES])
+@pytest.fixture(params=["openmpi4", *PACKAGES, *STANDARD_ABIS])
 def build(request, ferry):
     """Gives a test program for each MPI in turn."""
     return program if request.param == "openmpi4" else OtherMpi(ferry, request.param).program

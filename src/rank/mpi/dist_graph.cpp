@@ -7,16 +7,14 @@
 #include <vector>
 
 #include "rank/export.h"
-#include "rank/symbols.h"
+#include "rank/mpi/one_sided/library.h"
 
 namespace ferry::rank::mpi {
 namespace {
 
-// A handle is an int in one library and a pointer in another. Either is passed in a register.
-using Handle = std::uintptr_t;
+using one_sided::Handle;
+using one_sided::library;
 using Create = int(Handle, int, const int*, const int*, const int*, const int*, Handle, int, void*);
-
-constexpr Handle mpich_int = 0x4c00'0405;
 
 std::atomic<bool> is_taken_over = false;
 
@@ -25,8 +23,9 @@ int call(const char* name, Arguments... arguments) {
   return find_next<int(Arguments...)>(name)(arguments...);
 }
 
-// MPI_UNWEIGHTED and MPI_WEIGHTS_EMPTY are variables in MPICH.
-const int* special_weights(const char* name) {
+// MPI_UNWEIGHTED and MPI_WEIGHTS_EMPTY are variables in MPICH's own ABI.
+const int* special_weights(const char* name, Handle standard) {
+  if (library.abi == one_sided::Abi::standard) return reinterpret_cast<const int*>(standard);
   return *find_next<const int*>(name);
 }
 
@@ -38,7 +37,7 @@ struct Named {
   const int* destinations = nullptr;
   const int* weights = nullptr;
 
-  bool is_weighted() const { return weights != special_weights("MPI_UNWEIGHTED"); }
+  bool is_weighted() const { return weights != special_weights("MPI_UNWEIGHTED", 10); }
 };
 
 // An edge, as the rank at one of its ends learns of it.
@@ -90,15 +89,15 @@ int exchange(Handle communicator, const EndsByRank& ends, std::vector<End>& own)
     sent_counts.push_back(static_cast<int>(list.size()) * ints_in_end);
   }
   std::vector<int> own_counts(ends.size());
-  if (const int error = call("PMPI_Alltoall", sent_counts.data(), 1, mpich_int, own_counts.data(),
-                             1, mpich_int, communicator))
+  if (const int error = call("PMPI_Alltoall", sent_counts.data(), 1, library.int_type,
+                             own_counts.data(), 1, library.int_type, communicator))
     return error;
   const std::vector<int> own_offsets = offsets_of(own_counts);
   own.resize(own_offsets.back() / ints_in_end);
   // MPICH rejects two null buffers as aliases of each other.
   sent.emplace_back();
   return call("PMPI_Alltoallv", sent.data(), sent_counts.data(), offsets_of(sent_counts).data(),
-              mpich_int, own.data(), own_counts.data(), own_offsets.data(), mpich_int,
+              library.int_type, own.data(), own_counts.data(), own_offsets.data(), library.int_type,
               communicator);
 }
 
@@ -109,7 +108,7 @@ struct Neighbours {
   int count() const { return static_cast<int>(ranks.size()); }
   const int* weights_like(const Named& named) const {
     if (!named.is_weighted()) return named.weights;
-    return weights.empty() ? special_weights("MPI_WEIGHTS_EMPTY") : weights.data();
+    return weights.empty() ? special_weights("MPI_WEIGHTS_EMPTY", 11) : weights.data();
   }
 };
 
@@ -117,10 +116,11 @@ struct Neighbours {
 int create(Create* original, Handle communicator, const Named& named, Handle info, int reorder,
            void* graph) {
   int size = 0;
-  if (is_taken_over) {
+  const bool is_own = is_taken_over && one_sided::take_over_windows();
+  if (is_own) {
     if (const int error = call("PMPI_Comm_size", communicator, &size)) return error;
   }
-  const std::optional<EndsByRank> ends = is_taken_over ? sort_by_rank(named, size) : std::nullopt;
+  const std::optional<EndsByRank> ends = is_own ? sort_by_rank(named, size) : std::nullopt;
   if (!ends) {
     return original(communicator, named.count, named.sources, named.degrees, named.destinations,
                     named.weights, info, reorder, graph);

@@ -12,6 +12,7 @@
 #include "rank/export.h"
 #include "rank/mpi/buffered_sends.h"
 #include "rank/mpi/collective_calls/lifetime.h"
+#include "rank/mpi/one_sided/communicators.h"
 #include "rank/mpi/one_sided/windows.h"
 #include "rank/provider/port.h"
 
@@ -23,15 +24,15 @@ using one_sided::library;
 using provider::Port;
 
 // The attribute is null until MPI_Comm_free, and then the Pattern of the communicator's messages.
-int copy_as_null(int /*communicator*/, int /*key*/, void* /*state*/, void* /*value*/, void** copy,
-                 int* is_copied) {
+int copy_as_null(Handle /*communicator*/, int /*key*/, void* /*state*/, void* /*value*/,
+                 void** copy, int* is_copied) {
   *copy = nullptr;
   *is_copied = 1;
   return 0;
 }
 
 // This may run within the library's progress, so it does not call the library.
-int drop_messages(int /*communicator*/, int /*key*/, void* value, void* /*state*/) {
+int drop_messages(Handle /*communicator*/, int /*key*/, void* value, void* /*state*/) {
   if (value == nullptr) return 0;
   const std::unique_ptr<Pattern> pattern(static_cast<Pattern*>(value));
   Endpoint& endpoint = Endpoint::instance();
@@ -55,13 +56,12 @@ int own_key() {
   return known_key.compare_exchange_strong(known, made) ? made.number : known.number;
 }
 
-bool can_have_unreceived(int communicator) {
-  constexpr int null_communicator = 0x0400'0000;
-  return Port::times_opened > 0 && communicator != null_communicator && communicator != 0 &&
-         one_sided::take_over_windows() && !library.is_open_mpi;
+bool can_have_unreceived(Handle communicator) {
+  return Port::times_opened > 0 && one_sided::take_over_windows() && !library.is_open_mpi &&
+         !one_sided::is_null_communicator(communicator);
 }
 
-std::optional<void*> own_attribute(int communicator) {
+std::optional<void*> own_attribute(Handle communicator) {
   void* value = nullptr;
   int is_set = 0;
   FERRY_MPI(_Comm_get_attr, communicator, own_key(), &value, &is_set);
@@ -69,7 +69,8 @@ std::optional<void*> own_attribute(int communicator) {
 }
 
 void precede_attribute(Handle handle, int key) {
-  if (const auto communicator = static_cast<int>(handle); can_have_unreceived(communicator)) {
+  if (can_have_unreceived(handle)) {
+    const Handle communicator = library.handle(handle);
     if (key == own_key()) return;
     if (!own_attribute(communicator)) FERRY_MPI(_Comm_set_attr, communicator, own_key(), nullptr);
   }
@@ -77,25 +78,25 @@ void precede_attribute(Handle handle, int key) {
 }
 
 // Only the library knows how it marks a communicator's messages, and a probe shows that.
-std::optional<Pattern> pattern_of(int communicator) {
-  constexpr int any_source = -2;
-  constexpr int any_tag = -1;
+std::optional<Pattern> pattern_of(Handle communicator) {
   std::array<int, 8> status{};
   int found = 0;
   Port::last_peek.reset();
   note_test_entered();
-  FERRY_MPI(_Iprobe, any_source, any_tag, communicator, &found, status.data());
+  FERRY_MPI(_Iprobe, library.any_source, library.any_tag, communicator, &found, status.data());
   note_test_returned();
   return Port::last_peek;
 }
 
-void prepare_end(const int* communicator) {
-  if (communicator == nullptr || !can_have_unreceived(*communicator)) return;
-  const bool is_predefined = static_cast<unsigned>(*communicator) >> 30 == 1;
+void prepare_end(const void* place) {
+  if (place == nullptr || Port::times_opened == 0 || !one_sided::take_over_windows()) return;
+  const Handle communicator = library.load(place);
+  if (!can_have_unreceived(communicator)) return;
+  const bool is_predefined = communicator == library.world || communicator == library.self;
   // Under a profiling tool this runs twice, and a second value would have the first destroyed.
-  if (is_predefined || own_attribute(*communicator).value_or(nullptr) != nullptr) return;
-  if (const auto pattern = pattern_of(*communicator))
-    FERRY_MPI(_Comm_set_attr, *communicator, own_key(), new Pattern(*pattern));
+  if (is_predefined || own_attribute(communicator).value_or(nullptr) != nullptr) return;
+  if (const auto pattern = pattern_of(communicator))
+    FERRY_MPI(_Comm_set_attr, communicator, own_key(), new Pattern(*pattern));
 }
 
 }  // namespace
@@ -110,10 +111,9 @@ void prepare_end(const int* communicator) {
   }
 // NOLINTEND(bugprone-macro-parentheses)
 
-// Only MPII_Comm_set_attr, which Fortran calls, has the last argument.
-#define FERRY_PRECEDE_ATTRIBUTE(name)                                        \
-  FERRY_PRECEDE(name, (Handle communicator, int key, void* value, int kind), \
-                (communicator, key, value, kind), precede_attribute(communicator, key))
+#define FERRY_PRECEDE_ATTRIBUTE(name)                                                          \
+  FERRY_PRECEDE(name, (Handle communicator, int key, void* value), (communicator, key, value), \
+                precede_attribute(communicator, key))
 
 #define FERRY_WRAP_ALL(prefix)                                                 \
   FERRY_PRECEDE(prefix##_Comm_free, (int* communicator), (communicator),       \
@@ -126,6 +126,11 @@ void prepare_end(const int* communicator) {
 
 FERRY_WRAP_ALL(MPI)
 FERRY_WRAP_ALL(PMPI)
-FERRY_PRECEDE_ATTRIBUTE(MPII_Comm_set_attr)
+
+// Fortran calls this. It takes MPICH's own handle, whatever the ABI.
+FERRY_PRECEDE(MPII_Comm_set_attr, (Handle communicator, int key, void* value, int kind),
+              (communicator, key, value, kind),
+              if (one_sided::take_over_windows() && library.abi == one_sided::Abi::mpich)
+                  precede_attribute(communicator, key))
 
 }  // namespace ferry::rank::mpi

@@ -10,7 +10,7 @@
 namespace ferry::rank::mpi::collective_calls {
 
 inline const void* in_place() {
-  return reinterpret_cast<const void*>(library.is_open_mpi ? 1 : -1);
+  return reinterpret_cast<const void*>(library.in_place);
 }
 
 // The counts and displacements of a call with uneven blocks. They are ints, unless its name has
@@ -49,6 +49,7 @@ class Buffer {
   // If not, the library must get the call, to report the error.
   bool is_valid() const { return is_valid_; }
   std::size_t all_bytes() const { return all_bytes_; }
+  std::size_t type_bytes() const { return type_bytes_; }
   bool needs_copy() const { return needs_copy_; }
   void require_copy() { needs_copy_ = true; }
 

@@ -18,7 +18,6 @@ namespace {
 // MPI.
 constinit std::atomic<Communicator*> world = nullptr;
 int attribute_key = 0;
-bool library_reports_truncation = true;
 
 // A duplicate keeps the attribute's place among the program's, and gets a state of its own.
 int copy_as_null(Handle /*old*/, int /*key*/, void* /*state*/, void* /*value*/, Communicator** copy,
@@ -45,17 +44,13 @@ Communicator* attribute_of(Handle handle) {
 }  // namespace
 
 void take_over(std::string_view version) {
-  constexpr Handle mpich_world = 0x4400'0000;
   if (world != nullptr || !one_sided::take_over_windows()) return;
-  const Handle handle =
-      library.is_open_mpi ? find_next<Handle(int)>("PMPI_Comm_f2c")(0) : mpich_world;
-  if (one_sided::size_of(handle) == 1) return;
+  if (one_sided::size_of(library.world) == 1) return;
   read_settings();
   one_sided::forget_datatypes_of_earlier_starts();
-  // Intel MPI cuts a collective's block short without a word.
-  library_reports_truncation = !version.starts_with("Intel");
+  is_intel_mpi = version.starts_with("Intel");
   FERRY_MPI(_Comm_create_keyval, copy_as_null, destroy, &attribute_key, nullptr);
-  world = new Communicator(handle);
+  world = new Communicator(library.world);
 }
 
 void give_back() {
@@ -77,8 +72,9 @@ Communicator* Communicator::find(Handle raw) {
   return one_sided::is_null_communicator(handle) ? nullptr : attribute_of(handle);
 }
 
+// Intel MPI cuts a collective's block short without a word.
 int Communicator::report(const Outcome& outcome) const {
-  if (!outcome.is_truncated || !library_reports_truncation) return 0;
+  if (!outcome.is_truncated || is_intel_mpi) return 0;
   FERRY_MPI(_Comm_call_errhandler, handle, library.errors.truncate);
   return library.errors.truncate;
 }

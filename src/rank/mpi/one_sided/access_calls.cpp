@@ -65,6 +65,7 @@ int check_reduction(window::Access& access) {
   if (error != 0) return window.fail(error);
   if (request != nullptr) access.ticket = start_request(request);
   if (place.rank != library.null_rank) window.origin().access(place.rank, access);
+  if (request != nullptr) await_if_unpolled(std::move(access.ticket), request);
   return 0;
 }
 

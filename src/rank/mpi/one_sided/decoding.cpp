@@ -36,6 +36,17 @@ enum class Combiner {
   byte_indexed_block,
 };
 
+// The standard ABI has no numbers for those old ones.
+Combiner combiner_of(int number) {
+  int place = number - library.first_combiner;
+  if (library.abi == Abi::standard) {
+    constexpr int byte_indexed_block = 8;
+    if (place == byte_indexed_block) return Combiner::byte_indexed_block;
+    for (const int unused : {4, 7, 18}) place += place >= unused ? 1 : 0;
+  }
+  return static_cast<Combiner>(place);
+}
+
 struct Envelope {
   Address integers = 0;
   Address addresses = 0;
@@ -59,7 +70,7 @@ Envelope envelope_of(Handle type) {
   } else {
     FERRY_MPI(_Type_get_envelope, type, &found.integers, &found.addresses, &found.types, &combiner);
   }
-  found.combiner = static_cast<Combiner>(combiner - library.first_combiner);
+  found.combiner = combiner_of(combiner);
   return found;
 }
 
@@ -243,9 +254,9 @@ LayoutPtr distributed_array(const Datatype& old, Arguments& arguments) {
     auto& [size, first, length, period] = dimensions[index];
     const Address processes = arguments.integer();
     processes_after /= processes;
-    const bool is_cyclic = ways[index] == library.distribute_block + 1;
+    const bool is_cyclic = ways[index] == library.distribute_cyclic;
     const bool is_given =
-        lengths[index] != library.default_block && ways[index] != library.distribute_block + 2;
+        lengths[index] != library.default_block && ways[index] != library.distribute_none;
     length = is_given ? lengths[index] : is_cyclic ? 1 : (size + processes - 1) / processes;
     first = rank / processes_after % processes * length;
     period = std::max<Address>(1, processes * length);

@@ -26,22 +26,33 @@ constexpr Library mpich{
                .sync = 50,
                .truncate = 14},
     .null_rank = -1,
+    .any_source = -2,
+    .any_tag = -1,
     .lock_exclusive = 234,
     .lock_shared = 235,
     .mode_no_check = 1024,
     .flavor_key = 0x6600'0007,
     .first_combiner = 1,
     .order_c = 56,
-    .distribute_block = 121,
+    .distribute_cyclic = 122,
+    .distribute_none = 123,
     .default_block = -49767,
+    .splits_by_node = {1, 1},
+    .guided_splits = {2, 4},
+    .in_place = ~Handle{0},
+    .ignored_status = 1,
     .null_type = 0x0c00'0000,
     .null_group = 0x0800'0000,
     .null_info = 0x1c00'0000,
     .null_communicator = 0x0400'0000,
+    .world = 0x4400'0000,
+    .self = 0x4400'0001,
     .byte_type = 0x4c00'010d,
+    .int_type = 0x4c00'0405,
 };
 
 constexpr Library open_mpi{
+    .abi = Abi::open_mpi,
     .is_open_mpi = true,
     .handle_mask = ~Handle{0},
     .errors = {.group = 9,
@@ -53,14 +64,59 @@ constexpr Library open_mpi{
                .sync = 47,
                .truncate = 15},
     .null_rank = -2,
+    .any_source = -1,
+    .any_tag = -1,
     .lock_exclusive = 1,
     .lock_shared = 2,
     .mode_no_check = 1,
     .flavor_key = 10,
     .first_combiner = 0,
     .order_c = 0,
-    .distribute_block = 0,
+    .distribute_cyclic = 1,
+    .distribute_none = 2,
     .default_block = -1,
+    .splits_by_node = {0, 9},
+    .guided_splits = {13, 13},
+    .in_place = 1,
+    .ignored_status = 0,
+};
+
+constexpr Library standard{
+    .abi = Abi::standard,
+    .handle_mask = ~Handle{0},
+    .errors = {.group = 9,
+               .operation = 10,
+               .argument = 13,
+               .no_memory = 39,
+               .lock_type = 37,
+               .assertion = 22,
+               .sync = 50,
+               .truncate = 15},
+    .null_rank = -3,
+    .any_source = -1,
+    .any_tag = -2,
+    .lock_exclusive = 301,
+    .lock_shared = 302,
+    .mode_no_check = 1024,
+    .flavor_key = 604,
+    .first_flavor = 311,
+    .first_combiner = 101,
+    .order_c = 12,
+    .distribute_cyclic = 18,
+    .distribute_none = 16,
+    .default_block = 19,
+    .splits_by_node = {221, 221},
+    .guided_splits = {223, 224},
+    .in_place = 1,
+    .ignored_status = 0,
+    .null_type = 0x200,
+    .null_group = 0x108,
+    .null_info = 0x130,
+    .null_communicator = 0x100,
+    .world = 0x101,
+    .self = 0x102,
+    .byte_type = 0x247,
+    .int_type = 0x209,
 };
 
 constexpr int last_operation = static_cast<int>(Operation::none);
@@ -81,6 +137,8 @@ void describe_open_mpi() {
   library.null_group = from_fortran("PMPI_Group_f2c", 0);
   library.null_info = from_fortran("PMPI_Info_f2c", 0);
   library.null_communicator = from_fortran("PMPI_Comm_f2c", 2);
+  library.world = from_fortran("PMPI_Comm_f2c", 0);
+  library.self = from_fortran("PMPI_Comm_f2c", 1);
   library.byte_type = from_fortran("PMPI_Type_f2c", 1);
   for (int number = 1; number <= last_operation; ++number)
     operations[number] = from_fortran("PMPI_Op_f2c", number);
@@ -95,9 +153,19 @@ void describe_mpich() {
             operations[static_cast<int>(Operation::min_location)]);
 }
 
+void describe_standard_abi() {
+  library = standard;
+  // In the order of Operation: max, min, sum and product, the logical and the bitwise form of and,
+  // or and xor, and then the locations, replace and none.
+  operations = {0,    0x23, 0x22, 0x21, 0x24, 0x30, 0x28, 0x31,
+                0x29, 0x32, 0x2a, 0x39, 0x38, 0x3c, 0x3d};
+}
+
 bool describe_library() {
-  if (pmi::job_is_native() || has_standard_abi()) return false;
-  if (find_next_symbol("ompi_mpi_comm_world") != nullptr) {
+  if (pmi::job_is_native()) return false;
+  if (has_standard_abi()) {
+    describe_standard_abi();
+  } else if (find_next_symbol("ompi_mpi_comm_world") != nullptr) {
     describe_open_mpi();
   } else if (find_next_symbol("PMPIX_Grequest_start") != nullptr) {
     describe_mpich();
@@ -153,7 +221,7 @@ void poll_library(window::Poll poll, Handle request) {
     opal_progress();
   } else {
     int has_ended = 0;
-    FERRY_MPI(_Test, &request, &has_ended, /*MPI_STATUS_IGNORE*/ Handle{1});
+    FERRY_MPI(_Test, &request, &has_ended, library.ignored_status);
   }
   if (poll == window::Poll::never_sleeps) note_test_returned();
 }

@@ -1,7 +1,8 @@
 // The little of an MPI library that one-sided calls need. libferry.so is built without any MPI's
-// header, so the constants of the two families are spelt out here.
+// header, so the constants of each ABI are spelt out here.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <optional>
 #include <string>
@@ -33,33 +34,47 @@ struct Errors {
 
 constexpr int undefined = -32766;  // MPI_UNDEFINED
 
+enum class Abi : std::uint8_t { mpich, open_mpi, standard };
+
 struct Library {
+  Abi abi = Abi::mpich;
   bool is_open_mpi = false;
   Handle handle_mask;
   Errors errors;
   int null_rank;  // MPI_PROC_NULL
+  int any_source;
+  int any_tag;
   int lock_exclusive;
   int lock_shared;
   int mode_no_check;  // the other assertions are the next four bits, and MPI_MODE_NOSUCCEED is last
   int flavor_key;     // MPI_WIN_CREATE_FLAVOR
+  int first_flavor = 1;
   int first_combiner;
   int order_c;
-  int distribute_block;  // then cyclic, then none
+  int distribute_cyclic;
+  int distribute_none;
   int default_block;
+  std::array<int, 2> splits_by_node;  // for MPI_Comm_split_type
+  std::array<int, 2> guided_splits;
+  Handle in_place;
+  Handle ignored_status;
 
   Handle null_type = 0;
   Handle null_group = 0;
   Handle null_info = 0;
   Handle null_communicator = 0;
+  Handle world = 0;
+  Handle self = 0;
   Handle byte_type = 0;
+  Handle int_type = 0;  // not of Open MPI
 
   Handle handle(Handle raw) const { return raw & handle_mask; }
-  std::size_t handle_bytes() const { return is_open_mpi ? sizeof(Handle) : sizeof(int); }
+  std::size_t handle_bytes() const { return abi == Abi::mpich ? sizeof(int) : sizeof(Handle); }
   Handle load(const void* place) const;
   void store(Handle value, void* place) const;
 };
 
-// The standard ABI of MPI 5 has other constants than either family.
+// That of MPI 5, which MPICH and Intel MPI offer in a second library.
 bool has_standard_abi();
 
 // Call this before any window is used. Returns false if ferry leaves windows to the library.

@@ -67,10 +67,18 @@ Handle start_plain_request() {
 }
 
 window::Ticket start_request(void* place) {
-  if (!library.is_open_mpi) return start_polled_request(place);
+  if (library.abi == Abi::mpich) return start_polled_request(place);
   const Handle request = start_plain_request();
   library.store(request, place);
+  if (library.abi == Abi::standard) return std::make_shared<char>();
   return {place, [request](const void*) { FERRY_MPI(_Grequest_complete, request); }};
+}
+
+void await_if_unpolled(window::Ticket ticket, const void* place) {
+  if (library.abi != Abi::standard) return;
+  const std::weak_ptr copies = std::exchange(ticket, nullptr);
+  window::progress_until([&] { return copies.expired(); });
+  FERRY_MPI(_Grequest_complete, library.load(place));
 }
 
 }  // namespace ferry::rank::mpi::one_sided

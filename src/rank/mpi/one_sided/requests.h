@@ -9,6 +9,10 @@ namespace ferry::rank::mpi::one_sided {
 // Stores a new request at `place`. It completes when the last copy of the ticket is destroyed.
 window::Ticket start_request(void* place);
 
+// The standard ABI has no request that MPICH polls, so there the call itself must await the access.
+// Call this with the first copy of the ticket, once the access has begun.
+void await_if_unpolled(window::Ticket ticket, const void* place);
+
 // One that the caller must complete.
 Handle start_plain_request();
 

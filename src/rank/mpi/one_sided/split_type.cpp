@@ -10,18 +10,9 @@ namespace ferry::rank::mpi::one_sided {
 namespace {
 
 bool means_node(int type, Handle info) {
-  constexpr int open_mpi_shared = 0;
-  constexpr int open_mpi_host = 9;
-  constexpr int open_mpi_guided = 13;
-  constexpr int mpich_shared = 1;
-  constexpr int mpich_guided_by_hardware = 2;
-  constexpr int mpich_guided_by_resource = 4;
-  const bool is_guided = library.is_open_mpi
-                             ? type == open_mpi_guided
-                             : type == mpich_guided_by_hardware || type == mpich_guided_by_resource;
-  if (is_guided) return value_in(info, "mpi_hw_resource_type") == "mpi_shared_memory";
-  return library.is_open_mpi ? type == open_mpi_shared || type == open_mpi_host
-                             : type == mpich_shared;
+  if (std::ranges::count(library.guided_splits, type) > 0)
+    return value_in(info, "mpi_hw_resource_type") == "mpi_shared_memory";
+  return std::ranges::count(library.splits_by_node, type) > 0;
 }
 
 // Collective, since a rank that passes MPI_UNDEFINED does not know what the others ask for. On an

@@ -71,7 +71,7 @@ int free_window(void* place, Next next) {
 }
 
 int get_flavor(OwnWindow& window, int** value, int* is_set) {
-  *value = &window.flavor;
+  *value = &window.flavor_attribute;
   *is_set = 1;
   return 0;
 }
@@ -87,6 +87,7 @@ int take_over(std::unique_ptr<OwnPart> own_part, Handle communicator, void* plac
                                             rank_in(communicator), std::move(shared_regions));
   window->handle = library.load(place);
   window->flavor = flavor;
+  window->flavor_attribute = library.first_flavor - 1 + flavor;
   const Lock lock(mutex);
   table()[library.load(place)] = std::move(window);
   ++changes;
@@ -178,7 +179,7 @@ static void mend_fortran_flavor(int handle, int key, Address* value) {
   if (changes == 0 || key != library.flavor_key + (library.is_open_mpi ? 0 : 1)) return;
   const OwnWindow* const window =
       find_window(library.is_open_mpi ? find_next<Handle(int)>("PMPI_Win_f2c")(handle) : handle);
-  if (window != nullptr && window->flavor != known_to_library) *value = window->flavor;
+  if (window != nullptr && window->flavor != known_to_library) *value = window->flavor_attribute;
 }
 
 #define FERRY_WRAP_FORTRAN(name)                                                           \

@@ -22,7 +22,8 @@ struct OwnWindow : window::Window {
   bool has_rank(int rank) const { return rank >= 0 && rank < size(); }
 
   Handle handle = 0;
-  int flavor = known_to_library;
+  Flavor flavor = known_to_library;
+  int flavor_attribute = 0;  // as the ABI numbers it
 };
 
 // Null if the handle is not that of a window which ferry has taken over.
