@@ -18,6 +18,8 @@ namespace ferry::protocol {
 constexpr const char* agent_socket_variable = "FERRY_AGENT_FD";
 constexpr const char* rank_variable = "FERRY_RANK";
 constexpr const char* size_variable = "FERRY_SIZE";
+constexpr const char* first_node_variable =
+    "FERRY_FIRST_NODE";                                // the number of the one it began on
 constexpr const char* group_variable = "FERRY_GROUP";  // the lowest rank of its group
 constexpr const char* link_variable = "FERRY_LINK";    // auto, tcp or rdma
 

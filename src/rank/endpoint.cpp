@@ -144,7 +144,9 @@ template <class Run>
 }  // namespace
 
 Endpoint::Endpoint(Engine& engine)
-    : engine_(engine), group_(number_from_environment(protocol::group_variable)) {}
+    : engine_(engine),
+      group_(number_from_environment(protocol::group_variable)),
+      first_node_(number_from_environment(protocol::first_node_variable)) {}
 
 Endpoint& Endpoint::instance() {
   static Endpoint endpoint(join_job());

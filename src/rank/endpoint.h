@@ -78,6 +78,7 @@ class Endpoint {
   Rank group() const {
     return group_;
   }  // the lowest rank of this one's group; see protocol/group.h
+  NodeId first_node() const { return first_node_; }
 
   // Never fails. The caller may use the buffer again after the completion. On Lane::tagged it waits
   // while the peer is away and too many sends are open.
@@ -137,6 +138,7 @@ class Endpoint {
   explicit Endpoint(Engine& engine);
   Engine& engine_;
   const Rank group_;
+  const NodeId first_node_;
 };
 
 // The calling thread has returned from MPI_Wait or the like.

@@ -53,6 +53,11 @@ def test_large_collectives_give_the_librarys_bits(ferry: Ferry, build: Build, ra
     assert run.ok().stdout == "ok\n"
 
 
+@pytest.mark.parametrize("ranks, nodes", [(3, 3), (4, 1)])
+def test_a_collective_may_send_records_and_receive_their_parts(ferry: Ferry, build: Build, ranks: int, nodes: int) -> None:
+    assert ferry.run("--local", nodes, "-n", ranks, build("collectives/unequal_counts")).ok().stdout == "done\n"
+
+
 @pytest.mark.parametrize("nodes", [1, 2])
 def test_a_repeated_collective_does_not_reach_the_library(ferry: Ferry, build: Build, nodes: int) -> None:
     run = ferry.run("--local", nodes, "-n", 4, build("collectives/manners"),

@@ -57,6 +57,7 @@ Values values_for(const protocol::JobSpec& spec, Rank rank, const protocol::Seat
   set(values, {protocol::rank_variable, "OMPI_COMM_WORLD_RANK", "PMI_RANK"}, rank);
   set(values, {protocol::size_variable, "OMPI_COMM_WORLD_SIZE", "OMPI_UNIVERSE_SIZE", "PMI_SIZE"},
       spec.rank_count());
+  set(values, {protocol::first_node_variable}, node);
   set(values, {protocol::group_variable},
       protocol::group_of(spec, rank).only.value_or(seat.neighbours.front()));
   set(values, {"OMPI_COMM_WORLD_LOCAL_RANK", "OMPI_COMM_WORLD_NODE_RANK", "MPI_LOCALRANKID"},

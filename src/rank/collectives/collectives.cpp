@@ -14,7 +14,7 @@ void Collectives::leave_boards() {
 }
 
 Collectives::Progress Collectives::advance(const Call& call, int looks) {
-  Member& member = members_.at(call.roster->id);
+  Member& member = members_.try_emplace(call.roster->id, carrier_, memory_).first->second;
   const bool begins = !member.is_in_call();
   if (begins) member.begin(call);
   // Ranks that arrive together should not lose time in a poll for other messages.

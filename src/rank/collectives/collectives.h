@@ -8,13 +8,11 @@ namespace ferry::rank::collectives {
 
 class Collectives {
  public:
-  // Each board takes up to half a mebibyte for each rank.
-  static constexpr std::size_t boards_max = 16;
-
   Collectives(Carrier& carrier, std::pmr::memory_resource& memory)
       : carrier_(carrier), memory_(memory), members_(&memory) {}
 
-  bool has_room_for_board() const { return members_.size() < boards_max; }
+  // A roster outlasts the making of its successor.
+  bool has_room_for_board() const { return members_.size() <= rosters_max; }
   bool try_join(std::uint64_t roster, int board_file, int seat_count, int own_seat);
   void forget(std::uint64_t roster) { members_.erase(roster); }
 

@@ -9,6 +9,7 @@ Roster::Roster(std::uint64_t own_id, std::vector<Seat> all_seats, int own_rank)
     : id(own_id), seats(std::move(all_seats)), rank(own_rank) {
   std::map<std::uint64_t, int> team_by_board;
   for (int each = 0; each < size(); ++each) {
+    team_by_board.erase(0);  // a rank without a seat is a team of its own
     const auto [entry, is_new] = team_by_board.try_emplace(seats[each].board, team_count());
     std::vector<int>& members = is_new ? teams.emplace_back() : teams[entry->second];
     team_of.push_back(entry->second);

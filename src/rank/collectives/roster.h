@@ -16,6 +16,9 @@ struct Seat {
   Rank rank = 0;  // in the job
 };
 
+// Of one rank. Each has a board, which takes up to half a mebibyte for each rank.
+constexpr std::size_t rosters_max = 16;
+
 // Here a rank is one of the communicator, and a place is a rank's index in its team. The rank at
 // place 0 leads the team.
 struct Roster {

@@ -30,15 +30,25 @@ void make_progress(window::Poll poll) {
 
 constinit std::atomic<bool> owes_poll = false;
 
+constinit std::atomic<std::size_t> rosters_held = 0;
+
 struct Proposal {
   std::uint64_t roster_id = 0;  // 0 if the rank wants the library's collectives
+  NodeId first_node = 0;
+  std::uint32_t has_room = 0;  // for another communicator's board
 };
 
 Proposal propose() {
   static constinit std::atomic<std::uint64_t> made = 0;
-  return {is_left_to_library()
-              ? 0
-              : ++made * Endpoint::instance().size() + Endpoint::instance().rank()};
+  const Endpoint& endpoint = Endpoint::instance();
+  return {is_left_to_library() ? 0 : ++made * endpoint.size() + endpoint.rank(),
+          endpoint.first_node(), rosters_held < collectives::rosters_max ? 1U : 0U};
+}
+
+Roster roster_at_launch(std::span<const Proposal> proposals, int rank) {
+  std::vector<Seat> seats;
+  for (const Proposal& proposal : proposals) seats.push_back({.board = proposal.first_node + 1});
+  return {proposals.front().roster_id, std::move(seats), rank};
 }
 
 }  // namespace
@@ -83,34 +93,47 @@ std::vector<Value> Communicator::gather(const Value& own) {
   return all;
 }
 
-// A rank gets no seat while it is being moved, so there are further tries. They also find ranks
-// that were each alone, and have come together.
+// A rank gets no seat while it is being moved. It then takes part by messages, and there are
+// further tries.
 void Communicator::renew_roster() {
-  constexpr std::uint64_t work_between_tries_max = 1 << 16;
-  Endpoint& endpoint = Endpoint::instance();
   const std::vector<Proposal> proposals = gather(propose());
-  if (std::ranges::count(proposals, 0, &Proposal::roster_id) > 0) {
+  Roster first = roster_at_launch(proposals, rank);
+  if (first.team_count() == size || std::ranges::count(proposals, 0, &Proposal::roster_id) > 0) {
     next_review_ = UINT64_MAX;
     return drop_roster();
   }
-  const std::uint64_t id = proposals.front().roster_id;
-  Roster renewed(id, gather(endpoint.take_seat(id, size)), rank);
+  if (!roster_ && std::ranges::count(proposals, 0, &Proposal::has_room) > 0)
+    return put_off_review();
+  Seat seat = Endpoint::instance().take_seat(first.id, size);
+  seat.rank = Endpoint::instance().rank();
+  Roster renewed(first.id, gather(seat), rank);
   drop_roster();
-  if (renewed.team_count() == size || std::ranges::count(renewed.seats, 0, &Seat::board) > 0) {
-    work_between_tries_ = std::min(4 * work_between_tries_, work_between_tries_max);
-    next_review_ = work_ + work_between_tries_;
-    return endpoint.forget_roster(id);
-  }
-  work_between_tries_ = work_between_reviews;
+  ++rosters_held;
+  first_roster_.emplace(std::move(first));
   roster_.emplace(std::move(renewed));
   run({});
+  if (std::ranges::count(roster_->seats, 0, &Seat::board) > 0) return put_off_review();
+  work_between_tries_ = work_between_reviews;
+}
+
+void Communicator::put_off_review() {
+  constexpr std::uint64_t work_between_tries_max = 1 << 16;
+  work_between_tries_ = std::min(4 * work_between_tries_, work_between_tries_max);
+  next_review_ = work_ + work_between_tries_;
 }
 
 void Communicator::drop_roster() {
   if (!roster_) return;
   Endpoint::instance().forget_roster(roster_->id);
+  --rosters_held;
   roster_.reset();
+  first_roster_.reset();
   is_out_of_date_ = false;
+}
+
+bool Communicator::takes(Call call) const {
+  call.roster = &*first_roster_;
+  return is_worthwhile(call);
 }
 
 // The program's other messages make progress while it waits, and now and then even if it never

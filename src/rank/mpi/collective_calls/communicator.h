@@ -1,6 +1,7 @@
 // Decides, for each collective on one communicator, whether ferry or the MPI library carries it
 // out. All ranks must decide alike. So the state here follows only from arguments on which MPI
-// makes them agree, and from what they have told each other.
+// makes them agree, and from what they have told each other. Who moves data follows from
+// where the ranks began, so that no move changes it.
 #pragma once
 
 #include <map>
@@ -60,6 +61,9 @@ class Communicator {
   const Roster* begin_rooted_call();
   void end_broadcast(std::size_t roots_bytes);
 
+  // Whether ferry carries out this call, which only moves data. There must be a roster.
+  bool takes(Call call) const;
+
   bool has_rank(int number) const { return number >= 0 && number < size; }
   Outcome run(Call call);
   bool do_all_agree(bool agrees);
@@ -76,6 +80,7 @@ class Communicator {
   const Roster* roster() const { return roster_ ? &*roster_ : nullptr; }
   void review_roster();
   void renew_roster();
+  void put_off_review();
   void drop_roster();
   template <class Value>
   std::vector<Value> gather(const Value& own);
@@ -83,6 +88,7 @@ class Communicator {
   // Making a roster takes a few milliseconds, so the first calls are the library's.
   static constexpr std::uint64_t work_between_reviews = 128;
 
+  std::optional<Roster> first_roster_;  // as if no rank had ever moved; set while roster_ is
   std::optional<Roster> roster_;
   bool is_out_of_date_ = false;
   std::uint64_t calls_ = 0;
@@ -90,6 +96,8 @@ class Communicator {
   std::uint64_t next_review_ = work_between_reviews;
   std::uint64_t work_between_tries_ = work_between_reviews;
 };
+
+inline bool is_intel_mpi = false;
 
 // Lets the library make progress, if a collective has ended since the last call.
 void poll_if_owed();

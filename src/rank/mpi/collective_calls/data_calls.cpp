@@ -1,4 +1,5 @@
 // The collectives that only move data. Each function returns nothing if the call is the library's.
+#include <climits>
 #include <cstring>
 
 #include "rank/mpi/collective_calls/buffer.h"
@@ -61,7 +62,7 @@ Outcome run_with_data(Communicator& communicator, Call call, Buffer& in, Buffer&
 // that they can afford the call. If so, a round with no data says that to the receivers.
 Status run_rooted(Communicator& communicator, Call call, Buffer& in, Buffer& out) {
   call.roster = communicator.begin_rooted_call();
-  if (call.roster == nullptr || !is_worthwhile(call)) return {};
+  if (call.roster == nullptr || !communicator.takes(call)) return {};
   const bool gathers = call.kind == Kind::gather;
   const bool is_root = call.root == communicator.rank;
   const bool is_long = in.all_bytes() * (gathers ? communicator.size : 1) > copy_bytes_max;
@@ -129,10 +130,28 @@ Status allgather(Communicator& communicator, const Data& sent, const Data& recei
   Call call{Kind::allgather, communicator.begin_call_of_all(bytes)};
   if (call.roster == nullptr || !can_all_afford(communicator, bytes, in, out)) return {};
   call.out = out.open();
-  if (!is_worthwhile(call)) return {};
+  if (!communicator.takes(call)) return {};
   if (in.all_bytes() < call.out[communicator.rank].size()) out.pack(communicator.rank);
   return finish(communicator, call, out,
                 !is_in_place && copy_own_block(in.open_and_pack()[0], call.out[communicator.rank]));
+}
+
+// Some of Intel MPI's algorithms mistake one count for the other. So it gets equal counts, and the
+// rank's own block packed.
+Status allgather(Communicator& communicator, const Data& sent, const Data& received, auto next) {
+  const Status status = allgather(communicator, sent, received);
+  if (status || !is_intel_mpi || sent.count == received.count) return status;
+  Buffer in(communicator, sent, 1);
+  const Buffer room(communicator, received, 1);
+  if (!in.is_valid() || !room.is_valid() || in.all_bytes() != room.all_bytes() ||
+      in.all_bytes() == 0 || in.all_bytes() > INT_MAX)
+    return {};
+  Handle type = 0;
+  FERRY_MPI(_Type_contiguous, static_cast<int>(room.type_bytes()), library.byte_type, &type);
+  FERRY_MPI(_Type_commit, &type);
+  const int error = next(in.open_and_pack().start, type);
+  FERRY_MPI(_Type_free, &type);
+  return error;
 }
 
 Status all_to_all(Communicator& communicator, const Data& sent, const Data& received) {
@@ -147,7 +166,7 @@ Status all_to_all(Communicator& communicator, const Data& sent, const Data& rece
       !can_all_afford(communicator, received.is_uneven ? SIZE_MAX : known_bytes, in, out))
     return {};
   call.out = out.open_and_pack();
-  if (!is_worthwhile(call)) return {};
+  if (!communicator.takes(call)) return {};
   call.in = in.open_and_pack();
   return finish(communicator, call, out,
                 copy_own_block(call.in[communicator.rank], call.out[communicator.rank]));
@@ -176,11 +195,12 @@ FERRY_WRAP_COLLECTIVE(Barrier, (Handle comm), (comm), barrier(communicator))
                         (in, in_count, in_type, out, out_count, out_type, root, comm), \
                         function(communicator, Data{in, in_type, in_count},            \
                                  to_receive({out, out_type, out_count}), root))
-#define FERRY_WRAP_UNROOTED(name, Count, function)             \
+#define FERRY_WRAP_UNROOTED(name, Count, function, ...)        \
   FERRY_WRAP_COLLECTIVE(                                       \
       name, (FERRY_BOTH_BUFFERS(Count), Handle comm),          \
       (in, in_count, in_type, out, out_count, out_type, comm), \
-      function(communicator, Data{in, in_type, in_count}, to_receive({out, out_type, out_count})))
+      function(communicator, Data{in, in_type, in_count},      \
+               to_receive({out, out_type, out_count}) __VA_OPT__(, ) __VA_ARGS__))
 
 // With `_c`, the calls take large counts. Ranks may mix the two forms in one collective.
 #define FERRY_WRAP_DATA_CALLS(suffix, Count)                                                      \
@@ -189,7 +209,9 @@ FERRY_WRAP_COLLECTIVE(Barrier, (Handle comm), (comm), barrier(communicator))
       (start, count, type, root, comm), broadcast(communicator, Data{start, type, count}, root))  \
   FERRY_WRAP_ROOTED(Gather##suffix, Count, gather)                                                \
   FERRY_WRAP_ROOTED(Scatter##suffix, Count, scatter)                                              \
-  FERRY_WRAP_UNROOTED(Allgather##suffix, Count, allgather)                                        \
+  FERRY_WRAP_UNROOTED(Allgather##suffix, Count, allgather, ([&](const void* block, Handle type) { \
+                        return next(block, out_count, type, out, out_count, out_type, comm);      \
+                      }))                                                                         \
   FERRY_WRAP_UNROOTED(Alltoall##suffix, Count, all_to_all)                                        \
   FERRY_WRAP_COLLECTIVE(Allgatherv##suffix,                                                       \
                         (const void* in, Count count, Handle in_type, void* out,                  \
