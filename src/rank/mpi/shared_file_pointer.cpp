@@ -15,9 +15,13 @@
 #include <atomic>
 #include <cstdint>
 #include <span>
+#include <utility>
 
+#include "base/random.h"
 #include "base/timeouts/mpi_io.h"
+#include "rank/endpoint.h"
 #include "rank/export.h"
+#include "rank/mpi/one_sided/communicators.h"
 #include "rank/symbols.h"
 
 namespace ferry::rank::mpi {
@@ -84,12 +88,60 @@ bool poll_for_lock(int file) {
   return true;
 }
 
+// The beginning of Open MPI's record of a file, in series 4 and 5.
+struct OpenFile {
+  std::array<std::uint64_t, 6> before;
+  one_sided::Handle communicator;
+  const char* name;
+};
+
+// For the file that this thread is opening. Empty if its lock file can lie beside it.
+thread_local std::string name_for_lock_file;
+
+// Collective. Ranks of one group share /dev/shm wherever they move.
+std::string choose_name_for_lock_file(bool can_lock_beside, one_sided::Handle communicator) {
+  struct Opener {
+    std::uint64_t number;  // random, if it cannot
+    Rank group;
+    std::uint32_t can_lock_beside;
+  };
+  if (!one_sided::take_over_windows()) return "";
+  const Opener own{can_lock_beside ? 0 : random_number(), Endpoint::instance().group(),
+                   can_lock_beside ? 1U : 0U};
+  const std::vector<Opener> all = one_sided::gather_from_all(own, communicator);
+  const auto unable = std::ranges::find(all, 0, &Opener::can_lock_beside);
+  if (unable == all.end() || std::ranges::count(all, own.group, &Opener::group) != std::ssize(all))
+    return "";
+  return fmt::format("/dev/shm/mpi-file-pointer-{:x}", unable->number);
+}
+
+void replace(const char* name, auto* wrapper) {
+  Replacement replacement{reinterpret_cast<std::uintptr_t>(find_next_symbol(name)),
+                          reinterpret_cast<std::uintptr_t>(wrapper)};
+  if (replacement.original != 0) dl_iterate_phdr(replace_pointers, &replacement);
+}
+
 }  // namespace
+
+// Collective. The original declines a file beside which it cannot lock another. Under mpirun the
+// ranks of one node would then still have a pointer, in shared memory.
+FERRY_EXPORT void* mca_sharedfp_lockedfile_component_file_query(void* record, int* priority) {
+  static const auto original = find_next<void*(void*, int*)>(__func__);
+  auto* const file = static_cast<OpenFile*>(record);
+  void* module = original(file, priority);
+  name_for_lock_file = choose_name_for_lock_file(module != nullptr, file->communicator);
+  if (name_for_lock_file.empty()) return module;
+  const char* const name = std::exchange(file->name, name_for_lock_file.c_str());
+  module = original(file, priority);
+  file->name = name;
+  return module;
+}
 
 // Collective. The original uses `name` only for the lock file.
 FERRY_EXPORT int mca_sharedfp_lockedfile_file_open(void* communicator, const char* name, int mode,
                                                    void* info, void* file) {
   static std::atomic<std::uint64_t> files_opened = 0;
+  if (!name_for_lock_file.empty()) name = name_for_lock_file.c_str();
   std::uint64_t serial = files_opened++;
   if (const int error = broadcast(serial, communicator); error != 0) return error;
   return find_next<int(void*, const char*, int, void*, void*)>(__func__)(
@@ -118,10 +170,9 @@ void wrap_shared_file_pointers() {
   const auto open_framework = find_next<int(void*, int)>("mca_base_framework_open");
   if (framework == nullptr || open_framework == nullptr || open_framework(framework, 0) != 0)
     return;
-  Replacement replacement{
-      reinterpret_cast<std::uintptr_t>(find_next_symbol("mca_sharedfp_lockedfile_file_open")),
-      reinterpret_cast<std::uintptr_t>(&mca_sharedfp_lockedfile_file_open)};
-  if (replacement.original != 0) dl_iterate_phdr(replace_pointers, &replacement);
+  replace("mca_sharedfp_lockedfile_file_open", mca_sharedfp_lockedfile_file_open);
+  replace("mca_sharedfp_lockedfile_component_file_query",
+          mca_sharedfp_lockedfile_component_file_query);
 }
 
 }  // namespace ferry::rank::mpi
