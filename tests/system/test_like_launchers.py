@@ -238,3 +238,10 @@ def test_srun_maps_alike_and_sets_the_same_variables(ferry):
         "-N 2 --ntasks-per-node=3 -n 6", "-n 5 -m block,Pack", "-n 3 -N 2 -w n[1-2]", "-n 2 -N 2 -x n0",
         "-ln11 --mpi=none", "-n 3 -c 2 --export=ALL,TIDE=high", "-n 5 --multi-prog programs extra"],
         "--nodes=3", "--ntasks-per-node=4")
+
+
+@pytest.mark.parametrize("allocation", ["--ntasks=6 --exclusive", "--exclusive", "--ntasks-per-node=2 --exclusive"])
+def test_srun_without_a_count_starts_as_many_ranks(ferry, allocation):
+    lines = [f"{nodes} {order}" for nodes in ("", "-N 2", "-N 2 -w n[1-2]", "-N 2 -x n1")
+             for order in ("", "-m cyclic", "-m plane=2", "-m plane=3")]
+    compare_with_srun(ferry.own(Slurm(ferry, 3, "CPUs=4")), "HOST", lines, "--nodes=3", *allocation.split())

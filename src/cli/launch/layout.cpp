@@ -47,11 +47,11 @@ Counts share_out(const Counts& first, const Counts& room, std::uint32_t ranks) {
   return shares;
 }
 
-std::vector<NodeId> number_ranks(Counts shares, bool cyclic) {
+std::vector<NodeId> number_ranks(Counts shares, std::uint32_t in_a_row, std::uint64_t ranks) {
   std::vector<NodeId> nodes;
-  const std::uint64_t ranks = sum(shares);
   for (NodeId node = 0; nodes.size() < ranks; node = (node + 1) % shares.size()) {
-    const std::uint32_t count = cyclic ? std::min(shares[node], 1U) : shares[node];
+    const std::uint32_t count =
+        std::min<std::uint64_t>({shares[node], in_a_row, ranks - nodes.size()});
     nodes.insert(nodes.end(), count, node);
     shares[node] -= count;
   }
@@ -94,7 +94,8 @@ Result<std::vector<NodeId>> lay_out(std::span<const Host> hosts, const LayoutOpt
   if (distribution == Distribution::in_rounds) return lay_out_in_rounds(hosts, wishes, ranks);
   if (distribution == Distribution::even) usual.assign(hosts.size(), 0);
   const Counts room = FERRY_TRY(find_room(hosts, wishes, ranks));
-  return number_ranks(share_out(usual, room, ranks), wishes.cyclic);
+  if (wishes.ranks_per_round) return number_ranks(room, *wishes.ranks_per_round, ranks);
+  return number_ranks(share_out(usual, room, ranks), wishes.cyclic ? 1 : ranks_max, ranks);
 }
 
 }  // namespace ferry::cli

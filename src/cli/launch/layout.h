@@ -18,8 +18,9 @@ struct LayoutOptions {
   std::optional<std::uint32_t> ranks;
   std::optional<std::uint32_t> ranks_per_node;
   bool oversubscribe = false;
-  std::optional<Distribution> distribution;  // by_slot with ranks_per_node, and otherwise even
-  bool cyclic = false;                       // neighbouring ranks go to different nodes
+  std::optional<Distribution> distribution;      // by_slot with ranks_per_node, and otherwise even
+  bool cyclic = false;                           // neighbouring ranks go to different nodes
+  std::optional<std::uint32_t> ranks_per_round;  // srun's plane, which keeps to the slots
 };
 
 constexpr std::uint32_t ranks_max = 1'000'000;

@@ -3,8 +3,10 @@
 #include <algorithm>
 #include <map>
 
+#include "base/text.h"
 #include "cli/launch/launchers.h"
 #include "scheduler/allocation.h"
+#include "scheduler/variables.h"
 
 namespace ferry::cli {
 namespace {
@@ -83,6 +85,11 @@ class Mapper {
     std::vector<Host> hosts = FERRY_TRY(find_candidates(part, own));
     if (is(Dialect::srun)) FERRY_TRY(choose_nodes_of_step(part, hosts));
     Result<std::vector<NodeId>> places = lay_out(hosts, wishes);
+    if (takes_allocated_tasks(wishes)) {
+      LayoutOptions all = wishes;
+      all.ranks = nodes_.allocated_tasks;
+      if (auto of_all = lay_out(hosts, all)) places = std::move(of_all);
+    }
     if (!places && is(Dialect::hydra)) {
       places =
           lay_out(hosts, {wishes.ranks, wishes.ranks_per_node, false, Distribution::in_rounds});
@@ -93,6 +100,13 @@ class Mapper {
     return places->size();
   }
 
+  // srun starts them all on however few nodes. It refuses if they do not fit, where ferry starts
+  // those nodes' own shares and says so.
+  bool takes_allocated_tasks(const LayoutOptions& wishes) const {
+    return is(Dialect::srun) && options_.parts.size() == 1 && nodes_.allocated_tasks &&
+           !wishes.ranks && !wishes.ranks_per_node;
+  }
+
   Result<LayoutOptions> wishes_of(const PartOptions& part, std::span<const Host> own) const {
     const MappingOptions& mapping = part.mapping;
     LayoutOptions wishes{part.ranks, mapping.ranks_per_node, options_.oversubscribe,
@@ -101,7 +115,7 @@ class Mapper {
     if (const auto each = mapping.binding.ranks_per_object) {
       wishes.ranks_per_node = *each * split_by(*mapping.binding.map_by, own_cpus_).size();
     }
-    if (mapping.ranks_per_round) wishes.ranks_per_node = mapping.ranks_per_round;
+    wishes.ranks_per_round = mapping.ranks_per_round;
     if (is(Dialect::srun)) {
       if (!wishes.distribution) wishes.distribution = Distribution::even;
     } else if (is(Dialect::hydra)) {
@@ -146,7 +160,8 @@ class Mapper {
   std::uint32_t share_of(const Host& host, const PartOptions& part) const {
     if (is(Dialect::srun)) {
       if (part.mapping.distribution == Distribution::by_slot) return host.slots.value_or(1);
-      return scheduler::has_task_count() ? host.usual_ranks.value_or(1) : 1;
+      if (scheduler::has_task_count()) return host.usual_ranks.value_or(1);
+      return parse_number<std::uint32_t>(scheduler::variable("SLURM_NTASKS_PER_NODE")).value_or(1);
     }
     if (host.slots || host.usual_ranks || options_.stand_ins || !counts_cores(part))
       return host.share();

@@ -19,9 +19,10 @@ namespace {
 constexpr std::uint32_t stand_ins_max = 10'000;
 
 // Where users tell mpirun and mpiexec of their nodes.
-std::string default_host_file() {
-  for (const char* name :
-       {"HYDRA_HOST_FILE", "I_MPI_HYDRA_HOST_FILE", "OMPI_MCA_orte_default_hostfile"}) {
+std::string default_host_file(const RunOptions& options) {
+  if (!options.default_host_file.empty()) return options.default_host_file;
+  for (const char* name : {"HYDRA_HOST_FILE", "I_MPI_HYDRA_HOST_FILE",
+                           "OMPI_MCA_orte_default_hostfile", "PRTE_MCA_prte_default_hostfile"}) {
     if (const char* path = std::getenv(name); path != nullptr && *path != '\0') return path;
   }
   return "";
@@ -102,7 +103,7 @@ Result<std::vector<Host>> unnamed_hosts(const RunOptions& options, Ports ports,
     return allocated_hosts(
         ports, is_step ? options.parts[0].mapping.binding.units_per_rank : std::nullopt);
   }
-  if (const std::string file = default_host_file(); !file.empty()) {
+  if (const std::string file = default_host_file(options); !file.empty()) {
     return read_host_file(file, ports);
   }
   const Result<scheduler::Grant> grant = scheduler::granted_nodes();
@@ -192,6 +193,12 @@ Result<> exclude(const std::string& list, Nodes& nodes) {
   return {};
 }
 
+std::uint32_t count_tasks(std::span<const Host> hosts) {
+  std::uint32_t tasks = 0;
+  for (const Host& host : hosts) tasks += host.usual_ranks.value_or(0);
+  return tasks;
+}
+
 }  // namespace
 
 Result<Nodes> find_nodes_of_job(const RunOptions& options,
@@ -215,12 +222,15 @@ Result<Nodes> find_nodes_of_job(const RunOptions& options,
     }
     nodes.hosts = stand_in_hosts(count);
   }
+  const std::uint32_t all_tasks = count_tasks(nodes.hosts);
   FERRY_TRY(exclude(options.excluded_hosts, nodes));
   for (Host& host : nodes.hosts) host.slots = host.slots ? host.slots : options.slots;
   if (nodes.launcher == Launcher::slurm) nodes.gone = drop_gone_nodes(nodes);
   // The nodes that are gone count as the spares, so that the ranks keep their number of nodes.
   nodes.spares = FERRY_TRY(count_spares(options, nodes.hosts.size() + nodes.gone.size()));
   nodes.spares -= std::min(nodes.spares, nodes.gone.size());
+  if (scheduler::has_task_count() && all_tasks > 0)
+    nodes.allocated_tasks = all_tasks - count_tasks(std::span(nodes.hosts).last(nodes.spares));
   return nodes;
 }
 

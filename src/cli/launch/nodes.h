@@ -12,6 +12,8 @@ struct Nodes {
   Launcher launcher = Launcher::stand_in;
   std::vector<Host> hosts;  // the spares are last
   std::size_t spares = 0;
+  // The tasks that the Slurm allocation was asked for, less those of the spares.
+  std::optional<std::uint32_t> allocated_tasks;
   std::vector<std::vector<Host>> of_parts;  // those that each part names; none if it may use all
   std::vector<std::string> gone;            // those that have left the Slurm allocation
   std::vector<std::string> unknown;         // those that --exclude names, and the job does not have

@@ -116,9 +116,28 @@ void unbind_crowded_stand_ins(const agent::CpuTopology& own_cpus, Plan& plan) {
   }
 }
 
+void note_differences_from_srun(const RunOptions& options, const Nodes& nodes, Plan& plan) {
+  if (options.dialect != Dialect::srun || options.parts.size() > 1) return;
+  const PartOptions& part = options.parts.front();
+  const Rank ranks = plan.spec.rank_count();
+  if (!part.ranks && nodes.allocated_tasks.value_or(ranks) != ranks) {
+    plan.notes.push_back(
+        fmt::format("the line gives {} as the number of ranks, where srun takes the allocation's "
+                    "{}; write -n to choose",
+                    ranks, *nodes.allocated_tasks));
+  }
+  const std::size_t named = nodes.of_parts.front().size();
+  if (!part.host_lists.empty() && !part.node_count && nodes.launcher == Launcher::slurm &&
+      named < std::min<std::size_t>(ranks, nodes.hosts.size() - nodes.spares)) {
+    plan.notes.push_back(fmt::format(
+        "ranks start only on the nodes of --nodelist, as under srun with -N {}", named));
+  }
+}
+
 void note_differences(const RunOptions& options, const Nodes& nodes,
                       const agent::CpuTopology& own_cpus, Plan& plan) {
   if (nodes.launcher == Launcher::stand_in || !options.rank_file.empty()) return;
+  note_differences_from_srun(options, nodes, plan);
   const BindingOptions& binding = options.parts.front().mapping.binding;
   if (binding.ranks_per_object &&
       std::ranges::count(nodes.hosts, own_host_name(), &Host::name) == 0) {

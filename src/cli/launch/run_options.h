@@ -62,6 +62,7 @@ struct RunOptions {
   std::vector<std::string> exports;  // for all parts, as is the next
   std::optional<std::vector<std::string>> inherited;
   std::string rank_file;
+  std::string default_host_file;  // for a line that names no nodes, outside an allocation
   std::string excluded_hosts;
   std::vector<std::string> step_options;  // for the srun that starts the agents
   protocol::LineLabel label = protocol::LineLabel::none;

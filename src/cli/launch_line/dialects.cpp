@@ -58,11 +58,6 @@ void follow_open_mpi_5(RunOptions& job) {
   if (job.label == protocol::LineLabel::open_mpi) job.label = protocol::LineLabel::open_mpi_5;
 }
 
-bool is_for_intel(const LaunchLine& line) {
-  if (line.job.dialect != Dialect::hydra || line.emulated == "hydra") return false;
-  return line.emulated == "intel" || is_beside(launcher_on_path(), "impi_info");
-}
-
 void follow_intel(RunOptions& job) {
   job.is_intel = true;
   const char* text = std::getenv("I_MPI_PERHOST");
@@ -78,7 +73,10 @@ Result<> settle_dialect(Spelling spelling, LaunchLine& line) {
   line.job.dialect = is_srun ? Dialect::srun : FERRY_TRY(choose_dialect(line));
   line.job.emulates = is_srun || !line.emulated.empty();
   if (line.job.dialect == Dialect::open_mpi_5) follow_open_mpi_5(line.job);
-  if (is_for_intel(line)) follow_intel(line.job);
+  if (!is_srun && follows_intel_mpi(line)) follow_intel(line.job);
+  for (const auto entry : split(line.export_list, line.export_delimiter))
+    line.job.exports.emplace_back(entry);
+  read_remote_shell_variable(line);
   note_unread_variables(line);
   return is_srun ? Result<>() : read_timeout_variable(line);
 }
@@ -101,6 +99,11 @@ void declare(Syntax& syntax, LaunchLine& line, const OptionTable& table, Spellin
 }
 
 }  // namespace
+
+bool follows_intel_mpi(const LaunchLine& line) {
+  if (choose_dialect(line) != Dialect::hydra || line.emulated == "hydra") return false;
+  return line.emulated == "intel" || is_beside(launcher_on_path(), "impi_info");
+}
 
 void declare_mpirun_options(Syntax& syntax, LaunchLine& line) {
   declare(syntax, line, mpirun_options(), Spelling::any_dashes, mpirun_defaults());

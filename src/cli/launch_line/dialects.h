@@ -5,6 +5,8 @@
 
 namespace ferry::cli {
 
+bool follows_intel_mpi(const LaunchLine& line);  // by what has been read of it
+
 void declare_mpirun_options(Syntax& syntax, LaunchLine& line);
 void declare_srun_options(Syntax& syntax, LaunchLine& line);
 

@@ -6,6 +6,7 @@
 #include "base/text.h"
 #include "base/text_file.h"
 #include "cli/launch/shell_words.h"
+#include "cli/launch_line/dialects.h"
 
 namespace ferry::cli {
 namespace {
@@ -114,8 +115,23 @@ class Reader {
   LaunchLine& line_;
 };
 
-// Each line of the file is a part, and begins with the options of the command line. Quotes
-// are letters like any other, as they are to mpirun.
+// Quotes are letters like any other, except that Intel's mpiexec reads double ones round a word.
+void queue_part(std::string_view text, bool reads_quotes, LaunchLine& line) {
+  std::size_t end = 0;
+  for (std::size_t start = 0; (start = text.find_first_not_of(" \t", end)) != text.npos;) {
+    const bool is_quoted = reads_quotes && text[start] == '"';
+    if (is_quoted) ++start;
+    end = std::min(text.find_first_of(is_quoted ? "\"" : " \t", start), text.size());
+    const std::string_view word = text.substr(start, end++ - start);
+    if (word.starts_with('#') || (line.has_slash_comments && word.starts_with("//"))) break;
+    if (word.find('#') != word.npos || (line.has_slash_comments && word.find("//") != word.npos))
+      line.ignored["a comment begins only at the start of a word"].insert(
+          fmt::format("the comment sign in {}", word));
+    line.unread.emplace_back(word);
+  }
+}
+
+// Each line of the file is a part, and begins with the options of the command line.
 Result<> queue_part_file(LaunchLine& line) {
   if (!line.part().command.empty() || line.job.parts.size() > 1) {
     return fail("give the programs either in {} or on the command line", line.part_file);
@@ -123,15 +139,10 @@ Result<> queue_part_file(LaunchLine& line) {
   const std::vector<std::string> texts =
       meaningful_lines(FERRY_TRY(read_text_file(line.part_file)));
   if (texts.empty()) return fail("{} names no program", line.part_file);
+  const bool reads_quotes = follows_intel_mpi(line);
   for (const std::string& text : texts) {
     if (!line.unread.empty() && line.unread.back() != ":") line.unread.emplace_back(":");
-    for (const std::string_view word : split(text, " \t")) {
-      if (word.starts_with('#') || (line.has_slash_comments && word.starts_with("//"))) break;
-      if (word.find('#') != word.npos || (line.has_slash_comments && word.find("//") != word.npos))
-        line.ignored["a comment begins only at the start of a word"].insert(
-            fmt::format("the comment sign in {}", word));
-      line.unread.emplace_back(word);
-    }
+    queue_part(text, reads_quotes, line);
   }
   line.new_part = line.part();
   return {};

@@ -64,8 +64,8 @@ Result<> tag_output(const Given& given) {
   return label_lines(LineLabel::open_mpi)(given);
 }
 
-Result<> export_list(const Given& given) {
-  for (const auto entry : split(given.value, ";")) given.line.job.exports.emplace_back(entry);
+Result<> set_default_host_file(const Given& given) {
+  given.line.job.default_host_file = given.value == "none" ? "" : given.value;
   return {};
 }
 
@@ -88,7 +88,9 @@ const std::map<std::string, Handler>& launcher_parameters() {
       {"hwloc_base_report_bindings", if_true(report_bindings)},
       {"hwloc_base_use_hwthreads_as_cpus", if_true(count_threads)},
       {"orte_tag_output", if_true(tag_output)},
-      {"mca_base_env_list", export_list}};
+      {"mca_base_env_list", set([](LaunchLine& line, Text list) { line.export_list = list; })},
+      {"mca_base_env_list_delimiter",
+       set([](LaunchLine& line, Text letter) { line.export_delimiter = letter; })}};
   return parameters;
 }
 
@@ -100,9 +102,10 @@ Result<> set_parameter(const Given& given) {
   };
   if (launcher_parameters().contains(name)) return launcher_parameters().at(name)(parameter);
   if (name.ends_with("sh_agent")) {
-    given.line.job.ssh = parameter.value;
+    given.line.job.ssh = first_remote_shell(parameter.value);
     return {};
   }
+  if (name.ends_with("rte_default_hostfile")) return set_default_host_file(parameter);
   if (is_of({"rmaps", "hwloc"}) || name == "mpi_paffinity_alone") {
     return refuse("write --map-by and --bind-to")(parameter);
   }
@@ -231,6 +234,10 @@ OptionTable mpirun_options() {
   add(Origin::open_mpi, open_mpi_options());
   add(Origin::hydra, hydra_options());
   return table;
+}
+
+bool is_launcher_parameter(const std::string& name) {
+  return launcher_parameters().contains(name);
 }
 
 std::vector<std::string> mpirun_defaults() {

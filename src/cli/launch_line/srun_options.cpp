@@ -28,9 +28,9 @@ Result<> choose_nodes(const Given& given) {
 
 Result<> read_node_distribution(std::string_view method, MappingOptions& mapping) {
   mapping.maps_cyclically = method == "cyclic";
+  mapping.ranks_per_round.reset();
   if (method.starts_with("plane=")) {
     mapping.ranks_per_round = FERRY_TRY(parse_count(method.substr(sizeof "plane")));
-    mapping.distribution = Distribution::in_rounds;
   } else if (method == "arbitrary") {
     return fail("ferry lacks this; write ferry run --rankfile FILE");
   } else if (method != "block" && method != "cyclic" && method != "*") {

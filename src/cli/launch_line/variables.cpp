@@ -1,6 +1,8 @@
 // What the launchers read from their environment.
 #include "scheduler/variables.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <numeric>
 
@@ -29,7 +31,47 @@ void add_changed_counts(std::vector<std::string>& words) {
   add("--nodes", {"SLURM_NNODES", "SLURM_JOB_NUM_NODES"}, nodes ? nodes->size() : 0);
 }
 
+constexpr const char* is_not_read = "ferry does not read such variables";
+
+bool follows_open_mpi(const LaunchLine& line) {
+  return line.job.dialect == Dialect::open_mpi_4 || line.job.dialect == Dialect::open_mpi_5;
+}
+
+// Those that decide where and how mpirun starts ranks.
+void note_unread_parameters(LaunchLine& line) {
+  for (char** entry = environ; *entry != nullptr; ++entry) {
+    const std::string_view text = *entry;
+    const std::string name(text.substr(0, text.find('=')));
+    if (!name.starts_with("OMPI_MCA_") && !name.starts_with("PRTE_MCA_")) continue;
+    const std::string parameter = name.substr(sizeof "OMPI_MCA");
+    const bool matters = parameter.starts_with("rmaps") || parameter.starts_with("hwloc") ||
+                         parameter.ends_with("sh_args") || parameter.ends_with("default_dash_host");
+    if (matters && !is_launcher_parameter(parameter) && !text.ends_with('='))
+      line.ignored[is_not_read].insert(name);
+  }
+}
+
 }  // namespace
+
+std::string first_remote_shell(std::string_view list) {
+  return std::string(list.substr(0, list.find(" :")));
+}
+
+void read_remote_shell_variable(LaunchLine& line) {
+  if (!follows_open_mpi(line) || !variable("FERRY_SSH").empty()) return;
+  for (const char* name :
+       {"PRTE_MCA_plm_ssh_agent", "PRTE_MCA_plm_rsh_agent", "OMPI_MCA_plm_ssh_agent",
+        "OMPI_MCA_plm_rsh_agent", "OMPI_MCA_orte_rsh_agent"}) {
+    const std::string shell = first_remote_shell(variable(name));
+    if (shell.empty() || !line.job.ssh.empty()) continue;
+    if (shell.find("ssh") != std::string::npos) {
+      line.job.ssh = shell;
+    } else {
+      line.ignored["ferry's remote shell must take ssh's options; name one with --ssh"].insert(
+          name);
+    }
+  }
+}
 
 std::vector<std::string> srun_defaults() {
   constexpr std::array<std::pair<const char*, const char*>, 10> variables{
@@ -53,7 +95,10 @@ std::vector<std::string> srun_defaults() {
   }
   for (const auto& [name, option] : variables) {
     const std::string value = variable(name);
-    if (!value.empty()) words.push_back(fmt::format("{}={}", option, value));
+    if (value.empty()) continue;
+    words.push_back(fmt::format("{}={}", option, value));
+    if (words.back() == "--distribution=plane")
+      words.back() += "=" + variable("SLURM_DIST_PLANESIZE");
   }
   for (const auto& [name, option] :
        {std::pair("SLURM_LABELIO", "--label"), {"SLURM_OVERCOMMIT", "--overcommit"}}) {
@@ -96,15 +141,13 @@ void note_unread_variables(LaunchLine& line) {
       "HYDRA_LAUNCHER_EXEC",  "I_MPI_HYDRA_ENV", "MPIEXEC_PREFIX_DEFAULT", "MPIEXEC_PREFIX_STDOUT",
       "MPIEXEC_PREFIX_STDERR"};
   static const Names of_open_mpi{"OMPI_MCA_orte_output_filename", "OMPI_MCA_orte_timestamp_output",
-                                 "OMPI_MCA_orte_xml_output",      "OMPI_MCA_orte_rankfile",
-                                 "OMPI_MCA_rmaps_rank_file_path", "OMPI_MCA_rmaps_ppr_pattern",
-                                 "OMPI_MCA_rmaps_ppr_n_pernode",  "OMPI_MCA_rmaps_ppr_pernode",
-                                 "OMPI_MCA_hwloc_base_cpu_set",   "OMPI_MCA_hwloc_base_cpu_list"};
+                                 "OMPI_MCA_orte_xml_output", "OMPI_MCA_orte_rankfile"};
   const Dialect dialect = line.job.dialect;
   const Names& of_mpirun = dialect == Dialect::hydra ? of_hydra : of_open_mpi;
   for (const char* name : dialect == Dialect::srun ? of_srun : of_mpirun) {
-    if (!variable(name).empty()) line.ignored["ferry does not read such variables"].insert(name);
+    if (!variable(name).empty()) line.ignored[is_not_read].insert(name);
   }
+  if (follows_open_mpi(line)) note_unread_parameters(line);
 }
 
 }  // namespace ferry::cli
