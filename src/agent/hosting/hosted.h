@@ -3,6 +3,7 @@
 
 #include "agent/hosting/rank_socket.h"
 #include "agent/hosting/ranks.h"
+#include "agent/hosting/signal_queue.h"
 
 namespace ferry::agent {
 
@@ -14,7 +15,7 @@ struct Ranks::Hosted {
   std::shared_ptr<void> cpus;
   std::shared_ptr<image::Process> process;
   std::optional<RankSocket> socket;
-  std::optional<std::vector<int>> held_signals;
+  std::optional<SignalQueue> signals;
   bool awaits_resume = false;  // it has been told to flush
 
   std::optional<net::Watch> exit_watch;  // of the first process

@@ -88,7 +88,7 @@ bool Ranks::must_wait(Rank rank, Hosted& hosted) const {
   if (hosted.is_spared()) return Clock::now() < hosted.failed_at + timeouts::last_processes;
   if (output_.has_writer(rank)) return true;
   if (ending_) return false;
-  if (hosted.has_live_mpi() || hosted.held_signals || hosted.waits_until == never)
+  if (hosted.has_live_mpi() || hosted.signals->is_held() || hosted.waits_until == never)
     hosted.waits_until = Clock::now() + timeouts::last_processes;
   return Clock::now() < hosted.waits_until;
 }

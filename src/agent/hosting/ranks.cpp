@@ -22,8 +22,6 @@
 namespace ferry::agent {
 namespace {
 
-constexpr std::size_t held_signals_max = 64;
-
 // Only rank 0 has input.
 Result<Fd> make_input(Rank rank, StandardPipes& pipes) {
   if (rank != 0) return open_file("/dev/null", O_RDONLY);
@@ -160,6 +158,7 @@ void Ranks::adopt(protocol::RankReport report, std::unique_ptr<image::Process> p
                           // a wake-up.
                           if (std::holds_alternative<protocol::Dial>(message)) hear_all(rank);
                         });
+  hosted.signals.emplace(context_.loop, hosted.process);
   hosted.exit_watch.emplace(context_.loop, hosted.process->exit_notice());
   hosted.exit_watch->when_readable([this, rank] { on_first_exit(rank); });
   if (has_mpi_process(report.stage)) watch_mpi_process(rank);
@@ -270,24 +269,17 @@ void Ranks::set_obstacle(Rank rank, std::string obstacle) {
 
 void Ranks::signal_all(int number) {
   for (const auto& [rank, hosted] : hosted_) {
-    if (!hosted->process) continue;
-    if (!hosted->held_signals) {
-      hosted->process->send_signal(number);
-    } else if (hosted->held_signals->size() < held_signals_max) {
-      hosted->held_signals->push_back(number);
-    }
+    if (hosted->process) hosted->signals->send(number);
   }
 }
 
-void Ranks::hold_signals(Rank rank) {
+std::size_t Ranks::hold_signals(Rank rank) {
   Hosted* hosted = alive(rank);
-  if (hosted != nullptr && !hosted->held_signals) hosted->held_signals.emplace();
+  return hosted != nullptr ? hosted->signals->hold() : 0;
 }
 
-std::vector<int> Ranks::take_held_signals(Rank rank) {
-  Hosted* hosted = alive(rank);
-  if (hosted == nullptr) return {};
-  return std::exchange(hosted->held_signals, std::nullopt).value_or(std::vector<int>());
+void Ranks::release_signals(Rank rank, std::span<const int> missed) {
+  if (Hosted* hosted = alive(rank)) hosted->signals->release(missed);
 }
 
 void Ranks::forget(Rank rank) {

@@ -75,9 +75,9 @@ class Ranks {
   // How many ranks have left this node, or have exited here.
   std::uint64_t departures() const { return departures_; }
 
-  // For a leaving rank. Signals for a held rank are queued and not sent, until take_held_signals().
-  void hold_signals(Rank rank);
-  std::vector<int> take_held_signals(Rank rank);
+  // For a rank that moves: see SignalQueue.
+  std::size_t hold_signals(Rank rank);
+  void release_signals(Rank rank, std::span<const int> missed = {});
   void forget(Rank rank);  // the rank's move kills the copy here, which must not end the job
 
   // Arriving.

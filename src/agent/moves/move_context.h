@@ -119,12 +119,6 @@ struct MoveContext {
     ranks.tell(rank, protocol::Resume{});
   }
 
-  void signal(Rank rank, std::span<const std::int32_t> numbers) {
-    const auto process = hosts(rank) ? ranks.process(rank) : nullptr;
-    if (!process) return;
-    for (const int number : numbers) process->send_signal(number);
-  }
-
   // For a report or a cluster view: up the tree, and back.
   std::uint32_t messages_to_root() const { return 2 * tree.hops_to_root(); }
 

@@ -39,6 +39,13 @@ constexpr Duration reserved_agent = 5min;
 // How long to wait for an absent node to answer the offer of the running job. The offer is
 // repeated.
 constexpr Duration rejoin_offer = 5s;
+// Between two signals of one number that a move has held back. A handler often only sets a flag,
+// which the program must have time to clear.
+constexpr Duration held_signal_pause = 250ms;
+// How long such a signal waits for the rank to take the one before.
+constexpr Duration held_signal = 3s;
+// Between repeats of a batch system's signal to a node of another allocation.
+constexpr Duration relayed_signal_retry = 250ms;
 // The delay before SIGTERM when the job ends. If all ranks fail in the same way, the first must not
 // cut short the rank that prints the reason.
 constexpr Duration rank_sigterm = 500ms;

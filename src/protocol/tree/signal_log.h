@@ -20,6 +20,11 @@ struct SignalLog {
     ++count;
   }
 
+  SignalLog without_last(std::size_t unsent) const {
+    const std::size_t dropped = std::min(unsent, latest.size());
+    return {count - dropped, {latest.begin(), latest.end() - static_cast<std::ptrdiff_t>(dropped)}};
+  }
+
   // The signals after the first `seen` signals.
   std::vector<int> since(std::uint64_t seen) const {
     const auto unseen = std::min<std::uint64_t>(count - std::min(seen, count), latest.size());

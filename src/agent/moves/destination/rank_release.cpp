@@ -67,7 +67,7 @@ void RankRelease::adopt() {
   const bool has_mpi = has_mpi_process(report.stage);
   if (has_mpi) node_.resume(rank);
   control_messages_ += node_.link_broker.arrived(rank, own.peers);
-  node_.signal(rank, missed_signals);
+  node_.ranks.release_signals(rank, missed_signals);
   control_messages_ += node_.messages_to_root();  // the report of its arrival
   timer_.after(has_mpi ? timeouts::rank_resume : 0s, [this] { confirm(); });
 }

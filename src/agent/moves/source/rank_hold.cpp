@@ -4,8 +4,7 @@ namespace ferry::agent {
 
 RankHold::RankHold(MoveContext& node, Rank rank) : node_(node), rank_(rank) {
   node_.link_broker.hold(rank_);
-  node_.ranks.hold_signals(rank_);
-  state_.signals_seen = node_.tree.signals();
+  state_.signals_seen = node_.tree.signals().without_last(node_.ranks.hold_signals(rank_));
   node_.ranks.tell(rank_, protocol::Flush{});
 }
 
@@ -30,7 +29,7 @@ void RankHold::let_run_here() {
   if (is_packed_) node_.output.resume(rank_);
   if (node_.hosts(rank_)) node_.resume(rank_);
   node_.link_broker.release(rank_);
-  node_.signal(rank_, node_.ranks.take_held_signals(rank_));
+  node_.ranks.release_signals(rank_);
 }
 
 void RankHold::hand_over(Location location) {
