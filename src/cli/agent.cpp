@@ -138,7 +138,7 @@ Result<int> serve(const Options& options) {
   agent::Daemon node(loop, std::move(socket), key,
                      options.one_job ? Lifetime::one_job : Lifetime::standing, name);
   const net::Signals signals(loop, {SIGINT, SIGTERM}, [&](int number) { node.shut_down(number); });
-  ignore_signals_meant_for_job();
+  const SignalsMeantForJob warnings(loop, [&](int number) { node.relay_signal(number); });
   // Announce only now, because the process that started this agent may signal it as soon as it
   // reads the line.
   if (!options.background) FERRY_TRY(announce(options, *address));

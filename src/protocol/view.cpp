@@ -46,6 +46,7 @@ NodeSummary summarize(const NodeReport& report) {
           .quitting = report.quitting,
           .drain_under_way = report.drain_under_way,
           .boot = report.boot,
+          .allocation = report.allocation,
           .disks = report.disks,
           .largest_group = report.largest_group,
           .placements_taken = report.placements_taken};

@@ -39,6 +39,7 @@ struct NodeSummary {
   bool quitting = false;
   bool drain_under_way = false;
   std::uint64_t boot = 0;
+  std::uint32_t allocation = 0;
   DiskIdentity disks;
   std::uint32_t largest_group = 0;
   std::uint64_t placements_taken = 0;

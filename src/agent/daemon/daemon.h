@@ -27,6 +27,9 @@ class Daemon {
 
   // Stops the loop, after Job::quit() has dealt with the job.
   void shut_down(int signal_number);
+  void relay_signal(int number) {
+    if (job_) job_->relay_signal(number);
+  }
 
  private:
   using ConnectionPointer = std::shared_ptr<net::Connection>;

@@ -16,6 +16,7 @@
 #include "agent/health/slow_node.h"
 #include "agent/hosting/boards.h"
 #include "agent/hosting/ranks.h"
+#include "agent/hosting/step_signal_relay.h"
 #include "agent/link_broker/link_broker.h"
 #include "agent/memory/node_memory.h"
 #include "agent/moves/moves.h"
@@ -68,6 +69,7 @@ struct Job::Parts {
         obstacle_watch(context, ranks, tree),
         health_command(context, tree, moves),
         suspension_watch(context, tree),
+        step_signals(context, ranks, tree),
         spreading(context, ranks, tree, moves),
         boards(context.loop, ranks),
         group_memory(ranks),
@@ -431,6 +433,7 @@ struct Job::Parts {
   ObstacleWatch obstacle_watch;
   HealthCommand health_command;
   SuspensionWatch suspension_watch;
+  StepSignalRelay step_signals;
   Spreading spreading;
   Boards boards;
   GroupMemoryRequests group_memory;
@@ -493,6 +496,10 @@ void Job::start() {
 
 void Job::quit(int signal_number) {
   parts_->quit(signal_number);
+}
+
+void Job::relay_signal(int number) {
+  parts_->step_signals.on_signal(number);
 }
 
 void Job::adopt_node(NodeId caller, Incarnation incarnation,

@@ -35,6 +35,8 @@ class Job {
   // the job if the job has ranks here.
   void quit(int signal_number);
 
+  void relay_signal(int number);  // see StepSignalRelay
+
   void adopt_node(NodeId caller, Incarnation incarnation,
                   std::shared_ptr<net::Connection> connection);
   void adopt_command(std::shared_ptr<net::Connection> connection);

@@ -43,6 +43,7 @@ class Tree {
   void stop_job(protocol::JobExit job_exit);
   void order_stop(const protocol::JobExit& job_exit);
 
+  bool has_new_agents() const { return !membership_->table().replaced().latest().empty(); }
   bool sees_every_rank() const { return membership_->sees_every_rank(); }
   bool has_met_the_job() const { return membership_->has_been_in_tree(); }
   bool is_root() const { return !membership_->parent(); }

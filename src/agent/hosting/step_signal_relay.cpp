@@ -1,0 +1,55 @@
+#include "agent/hosting/step_signal_relay.h"
+
+#include "agent/tree/suspension_watch.h"
+#include "base/random.h"
+#include "base/timeouts/job.h"
+
+namespace ferry::agent {
+
+StepSignalRelay::StepSignalRelay(Context& context, Ranks& ranks, Tree& tree)
+    : context_(context), ranks_(ranks), tree_(tree), repeat_(context.loop) {
+  context.mesh.subscribe<Message>(net::Topic::step_signals,
+                                  std::bind_front(&StepSignalRelay::receive, this));
+}
+
+void StepSignalRelay::on_signal(int number) {
+  const protocol::AgentOptions& agents = context_.spec.agents;
+  if (agents.launcher != protocol::Launcher::slurm || !tree_.has_new_agents() ||
+      std::to_string(own_allocation()) != agents.allocation)
+    return;
+  tree_.request_cluster_view([this, number](const auto& nodes) { relay(number, nodes); });
+}
+
+void StepSignalRelay::relay(int number, std::span<const protocol::NodeView> nodes) {
+  const auto relays = [](const protocol::NodeView& node) {
+    return node.in_touch && node.report.allocation == own_allocation();
+  };
+  if (std::ranges::any_of(nodes.first(context_.self), relays)) return;
+  const Unanswered signal{{random_number(), number}, Clock::now() + context_.spec.node_timeout};
+  for (const protocol::NodeView& node : nodes) {
+    if (node.report.allocation != 0 && node.report.allocation != own_allocation())
+      unanswered_[{node.report.node, signal.message.id}] = signal;
+  }
+  repeat();
+}
+
+void StepSignalRelay::repeat() {
+  std::erase_if(unanswered_, [](const auto& entry) { return Clock::now() > entry.second.limit; });
+  for (const auto& [key, signal] : unanswered_)
+    context_.mesh.send(key.first, net::Topic::step_signals, signal.message);
+  if (!unanswered_.empty()) repeat_.after(timeouts::relayed_signal_retry, [this] { repeat(); });
+}
+
+// Like Slurm's own, the signal goes to the processes, and a move passes on what they have got.
+void StepSignalRelay::receive(NodeId from, Message message) {
+  if (std::exchange(message.is_receipt, true)) return void(unanswered_.erase({from, message.id}));
+  context_.mesh.send(from, net::Topic::step_signals, message);
+  if (std::ranges::count(delivered_, message.id) > 0) return;
+  if (delivered_.size() == protocol::tree::SignalLog::kept_max) delivered_.pop_front();
+  delivered_.push_back(message.id);
+  for (const protocol::RankReport& report : ranks_.reports()) {
+    if (const auto process = ranks_.process(report.rank)) process->send_signal(message.number);
+  }
+}
+
+}  // namespace ferry::agent
