@@ -5,7 +5,7 @@ import os
 
 import pytest
 
-from harness import SOURCE, program, wait_until
+from harness import SOURCE, HoldPoints, program, wait_until
 from harness.processes import of_those_left, threads_of
 
 MOVES_FOR_EACH_REQUEST = 2
@@ -54,6 +54,29 @@ class MovedProgram:
 @pytest.mark.parametrize("name", [name for name in PROGRAMS if name not in CHECKED_FROM_OUTSIDE])
 def test_state_survives(ferry, name):
     MovedProgram(ferry, name).finish()
+
+
+@pytest.mark.parametrize("stop", ["dry run", "aborted move", "pre-copy"])
+@pytest.mark.parametrize("in_quick_succession", [False, True])
+def test_blocking_calls_outlast_every_kind_of_stop(ferry, stop, in_quick_succession):
+    holds = HoldPoints(ferry)
+    # A freeze stops a rank that holds a file lock several times.
+    lock = {"LOCK_FILE": "lock"} if in_quick_succession else {}
+    moved = MovedProgram(ferry, "stopped_calls", env=holds.environment | lock)
+    assert moved.asks()
+    if stop == "dry run":
+        moved.job.ferry("drain", "--dry-run", "local0").ok()
+    elif stop == "pre-copy":
+        moved.job.ferry("move", 0, "--method", stop, "--to", next(moved.route)).ok()
+    else:
+        holds.arm("destination.commit")
+        order = ferry.spawn(ferry.program, "move", 0, "--to", "local1")
+        holds.wait("destination.commit")
+        moved.job.ferry("cancel", "local0").ok()
+        assert order.wait().status == 1
+        holds.release("destination.commit")
+    moved.request.unlink()
+    assert "passed\n" in moved.job.wait().ok().stderr
 
 
 def test_memory_survives_where_writes_cannot_be_tracked(ferry):

@@ -8,21 +8,9 @@
 
 #include "base/fd.h"
 #include "image/descriptors/socket_options.h"
+#include "image/socket_option.h"
 
 namespace ferry::image {
-
-template <class Value = int>
-Value option_of(int socket, int name) {
-  Value value{};
-  socklen_t size = sizeof value;
-  getsockopt(socket, SOL_SOCKET, name, &value, &size);
-  return value;
-}
-
-template <class Value>
-void set_option(int socket, int name, Value value) {
-  setsockopt(socket, SOL_SOCKET, name, &value, sizeof value);
-}
 
 // Such as " to 10.0.0.7 port 80" or " on /run/x". Empty if it has no address.
 std::string describe_address(int socket);

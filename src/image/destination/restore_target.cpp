@@ -13,7 +13,7 @@
 #include "image/precopy/early_layout.h"
 #include "image/proc.h"
 #include "image/properties/compare.h"
-#include "image/threads/interrupted_call.h"
+#include "image/threads/call_timeout.h"
 #include "image/threads/vdso_handlers.h"
 
 namespace ferry::image {
@@ -182,7 +182,7 @@ Result<> RestoreTarget::finish_address_space(const Image& image, const FileResto
     numbers.insert(descriptor.number);
   fd_passer_.make_way(calls, numbers);
   calls.add("keep the CPU times from its children", SYS_madvise, stub::cpu_times,
-            stub::call_data - stub::cpu_times, MADV_WIPEONFORK);
+            stub::call_table - stub::cpu_times, MADV_WIPEONFORK);
   FERRY_TRY(calls.run());
   return memory().store(stub::cpu_times, image.cpu_times);
 }

@@ -14,6 +14,11 @@ namespace ferry::image {
 
 constexpr Address guest_state_address = stub::end;
 
+// For the records of threads/trampoline.h. The library maps the first step, and hosts any others.
+constexpr Address trampoline_records = stub::code + 1024 * mebibyte;
+constexpr Address trampoline_records_end = trampoline_records + 256 * mebibyte;
+constexpr std::size_t trampoline_records_step = 64 * kibibyte;
+
 // In `guest_mount`, for the programs that the process starts after a move.
 constexpr const char* id_table_path = "/var/local/ferry-guest/file-ids";
 // Exists if this host may have cached an older state of a file server than the rank has seen.
@@ -74,5 +79,6 @@ struct GuestState {
   std::array<SeenFile, 4096> seen;        // a ring of the files on local disks
   IdTable ids;
 };
+static_assert(guest_state_address + sizeof(GuestState) < trampoline_records);
 
 }  // namespace ferry::image

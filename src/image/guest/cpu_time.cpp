@@ -122,10 +122,7 @@ using namespace ferry::image;
 #pragma GCC visibility push(default)
 
 int clock_gettime(clockid_t clock, timespec* time) noexcept {
-  const bool of_device = (clock & 7) == 3;
-  const bool of_cpu = clock == CLOCK_PROCESS_CPUTIME_ID || clock == CLOCK_THREAD_CPUTIME_ID ||
-                      (clock < 0 && !of_device);
-  return of_cpu ? read_cpu_clock(clock, time) : read_own_clock(clock, time);
+  return counts_cpu_time(clock) ? read_cpu_clock(clock, time) : read_own_clock(clock, time);
 }
 
 clock_t clock() noexcept {

@@ -23,11 +23,15 @@ void inherit_table(IdTable& table) {
   syscall(SYS_close, file);
 }
 
+long map_at(Address address, std::size_t bytes) {
+  return syscall(SYS_mmap, address, bytes, PROT_READ | PROT_WRITE,
+                 MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED_NOREPLACE, -1, 0L);
+}
+
 GuestState* map_state() {
   const KeptErrno kept;
-  const long address =
-      syscall(SYS_mmap, guest_state_address, sizeof(GuestState), PROT_READ | PROT_WRITE,
-              MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED_NOREPLACE, -1, 0L);
+  map_at(trampoline_records, trampoline_records_step);
+  const long address = map_at(guest_state_address, sizeof(GuestState));
   if (address == -1) return nullptr;
   syscall(SYS_madvise, address, sizeof(GuestState), MADV_NOHUGEPAGE);  // little of it is used
   auto* const state = reinterpret_cast<GuestState*>(address);

@@ -21,32 +21,45 @@ Result<Frozen> Frozen::open(const Process::State& rank, int pid) {
   return Frozen(rank, Tracee(pid, FERRY_TRY(RemoteMemory::open(pid))), std::move(pidfd));
 }
 
+// Each thread that has stopped is suspended, whatever becomes of the others.
 Result<> Frozen::stop(const SleepWatch& sleepers) {
-  const Result<> stopped = tracee_.stop();
+  Trampolines trampolines(tracee_);
+  Result<> outcome = tracee_.stop([&](int thread) {
+    return suspend(thread, trampolines, {now().monotonic, sleepers.slept(thread)}).map([this] {
+      resume_timeouts();
+    });
+  });
   std::map<int, Stop> stops;
-  for (auto& [thread, context] : tracee_.threads()) {
-    const Duration slept = sleepers.slept(thread);
-    stops[thread] = {pidfd(), now().monotonic, slept};
-    hide_interruption(context.registers);
-    FERRY_TRY(abort_restartable_sequence(memory(), thread, context.registers));
+  for (const auto& [thread, context] : tracee_.threads()) {
+    const Duration slept = sleepers.slept(thread);  // before it makes calls for ferry
+    stops[thread] = {now().monotonic, slept};
   }
-  FERRY_TRY(stopped);
-  FERRY_TRY(tracee_.plant_stub());
-  for (auto& [thread, context] : tracee_.threads()) {
-    const auto deadline = FERRY_TRY(suspend_call(memory(), context.registers, stops[thread]));
-    if (deadline) call_deadlines_[thread] = *deadline;
+  for (const auto& [thread, stop] : stops) {
+    Result<> suspended = suspend(thread, trampolines, stop);
+    if (outcome) outcome = std::move(suspended);
   }
-  return {};
+  return outcome.and_then([this] { return tracee_.plant_stub(); });
+}
+
+Result<> Frozen::suspend(int thread, Trampolines& trampolines, const Stop& stop) {
+  auto& [registers, blocked_signals] = tracee_.threads().at(thread);
+  const auto deadline = FERRY_TRY(
+      suspend_call({memory(), pidfd(), registers, trampolines}, thread, blocked_signals, stop));
+  if (deadline) call_deadlines_[thread] = *deadline;
+  return abort_restartable_sequence(memory(), thread, registers);
+}
+
+void Frozen::resume_timeouts() {
+  for (const auto& [thread, deadline] : std::exchange(call_deadlines_, {})) {
+    std::ignore =
+        set_time_left(memory(), tracee_.threads().at(thread).registers, deadline - now().monotonic);
+  }
 }
 
 // These fail only if the process has been killed.
 void Frozen::thaw() {
   std::ignore = unmap_views(tracee_, std::exchange(views_, {}));
-  for (const auto& [thread, deadline] : call_deadlines_) {
-    std::ignore =
-        set_time_left(memory(), tracee_.threads().at(thread).registers, deadline - now().monotonic);
-  }
-  call_deadlines_.clear();
+  resume_timeouts();
   std::ignore = tracee_.let_go();
 }
 

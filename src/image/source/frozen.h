@@ -3,6 +3,7 @@
 #pragma once
 
 #include "image/image.h"
+#include "image/threads/call_timeout.h"
 #include "image/threads/sleep_watch.h"
 
 namespace ferry::image {
@@ -41,6 +42,8 @@ class Frozen {
   Frozen(const Process::State& process, Tracee tracee, Fd pidfd)
       : process_(process), tracee_(std::move(tracee)), pidfd_(std::move(pidfd)) {}
 
+  Result<> suspend(int thread, Trampolines& trampolines, const Stop& stop);
+  void resume_timeouts();
   Result<std::vector<Thread>> capture_threads(const Properties& inherited);
   Result<std::vector<PendingSignals>> read_signal_queues();
   Result<> capture_timers_and_signals(Image& image);

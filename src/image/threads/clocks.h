@@ -8,6 +8,13 @@ namespace ferry::image {
 
 using keeper::ClockOffsets;
 
+// A negative id names a process, a thread or a device.
+inline bool counts_cpu_time(clockid_t clock) {
+  const bool of_device = (clock & 7) == 3;
+  return clock == CLOCK_PROCESS_CPUTIME_ID || clock == CLOCK_THREAD_CPUTIME_ID ||
+         (clock < 0 && !of_device);
+}
+
 // What a process would read.
 struct ClockReadings {
   Duration monotonic{};

@@ -77,6 +77,6 @@ struct CpuTimes {
     return {};
   }
 };
-static_assert(sizeof(CpuTimes) <= stub::call_data - stub::cpu_times);
+static_assert(sizeof(CpuTimes) <= stub::call_table - stub::cpu_times);
 
 }  // namespace ferry::image

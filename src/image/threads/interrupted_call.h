@@ -1,32 +1,23 @@
 // Resumes system calls that a freeze has interrupted. The program must not notice: no EINTR, no
-// short write, and no timeout that starts again.
+// short write, no signal that the call had blocked, and no timeout that starts again.
 #pragma once
 
-#include <optional>
-
-#include "base/time.h"
-#include "image/trace/tracee.h"
+#include "image/threads/call_timeout.h"
 
 namespace ferry::image {
 
-struct Stop {
-  int pidfd = -1;
-  Duration now{};    // on the process's monotonic clock
-  Duration slept{};  // a lower bound on the time that the thread has spent in its call
+enum class CallState {
+  outside,      // in the program's code, or about to enter a signal's handler
+  rewound,      // the kernel has set it up to make its call again, and it has not run since
+  interrupted,  // its call has done nothing
+  returning,    // its call has a result, which may be that of a part
 };
 
-// Changes a stopped thread so that it resumes its call when it runs again, on any host. If the call
-// has a relative timeout, returns the time at which that ends.
-Result<std::optional<Duration>> suspend_call(const RemoteMemory& memory, Registers& registers,
-                                             const Stop& stop);
+CallState call_state(const RemoteMemory& memory, const Registers& registers);
 
-// Whether suspend_call() might need Stop::slept to know that.
-bool has_hidden_deadline(const Registers& registers);
-
-// Call this just before the thread runs again. It gives the call the time that it has left.
-Result<> set_time_left(const RemoteMemory& memory, Registers& registers, Duration left);
-
-// The minimum that every stopped thread needs if there is no stub: its call is restarted in full.
-void hide_interruption(Registers& registers);
+// Changes a stopped thread so that it resumes its call when it runs again, on any host. No thread
+// that ferry has stopped may run without this. Returns what fix_deadline() does.
+Result<std::optional<Duration>> suspend_call(const StoppedCall& call, int thread,
+                                             std::uint64_t& blocked_signals, const Stop& stop);
 
 }  // namespace ferry::image

@@ -4,7 +4,6 @@
 #include <sys/syscall.h>
 
 #include "image/proc.h"
-#include "image/threads/trampoline.h"
 
 namespace ferry::image {
 namespace {
@@ -15,8 +14,6 @@ bool has_expired_timeout(int pid, int ring) {
   return info.find(fmt::format("res:{},", -ETIME)) != info.npos;
 }
 
-}  // namespace
-
 // The kernel waits only if it has submitted all that it was asked to.
 bool may_have_left_ring_wait(const RemoteMemory& memory, const Registers& registers) {
   const auto to_submit = static_cast<std::uint32_t>(registers.rsi);
@@ -26,12 +23,15 @@ bool may_have_left_ring_wait(const RemoteMemory& memory, const Registers& regist
          !has_expired_timeout(memory.pid(), static_cast<int>(registers.rdi));
 }
 
-Result<> skip_submission(const RemoteMemory& memory, Registers& registers,
-                         std::uint64_t submitted) {
-  if (!on_trampoline(memory, registers))
-    FERRY_TRY(take_trampoline(memory, registers, Duration::max()));
-  registers.rsi = 0;
-  return memory.store(registers.rsp + offsetof(Trampoline, bytes_done), submitted);
+}  // namespace
+
+Result<> continue_ring_wait(const StoppedCall& call) {
+  Registers& registers = call.registers;
+  if (!may_have_left_ring_wait(call.memory, registers)) return {};
+  return call.trampolines.enter(registers, [&](Trampoline& record) {
+    record.done += std::exchange(registers.rax, restart_unless_handled);
+    registers.rsi = 0;
+  });
 }
 
 }  // namespace ferry::image

@@ -2,15 +2,12 @@
 // it has submitted nothing and the ring has no completion at all.
 #pragma once
 
-#include "image/trace/tracee.h"
+#include "image/threads/trampoline.h"
 
 namespace ferry::image {
 
-// Whether the thread has stopped at the end of such a call, which has hidden any interruption.
-// If the wait was over anyway, then a second one ends at once.
-bool may_have_left_ring_wait(const RemoteMemory& memory, const Registers& registers);
-
-// Makes the call only wait when it is restarted, and then return `submitted` as it would have.
-Result<> skip_submission(const RemoteMemory& memory, Registers& registers, std::uint64_t submitted);
+// If the thread has stopped at the end of such a call, makes it wait again and then return the same
+// result. If the wait was over anyway, then the second one ends at once.
+Result<> continue_ring_wait(const StoppedCall& call);
 
 }  // namespace ferry::image

@@ -3,12 +3,12 @@
 // for reads of zeros and random bytes.
 #pragma once
 
-#include "image/trace/tracee.h"
+#include "image/threads/trampoline.h"
 
 namespace ferry::image {
 
 // If the thread has stopped in such a call, makes it transfer the rest when it runs again. If the
 // transfer was short for another reason, the rest fails and the result stays the same.
-Result<> continue_transfer(const RemoteMemory& memory, Registers& registers);
+Result<> continue_transfer(const StoppedCall& call);
 
 }  // namespace ferry::image

@@ -6,7 +6,7 @@
 
 #include "base/timeouts/image.h"
 #include "image/proc.h"
-#include "image/threads/interrupted_call.h"
+#include "image/threads/call_timeout.h"
 
 namespace ferry::image {
 namespace {

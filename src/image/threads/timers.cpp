@@ -14,10 +14,6 @@ namespace {
 // The kernel assigns ids in order, so restoring an id takes that many calls.
 constexpr int timer_id_max = 100'000;
 
-bool counts_cpu_time(int clock) {
-  return clock < 0 || clock == CLOCK_PROCESS_CPUTIME_ID || clock == CLOCK_THREAD_CPUTIME_ID;
-}
-
 // "ID: 0", "signal: 14/00000000004a3f10", "notify: signal/tid.1234" and "ClockID: 1".
 Result<PosixTimer> parse_timer(std::string_view text) {
   const std::string_view signal = value_after(text, "signal");

@@ -16,21 +16,31 @@ Address Calls::place_text(const std::string& text) {
 }
 
 Result<std::uint64_t> Calls::run() {
-  constexpr std::size_t entries_max = (stub::parking - stub::call_table) / sizeof(Entry) - 1;
   std::vector<Entry> entries = std::exchange(entries_, {});
   const std::vector<std::string> purposes = std::exchange(purposes_, {});
-  if (data_.size() > stub::call_table - stub::call_data) {
+  const Address data_end = stub::call_data + data_.size();
+  if (data_end > stub::parking) {
     return fail("it has too many descriptors, threads, timers or queued signals");
   }
-  FERRY_TRY(tracee_.memory().write(stub::call_data, data_));
-  for (std::size_t first = 0; first < entries.size(); first += entries_max) {
-    const std::size_t count = std::min(entries_max, entries.size() - first);
-    FERRY_TRY(run_some({&entries[first], count}, {&purposes[first], count}));
-  }
-  FERRY_TRY(tracee_.memory().read(stub::call_data, data_));
+  const Range more{stub::more_call_data,
+                   std::max(data_end, stub::more_call_data) - stub::more_call_data};
+  if (more.size > 0) FERRY_TRY(tracee_.map_memory(more));
+  const Result<> outcome = run_all(entries, purposes);
+  if (more.size > 0) FERRY_TRY(tracee_.unmap_memory(more));
+  FERRY_TRY(outcome);
   results_.clear();
   for (const Entry& entry : entries) results_.push_back(entry.result);
   return results_.empty() ? 0 : results_.back();
+}
+
+Result<> Calls::run_all(std::span<Entry> entries, std::span<const std::string> purposes) {
+  constexpr std::size_t entries_max = (stub::call_data - stub::call_table) / sizeof(Entry) - 1;
+  FERRY_TRY(tracee_.memory().write(stub::call_data, data_));
+  for (std::size_t first = 0; first < entries.size(); first += entries_max) {
+    const std::size_t count = std::min(entries_max, entries.size() - first);
+    FERRY_TRY(run_some(entries.subspan(first, count), purposes.subspan(first, count)));
+  }
+  return tracee_.memory().read(stub::call_data, data_);
 }
 
 Result<> Calls::run_some(std::span<Entry> entries, std::span<const std::string> purposes) {

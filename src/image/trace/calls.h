@@ -66,6 +66,7 @@ class Calls {
     std::int64_t result = 0;
   };
 
+  Result<> run_all(std::span<Entry> entries, std::span<const std::string> purposes);
   Result<> run_some(std::span<Entry> entries, std::span<const std::string> purposes);
 
   Tracee& tracee_;

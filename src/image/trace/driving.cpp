@@ -45,7 +45,7 @@ Result<> Tracee::resume(int thread, int request, int awaited_signal, long delive
       reporter = TEMP_FAILURE_RETRY(waitpid(-1, &status, __WALL | __WNOTHREAD));
       if (reporter < 0 || (!WIFSTOPPED(status) && threads_.contains(reporter)))
         return fail("the process has ended");
-      if (reporter != thread && WIFSTOPPED(status)) threads_[reporter] = threads_.at(thread);
+      if (reporter != thread && WIFSTOPPED(status)) FERRY_TRY(read_context(reporter));
     }
     const int event = status >> 16;
     if (event == 0 && WSTOPSIG(status) == awaited_signal) return {};
@@ -71,38 +71,46 @@ Result<> Tracee::adopt_new_thread(int parent) {
   return {};
 }
 
-Result<std::uint64_t> Tracee::call_directly(Address instruction, long number,
-                                            std::array<std::uint64_t, 6> arguments) {
-  Registers registers = threads_.at(pid_).registers;
-  registers.rip = instruction;
+// Before there is a stub, by way of a system call instruction that the process already has.
+Result<std::uint64_t> Tracee::call_directly(long number, std::array<std::uint64_t, 6> arguments) {
+  const int thread = threads_.contains(pid_) ? pid_ : threads_.begin()->first;
+  Registers registers = threads_.at(thread).registers;
+  registers.rip = stub::system_call;
+  if (!holds_stub(memory_))
+    registers.rip = FERRY_TRY(first_vdso_range(pid_)).start + FERRY_TRY(vdso_system_call_offset());
   registers.rax = number;
   std::tie(registers.rdi, registers.rsi, registers.rdx, registers.r10, registers.r8, registers.r9) =
       std::tuple_cat(arguments);
-  FERRY_TRY(take_over(pid_, registers, all_signals));
-  FERRY_TRY(resume(pid_, PTRACE_SYSCALL, system_call_stop));  // its entry
-  FERRY_TRY(resume(pid_, PTRACE_SYSCALL, system_call_stop));  // its exit
-  FERRY_TRY(trace(PTRACE_GETREGS, pid_, 0L, &registers));
+  FERRY_TRY(take_over(thread, registers, all_signals));
+  FERRY_TRY(resume(thread, PTRACE_SYSCALL, system_call_stop));  // its entry
+  FERRY_TRY(resume(thread, PTRACE_SYSCALL, system_call_stop));  // its exit
+  FERRY_TRY(trace(PTRACE_GETREGS, thread, 0L, &registers));
   return registers.rax;
 }
 
-// Before there is a stub, by way of a system call instruction that the process already has.
-Result<> Tracee::map_directly(Address instruction, Range range, int protection) {
+Result<> Tracee::map_directly(Range range, int protection) {
   constexpr std::uint64_t flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED_NOREPLACE;
-  const Address result = FERRY_TRY(call_directly(
-      instruction, SYS_mmap,
-      {range.start, range.size, static_cast<std::uint64_t>(protection), flags, ~0ULL, 0}));
+  const Address result =
+      FERRY_TRY(call_directly(SYS_mmap, {range.start, range.size,
+                                         static_cast<std::uint64_t>(protection), flags, ~0ULL, 0}));
   if (result == range.start) return {};
   const std::string hint = mapping_limit_hint(pid_, -static_cast<int>(result));
   return fail_errno("cannot map ferry's stub at {:#x}{}", range.start, hint);
 }
 
+Result<> Tracee::map_memory(Range range) {
+  return map_directly(range, PROT_READ | PROT_WRITE);
+}
+
+Result<> Tracee::unmap_memory(Range range) {
+  FERRY_TRY(call_directly(SYS_munmap, {range.start, range.size}));
+  return {};
+}
+
 Result<> Tracee::plant_stub() {
   if (holds_stub(memory_)) return {};
-  const Address instruction =
-      FERRY_TRY(first_vdso_range(pid_)).start + FERRY_TRY(vdso_system_call_offset());
-  FERRY_TRY(map_directly(instruction, {stub::cpu_times, stub::parking - stub::cpu_times},
-                         PROT_READ | PROT_WRITE));
-  FERRY_TRY(map_directly(instruction, {stub::code, page_bytes}, PROT_READ | PROT_EXEC));
+  FERRY_TRY(map_memory({stub::cpu_times, stub::more_call_data - stub::cpu_times}));
+  FERRY_TRY(map_directly({stub::code, page_bytes}, PROT_READ | PROT_EXEC));
   return memory_.write(stub::code, stub::machine_code());
 }
 
@@ -180,7 +188,7 @@ Result<Tracee> Tracee::split_off(int child_pid) {
 }
 
 Result<> Tracee::execute(Address path, Address words) {
-  const auto result = FERRY_TRY(call_directly(stub::system_call, SYS_execve, {path, words, words}));
+  const auto result = FERRY_TRY(call_directly(SYS_execve, {path, words, words}));
   errno = -static_cast<int>(result);
   if (result != 0) return fail_errno("cannot execute ferry-keeper for a process");
   memory_ = FERRY_TRY(RemoteMemory::open(pid_));

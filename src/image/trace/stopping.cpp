@@ -54,6 +54,9 @@ std::optional<std::string_view> unbreakable_wait(int thread) {
     return "a disk or a file server to close a file";
   if (number == SYS_io_uring_enter && awaited > 1 && state_of(thread) == 'S')
     return "several completions of an io_uring";
+  if ((number == SYS_io_getevents || number == SYS_io_pgetevents) &&
+      leading_number(words[2], 16) > 1 && state_of(thread) == 'S')
+    return "several completions of asynchronous I/O";
   return std::nullopt;
 }
 
@@ -68,11 +71,38 @@ Result<> await_breakable_moment(int thread, Instant began) {
   return {};
 }
 
-Result<Context> context_of(int thread) {
-  Context context;
-  FERRY_TRY(trace(PTRACE_GETREGS, thread, 0L, &context.registers));
-  FERRY_TRY(trace(PTRACE_GETSIGMASK, thread, sizeof(std::uint64_t), &context.blocked_signals));
-  return context;
+std::uint64_t signal_bit(int number) {
+  return std::uint64_t{1} << (number - 1);
+}
+
+// The kernel keeps a fault's error code apart from its signal, where no other process can be given
+// it.
+bool has_pending_fault(int thread, std::uint64_t blocked_signals) {
+  constexpr std::array faults{SIGSEGV, SIGBUS, SIGILL, SIGTRAP, SIGFPE, SIGSYS};
+  siginfo_t signal{};
+  for (__ptrace_peeksiginfo_args query{.nr = 1};
+       ptrace(PTRACE_PEEKSIGINFO, thread, &query, &signal) == 1; ++query.off) {
+    if (signal.si_code > 0 && std::ranges::count(faults, signal.si_signo) > 0 &&
+        (blocked_signals & signal_bit(signal.si_signo)) == 0)
+      return true;
+  }
+  return false;
+}
+
+bool is_about_to_take_shared_signal(int thread) {
+  const std::string status = read_proc(thread, "status").value_or("");
+  const auto set = [&](std::string_view label) {
+    return leading_number(value_after(status, label), 16);
+  };
+  return (set("ShdPnd") & ~set("SigBlk")) != 0 &&
+         value_after(status, "State").find_first_of("RD") == 0;
+}
+
+// The kernel gives a process's signal to its main thread, if that does not block it. But one that
+// has come while all threads were stopped goes to the first that runs.
+void await_shared_signals_taken(int main_thread) {
+  const Instant began = Clock::now();
+  while (is_about_to_take_shared_signal(main_thread) && wait_a_little(main_thread, began)) continue;
 }
 
 bool is_in_vdso(Address address, Range vdso) {
@@ -94,16 +124,18 @@ bool will_return_to_vdso(const RemoteMemory& memory, const Context& context, Ran
 
 }  // namespace
 
-Result<> Tracee::stop() {
+Result<> Tracee::stop(const BeforeRunning& before_running) {
   const Instant began = Clock::now();
 
   // A thread that still runs may start another.
   for (std::vector<int> fresh; !(fresh = FERRY_TRY(seize_new_threads(began))).empty();) {
-    FERRY_TRY(await_stops(fresh, began));
+    const Result<> stopped = await_stops(fresh, began);
+    // It may just have executed a program.
+    if (!threads_.empty()) memory_ = FERRY_TRY(RemoteMemory::open(pid_));
+    FERRY_TRY(stopped);
     if (threads_.empty()) continue;
-    memory_ = FERRY_TRY(RemoteMemory::open(pid_));  // it may just have executed a program
     const Range vdso = FERRY_TRY(first_vdso_range(pid_));
-    for (const int thread : fresh) FERRY_TRY(leave_vdso(thread, vdso, began));
+    for (const int thread : fresh) FERRY_TRY(leave_vdso(thread, vdso, began, before_running));
   }
   if (!threads_.contains(pid_)) return fail("its main thread has ended");
   for (const auto& [thread, context] : threads_) {
@@ -114,14 +146,17 @@ Result<> Tracee::stop() {
   return {};
 }
 
+// The main thread comes last, since its signals go to the others once it has stopped.
 Result<std::vector<int>> Tracee::seize_new_threads(Instant began) const {
   std::vector<int> seized;
-  for (const int thread : FERRY_TRY(list_threads(pid_))) {
+  std::vector<int> listed = FERRY_TRY(list_threads(pid_));
+  std::ranges::stable_partition(listed, [this](int thread) { return thread != pid_; });
+  for (const int thread : listed) {
     if (threads_.contains(thread)) continue;
     // Threads that are seized must be awaited first.
     if (seized.empty()) FERRY_TRY(await_breakable_moment(thread, began));
     if (!seized.empty() && unbreakable_wait(thread)) continue;
-    if (const auto attached = trace(PTRACE_SEIZE, thread)) {
+    if (const auto attached = trace(PTRACE_SEIZE, thread, 0L, long{PTRACE_O_TRACESYSGOOD})) {
       std::ignore = trace(PTRACE_INTERRUPT, thread);  // if it has just ended, waitpid says so
       seized.push_back(thread);
       // Otherwise retry in the next round, once the seized threads stop.
@@ -145,18 +180,58 @@ Result<> Tracee::await_stops(std::vector<int> threads, Instant began) {
       // A signal came first. The thread takes it, and stops before it runs the handler.
       std::ignore = trace(PTRACE_INTERRUPT, thread);
       std::ignore = trace(PTRACE_CONT, thread, 0L, long{WSTOPSIG(status)});
+    } else if (WIFSTOPPED(status)) {
+      has_stop_signal_ |= WSTOPSIG(status) != SIGTRAP;
+      if (FERRY_TRY(keep_stopped(thread))) std::erase(threads, thread);
     } else {
-      has_stop_signal_ |= WIFSTOPPED(status) && WSTOPSIG(status) != SIGTRAP;
-      if (WIFSTOPPED(status)) threads_[thread] = FERRY_TRY(context_of(thread));
       std::erase(threads, thread);
     }
   }
   return {};
 }
 
+// False if it has to take a fault's signal first, for which it stops again.
+Result<bool> Tracee::keep_stopped(int thread) {
+  FERRY_TRY(read_context(thread));
+  if (!has_pending_fault(thread, threads_[thread].blocked_signals)) return true;
+  threads_.erase(thread);
+  FERRY_TRY(trace(PTRACE_CONT, thread));
+  return false;
+}
+
+Result<> Tracee::read_context(int thread) {
+  Context context;
+  FERRY_TRY(trace(PTRACE_GETREGS, thread, 0L, &context.registers));
+  FERRY_TRY(trace(PTRACE_GETSIGMASK, thread, sizeof(std::uint64_t), &context.blocked_signals));
+  threads_[thread] = context;
+  return {};
+}
+
+Result<> Tracee::write_context(int thread) {
+  const Context& context = threads_.at(thread);
+  FERRY_TRY(trace(PTRACE_SETREGS, thread, 0L, &context.registers));
+  return trace(PTRACE_SETSIGMASK, thread, sizeof(std::uint64_t), &context.blocked_signals);
+}
+
+// The kernel restarts a call only on its way out of a stop for a signal. So a thread that stands at
+// the exit of a call of ferry's is first taken to such a stop.
+Result<> Tracee::continue_traced(int thread, Instant began) {
+  FERRY_TRY(write_context(thread));
+  siginfo_t stop{};
+  FERRY_TRY(trace(PTRACE_GETSIGINFO, thread, 0L, &stop));
+  if (stop.si_code >> 8 != PTRACE_EVENT_STOP) {
+    FERRY_TRY(trace(PTRACE_INTERRUPT, thread));
+    FERRY_TRY(trace(PTRACE_CONT, thread));
+    FERRY_TRY(await_stops({thread}, began));
+  }
+  threads_.erase(thread);
+  return trace(PTRACE_CONT, thread);
+}
+
 // A thread in the middle of reading the clock would mix two machines' times, or continue in the
 // middle of another kernel's code.
-Result<> Tracee::leave_vdso(int thread, Range vdso, Instant began) {
+Result<> Tracee::leave_vdso(int thread, Range vdso, Instant began,
+                            const BeforeRunning& before_running) {
   while (threads_.contains(thread)) {
     const Context& context = threads_[thread];
     if (!is_in_vdso(context.registers.rip, vdso)) {
@@ -165,8 +240,8 @@ Result<> Tracee::leave_vdso(int thread, Range vdso, Instant began) {
         return fail("thread {} stays in a signal handler that interrupted it reading the clock",
                     thread);
     }
-    threads_.erase(thread);
-    FERRY_TRY(trace(PTRACE_CONT, thread));
+    if (before_running) FERRY_TRY(before_running(thread));
+    FERRY_TRY(continue_traced(thread, began));
     const Result<> waited = wait_a_little(thread, began);
     std::ignore = trace(PTRACE_INTERRUPT, thread);
     FERRY_TRY(await_stops({thread}, began));
@@ -178,8 +253,7 @@ Result<> Tracee::leave_vdso(int thread, Range vdso, Instant began) {
 Result<> Tracee::restore_contexts() {
   for (const auto& [thread, context] : threads_) {
     if (restored_.contains(thread)) continue;
-    FERRY_TRY(trace(PTRACE_SETREGS, thread, 0L, &context.registers));
-    FERRY_TRY(trace(PTRACE_SETSIGMASK, thread, sizeof(std::uint64_t), &context.blocked_signals));
+    FERRY_TRY(write_context(thread));
     restored_.insert(thread);
   }
   return {};
@@ -188,6 +262,8 @@ Result<> Tracee::restore_contexts() {
 Result<> Tracee::let_go() {
   FERRY_TRY(restore_contexts());
   // Errors are ignored, because the first thread that runs may end the whole process.
+  if (threads_.erase(pid_) > 0 && trace(PTRACE_DETACH, pid_) && !threads_.empty())
+    await_shared_signals_taken(pid_);
   for (const auto& [thread, context] : threads_) std::ignore = trace(PTRACE_DETACH, thread);
   threads_.clear();
   restored_.clear();

@@ -42,7 +42,7 @@ ferry_stub_start:
 
   .org ferry_stub_start + 0x80
 )" FERRY_TRAMPOLINE_CODE R"(
-  .org ferry_stub_start + 0xc0
+  .org ferry_stub_start + 0x140
 
   # use_tile: ldtilecfg 4f(%rip); tilezero %tmm0; tilerelease. Not every assembler knows these.
   .byte 0xc4, 0xe2, 0x78, 0x49, 0x05
@@ -52,13 +52,13 @@ ferry_stub_start:
   jmp .Lferry_run_calls
 
   # Palette 1, with one tile that has one row of 4 bytes.
-  .org ferry_stub_start + 0x100
+  .org ferry_stub_start + 0x180
 4:.byte 1
-  .org ferry_stub_start + 0x110
+  .org ferry_stub_start + 0x190
   .short 4
-  .org ferry_stub_start + 0x130
+  .org ferry_stub_start + 0x1b0
   .byte 1
-  .org ferry_stub_start + 0x140
+  .org ferry_stub_start + 0x1c0
 ferry_stub_end:
   .popsection
 )");

@@ -7,6 +7,7 @@
 
 #include <array>
 #include <csignal>
+#include <functional>
 #include <map>
 #include <set>
 
@@ -35,8 +36,11 @@ class Tracee {
  public:
   Tracee(int pid, RemoteMemory memory) : pid_(pid), memory_(std::move(memory)) {}
 
+  // Gets a thread that has to run a little further, and may change its context first.
+  using BeforeRunning = std::function<Result<>(int thread)>;
+
   // let_go() must follow even after a failure, for the threads that did stop.
-  Result<> stop();
+  Result<> stop(const BeforeRunning& before_running = {});
   Result<> let_go();
 
   // Gives each thread its context, as let_go() would. After this threads() must not
@@ -51,6 +55,10 @@ class Tracee {
 
   // Maps the stub, unless an earlier move has.
   Result<> plant_stub();
+
+  // Private and writable. Like plant_stub(), these need only one thread that has stopped.
+  Result<> map_memory(Range range);
+  Result<> unmap_memory(Range range);
 
   // Has a thread work through the stub's table. Returns the address of the entry where it stopped.
   Result<Address> run_calls(int thread, Address start = stub::run_calls);
@@ -76,16 +84,19 @@ class Tracee {
  private:
   Result<std::vector<int>> seize_new_threads(Instant began) const;
   Result<> await_stops(std::vector<int> threads, Instant began);
-  Result<> leave_vdso(int thread, Range vdso, Instant began);
+  Result<> leave_vdso(int thread, Range vdso, Instant began, const BeforeRunning& before_running);
+  Result<bool> keep_stopped(int thread);
+  Result<> continue_traced(int thread, Instant began);
+  Result<> read_context(int thread);
+  Result<> write_context(int thread);
   Result<> resume(int thread, int request, int awaited_signal, long delivered_signal = 0);
   Result<> adopt_new_thread(int parent);
   Result<> await_exit(int thread);
   Result<> take_over(int thread, Registers registers, std::uint64_t blocked_signals);
   Result<Address> finish_calls_without_signal(int thread, Registers registers);
 
-  Result<std::uint64_t> call_directly(Address instruction, long number,
-                                      std::array<std::uint64_t, 6> arguments);
-  Result<> map_directly(Address instruction, Range range, int protection);
+  Result<std::uint64_t> call_directly(long number, std::array<std::uint64_t, 6> arguments);
+  Result<> map_directly(Range range, int protection);
 
   int pid_;
   RemoteMemory memory_;

@@ -4,6 +4,7 @@
 #include <fcntl.h>
 #include <sys/syscall.h>
 
+#include "image/borrow.h"
 #include "unit/image/hosted.h"
 
 namespace ferry::image {
@@ -11,14 +12,18 @@ namespace {
 
 // For a thread of this process that has stopped as write() returned 10 of 100 bytes.
 bool is_continued(const Fd& descriptor) {
-  std::vector<std::byte> stack(64 * kibibyte);
   Registers registers{};
   registers.orig_rax = SYS_write;
   registers.rax = 10;
   registers.rdi = descriptor.get();
   registers.rdx = 100;
-  registers.rsp = reinterpret_cast<Address>(&stack.back());
-  must(continue_transfer(must(RemoteMemory::open(getpid())), registers));
+  Trampoline record{.size_bytes = sizeof record};  // as after an earlier stop
+  registers.rbx = reinterpret_cast<Address>(&record);
+  registers.rip = stub::after_trampoline_call;
+  Tracee self(getpid(), must(RemoteMemory::open(getpid())));
+  Trampolines trampolines(self);
+  must(
+      continue_transfer({self.memory(), must(open_pidfd(getpid())).get(), registers, trampolines}));
   return registers.rax != 10;
 }
 

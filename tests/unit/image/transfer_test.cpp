@@ -2,6 +2,7 @@
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
+#include "image/file_ids/guest_state.h"
 #include "image/proc.h"
 #include "image/threads/trampoline.h"
 #include "unit/image/moving.h"
@@ -144,9 +145,8 @@ TEST(Transfer, FirstMoveKnowsHowLongAThreadHasSlept) {
   move(hosted);
   const std::string call = fmt::format("/proc/{}/syscall", hosted.process->pid());
   await_in(call, fmt::format(" {:#x}\n", stub::after_trampoline_call));
-  const Address stack = leading_number(words_of(must(read_file(call))).at(7), 16);
   const Trampoline trampoline =
-      must(must(RemoteMemory::open(hosted.process->pid())).load<Trampoline>(stack));
+      must(must(RemoteMemory::open(hosted.process->pid())).load<Trampoline>(trampoline_records));
   EXPECT_LT(trampoline.deadline, (asleep_by + 600s + 900ms).time_since_epoch());
   EXPECT_GE(trampoline.deadline, (started + 600s).time_since_epoch());
 }
