@@ -26,6 +26,16 @@ bool is_the_systems(std::string_view path) {
   return is_within_any(path, system_directories) && !is_within_any(path, standard_roots);
 }
 
+// Where an administrator may have given the user a single file. The others hold only programs.
+constexpr std::array system_data_directories{"/etc", "/opt", "/usr/local", "/var"};
+// Other programs fill the user's files in these at any time.
+constexpr std::array spool_directories{"/var/mail", "/var/spool"};
+
+bool may_hold_users_files(std::string_view directory) {
+  return !is_the_systems(directory) || (is_within_any(directory, system_data_directories) &&
+                                        !is_within_any(directory, spool_directories));
+}
+
 bool may(const std::string& path, int rights) {
   return faccessat(AT_FDCWD, path.c_str(), rights, AT_EACCESS) == 0;
 }
@@ -174,8 +184,9 @@ class RootFinder {
     const Fd directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
     const auto names = directory ? list_names(directory.get()) : std::nullopt;
     if (!names) return is_system || has_vanished(errno) ? Result<>() : check_hides_nothing(path);
+    const bool looks_at_files = may_hold_users_files(path);
     for (const Name& name : *names) {
-      if ((name.may_be_directory || !is_system) && !is_own_name(name.text))
+      if ((name.may_be_directory || looks_at_files) && !is_own_name(name.text))
         FERRY_TRY(look_at(joined(path, name.text), is_system));
     }
     return {};
@@ -188,7 +199,7 @@ class RootFinder {
     const std::optional<Status> status = status_at(AT_FDCWD, path);
     if (!status) return is_system ? Result<>() : check_is_absent(path);
     if (S_ISDIR(status->mode)) return search(path, *status);
-    if (S_ISREG(status->mode) && !is_system && may(path, W_OK))
+    if (S_ISREG(status->mode) && may_hold_users_files(path) && may(path, W_OK))
       roots_.writable_outside.push_back(path);
     return {};
   }

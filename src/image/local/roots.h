@@ -14,8 +14,8 @@ struct Roots {
   std::vector<std::string> paths;  // each comes before those below it
   std::vector<Alias> aliases;
   std::vector<std::string> searched;  // where the search has started
-  // What an ordinary user may change outside the roots and the system's directories. It does not
-  // travel. For root, see outside_roots.h.
+  // What an ordinary user may change outside the roots. It does not travel.
+  // For root, see outside_roots.h.
   std::vector<std::string> writable_outside;
   std::set<std::string> staying;           // see staying_paths()
   std::set<std::string> work_directories;  // the job's, without symbolic links
