@@ -12,10 +12,31 @@
 namespace ferry::image {
 namespace {
 
-constexpr std::array<std::string_view, 16> network_types = {
-    "9p",        "afs",           "beegfs", "ceph", "cifs",   "gpfs",     "lustre",
-    "nfs",       "nfs4",          "panfs",  "smb3", "wekafs", "virtiofs", "fuse.glusterfs",
-    "fuse.daos", "fuse.ceph-fuse"};
+constexpr auto network_types = std::to_array<std::string_view>({"9p",
+                                                                "afs",
+                                                                "beegfs",
+                                                                "ceph",
+                                                                "cifs",
+                                                                "gfs2",
+                                                                "gpfs",
+                                                                "lustre",
+                                                                "nfs",
+                                                                "nfs4",
+                                                                "ocfs2",
+                                                                "panfs",
+                                                                "pvfs2",
+                                                                "smb3",
+                                                                "wekafs",
+                                                                "virtiofs",
+                                                                "fuse.glusterfs",
+                                                                "fuse.daos",
+                                                                "fuse.ceph-fuse",
+                                                                "fuse.gcsfuse",
+                                                                "fuse.juicefs",
+                                                                "fuse.quobyte",
+                                                                "fuse.rclone",
+                                                                "fuse.s3fs",
+                                                                "fuse.sshfs"});
 
 // As in is_local_file_system().
 constexpr std::array<std::string_view, 13> local_types = {
@@ -42,17 +63,24 @@ bool is_made_by_keeper(const Mount& mount) {
 }
 
 // The automounter, or a server that exports several file systems, may mount the point at its first
-// use. A directory that has entries is assumed to hold the same files, as it does on the file
-// server itself.
-bool is_available(const std::string& point, const Mounts& mounts) {
-  const auto provides = [&](const Mount& mount) {
+// use.
+bool is_mounted(const std::string& point, const Mounts& mounts) {
+  return std::ranges::any_of(mounts, [&](const Mount& mount) {
     if (mount.point == point) return true;
     return mount.point != "/" && is_within(point, mount.point) &&
            (mount.type == "autofs" || is_network(mount));
-  };
+  });
+}
+
+// Only on an NFS server can a plain directory hold the same files. Elsewhere its entries are strays
+// below a bare mount point.
+bool is_available(const Mount& needed, const Mounts& mounts) {
   std::error_code missing;
-  return std::ranges::any_of(mounts, provides) ||
-         (!std::filesystem::is_empty(point, missing) && !missing);
+  if (is_mounted(needed.point, mounts) ||
+      is_mounted(std::filesystem::canonical(needed.point, missing), mounts))
+    return true;
+  return needed.type.starts_with("nfs") && std::ranges::count(mounts, "nfsd", &Mount::type) > 0 &&
+         !std::filesystem::is_empty(needed.point, missing) && !missing;
 }
 
 }  // namespace
@@ -138,7 +166,7 @@ Result<WritableMounts> writable_mounts() {
 
 Result<> check_mounted(const Mounts& needed, const Mounts& mounts, const AcceptedLosses& accepted) {
   for (const Mount& mount : needed) {
-    if (is_available(mount.point, mounts)) continue;
+    if (is_available(mount, mounts)) continue;
     FERRY_TRY(accepted.check(Loss::mounts,
                              "its node has {} mounted ({}), and the destination has not; mount it "
                              "there",

@@ -151,10 +151,14 @@ TEST(Mounts, AMissingNetworkFileSystemRefuses) {
 
 TEST(Mounts, AnEmptyMountPointRefusesAndTheServersOwnDirectoryDoesNot) {
   const TemporaryDirectory directory;
-  const Mounts scratch{{directory.path, "lustre"}};
-  EXPECT_THAT(error_of(check_mounted(scratch, {}, {})), HasSubstr("mount it there"));
+  const Mounts scratch{{directory.path, "nfs4"}};
+  const Mounts server{{"/proc/fs/nfsd", "nfsd"}};
+  EXPECT_THAT(error_of(check_mounted(scratch, server, {})), HasSubstr("mount it there"));
   directory.write("forcing", "");
-  EXPECT_EQ(error_of(check_mounted(scratch, {}, {})), "no error");
+  EXPECT_EQ(error_of(check_mounted(scratch, server, {})), "no error");
+  EXPECT_THAT(error_of(check_mounted(scratch, {}, {})), HasSubstr("mount it there"));
+  EXPECT_THAT(error_of(check_mounted({{directory.path, "lustre"}}, server, {})),
+              HasSubstr("mount it there"));
 }
 
 TEST(Mounts, TheDestinationChecksThemBeforeTheFreeze) {
