@@ -1,15 +1,15 @@
 #include "image/parts/raw_listings.h"
 
 #include <fcntl.h>
-#include <sys/vfs.h>
+#include <linux/magic.h>
 
 #include <algorithm>
 #include <filesystem>
 #include <map>
-#include <unordered_set>
 
 #include "base/hang_watch.h"
 #include "base/random.h"
+#include "image/file_ids/listing_order.h"
 #include "image/files/listing_order.h"
 #include "image/keeper/static_programs.h"
 #include "image/local/paths.h"
@@ -20,22 +20,6 @@ namespace ferry::image {
 namespace {
 
 using Names = std::vector<std::string_view>;
-
-bool has_other_order(const std::string& path, const Names& at_source) {
-  Result<Fd> directory = open_file(path, O_RDONLY | O_DIRECTORY | O_NOATIME);
-  if (!directory) directory = open_file(path, O_RDONLY | O_DIRECTORY);
-  if (struct statfs disk{};
-      !directory || fstatfs(directory->get(), &disk) != 0 || disk.f_type != EXT4_SUPER_MAGIC)
-    return false;
-  const auto here = local::list_names(directory->get());
-  if (!here) return true;
-  const std::unordered_set<std::string_view> copies(at_source.begin(), at_source.end());
-  auto next = at_source.begin();
-  for (const local::Name& name : *here) {
-    if (copies.contains(name.text)) next = std::find(next, at_source.end(), name.text);
-  }
-  return next == at_source.end();
-}
 
 // The copies of each directory's entries are in the order of the source's kernel.
 std::optional<std::string> find_reordered(int pid, std::span<const local::CopiedFile> copied) {
@@ -61,6 +45,7 @@ bool would_have_other_order(const local::ListingSample& sample) {
   std::string parent = sample.root;
   while (parent != local::directory_of(parent) && !local::status_at(AT_FDCWD, parent))
     parent = local::directory_of(parent);
+  if (file_system_at(parent) != EXT4_SUPER_MAGIC) return false;
   const std::string trial =
       fmt::format("{}/{}{:016x}", parent, local::store_prefix, random_number());
   if (mkdir(trial.c_str(), S_IRWXU) != 0) return false;
