@@ -51,7 +51,7 @@ bool would_have_other_order(const local::ListingSample& sample) {
   if (mkdir(trial.c_str(), S_IRWXU) != 0) return false;
   for (const std::string& name : sample.names)
     mknod(local::joined(trial, local::last_name_of(name)).c_str(), S_IFREG, 0);
-  const bool differs = has_other_order(trial, {sample.names.begin(), sample.names.end()});
+  const bool differs = has_other_order(trial, Names(sample.names.begin(), sample.names.end()));
   std::error_code ignored;
   std::filesystem::remove_all(trial, ignored);
   return differs;
