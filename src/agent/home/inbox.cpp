@@ -15,7 +15,7 @@ void add_steps(const std::string& root, const Plan& plan, Summary& summary) {
   std::set<std::string> made;
   for (const image::home::Step& step : plan.steps) {
     summary.removed += step.kind == Kind::remove ? 1 : 0;
-    summary.written += step.kind == Kind::put ? 1 : 0;
+    summary.written += step.kind == Kind::put || step.kind == Kind::rewrite ? 1 : 0;
     if (step.kind == Kind::make_directory) made.insert(step.path);
     const bool is_new = step.kind == Kind::put || step.kind == Kind::make_directory;
     if (!is_new || made.contains(image::local::directory_of(step.path))) continue;
@@ -28,9 +28,21 @@ void add_clash(const std::string& root, const Clash& clash, Summary& summary) {
       !clash.other_path.empty() && !clash.job_has_name && !clash.is_duplicate;
   if (++summary.conflict_count > named_files_max) return;
   using enum Conflict::Kind;
-  const Conflict::Kind beside = clash.job_has_name ? node_beside : job_beside;
-  summary.conflicts.push_back({clash.other_path.empty() ? not_removed : beside,
-                               root + "/" + clash.path, root + "/" + clash.other_path});
+  Conflict::Kind kind = clash.job_has_name ? node_beside : job_beside;
+  if (clash.is_renamed) kind = renamed;
+  if (clash.other_path.empty()) kind = not_removed;
+  summary.conflicts.push_back({kind, root + "/" + clash.path, root + "/" + clash.other_path});
+}
+
+void add_notes(const std::string& root, const Plan& plan, Summary& summary) {
+  const auto note = [&](Conflict::Kind kind, const std::string& path) {
+    ++summary.conflict_count;
+    summary.conflicts.push_back({kind, root + "/" + path, ""});
+  };
+  if (!plan.saved_in.empty()) note(Conflict::Kind::saved, plan.saved_in);
+  if (!plan.restored.empty()) note(Conflict::Kind::restored, plan.restored.front());
+  if (!plan.unsaved.empty()) note(Conflict::Kind::left_in_store, plan.unsaved.front());
+  summary.needs_store |= !plan.unsaved.empty();
 }
 
 }  // namespace
@@ -39,10 +51,7 @@ Summary summarize(const image::home::Recipient::Plans& plans) {
   Summary summary;
   for (const auto& [root, plan] : plans) {
     add_steps(root, plan, summary);
-    if (!plan.saved_in.empty()) {
-      ++summary.conflict_count;
-      summary.conflicts.push_back({Conflict::Kind::saved, root + "/" + plan.saved_in, ""});
-    }
+    add_notes(root, plan, summary);
     for (const Clash& clash : plan.clashes) add_clash(root, clash, summary);
   }
   return summary;

@@ -17,8 +17,8 @@ Result<std::string> find_only_copy(const image::local::Scope& scope, const Store
   if (!store) return estimate.root_with_removal;
   for (const image::local::StoredRoot& root : store->roots()) {
     if (store->can_do_without(root)) continue;
-    const auto changes = FERRY_TRY(image::local::list_changes(root));
-    if (!changes.empty()) return root.record.root + "/" + changes.back().path;
+    const auto changes = FERRY_TRY(image::local::compare_with_origin(root)).changed_paths();
+    if (!changes.empty()) return root.record.root + "/" + changes.back();
   }
   return "";
 }

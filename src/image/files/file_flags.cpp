@@ -55,6 +55,11 @@ std::uint32_t read_flags(const std::string& path, const struct stat& status) {
   return flags;
 }
 
+bool set_restrictions(const std::string& path, std::uint64_t restrictions) {
+  static_assert(STATX_ATTR_APPEND == FS_APPEND_FL && STATX_ATTR_IMMUTABLE == FS_IMMUTABLE_FL);
+  return set_flag(open_for_flags(path).get(), FS_APPEND_FL | FS_IMMUTABLE_FL, restrictions);
+}
+
 void prepare_flags(int descriptor, std::uint32_t wanted) {
   for (const Flag& flag : kept_flags) {
     if (flag.is_of_storage && (wanted & flag.bit) != 0) set_flag(descriptor, flag.bit, wanted);

@@ -9,6 +9,9 @@ namespace ferry::image {
 // Zero if the file has none, is on a file server, or cannot be opened.
 std::uint32_t read_flags(const std::string& path, const struct stat& status);
 
+// Sets `a` and `i` as in Metadata::restrictions. After a failure, errno says why.
+bool set_restrictions(const std::string& path, std::uint64_t restrictions);
+
 // Before the first write: those that say how data is stored. apply_flags() reports a failure.
 void prepare_flags(int descriptor, std::uint32_t wanted);
 

@@ -1,274 +1,210 @@
 #include "image/home/apply.h"
 
 #include <fcntl.h>
-#include <sys/file.h>
-#include <sys/sendfile.h>
-#include <sys/stat.h>
 #include <unistd.h>
 
-#include <csignal>
-#include <filesystem>
 #include <ranges>
 
 #include "base/hang_watch.h"
-#include "base/kernel_time.h"
-#include "base/random.h"
-#include "image/files/metadata.h"
-#include "image/files/sync.h"
+#include "base/log.h"
+#include "image/files/file.h"
+#include "image/files/file_flags.h"
 #include "image/home/open_way.h"
-#include "image/local/changes.h"
-#include "image/local/left_stores.h"
+#include "image/home/rewrite.h"
 #include "image/local/paths.h"
-#include "image/local/status.h"
-#include "image/local/store.h"
 
 namespace ferry::image::home {
 namespace {
 
-namespace fs = std::filesystem;
+using local::directory_of;
+using local::open_below;
 using Kind = Step::Kind;
-using local::has_writer;
 
-constexpr std::size_t rewrite_block_bytes = 8 * mebibyte;
-
-Result<std::optional<FileState>> look(const std::string& path) {
-  FERRY_TRY(check_not_abandoned());
-  Result<std::optional<FileState>> state = local::read_state(path);
-  struct stat status{};
-  if (state || state.error().error_number != EACCES || lstat(path.c_str(), &status) != 0)
-    return state;
-  // A file that may not be read, such as another user's, equals no other.
-  return FileState{.mode = status.st_mode, .owner = status.st_uid, .size = UINT64_MAX};
-}
-
-Result<std::vector<std::string>> list(const std::string& directory) {
-  std::vector<std::string> names;
-  std::error_code error;
-  for (const auto& entry : fs::directory_iterator(directory, error))
-    names.push_back(entry.path().filename());
-  if (error) return fail("cannot list {}: {}", directory, error.message());
-  return names;
-}
-
-Result<> rewrite(const std::string& source, const std::string& target) {
-  const Fd from = FERRY_TRY(open_file(source, O_RDONLY | O_NOFOLLOW));
-  const Fd to = FERRY_TRY(open_file(target, O_WRONLY | O_NOFOLLOW));
-  ssize_t count = 0;
-  while ((count = sendfile(to.get(), from.get(), nullptr, rewrite_block_bytes)) > 0)
-    FERRY_TRY(check_not_abandoned());
-  struct stat status{};
-  if (count < 0 || fstat(from.get(), &status) != 0 || ftruncate(to.get(), status.st_size) != 0 ||
-      fchmod(to.get(), status.st_mode & ALLPERMS) != 0 ||
-      futimens(to.get(), std::array{status.st_atim, status.st_mtim}.data()) != 0)
-    return fail_errno("cannot write {}", target);
-  return {};
-}
-
-class Applier {
- public:
-  Applier(std::string root, std::string files, const Staging& staging)
-      : root_(std::move(root)), files_(std::move(files)), staging_(staging) {}
-
-  Result<> take(const Step& step) {
-    FERRY_TRY(check_not_abandoned());
-    const OpenWay way(root_, local::directory_of(step.path), W_OK | X_OK);
-    switch (step.kind) {
-      case Kind::remove:
-        return remove(step);
-      case Kind::put:
-        return put(step);
-      case Kind::rename:
-        return move(step);
-      case Kind::make_directory:
-        if (mkdir(real(step.path).c_str(), step.mode ? S_IRWXU : ACCESSPERMS) != 0)
-          return failure("make", step.path);
-        break;
-      case Kind::adjust:
-        break;
-    }
-    Step& last = last_.try_emplace(step.path, step).first->second;
-    if (step.mode) last.mode = step.mode;
-    if (step.modified) last.modified = step.modified;
-    // At once, since a later plan takes a directory that exists as it is.
-    return step.source.empty() ? Result<>() : copy_attributes(step);
+// What this node does not allow, such as a group that the user is not in, is left out, and the
+// mode then gives nobody more than before.
+Result<> set_rights(int place, const Properties& properties, const std::string& name) {
+  Metadata wanted = FERRY_TRY(local::metadata_at(place));
+  // Attributes need the right to write.
+  if (properties.attributes) chmod(path_to(place).c_str(), wanted.mode | S_IRUSR | S_IWUSR);
+  wanted.mode = properties.mode.value_or(wanted.mode) & ALLPERMS;
+  wanted.owner = properties.owner.value_or(wanted.owner);
+  wanted.group = properties.group.value_or(wanted.group);
+  if (properties.attributes) {
+    wanted.attributes = properties.attributes->attributes;
+    wanted.flags = properties.attributes->flags;
+    wanted.label = properties.attributes->label;
   }
-
-  // Modes and times come last, and deepest first, since a directory's may bar the other steps.
-  Result<> finish() {
-    Result<> outcome;
-    for (const auto& [path, step] : last_ | std::views::reverse) {
-      if (const Result<> set = set_properties(step); !set) outcome = set;
-    }
-    return outcome;
-  }
-
- private:
-  std::string real(const std::string& path) const { return root_ + "/" + path; }
-
-  tl::unexpected<Error> failure(const char* verb, const std::string& path) const {
-    const bool has_changed = errno == EEXIST || errno == ENOTEMPTY || errno == ENOENT;
-    auto error = fail_errno("cannot {} {}", verb, real(path));
-    error.value().transient = has_changed;
-    return error;
-  }
-
-  // The time of change does not count, since a step on another hard link alters it.
-  Result<> check_as_seen(const std::string& path, const FileState& seen) const {
-    struct stat status{};
-    const bool is_same = lstat(real(path).c_str(), &status) == 0 && status.st_ino == seen.inode &&
-                         (S_ISDIR(seen.mode) || rewritten_.contains(seen.inode) ||
-                          (std::cmp_equal(status.st_size, seen.size) &&
-                           to_duration(status.st_mtim) == seen.modified));
-    if (is_same) return {};
-    return fail_transient("{} keeps changing", real(path));
-  }
-
-  Result<> remove(const Step& step) {
-    FERRY_TRY(check_as_seen(step.path, *step.seen));
-    const int flags = S_ISDIR(step.seen->mode) ? AT_REMOVEDIR : 0;
-    if (unlinkat(AT_FDCWD, real(step.path).c_str(), flags) != 0)
-      return failure("remove", step.path);
-    last_.erase(step.path);
-    return {};
-  }
-
-  // A rename loses nothing, so the file may have changed since the plan, as a log does.
-  Result<> move(const Step& step) {
-    const OpenWay way(root_, local::directory_of(step.source), W_OK | X_OK);
-    if (local::status_at(AT_FDCWD, real(step.path)))
-      return fail_transient("{} keeps changing", real(step.path));
-    if (rename(real(step.source).c_str(), real(step.path).c_str()) == 0) return {};
-    return failure("rename", step.source);
-  }
-
-  // By links, so that a store which is the source stays whole until all is durable.
-  Result<> put(const Step& step) {
-    const std::string source = files_ + "/" + step.source;
-    const std::string target = real(step.path);
-    if (!step.seen) {
-      if (link(source.c_str(), target.c_str()) == 0) return {};
-      return failure("make", step.path);
-    }
-    FERRY_TRY(check_as_seen(step.path, *step.seen));
-    // After a rename, the output of `ferry run >log` and of its script would go to no name.
-    if (S_ISREG(step.seen->mode) && fs::is_regular_file(fs::symlink_status(source)) &&
-        has_writer(target)) {
-      rewritten_.insert(step.seen->inode);
-      return rewrite(source, target);
-    }
-    const std::string spare = staging_.spare_name();
-    unlink(spare.c_str());  // a rename onto another link of the same file leaves it
-    if (link(source.c_str(), spare.c_str()) == 0 && rename(spare.c_str(), target.c_str()) == 0)
-      return {};
-    return failure("replace", step.path);
-  }
-
-  // What this node does not allow, such as a group that the user is not in, is left out.
-  Result<> copy_attributes(const Step& step) const {
-    const std::string source = files_ + "/" + step.source;
-    struct stat status{};
-    if (lstat(source.c_str(), &status) != 0) return fail_errno("cannot read {}", source);
-    Metadata metadata = FERRY_TRY(read_metadata(source, status));
-    metadata.mode |= S_IRWXU;
-    // Attributes need the right to write. set_properties() takes it away again.
-    std::ignore = chmod(real(step.path).c_str(), S_IRWXU | (status.st_mode & ALLPERMS));
-    const AcceptedLosses none;
-    std::set<std::string> warnings;
-    return apply_metadata({real(step.path), real(step.path)}, metadata, {none, warnings});
-  }
-
-  Result<> set_properties(const Step& step) const {
-    const OpenWay way(root_, local::directory_of(step.path), X_OK);
-    const std::string path = real(step.path);
-    if (step.mode && !S_ISLNK(*step.mode) && chmod(path.c_str(), *step.mode & ALLPERMS) != 0)
-      return failure("set the mode of", step.path);
-    if (!step.modified) return {};
-    const std::array times{timespec{.tv_nsec = UTIME_OMIT}, to_timespec(*step.modified)};
-    if (utimensat(AT_FDCWD, path.c_str(), times.data(), AT_SYMLINK_NOFOLLOW) == 0) return {};
-    return failure("set the time of", step.path);
-  }
-
-  std::string root_;
-  std::string files_;
-  const Staging& staging_;
-  std::map<std::string, Step> last_;
-  std::set<std::uint64_t> rewritten_;  // inodes
-};
-
-// The last look before the only other copy goes. A directory may be closed to its owner by now.
-bool has_all_names(const Plan& plan, const std::string& root) {
-  return std::ranges::all_of(plan.steps, [&](const Step& step) {
-    return step.kind != Kind::put || local::status_at(AT_FDCWD, root + "/" + step.path) ||
-           errno == EACCES;
-  });
-}
-
-// The first call tells a slow disk from one that hangs, but leaves write errors for others to find.
-Result<> sync_file_system(const std::string& path) {
-  const Fd directory = FERRY_TRY(open_file(path, O_RDONLY | O_DIRECTORY));
-  FERRY_TRY(sync_mount_points({path}));
-  if (syncfs(directory.get()) != 0) return fail_errno("cannot sync {}", path);
+  const AcceptedLosses none;
+  std::set<std::string> warnings;
+  FERRY_TRY(apply_metadata({path_to(place), name}, wanted, {none, warnings}));
+  for (const std::string& warning : warnings) log_warning("files: {}", warning);
   return {};
 }
 
 }  // namespace
 
-RealFiles real_files_in(const std::string& root) {
-  const auto reaching = [root](auto call) {
-    return [root, call](const std::string& path) {
-      const OpenWay way(root, local::directory_of(path), X_OK);
-      return call(root + "/" + path);
-    };
-  };
-  return {reaching(look),
-          [root](const std::string& path) {
-            const OpenWay way(root, path, R_OK);
-            return list(root + "/" + path);
-          },
-          reaching(
-              [](const std::string& path) { return local::status_at(AT_FDCWD, path).has_value(); }),
-          reaching(has_writer), geteuid()};
+Result<> Applier::use_files_in(const std::string& directory) {
+  files_ = FERRY_TRY(open_file(directory, O_PATH | O_DIRECTORY));
+  are_files_staged_ = is_within(directory, staging_.files());
+  return {};
 }
 
-// It has the name and the lock of a store, and no record. So no walk enters it, and what a loss of
-// power leaves is cleared like the remains of a move.
-Result<Staging> Staging::open(const std::string& root) {
-  std::error_code shows_below;
-  fs::create_directories(root, shows_below);
-  local::remove_unfinished_stores(root);
-  Staging staging(fmt::format("{}/{}return-{:016x}", root, local::store_prefix, random_number()));
-  if (mkdir(staging.directory_.c_str(), S_IRWXU) != 0)
-    return fail_errno("cannot make a directory in {}", root);
-  staging.lock_ = FERRY_TRY(open_file(staging.directory_ + "/lock", O_RDWR | O_CREAT));
-  if (flock(staging.lock_.get(), LOCK_EX) != 0 || mkdir(staging.files().c_str(), S_IRWXU) != 0)
-    return fail_errno("cannot prepare {}", staging.directory_);
-  return staging;
-}
-
-bool Staging::is_intact() const {
-  return local::status_at(AT_FDCWD, directory_ + "/lock").has_value();
-}
-
-void Staging::remove() {
-  if (!directory_.empty()) std::ignore = local::remove_stored_root({std::exchange(directory_, "")});
-}
-
-Result<Applied> apply(const Plan& plan, const std::string& root, const std::string& files,
-                      Staging staging, const std::function<void()>& after_step) {
-  if (!plan.needed_files().empty()) FERRY_TRY(sync_file_system(root));
-  Applier applier(root, files, staging);
-  Result<> outcome;
-  for (auto step = plan.steps.begin(); outcome && step != plan.steps.end(); ++step) {
-    outcome = applier.take(*step);
-    after_step();
+void Applier::take(const Step& step) {
+  if (!is_barred(step.path) && !(step.moved && is_barred(step.source))) {
+    const Result<> taken = try_step(step);
+    if (taken) return;
+    if (outcome_) outcome_ = taken;
   }
-  const Result<> finished = applier.finish();
-  if (!staging.is_intact()) return Applied::wiped_meanwhile;
-  FERRY_TRY(std::move(outcome));
-  FERRY_TRY(Result<>(finished));
-  staging.remove();
-  FERRY_TRY(sync_file_system(root));
-  return has_all_names(plan, root) ? Applied::whole : Applied::wiped_meanwhile;
+  failed_.insert(step.path);
+  if (step.kind == Kind::rename) failed_.insert(step.source);
+}
+
+bool Applier::is_barred(const std::string& path) const {
+  return !failed_.empty() && path != "." &&
+         (failed_.contains(path) || is_barred(directory_of(path)));
+}
+
+Result<> Applier::try_step(const Step& step) {
+  FERRY_TRY(check_not_abandoned());
+  const bool keeps_name = step.kind == Kind::adjust || step.kind == Kind::rewrite;
+  const OpenWay way(real_.top(), directory_of(step.path), keeps_name ? X_OK : W_OK | X_OK);
+  FERRY_TRY(check_as_seen(step));
+  Properties at_once = step.properties;
+  switch (step.kind) {
+    case Kind::remove:
+      return remove(step);
+    case Kind::rename:
+      return rename(step);
+    case Kind::link:
+      return link(real_.top(), step);
+    case Kind::put:
+      FERRY_TRY(put(step));
+      break;
+    case Kind::rewrite:
+      FERRY_TRY(rewrite(step));
+      break;
+    case Kind::make_directory:
+      FERRY_TRY(
+          check(mkdirat(real_.top(), step.path.c_str(), at_once.mode ? S_IRWXU : ACCESSPERMS) == 0,
+                "make", step.path));
+      break;
+    case Kind::adjust:
+      break;
+  }
+  if (step.path == ".") {
+    last_[step.path] = at_once;
+    return {};
+  }
+  if (at_once.restrictions != 0)
+    last_[step.path].restrictions = std::exchange(at_once.restrictions, 0);
+  if (at_once.modified && (!step.seen || S_ISDIR(step.seen->mode)))
+    last_[step.path].modified = std::exchange(at_once.modified, std::nullopt);
+  return set_properties(step.path, at_once);
+}
+
+Result<> Applier::finish() {
+  for (const auto& [path, properties] : last_ | std::views::reverse) {
+    if (const Result<> set = set_properties(path, properties); outcome_) outcome_ = set;
+  }
+  return outcome_;
+}
+
+Result<> Applier::check(bool has_worked, const char* verb, const std::string& path) const {
+  if (has_worked) return {};
+  const bool has_changed = errno == EEXIST || errno == ENOTEMPTY || errno == ENOENT;
+  auto error = fail_errno("cannot {} {}", verb, local::joined(real_.root(), path));
+  error.value().transient = has_changed;
+  return error;
+}
+
+// The time of change does not count, since a step on another hard link alters it.
+Result<> Applier::check_as_seen(const Step& step) const {
+  if (!step.seen) return {};
+  const local::Status now = real_.status_of(step.path);
+  const bool loses_nothing = step.kind == Kind::adjust || S_ISDIR(step.seen->mode);
+  if (now.id.inode == step.seen->inode &&
+      (loses_nothing || (now.size == step.seen->size && now.times.modified == step.seen->modified)))
+    return {};
+  return fail_transient("{} keeps changing", local::joined(real_.root(), step.path));
+}
+
+// A new name loses nothing, so the file may have grown since the plan, as a log does.
+Result<> Applier::check_source(const Step& step) const {
+  if (!step.moved || real_.status_of(step.source).id.inode == step.moved->inode) return {};
+  return fail_transient("{} keeps changing", local::joined(real_.root(), step.source));
+}
+
+Result<> Applier::remove(const Step& step) const {
+  const int flags = step.seen && S_ISDIR(step.seen->mode) ? AT_REMOVEDIR : 0;
+  return check(unlinkat(real_.top(), step.path.c_str(), flags) == 0, "remove", step.path);
+}
+
+Result<> Applier::rename(const Step& step) const {
+  const int top = real_.top();
+  const OpenWay way(top, directory_of(step.source), W_OK | X_OK);
+  FERRY_TRY(check_source(step));
+  // A directory has an entry for its parent.
+  const OpenWay itself(top, step.source, step.moved && S_ISDIR(step.moved->mode) ? W_OK : F_OK);
+  if (!step.seen && local::status_at(top, step.path))
+    return fail_transient("{} keeps changing", local::joined(real_.root(), step.path));
+  return check(renameat(top, step.source.c_str(), top, step.path.c_str()) == 0, "rename",
+               step.source);
+}
+
+Result<> Applier::link(int from, const Step& step) const {
+  const OpenWay way(from, directory_of(step.source), X_OK);
+  FERRY_TRY(check_source(step));
+  const char* const source = step.source.c_str();
+  if (!step.seen)
+    return check(linkat(from, source, real_.top(), step.path.c_str(), 0) == 0, "make", step.path);
+  const std::string spare = staging_.spare_name();
+  unlink(spare.c_str());  // a rename onto another link of the same file leaves it
+  return check(linkat(from, source, AT_FDCWD, spare.c_str(), 0) == 0 &&
+                   renameat(AT_FDCWD, spare.c_str(), real_.top(), step.path.c_str()) == 0,
+               "replace", step.path);
+}
+
+// By links, so that a store which is the source stays whole until all is durable. finish() gives
+// the file its restrictions back.
+Result<> Applier::put(const Step& step) const {
+  if (step.properties.restrictions != 0) local::lift_restrictions(files_.get(), step.source);
+  return link(files_.get(), step);
+}
+
+Result<> Applier::rewrite(const Step& step) const {
+  const OpenWay to_target(real_.top(), step.path, R_OK | W_OK);
+  const OpenWay to_source(files_.get(), step.source, are_files_staged_ ? R_OK | W_OK : R_OK);
+  const Fd source = open_below(files_.get(), step.source, O_PATH);
+  const Fd target = open_below(real_.top(), step.path, O_PATH);
+  FERRY_TRY(check(source && target, "write", step.path));
+  const bool is_spare =
+      are_files_staged_ && local::status_at(source.get(), "").value_or(local::Status()).links == 1;
+  const Result<> written = rewrite_file(source.get(), target.get(),
+                                        is_spare ? Source::may_be_consumed : Source::must_stay,
+                                        local::joined(real_.root(), step.path));
+  // A program that runs here keeps its old text.
+  return !written && written.error().error_number == ETXTBSY ? put(step) : written;
+}
+
+Result<> Applier::set_properties(const std::string& path, const Properties& properties) const {
+  if (properties == Properties()) return {};
+  const OpenWay way(real_.top(), directory_of(path), X_OK);
+  const Fd place = open_below(real_.top(), path, O_PATH);
+  FERRY_TRY(check(static_cast<bool>(place), "reach", path));
+  if (properties.mode && S_ISLNK(*properties.mode)) {
+    std::ignore = fchownat(place.get(), "", properties.owner.value_or(-1),
+                           properties.group.value_or(-1), AT_EMPTY_PATH);
+  } else if (properties.mode) {
+    FERRY_TRY(set_rights(place.get(), properties, local::joined(real_.root(), path)));
+  }
+  if (properties.modified) {
+    const std::array times{timespec{.tv_nsec = UTIME_OMIT}, to_timespec(*properties.modified)};
+    FERRY_TRY(check(utimensat(real_.top(), path.c_str(), times.data(), AT_SYMLINK_NOFOLLOW) == 0,
+                    "set the time of", path));
+  }
+  return check(properties.restrictions == 0 ||
+                   set_restrictions(path_to(place.get()), properties.restrictions),
+               "set the flags of", path);
 }
 
 }  // namespace ferry::image::home

@@ -1,43 +1,44 @@
-// Carries out a plan on a node's real files. All these calls block.
+// Takes a plan's steps on a node's real files. All these calls block.
 #pragma once
 
 #include "image/home/plan.h"
+#include "image/home/staging.h"
 
 namespace ferry::image::home {
 
-RealFiles real_files_in(const std::string& root);
-
-// A hidden directory in a root, for files that have no real name yet. It begins empty, and is
-// removed with its owner.
-class Staging {
+class Applier {
  public:
-  // Makes the root too if that is missing.
-  static Result<Staging> open(const std::string& root);
-  Staging(Staging&& other) noexcept
-      : directory_(std::exchange(other.directory_, "")), lock_(std::move(other.lock_)) {}
-  ~Staging() { remove(); }
+  Applier(const RealFiles& real, const Staging& staging) : real_(real), staging_(staging) {}
 
-  void remove();
-  bool is_intact() const;  // whatever wipes the root takes this directory too
+  // Where the group's files are, on the root's file system. Outside `staging`, they stay whole.
+  Result<> use_files_in(const std::string& directory);
 
-  std::string files() const { return directory_ + "/files"; }
-  std::string spare_name() const { return directory_ + "/next"; }
+  // A step that fails bars only the later ones on its names, and on those below them.
+  void take(const Step& step);
+
+  // Gives the first error. It is transient if a file has changed since the plan was made.
+  Result<> finish();
 
  private:
-  explicit Staging(std::string directory) : directory_(std::move(directory)) {}
+  bool is_barred(const std::string& path) const;
+  Result<> try_step(const Step& step);
+  Result<> check_as_seen(const Step& step) const;
+  Result<> check_source(const Step& step) const;
+  Result<> remove(const Step& step) const;
+  Result<> rename(const Step& step) const;
+  Result<> link(int from, const Step& step) const;
+  Result<> put(const Step& step) const;
+  Result<> rewrite(const Step& step) const;
+  Result<> set_properties(const std::string& path, const Properties& properties) const;
+  Result<> check(bool has_worked, const char* verb, const std::string& path) const;
 
-  std::string directory_;
-  Fd lock_;
+  const RealFiles& real_;
+  const Staging& staging_;
+  Fd files_;
+  bool are_files_staged_ = false;
+  std::map<std::string, Properties> last_;  // what would bar other steps, or be undone by them
+  std::set<std::string> failed_;
+  Result<> outcome_;
 };
-
-enum class Applied : bool { whole, wiped_meanwhile };
-
-// The plan's files are below `files`, on the root's file system, and stay there. They are synced
-// before any gets its name, and the names before this returns. So after a loss of power each name
-// has its old file or its new one.
-//
-// The error is transient if a file has changed since the plan was made.
-Result<Applied> apply(const Plan& plan, const std::string& root, const std::string& files,
-                      Staging staging, const std::function<void()>& after_step);
 
 }  // namespace ferry::image::home

@@ -1,5 +1,5 @@
-// Opens the directories on the way to one of a root's, for as long as it lives. The job may have
-// closed one to itself before it left, and have opened it since.
+// Opens a file or directory to its owner, with the directories on the way to it, for as long as it
+// lives. The job may have closed one to itself before it left, and have opened it since.
 #pragma once
 
 #include <sys/types.h>
@@ -13,13 +13,13 @@ namespace ferry::image::home {
 
 class OpenWay {
  public:
-  // `rights` are those of access(), for `directory` itself. What cannot be opened stays as it is.
-  OpenWay(const std::string& root, const std::string& directory, int rights);
+  // `rights` are those of access(), for `path` itself. What cannot be opened stays as it is.
+  OpenWay(int top, const std::string& path, int rights);
   OpenWay(const OpenWay&) = delete;
   ~OpenWay();
 
  private:
-  void open_up(const std::string& root, const std::string& directory, int rights);
+  void open_up(int top, const std::string& path, int rights);
 
   std::vector<std::pair<Fd, mode_t>> opened_;  // with their own modes
 };

@@ -5,7 +5,6 @@
 #include <unistd.h>
 
 #include <algorithm>
-#include <filesystem>
 
 #include "base/log.h"
 #include "image/home/neighbours.h"
@@ -17,9 +16,6 @@
 
 namespace ferry::image::home {
 namespace {
-
-// Another process may change a file between the plan and its step. The next plan keeps both.
-constexpr int plans_max = 3;
 
 constexpr const char* settled_mark = "settled";
 
@@ -51,74 +47,69 @@ Result<Message> receive_long(Stream& stream) {
   return decode<Message>(bytes);
 }
 
-struct NamedState {
+template <class Value>
+struct Named {
   std::string path;
-  FileState state;
+  Value value;
 };
 
-Result<> send_states(Stream& stream, const FileStates& states) {
-  std::vector<NamedState> list;
-  for (const auto& [path, state] : states) list.push_back({path, state});
+template <class Value>
+Result<> send_map(Stream& stream, const std::map<std::string, Value>& values) {
+  std::vector<Named<Value>> list;
+  list.reserve(values.size());
+  for (const auto& [path, value] : values) list.push_back({path, value});
   return send_long(stream, list);
 }
 
-Result<FileStates> receive_states(Stream& stream) {
-  FileStates states;
-  for (auto& [path, state] : FERRY_TRY(receive_long<std::vector<NamedState>>(stream)))
-    states.emplace_hint(states.end(), std::move(path), state);
-  return states;
+template <class Value>
+Result<std::map<std::string, Value>> receive_map(Stream& stream) {
+  std::map<std::string, Value> values;
+  for (auto& [path, value] : FERRY_TRY(receive_long<std::vector<Named<Value>>>(stream)))
+    values.emplace_hint(values.end(), std::move(path), std::move(value));
+  return values;
 }
 
-// The files that have not changed have the first node's inode numbers, which cannot show their
-// links to the others. A directory's time does not count as a change, and so may be outdated too.
-Result<> refresh(const local::StoredRoot& root, FileStates& states) {
-  const auto copy = FERRY_TRY(local::ReadableCopy::open(root));
-  for (const local::Directory& directory : copy->tree()) {
-    for (const local::Entry& entry : directory.entries) {
-      const auto state = states.find(local::joined(directory.path, entry.name));
-      if (state == states.end()) continue;
-      state->second.inode = entry.status.id.inode;
-      if (S_ISDIR(entry.status.mode)) state->second.modified = entry.status.times.modified;
-    }
-  }
-  return {};
+Result<> send_versions(Stream& stream, const Versions& versions) {
+  FERRY_TRY(send_map(stream, versions.before));
+  FERRY_TRY(send_map(stream, versions.after));
+  FERRY_TRY(send_long(stream, versions.ledger.lines()));
+  FERRY_TRY(send_map(stream, versions.details));
+  return send_long(stream, versions.first_mount);
 }
 
-// The job may have closed a directory to itself. The plan has its true mode.
-void open_directories(const std::filesystem::path& top) {
-  namespace fs = std::filesystem;
-  fs::permissions(top, fs::perms::owner_all, fs::perm_options::add);
-  for (const fs::directory_entry& entry : fs::directory_iterator(top)) {
-    if (fs::is_directory(entry.symlink_status())) open_directories(entry);
-  }
+Result<Versions> receive_versions(Stream& stream) {
+  Versions versions{.before = FERRY_TRY(receive_map<FileState>(stream))};
+  versions.after = FERRY_TRY(receive_map<FileState>(stream));
+  versions.ledger =
+      local::Ledger(FERRY_TRY(receive_long<std::vector<local::Ledger::Line>>(stream)));
+  versions.details = FERRY_TRY(receive_map<local::FileDetail>(stream));
+  versions.first_mount = FERRY_TRY(receive_long<std::string>(stream));
+  return versions;
 }
 
 Result<SurveyedRoot> survey_root(const local::StoredRoot& stored) {
-  SurveyedRoot root{stored, {.before = FERRY_TRY(local::read_origin(stored))}};
-  auto& [before, after, ledger] = root.versions;
+  local::Comparison found = FERRY_TRY(local::compare_with_origin(stored));
+  SurveyedRoot root{stored};
   root.is_settled = access(stored.file(settled_mark).c_str(), F_OK) == 0;
-  before.erase(".");
-  after = before;
-  for (const local::Change& change : FERRY_TRY(local::list_changes(stored))) {
-    if (change.path == ".") continue;
+  for (const std::string& path : found.changed_paths()) {
     root.has_changes = true;
-    root.outdates_files |= change.origin.has_value();
-    if (change.now) after[change.path] = *change.now;
-    if (!change.now) after.erase(change.path);
+    root.outdates_files |= found.origin.contains(path);
   }
-  FERRY_TRY(refresh(stored, after));
-  std::vector<local::Version> found;
-  for (const auto& [path, state] : after) found.push_back(local::version_of(path, state));
-  ledger = FERRY_TRY(local::read_ledger(stored));
-  ledger.merge(ledger.news_from(std::move(found)));
+  std::vector<local::Version> present;
+  for (const auto& [path, state] : found.now) {
+    if (path != ".") present.push_back(local::version_of(path, state));
+  }
+  local::Ledger ledger = FERRY_TRY(local::read_ledger(stored));
+  ledger.merge(ledger.news_from(std::move(present)));
+  root.versions = {std::move(found.origin), std::move(found.now), std::move(ledger),
+                   std::move(found.details)};
+  root.versions.first_mount = FERRY_TRY(local::read_first_mount(stored));
   return root;
 }
 
 Result<> send_root(const SurveyedRoot& root, Stream& stream) {
   FERRY_TRY(send_long(stream, root.stored.record));
-  FERRY_TRY(send_states(stream, root.versions.before));
-  FERRY_TRY(send_states(stream, root.versions.after));
-  FERRY_TRY(send_long(stream, root.versions.ledger.lines()));
+  FERRY_TRY(send_versions(stream, root.versions));
   while (const auto paths = FERRY_TRY(receive_long<Request>(stream)).paths) {
     FERRY_TRY(local::send_files(stream, root.stored, {paths->begin(), paths->end()}));
   }
@@ -149,7 +140,8 @@ Result<Parcel> survey(const std::vector<local::StoredRoot>& roots) {
   Parcel parcel;
   for (const local::StoredRoot& stored : roots) {
     SurveyedRoot root = FERRY_TRY(survey_root(stored));
-    if (root.has_changes || !root.versions.before.empty() || !root.versions.ledger.lines().empty())
+    if (root.has_changes || root.versions.before.size() > 1 ||
+        !root.versions.ledger.lines().empty())
       parcel.push_back(std::move(root));
   }
   return parcel;
@@ -177,19 +169,16 @@ Result<Recipient::Plans> Recipient::receive(const Address& address, Stream& stre
   Plans plans;
   for (auto left = FERRY_TRY(receive_message<std::uint64_t>(stream)); left > 0; --left) {
     const auto record = FERRY_TRY(receive_long<local::Record>(stream));
-    Versions versions{.before = FERRY_TRY(receive_states(stream))};
-    versions.after = FERRY_TRY(receive_states(stream));
-    versions.ledger =
-        local::Ledger(FERRY_TRY(receive_long<std::vector<local::Ledger::Line>>(stream)));
-    const Fetch fetch = [&](const auto& paths, const std::string& staging) -> Result<std::string> {
+    const Versions versions = FERRY_TRY(receive_versions(stream));
+    const auto fetch = [&](const auto& paths, const std::string& staging) -> Result<std::string> {
       FERRY_TRY(send_long(stream, Request{paths}));
       for (const std::string& warning :
            FERRY_TRY(local::receive_files(stream, staging, record.root)))
         log_warning("files: {}", warning);
-      open_directories(staging + "/tree");
       return staging + "/tree";
     };
-    plans[record.root] = FERRY_TRY(update_root(address, record, versions, fetch));
+    plans[record.root] =
+        FERRY_TRY(update_root(address, record, versions, {fetch, true, at_point_}));
     FERRY_TRY(send_long(stream, Request{}));
   }
   return plans;
@@ -200,20 +189,20 @@ Result<Recipient::Plans> Recipient::take(const Address& address, const Parcel& p
   for (const SurveyedRoot& root : parcel) {
     if (root.is_settled && address.tenure.site == Site::foreign) continue;
     const auto readable = FERRY_TRY(local::ReadableCopy::open(root.stored));
-    const Fetch fetch = [&](const auto&, const auto&) { return root.stored.tree(); };
+    const auto fetch = [&](const auto&, const auto&) { return root.stored.tree(); };
     if (address.tenure.site == Site::foreign)
       FERRY_TRY(tell_neighbours(root.stored, root.versions));
     const Fd lock = FERRY_TRY(local::lock_ledger(root.stored));
     Versions versions = root.versions;
     versions.ledger.merge(FERRY_TRY(local::read_ledger(root.stored)));  // a neighbour's news
     plans[root.stored.record.root] =
-        FERRY_TRY(update_root(address, root.stored.record, versions, fetch));
+        FERRY_TRY(update_root(address, root.stored.record, versions, {fetch, false, at_point_}));
   }
   return plans;
 }
 
 Result<Plan> Recipient::update_root(const Address& address, const local::Record& record,
-                                    const Versions& versions, const Fetch& fetch) {
+                                    const Versions& versions, const Supply& supply) {
   History& history = histories_[address.job][{address.first_node, record.root}];
   FileStates& own_output = own_output_[address.job][record.root];
   Circumstances circumstances{address.tenure.site,
@@ -226,31 +215,13 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
     if (local::is_within(given, record.root))
       circumstances.work_directories.push_back(local::relative_to(given, record.root));
   }
-  for (int attempt = 1;; ++attempt) {
-    Plan plan = FERRY_TRY(make_plan(versions, circumstances, real_files_in(record.root)));
-    const bool is_idle =
-        circumstances.site == Site::kept && plan.steps.empty() && plan.history.changed.empty();
-    const Result<Applied> applied = is_idle ? Applied::whole : carry_out(plan, record, fetch);
-    if (applied == Applied::whole) {
-      history = std::move(plan.history);
-      if (address.tenure.site != Site::foreign) own_output = history.written;
-      return plan;
-    }
-    if (!applied && (!applied.error().transient || attempt == plans_max))
-      return tl::unexpected(applied.error());
-    if (attempt == plans_max) return fail("{} keeps losing the files that come back", record.root);
-    if (applied && circumstances.site == Site::kept) circumstances.site = Site::regained;
-  }
-}
-
-// It syncs even after an empty plan, since an agent that was killed may have done the steps.
-Result<Applied> Recipient::carry_out(const Plan& plan, const local::Record& record,
-                                     const Fetch& fetch) const {
-  Staging staging = FERRY_TRY(Staging::open(record.root));
-  const std::vector<std::string> paths = plan.needed_files();
-  const std::string files = paths.empty() ? "" : FERRY_TRY(fetch(paths, staging.files()));
-  if (!plan.steps.empty()) at_point_("home.staged");
-  return apply(plan, record.root, files, std::move(staging), [this] { at_point_("home.step"); });
+  // A machine that has replaced the first node may have other mounts.
+  if (circumstances.site != Site::foreign && address.first_node == record.home_node)
+    FERRY_TRY(check_mounted(record.root, versions));
+  Plan plan = FERRY_TRY(merge_into(record.root, versions, std::move(circumstances), supply));
+  history = std::move(plan.history);
+  if (address.tenure.site != Site::foreign) own_output = history.written;
+  return plan;
 }
 
 }  // namespace ferry::image::home

@@ -3,7 +3,7 @@
 #pragma once
 
 #include "base/stream.h"
-#include "image/home/apply.h"
+#include "image/home/update.h"
 #include "image/local/store.h"
 
 namespace ferry::image::home {
@@ -54,14 +54,8 @@ class Recipient {
   void forget(std::uint64_t job) { histories_.erase(job), own_output_.erase(job); }
 
  private:
-  // Makes the files available, in the staging directory or elsewhere, and says where.
-  using Fetch = std::function<Result<std::string>(const std::vector<std::string>& paths,
-                                                  const std::string& staging)>;
-
   Result<Plan> update_root(const Address& address, const local::Record& record,
-                           const Versions& versions, const Fetch& fetch);
-  Result<Applied> carry_out(const Plan& plan, const local::Record& record,
-                            const Fetch& fetch) const;
+                           const Versions& versions, const Supply& supply);
 
   std::function<void(std::string_view)> at_point_;
   // By job, and then by first node and root.

@@ -1,24 +1,23 @@
 // Decides what a group's copy of one root does to a node's real files. It compares three versions
 // of each name: as it left the first node, as the group has it, and as the node has it now.
 //
-// Nothing here makes a system call. A plan that was partly carried out can be made again, and then
-// holds only the rest.
+// A guess may choose a name, but never deletes a version. Nothing here changes a file. A plan that
+// was partly carried out can be made again, and then holds only the rest.
 #pragma once
 
 #include <functional>
 #include <set>
 
-#include "image/local/record.h"
+#include "image/home/real_files.h"
 
 namespace ferry::image::home {
 
-using local::FileState;
-using local::FileStates;
-
 struct Versions {
   FileStates before;
-  FileStates after;      // equal inodes are hard links
-  local::Ledger ledger;  // up to `after`
+  FileStates after;            // equal inodes are hard links
+  local::Ledger ledger;        // up to `after`
+  local::FileDetails details;  // of `after`
+  std::string first_mount;     // see read_first_mount()
 };
 
 enum class Site : std::uint8_t {
@@ -52,31 +51,38 @@ struct Circumstances {
   History earlier;
   FileStates own_output;  // what has come home to this node from the ranks that began here
   std::vector<std::string> work_directories;  // the Tenure's that are in the root, relative to it
+  std::set<Identity> half_written;            // perhaps, by a return that was cut short
+  bool has_room_to_save = true;               // in Plan::saved_in
 };
 
-// The node's real files. Every parent of a path that is asked for is a directory.
-struct RealFiles {
-  std::function<Result<std::optional<FileState>>(const std::string& path)> look;
-  std::function<Result<std::vector<std::string>>(const std::string& directory)> list;
-  std::function<bool(const std::string& path)> has;
-  std::function<bool(const std::string& path)> has_writer;  // some process has it open
-  std::uint32_t user = 0;
+// What a step sets. It has a mode whenever it has an owner, a group or attributes.
+struct Properties {
+  std::optional<std::uint32_t> mode;
+  std::optional<Duration> modified;
+  std::optional<std::uint32_t> owner;
+  std::optional<std::uint32_t> group;
+  std::optional<Metadata> attributes;  // with the flags
+  std::uint64_t restrictions = 0;      // as in Metadata
+
+  bool operator==(const Properties&) const = default;
 };
 
 struct Step {
   enum class Kind : std::uint8_t {
-    remove,
+    remove,  // `source` is the file's path before any step
     make_directory,
-    put,     // the group's file `source` gets the name `path`
-    rename,  // the node's file `source` gets the name `path`
+    put,      // the group's file `source` gets the name `path`
+    rewrite,  // the node's file gets the contents of the group's file `source`
+    rename,   // the node's file `source` gets the name `path`
+    link,     // likewise, and keeps its name
     adjust,
   };
   Kind kind = Kind::put;
   std::string path;
-  std::string source;  // of a directory: the group's, whose attributes it gets; may be empty
-  std::optional<FileState> seen;      // the node's file that the step removes, replaces or moves
-  std::optional<std::uint32_t> mode;  // to be set
-  std::optional<Duration> modified;   // likewise
+  std::string source;
+  std::optional<FileState> seen;   // the node's file at `path`
+  std::optional<FileState> moved;  // the node's file at `source`, in a rename or a link
+  Properties properties;
 };
 
 // A name of which the node keeps a version that the job does not have.
@@ -85,6 +91,7 @@ struct Clash {
   std::string other_path;  // of the version that does not have the name; empty if the job has none
   bool job_has_name = false;
   bool is_duplicate = false;  // the name has a later version, of another copy of the job's
+  bool is_renamed = false;    // somebody on the node has given it the other path
 };
 
 struct Plan {
@@ -92,8 +99,8 @@ struct Plan {
   std::vector<Clash> clashes;
   std::string saved_in;  // the directory, if any, with files that may be the job's and were removed
   History history;       // the earlier one, and this plan
-
-  std::vector<std::string> needed_files() const;
+  std::vector<std::string> restored;  // were missing, and may have been removed on purpose
+  std::vector<std::string> unsaved;   // only the copy has these, for want of room or of rights
 };
 
 // An error if a path would lead out of the root, or a real file cannot be read.

@@ -24,7 +24,7 @@ namespace ferry::image::local {
 namespace {
 
 // Its own files and directories, and those with which it probes the order of listings.
-constexpr std::uint64_t inodes_of_a_store = 18;
+constexpr std::uint64_t inodes_of_a_store = 20;
 
 // What a pass adds to one file system.
 struct Need {

@@ -14,83 +14,119 @@
 namespace ferry::image::local {
 namespace {
 
-// `place` is a descriptor with O_PATH.
-Result<FileState> read_state_at(int place, const Status& status, const std::string& name) {
-  std::uint64_t digest = 0;
-  if (S_ISLNK(status.mode)) digest = digest_of(as_bytes(link_target_at(place, "")));
-  if (S_ISREG(status.mode)) {
-    const Fd file(open(path_to(place).c_str(), O_RDONLY | O_CLOEXEC));
-    if (!file) return fail_errno("cannot read {}", name);
-    keep_access_time(file.get());
-    const Extent all{0, static_cast<off_t>(status.size)};
-    digest = digest_of_contents(FERRY_TRY(digest_blocks(file.get(), all, name)));
-  }
-  return state_of(status, FERRY_TRY(metadata_at(place)), digest);
-}
+struct PresentFile {
+  std::string path;
+  Status status;
+  FileState state;
+  Metadata metadata;
+};
 
 // On a tmpfs, a store through a mapping may leave no time.
-Result<FileStates> read_present_states(const StoredRoot& root) {
-  const FileStates arrived = FERRY_TRY(read_states(root.directory + "/arrived"));
+Result<std::vector<PresentFile>> read_present_files(const StoredRoot& root) {
+  const FileStates arrived = FERRY_TRY(read_states(root.file("arrived")));
   const auto copy = FERRY_TRY(ReadableCopy::open(root));
-  const Tree& tree = copy->tree();
   const bool has_true_times = !is_in_memory(copy->top());
-  std::vector<std::pair<std::string, Status>> all{{".", tree.front().status}};
-  for (const Directory& directory : tree) {
+  std::vector<PresentFile> all{{".", copy->tree().front().status}};
+  for (const Directory& directory : copy->tree()) {
     for (const Entry& entry : directory.entries)
-      all.emplace_back(joined(directory.path, entry.name), entry.status);
+      all.push_back({joined(directory.path, entry.name), entry.status});
   }
-  std::vector<std::pair<std::string, FileState>> states(all.size());
+  const std::uint64_t no_attributes = state_of({}, {}, 0).attributes_digest;
   const auto read_one = [&](std::size_t index) -> Result<> {
-    const auto& [path, status] = all[index];
+    auto& [path, status, state, metadata] = all[index];
     const auto old = arrived.find(path);
-    if (has_true_times && old != arrived.end() && old->second.inode == status.id.inode &&
-        old->second.changed == status.times.changed &&
-        status.times.changed < root.record.activated) {
-      states[index] = *old;
-      return {};
-    }
+    const bool is_as_arrived =
+        has_true_times && old != arrived.end() && old->second.inode == status.id.inode &&
+        old->second.changed == status.times.changed && status.times.changed < root.record.activated;
+    if (is_as_arrived) state = old->second;
+    if (is_as_arrived && state.attributes_digest == no_attributes) return {};
     const std::string name = joined(root.tree(), path);
     const Fd place = open_below(copy->top(), path, O_PATH);
     if (!place) return fail_errno("cannot read {}", name);
-    states[index] = {path, FERRY_TRY(read_state_at(place.get(), status, name))};
+    if (!is_as_arrived) state = FERRY_TRY(read_state_at(place.get(), status, name));
+    metadata = FERRY_TRY(metadata_at(place.get()));
     return {};
   };
   FERRY_TRY(for_each_in_parallel(all.size(), read_one));
-  return FileStates(states.begin(), states.end());
+  return all;
 }
 
-std::optional<FileState> state_in(const FileStates& states, const std::string& path) {
-  const auto found = states.find(path);
-  return found == states.end() ? std::nullopt : std::optional(found->second);
+Result<> drop_stop_files(const StoredRoot& root, FileStates& now) {
+  for (const auto& [path, passed] : FERRY_TRY(read_passed(root))) {
+    const auto found = now.find(path);
+    if (found != now.end() && found->second.modified == passed.modified &&
+        found->second.contents_digest == passed.contents_digest)
+      now.erase(found);
+  }
+  return {};
+}
+
+// For a store without Originals. A file that was renamed or rewritten then counts as a new one.
+void pair_by_name(Comparison& found) {
+  std::map<std::uint64_t, Identity> originals;  // by the copy's inode
+  std::set<Identity> taken;
+  for (const auto& [path, now] : found.now) {
+    const auto origin = found.origin.find(path);
+    if (origin != found.origin.end() && have_equal_contents(origin->second, now) &&
+        !originals.contains(now.inode) && taken.insert(identity_of(origin->second)).second)
+      originals[now.inode] = identity_of(origin->second);
+  }
+  for (const auto& [path, now] : found.now) found.details[path].original = originals[now.inode];
+}
+
+void restore_untouched_properties(const FileState& origin, const FileState& first_copy,
+                                  FileState& now) {
+  const auto restore = [&](auto FileState::* property) {
+    if (now.*property == first_copy.*property) now.*property = origin.*property;
+  };
+  restore(&FileState::mode);
+  restore(&FileState::owner);
+  restore(&FileState::group);
+  restore(&FileState::attributes_digest);
+  restore(&FileState::modified);
+}
+
+void restore_untouched_properties(const FileStates& baseline, Comparison& found) {
+  std::map<Identity, const std::string*> first_names;
+  for (const auto& [path, origin] : found.origin) {
+    if (baseline.contains(path)) first_names[identity_of(origin)] = &path;
+  }
+  for (auto& [path, now] : found.now) {
+    const auto name = first_names.find(found.details.at(path).original);
+    if (name != first_names.end())
+      restore_untouched_properties(found.origin.at(*name->second), baseline.at(*name->second), now);
+  }
 }
 
 }  // namespace
 
-Result<std::vector<Change>> list_changes(const StoredRoot& root) {
-  FERRY_TRY(check_intact(root));
-  const FileStates origin = FERRY_TRY(read_origin(root));
-  const FileStates baseline = FERRY_TRY(read_states(root.directory + "/baseline"));
-  FileStates now = FERRY_TRY(read_present_states(root));
-  for (const auto& [path, passed] : FERRY_TRY(read_passed(root))) {
-    const std::optional<FileState> state = state_in(now, path);
-    if (state && state->modified == passed.modified &&
-        state->contents_digest == passed.contents_digest)
-      now.erase(path);
-  }
-  std::vector<Change> changes;
+std::vector<std::string> Comparison::changed_paths() const {
+  std::vector<std::string> paths;
   for (const auto& [path, state] : now) {
-    const std::optional<FileState> first = state_in(baseline, path);
-    if (!first || !is_equal_copy(*first, state))
-      changes.push_back({path, state_in(origin, path), state});
+    const auto before = origin.find(path);
+    if (before == origin.end() || !is_unchanged(before->second, state)) paths.push_back(path);
   }
   for (const auto& [path, state] : origin) {
-    if (!now.contains(path)) changes.push_back({path, state, std::nullopt});
+    if (!now.contains(path)) paths.push_back(path);
   }
-  std::ranges::sort(changes, {}, [](const Change& change) {
-    return change.path == "." ? std::string_view() : std::string_view(change.path);
-  });
+  std::ranges::sort(paths);
+  return paths;
+}
+
+Result<Comparison> compare_with_origin(const StoredRoot& root) {
   FERRY_TRY(check_intact(root));
-  return changes;
+  const std::optional<Originals> originals = FERRY_TRY(Originals::read(root));
+  Comparison found{FERRY_TRY(read_origin(root))};
+  for (auto& [path, status, state, metadata] : FERRY_TRY(read_present_files(root))) {
+    found.now[path] = state;
+    found.details[path] = {originals ? originals->of(path, identity_of(state)) : Identity(),
+                           status.links, status.allocated_bytes, std::move(metadata)};
+  }
+  FERRY_TRY(drop_stop_files(root, found.now));
+  if (!originals) pair_by_name(found);
+  restore_untouched_properties(FERRY_TRY(read_states(root.file("baseline"))), found);
+  FERRY_TRY(check_intact(root));
+  return found;
 }
 
 Result<FileStates> read_origin(const StoredRoot& root) {
@@ -105,11 +141,32 @@ Result<std::optional<FileState>> read_state(const std::string& path) {
   return FERRY_TRY(read_state_at(place.get(), *status, path));
 }
 
-bool is_equal_copy(const FileState& one, const FileState& other) {
+Result<FileState> read_state_at(int place, const Status& status, const std::string& name) {
+  std::uint64_t digest = 0;
+  if (S_ISLNK(status.mode)) digest = digest_of(as_bytes(link_target_at(place, "")));
+  if (S_ISREG(status.mode)) {
+    const Fd file(open(path_to(place).c_str(), O_RDONLY | O_CLOEXEC));
+    if (!file) return fail_errno("cannot read {}", name);
+    keep_access_time(file.get());
+    const Extent all{0, static_cast<off_t>(status.size)};
+    digest = digest_of_contents(FERRY_TRY(digest_blocks(file.get(), all, name)));
+  }
+  return state_of(status, FERRY_TRY(metadata_at(place)), digest);
+}
+
+bool have_equal_contents(const FileState& one, const FileState& other) {
+  return (one.mode & S_IFMT) == (other.mode & S_IFMT) && one.size == other.size &&
+         one.contents_digest == other.contents_digest;
+}
+
+bool have_equal_rights(const FileState& one, const FileState& other) {
   return one.mode == other.mode && one.owner == other.owner && one.group == other.group &&
-         one.size == other.size && one.contents_digest == other.contents_digest &&
-         one.attributes_digest == other.attributes_digest &&
-         (S_ISDIR(one.mode) || one.modified == other.modified);
+         one.attributes_digest == other.attributes_digest;
+}
+
+bool is_unchanged(const FileState& before, const FileState& now) {
+  return have_equal_contents(before, now) && have_equal_rights(before, now) &&
+         (S_ISDIR(now.mode) || before.modified == now.modified);
 }
 
 }  // namespace ferry::image::local

@@ -1,28 +1,44 @@
 // What a group has changed in a root since its files left their first node.
 #pragma once
 
-#include "image/local/record.h"
+#include "image/local/identity.h"
+#include "image/local/status.h"
 
 namespace ferry::image::local {
 
-struct Change {
-  std::string path;                 // below the root
-  std::optional<FileState> origin;  // at the first node, when it left; none if the name is new
-  std::optional<FileState> now;     // in the copy; none if the name is gone
+// What a file of a copy has beyond its FileState, whose form on the disk is fixed.
+struct FileDetail {
+  Identity original;  // on the first node
+  std::uint32_t links = 0;
+  std::uint64_t allocated_bytes = 0;
+  Metadata metadata;  // only its attributes, flags and restrictions count
+};
+using FileDetails = std::map<std::string, FileDetail>;
+
+struct Comparison {
+  FileStates origin;
+  // A property that the group has not changed has the original's value, even if the copy could not
+  // have that. A stop file that is as it was passed on is not the group's, and is left out.
+  FileStates now;
+  FileDetails details;  // of `now`
+
+  std::vector<std::string> changed_paths() const;  // removed ones too; sorted
 };
 
-// Sorted by path, so a directory comes before its entries. A directory counts as changed only by
-// its mode, owner or attributes. A stop file that is as it was passed on is not the group's. No
-// rank may be running. An error if the store is damaged.
-Result<std::vector<Change>> list_changes(const StoredRoot& root);
+// No rank may be running. An error if the store is damaged.
+Result<Comparison> compare_with_origin(const StoredRoot& root);
 
 // Every entry as it left the first node.
 Result<FileStates> read_origin(const StoredRoot& root);
 
 // Of any path on this host. It reads a regular file whole. None if there is no such name.
 Result<std::optional<FileState>> read_state(const std::string& path);
+// The same for a descriptor with O_PATH. It reads only as many bytes as `status` has.
+Result<FileState> read_state_at(int place, const Status& status, const std::string& name);
 
-// Whether two files are equal in all that a copy keeps.
-bool is_equal_copy(const FileState& one, const FileState& other);
+bool have_equal_contents(const FileState& one, const FileState& other);  // and equal types
+bool have_equal_rights(const FileState& one, const FileState& other);    // and equal attributes
+// Both of those, and the time of modification of anything but a directory.
+bool is_unchanged(const FileState& before, const FileState& now);
 
 }  // namespace ferry::image::local

@@ -23,6 +23,7 @@ struct Source {
   const StoredRoot* stored = nullptr;
   Fd top;
   WalkRules rules;
+  std::string first_mount;  // see read_first_mount()
   std::optional<TreeSender> sender;
   Ledger ledger;       // as it was before the last walk
   Ledger sent_ledger;  // as the destination has it
@@ -105,6 +106,12 @@ std::set<std::string> settled_paths(const Sources& sources) {
   return paths;
 }
 
+Result<std::string> first_mount_of(const Source& source, const Mounts& mounts) {
+  if (source.stored != nullptr) return read_first_mount(*source.stored);
+  const Mount* const mount = mount_at(source.path, mounts);
+  return mount == nullptr || is_in_memory(source.top.get()) ? "" : mount->point;
+}
+
 Result<Sources> open_sources(const Scope& scope, const Store* store, const Disks& destination,
                              Duration arrived) {
   static const std::vector<StoredRoot> none;
@@ -141,6 +148,7 @@ Result<Sources> open_sources(const Scope& scope, const Store* store, const Disks
     source.rules =
         is_stored ? rules_for(*source.stored) : rules_for_real(source.path, sources, here.mounts);
     source.rules.accepted = scope.accepted;
+    source.first_mount = FERRY_TRY(first_mount_of(source, here.mounts));
   }
   return sources;
 }
@@ -278,6 +286,7 @@ struct Departure::State {
       plan.bytes += room_for(entry.status);
       ++plan.files;
     });
+    plan.first_mount = source.first_mount;
     plan.oldest = oldest_times_in(tree);
     plan.is_unused = is_unused_root(*sources, source, tree);
     return plan;
@@ -334,8 +343,10 @@ struct Departure::State {
   Result<> send_root(Stream& stream, Source& source, Tree tree, const Writers& writers,
                      bool is_last) const {
     if (!source.sender) {
-      source.sender.emplace(source.top.get(),
-                            TreeSender::Options{source.path, arrived(), scope.accepted});
+      TreeSender::Options options{source.path, arrived(), scope.accepted};
+      if (source.stored != nullptr)
+        options.originals = FERRY_TRY(Originals::read(*source.stored)).value_or(Originals());
+      source.sender.emplace(source.top.get(), std::move(options));
       for (const char* name : {"/origin", "/baseline"}) {
         if (source.stored != nullptr)
           FERRY_TRY(send_file_of_store(stream, source.stored->directory + name));

@@ -43,6 +43,7 @@ class Ledger {
 
   bool is_present(Version version) const { return count_of(version) % 2 == 1; }
   bool is_removed(Version version) const { return count_of(version) > 0 && !is_present(version); }
+  bool is_removed_for_good(Version version) const { return count_of(version) == removed_for_good; }
 
   void merge(const Ledger& other);
   // What a look that has found exactly these adds. The look must have begun after this ledger was

@@ -48,7 +48,7 @@ Result<> check_may_store_in(const std::string& root) {
   return {};
 }
 
-NewRoot::NewRoot(const Scope& scope, const RootPlan& plan) {
+NewRoot::NewRoot(const Scope& scope, const RootPlan& plan) : first_mount_(plan.first_mount) {
   const std::string name = fmt::format("{}{:016x}", store_prefix, random_number());
   held_.stored = {joined(plan.path, name),
                   {scope.job, scope.job_name, scope.group, plan.path, plan.home_node,
@@ -100,6 +100,9 @@ Result<> NewRoot::make_files() {
   ledger_ = FERRY_TRY(make_file(stored().file("ledger")));
   origin_ = FERRY_TRY(make_file(stored().file("origin")));
   arrived_ = FERRY_TRY(make_file(stored().file("arrived")));
+  const Fd mount = FERRY_TRY(make_file(stored().file("mount")));
+  FERRY_TRY(write_all(mount.get(), as_bytes(first_mount_)));
+  ids_ = FERRY_TRY(make_file(stored().file("ids")));
   if (stored().record.generation > 1) {
     baseline_ = FERRY_TRY(make_file(stored().file("baseline")));
   } else if (linkat(directory_, "arrived", directory_, "baseline", 0) != 0) {
@@ -120,7 +123,7 @@ Result<> NewRoot::receive(Stream& stream, const RootPlan& plan, const MetadataPo
   const TreeReceiver::Changes changes = FERRY_TRY(receiver_->receive(stream, policy));
   for (LedgerBatch news; !(news = FERRY_TRY(receive_message<LedgerBatch>(stream))).empty();)
     FERRY_TRY(append_ledger(ledger_.get(), Ledger(news)));
-  if (is_first_store) FERRY_TRY(append_states(origin_.get(), changes.at_source));
+  FERRY_TRY(append_states((is_first_store ? origin_ : ids_).get(), changes.at_source));
   FERRY_TRY(append_states(arrived_.get(), changes.of_copies));
   FileStates passed;
   for (const auto& [path, state] : plan.passed) passed[path] = state.value_or(FileState());
@@ -129,8 +132,8 @@ Result<> NewRoot::receive(Stream& stream, const RootPlan& plan, const MetadataPo
 }
 
 Result<> NewRoot::sync() {
-  return receiver_->sync(
-      {stored().file("origin"), stored().file("arrived"), stored().file("ledger")});
+  return receiver_->sync({stored().file("origin"), stored().file("arrived"),
+                          stored().file("ledger"), stored().file("ids"), stored().file("mount")});
 }
 
 Result<> NewRoot::activate() {

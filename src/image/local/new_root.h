@@ -33,12 +33,14 @@ class NewRoot {
   Result<> make_files();
 
   HeldRoot held_;
+  std::string first_mount_;
   bool must_remove_ = false;
   bool has_received_ = false;
   int directory_ = -1;  // among the locks
   Fd origin_;
   Fd baseline_;
   Fd arrived_;
+  Fd ids_;
   Fd ledger_;
   std::optional<TreeReceiver> receiver_;
 };

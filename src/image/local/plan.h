@@ -33,6 +33,7 @@ struct RootPlan {
   std::vector<KnownNames> known_names;
   bool is_unused = false;  // so a destination that cannot store it may show its own instead
   std::vector<StateChange> passed;  // see read_passed()
+  std::string first_mount;          // see read_first_mount()
 };
 
 struct Plan {

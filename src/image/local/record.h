@@ -7,6 +7,8 @@
 //                          ledger    see ledger.h
 //                          baseline  the state of its first copy, which may have another owner
 //                          arrived   the state of its copy here, when that was made
+//                          ids       from the second move on: its identity on the first node
+//                          mount     the mount point of the root's disk on the first node
 //                          passed    the state of each stop file in the copy, if there has been one
 //                          canary    as old as the oldest file, so a cleaner takes it too
 #pragma once

@@ -8,10 +8,10 @@
 
 #include <climits>
 #include <csignal>
-#include <filesystem>
 
 #include "base/codec.h"
 #include "image/files/file.h"
+#include "image/files/file_flags.h"
 #include "image/wire.h"
 
 namespace ferry::image::local {
@@ -55,8 +55,8 @@ std::optional<std::vector<Name>> list_names(int directory,
       const auto* const entry = reinterpret_cast<const dirent64*>(buffer.data() + at);
       const std::string_view name = &entry->d_name[0];
       if (name != "." && name != "..")
-        names.push_back(
-            {std::string(name), entry->d_type == DT_DIR || entry->d_type == DT_UNKNOWN});
+        names.push_back({std::string(name), entry->d_type == DT_DIR || entry->d_type == DT_UNKNOWN,
+                         entry->d_ino});
       at += entry->d_reclen;
     }
     if (has_room && !has_room(names.size())) {
@@ -86,8 +86,19 @@ FileState state_of(const Status& status, const Metadata& metadata, std::uint64_t
           .attributes_digest = digest_of(encode(metadata.attributes), metadata.flags)};
 }
 
+std::uint64_t lift_restrictions(int directory, const std::string& path) {
+  const Fd place = open_below(directory, path, O_PATH);
+  const std::uint64_t restrictions = metadata_at(place.get()).value_or(Metadata()).restrictions;
+  return restrictions != 0 && set_restrictions(path_to(place.get()), 0) ? restrictions : 0;
+}
+
 Result<> remove_tree(int directory, const std::string& path) {
-  if (unlinkat(directory, path.c_str(), 0) == 0 || errno == ENOENT) return {};
+  const auto unlink = [&] { return unlinkat(directory, path.c_str(), 0) == 0 || errno == ENOENT; };
+  if (unlink()) return {};
+  if (errno == EPERM) {
+    lift_restrictions(directory, path);
+    if (unlink()) return {};
+  }
   if (errno != EISDIR) return fail_errno("cannot remove {}", path);
   const Fd place = open_below(directory, path, O_PATH | O_DIRECTORY);
   if (place) chmod(path_to(place.get()).c_str(), S_IRWXU);
@@ -102,15 +113,18 @@ Duration file_time_now() {
   return read_clock(CLOCK_REALTIME_COARSE);
 }
 
-// The kernel grants no lease while some process has the file open for writing.
-bool has_writer(const std::string& path) {
-  std::error_code no_file;
-  if (!std::filesystem::is_regular_file(std::filesystem::symlink_status(path, no_file)))
-    return false;
-  const Result<Fd> file = open_file(path, O_RDONLY | O_NOFOLLOW | O_NONBLOCK);
+// The kernel grants no lease against such a process.
+bool is_open(int place, OpenFor use) {
+  if (!S_ISREG(status_at(place, "").value_or(Status()).mode)) return false;
+  const Result<Fd> file = open_file(path_to(place), O_RDONLY | O_NONBLOCK);
   // An open within the moment of the lease sends a signal, and SIGIO would be fatal.
   if (!file || fcntl(file->get(), F_SETSIG, SIGURG) != 0) return false;
-  return fcntl(file->get(), F_SETLEASE, F_RDLCK) != 0 && errno == EAGAIN;
+  return fcntl(file->get(), F_SETLEASE, use == OpenFor::writing ? F_RDLCK : F_WRLCK) != 0 &&
+         errno == EAGAIN;
+}
+
+bool has_writer(const std::string& path) {
+  return is_open(Fd(open(path.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC)).get(), OpenFor::writing);
 }
 
 }  // namespace ferry::image::local

@@ -40,6 +40,7 @@ bool has_vanished(int error_number);
 struct Name {
   std::string text;
   bool may_be_directory = false;
+  std::uint64_t inode = 0;
 };
 
 // In the kernel's order, without "." and "..". After a failure, errno says why. It fails with
@@ -52,10 +53,15 @@ Result<Metadata> metadata_at(int descriptor);
 
 FileState state_of(const Status& status, const Metadata& metadata, std::uint64_t contents_digest);
 
-// Removes read-only directories too. A path that is missing is no error.
+// Takes chattr's `a` and `i` away, if this process may. Gives those that it has taken.
+std::uint64_t lift_restrictions(int directory, const std::string& path);
+
+// Removes read-only directories and immutable files too. A path that is missing is no error.
 Result<> remove_tree(int directory, const std::string& path);
 
-// Whether some process has the regular file open for writing.
+// Whether some process has the regular file open. `place` is a descriptor with O_PATH.
+enum class OpenFor : bool { writing, anything };
+bool is_open(int place, OpenFor use);
 bool has_writer(const std::string& path);
 
 // By the clock that stamps files, which lags behind the precise one.

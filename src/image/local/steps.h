@@ -5,6 +5,7 @@
 #include <variant>
 
 #include "image/files/contents.h"
+#include "image/local/identity.h"
 #include "image/local/status.h"
 
 namespace ferry::image::local::step {
@@ -68,6 +69,7 @@ struct Finish {
   std::uint64_t contents_digest = 0;
   // Whether metadata that the copy cannot have refuses the move, gets a warning, or is no news.
   enum class Loss : std::uint8_t { refuses, warns, is_expected } loss = Loss::refuses;
+  Identity original;  // on the first node
 };
 
 using Step =

@@ -1,6 +1,7 @@
 #include "image/local/tree_receiver.h"
 
 #include <fcntl.h>
+#include <linux/limits.h>
 #include <unistd.h>
 
 #include "base/hang_watch.h"
@@ -217,15 +218,18 @@ Result<> TreeReceiver::apply(const step::Finish& finish) {
   const std::optional<Status> copy = status_at(file.get(), "");
   if (!copy) return check(false, finish.path);
   const Metadata metadata = FERRY_TRY(metadata_at(file.get()));
-  changes_.at_source.push_back(
-      {finish.path, state_of(finish.status, finish.metadata, finish.contents_digest)});
+  FileState at_source = state_of(finish.status, finish.metadata, finish.contents_digest);
+  at_source.inode = finish.original.inode;
+  at_source.born = finish.original.born;
+  changes_.at_source.push_back({finish.path, at_source});
   changes_.of_copies.push_back({finish.path, state_of(*copy, metadata, finish.contents_digest)});
   copied_[finish.path] = {finish.status.id, finish.status.times, copy->id, copy->times.modified,
                           joined(root_, finish.path)};
   // A named pipe must not be opened. It is synced with its directory.
   if (unsynced_.size() <= separate_syncs_max)
     unsynced_.insert(S_ISFIFO(copy->mode) ? directory_of(finish.path) : finish.path);
-  has_synced_ &= unsynced_.size() <= separate_syncs_max;
+  has_synced_ &= unsynced_.size() <= separate_syncs_max &&
+                 joined(directory_path_ + "/tree", finish.path).size() < PATH_MAX;
   return {};
 }
 

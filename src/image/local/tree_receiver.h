@@ -12,7 +12,7 @@ class TreeReceiver {
  public:
   // What one pass has done.
   struct Changes {
-    std::vector<StateChange> at_source;
+    std::vector<StateChange> at_source;  // with the inodes and births of the first node
     std::vector<StateChange> of_copies;
   };
 

@@ -47,7 +47,7 @@ class StepWriter {
 };
 
 // To read a link's target may change its time of access.
-bool is_unchanged(Status before, const Status& now) {
+bool is_same_status(Status before, const Status& now) {
   if (S_ISLNK(now.mode)) before.accessed = now.accessed;
   return before == now;
 }
@@ -192,7 +192,7 @@ class TreeSender::Pass {
     if (has_copy) sent->second.pass = sender_.passes_;
     if (has_copy && writers_.is_mapped(entry.status)) sent->second.shows_changes = false;
     const bool is_suspect = has_copy && !(sent->second.shows_changes &&
-                                          is_unchanged(sent->second.status, entry.status));
+                                          is_same_status(sent->second.status, entry.status));
     if (!is_new_name && !is_suspect) return;
     Work& work = work_.try_emplace(key, Work{entry.status}).first->second;
     work.has_copy = has_copy;
@@ -418,7 +418,12 @@ class TreeSender::Pass {
       FERRY_TRY(out_.put(step::Make{path, work.status.type(), entry.target}));
     }
     if (!std::exchange(work.has_copy, true)) work.copy = path;
-    work.finish = {path, work.status, metadata, contents_digest(entry, sent), loss_of(work.status)};
+    work.finish = {path,
+                   work.status,
+                   metadata,
+                   contents_digest(entry, sent),
+                   loss_of(work.status),
+                   original_of(path, work.status)};
     return {};
   }
 
@@ -426,6 +431,12 @@ class TreeSender::Pass {
     Metadata metadata = FERRY_TRY(metadata_at(file.get()));
     metadata.mode = status.mode & ALLPERMS;
     return metadata;
+  }
+
+  Identity original_of(const std::string& path, const Status& status) const {
+    const Identity own{status.id.inode, status.times.born, status.type()};
+    const std::optional<Originals>& originals = sender_.options_.originals;
+    return originals ? originals->of(path, own) : own;
   }
 
   step::Finish::Loss loss_of(const Status& status) const {
@@ -493,6 +504,7 @@ class TreeSender::Pass {
     // The site has made these, often with an owner or a group that the user cannot give.
     const bool is_given = directory.is_shared || index == 0;
     finish.loss = is_given ? step::Finish::Loss::is_expected : loss_of(status);
+    finish.original = original_of(directory.path, status);
     return out_.put(std::move(finish));
   }
 

@@ -18,6 +18,7 @@ class TreeSender {
     std::string root;        // for messages
     Duration job_started{};  // an older file may lose metadata with only a warning
     AcceptedLosses accepted;
+    std::optional<Originals> originals;  // none if the files are themselves the originals
   };
 
   // `top` must outlast this.

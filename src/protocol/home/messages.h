@@ -35,7 +35,10 @@ struct Conflict {
     job_beside,   // the node's version stays, and the job's has the other name
     node_beside,  // the job's version has the name, and the node's older one has the other name
     not_removed,  // the job has removed the file, and the node has changed it
-    saved,  // the directory has files that were written during the job, and removed on the node
+    saved,     // the directory has files that were written during the job, and removed on the node
+    renamed,   // on the node, to the other path, and the job has gone on under the first
+    restored,  // among the missing files that are back, and may have been removed on purpose
+    left_in_store,  // among those for which the node has no room, or the user no right there
   };
   Kind kind = Kind::job_beside;
   std::string path;
@@ -51,6 +54,7 @@ struct Summary {
   std::vector<Conflict> conflicts;
   std::uint64_t conflict_count = 0;
   bool has_other_in_place = false;  // a version that is not the job's keeps a name
+  bool needs_store = false;         // for a Conflict::Kind::left_in_store
 };
 
 struct Outcome {

@@ -17,9 +17,26 @@ std::string describe(const Conflict& conflict, const std::string& node) {
                          node, conflict.path, conflict.other_path);
     case Conflict::Kind::saved:
       return fmt::format(
-          "files that were written during the job have been removed on {}; in case they are the "
-          "job's, they are kept in {}",
+          "files that were written during the job have been removed or overwritten on {}; in case "
+          "they are the job's, they are kept in {}",
           node, conflict.path);
+    case Conflict::Kind::renamed:
+      return fmt::format(
+          "{0} was renamed on {1} while the job changed it, so both are kept: the job's changes "
+          "are in "
+          "{0}, and {2} lacks them",
+          conflict.path, node, conflict.other_path);
+    case Conflict::Kind::restored:
+      return fmt::format(
+          "files that were missing on {} are back, such as {}; remove those that were removed on "
+          "purpose",
+          node, conflict.path);
+    case Conflict::Kind::left_in_store:
+      return fmt::format(
+          "some files stay in the job's copy, such as {}: {} has no room for a spare version, or "
+          "the "
+          "user may not make that change there",
+          conflict.path, node);
     case Conflict::Kind::not_removed:
       break;
   }

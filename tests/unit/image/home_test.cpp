@@ -7,7 +7,7 @@
 #include <fstream>
 #include <random>
 
-#include "image/home/apply.h"
+#include "image/home/update.h"
 #include "image/local/changes.h"
 
 namespace ferry::image::home {
@@ -64,11 +64,29 @@ class Home : public testing::Test {
   void leave() {
     run_in(top_, "rm -rf copy; cp -a home copy");
     before_ = states_of(home_);
+    originals_.clear();
+    for (const auto& [path, copy] : states_of(copy_))
+      originals_[identity_of(copy)] = identity_of(before_.at(path));
   }
 
-  Plan plan() {
-    return *make_plan({before_, states_of(copy_), ledger_}, given_, real_files_in(home_));
+  // As a later move does.
+  void duplicate_copy(const std::string& name) {
+    run_in(top_, "cp -a copy " + name);
+    const FileStates sources = states_of(copy_);
+    for (const auto& [path, copy] : states_of(top_ / name))
+      originals_[identity_of(copy)] = originals_[identity_of(sources.at(path))];
   }
+
+  Versions versions() {
+    Versions all{before_, states_of(copy_), ledger_};
+    for (const auto& [path, copy] : all.after) {
+      const local::Status status = *local::status_at(AT_FDCWD, copy_ / path);
+      all.details[path] = {originals_[identity_of(copy)], status.links, status.allocated_bytes};
+    }
+    return all;
+  }
+
+  Plan plan() { return *make_plan(versions(), given_, *RealFiles::open(home_)); }
 
   void update_ledger() {
     std::vector<local::Version> found;
@@ -78,7 +96,10 @@ class Home : public testing::Test {
   }
 
   Result<Applied> carry_out(const Plan& steps) {
-    return apply(steps, home_, copy_, FERRY_TRY(Staging::open(home_)), [] {});
+    return home::carry_out(steps, *RealFiles::open(home_), supply());
+  }
+  Supply supply() {
+    return {[this](const auto&, const auto&) { return copy_.string(); }};
   }
 
   Plan bring_back() {
@@ -92,6 +113,7 @@ class Home : public testing::Test {
 
   fs::path top_, home_, copy_;
   FileStates before_;
+  std::map<Identity, Identity> originals_;  // by the copy's
   local::Ledger ledger_;
   Circumstances given_{.tag = "job"};
 };
@@ -290,9 +312,62 @@ TEST_F(Home, PartedCopiesLeaveEachFilesLatestVersionInPlace) {
   }
 }
 
+TEST_F(Home, RenamesInChainsAndCyclesKeepTheNodesOwnFiles) {
+  leave_after("mkdir -p d/in e; for f in a b log log.1 log.2 d/in/f e/g; do echo same >$f; done");
+  run_in(copy_,
+         "mv a t; mv b a; mv t b; mv log.1 log.2; mv log log.1; echo new >log; "
+         "mv d/in t; mv d t/out; mv e d; mv t e");
+  EXPECT_THAT(bring_back().clashes, IsEmpty());
+  EXPECT_EQ(tree_of(home_), tree_of(copy_));
+  const Tree old_names{{"a", "b"}, {"b", "a"},    {"log.1", "log"}, {"log.2", "log.1"},
+                       {"d", "e"}, {"e", "d/in"}, {"e/out", "d"},   {"e/f", "d/in/f"}};
+  for (const auto& [name, old] : old_names)
+    EXPECT_EQ(states_of(home_)[name].inode, before_[old].inode) << name;
+}
+
+TEST_F(Home, AStepThatFailsBarsOnlyItsDependants) {
+  leave_after("printf 1 >a");
+  run_in(copy_, "printf 2 >a; mkdir d; printf 3 >d/f; printf 4 >z");
+  const Plan outdated = plan();
+  run_in(home_, "printf 11 >a; printf taken >d");
+  EXPECT_FALSE(carry_out(outdated));
+  EXPECT_EQ(tree_of(home_), (Tree{{"a", "11"}, {"d", "taken"}, {"z", "4"}}));
+}
+
+TEST_F(Home, ARewriteThatWasCutShortDoesNotKeepTheName) {
+  leave_after("printf old >a; ln a b");
+  run_in(copy_, "printf new >a");
+  Supply failing = supply();
+  failing.at_point = [&](std::string_view) {
+    run_in(home_, "printf nld >a");
+    throw std::runtime_error("no power");
+  };
+  EXPECT_ANY_THROW(std::ignore = merge_into(home_, versions(), given_, failing));
+  ASSERT_TRUE(merge_into(home_, versions(), given_, supply()));
+  EXPECT_EQ(tree_of(home_),
+            (Tree{{"a", "new"}, {"b", "new"}, {"a.before-job", "nld"}, {"b.before-job", "nld"}}));
+}
+
+TEST_F(Home, OutputThatTheNodeHasRenamedIsNeitherSavedNorRestored) {
+  leave_after("mkdir out; printf 1 >out/1; printf 2 >2; printf 3 >lost");
+  given_.site = Site::regained;
+  run_in(home_, "mv out done; mv 2 done; rm lost");
+  EXPECT_THAT(bring_back().restored, ElementsAre("lost"));
+  EXPECT_EQ(tree_of(home_), (Tree{{"done", "/"}, {"done/1", "1"}, {"done/2", "2"}, {"lost", "3"}}));
+}
+
+TEST_F(Home, OutputThatAnotherJobHasRemovedIsSaved) {
+  leave_after("printf 9 >out");
+  given_.site = Site::foreign;
+  run_in(home_, "rm out");
+  ledger_ = local::Ledger({{version_of("out", before_["out"]), local::Ledger::removed_for_good}});
+  bring_back();
+  EXPECT_EQ(tree_of(home_), (Tree{{"removed.job", "/"}, {"removed.job/out", "9"}}));
+}
+
 TEST_F(Home, RefusesAPathThatLeavesTheRoot) {
   for (const char* path : {"../x", "/x", "a/../../x", ""})
-    EXPECT_FALSE(make_plan({{}, {{path, {}}}}, given_, real_files_in(home_))) << path;
+    EXPECT_FALSE(make_plan({{}, {{path, {}}}}, given_, *RealFiles::open(home_))) << path;
 }
 
 // Makes, rewrites, removes and renames among a few names, so that kinds and names often clash.
@@ -349,6 +424,49 @@ TEST_F(Home, AReturnThatIsCutShortIsFinishedAndLosesNothing) {
   }
 }
 
+// By the first name of each name's file.
+Tree links_of(const fs::path& root) {
+  std::map<std::uint64_t, std::string> first_names;
+  Tree links;
+  for (const auto& [path, state] : states_of(root))
+    links[path] = first_names.emplace(state.inode, path).first->second;
+  return links;
+}
+
+void rename_and_link_at_random(const fs::path& root, std::mt19937& random, int count) {
+  for (std::error_code refused; count > 0; --count) {
+    change_at_random(root, random, 1);
+    std::vector<fs::path> paths{root / "a"};
+    for (const auto& [path, text] : tree_of(root)) {
+      paths.push_back(root / path);
+      if (text == "/") paths.push_back(root / path / "a");
+    }
+    const fs::path from = paths[random() % paths.size()];
+    const fs::path to =
+        paths[random() % paths.size()].replace_filename(std::string(1, "abcde"[random() % 5]));
+    random() % 3 == 0 ? fs::create_hard_link(from, to, refused) : fs::rename(from, to, refused);
+  }
+}
+
+TEST_F(Home, RenamesAndLinksThatAreCutShortAreFinished) {
+  for (unsigned seed = 0; seed < 3000 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    fs::remove_all(home_);
+    fs::create_directory(home_);
+    rename_and_link_at_random(home_, random, 20);
+    leave();
+    given_.earlier = {};
+    rename_and_link_at_random(copy_, random, 15);
+    Plan first = plan();
+    first.steps.resize(random() % (first.steps.size() + 1));
+    ASSERT_TRUE(carry_out(first));
+    EXPECT_THAT(bring_back().clashes, IsEmpty());
+    EXPECT_EQ(tree_of(home_), tree_of(copy_));
+    EXPECT_EQ(links_of(home_), links_of(copy_));
+  }
+}
+
 // One rank works, and leaves an idle sibling behind at each of its moves.
 TEST_F(Home, PartedCopiesGiveTheWorkersFilesInAnyOrder) {
   for (unsigned seed = 0; seed < 150 && !HasFailure(); ++seed) {
@@ -364,7 +482,7 @@ TEST_F(Home, PartedCopiesGiveTheWorkersFilesInAnyOrder) {
     for (const std::string name : {"0", "1", "2"}) {
       change_at_random(copy_, random, 6);
       update_ledger();
-      run_in(top_, "cp -a copy " + name);
+      duplicate_copy(name);
       copies.emplace_back(name, ledger_);
     }
     const Tree wanted = tree_of(copy_);

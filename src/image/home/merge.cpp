@@ -1,0 +1,249 @@
+// The table of docs/files-go-home.md, for each name that the group has.
+#include "image/home/placement.h"
+#include "image/local/parallel.h"
+
+namespace ferry::image::home {
+namespace {
+
+class NameMerger {
+ public:
+  NameMerger(Planning& planning, const std::string& path, Slot& slot)
+      : planning_(planning),
+        given_(planning.given),
+        path_(path),
+        slot_(slot),
+        after_(planning.after.at(path)),
+        detail_(planning.detail_of(path)),
+        before_(is_directory(slot.before) == is_directory(&after_) ? slot.before : nullptr) {}
+
+  // Input that only lay there, on a disk that was in the job's hands all along, is not read.
+  bool needs_a_look() const {
+    return before_ == nullptr || is_touched() || !has_kept_inode() || may_be_output() ||
+           should_restore() || is_revived();
+  }
+
+  Result<> run() {
+    if (!needs_a_look()) return {};
+    const FileState* here = FERRY_TRY(planning_.tree.read(slot_));
+    if (is_directory(&after_)) return merge_directory(here);
+    if (before_ == nullptr || !have_equal_contents(after_, *before_) ||
+        (here == nullptr && is_revived()))
+      return merge_changed_file(here);
+    if (here == nullptr) return merge_missing_file();
+    return have_equal_contents(*here, after_) ? merge_equal_file(*here) : merge_other_file(*here);
+  }
+
+ private:
+  bool is_touched() const {
+    return !is_unchanged(*before_, after_) || detail_.metadata.restrictions != 0;
+  }
+  bool is_rewritten() const { return after_.modified != before_->modified; }  // or only touched
+  bool has_kept_inode() const { return detail_.original == identity_of(*before_); }
+  bool may_be_output() const { return before_->changed >= given_.job_started; }
+  bool is_decided() const { return given_.earlier.changed.contains(path_); }  // by another copy
+  bool should_restore() const { return planning_.site != Site::kept && !is_decided(); }
+  bool may_change_name() const {
+    return slot_.parent == nullptr || planning_.may_change_names_in(*slot_.parent);
+  }
+
+  // An earlier copy has given the name up, and did not know of this version.
+  bool is_revived() const {
+    const local::Version version = version_of(path_, after_);
+    return is_decided() && !given_.earlier.ledger.is_present(version) &&
+           planning_.plan.history.ledger.is_present(version);
+  }
+
+  // Only a digest of the attributes that left is known, so two sets of changes cannot be joined.
+  bool do_attributes_clash(const FileState& here) const {
+    return planning_.site != Site::foreign && has_kept_inode() && slot_.holds_original() &&
+           std::set{before_->attributes_digest, after_.attributes_digest, here.attributes_digest}
+                   .size() == 3;
+  }
+
+  Result<> leave_in_store() {
+    planning_.plan.unsaved.push_back(path_);
+    return {};
+  }
+
+  Result<> merge_directory(const FileState* here) {
+    if (before_ != nullptr && is_directory(here)) {
+      if (do_attributes_clash(*here)) FERRY_TRY(leave_in_store());
+      adjust(planning_, path_, slot_);
+      return {};
+    }
+    const bool is_lost = here == nullptr && should_restore() && slot_.renamed_to == nullptr;
+    if (before_ != nullptr && !is_revived() && !is_lost) return {};
+    if (!may_change_name()) return leave_in_store();
+    note_renames_on_node();
+    return provide_directory(planning_, path_).map([](const auto&) {});
+  }
+
+  Result<> merge_changed_file(const FileState* here) {
+    planning_.plan.history.changed.insert(path_);
+    planning_.plan.history.restored.erase(path_);
+    note_renames_on_node();
+    if (before_ != nullptr && here != nullptr && planning_.site != Site::foreign &&
+        !planning_.brought.contains(path_)) {
+      if (is_version(*here, before_)) return update(*here);
+      if (have_equal_contents(*here, after_)) return merge_equal_changes(*here);
+      if (given_.half_written.contains(identity_of(*here))) FERRY_TRY(set_aside(planning_, slot_));
+    }
+    return may_change_name() ? bring(planning_, path_) : leave_in_store();
+  }
+
+  // Whether the group wrote by the name or through a descriptor or a working directory, no one can
+  // tell. A file that was renamed is usually a backup. A directory is usually the run's.
+  void note_renames_on_node() {
+    const Slot* highest = nullptr;
+    for (const Slot* each = &slot_; each != nullptr; each = each->parent) {
+      if (each->renamed_to != nullptr) highest = each;
+    }
+    if (highest == nullptr || given_.earlier.changed.contains(highest->path())) return;
+    const Clash clash{.path = highest->path(),
+                      .other_path = highest->renamed_to->path(),
+                      .job_has_name = !is_directory(highest->before),
+                      .is_renamed = true};
+    if (planning_.renamed_on_node.insert(highest).second) planning_.plan.clashes.push_back(clash);
+  }
+
+  // Two equal appends are two. A return that is repeated meets its own work with the group's time,
+  // unless it could not set that.
+  Result<> merge_equal_changes(const FileState& here) {
+    if (here.modified != after_.modified && has_kept_inode() && planning_.has_only_grown(slot_) &&
+        planning_.owns(here) && !planning_.real.is_restricted(slot_.real_path) &&
+        !given_.half_written.contains(identity_of(here)))
+      return put_beside(planning_, path_, slot_);
+    adjust(planning_, path_, slot_);
+    return bring(planning_, path_);
+  }
+
+  // The node has the contents that left.
+  Result<> update(const FileState& here) {
+    if (do_attributes_clash(here)) return put_beside(planning_, path_, slot_);
+    if (needs_own_inode(here)) {
+      rewrite(planning_, path_, slot_, *before_);
+    } else if (may_change_name()) {
+      put(planning_, path_, slot_);
+    } else {
+      return leave_in_store();
+    }
+    return {};
+  }
+
+  // A rename is all or nothing, so it serves wherever nobody could tell the difference.
+  bool needs_own_inode(const FileState& here) const {
+    const RealFiles& real = planning_.real;
+    if (!has_kept_inode() || !S_ISREG(here.mode) || !real.may_write(slot_.real_path)) return false;
+    if (!slot_.holds_original()) return planning_.has_writer(slot_);
+    return !have_equal_rights(here, *before_) || !planning_.owns(here) || !may_change_name() ||
+           is_shared() || real.is_restricted(slot_.real_path);
+  }
+
+  bool is_shared() const {
+    return detail_.links > 1 || planning_.real.status_of(slot_.real_path).links > 1 ||
+           planning_.real.is_open(slot_.real_path, local::OpenFor::anything);
+  }
+
+  // From here on, the group has the contents that left.
+  Result<> merge_missing_file() {
+    if (is_decided()) return {};
+    if (!is_rewritten() && FERRY_TRY(is_under_another_name())) return {};
+    if (!is_touched() && !should_restore()) {
+      if (may_be_output() || !has_kept_inode()) planning_.missing.push_back(path_);
+      return {};
+    }
+    if (!may_change_name()) return leave_in_store();
+    if (!is_touched() && planning_.site != Site::foreign) planning_.plan.restored.push_back(path_);
+    return restore(planning_, path_);
+  }
+
+  Result<bool> is_under_another_name() const {
+    const Slot* other = slot_.renamed_to;
+    if (other == nullptr || other->path().empty() || !other->holds(identity_of(*before_)))
+      return false;
+    const FileState* there = FERRY_TRY(planning_.tree.read(other->path()));
+    // On a disk that has gone back, that name is the earlier one.
+    return there != nullptr && there->changed >= before_->changed && !planning_.has_gone_back &&
+           (have_equal_contents(*there, after_) ||
+            planning_.real.starts_with(other->real_path, after_));
+  }
+
+  Result<> merge_equal_file(const FileState& here) {
+    if (do_attributes_clash(here)) return put_beside(planning_, path_, slot_);
+    if (slot_.holds_original() && planning_.site != Site::foreign &&
+        (has_kept_inode() ? has_other_holes(here) : is_shared()))
+      return update(here);
+    adjust(planning_, path_, slot_);
+    return {};
+  }
+
+  // To dig a hole or reserve space sets the time, and no byte. File systems count a little apart.
+  bool has_other_holes(const FileState& here) const {
+    if (!is_rewritten() || here.modified != before_->modified) return false;
+    const auto [less, more] = std::minmax(
+        {detail_.allocated_bytes, planning_.real.status_of(slot_.real_path).allocated_bytes});
+    return more - less > 64 * kibibyte + more / 1024;
+  }
+
+  // The group's version may be the only one, so it goes only if the node's is known to follow it.
+  Result<> merge_other_file(const FileState& here) {
+    if (is_decided()) return {};
+    if (is_version(here, find(given_.earlier.restored, path_)))
+      return is_rewritten() || after_.modified > here.modified ? restore(planning_, path_)
+                                                               : Result<>();
+    if (planning_.site == Site::foreign) return bring(planning_, path_);
+    if (is_stale(planning_, slot_, after_) || !FERRY_TRY(is_superseded(here)))
+      return may_change_name() ? bring(planning_, path_) : leave_in_store();
+    if (slot_.holds_original() && has_kept_inode()) adjust(planning_, path_, slot_);
+    return {};
+  }
+
+  Result<bool> is_superseded(const FileState& here) {
+    if (planning_.has_only_grown(slot_)) return true;
+    if (is_rewritten()) return false;
+    // Other bytes under the same times come from a mapping, or from a bad disk.
+    if (slot_.holds_original() && here.changed == before_->changed && here.size != UINT64_MAX)
+      return planning_.real.is_in_memory() || planning_.has_writer(slot_);
+    if (!may_be_output() || FERRY_TRY(is_under_another_name())) return true;
+    const bool is_later = here.modified >= before_->modified;
+    if (planning_.site == Site::kept) return is_later || here.changed < given_.ranks_left;
+    // A prolog may have staged it again, even into the same inode if that is older than the job.
+    if (!is_later || !slot_.holds_original() || before_->born < given_.job_started) return false;
+    planning_.to_save.push_back(path_);
+    return true;
+  }
+
+  Planning& planning_;
+  const Circumstances& given_;
+  const std::string& path_;
+  Slot& slot_;
+  const FileState& after_;
+  const local::FileDetail& detail_;
+  const FileState*
+      before_;  // null if the name is new, or has gone from a directory to a file or back
+};
+
+// One file after another, a disk would give only a small part of what it can.
+Result<> read_ahead(Planning& planning) {
+  std::vector<Slot*> slots;
+  for (const auto& [path, after] : planning.after) {
+    Slot* const slot = FERRY_TRY(planning.tree.slot(path));
+    if (slot->file && NameMerger(planning, path, *slot).needs_a_look()) slots.push_back(slot);
+  }
+  return local::for_each_in_parallel(slots.size(), [&](std::size_t index) {
+    return planning.tree.read(*slots[index]).map([](const auto*) {});
+  });
+}
+
+}  // namespace
+
+Result<> plan_merge(Planning& planning) {
+  FERRY_TRY(read_ahead(planning));
+  for (const auto& [path, after] : planning.after) {
+    Slot& slot = *FERRY_TRY(planning.tree.slot(path));
+    FERRY_TRY(NameMerger(planning, path, slot).run());
+  }
+  return {};
+}
+
+}  // namespace ferry::image::home

@@ -1,0 +1,227 @@
+// The node's own file gets the group's name for it, so that a process which has it open, or works
+// in it, keeps it. Where that cannot be, the later stages see a removal and a new file.
+#include "image/home/placement.h"
+#include "image/local/paths.h"
+
+namespace ferry::image::home {
+namespace {
+
+using local::directory_of;
+
+class Namer {
+ public:
+  explicit Namer(Planning& planning) : planning_(planning), tree_(planning.tree) {
+    if (planning.site == Site::foreign) return;
+    for (const auto& entry : planning.before) originals_.emplace(identity_of(entry.second), &entry);
+    for (const auto& [path, state] : planning.after) kept_.insert(original_of(path));
+  }
+
+  Result<> run() {
+    for (const auto& [path, before] : planning_.before) FERRY_TRY(locate(path, before));
+    if (planning_.site == Site::foreign) return {};
+    for (const auto& [path, after] : planning_.after) {
+      if (path != ".") FERRY_TRY(give_name(path, after));
+    }
+    note_new_names();
+    return {};
+  }
+
+ private:
+  Identity original_of(const std::string& path) const {
+    const Identity original = planning_.detail_of(path).original;
+    return planning_.after.contains(path) && originals_.contains(original) ? original : Identity();
+  }
+
+  std::string interim_tag() const { return "moving-" + planning_.given.tag; }
+
+  // Whether an earlier plan, which was cut short, has given the file this name.
+  bool has_new_name(const Slot& slot) const {
+    const std::string path = slot.path();
+    const Identity original = original_of(path);
+    return original.born != Duration() && slot.holds(original) && !had_name(original, path);
+  }
+
+  bool had_name(Identity original, const std::string& path) const {
+    const FileState* before = find(planning_.versions.before, path);
+    return before != nullptr && identity_of(*before) == original;
+  }
+
+  // Those that it did not have when it left.
+  Result<std::vector<Slot*>> other_names_of(Identity original) {
+    std::vector<Slot*> slots;
+    if (original.born == Duration() || planning_.site == Site::foreign) return slots;
+    if (!paths_) {
+      std::set<std::uint64_t> inodes;
+      for (const auto& [identity, entry] : originals_) inodes.insert(identity.inode);
+      paths_ = planning_.real.find(inodes);
+    }
+    for (auto [each, end] = paths_->equal_range(original.inode); each != end; ++each) {
+      Slot* const slot = FERRY_TRY(tree_.slot(each->second));
+      if (slot->holds(original) && !slot->holds_original() && !had_name(original, each->second))
+        slots.push_back(slot);
+    }
+    return slots;
+  }
+
+  // Finds the slot that answers to a name which left: the same name in the same directory, unless
+  // an earlier plan has begun to rename it.
+  Result<> locate(const std::string& path, const FileState& before) {
+    const auto above = places_.find(directory_of(path));
+    Slot* slot = nullptr;
+    if (above == places_.end()) {
+      slot = FERRY_TRY(tree_.slot(path));
+    } else if (above->second != nullptr) {
+      slot = FERRY_TRY(tree_.child(*above->second, last_name_of(path)));
+    }
+    if (slot == nullptr || !slot->holds(identity_of(before))) {
+      if (slot != nullptr && has_new_name(*slot)) slot = nullptr;
+      slot = FERRY_TRY(follow(identity_of(before), slot));
+    }
+    places_[path] = slot;
+    if (slot == nullptr || slot->holds_original()) return {};
+    slot->before = &before;
+    if (slot->holds_original()) holders_.emplace(identity_of(before), slot);
+    return {};
+  }
+
+  Result<Slot*> follow(Identity original, Slot* old_slot) {
+    const std::vector<Slot*> others = FERRY_TRY(other_names_of(original));
+    for (Slot* const other : others) {
+      if (has_new_name(*other) || other->name.find(interim_tag()) != std::string::npos)
+        return other;
+    }
+    if (old_slot != nullptr && !others.empty()) old_slot->renamed_to = others.front();
+    return old_slot;
+  }
+
+  Result<> give_name(const std::string& path, const FileState& after) {
+    const Identity original = original_of(path);
+    if (!original && !is_directory(&after)) return {};
+    Slot& target = *FERRY_TRY(tree_.slot(path));
+    if (target.before != nullptr && identity_of(*target.before) == original) return {};
+    if (has_new_name(target)) {
+      target.before = &originals_.at(original)->second;
+      return {};
+    }
+    // The names in a directory need it at once. A directory that the group has only made anew
+    // stays.
+    if (is_directory(&after) && (!target.is_directory() || FERRY_TRY(will_move(target))))
+      FERRY_TRY(make_way(target, after));
+    return original ? move_here(path, after, original) : Result<>();
+  }
+
+  // A file that was overwritten here is no longer the one that the group has renamed.
+  Result<bool> is_intact(Slot& slot) const {
+    const FileState* here = slot.holds_original() ? FERRY_TRY(tree_.read(slot)) : nullptr;
+    return here != nullptr && (have_equal_contents(*here, *slot.before) ||
+                               (planning_.has_only_grown(slot) &&
+                                (slot.before->size > 0 || planning_.has_writer(slot))));
+  }
+
+  // Whether the group has the slot's file, but not under this name. After another copy of the root,
+  // the ledger must agree, since that copy may have renamed it back.
+  Result<bool> will_move(Slot& slot) const {
+    if (!slot.holds_original() || slot.parent == nullptr) return false;
+    const Identity original = identity_of(*slot.before);
+    if (!kept_.contains(original) || original_of(slot.path()) == original ||
+        !planning_.may_change_names_in(*slot.parent) || !is_given_up(slot))
+      return false;
+    return is_intact(slot);
+  }
+
+  bool is_given_up(const Slot& slot) const {
+    return planning_.given.earlier.ledger.lines().empty() ||
+           !planning_.plan.history.ledger.is_present(version_of(slot.real_path, *slot.before));
+  }
+
+  Result<> move_here(const std::string& path, const FileState& after, Identity original) {
+    Slot* source = nullptr;
+    bool is_rename = false;
+    for (auto [each, end] = holders_.equal_range(original); each != end && !is_rename; ++each) {
+      is_rename = FERRY_TRY(will_move(*each->second));
+      if (is_rename || (source == nullptr && FERRY_TRY(may_link(*each->second))))
+        source = each->second;
+    }
+    if (source == nullptr || !FERRY_TRY(has_clear_way(path, *source))) return {};
+    Slot& occupant = *FERRY_TRY(tree_.slot(path));
+    if (!FERRY_TRY(make_way(occupant, after))) return {};
+    FERRY_TRY(provide_directory(planning_, directory_of(path)));
+    Slot& target = *FERRY_TRY(tree_.slot(path));
+    is_rename ? tree_.rename(*source, target) : tree_.link(*source, target);
+    return {};
+  }
+
+  // The kernel may forbid a link to another user's file.
+  Result<bool> may_link(Slot& slot) const {
+    if (slot.is_directory() || !planning_.real.may_write(slot.real_path)) return false;
+    return is_intact(slot);
+  }
+
+  // Whether the directories above the path are there, or can be made.
+  Result<bool> has_clear_way(const std::string& path, const Slot& source) {
+    const Slot& parent = *FERRY_TRY(tree_.slot(directory_of(path)));
+    for (const Slot* above = &parent; above->parent != nullptr; above = above->parent) {
+      if (above == &source ||
+          (above->file && !can_stand_for(*above, find(planning_.after, above->path()))))
+        return false;
+    }
+    return planning_.may_change_names_in(parent);
+  }
+
+  // Frees a name for `after`, unless one rename can replace its file. False if that has to stay.
+  Result<bool> make_way(Slot& slot, const FileState& after) {
+    if (!slot.file) return true;
+    if (FERRY_TRY(will_move(slot))) return move_away(slot);
+    if (!planning_.may_change_names_in(*slot.parent) || !FERRY_TRY(is_as_it_left(slot)))
+      return false;
+    if (slot.is_directory()) return move_away(slot);
+    if (is_directory(&after)) tree_.remove(slot);
+    return true;
+  }
+
+  Result<bool> is_as_it_left(Slot& slot) {
+    const FileState* here = FERRY_TRY(tree_.read(slot));
+    if (here == nullptr || !is_version(*here, slot.before) || !is_given_up(slot)) return false;
+    if (!slot.is_directory()) return true;
+    for (Slot* const entry : FERRY_TRY(entries_of(planning_, slot))) {
+      if (!FERRY_TRY(will_move(*entry)) && !FERRY_TRY(is_as_it_left(*entry))) return false;
+    }
+    return true;
+  }
+
+  // Not into the staging directory, which is cleared after a loss of power.
+  Result<bool> move_away(Slot& slot) {
+    const std::string interim = FERRY_TRY(tree_.second_name(slot.path(), interim_tag()));
+    tree_.rename(slot, *FERRY_TRY(tree_.slot(interim)));
+    return true;
+  }
+
+  void note_new_names() {
+    History& history = planning_.plan.history;
+    for (const auto& [path, slot] : places_) {
+      const std::string now = slot != nullptr ? slot->path() : "";
+      if (now == path) continue;
+      history.changed.insert(path);
+      if (const FileState* after = find(planning_.after, now)) history.named[now] = *after;
+    }
+    for (const Step& step : tree_.steps_on_names()) {
+      if (step.kind == Step::Kind::link) history.named[step.path] = planning_.after.at(step.path);
+    }
+  }
+
+  Planning& planning_;
+  PlannedTree& tree_;
+  std::map<Identity, const FileStates::value_type*> originals_;
+  std::set<Identity> kept_;                 // the originals that the group still has
+  std::map<std::string, Slot*> places_;     // by the path that left; null if it has none
+  std::multimap<Identity, Slot*> holders_;  // of the originals
+  std::optional<std::multimap<std::uint64_t, std::string>> paths_;  // the node's, by inode
+};
+
+}  // namespace
+
+Result<> plan_names(Planning& planning) {
+  return Namer(planning).run();
+}
+
+}  // namespace ferry::image::home

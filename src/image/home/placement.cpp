@@ -1,0 +1,196 @@
+#include "image/home/placement.h"
+
+#include "image/local/paths.h"
+
+namespace ferry::image::home {
+namespace {
+
+using local::directory_of;
+using local::joined;
+using Kind = Step::Kind;
+
+// Another job from the same first node had this job's files as a bystander's, and may have ended
+// first. Its copy is the version that left, or an earlier one. A file whose contents are older
+// than its inode was not written on this node.
+bool is_other_jobs_copy(const Planning& planning, const FileState& here, const FileState* before,
+                        const FileState& own) {
+  if (here.changed < planning.given.job_started) return false;
+  return (is_version(here, before) && here.modified == before->modified) ||
+         (here.born > here.modified && here.modified < own.modified);
+}
+
+// No call turns a time of change back. A file that was never written out keeps its times, and is
+// short. Under an agent that has stayed, an old file of another identity came with its directory.
+bool has_gone_back(const Planning& planning, const Slot& slot, const FileState& here) {
+  if (slot.before == nullptr || (planning.site == Site::kept && !slot.holds_original()))
+    return false;
+  return std::pair(here.changed, here.size) < std::pair(slot.before->changed, slot.before->size) &&
+         !planning.has_writer(slot);
+}
+
+// Ranks that were parted after a move have outdated duplicates of each other's files, so the
+// later of two copies' versions goes first. On a foreign node, the job's output goes before what
+// was there when the job began, such as staged input. It never goes before the output of that
+// node's own ranks.
+bool takes_name(const Planning& planning, const std::string& path, const Slot& slot,
+                const FileState& here) {
+  const Circumstances& given = planning.given;
+  const FileState& after = planning.after.at(path);
+  if (is_version(here, find(given.earlier.written, path))) return after.modified > here.modified;
+  if (planning.site != Site::foreign) return is_stale(planning, slot, after);
+  if (is_version(here, find(given.own_output, path))) return false;
+  const bool is_output = !is_version(after, slot.before) || after.modified >= given.job_started;
+  return is_output &&
+         (is_stale(planning, slot, after) ||
+          (!is_directory(&here) && here.owner == after.owner && here.changed < given.job_started));
+}
+
+void make_directory(Planning& planning, const std::string& path, Slot& target) {
+  const FileState* like = find(planning.after, path);
+  Step step{.kind = Kind::make_directory};
+  if (like != nullptr) {
+    const Metadata& metadata = planning.detail_of(path).metadata;
+    step.properties = {like->mode, like->modified, {}, {}, metadata, metadata.restrictions};
+    step.properties.owner = planning.real.user() == 0 ? like->owner : planning.real.user();
+    step.properties.group = like->group;
+    if (target.path() == path) planning.plan.history.named[path] = *like;
+  }
+  if (!is_directory(target.before) && std::exchange(target.before, nullptr) != nullptr)
+    planning.plan.history.changed.insert(target.path());
+  planning.tree.make(target, step, like != nullptr ? *like : FileState{.mode = S_IFDIR});
+}
+
+}  // namespace
+
+bool may_replace(const Planning& planning, const Slot& slot) {
+  if (!slot.file || slot.is_directory()) return false;
+  // A foreign node's files are its own, however alike.
+  return is_version(*slot.file, find(planning.given.earlier.restored, slot.path())) ||
+         (planning.site != Site::foreign && is_version(*slot.file, slot.before));
+}
+
+bool is_stale(const Planning& planning, const Slot& slot, const FileState& own) {
+  if (!slot.file || slot.is_directory() || slot.file->owner != own.owner) return false;
+  return planning.site == Site::foreign ? is_other_jobs_copy(planning, *slot.file, slot.before, own)
+                                        : has_gone_back(planning, slot, *slot.file);
+}
+
+bool can_stand_for(const Slot& slot, const FileState* directory) {
+  return slot.file && slot.is_directory() &&
+         (directory == nullptr || slot.file->owner == directory->owner ||
+          is_directory(slot.before));
+}
+
+Result<std::string> provide_directory(Planning& planning, const std::string& path) {
+  if (path == ".") return path;
+  if (const auto known = planning.directories.find(path); known != planning.directories.end())
+    return known->second;
+  const FileState* wanted = find(planning.after, path);
+  const std::string first =
+      joined(FERRY_TRY(provide_directory(planning, directory_of(path))), last_name_of(path));
+  Slot* target = FERRY_TRY(planning.tree.slot(first));
+  if (target->file && !can_stand_for(*target, wanted)) {
+    const auto fits = [&](const FileState& state) {
+      return can_stand_for({.file = state}, wanted);
+    };
+    const std::string second =
+        FERRY_TRY(planning.tree.second_name(first, planning.given.tag, fits));
+    planning.plan.clashes.push_back({first, second});
+    target = FERRY_TRY(planning.tree.slot(second));
+  }
+  if (!target->file) make_directory(planning, path, *target);
+  return planning.directories[path] = target->path();
+}
+
+Result<std::vector<Slot*>> entries_of(Planning& planning, Slot& directory) {
+  if (!directory.real_path.empty()) {
+    for (const std::string& name : FERRY_TRY(planning.real.list(directory.real_path)))
+      FERRY_TRY(planning.tree.child(directory, name));
+  }
+  std::vector<Slot*> entries;
+  for (const auto& [name, entry] : directory.children) {
+    if (entry->file) entries.push_back(entry);
+  }
+  return entries;
+}
+
+Result<> bring(Planning& planning, const std::string& path) {
+  const FileState& after = planning.after.at(path);
+  const std::string target =
+      joined(FERRY_TRY(provide_directory(planning, directory_of(path))), last_name_of(path));
+  Slot* slot = FERRY_TRY(planning.tree.slot(target));
+  const FileState* here = FERRY_TRY(planning.tree.read(*slot));
+  if (here != nullptr && (is_unchanged(after, *here) || !may_replace(planning, *slot))) {
+    if (have_equal_contents(*here, after)) {
+      if (here->modified == after.modified && planning.plan.history.changed.contains(path))
+        planning.plan.history.written[path] = *here;
+      return {};
+    }
+    if (!takes_name(planning, path, *slot, *here)) return put_beside(planning, path, *slot);
+    FERRY_TRY(set_aside(planning, *slot));
+    slot = FERRY_TRY(planning.tree.slot(target));
+  }
+  put(planning, path, *slot);
+  return {};
+}
+
+Result<> restore(Planning& planning, const std::string& path) {
+  planning.plan.history.restored[path] = planning.after.at(path);
+  return bring(planning, path);
+}
+
+void put(Planning& planning, const std::string& path, Slot& target) {
+  const FileState& after = planning.versions.after.at(path);
+  Step step{.kind = Kind::put, .source = path};
+  step.properties.restrictions = planning.detail_of(path).metadata.restrictions;
+  planning.tree.make(target, step, after);
+  planning.brought.insert(path);
+  if (target.path() != path) return;
+  planning.named_inodes.insert(after.inode);
+  note_named(planning, path);
+}
+
+void note_named(Planning& planning, const std::string& path) {
+  History& history = planning.plan.history;
+  history.named[path] = planning.after.at(path);
+  if (history.changed.contains(path)) history.written[path] = planning.after.at(path);
+}
+
+Result<> put_beside(Planning& planning, const std::string& path, const Slot& taken) {
+  const FileState& after = planning.after.at(path);
+  const std::string beside =
+      FERRY_TRY(planning.tree.second_name(taken.path(), planning.given.tag, [&](const auto& state) {
+        return have_equal_contents(state, after);
+      }));
+  const bool is_duplicate =
+      taken.file && is_version(*taken.file, find(planning.given.earlier.written, path));
+  planning.plan.clashes.push_back({taken.path(), beside, false, is_duplicate});
+  if (Slot& target = *FERRY_TRY(planning.tree.slot(beside)); !target.file)
+    put(planning, path, target);
+  return {};
+}
+
+Result<> set_aside(Planning& planning, Slot& slot) {
+  const std::string aside =
+      FERRY_TRY(planning.tree.second_name(slot.path(), "before-" + planning.given.tag));
+  planning.plan.clashes.push_back({slot.path(), aside, true});
+  slot.before = nullptr;
+  planning.tree.rename(slot, *FERRY_TRY(planning.tree.slot(aside)));
+  return {};
+}
+
+Result<> keep_hard_links(Planning& planning) {
+  for (const auto& [path, after] : planning.after) {
+    if (is_directory(&after) || planning.brought.contains(path) ||
+        !planning.named_inodes.contains(after.inode))
+      continue;
+    Slot& slot = *FERRY_TRY(planning.tree.slot(path));
+    const FileState* here = FERRY_TRY(planning.tree.read(slot));
+    if (here != nullptr && (is_version(*here, &after) || may_replace(planning, slot)) &&
+        planning.owns(*here) && planning.may_change_names_in(*slot.parent))
+      put(planning, path, slot);
+  }
+  return {};
+}
+
+}  // namespace ferry::image::home

@@ -1,0 +1,88 @@
+// Merges each property of a file by itself, so that a chmod on one side and a write on the other
+// are no conflict.
+#include "image/home/placement.h"
+#include "image/local/paths.h"
+
+namespace ferry::image::home {
+namespace {
+
+using Kind = Step::Kind;
+
+// Each bit of the mode is a property. Where both sides have changed one, the group's value counts.
+Properties merge_rights(const FileState& before, const FileState& after, const FileState& here,
+                        const Metadata& metadata) {
+  Properties merged{.restrictions = metadata.restrictions};
+  if (after.owner != before.owner && after.owner != here.owner) merged.owner = after.owner;
+  if (after.group != before.group && after.group != here.group) merged.group = after.group;
+  if (after.attributes_digest != before.attributes_digest &&
+      here.attributes_digest == before.attributes_digest)
+    merged.attributes = metadata;
+  const std::uint32_t changed_bits = after.mode ^ before.mode;
+  merged.mode = (here.mode & ~changed_bits) | (after.mode & changed_bits);
+  return merged;
+}
+
+Duration merge_times(const FileState& before, const FileState& after, const FileState& here) {
+  if (after.modified == before.modified) return here.modified;
+  return here.modified == before.modified ? after.modified
+                                          : std::max(here.modified, after.modified);
+}
+
+}  // namespace
+
+// Only the owner sets these, so at home the group's call would have failed.
+void adjust(Planning& planning, const std::string& path, Slot& slot) {
+  if (planning.site == Site::foreign || !slot.file || slot.real_path.empty() ||
+      !planning.owns(*slot.file))
+    return;
+  const FileState here = *slot.file;
+  const FileState& after = planning.after.at(path);
+  Properties merged = merge_rights(*slot.before, after, here, planning.detail_of(path).metadata);
+  if (merged.restrictions != 0 && planning.real.is_restricted(slot.real_path))
+    merged.restrictions = 0;
+  const Duration time = merge_times(*slot.before, after, here);
+  if (!slot.is_directory() && time != here.modified) merged.modified = time;
+  if (merged == Properties{here.mode}) return;
+  planning.tree.update(slot, {.kind = Kind::adjust, .properties = merged}, here);
+  if (!slot.is_directory()) planning.plan.history.named[path] = after;
+}
+
+void rewrite(Planning& planning, const std::string& path, Slot& slot, const FileState& before) {
+  const FileState& after = planning.after.at(path);
+  FileState result = slot.file.value_or(before);
+  Step step{.kind = Kind::rewrite, .source = path};
+  // Nobody can set the time or the mode of an append-only file.
+  if (planning.owns(result) && !planning.real.is_restricted(slot.real_path)) {
+    step.properties = merge_rights(before, after, result, planning.detail_of(path).metadata);
+    step.properties.modified = after.modified;
+  }
+  result.size = after.size;
+  result.contents_digest = after.contents_digest;
+  result.modified = after.modified;
+  planning.tree.update(slot, step, result);
+  planning.brought.insert(path);
+  note_named(planning, path);
+}
+
+// A directory gets the time that the group's changes gave it, and not that of these steps.
+Result<> plan_times_of_directories(Planning& planning) {
+  std::set<std::string> disturbed;
+  for (const Step& step : planning.tree.steps_on_names()) {
+    disturbed.insert(local::directory_of(step.path));
+    if (step.kind == Kind::rename) disturbed.insert(local::directory_of(step.source));
+  }
+  for (const auto& [path, after] : planning.after) {
+    if (path == "." || !is_directory(&after)) continue;
+    Slot& slot = *FERRY_TRY(planning.tree.slot(path));
+    if (!slot.file || !slot.is_directory() || !is_directory(slot.before) ||
+        slot.real_path.empty() || !planning.owns(*slot.file))
+      continue;
+    const FileState here = *slot.file;
+    const Duration time = merge_times(*slot.before, after, here);
+    if (time != here.modified || disturbed.contains(path) || disturbed.contains(slot.real_path))
+      planning.tree.update(slot, {.kind = Kind::adjust, .properties = {.modified = time}}, here);
+  }
+  return {};
+}
+
+}  // namespace ferry::image::home

@@ -1,0 +1,59 @@
+// Removes what the group has removed, if the node has it as it left.
+#include <ranges>
+
+#include "image/home/placement.h"
+
+namespace ferry::image::home {
+namespace {
+
+// A socket does not travel, so the group has removed the directory without meeting it.
+Result<> remove_directory(Planning& planning, Slot& slot) {
+  if (planning.site == Site::foreign || !slot.is_directory() || slot.real_path.empty()) return {};
+  const std::vector<Slot*> entries = FERRY_TRY(entries_of(planning, slot));
+  const auto is_old_socket = [&](const Slot* entry) {
+    return entry->file && S_ISSOCK(entry->file->mode) &&
+           entry->file->born <= slot.before->changed && planning.may_change_names_in(slot);
+  };
+  if (!std::ranges::all_of(entries, is_old_socket)) return {};
+  for (Slot* const socket : entries) planning.tree.remove(*socket);
+  planning.tree.remove(slot);
+  return {};
+}
+
+Result<> remove_file(Planning& planning, const std::string& path, Slot& slot) {
+  const FileState* here = FERRY_TRY(planning.tree.read(slot));
+  if (here == nullptr || planning.plan.history.ledger.is_present(version_of(path, *here)))
+    return {};
+  const bool is_replaced = planning.after.contains(path);
+  if (may_replace(planning, slot) && (is_replaced || !planning.has_writer(slot))) {
+    planning.tree.remove(slot);
+  } else if (is_stale(planning, slot, *slot.before)) {
+    FERRY_TRY(set_aside(planning, slot));
+  } else if (!is_replaced && planning.site != Site::foreign) {
+    planning.plan.clashes.push_back({.path = path});
+  }
+  return {};
+}
+
+}  // namespace
+
+Result<> plan_removals(Planning& planning) {
+  std::set<std::string> removed;
+  for (const Slot& slot : planning.tree.slots()) {
+    if (slot.before == nullptr || slot.parent == nullptr) continue;
+    const std::string path = slot.path();
+    const FileState* after = find(planning.after, path);
+    if (!path.empty() && (after == nullptr || is_directory(after) != is_directory(slot.before)))
+      removed.insert(path);
+  }
+  for (const std::string& path : removed | std::views::reverse) {
+    planning.plan.history.changed.insert(path);
+    Slot& slot = *FERRY_TRY(planning.tree.slot(path));
+    if (!planning.may_change_names_in(*slot.parent)) continue;
+    FERRY_TRY(is_directory(slot.before) ? remove_directory(planning, slot)
+                                        : remove_file(planning, path, slot));
+  }
+  return {};
+}
+
+}  // namespace ferry::image::home

@@ -1,0 +1,118 @@
+#include "image/home/rewrite.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "image/files/reserved_space.h"
+#include "image/files/sync.h"
+#include "image/local/blocks.h"
+#include "image/local/status.h"
+
+namespace ferry::image::home {
+namespace {
+
+bool punch(int file, Extent hole) {
+  return hole.size() <= 0 ||
+         fallocate(file, FALLOC_FL_PUNCH_HOLE | FALLOC_FL_KEEP_SIZE, hole.start, hole.size()) == 0;
+}
+
+bool reserve(int file, Extent extent) {
+  return fallocate(file, FALLOC_FL_KEEP_SIZE, extent.start, extent.size()) == 0 ||
+         errno == EOPNOTSUPP;
+}
+
+class Rewriter {
+ public:
+  Rewriter(int from, int to, const std::string& name) : from_(from), to_(to), name_(name) {}
+
+  Result<> overwrite(Source kind) {
+    old_blocks_ = FERRY_TRY(local::digest_blocks(to_, {0, old_size_}, name_));
+    consumes_ = !reserve_data();
+    FERRY_TRY(check(!consumes_ || kind == Source::may_be_consumed));
+    FERRY_TRY(local::read_blocks(from_, {0, size_}, name_, std::bind_front(&Rewriter::copy, this)));
+    FERRY_TRY(clear({done_, size_}));
+    FERRY_TRY(check(ftruncate(to_, size_) == 0));
+    for (const Extent extent : reserved_) FERRY_TRY(check(reserve(to_, extent)));
+    return check(fsync(to_) == 0);
+  }
+
+  Result<> append() {
+    const auto start_of = [&](int file) {
+      return local::digest_blocks(file, {0, old_size_}, name_).map(local::digest_of_contents);
+    };
+    if (size_ < old_size_ || FERRY_TRY(start_of(from_)) != FERRY_TRY(start_of(to_)))
+      return fail("{} is append-only, and the job has rewritten it; see chattr", name_);
+    Bytes buffer(local::block_bytes);
+    for (off_t offset = old_size_; offset < size_;) {
+      const ssize_t count = pread(from_, buffer.data(), buffer.size(), offset);
+      FERRY_TRY(check(count > 0));
+      FERRY_TRY(write(std::exchange(offset, offset + count), std::span(buffer).first(count)));
+    }
+    return check(fsync(to_) == 0);
+  }
+
+ private:
+  Result<> check(bool has_worked) const {
+    return has_worked ? Result<>() : fail_errno("cannot write {}", name_);
+  }
+
+  Result<> copy(const local::Block& block) {
+    const auto old = old_blocks_.find(block.offset);
+    for (const Extent data : block.data) {
+      FERRY_TRY(check(!consumes_ || punch(from_, data)));
+      FERRY_TRY(clear({std::exchange(done_, data.end), data.start}));
+      if (old != old_blocks_.end() && old->second == block.digest) continue;
+      FERRY_TRY(write(data.start, block.bytes.subspan(data.start - block.offset, data.size())));
+    }
+    return {};
+  }
+
+  bool reserve_data() const {
+    for (Extent data; (data = next_extent(from_, data.end, size_)).size() > 0;) {
+      if (!reserve(to_, data)) return false;
+    }
+    return true;
+  }
+
+  // Where no hole can be punched, zeros do as well.
+  Result<> clear(Extent hole) {
+    hole.end = std::min(hole.end, old_size_);
+    if (punch(to_, hole)) return {};
+    FERRY_TRY(check(errno == EOPNOTSUPP));
+    for (; hole.size() > 0; hole.start += local::block_bytes)
+      FERRY_TRY(write(hole.start, Bytes(std::min(hole.size(), local::block_bytes))));
+    return {};
+  }
+
+  Result<> write(off_t offset, ByteView bytes) {
+    FERRY_TRY(check(lseek(to_, offset, SEEK_SET) == offset && write_all(to_, bytes)));
+    return check(behind_.add(bytes.size()));
+  }
+
+  int from_;
+  int to_;
+  const std::string& name_;
+  off_t size_ = lseek(from_, 0, SEEK_END);
+  off_t old_size_ = lseek(to_, 0, SEEK_END);
+  std::vector<Extent> reserved_ = reserved_extents(from_);
+  WriteBehind behind_{to_};
+  local::BlockDigests old_blocks_;
+  bool consumes_ = false;
+  off_t done_ = 0;
+};
+
+}  // namespace
+
+Result<> rewrite_file(int source, int target, Source kind, const std::string& name) {
+  const bool appends =
+      (FERRY_TRY(local::metadata_at(target)).restrictions & STATX_ATTR_APPEND) != 0;
+  const Fd to(open(path_to(target).c_str(), O_RDWR | O_CLOEXEC | (appends ? O_APPEND : 0)));
+  if (!to) return fail_errno("cannot write {}", name);
+  keep_access_time(to.get());
+  const Fd from =
+      FERRY_TRY(open_file(path_to(source), kind == Source::must_stay ? O_RDONLY : O_RDWR));
+  Rewriter rewriter(from.get(), to.get(), name);
+  return appends ? rewriter.append() : rewriter.overwrite(kind);
+}
+
+}  // namespace ferry::image::home

@@ -1,0 +1,34 @@
+#include "image/home/staging.h"
+
+#include <fcntl.h>
+#include <sys/file.h>
+
+#include "base/random.h"
+#include "image/local/left_stores.h"
+#include "image/local/status.h"
+#include "image/local/store.h"
+
+namespace ferry::image::home {
+
+// It has the name and the lock of a store, and no record. So no walk enters it, and what a loss of
+// power leaves is cleared like the remains of a move.
+Result<Staging> Staging::open(const std::string& root) {
+  local::remove_unfinished_stores(root);
+  Staging staging(fmt::format("{}/{}return-{:016x}", root, local::store_prefix, random_number()));
+  if (mkdir(staging.directory_.c_str(), S_IRWXU) != 0)
+    return fail_errno("cannot make a directory in {}", root);
+  staging.lock_ = FERRY_TRY(open_file(staging.directory_ + "/lock", O_RDWR | O_CREAT));
+  if (flock(staging.lock_.get(), LOCK_EX) != 0 || mkdir(staging.files().c_str(), S_IRWXU) != 0)
+    return fail_errno("cannot prepare {}", staging.directory_);
+  return staging;
+}
+
+bool Staging::is_intact() const {
+  return local::status_at(AT_FDCWD, directory_ + "/lock").has_value();
+}
+
+void Staging::remove() {
+  if (!directory_.empty()) std::ignore = local::remove_stored_root({std::exchange(directory_, "")});
+}
+
+}  // namespace ferry::image::home

@@ -1,0 +1,187 @@
+#include "image/home/update.h"
+
+#include <fcntl.h>
+#include <sys/statvfs.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "base/codec.h"
+#include "image/files/file.h"
+#include "image/files/sync.h"
+#include "image/home/apply.h"
+#include "image/home/open_way.h"
+
+namespace ferry::image::home {
+namespace {
+
+using Kind = Step::Kind;
+
+// Another process may change a file between the plan and its step. The next plan keeps both.
+constexpr int plans_max = 3;
+
+bool needs_file(const Step& step) {
+  return step.kind == Kind::put || step.kind == Kind::rewrite;
+}
+
+// The first call tells a slow disk from one that hangs, but leaves write errors for others to find.
+// The descriptor is older than the plan, so its sync reports an error that another has seen since.
+Result<> sync_file_system(const RealFiles& real) {
+  FERRY_TRY(sync_mount_points({real.root()}));
+  return syncfs(real.top()) == 0 ? Result<>() : fail_errno("cannot sync {}", real.root());
+}
+
+// The last look before the only other copy goes.
+bool has_all_names(const Plan& plan, const RealFiles& real) {
+  return std::ranges::all_of(plan.steps, [&](const Step& step) {
+    return !needs_file(step) || real.stat(step.path).value_or(std::nullopt);
+  });
+}
+
+// A rewrite in place is not all or nothing. This file lists those that a return is about to make,
+// so that the next one does not take a mixed file for somebody's work.
+class RewriteList {
+ public:
+  RewriteList(const std::string& root, const std::string& tag)
+      : path_(fmt::format("{}/{}rewrites-{}", root, local::store_prefix, tag)) {}
+
+  std::set<Identity> read() const {
+    const auto listed = decode<std::vector<Identity>>(as_bytes(read_file(path_).value_or("")));
+    return listed ? std::set(listed->begin(), listed->end()) : std::set<Identity>();
+  }
+
+  // It is synced with the staged files.
+  Result<> add(const Plan& plan) const {
+    std::set<Identity> all = read();
+    const std::size_t known = all.size();
+    for (const Step& step : plan.steps) {
+      if (step.kind == Kind::rewrite && step.seen) all.insert(identity_of(*step.seen));
+    }
+    if (all.size() == known) return {};
+    const Fd file = FERRY_TRY(open_file(path_, O_WRONLY | O_CREAT | O_TRUNC | O_NOFOLLOW));
+    return write_all(file.get(), encode(std::vector(all.begin(), all.end())));
+  }
+
+  bool remove() const { return unlink(path_.c_str()) == 0; }
+
+ private:
+  std::string path_;
+};
+
+// How many of the first steps must be taken before the plan's files fit. None if they never do.
+std::optional<std::size_t> steps_that_make_room(const Plan& plan, const Versions& versions,
+                                                const RealFiles& real) {
+  struct statvfs disk{};
+  if (fstatvfs(real.top(), &disk) != 0 || disk.f_blocks == 0) return 0;
+  std::uint64_t free_bytes = (real.user() == 0 ? disk.f_bfree : disk.f_bavail) * disk.f_frsize;
+  std::uint64_t needed_bytes = 0;
+  std::set<std::uint64_t> counted;
+  for (const Step& step : plan.steps) {
+    if (needs_file(step) && counted.insert(versions.after.at(step.source).inode).second)
+      needed_bytes += versions.details.at(step.source).allocated_bytes;
+  }
+  std::map<std::uint64_t, std::uint32_t> removed_links;
+  for (std::size_t count = 0; const Step& step : plan.steps) {
+    if (needed_bytes <= free_bytes) return count;
+    if (needs_file(step)) return std::nullopt;
+    ++count;
+    if (step.kind != Kind::remove) continue;
+    const local::Status status = real.status_of(step.source);
+    if (++removed_links[status.id.inode] == status.links) free_bytes += status.allocated_bytes;
+  }
+  return 0;
+}
+
+// A disk that is full, or closed to the user, refuses the write and is sound all the same.
+Result<> prove_disk(const RealFiles& real) {
+  if (const Result<Staging> staging = Staging::open(real.root()); !staging) {
+    const int number = staging.error().error_number;
+    if (number != ENOSPC && number != EDQUOT && number != EACCES)
+      return tl::unexpected(staging.error());
+  }
+  return sync_file_system(real);
+}
+
+}  // namespace
+
+Result<> check_mounted(const std::string& root, const Versions& versions) {
+  const auto left = versions.before.find(".");
+  if (versions.first_mount.empty() || left == versions.before.end()) return {};
+  // The dot wakes an automounter.
+  const std::optional<local::Status> now = local::status_at(AT_FDCWD, root + "/.");
+  if (now && identity_of(local::state_of(*now, {}, 0)) == identity_of(left->second)) return {};
+  struct statx point{};
+  if (statx(AT_FDCWD, (versions.first_mount + "/.").c_str(), 0, 0, &point) == 0 &&
+      (point.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0)
+    return {};
+  return fail("the disk that had {} is not mounted at {}; mount it, or another in its place", root,
+              versions.first_mount);
+}
+
+Result<Applied> carry_out(const Plan& plan, const RealFiles& real, const Supply& supply,
+                          std::size_t early_steps) {
+  if (plan.steps.empty()) return prove_disk(real).map([] { return Applied::whole; });
+  std::optional<OpenWay> way(std::in_place, real.top(), ".", W_OK | X_OK);
+  Staging staging = FERRY_TRY(Staging::open(real.root()));
+  Applier applier(real, staging);
+  const auto take = [&](std::span<const Step> steps) {
+    for (const Step& step : steps) {
+      applier.take(step);
+      supply.at_point("home.step");
+    }
+  };
+  take(std::span(plan.steps).first(early_steps));
+  std::vector<std::string> paths;
+  for (const Step& step : plan.steps) {
+    if (needs_file(step)) paths.push_back(step.source);
+  }
+  if (!paths.empty()) {
+    const std::string files = FERRY_TRY(supply.fetch(paths, staging.files()));
+    FERRY_TRY(applier.use_files_in(files));
+    FERRY_TRY(sync_file_system(real));
+  }
+  supply.at_point("home.staged");
+  take(std::span(plan.steps).subspan(early_steps));
+  const bool was_wiped = !staging.is_intact();
+  staging.remove();
+  way.reset();
+  const Result<> finished = applier.finish();
+  if (was_wiped) return Applied::wiped_meanwhile;
+  FERRY_TRY(Result<>(finished));
+  FERRY_TRY(sync_file_system(real));
+  return has_all_names(plan, real) ? Applied::whole : Applied::wiped_meanwhile;
+}
+
+Result<Plan> merge_into(const std::string& root, const Versions& versions,
+                        Circumstances circumstances, const Supply& supply) {
+  const RewriteList rewrites(root, circumstances.tag);
+  circumstances.half_written = rewrites.read();
+  for (int attempt = 1;;) {
+    std::error_code shows_below;
+    std::filesystem::create_directories(root, shows_below);
+    const RealFiles real = FERRY_TRY(RealFiles::open(root));
+    Plan plan = FERRY_TRY(make_plan(versions, circumstances, real));
+    const auto early_steps = supply.needs_room ? steps_that_make_room(plan, versions, real) : 0;
+    if (!early_steps && !plan.saved_in.empty()) {
+      circumstances.has_room_to_save = false;
+      continue;
+    }
+    Supply listing = supply;
+    listing.fetch = [&](const auto& paths, const auto& staging) -> Result<std::string> {
+      std::string files = FERRY_TRY(supply.fetch(paths, staging));
+      FERRY_TRY(rewrites.add(plan));
+      return files;
+    };
+    const Result<Applied> applied = carry_out(plan, real, listing, early_steps.value_or(0));
+    if (applied == Applied::whole) {
+      if (rewrites.remove()) FERRY_TRY(sync_file_system(real));
+      return plan;
+    }
+    if (!applied && (!applied.error().transient || attempt == plans_max))
+      return tl::unexpected(applied.error());
+    if (attempt++ == plans_max) return fail("{} keeps losing the files that come back", root);
+    if (applied && circumstances.site == Site::kept) circumstances.site = Site::regained;
+  }
+}
+
+}  // namespace ferry::image::home

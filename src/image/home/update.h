@@ -1,0 +1,35 @@
+// Brings one of a node's roots up to date with a group's copy. All these calls block.
+#pragma once
+
+#include "image/home/plan.h"
+
+namespace ferry::image::home {
+
+struct Supply {
+  // Makes the group's files available on the root's file system, and says in which directory.
+  std::function<Result<std::string>(const std::vector<std::string>& paths,
+                                    const std::string& staging)>
+      fetch;
+  bool needs_room = false;  // or they are there already
+  // Is told when the files are staged, and after each step; see agent/hold_point.h.
+  std::function<void(std::string_view)> at_point = [](std::string_view) {};
+};
+
+// An error if the root is not the one that left, and nothing is mounted where its disk was. A later
+// mount would hide what was written there.
+Result<> check_mounted(const std::string& root, const Versions& versions);
+
+// Plans and carries out. Success means that the disk has taken a write and a sync, and has each of
+// the group's versions under some name, or a successor of it, but for Plan::unsaved.
+Result<Plan> merge_into(const std::string& root, const Versions& versions,
+                        Circumstances circumstances, const Supply& supply);
+
+enum class Applied : bool { whole, wiped_meanwhile };
+
+// The files are synced before any gets its name, and the names before this returns. The first
+// `early_steps` need no file, and make room for the files. The error is transient if a file has
+// changed since the plan was made.
+Result<Applied> carry_out(const Plan& plan, const RealFiles& real, const Supply& supply,
+                          std::size_t early_steps = 0);
+
+}  // namespace ferry::image::home
