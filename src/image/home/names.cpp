@@ -19,6 +19,7 @@ class Namer {
   Result<> run() {
     for (const auto& [path, before] : planning_.before) FERRY_TRY(locate(path, before));
     if (planning_.site == Site::foreign) return {};
+    forget_old_links();
     for (const auto& [path, after] : planning_.after) {
       if (path != ".") FERRY_TRY(give_name(path, after));
     }
@@ -94,12 +95,20 @@ class Namer {
     return old_slot;
   }
 
+  // What looked like a rename on the node may be an old hard link in a directory that has moved.
+  void forget_old_links() {
+    for (const auto& [path, slot] : places_) {
+      if (slot != nullptr && slot->renamed_to != nullptr && slot->renamed_to->holds_original())
+        slot->renamed_to = nullptr;
+    }
+  }
+
   Result<> give_name(const std::string& path, const FileState& after) {
     const Identity original = original_of(path);
     if (!original && !is_directory(&after)) return {};
     Slot& target = *FERRY_TRY(tree_.slot(path));
     if (target.before != nullptr && identity_of(*target.before) == original) return {};
-    if (has_new_name(target)) {
+    if (original.born != Duration() && target.holds(original)) {
       target.before = &originals_.at(original)->second;
       return {};
     }

@@ -20,7 +20,8 @@ OpenWay::~OpenWay() {
 
 void OpenWay::open_up(int top, const std::string& path, int rights) {
   const auto is_closed = [&] {
-    return faccessat(top, path.c_str(), rights, AT_EACCESS) != 0 && errno == EACCES;
+    return faccessat(top, path.c_str(), rights, AT_EACCESS | AT_SYMLINK_NOFOLLOW) != 0 &&
+           errno == EACCES;
   };
   if (!is_closed()) return;
   if (path != ".") open_up(top, local::directory_of(path), X_OK);

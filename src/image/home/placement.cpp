@@ -20,10 +20,9 @@ bool is_other_jobs_copy(const Planning& planning, const FileState& here, const F
 }
 
 // No call turns a time of change back. A file that was never written out keeps its times, and is
-// short. Under an agent that has stayed, an old file of another identity came with its directory.
+// short. An old file of another identity may have come with its directory, or with another disk.
 bool has_gone_back(const Planning& planning, const Slot& slot, const FileState& here) {
-  if (slot.before == nullptr || (planning.site == Site::kept && !slot.holds_original()))
-    return false;
+  if (slot.before == nullptr || (!planning.has_gone_back && !slot.holds_original())) return false;
   return std::pair(here.changed, here.size) < std::pair(slot.before->changed, slot.before->size) &&
          !planning.has_writer(slot);
 }

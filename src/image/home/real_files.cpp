@@ -54,10 +54,10 @@ Result<Fd> RealFiles::reach(const std::string& path) const {
   return open_place();
 }
 
-// What lies in another user's closed directory equals no other file.
+// What lies in another user's closed directory is as good as missing.
 Result<std::optional<FileState>> RealFiles::stat(const std::string& path) const {
   Result<Fd> reached = reach(path);
-  if (!reached && reached.error().error_number == EACCES) return FileState{.size = UINT64_MAX};
+  if (!reached && reached.error().error_number == EACCES) return std::nullopt;
   const Fd place = FERRY_TRY(std::move(reached));
   if (!place) return std::nullopt;
   const std::optional<local::Status> status = local::status_at(place.get(), "");
@@ -115,8 +115,8 @@ bool RealFiles::is_restricted(const std::string& path) const {
 
 bool RealFiles::may_write(const std::string& path) const {
   const OpenWay way(top(), local::directory_of(path), X_OK);
-  return faccessat(top(), path.c_str(), W_OK, AT_EACCESS) == 0 || errno != EACCES ||
-         status_of(path).owner == user_;
+  return faccessat(top(), path.c_str(), W_OK, AT_EACCESS | AT_SYMLINK_NOFOLLOW) == 0 ||
+         errno != EACCES || status_of(path).owner == user_;
 }
 
 bool RealFiles::is_in_memory() const {

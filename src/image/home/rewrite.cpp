@@ -28,7 +28,10 @@ class Rewriter {
   Result<> overwrite(Source kind) {
     old_blocks_ = FERRY_TRY(local::digest_blocks(to_, {0, old_size_}, name_));
     consumes_ = !reserve_data();
-    FERRY_TRY(check(!consumes_ || kind == Source::may_be_consumed));
+    if (Result<> fits = check(!consumes_ || kind == Source::may_be_consumed); !fits) {
+      std::ignore = ftruncate(to_, lseek(to_, 0, SEEK_END));  // frees what was reserved
+      return fits;
+    }
     FERRY_TRY(local::read_blocks(from_, {0, size_}, name_, std::bind_front(&Rewriter::copy, this)));
     FERRY_TRY(clear({done_, size_}));
     FERRY_TRY(check(ftruncate(to_, size_) == 0));

@@ -33,9 +33,8 @@ std::string describe(const Conflict& conflict, const std::string& node) {
           node, conflict.path);
     case Conflict::Kind::left_in_store:
       return fmt::format(
-          "some files stay in the job's copy, such as {}: {} has no room for a spare version, or "
-          "the "
-          "user may not make that change there",
+          "some changes stay in the job's copy, such as {}: {} lacks the room for a spare version, "
+          "does not let the user make them, or has changed the same attributes",
           conflict.path, node);
     case Conflict::Kind::not_removed:
       break;

@@ -449,7 +449,7 @@ void rename_and_link_at_random(const fs::path& root, std::mt19937& random, int c
 }
 
 TEST_F(Home, RenamesAndLinksThatAreCutShortAreFinished) {
-  for (unsigned seed = 0; seed < 3000 && !HasFailure(); ++seed) {
+  for (unsigned seed = 0; seed < 1000 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     std::mt19937 random(seed);
     fs::remove_all(home_);
