@@ -101,6 +101,7 @@ verify: everything
 	$(simulate) seeds 0 12000
 	$(simulate) transfers 0 50000
 	$(simulate) rolls 0 1000
+	$(simulate) stores 0 50000
 	$(simulate) cuts 0 400
 	$(simulate) regressions 0 50
 	$(simulate) scale 512 129

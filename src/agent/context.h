@@ -7,6 +7,10 @@
 
 namespace ferry::agent {
 
+namespace home {
+class StoreLog;
+}
+
 struct Context {
   net::Loop& loop;
   net::Mesh& mesh;
@@ -15,6 +19,7 @@ struct Context {
   NodeId self = 0;
   Incarnation incarnation = 0;
   bool on_tunnel = false;  // then no message of a rank may take another way
+  std::shared_ptr<home::StoreLog> store_log;
   std::shared_ptr<image::local::SystemChanges> system_changes =
       std::make_shared<image::local::SystemChanges>();
 };

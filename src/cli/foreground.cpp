@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "base/random.h"
 #include "base/timeouts/commands.h"
+#include "net/worker.h"
 
 namespace ferry::cli {
 

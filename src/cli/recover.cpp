@@ -3,10 +3,11 @@
 #include <filesystem>
 #include <numeric>
 
-#include "agent/home/record.h"
+#include "agent/home/returns_directory.h"
 #include "base/hostlist.h"
 #include "base/random.h"
 #include "cli/home/gathering.h"
+#include "cli/home/outdated_nodes.h"
 #include "cli/launch/plan.h"
 #include "cli/reach.h"
 #include "cli/subcommands.h"
@@ -24,6 +25,7 @@ struct Options {
   RunOptions launch{.parts = {PartOptions{}}};
   std::vector<std::string> gone;
   std::vector<std::string> directories;
+  bool drops_copies = false;
 
   bool names_nodes() const {
     return !launch.parts[0].host_lists.empty() || !launch.parts[0].host_file.empty();
@@ -36,48 +38,52 @@ Result<Record> record_from_options(const Options& options) {
   const Nodes nodes = FERRY_TRY(find_nodes_of_job(options.launch, {}));
   Record record{.agents = FERRY_TRY(describe_agents(options.launch, nodes.launcher, 0))};
   for (const Host& host : nodes.hosts) {
-    record.holders.push_back(record.nodes.size());
     record.nodes.push_back({.name = host.name, .address = host.address, .user = host.user});
     if (host.address.port == 0) record.nodes.back().address.port = default_agent_port;
   }
   return record;
 }
 
-bool still_runs(JobId job) {
-  return std::ranges::any_of(agent::read_contacts(), [&](const Contact& contact) {
-    if (contact.credentials.job != job) return false;
-    net::Loop loop;
-    return await<Reached>(loop, [&](auto done) { return reach_any_agent(loop, contact, done); })
-        .has_value();
-  });
-}
-
 // One for each job. `all_well` becomes false if a job must be left out.
 std::vector<Record> find_records(const std::string& job, bool& all_well) {
-  std::map<JobId, Record> jobs;
+  std::vector<Record> ended;
   for (const Result<Record>& record : agent::home::read_records()) {
     all_well &= record.has_value();
     if (!record) say("{}", record.error().message);
     if (!record ||
         !(job.empty() || job == record->name || job == agent::format_job_id(record->job)))
       continue;
-    const auto [known, is_new] = jobs.emplace(record->job, *record);
-    if (is_new) continue;
-    protocol::ledger::take_later_machines(record->nodes, known->second.nodes);
-    std::ranges::copy(record->holders, std::back_inserter(known->second.holders));
-    std::ranges::copy(record->directories, std::back_inserter(known->second.directories));
-  }
-  std::vector<Record> ended;
-  for (auto& [id, record] : jobs) {
-    if (!still_runs(id)) {
-      ended.push_back(std::move(record));
+    if (!still_runs(record->job)) {
+      ended.push_back(*record);
       continue;
     }
     say("job {0} has not ended, or waits for `ferry attach --job {0}`; its files stay",
-        record.name);
-    all_well &= job.empty();
+        record->name);
+    all_well &=
+        job.empty() && agent::home::read_stores(record->job).map(has_stranded_store) == false;
   }
   return ended;
+}
+
+std::vector<JobId> running_jobs() {
+  std::vector<JobId> jobs;
+  for (const Contact& contact : agent::read_contacts()) {
+    if (still_runs(contact.credentials.job)) jobs.push_back(contact.credentials.job);
+  }
+  return jobs;
+}
+
+Result<Gather> plan_question(const Options& options, const Record& record) {
+  Gather question{.drops_copies = options.drops_copies};
+  if (record.job != 0) question.job = record.job;
+  if (record.job == 0) question.running_jobs = running_jobs();
+  std::set directories(record.directories.begin(), record.directories.end());
+  for (const std::string& path : options.directories)
+    directories.insert(std::filesystem::absolute(path));
+  question.directories.assign(directories.begin(), directories.end());
+  for (const std::string& list : options.gone)
+    std::ranges::move(FERRY_TRY(expand_hostlist(list)), std::back_inserter(question.gone_nodes));
+  return question;
 }
 
 // The job's own allocation is probably over.
@@ -103,33 +109,54 @@ Result<CallSetting> plan_calls(const Options& options, const Record& record) {
       setting.has_agents ? FERRY_TRY(agent::load_root_key(agents.key_file)) : net::Key::random();
   setting.credentials = {setting.spec.id, root.for_job(setting.spec.id)};
   setting.permit = root.permit_for(setting.spec.id);
-  std::set directories(record.directories.begin(), record.directories.end());
-  for (const std::string& path : options.directories)
-    directories.insert(std::filesystem::absolute(path));
-  setting.directories.assign(directories.begin(), directories.end());
-  for (const std::string& list : options.gone) {
-    for (std::string& name : FERRY_TRY(expand_hostlist(list))) setting.gone.insert(std::move(name));
-  }
+  setting.question = FERRY_TRY(plan_question(options, record));
+  setting.gone = {setting.question.gone_nodes.begin(), setting.question.gone_nodes.end()};
   return setting;
 }
 
-// All nodes are asked, since a store may have moved after the last record. Only a node that is
-// known to have one must answer.
-Result<Verdict> recover(const Options& options, const Record& record) {
+// With --host, the stores of other nodes and of running jobs are none of this command's business.
+StoreTable in_scope(const StoreTable& stores, const Gather& question,
+                    const std::set<std::string>& named) {
+  StoreEntries entries = stores.all();
+  std::erase_if(entries, [&](const StoreEntry& entry) {
+    return !question.covers(entry.job) || (!question.job && !named.contains(entry.holder));
+  });
+  StoreTable table;
+  table.merge(entries);
+  return table;
+}
+
+Result<> update_records(const Record& record, const StoreEntries& learned) {
+  std::set<JobId> jobs{record.job};
+  for (const StoreEntry& entry : learned) jobs.insert(entry.job);
+  jobs.erase(0);
+  for (const JobId job : jobs) FERRY_TRY(agent::home::update_records(job, learned));
+  return {};
+}
+
+// All nodes are asked, since they may not share this host's records. Returns whether all is well.
+Result<bool> recover(const Options& options, const Record& record) {
   const CallSetting setting = FERRY_TRY(plan_calls(options, record));
   std::vector<NodeId> nodes(record.nodes.size());
   std::iota(nodes.begin(), nodes.end(), 0);
-  const std::optional<JobId> job = record.job != 0 ? std::optional(record.job) : std::nullopt;
-  net::Loop loop;
-  Gathering::Reports reports = FERRY_TRY(await<Gathering::Reports>(loop, [&](auto done) {
-    return std::make_shared<Gathering>(loop, setting, job, nodes, done);
-  }));
-  for (const NodeId node : nodes) {
-    const bool must_answer = std::ranges::count(record.holders, node) > 0 &&
-                             !setting.gone.contains(record.nodes[node].name);
-    if (!must_answer) reports[node].failure.reset();
+  std::set<std::string> named;
+  for (const protocol::NodeSpec& node : record.nodes) {
+    if (options.names_nodes()) named.insert(node.name);
   }
-  return judge(reports, Detail::all);
+  const Gather& question = setting.question;
+  StoreTable stores = in_scope(FERRY_TRY(agent::home::read_stores(question.job)), question, named);
+  net::Loop loop;
+  const Gathering::Reports reports = FERRY_TRY(await<Gathering::Reports>(loop, [&](auto done) {
+    return std::make_shared<Gathering>(loop, setting, stores, nodes, named, done);
+  }));
+  stores = in_scope(stores, question, named);
+  const Verdict verdict = judge(reports, stores, Detail::all);
+  for (const std::string& line : verdict.lines) say("{}", line);
+  if (verdict.lines.empty())
+    say("no node holds files of {}", record.job != 0 ? "job " + record.name : "an ended job");
+  if (!verdict.is_complete) say("if a node will never be back, say so with --gone NODE");
+  FERRY_TRY(update_records(record, stores.all()));
+  return verdict.is_good();
 }
 
 Result<int> run(const Options& options) {
@@ -146,16 +173,7 @@ Result<int> run(const Options& options) {
     say("{} has no record of an ended job with files away; to search nodes, name them with --host",
         agent::ferry_home());
   }
-  for (const Record& record : records) {
-    const Verdict verdict = FERRY_TRY(recover(options, record));
-    for (const std::string& line : verdict.lines) say("{}", line);
-    if (verdict.lines.empty())
-      say("no node holds files of {}", record.job != 0 ? "job " + record.name : "an ended job");
-    if (verdict.is_complete && record.job != 0)
-      FERRY_TRY(agent::home::close_records(record.job, verdict));
-    if (!verdict.is_complete) say("if a node will never be back, say so with --gone NODE");
-    all_well &= verdict.is_good();
-  }
+  for (const Record& record : records) all_well &= FERRY_TRY(recover(options, record));
   return all_well ? 0 : exit_failure;
 }
 
@@ -165,8 +183,12 @@ Action declare_recover(Syntax& syntax) {
   const auto options = std::make_shared<Options>();
   RunOptions& launch = options->launch;
   syntax.option("--job", "NAME", options->job, "Only this job (default all that have ended)");
-  syntax.option("--gone", "NODE,...", options->gone,
-                "These nodes will not be back; their files get their names where they are");
+  syntax.option(
+      "--gone", "NODE,...", options->gone,
+      "These nodes will not be back; their files get their names where they are, and copies "
+      "that they have lost are given up");
+  syntax.flag("--drop-copies", options->drops_copies,
+              "Remove the copies that were kept although their files are at home");
   syntax.option("--host", "LIST", launch.parts[0].host_lists,
                 "Search these nodes, named as at the launch, and need no record of the job");
   syntax.option("--hostfile", "FILE", launch.parts[0].host_file, "As --host, from a file");

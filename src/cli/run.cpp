@@ -5,13 +5,13 @@
 #include <algorithm>
 #include <csignal>
 
-#include "agent/home/record.h"
 #include "base/loss.h"
 #include "base/text.h"
 #include "base/timeouts/rejoin.h"
 #include "cli/console/standard_input.h"
 #include "cli/directory_options.h"
 #include "cli/foreground.h"
+#include "cli/home/outdated_nodes.h"
 #include "cli/launch/container.h"
 #include "cli/launch/fuse_notice.h"
 #include "cli/launch/launch.h"
@@ -318,7 +318,7 @@ int run(Options& options) {
   if (const Result<> set_up = mpi::set_up_environments(plan->spec); !set_up) {
     return give_up(protocol::exit_stopped_by_ferry, set_up.error());
   }
-  if (const Result<> current = agent::home::check_up_to_date(plan->spec); !current)
+  if (const Result<> current = check_up_to_date(plan->spec); !current)
     return give_up(protocol::exit_stopped_by_ferry, current.error());
   const std::vector<std::string> notes = launch_notes(options, *plan);
   if (const Result<> shared = share_equal_parts(plan->spec); !shared)

@@ -8,6 +8,7 @@
 
 #include "base/disk_identity.h"
 #include "base/time.h"
+#include "protocol/home/store_entry.h"
 #include "protocol/ids.h"
 #include "protocol/move_phase.h"
 
@@ -113,13 +114,14 @@ struct NodeReport {
   std::uint32_t stalls_ready = all_stalls;  // of its drain
   std::uint64_t boot = 0;                   // changes when the node's machine reboots
   NetworkUse networks;
-  std::uint32_t allocation = 0;  // Slurm's id of the one that its agent runs in
-  bool holds_files = false;      // it has a store of local files, or something to say about one
+  std::uint32_t allocation = 0;    // Slurm's id of the one that its agent runs in
+  bool has_news_of_files = false;  // it has tried to bring its stores home, and must be asked
   DiskIdentity disks;
   std::uint32_t largest_group = 0;     // the most of its running ranks that must move together
   std::uint64_t placements_taken = 0;  // see placement::Ticket
   DrainEstimate drain_estimate;
   std::vector<StoreReport> stores;
+  std::vector<home::StoreEntry> store_entries;  // for the launcher's record
   bool operator==(const NodeReport&) const = default;
 };
 

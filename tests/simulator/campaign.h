@@ -33,4 +33,7 @@ bool measure_root(std::uint32_t rank_count, std::uint32_t node_count);
 bool run_storms(std::uint64_t first_seed, std::uint64_t count, std::uint32_t node_count);
 bool replay_storm(std::uint64_t seed, std::uint32_t node_count);
 
+// The lives of stores, with crashes and lost disks.
+bool try_stores(std::uint64_t first, std::uint64_t count);
+
 }  // namespace ferry::simulator

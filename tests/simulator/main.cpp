@@ -13,6 +13,7 @@ constexpr std::string_view usage = R"(usage: simulate seeds FIRST COUNT [THREADS
        simulate cuts FIRST COUNT
        simulate transfers FIRST COUNT
        simulate rolls FIRST COUNT
+       simulate stores FIRST COUNT
        simulate regressions FIRST COUNT
        simulate storms FIRST COUNT NODES    (NODES is 256 or more)
        simulate replay-storm SEED NODES
@@ -38,6 +39,7 @@ int main(int argc, char** argv) {
   if (asks("cuts", 2)) return try_long_cuts(numbers[0], numbers[1]) ? 0 : 1;
   if (asks("transfers", 2)) return try_transfers(numbers[0], numbers[1]) ? 0 : 1;
   if (asks("rolls", 2)) return try_rolls(numbers[0], numbers[1]) ? 0 : 1;
+  if (asks("stores", 2)) return try_stores(numbers[0], numbers[1]) ? 0 : 1;
   if (asks("regressions", 2)) return try_regressions(numbers[0], numbers[1]) ? 0 : 1;
   if (asks("storms", 3)) return run_storms(numbers[0], numbers[1], numbers[2]) ? 0 : 1;
   if (asks("replay-storm", 2)) return replay_storm(numbers[0], numbers[1]) ? 0 : 1;

@@ -21,6 +21,16 @@ NO_ASSERTIONS = '#include "base/check.h"\n#undef FERRY_CHECK\n#define FERRY_CHEC
 
 # What goes wrong, the file, the right text, the wrong text.
 BUGS = [
+    ("an unmounted disk counts as one without the store", "src/protocol/home/store_life.cpp",
+     "sighting == Sighting::absent && may_vanish", "sighting >= Sighting::absent && may_vanish"),
+    ("a busy store counts as returned", "src/protocol/home/store_life.cpp",
+     "sighting != Sighting::busy && waivers.holder_is_gone", "sighting == Sighting::busy"),
+    ("an obsolete store is applied", "src/protocol/home/store_life.cpp",
+     "is_needless(entry) ? StoreStep::remove : deliver", "deliver"),
+    ("no copy is kept for a node at risk", "src/protocol/home/store_life.cpp",
+     "? StoreStage::kept : StoreStage::obsolete", "? StoreStage::obsolete : StoreStage::obsolete"),
+    ("one rank that moves on makes a store obsolete", "src/protocol/home/store_table.cpp",
+     "count_departed(entry) == entry.ranks.size()", "count_departed(entry) > 0"),
     ("the source takes the rank back after its own grant", "src/protocol/move/source_vote.cpp",
      "VoteState::abort_granted && !granted_", "VoteState::abort_granted"),
     ("the source aborts without asking the witness", "src/protocol/move/source_vote.cpp",
@@ -219,6 +229,8 @@ def catch(build, bug):
                 job = ["rolls", "0", "5000"]
             if name.startswith("src/protocol/transfer"):
                 job = ["transfers", "0", str(SEEDS)]
+            if name.startswith("src/protocol/home"):
+                job = ["stores", "0", str(SEEDS)]
             check = [build_simulator(build, ROOT / name, changed), *job]
         output = subprocess.run(check, capture_output=True, text=True, check=False).stdout
     complaints = (line for line in output.splitlines() if line.startswith(("violation", "pan:1:")))

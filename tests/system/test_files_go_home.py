@@ -293,6 +293,25 @@ def test_a_node_that_has_missed_only_new_files_takes_the_next_job(site: Standing
     site.nodes.start("-n", 1, "--spares", 2, "true").wait().ok()
 
 
+@pytest.mark.parametrize("is_lost", [False, True])
+def test_a_copy_stays_for_a_first_node_with_a_deadline(ferry: Any, site: Standing, is_lost: bool) -> None:
+    site.launch("-n", 1, "--spares", 2)
+    site.job.drain("host0", "--to", "host1", "--deadline", 600)
+    site.ranks.must(0, CHANGE)
+    said = site.end().ok().stderr
+    assert f"host1 keeps a copy in {ferry.directory}/.ferry-store-" in said and "--drop-copies" in said
+    site.nodes.start("-n", 1, "--spares", 2, "mv", "restart", "taken").wait().ok()
+    assert "--drop-copies" in site.recover().ok().stderr
+    site.run("host0", "test ! -e restart; mv taken restart")
+    if is_lost:
+        site.nodes.power_off("host0")
+        site.recover("--gone", "host0").ok()
+        assert site.files("host1") == CHANGED
+    else:
+        site.recover("--drop-copies").ok()
+        site.check_at_home()
+
+
 def test_the_scripts_own_node_never_counts_as_gone(ferry: Any, site: Standing) -> None:
     nodes = "--launcher", "none", "--key", ferry.root / "key", "--hostfile", ferry.root / "hostfile"
     site.start(lambda *words: ferry.start(*nodes, "-n", 1, "--spares", 2, *words, inside=site.network.inside("host0")))
@@ -525,6 +544,8 @@ wait("stop")""")
         wait_until(lambda: list(ferry.home.glob("returns/*")), "the record")
         slurm.command("scancel", "--signal=KILL", "--full", 1).ok()
         batch.wait()
+        rerun = slurm.submit("--nodes=3", "--no-kill", "--wrap", f"{FERRY} run -n 2 --spares 1 --assume-no-kill true")
+        assert rerun.wait().status == 125 and "may be outdated" in (ferry.directory / "err").read_text()
         batch = slurm.submit("--nodes=3", "--wrap", f"{FERRY} recover")
     assert batch.wait().status == 0, (ferry.directory / "err").read_text()
     found = {name[5:]: text for name, text in site.files("host1").items() if name.startswith("disk/")}

@@ -270,6 +270,7 @@ void Daemon::handle_home(const net::Callee& callee, ConnectionPointer connection
   if (objection)
     return connection->send(net::Topic::home, home::Message(home::Refused{objection->reason}));
   home_.adopt(std::move(connection), {callee.job, key_.for_job(callee.job)}, *hello);
+  show_return_duty();
   is_done_ |= is_its_job && !job_;  // it was started for this caller
 }
 
@@ -428,7 +429,13 @@ void Daemon::become_idle() {
   stop_if_done();
 }
 
+void Daemon::show_return_duty() {
+  return_duty_.set(home_.is_needed() ? "the local files of a job that has ended are going home"
+                                     : "");
+}
+
 void Daemon::stop_if_done() {
+  show_return_duty();
   if (is_done_ && (must_quit_ || !home_.is_needed())) loop_.stop();
 }
 

@@ -9,6 +9,7 @@
 #include "agent/daemon/job.h"
 #include "agent/daemon/offering.h"
 #include "agent/health/local_drain_socket.h"
+#include "agent/host_duty.h"
 #include "net/listener.h"
 
 namespace ferry::agent {
@@ -64,6 +65,7 @@ class Daemon {
   void answer_parent(const Result<>& outcome);
   void serve(protocol::Offer offer);
   void become_idle();
+  void show_return_duty();
   void stop_if_done();
   std::optional<protocol::tree::Ending> ending_of(JobId job) const;
 
@@ -85,6 +87,7 @@ class Daemon {
   std::deque<std::pair<JobId, protocol::tree::Ending>> endings_;
   std::set<JobId> left_closed_;  // jobs that this node may rejoin only drained
   std::optional<StandingDrainSocket> drain_socket_;
+  HostDuty return_duty_;
   net::Timer idle_after_;
   net::Listener listener_;
 };

@@ -58,7 +58,14 @@ struct Job::Parts {
         on_over(std::move(over)),
         home_service(service),
         mesh(loop, credentials, offer.nodes.first, spec.addresses(), incarnation),
-        context{loop, mesh, spec, credentials, offer.nodes.first, incarnation, offer.on_tunnel},
+        context{loop,
+                mesh,
+                spec,
+                credentials,
+                offer.nodes.first,
+                incarnation,
+                offer.on_tunnel,
+                service.log_of(spec.id, spec.nodes[offer.nodes.first].name)},
         tree(context, std::move(offer.predecessors), offer.replaced, tree_handlers()),
         output(context, tree, SpoolLimit(memory_gauge(context), Clock::now())),
         ranks(context, output, rank_handlers()),
@@ -138,7 +145,7 @@ struct Job::Parts {
     mesh.readdress(replacement.node, replacement.machine.address);
     link_broker.paths().forget(replacement.node);
     link_broker.relay().forget(replacement.node);
-    home_service.note_nodes(spec.id, spec.nodes);
+    home_service.note_nodes(spec);
     contact.update(spec.nodes);
   }
 
@@ -174,7 +181,8 @@ struct Job::Parts {
     report.ranks = ranks.reports();
     report.quitting = quitting || drain_on_sigterm.has_value();
     report.networks = link_broker.paths().networks_in_use();
-    report.holds_files = has_tried_home ? home_service.has_news(spec.id) : !moves.stores().empty();
+    report.has_news_of_files = has_tried_home && home_service.has_news(spec.id);
+    report.store_entries = context.store_log->ask(&home::StoreTable::for_report);
     moves.describe(report);
     slow_node_watch.describe(report);
     return report;

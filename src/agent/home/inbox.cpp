@@ -1,6 +1,7 @@
 #include "agent/home/inbox.h"
 
 #include "agent/hold_point.h"
+#include "agent/home/record.h"
 #include "image/local/paths.h"
 
 namespace ferry::agent::home {
@@ -46,6 +47,10 @@ Summary summarize(const image::home::Recipient::Plans& plans) {
     for (const Clash& clash : plan.clashes) add_clash(root, clash, summary);
   }
   return summary;
+}
+
+std::string history_prefix(const Bring& bring, const std::string& self) {
+  return bring.is_only_copy ? "" : record_path(bring.job, self, "");
 }
 
 Inbox::Inbox(net::Loop& loop)

@@ -31,6 +31,9 @@ class Inbox {
   std::size_t unfinished_ = 0;
 };
 
+// For the Address of what is brought to the node `self`.
+std::string history_prefix(const protocol::home::Bring& bring, const std::string& self);
+
 protocol::home::Summary summarize(const image::home::Recipient::Plans& plans);
 
 }  // namespace ferry::agent::home

@@ -3,9 +3,10 @@
 #include <algorithm>
 #include <ranges>
 
-#include "agent/contact.h"
 #include "agent/hold_point.h"
+#include "agent/home/store_notes.h"
 #include "base/log.h"
+#include "image/home/store_marks.h"
 
 namespace ferry::agent::home {
 namespace {
@@ -15,11 +16,28 @@ using image::home::Parcel;
 using image::home::Site;
 using Kind = Outcome::Kind;
 
-}  // namespace
-
-local::Scope scope_of_search(std::vector<std::string> directories) {
-  return {.own_paths = {ferry_home()}, .declared = {.local = std::move(directories)}};
+// A root that has never had a file goes in any case.
+Result<> act_on_receipt(StoreLog& log, const local::Store& store,
+                        std::vector<local::StoredRoot> roots, const Parcel& parcel,
+                        Receipt receipt) {
+  using enum image::home::StoreMark;
+  const StoreStage stage = stage_after(receipt);
+  if (stage == StoreStage::obsolete) HoldPoint::block("home.durable");
+  Result<> marked;
+  for (const image::home::SurveyedRoot& root : parcel) {
+    if (stage == StoreStage::obsolete) break;
+    StoreEntry entry = entry_of(root.stored, log.writer(), stage);
+    entry.was_used = true;
+    entry.outdates_nothing = !root.outdates_files;
+    log.note({entry});
+    std::erase_if(roots, [&](const auto& each) { return each.directory == entry.path; });
+    if (marked) marked = set_mark(root.stored, stage == StoreStage::kept ? kept : settled);
+  }
+  FERRY_TRY(discard(log, store, roots));
+  return marked;
 }
+
+}  // namespace
 
 Outbox::Outbox(net::Loop& loop, Inbox& inbox, std::function<image::home::Tenure(JobId)> tenure_of)
     : loop_(loop), inbox_(inbox), tenure_of_(std::move(tenure_of)), next_(loop) {}
@@ -28,21 +46,28 @@ net::FileWorker& Outbox::worker() {
   return worker_ ? *worker_ : worker_.emplace(loop_);
 }
 
+const std::shared_ptr<StoreLog>& Outbox::log_of(JobId job, const std::string& self) {
+  std::shared_ptr<StoreLog>& log = logs_[job];
+  if (!log) log = std::make_shared<StoreLog>(job, self);
+  return log;
+}
+
 // A root that the group first met on a later node has that node as its first.
-void Outbox::add(const Stores& stores) {
-  for (const auto& store : stores) {
-    std::map<std::string, Item> by_first_node;
-    for (const local::StoredRoot& root : store->roots()) {
-      Item& item = by_first_node[root.record.home_node];
-      item.outcome.job = root.record.job;
-      item.outcome.first_node = root.record.home_node;
-      item.outcome.reason = "its first node is not among those that were named";
-      item.outcome.copies.push_back(root.tree());
-      item.roots.push_back(root);
-      item.store = store;
-    }
-    for (auto& [node, item] : by_first_node) items_.push_back(std::move(item));
+void Outbox::add(const std::shared_ptr<local::Store>& store, const std::string& self,
+                 bool is_only_copy) {
+  std::map<std::string, Item> by_first_node;
+  for (const local::StoredRoot& root : store->roots()) {
+    Item& item = by_first_node[root.record.home_node];
+    item.outcome.job = root.record.job;
+    item.outcome.first_node = root.record.home_node;
+    item.outcome.reason = "its first node is not among those that were named";
+    item.outcome.copies.push_back(root.tree());
+    item.roots.push_back(root);
+    item.store = store;
+    item.is_only_copy = is_only_copy;
+    item.log = log_of(root.record.job, self);
   }
+  for (auto& [node, item] : by_first_node) items_.push_back(std::move(item));
 }
 
 void Outbox::stop_watching(const Stores& stores, const net::Task& done) {
@@ -62,10 +87,21 @@ std::vector<Outcome> Outbox::outcomes(std::optional<JobId> job) const {
   return found;
 }
 
+StoreEntries Outbox::entries(std::optional<JobId> job) const {
+  StoreEntries found;
+  for (const auto& [id, log] : logs_) {
+    if (!job || id == job) std::ranges::move(log->ask(&StoreTable::all), std::back_inserter(found));
+  }
+  return found;
+}
+
+// A round that is under way may be another caller's, who has yet to hear of these.
 void Outbox::forget_done(std::optional<JobId> job) {
+  if (is_busy()) return;
   items_.remove_if([&](const Item& item) {
     return !item.store && (!job || item.outcome.job == job || item.outcome.job == 0);
   });
+  std::erase_if(logs_, [](const auto& entry) { return entry.second.use_count() == 1; });
 }
 
 void Outbox::run(Round round) {
@@ -73,28 +109,60 @@ void Outbox::run(Round round) {
   if (rounds_.size() == 1) next_.after(0s, [this] { begin_round(); });
 }
 
+// What was busy, unreadable or missing in an earlier round is looked up again.
 void Outbox::begin_round() {
-  if (!rounds_.front().searches) return queue_items();
-  worker().run(
-      [gather = rounds_.front().gather] {
-        return image::home::take_left_stores(scope_of_search(gather.directories), gather.job);
-      },
-      [this](const Result<image::home::LeftStores>& left) {
-        if (!left) return end_round(tl::unexpected(left.error()));
-        const std::size_t known = items_.size();
-        add(left->stores);
-        for (Item& item : items_ | std::views::drop(known)) item.was_left = true;
-        for (const std::string& reason : left->unreadable)
-          items_.push_back({{.kind = Kind::failed, .reason = reason}});
-        queue_items();
-      });
+  const Round& round = rounds_.front();
+  if (!round.looks_up) return queue_items();
+  items_.remove_if([](const Item& item) { return !item.store && !item.outcome.is_done(); });
+  Search search{round.self, round.gather, {}, round.searches};
+  std::ranges::move(entries(round.gather.job), std::back_inserter(search.gather.stores));
+  for (const Item& item : items_) {
+    for (const local::StoredRoot& root : item.roots) search.taken.insert(root.directory);
+  }
+  worker().run([search] { return search_stores(search); },
+               [this, &round](const Result<Findings>& findings) {
+                 if (!findings) return end_round(tl::unexpected(findings.error()));
+                 for (const auto& [job, known] : findings->on_record)
+                   log_of(job, round.self)->learn(known);
+                 for (const SightedStore& sighted : findings->stores) take_in(sighted);
+                 queue_items();
+               });
+}
+
+void Outbox::take_in(const SightedStore& sighted) {
+  const auto& [entry, sighting, trouble, store] = sighted;
+  const std::string& self = rounds_.front().self;
+  const StoreStep step = step_for(entry, sighting);
+  // The agent that holds a store may be of a release that gives no receipt.
+  if (entry.job != 0 && sighting != Sighting::busy) {
+    log_of(entry.job, self)
+        ->note({step == StoreStep::close ? at_stage(entry, stage_when_lost(entry)) : entry});
+  }
+  if (step == StoreStep::deliver || step == StoreStep::remove) {
+    add(store, self, false);
+    items_.back().was_left = true;
+  } else if (step == StoreStep::complain) {
+    const Kind kind = sighting >= Sighting::absent ? Kind::missing : Kind::failed;
+    items_.push_back({{kind, entry.job, entry.first_node, trouble, {entry.tree()}}});
+  }
+}
+
+StoreStep Outbox::step_for(const StoreEntry& entry, Sighting sighting) const {
+  const Gather& gather = rounds_.front().gather;
+  return next_step(
+      entry, sighting,
+      {gather.is_gone(entry.holder), gather.is_gone(entry.first_node), gather.drops_copies});
+}
+
+StoreStep Outbox::step_for(const Item& item, Sighting sighting) const {
+  const StoreEntry first = entry_of(item.roots.front(), item.log->writer(), StoreStage::live);
+  return step_for(item.log->latest(first), sighting);
 }
 
 void Outbox::queue_items() {
-  const std::optional<JobId> job = rounds_.front().gather.job;
   for (Item& item : items_) {
-    if (!item.outcome.is_done() && (!job || item.outcome.job == job) && first_node_of(item))
-      queue_.push_back(&item);
+    if (!item.store || !rounds_.front().gather.covers(item.outcome.job)) continue;
+    if (step_for(item) != StoreStep::deliver || first_node_of(item)) queue_.push_back(&item);
   }
   unreached_.clear();
   take_next();
@@ -109,11 +177,23 @@ FirstNode* Outbox::first_node_of(const Item& item) {
 void Outbox::take_next() {
   next_.after(0s, [this] {
     shipment_.reset();
-    if (queue_.empty()) return end_round({});
+    if (queue_.empty()) return flush_logs();
     Item& item = *queue_.front();
     queue_.pop_front();
+    if (step_for(item) == StoreStep::remove) return remove(item);
+    if (step_for(item) == StoreStep::leave) return drop(item);
     item.parcel ? deliver(item) : survey(item);
   });
+}
+
+// The command may remove the logs as soon as it has the answer.
+void Outbox::flush_logs() {
+  worker().run(
+      [logs = logs_]() -> Result<> {
+        for (const auto& [job, log] : logs) log->flush();
+        return {};
+      },
+      [this](const Result<>&) { end_round({}); });
 }
 
 void Outbox::end_round(Result<> outcome) {
@@ -132,6 +212,10 @@ void Outbox::survey(Item& item) {
       },
       [this, &item](Result<Parcel> parcel) {
         if (!parcel && item.roots.size() > 1) return split(item);
+        if (!parcel && step_for(item, Sighting::unreadable) == StoreStep::close) {
+          note_roots(*item.log, item.roots, StoreStage::given_up);
+          return drop(item);
+        }
         if (!parcel) return keep(item, Kind::failed, parcel.error().message);
         item.parcel = std::make_shared<Parcel>(std::move(*parcel));
         deliver(item);
@@ -153,7 +237,7 @@ void Outbox::split(Item& item) {
 // A node that is up but cannot be reached has nothing outdated if the group has changed nothing. It
 // may have lost its own copies, so the group's are kept as if it were gone.
 void Outbox::deliver(Item& item) {
-  if (item.parcel->empty()) return conclude(item, Kind::returned, Summary{});
+  if (item.parcel->empty()) return conclude(item, Kind::returned, Receipt::lasting, Summary{});
   FirstNode& to = *first_node_of(item);
   if (to.name != item.outcome.first_node) item.outcome.successor = to.name;
   const bool is_here = to.name == rounds_.front().self;
@@ -163,12 +247,13 @@ void Outbox::deliver(Item& item) {
   if (!is_here && to.state == FirstNode::State::no_agent && has_changes)
     return keep(item, Kind::waiting, "the node is up, but has no agent: " + to.reason);
   const JobId job = item.outcome.job;
-  Inbox::OnDone done = std::bind_front(&Outbox::conclude, this, std::ref(item),
-                                       is_here ? Kind::returned : Kind::settled);
-  if (!is_here && to.state == FirstNode::State::silent && has_changes)
-    done = std::bind_front(&Outbox::leave_for_later, this, std::ref(item));
-  inbox_.take({job, to.name, is_here ? tenure_of_(job) : image::home::Tenure{Site::foreign}},
-              item.parcel, std::move(done));
+  const bool is_interim = !is_here && to.state == FirstNode::State::silent && has_changes;
+  inbox_.take({job, to.name, is_here ? tenure_of_(job) : image::home::Tenure{Site::foreign},
+               history_prefix({job, item.is_only_copy}, rounds_.front().self)},
+              item.parcel,
+              std::bind_front(&Outbox::conclude, this, std::ref(item),
+                              is_here ? Kind::returned : Kind::settled,
+                              is_interim ? Receipt::interim : Receipt::lasting));
 }
 
 void Outbox::ship(Item& item, FirstNode& to) {
@@ -177,60 +262,54 @@ void Outbox::ship(Item& item, FirstNode& to) {
   // An earlier try, of this agent or of the one that has left the store, may have failed on a path
   // that drops large packets.
   const bool is_retry = item.outcome.kind == Kind::failed || item.was_left;
-  shipment_.emplace(loop_, worker(), rounds_.front().authority, to, item.outcome.job, item.parcel,
+  shipment_.emplace(loop_, worker(), rounds_.front().authority, to,
+                    Bring{item.outcome.job, item.is_only_copy}, item.parcel,
                     is_retry ? net::Packets::small : net::Packets::usual,
                     [this, &item](const Result<Summary>& summary) {
                       if (summary || shipment_->has_reached_agent())
-                        return conclude(item, Kind::returned, summary);
+                        return conclude(item, Kind::returned, Receipt::lasting, summary);
                       unreached_[item.outcome.first_node] = summary.error().message;
                       keep(item, Kind::waiting, summary.error().message);
                     });
 }
 
-// A store that cannot be removed does no harm: its return would change nothing more.
-void Outbox::conclude(Item& item, Kind kind, const Result<Summary>& summary) {
+// The locks go in any case, so that a search finds a store that stays.
+void Outbox::conclude(Item& item, Kind kind, Receipt receipt, const Result<Summary>& summary) {
   if (!summary) return keep(item, Kind::failed, summary.error().message);
   log_info("files: those of {} have their real names {}: {} written, {} removed, {} in conflict",
            item.outcome.first_node, kind == Kind::settled ? "here" : "there", summary->written,
            summary->removed, summary->conflict_count);
-  worker().run(
-      [store = item.store, roots = item.roots]() -> Result<> {
-        HoldPoint::block("home.durable");
-        return store->remove_roots(roots);
-      },
-      [this, &item, kind, summary = *summary](const Result<>& removed) {
-        if (!removed) log_warning("files: a store is left: {}", removed.error().message);
-        item = {{kind,
-                 item.outcome.job,
-                 item.outcome.first_node,
-                 "",
-                 {},
-                 summary,
-                 false,
-                 item.outcome.successor}};
-        take_next();
-      });
-}
-
-// The first node may come back with outdated files. The locks go, so that a search finds the store.
-void Outbox::leave_for_later(Item& item, const Result<Summary>& summary) {
-  if (!summary) return keep(item, Kind::failed, summary.error().message);
-  log_info("files: those of {} have their real names here, and their store stays",
-           item.outcome.first_node);
-  worker().run([parcel = item.parcel] { return image::home::mark_settled(*parcel); },
-               [this, &item, summary = *summary](const Result<>& marked) {
-                 if (!marked) log_warning("files: {}", marked.error().message);
-                 const Outcome& was = item.outcome;
-                 const bool outdates =
-                     std::ranges::any_of(*item.parcel, &image::home::SurveyedRoot::outdates_files);
-                 item = {{Kind::settled, was.job, was.first_node, "", was.copies, summary, true,
-                          was.successor, outdates}};
+  if (summary->needs_store && receipt == Receipt::lasting) receipt = Receipt::at_risk;
+  worker().run([log = item.log, store = item.store, roots = item.roots, parcel = item.parcel,
+                receipt] { return act_on_receipt(*log, *store, roots, *parcel, receipt); },
+               [this, &item, kind, receipt, summary = *summary](const Result<>& done) {
+                 if (!done) log_warning("files: a store is left: {}", done.error().message);
+                 item = {item.outcome, item.roots};
+                 item.outcome.kind = kind;
+                 item.outcome.summary = summary;
+                 item.outcome.keeps_store = receipt == Receipt::interim;
                  take_next();
                });
 }
 
+void Outbox::remove(Item& item) {
+  log_info("files: removing {}, whose files are elsewhere", item.roots.front().directory);
+  worker().run([log = item.log, store = item.store,
+                roots = item.roots] { return discard(*log, *store, roots); },
+               [this, &item](const Result<>& removed) {
+                 if (!removed) log_warning("files: a store is left: {}", removed.error().message);
+                 drop(item);
+               });
+}
+
+void Outbox::drop(const Item& item) {
+  items_.remove_if([address = &item](const Item& each) { return &each == address; });
+  take_next();
+}
+
 void Outbox::keep(Item& item, Kind kind, std::string reason) {
   log_warning("files: those of {} stay in their store: {}", item.outcome.first_node, reason);
+  note_roots(*item.log, item.roots, StoreStage::stranded);
   item.outcome.kind = kind;
   item.outcome.reason = std::move(reason);
   take_next();

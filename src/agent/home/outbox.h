@@ -8,12 +8,11 @@
 
 #include "agent/home/inbox.h"
 #include "agent/home/shipment.h"
+#include "agent/home/store_log.h"
+#include "agent/home/store_search.h"
 #include "image/local/store.h"
 
 namespace ferry::agent::home {
-
-// For stores in the usual roots, and in these directories.
-image::local::Scope scope_of_search(std::vector<std::string> directories);
 
 class Outbox {
  public:
@@ -24,19 +23,26 @@ class Outbox {
     Authority authority;
     std::string self;  // this node's name
     Gather gather;
-    bool searches = false;               // the disks, for stores that no agent holds
+    bool looks_up = false;               // the stores that are on record
+    bool searches = false;               // the disks, for others that no agent holds
     std::function<void(Result<>)> done;  // an error is the search's
   };
 
   // `tenure_of` says what this node is to a job that it was a first node of.
   Outbox(net::Loop& loop, Inbox& inbox, std::function<image::home::Tenure(JobId)> tenure_of);
 
-  void add(const Stores& stores);  // no rank of theirs may be running
+  // `self` is this node's name in that job.
+  const std::shared_ptr<StoreLog>& log_of(JobId job, const std::string& self);
+
+  // No rank of the store may be running. `is_only_copy` is as in Bring.
+  void add(const std::shared_ptr<image::local::Store>& store, const std::string& self,
+           bool is_only_copy);
   void stop_watching(const Stores& stores, const net::Task& done);  // before any later round
   void run(Round round);
 
   // Of that job, or of all.
   std::vector<Outcome> outcomes(std::optional<JobId> job) const;
+  StoreEntries entries(std::optional<JobId> job) const;
   void forget_done(std::optional<JobId> job);
 
   bool is_busy() const { return !rounds_.empty(); }
@@ -48,25 +54,33 @@ class Outbox {
     std::shared_ptr<image::local::Store> store;         // has the locks; null once it is removed
     std::shared_ptr<const image::home::Parcel> parcel;  // null until it has been surveyed
     bool was_left = false;                              // a search has found it
+    bool is_only_copy = false;
+    std::shared_ptr<StoreLog> log;  // null without a store
   };
 
   net::FileWorker& worker();
   void begin_round();
+  void take_in(const SightedStore& sighted);
+  StoreStep step_for(const StoreEntry& entry, Sighting sighting) const;
+  StoreStep step_for(const Item& item, Sighting sighting = Sighting::found) const;
   void queue_items();
   void take_next();
+  void flush_logs();
   void end_round(Result<> outcome);
   FirstNode* first_node_of(const Item& item);
   void survey(Item& item);
   void split(Item& item);
   void deliver(Item& item);
   void ship(Item& item, FirstNode& to);
-  void conclude(Item& item, Outcome::Kind kind, const Result<Summary>& summary);
-  void leave_for_later(Item& item, const Result<Summary>& summary);
+  void conclude(Item& item, Outcome::Kind kind, Receipt receipt, const Result<Summary>& summary);
+  void remove(Item& item);
+  void drop(const Item& item);
   void keep(Item& item, Outcome::Kind kind, std::string reason);
 
   net::Loop& loop_;
   Inbox& inbox_;
   std::function<image::home::Tenure(JobId)> tenure_of_;
+  std::map<JobId, std::shared_ptr<StoreLog>> logs_;
   std::list<Item> items_;
   std::deque<Round> rounds_;                      // the first is under way
   std::deque<Item*> queue_;                       // the rest of that round

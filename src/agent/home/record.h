@@ -1,22 +1,33 @@
-// $FERRY_HOME/returns/ID.WRITER.json: what `ferry recover` needs to find the stores of a job whose
+// $FERRY_HOME/returns/ID.WRITER.json: what `ferry recover` needs to reach the nodes of a job whose
 // end was cut short. The launcher and each node with a store keep one, since they may not share
-// that directory. It holds no key.
+// that directory. It holds no key. The stores themselves are listed beside it; see store_log.h.
 #pragma once
 
-#include "net/worker.h"
-#include "protocol/home/verdict.h"
+#include "base/result.h"
+#include "protocol/home/store_table.h"
 #include "protocol/job_spec.h"
 
 namespace ferry::agent::home {
+
+using protocol::home::StoreEntries;
+using protocol::home::StoreEntry;
+using protocol::home::StoreStage;
+using protocol::home::StoreTable;
 
 struct Record {
   JobId job = 0;
   std::string name;
   std::vector<protocol::NodeSpec> nodes;
   protocol::AgentOptions agents;
-  std::vector<NodeId> holders;           // those that the writer knows to have a store
+  std::vector<NodeId> holders;           // with stores that no log lists, as ferry 0.2 left them
   std::vector<std::string> directories;  // where to search, beside the usual roots
 };
+
+constexpr const char* record_extension = ".json";
+constexpr const char* store_log_extension = ".stores";
+
+std::string records_directory();
+std::string record_path(JobId job, std::string writer, std::string_view extension);
 
 // Those that the job has declared, or begins in.
 std::vector<std::string> directories_of(const protocol::JobSpec& spec);
@@ -24,42 +35,9 @@ std::vector<std::string> directories_of(const protocol::JobSpec& spec);
 std::string to_text(const Record& record);
 Result<Record> parse_record(std::string_view text);
 
-// A file that cannot be read is an error in the list.
-std::vector<Result<Record>> read_records();
-
-// After a complete return. The records of all writers go, unless a store stays for a silent node.
-// Then ID.outdated, beside them, names the nodes whose files are outdated.
-Result<> close_records(JobId job, const protocol::home::Verdict& verdict);
-// An error if a rank of the new job would begin on such a node, and so could read what an earlier
-// job of the same allocation, or of none, has left outdated there.
-Result<> check_up_to_date(const protocol::JobSpec& spec);
-
-// Keeps one writer's record of a job, without ever waiting for the disk.
-class RecordKeeper {
- public:
-  // `writer` is a node, or launcher_node.
-  RecordKeeper(net::Loop& loop, const protocol::JobSpec& spec, NodeId writer);
-
-  // Writes the record if these have changed, and removes it if there are none.
-  void note_holders(std::vector<NodeId> holders, std::vector<std::string> directories);
-
-  // Writes it anew if one of these has replaced a machine that it names.
-  void note_nodes(const std::vector<protocol::NodeSpec>& nodes);
-
-  bool has_written() const { return worker_.has_value(); }
-
-  // Calls close_records(). `done` is called once, even if the disk hangs.
-  void close(const protocol::home::Verdict& verdict, const net::Task& done);
-
- private:
-  net::Worker& worker();
-  void write();
-
-  net::Loop& loop_;
-  Record record_;
-  NodeId writer_;
-  std::optional<net::Worker> worker_;  // most jobs never need its thread
-  net::Timer deadline_;
-};
+// These block.
+Result<std::string> read_own_file(const std::string& path);  // an error if it is another user's
+Result<Record> read_record(const std::string& path);
+Result<> write_record(const Record& record, const std::string& writer);
 
 }  // namespace ferry::agent::home

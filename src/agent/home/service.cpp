@@ -2,12 +2,27 @@
 
 #include <algorithm>
 
+#include "agent/home/store_notes.h"
 #include "base/random.h"
 #include "base/timeouts/home.h"
+#include "image/local/left_stores.h"
 
 namespace ferry::agent::home {
 
 using image::home::Site;
+
+namespace {
+
+void note_use(StoreLog& log, const image::local::Store& store) {
+  for (const image::local::StoredRoot& root : store.roots()) {
+    if (!root.record.was_unused || store.is_still_empty(root)) continue;
+    StoreEntry entry = entry_of(root, log.writer(), StoreStage::live);
+    entry.was_used = true;
+    log.note({entry});
+  }
+}
+
+}  // namespace
 
 Service::Service(net::Loop& loop, net::Task on_change)
     : loop_(loop),
@@ -24,50 +39,67 @@ Service::~Service() {
 void Service::begin_job(const protocol::JobSpec& spec, NodeId self, const Authority& authority,
                         bool from_launch) {
   jobs_.erase(spec.id);
-  KnownJob& job = jobs_.try_emplace(spec.id, loop_, spec, self).first->second;
+  KnownJob& job = jobs_.try_emplace(spec.id, loop_, self).first->second;
+  job.log = log_of(spec.id, spec.nodes[self].name);
+  job.first_nodes = spec.first_nodes;
   job.authority = authority;
   job.from_launch = from_launch;
   job.directories = directories_of(spec);
   // A loss of power may have brought back what an aborted move had removed. The search clears that.
   if (!from_launch && spec.agents.launcher != protocol::Launcher::stand_in) {
     net::Worker(loop_).run([scope = scope_of_search(directories_of(spec))] {
-      std::ignore = catching([&] { return image::local::find_left_stores(scope); });
+      std::ignore = catching([&] { return image::local::find_stores(scope); });
     });
   }
-  note_nodes(spec.id, spec.nodes);
+  note_nodes(spec);
 }
 
-void Service::note_nodes(JobId id, const std::vector<protocol::NodeSpec>& nodes) {
-  KnownJob& job = jobs_.at(id);
+void Service::note_nodes(const protocol::JobSpec& spec) {
+  KnownJob& job = jobs_.at(spec.id);
   job.nodes.clear();
-  for (const protocol::NodeSpec& node : nodes)
+  for (const protocol::NodeSpec& node : spec.nodes)
     job.nodes.push_back({.name = node.name, .address = node.address, .former = node.former});
-  job.record.note_nodes(nodes);
+  job.log->describe_job(spec);
 }
 
+// A store that is lost while it is empty is no loss, so the log must know when it no longer is.
 void Service::note_stores(JobId id, const Outbox::Stores& stores) {
   KnownJob& job = jobs_.at(id);
-  if (job.is_brought_back) return;
-  std::set<std::string> roots;
-  for (const auto& store : stores) {
-    for (const image::local::StoredRoot& root : store->roots()) roots.insert(root.record.root);
-  }
-  job.record.note_holders(roots.empty() ? std::vector<NodeId>() : std::vector{job.self},
-                          {roots.begin(), roots.end()});
+  if (job.is_brought_back || stores.empty()) return job.use_check.cancel();
+  const std::vector<std::weak_ptr<image::local::Store>> watched(stores.begin(), stores.end());
+  const auto check = [log = job.log, watched] {
+    for (const auto& weak : watched) {
+      if (const auto store = weak.lock()) note_use(*log, *store);
+    }
+  };
+  check();
+  job.use_check.every(timeouts::home_record_interval, check);
+}
+
+// It has all ranks of a group, none of them has moved on, and no move is in doubt.
+bool Service::is_only_copy(const KnownJob& job, const image::local::Store& store) {
+  const StoreEntry copy = copy_of(*job.log, store);
+  if (copy.ranks.empty()) return false;
+  const NodeId first_node = job.first_nodes.at(copy.ranks.front().rank);
+  return std::ranges::count(job.first_nodes, first_node) == std::ssize(copy.ranks) &&
+         job.log->ask([&](const StoreTable& table) {
+           return table.count_departed(copy) == 0 &&
+                  std::ranges::count(table.owed(), StoreStage::arriving, &StoreEntry::stage) == 0;
+         });
 }
 
 net::Pending Service::bring_back(JobId id, const Outbox::Stores& stores, net::Task done) {
   note_stores(id, stores);
   KnownJob& job = jobs_.at(id);
   job.is_brought_back = true;
-  outbox_.add(stores);
+  job.use_check.cancel();
+  for (const auto& store : stores) outbox_.add(store, job.log->writer(), is_only_copy(job, *store));
   outbox_.stop_watching(stores, [this, id] { note_ranks_gone(id); });
   const auto waiter = std::make_shared<net::Task>(std::move(done));
   outbox_.run({.authority = job.authority,
                .self = job.nodes[job.self].name,
                .gather = {id, job.nodes},
                .done = [this, weak = std::weak_ptr(waiter)](const Result<>&) {
-                 update_records();
                  if (const auto task = weak.lock()) (*task)();
                  on_change_();
                }});
@@ -77,15 +109,17 @@ net::Pending Service::bring_back(JobId id, const Outbox::Stores& stores, net::Ta
 void Service::note_ranks_gone(JobId id) {
   if (!knows(id) || std::exchange(jobs_.at(id).is_still, true)) return;
   for (const CallerPointer& caller : callers_) {
-    if (caller->brought_job == id) give_ticket(*caller);
+    if (caller->brought.job == id) give_ticket(*caller);
   }
 }
 
 void Service::end_job(JobId id) {
   note_ranks_gone(id);
+  jobs_.at(id).use_check.cancel();
   jobs_.at(id).has_ended = true;
   jobs_.at(id).expiry.after(timeouts::home_linger, [this, id] {
     if (!callers_.empty() || outbox_.is_busy()) return end_job(id);
+    jobs_.at(id).log.reset();
     outbox_.forget_done(id);
     inbox_.forget(id);
     jobs_.erase(id);
@@ -116,13 +150,8 @@ image::home::Tenure Service::tenure_of(JobId job) const {
   return {Site::kept, jobs_.at(job).ranks_left, jobs_.at(job).directories};
 }
 
-void Service::update_records() {
-  for (auto& [id, job] : jobs_) {
-    const std::vector<Outcome> outcomes = outbox_.outcomes(id);
-    if (!job.is_brought_back || !std::ranges::all_of(outcomes, &Outcome::is_done)) continue;
-    job.keeps_store |= std::ranges::any_of(outcomes, &Outcome::keeps_store);
-    if (!job.keeps_store) job.record.note_holders({}, {});
-  }
+void Service::note_risk(JobId id, bool is_at_risk) {
+  jobs_.at(id).is_at_risk = is_at_risk;
 }
 
 void Service::adopt(std::shared_ptr<net::Connection> connection,
@@ -146,7 +175,7 @@ void Service::hear(const CallerPointer& caller, const Message& message) {
   if (const auto* question = std::get_if<Gather>(&message)) return gather(caller, *question);
   const auto* bring = std::get_if<Bring>(&message);
   if (bring == nullptr) return;
-  caller->brought_job = bring->job;
+  caller->brought = *bring;
   if (!knows(bring->job) || jobs_.at(bring->job).is_still) return give_ticket(*caller);
   caller->patience.emplace(loop_).after(timeouts::home_ranks_end,
                                         [waiting = caller.get()] { give_ticket(*waiting); });
@@ -165,8 +194,10 @@ void Service::offer_stream(std::uint64_t ticket, std::unique_ptr<Stream>& stream
   if (ticket == 0 || found == callers_.end() || (*found)->stream) return;
   Caller& caller = **found;
   caller.stream = std::move(stream);
-  inbox_.receive({caller.brought_job, caller.self, tenure_of(caller.brought_job)}, caller.stream,
-                 [this, weak = std::weak_ptr(*found)](const Result<Summary>& summary) {
+  const JobId job = caller.brought.job;
+  inbox_.receive({job, caller.self, tenure_of(job), history_prefix(caller.brought, caller.self)},
+                 caller.stream, [this, job, weak = std::weak_ptr(*found)](Result<Summary> summary) {
+                   if (summary && knows(job)) summary->needs_store |= jobs_.at(job).is_at_risk;
                    if (const CallerPointer sender = weak.lock()) {
                      sender->line->send(summary ? Message(Applied{*summary})
                                                 : Refused{summary.error().message});
@@ -181,14 +212,14 @@ void Service::gather(const CallerPointer& caller, const Gather& question) {
   if (job_here != jobs_.end() && !job_here->second.has_ended && !has_stores)
     return caller->line->send(Refused{"its agent has not finished the job"});
   // An earlier agent of this node may have left the store of ranks that had exited.
-  const bool searches = !caller->question && !(has_stores && job_here->second.from_launch);
+  const bool searches = !(has_stores && job_here->second.from_launch);
   caller->question = question;
-  outbox_.run({caller->authority, caller->self, question, searches,
+  outbox_.run({caller->authority, caller->self, question, true, searches,
                [this, weak = std::weak_ptr(caller), job = question.job](const Result<>& searched) {
-                 update_records();
                  if (const CallerPointer asker = weak.lock()) {
-                   asker->line->send(searched ? Message(Gathered{outbox_.outcomes(job)})
-                                              : Refused{searched.error().message});
+                   asker->line->send(
+                       searched ? Message(Gathered{outbox_.outcomes(job), outbox_.entries(job)})
+                                : Refused{searched.error().message});
                  }
                  on_change_();
                }});

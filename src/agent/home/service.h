@@ -3,7 +3,6 @@
 #pragma once
 
 #include "agent/home/outbox.h"
-#include "agent/home/record.h"
 
 namespace ferry::agent::home {
 
@@ -15,11 +14,15 @@ class Service {
 
   // ---- For a job, in this order. `from_launch` is false on a node that has rejoined it.
 
+  std::shared_ptr<StoreLog> log_of(JobId id, const std::string& self) {
+    return outbox_.log_of(id, self);
+  }
   void begin_job(const protocol::JobSpec& spec, NodeId self, const Authority& authority,
                  bool from_launch);
-  void note_nodes(JobId id, const std::vector<protocol::NodeSpec>& nodes);  // after a replacement
+  void note_nodes(const protocol::JobSpec& spec);            // after a replacement
   void note_stores(JobId id, const Outbox::Stores& stores);  // whenever they may have changed
   void note_real_paths(JobId id, bool are_in_use);  // likewise: by a rank that has no store
+  void note_risk(JobId id, bool is_at_risk);        // at its end: this node may soon lose its disks
 
   // When no rank runs here any more, one of these. `done` is called when each store's first node
   // has been tried.
@@ -44,13 +47,14 @@ class Service {
 
  private:
   struct KnownJob {
-    KnownJob(net::Loop& loop, const protocol::JobSpec& spec, NodeId node)
-        : self(node), record(loop, spec, node), expiry(loop) {}
+    KnownJob(net::Loop& loop, NodeId node) : self(node), use_check(loop), expiry(loop) {}
 
     NodeId self;
     Authority authority;
     std::vector<FirstNode> nodes;
+    std::vector<NodeId> first_nodes;  // by rank
     bool from_launch = false;
+    bool is_at_risk = false;
     Duration ranks_left{};
     std::vector<std::string> directories;
     // Until then no files are taken. Its ranks may still write here, and its stores would pass new
@@ -59,8 +63,8 @@ class Service {
     bool has_ended = false;
     bool is_brought_back = false;  // its stores are in the outbox
     bool was_asked = false;        // about them
-    bool keeps_store = false;      // for a silent first node, until `ferry recover` takes it
-    RecordKeeper record;
+    std::shared_ptr<StoreLog> log;
+    net::Timer use_check;
     net::Timer expiry;
   };
 
@@ -69,7 +73,7 @@ class Service {
     std::string self;  // this node's name
     std::optional<Line> line;
     std::optional<Gather> question;  // the last
-    JobId brought_job = 0;
+    Bring brought;
     std::optional<net::Timer> patience;
     std::uint64_t ticket = 0;
     std::shared_ptr<Stream> stream;
@@ -80,7 +84,7 @@ class Service {
   void gather(const CallerPointer& caller, const Gather& question);
   static void give_ticket(Caller& caller);
   void drop(const CallerPointer& caller);
-  void update_records();
+  static bool is_only_copy(const KnownJob& job, const image::local::Store& store);
   image::home::Tenure tenure_of(JobId job) const;
 
   net::Loop& loop_;

@@ -6,13 +6,13 @@
 namespace ferry::agent::home {
 
 Shipment::Shipment(net::Loop& loop, net::FileWorker& worker, const Authority& authority,
-                   FirstNode to, JobId job, std::shared_ptr<const image::home::Parcel> parcel,
+                   FirstNode to, Bring bring, std::shared_ptr<const image::home::Parcel> parcel,
                    net::Packets packets, std::function<void(Result<Summary>)> done)
     : loop_(loop),
       worker_(worker),
       authority_(authority),
       to_(std::move(to)),
-      job_(job),
+      bring_(bring),
       parcel_(std::move(parcel)),
       done_(std::move(done)) {
   if (packets == net::Packets::small) small_packets_ = net::use_small_packets(loop, to_.address);
@@ -29,7 +29,7 @@ void Shipment::open_line(std::shared_ptr<net::Connection> connection) {
   line_.emplace(loop_, std::move(connection), std::bind_front(&Shipment::hear, this),
                 [this](const Error& error) { finish(tl::unexpected(error)); });
   line_->send(Hello{authority_.permit, to_.name});
-  line_->send(Bring{job_});
+  line_->send(bring_);
 }
 
 void Shipment::hear(const Message& message) {

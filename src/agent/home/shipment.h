@@ -18,7 +18,7 @@ class Shipment {
  public:
   // `done` may destroy this. With a summary, the files are durable there.
   Shipment(net::Loop& loop, net::FileWorker& worker, const Authority& authority, FirstNode to,
-           JobId job, std::shared_ptr<const image::home::Parcel> parcel, net::Packets packets,
+           Bring bring, std::shared_ptr<const image::home::Parcel> parcel, net::Packets packets,
            std::function<void(Result<Summary>)> done);
   ~Shipment();
 
@@ -34,7 +34,7 @@ class Shipment {
   net::FileWorker& worker_;
   Authority authority_;
   FirstNode to_;
-  JobId job_;
+  Bring bring_;
   std::shared_ptr<const image::home::Parcel> parcel_;
   std::function<void(Result<Summary>)> done_;
   net::Pending small_packets_;

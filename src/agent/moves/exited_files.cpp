@@ -1,5 +1,6 @@
 #include "agent/moves/exited_files.h"
 
+#include "agent/home/store_notes.h"
 #include "image/files/exited_files.h"
 #include "image/local/changes.h"
 #include "image/local/departure.h"
@@ -19,6 +20,11 @@ Result<std::string> find_only_copy(const image::local::Scope& scope, const Store
     if (store->can_do_without(root)) continue;
     const auto changes = FERRY_TRY(image::local::list_changes(root));
     if (!changes.empty()) return root.record.root + "/" + changes.back().path;
+    // The first node has given no receipt for what was written there, and may have lost it.
+    for (const auto& [path, state] : FERRY_TRY(image::local::read_origin(root))) {
+      if (S_ISREG(state.mode) && state.size > 0 && state.changed >= root.record.started)
+        return root.record.root + "/" + path;
+    }
   }
   return "";
 }
@@ -69,10 +75,11 @@ void ExitedFiles::remove(const std::vector<StorePtr>& unchanged) {
   if (move_context_.ended) return;
   for (const StorePtr& store : unchanged) {
     move_context_.stores.forget(store);
-    worker_.run([store, discarding = move_context_.begin_discard()] {
-      if (const Result<> removed = store->remove(); !removed)
-        say("an unchanged copy of the job's local files stays: {}", removed.error().message);
-    });
+    worker_.run(
+        [store, log = move_context_.context.store_log, discarding = move_context_.begin_discard()] {
+          if (const Result<> removed = home::discard(*log, *store); !removed)
+            say("an unchanged copy of the job's local files stays: {}", removed.error().message);
+        });
   }
 }
 

@@ -16,9 +16,13 @@ constexpr Duration home_silence = 20s;
 constexpr Duration home_ranks_end = 40s;
 // How long after a job's end an agent that has held its files waits for the launcher's question.
 constexpr Duration home_linger = 40s;
-// The interval between the launcher's looks at which nodes hold files, for its record of them.
+// The interval between the launcher's looks at the nodes' stores, for its record of them, and
+// between an agent's looks at whether its empty stores still are.
 constexpr Duration home_record_interval = 1s;
-// For that record to be removed. Nothing outwaits a file server.
-constexpr Duration home_record_removal = 2s;
+// For one write to that record. Nothing outwaits a file server.
+constexpr Duration home_record_write = 2s;
+// How long a node keeps its receipts for a command that has another $FERRY_HOME. Longer than a
+// holiday.
+constexpr Duration home_log_expiry = 2160h;
 
 }  // namespace ferry::timeouts

@@ -238,13 +238,20 @@ bool Console::knows_the_end() const {
   return state_->membership->facts().ending.has_value();
 }
 
-std::vector<NodeId> Console::holders_of_files() const {
+std::vector<NodeId> Console::nodes_with_news_of_files() const {
   std::vector<NodeId> nodes;
   for (const auto& [agent, row] : state_->membership->table().rows()) {
     const bool is_listed = !nodes.empty() && nodes.back() == agent.node;
-    if (row.record.report.holds_files && !is_listed) nodes.push_back(agent.node);
+    if (row.record.report.has_news_of_files && !is_listed) nodes.push_back(agent.node);
   }
   return nodes;
+}
+
+std::vector<protocol::home::StoreEntry> Console::reported_stores() const {
+  std::vector<protocol::home::StoreEntry> entries;
+  for (const auto& [agent, row] : state_->membership->table().rows())
+    std::ranges::copy(row.record.report.store_entries, std::back_inserter(entries));
+  return entries;
 }
 
 void Console::agent_died(NodeId node) {

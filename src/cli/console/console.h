@@ -51,8 +51,9 @@ class Console {
   bool sees_every_rank() const;
   bool knows_the_end() const;
 
-  // The nodes whose last report says that they hold local files, in order.
-  std::vector<NodeId> holders_of_files() const;
+  // The nodes whose last report says that they must be asked about local files, in order.
+  std::vector<NodeId> nodes_with_news_of_files() const;
+  std::vector<protocol::home::StoreEntry> reported_stores() const;
 
  private:
   struct State;

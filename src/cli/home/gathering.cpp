@@ -14,12 +14,14 @@ constexpr std::size_t calls_at_once_max = 64;
 
 }  // namespace
 
-Gathering::Gathering(net::Loop& loop, CallSetting setting, std::optional<JobId> job,
-                     std::vector<NodeId> holders, std::function<void(Reports)> done)
+Gathering::Gathering(net::Loop& loop, CallSetting setting, StoreTable& stores,
+                     std::vector<NodeId> holders, std::set<std::string> must_answer,
+                     std::function<void(Reports)> done)
     : loop_(loop),
       setting_(std::move(setting)),
-      job_(job),
+      stores_(stores),
       holders_(std::move(holders)),
+      must_answer_(std::move(must_answer)),
       done_(std::move(done)),
       next_step_(loop) {
   for (const NodeId holder : holders_) reports_.push_back({setting_.spec.nodes.at(holder).name});
@@ -30,9 +32,14 @@ void Gathering::call_first_nodes() {
   std::vector<NodeId> nodes;
   for (const HolderReport& report : reports_)
     std::ranges::copy(first_nodes_of(report), std::back_inserter(nodes));
-  const auto finish = [this] { done_(std::move(reports_)); };
   if (nodes.empty()) return finish();
-  call(nodes, [this, finish] { ask_holders(finish); });
+  call(nodes, [this] { ask_holders([this] { finish(); }); });
+}
+
+void Gathering::finish() {
+  give_up_silent_holders(reports_, setting_.question, stores_);
+  std::erase_if(must_answer_, [this](const auto& node) { return setting_.question.is_gone(node); });
+  done_(without_harmless_trouble(std::move(reports_), stores_, must_answer_));
 }
 
 // Those to which the holder still has to bring files.
@@ -67,17 +74,21 @@ void Gathering::call_more() {
 
 void Gathering::ask_holders(net::Task then) {
   then_ = std::move(then);
+  std::map<std::string, StoreEntries> by_holder;
+  for (const StoreEntry& entry : stores_.all()) by_holder[entry.holder].push_back(entry);
   for (std::size_t index = 0; index < holders_.size(); ++index) {
     HolderReport& report = reports_[index];
-    Gather gather{job_, {}, setting_.directories};
+    Gather gather = setting_.question;
+    gather.stores = by_holder[report.holder];
     for (const NodeId node : first_nodes_of(report))
       gather.first_nodes.push_back(calls_.at(node).node());
     const bool has_answered = report.failure || !report.outcomes.empty();
     if (has_answered && gather.first_nodes.empty()) continue;
     ++awaited_;
-    calls_.at(holders_[index]).ask(gather, [this, &report](NodeCall::Outcomes outcomes) {
-      if (outcomes) report.outcomes = std::move(*outcomes);
-      if (!outcomes) report.failure = outcomes.error().message;
+    calls_.at(holders_[index]).ask(gather, [this, &report](NodeCall::Answer answer) {
+      if (answer) stores_.merge(answer->stores);
+      if (answer) report.outcomes = std::move(answer->outcomes);
+      if (!answer) report.failure = answer.error().message;
       --awaited_;
       finish_step();
     });

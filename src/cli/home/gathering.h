@@ -10,11 +10,13 @@ namespace ferry::cli {
 
 class Gathering {
  public:
-  // Takes the stores of `job`, or without it of all jobs that have ended, from these nodes. `done`
-  // gets a report for each, in the same order.
+  // Puts the setting's question to these nodes, and adds what they know to `stores`, which must
+  // outlive this. `done` gets a report for each, in the same order. A node's failure counts only if
+  // it still owes a store then, or is in `must_answer`.
   using Reports = std::vector<protocol::home::HolderReport>;
-  Gathering(net::Loop& loop, CallSetting setting, std::optional<JobId> job,
-            std::vector<NodeId> holders, std::function<void(Reports)> done);
+  Gathering(net::Loop& loop, CallSetting setting, protocol::home::StoreTable& stores,
+            std::vector<NodeId> holders, std::set<std::string> must_answer,
+            std::function<void(Reports)> done);
 
  private:
   void call(const std::vector<NodeId>& nodes, net::Task then);
@@ -23,11 +25,13 @@ class Gathering {
   void finish_step();
   std::vector<NodeId> first_nodes_of(const protocol::home::HolderReport& report) const;
   void call_first_nodes();
+  void finish();
 
   net::Loop& loop_;
   const CallSetting setting_;
-  std::optional<JobId> job_;
+  protocol::home::StoreTable& stores_;
   std::vector<NodeId> holders_;
+  std::set<std::string> must_answer_;
   std::function<void(Reports)> done_;
   Reports reports_;
   std::set<NodeId> uncalled_;

@@ -1,7 +1,9 @@
 #include "cli/home/homecoming.h"
 
+#include "agent/home/returns_directory.h"
 #include "base/log.h"
 #include "base/timeouts/home.h"
+#include "image/local/in_time.h"
 
 namespace ferry::cli {
 
@@ -16,55 +18,72 @@ Homecoming::Homecoming(net::Loop& loop, const protocol::JobSpec& spec,
       credentials_(credentials),
       console_(console),
       has_predecessor_(has_predecessor),
-      record_(loop, spec, launcher_node),
+      log_(std::make_shared<agent::home::StoreLog>(spec.id, agent::home::command_writer)),
       record_timer_(loop) {
-  record_timer_.every(timeouts::home_record_interval, [this] {
-    record_.note_nodes(spec_.nodes);
-    record_.note_holders(console_.holders_of_files(), directories_of(spec_));
-  });
+  record_timer_.every(timeouts::home_record_interval, [this] { note_reports(); });
+}
+
+void Homecoming::note_reports() {
+  log_->describe_job(spec_);
+  log_->note(console_.reported_stores());
 }
 
 // A node that Slurm has taken out of the allocation is beyond the reach of the job's script too.
 CallSetting Homecoming::setting() const {
   CallSetting setting{spec_, credentials_};
-  setting.directories = directories_of(spec_);
+  setting.question = {.job = spec_.id, .directories = directories_of(spec_)};
   setting.gone = nodes_outside_allocation(spec_);
   return setting;
 }
 
+// The reports have all stores only if this launcher has seen the whole job go well.
 int Homecoming::finish(int job_status) {
+  using image::local::in_time;
   record_timer_.cancel();
-  const std::vector<NodeId> holders = console_.holders_of_files();
-  record_.note_nodes(spec_.nodes);
-  record_.note_holders(holders, directories_of(spec_));
-  const Verdict verdict = holders.empty() ? Verdict() : gather(holders);
+  note_reports();
+  log_->flush();
+  const StoreEntries reported = log_->ask(&StoreTable::all);
+  if (reported.empty() && job_status == 0 && !has_predecessor_) return job_status;
+  const auto on_record = in_time([job = spec_.id] { return agent::home::read_stores(job); });
+  StoreTable stores = on_record.value_or(StoreTable());
+  stores.merge(reported);
+  const Verdict verdict = gather(stores);
   for (const std::string& line : verdict.lines) say("{}", line);
-  if (verdict.is_complete && (has_predecessor_ || record_.has_written())) close_records(verdict);
+  const Result<> updated = on_record.and_then([&](const StoreTable&) {
+    return in_time(
+        [job = spec_.id, all = stores.all()] { return agent::home::update_records(job, all); });
+  });
+  if (!updated) log_warning("files: the job's record stays: {}", updated.error().message);
   return exit_status_after(verdict, job_status);
 }
 
-Verdict Homecoming::gather(const std::vector<NodeId>& holders) {
-  std::optional<Gathering::Reports> reports;
-  const Gathering gathering(loop_, setting(), spec_.id, holders, [&](Gathering::Reports all) {
-    reports = std::move(all);
-    loop_.stop();
-  });
-  while (!reports && !is_interrupted_) loop_.run();
-  if (!reports)
-    return {{"stopped waiting for the job's local files; `ferry recover` brings them back"}, false};
-  for (HolderReport& report : *reports) {
-    if (report.outcomes.empty() && !report.failure) report.failure = "its store is not found";
-  }
-  return judge(*reports, Detail::surprises);
+// They have brought their stores home, and have something to say about that, such as a conflict.
+std::set<std::string> Homecoming::nodes_with_news() const {
+  std::set<std::string> nodes;
+  for (const NodeId node : console_.nodes_with_news_of_files())
+    nodes.insert(spec_.nodes.at(node).name);
+  return nodes;
 }
 
-void Homecoming::close_records(const Verdict& verdict) {
-  bool is_done = false;
-  record_.close(verdict, [&] {
-    is_done = true;
-    loop_.stop();
-  });
-  while (!is_done) loop_.run();
+Verdict Homecoming::gather(StoreTable& stores) {
+  std::set<std::string> names = nodes_with_news();
+  for (const StoreEntry& store : stores.open()) {
+    if (store.stage != StoreStage::kept) names.insert(store.holder);
+  }
+  std::vector<NodeId> holders;
+  for (NodeId node = 0; node < spec_.node_count(); ++node) {
+    if (names.contains(spec_.nodes[node].name)) holders.push_back(node);
+  }
+  if (holders.empty()) return judge({}, stores, Detail::surprises);
+  std::optional<Gathering::Reports> reports;
+  const Gathering gathering(loop_, setting(), stores, holders, nodes_with_news(),
+                            [&](Gathering::Reports all) {
+                              reports = std::move(all);
+                              loop_.stop();
+                            });
+  while (!reports && !is_interrupted_) loop_.run();
+  if (reports) return judge(*reports, stores, Detail::surprises);
+  return {{"stopped waiting for the job's local files; `ferry recover` brings them back"}, false};
 }
 
 void Homecoming::interrupt() {

@@ -1,7 +1,7 @@
 // The launcher's part in bringing a job's local files back to their first nodes.
 #pragma once
 
-#include "agent/home/record.h"
+#include "agent/home/store_log.h"
 #include "cli/console/console.h"
 #include "cli/home/gathering.h"
 
@@ -23,15 +23,16 @@ class Homecoming {
 
  private:
   CallSetting setting() const;
-  protocol::home::Verdict gather(const std::vector<NodeId>& holders);
-  void close_records(const protocol::home::Verdict& verdict);
+  void note_reports();
+  std::set<std::string> nodes_with_news() const;
+  protocol::home::Verdict gather(agent::home::StoreTable& stores);
 
   net::Loop& loop_;
   const protocol::JobSpec& spec_;
   net::Credentials credentials_;
   const Console& console_;
   bool has_predecessor_;  // an earlier launcher, which may have left its record
-  agent::home::RecordKeeper record_;
+  std::shared_ptr<agent::home::StoreLog> log_;
   net::Timer record_timer_;
   bool is_interrupted_ = false;
 };

@@ -125,7 +125,7 @@ void NodeCall::give_up(const Error& error) {
   done_();
 }
 
-void NodeCall::ask(const Gather& gather, std::function<void(Outcomes)> done) {
+void NodeCall::ask(const Gather& gather, std::function<void(Answer)> done) {
   on_answer_ = std::move(done);
   if (line_) return line_->send(gather);
   soon_.after(0s, [this] { std::exchange(on_answer_, nullptr)(fail("{}", node_.reason)); });
@@ -134,7 +134,7 @@ void NodeCall::ask(const Gather& gather, std::function<void(Outcomes)> done) {
 void NodeCall::hear(Message message) {
   if (const auto* refused = std::get_if<Refused>(&message)) return lose_line({refused->reason});
   auto* gathered = std::get_if<Gathered>(&message);
-  if (gathered && on_answer_) std::exchange(on_answer_, nullptr)(std::move(gathered->outcomes));
+  if (gathered && on_answer_) std::exchange(on_answer_, nullptr)(std::move(*gathered));
 }
 
 void NodeCall::lose_line(const Error& error) {

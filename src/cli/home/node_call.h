@@ -12,15 +12,15 @@ struct CallSetting {
   protocol::JobSpec spec;  // only its id, its nodes and how agents start
   net::Credentials credentials;
   protocol::home::Permit permit{};
-  bool has_agents = true;  // some that take these credentials may be at the listed ports
-  std::vector<std::string> directories;  // see Gather
-  std::set<std::string> gone;            // nodes that count as gone unless an agent answers
-  std::set<std::string> unstarted;       // nodes on which this command cannot start an agent
+  bool has_agents = true;           // some that take these credentials may be at the listed ports
+  protocol::home::Gather question;  // what is the same for all nodes
+  std::set<std::string> gone;       // nodes that count as gone unless an agent answers
+  std::set<std::string> unstarted;  // nodes on which this command cannot start an agent
 };
 
 class NodeCall {
  public:
-  using Outcomes = Result<std::vector<protocol::home::Outcome>>;
+  using Answer = Result<protocol::home::Gathered>;
 
   // `done` is called when node() is known. `setting` must outlive the call.
   NodeCall(net::Loop& loop, const CallSetting& setting, NodeId node, net::Task done);
@@ -29,7 +29,7 @@ class NodeCall {
   const protocol::home::FirstNode& node() const { return node_; }
 
   // One question at a time. `done` is never called from within.
-  void ask(const protocol::home::Gather& gather, std::function<void(Outcomes)> done);
+  void ask(const protocol::home::Gather& gather, std::function<void(Answer)> done);
 
  private:
   void dial(std::function<void(const Error&)> otherwise);
@@ -55,7 +55,7 @@ class NodeCall {
   pid_t pid_ = 0;  // of the command
   net::Pending pending_;
   std::optional<agent::home::Line> line_;
-  std::function<void(Outcomes)> on_answer_;
+  std::function<void(Answer)> on_answer_;
   net::Timer soon_;
 };
 

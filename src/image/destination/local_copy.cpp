@@ -6,7 +6,8 @@
 
 namespace ferry::image {
 
-std::shared_ptr<LocalCopy> LocalCopy::find_or_add(std::uint64_t id, const local::Scope& scope) {
+std::shared_ptr<LocalCopy> LocalCopy::find_or_add(std::uint64_t id, local::Scope scope) {
+  scope.copy = id;
   static std::mutex mutex;
   static std::map<std::uint64_t, std::weak_ptr<LocalCopy>> copies;
   const std::scoped_lock lock(mutex);

@@ -12,7 +12,7 @@ namespace ferry::image {
 
 class LocalCopy {
  public:
-  static std::shared_ptr<LocalCopy> find_or_add(std::uint64_t id, const local::Scope& scope);
+  static std::shared_ptr<LocalCopy> find_or_add(std::uint64_t id, local::Scope scope);
   explicit LocalCopy(const local::Scope& scope);
 
   Result<> receive(Stream& stream, FreeMemory free_memory,

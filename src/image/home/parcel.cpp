@@ -1,14 +1,12 @@
 #include "image/home/parcel.h"
 
-#include <fcntl.h>
-#include <sys/file.h>
-#include <unistd.h>
-
 #include <algorithm>
 #include <filesystem>
 
 #include "base/log.h"
+#include "image/home/history_file.h"
 #include "image/home/neighbours.h"
+#include "image/home/store_marks.h"
 #include "image/local/changes.h"
 #include "image/local/paths.h"
 #include "image/local/readable_copy.h"
@@ -20,8 +18,6 @@ namespace {
 
 // Another process may change a file between the plan and its step. The next plan keeps both.
 constexpr int plans_max = 3;
-
-constexpr const char* settled_mark = "settled";
 
 // On the stream, the recipient speaks first, so that a sender which waits for its turn has nothing
 // unread under way. Then, for each root: its record, its versions, and the recipient's requests.
@@ -96,7 +92,7 @@ void open_directories(const std::filesystem::path& top) {
 Result<SurveyedRoot> survey_root(const local::StoredRoot& stored) {
   SurveyedRoot root{stored, {.before = FERRY_TRY(local::read_origin(stored))}};
   auto& [before, after, ledger] = root.versions;
-  root.is_settled = access(stored.file(settled_mark).c_str(), F_OK) == 0;
+  root.is_settled = has_mark(stored, StoreMark::settled);
   before.erase(".");
   after = before;
   for (const local::Change& change : FERRY_TRY(local::list_changes(stored))) {
@@ -127,24 +123,6 @@ Result<> send_root(const SurveyedRoot& root, Stream& stream) {
 
 }  // namespace
 
-// Without the lock, a second process could take a store that is being removed for one whose group
-// has removed its files.
-Result<LeftStores> take_left_stores(const local::Scope& scope, std::optional<std::uint64_t> job) {
-  LeftStores left;
-  for (Result<local::StoredRoot>& root : FERRY_TRY(local::find_left_stores(scope))) {
-    if (!root) left.unreadable.push_back(root.error().message);
-    if (!root || (job && root->record.job != job)) continue;
-    Result<Fd> lock = open_file(root->file("lock"), O_RDWR | O_CREAT);
-    if (lock && flock(lock->get(), LOCK_EX | LOCK_NB) != 0) continue;
-    std::vector<local::HeldRoot> held(1);
-    held[0].stored = std::move(*root);
-    held[0].locks.push_back(FERRY_TRY(std::move(lock)));
-    left.stores.push_back(
-        std::make_shared<local::Store>(std::move(held), std::vector<std::string>()));
-  }
-  return left;
-}
-
 Result<Parcel> survey(const std::vector<local::StoredRoot>& roots) {
   Parcel parcel;
   for (const local::StoredRoot& stored : roots) {
@@ -153,16 +131,6 @@ Result<Parcel> survey(const std::vector<local::StoredRoot>& roots) {
       parcel.push_back(std::move(root));
   }
   return parcel;
-}
-
-// A directory that cannot be listed would fail the user's `tar`, `find` and `rm -r`.
-Result<> mark_settled(const Parcel& parcel) {
-  for (const SurveyedRoot& root : parcel) {
-    FERRY_TRY(open_file(root.stored.file(settled_mark), O_WRONLY | O_CREAT));
-    if (chmod(root.stored.directory.c_str(), S_IRWXU) != 0)
-      return fail_errno("cannot open up {}", root.stored.directory);
-  }
-  return {};
 }
 
 Result<> send(const Parcel& parcel, Stream& stream) {
@@ -189,7 +157,7 @@ Result<Recipient::Plans> Recipient::receive(const Address& address, Stream& stre
       open_directories(staging + "/tree");
       return staging + "/tree";
     };
-    plans[record.root] = FERRY_TRY(update_root(address, record, versions, fetch));
+    plans[record.root] = FERRY_TRY(update_with_history(address, record, versions, fetch));
     FERRY_TRY(send_long(stream, Request{}));
   }
   return plans;
@@ -207,9 +175,22 @@ Result<Recipient::Plans> Recipient::take(const Address& address, const Parcel& p
     Versions versions = root.versions;
     versions.ledger.merge(FERRY_TRY(local::read_ledger(root.stored)));  // a neighbour's news
     plans[root.stored.record.root] =
-        FERRY_TRY(update_root(address, root.stored.record, versions, fetch));
+        FERRY_TRY(update_with_history(address, root.stored.record, versions, fetch));
   }
   return plans;
+}
+
+// Another agent of this node may have taken an earlier copy, or may take a later one.
+Result<Plan> Recipient::update_with_history(const Address& address, const local::Record& record,
+                                            const Versions& versions, const Fetch& fetch) {
+  if (address.history_prefix.empty()) return update_root(address, record, versions, fetch);
+  const std::string path = history_path(address.history_prefix, address.first_node, record.root);
+  const auto [history, is_new] =
+      histories_[address.job].try_emplace({address.first_node, record.root});
+  if (is_new) history->second = load_history(path);
+  Result<Plan> plan = update_root(address, record, versions, fetch);
+  if (plan) save_history(path, history->second);
+  return plan;
 }
 
 Result<Plan> Recipient::update_root(const Address& address, const local::Record& record,

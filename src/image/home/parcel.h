@@ -17,19 +17,8 @@ struct SurveyedRoot {
 };
 using Parcel = std::vector<SurveyedRoot>;
 
-struct LeftStores {
-  std::vector<std::shared_ptr<local::Store>> stores;  // locked, and of one root each
-  std::vector<std::string> unreadable;                // why, for each store whose job is not known
-};
-
-// Those on this host that no process holds: of one job, or of all.
-Result<LeftStores> take_left_stores(const local::Scope& scope, std::optional<std::uint64_t> job);
-
 // Leaves out the roots that have never had a file. No rank may be running.
 Result<Parcel> survey(const std::vector<local::StoredRoot>& roots);
-
-// For a store that stays after that, so that files which the user then removes do not come back.
-Result<> mark_settled(const Parcel& parcel);
 
 // Meets Recipient::receive().
 Result<> send(const Parcel& parcel, Stream& stream);
@@ -41,6 +30,7 @@ class Recipient {
     std::uint64_t job = 0;
     std::string first_node;
     Tenure tenure;
+    std::string history_prefix;  // see history_path(); empty if the group has no other copy
   };
   using Plans = std::map<std::string, Plan>;  // by root; all carried out and durable
 
@@ -58,6 +48,8 @@ class Recipient {
   using Fetch = std::function<Result<std::string>(const std::vector<std::string>& paths,
                                                   const std::string& staging)>;
 
+  Result<Plan> update_with_history(const Address& address, const local::Record& record,
+                                   const Versions& versions, const Fetch& fetch);
   Result<Plan> update_root(const Address& address, const local::Record& record,
                            const Versions& versions, const Fetch& fetch);
   Result<Applied> carry_out(const Plan& plan, const local::Record& record,

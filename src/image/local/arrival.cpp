@@ -88,10 +88,24 @@ struct Arrival::State {
   std::uint64_t memory_bytes = 0;
   std::shared_ptr<EmptyCopies> empty = std::make_shared<EmptyCopies>();
   std::map<std::string, FileId> aliased;  // the file that each alias of one is to show
+  bool is_committed = false;
 
   // An inner root goes first, so that the directories which were made for both can go.
   ~State() {
+    std::vector<StoredRoot> made = is_committed ? std::vector<StoredRoot>() : stored_roots();
     while (!roots.empty()) roots.pop_back();
+    std::erase_if(made, [](const StoredRoot& root) { return !is_absent(root.directory); });
+    if (!made.empty()) tell(StoreEvent::removed, made);
+  }
+
+  std::vector<StoredRoot> stored_roots() {
+    std::vector<StoredRoot> stored;
+    for (NewRoot& root : roots) stored.push_back(root.stored());
+    return stored;
+  }
+
+  void tell(StoreEvent event, const std::vector<StoredRoot>& stored) const {
+    if (scope.on_store_event) scope.on_store_event(event, scope.copy, stored);
   }
 
   // What earlier arrivals have left goes before the room is measured.
@@ -251,6 +265,7 @@ Result<> Arrival::receive(Stream& stream, const OnNewStore& on_new_store) {
   FERRY_TRY(state.check_room_for(plan));
   for (std::size_t index = state.roots.size(); index < plan.roots.size(); ++index)
     FERRY_TRY(state.add_root(plan.roots[index], plan.aliases, on_new_store));
+  if (!state.plan) state.tell(StoreEvent::made, state.stored_roots());
   FERRY_TRY(state.receive_roots(stream, all));
   if (state.plan) FERRY_TRY(state.check_views(plan));
   state.plan = std::move(plan);
@@ -297,6 +312,7 @@ const std::set<std::string>& Arrival::warnings() const {
 
 Result<> Arrival::activate() {
   FERRY_CHECK(is_complete());
+  state_->tell(StoreEvent::activating, state_->stored_roots());
   for (NewRoot& root : state_->roots) {
     FERRY_TRY(root.activate());
     state_->empty->watch(root.stored());
@@ -306,6 +322,7 @@ Result<> Arrival::activate() {
 
 std::shared_ptr<Store> Arrival::commit() {
   if (state_->roots.empty()) return nullptr;
+  state_->is_committed = true;
   std::vector<HeldRoot> held;
   for (NewRoot& root : state_->roots) held.push_back(root.hand_over());
   return std::make_shared<Store>(std::move(held), state_->plan->working_directories, state_->empty);

@@ -13,6 +13,8 @@
 #include "image/local/roots.h"
 #include "image/local/status.h"
 #include "image/local/store.h"
+#include "image/local/tree_sender.h"
+#include "image/wire.h"
 
 namespace ferry::image::local {
 namespace {
@@ -30,6 +32,15 @@ bool is_left(const std::string& directory) {
   const Fd lock(open((directory + "/lock").c_str(), O_RDONLY | O_CLOEXEC));
   if (lock) return flock(lock.get(), LOCK_SH | LOCK_NB) == 0;
   return errno == ENOENT && status->times.changed < unix_time() - timeouts::store_creation;
+}
+
+Result<Fd> lock_store(const std::string& directory) {
+  const std::string path = directory + "/lock";
+  Result<Fd> lock = open_file(path, O_RDONLY);
+  if (is_missing(lock) && is_left(directory)) lock = open_file(path, O_RDONLY | O_CREAT);
+  if (lock ? flock(lock->get(), LOCK_EX | LOCK_NB) == 0 : !is_missing(lock)) return lock;
+  return tl::unexpected(
+      Error{"another agent still holds the job's copy, so try again in a minute", EWOULDBLOCK});
 }
 
 std::vector<std::string> left_stores_in(const std::string& root) {
@@ -61,20 +72,55 @@ void remove_unfinished_stores(const std::string& root) {
   }
 }
 
-Result<std::vector<Result<StoredRoot>>> find_left_stores(const Scope& scope) {
+Result<std::vector<std::string>> find_stores(const Scope& scope) {
   Scope lenient = scope;
   lenient.accepted.names.emplace_back(name_of(Loss::local_files));
   const Disks here = FERRY_TRY(describe_disks());
   const Roots roots = FERRY_TRY(find_roots(lenient, here, Disks()));
   std::set<std::string> places(roots.paths.begin(), roots.paths.end());
   places.insert(roots.work_directories.begin(), roots.work_directories.end());
-  std::vector<Result<StoredRoot>> stores;
+  std::vector<std::string> stores;
   for (const std::string& root : places) {
+    const WorkingAt working(root);
     remove_unfinished_stores(root);
-    for (const std::string& directory : left_stores_in(root))
-      stores.push_back(read_stored_root(directory));
+    std::ranges::move(stores_in(root), std::back_inserter(stores));
   }
   return stores;
+}
+
+bool is_absent(const std::string& path) {
+  return !status_at(AT_FDCWD, path) && (errno == ENOENT || errno == ENOTDIR);
+}
+
+// Without the lock, a second process could take a store that is being removed for one whose group
+// has removed its files.
+Result<std::shared_ptr<Store>> take_store(const std::string& directory) {
+  const WorkingAt working(directory);
+  std::vector<HeldRoot> held(1);
+  Result<Fd> lock = lock_store(directory);
+  if (is_absent(directory)) return nullptr;
+  held[0].locks.push_back(FERRY_TRY(std::move(lock)));
+  Result<StoredRoot> root = read_stored_root(directory);
+  if (is_missing(root) && is_unfinished(directory)) {
+    FERRY_TRY(remove_stored_root({directory}));
+    return nullptr;
+  }
+  held[0].stored = FERRY_TRY(std::move(root));
+  return std::make_shared<Store>(std::move(held), std::vector<std::string>());
+}
+
+// Device numbers change with a boot. The top directory's inode and time of birth do not.
+std::uint64_t disk_of(std::string path) {
+  while (path != "/" && is_absent(path)) path = directory_of(path);
+  const Fd nearest(open(path.c_str(), O_PATH | O_CLOEXEC));
+  if (nearest && is_in_memory(nearest.get())) return 0;
+  Status top = status_at(AT_FDCWD, path).value_or(Status());
+  for (; path != directory_of(path); path = directory_of(path)) {
+    const std::optional<Status> above = status_at(AT_FDCWD, directory_of(path));
+    if (!above || above->id.device != top.id.device) break;
+    top = *above;
+  }
+  return digest_of(as_bytes(fmt::format("{} {} {}", path, top.id.inode, top.times.born.count())));
 }
 
 Result<> check_intact(const StoredRoot& root) {

@@ -15,6 +15,13 @@ namespace ferry::image::local {
 class Ledgers;
 class SystemChanges;
 class UnusedDisks;
+struct StoredRoot;
+
+// What an Arrival does with its stores. It tells of `activating` before any may be the only copy,
+// and of `removed` if its move has failed.
+enum class StoreEvent : std::uint8_t { made, activating, removed };
+using OnStoreEvent =
+    std::function<void(StoreEvent, std::uint64_t copy, const std::vector<StoredRoot>&)>;
 
 // Each end of a move fills in its own. All paths are absolute, or empty if there is none.
 struct Scope {
@@ -33,6 +40,8 @@ struct Scope {
   std::function<std::uint64_t()> free_memory;       // limits a source's tables, if it is set
   std::shared_ptr<Ledgers> departures;  // from this host's real paths, if there can be several
   std::shared_ptr<SystemChanges> system_changes;  // for a source
+  std::uint64_t copy = 0;       // for a destination: the source's name for what it sends
+  OnStoreEvent on_store_event;  // likewise, if it is set
 };
 
 }  // namespace ferry::image::local

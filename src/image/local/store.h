@@ -56,10 +56,6 @@ class Store {
   std::unique_ptr<StoreWatch> watch_;
 };
 
-// The stores in this host's roots that no process holds, of all the user's jobs. Each may be the
-// only copy of its files. One whose record cannot be read is an error in the list.
-Result<std::vector<Result<StoredRoot>>> find_left_stores(const Scope& scope);
-
 Result<> check_intact(const StoredRoot& root);
 
 // The record goes first, so a removal that is cut short is finished by the next arrival.

@@ -35,6 +35,7 @@ class LocalFiles {
   LocalFiles(const local::Scope& scope, const std::shared_ptr<const local::Store>& store);
 
   Result<LocalOffer> offer() const;
+  std::uint64_t id() const { return offer_.id; }
 
   // `keepers` are those of the ranks. Each call meets a Restorer that is receiving.
   Result<> send_ahead(Stream& stream, std::span<const int> keepers);  // while the ranks run

@@ -15,11 +15,13 @@
 // Every step may be repeated, because files are compared by their contents.
 #pragma once
 
+#include <algorithm>
 #include <array>
 #include <optional>
 #include <variant>
 
 #include "base/bytes.h"
+#include "protocol/home/store_entry.h"
 #include "protocol/job_spec.h"
 
 namespace ferry::protocol::home {
@@ -51,12 +53,14 @@ struct Summary {
   std::vector<Conflict> conflicts;
   std::uint64_t conflict_count = 0;
   bool has_other_in_place = false;  // a version that is not the job's keeps a name
+  bool needs_store = false;         // the node may not keep all of it, so the store stays
 };
 
 struct Outcome {
   enum class Kind : std::uint8_t {
     waiting,   // the store has not been offered, or its first node's agent was not reached
     failed,    // the store stays
+    missing,   // the store is on record, and not on the disk
     returned,  // its changes are on the first node
     settled,   // its files have their real names at the holder
   };
@@ -68,8 +72,6 @@ struct Outcome {
   Summary summary;
   bool keeps_store = false;  // although it is settled, since the first node is only silent
   std::string successor;     // the machine that has replaced the first node, and has got its files
-  bool outdates_files =
-      false;  // with that: the node has files that the group has changed or removed
 
   bool is_done() const { return kind == Kind::returned || kind == Kind::settled; }
 };
@@ -101,14 +103,25 @@ struct Gather {
   std::vector<FirstNode> first_nodes;
   // For an agent that must search its disks: directories that the job has declared or worked in.
   std::vector<std::string> directories;
+  std::vector<StoreEntry> stores;       // what the command has on record for this node
+  std::vector<JobId> running_jobs;      // whose stores are left alone
+  std::vector<std::string> gone_nodes;  // as the user has said
+  bool drops_copies = false;
+
+  bool covers(JobId other) const {
+    return job ? other == *job : std::ranges::count(running_jobs, other) == 0;
+  }
+  bool is_gone(const std::string& node) const { return std::ranges::count(gone_nodes, node) > 0; }
 };
 struct Gathered {
   std::vector<Outcome> outcomes;
+  std::vector<StoreEntry> stores;  // what the node has on record now
 };
 
 // Answered by Ticket and then Applied, or by Refused.
 struct Bring {
   JobId job = 0;
+  bool is_only_copy = false;  // of its group, so the first node need not remember it for another
 };
 struct Ticket {
   std::uint64_t number = 0;  // of the stream

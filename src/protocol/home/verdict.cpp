@@ -2,6 +2,7 @@
 
 #include <fmt/format.h>
 
+#include "protocol/home/store_life.h"
 #include "protocol/report.h"
 
 namespace ferry::protocol::home {
@@ -44,18 +45,62 @@ std::string list_paths(const Summary& summary) {
   return text;
 }
 
+std::string first_node_or_any(const std::string& name) {
+  return name.empty() ? "the job's other nodes" : name;
+}
+
+std::string describe_trouble(const Outcome& outcome, const std::string& holder) {
+  if (outcome.kind == Outcome::Kind::missing) {
+    return fmt::format(
+        "the local files of {0} may be outdated: {1} had the job's copy of them, and {2}. Once its "
+        "disk is back, `ferry recover` brings them back; if the copy is lost, say so with `ferry "
+        "recover --gone {1}`",
+        first_node_or_any(outcome.first_node), holder, outcome.reason);
+  }
+  if (outcome.first_node.empty())
+    return fmt::format("{} has a store that cannot be used: {}", holder, outcome.reason);
+  return fmt::format(
+      "the local files of {} may be outdated: {}. The job's are on {}, in {}; `ferry recover` "
+      "brings them back",
+      outcome.first_node, outcome.reason, holder, fmt::join(outcome.copies, " and "));
+}
+
+void add_unasked(const std::string& holder, const std::string& reason, Verdict& verdict) {
+  verdict.is_complete = false;
+  verdict.lines.push_back(fmt::format(
+      "{} may hold local files of the job's other nodes: {}. `ferry recover` brings them back",
+      holder, reason));
+}
+
+// `explained` are the holders of which the verdict has spoken already.
+void add_owed(const StoreTable& stores, std::set<std::string> explained, Verdict& verdict) {
+  for (const StoreEntry& store : stores.owed()) {
+    if (store.stage != StoreStage::settled && explained.insert(store.holder).second)
+      add_unasked(store.holder, "it has not said what has become of them", verdict);
+  }
+}
+
+void add_kept(const StoreTable& stores, Verdict& verdict) {
+  std::map<std::pair<std::string, std::string>, std::vector<std::string>> trees;
+  for (const StoreEntry& store : stores.open()) {
+    if (store.stage == StoreStage::kept)
+      trees[{store.first_node, store.holder}].push_back(store.tree());
+  }
+  for (const auto& [nodes, paths] : trees) {
+    verdict.lines.push_back(fmt::format(
+        "{0} has its local files back, but may not keep them all, so {1} keeps a copy in {2}. If "
+        "{0} "
+        "is lost, `ferry recover` with --gone {0} gives them their names on {1}; `ferry recover "
+        "--drop-copies` removes the copy",
+        nodes.first, nodes.second, fmt::join(paths, " and ")));
+  }
+}
+
 void add(const Outcome& outcome, const std::string& holder, Detail detail, Verdict& verdict) {
   const Summary& summary = outcome.summary;
   if (!outcome.is_done()) {
     verdict.is_complete = false;
-    if (outcome.first_node.empty())
-      return verdict.lines.push_back(
-          fmt::format("{} has a store that cannot be used: {}", holder, outcome.reason));
-    verdict.lines.push_back(fmt::format(
-        "the local files of {} may be outdated: {}. The job's are on {}, in {}; `ferry recover` "
-        "brings them back",
-        outcome.first_node, outcome.reason, holder, fmt::join(outcome.copies, " and ")));
-    return;
+    return verdict.lines.push_back(describe_trouble(outcome, holder));
   }
   const bool is_settled = outcome.kind == Outcome::Kind::settled;
   const std::string& home = outcome.successor.empty() ? outcome.first_node : outcome.successor;
@@ -73,8 +118,6 @@ void add(const Outcome& outcome, const std::string& holder, Detail detail, Verdi
         is_settled ? holder : home, summary.written, summary.removed));
   }
   if (outcome.keeps_store) {
-    verdict.keeps_store = true;
-    if (outcome.outdates_files) verdict.outdated_nodes.insert(outcome.first_node);
     verdict.lines.push_back(fmt::format(
         "if {0} is only cut off, its local files are outdated; run `ferry recover` when it answers "
         "again, or `ferry recover --gone {0}` to remove the copy that {1} keeps for it",
@@ -92,16 +135,47 @@ void add(const Outcome& outcome, const std::string& holder, Detail detail, Verdi
 
 }  // namespace
 
-Verdict judge(const std::vector<HolderReport>& reports, Detail detail) {
+void give_up_silent_holders(const std::vector<HolderReport>& reports, const Gather& question,
+                            StoreTable& stores) {
+  StoreEntries lost;
+  for (const StoreEntry& store : stores.open()) {
+    const auto report = std::ranges::find(reports, store.holder, &HolderReport::holder);
+    if (question.is_gone(store.holder) && (report == reports.end() || report->failure))
+      lost.push_back(at_stage(store, stage_when_lost(store)));
+  }
+  stores.merge(lost);
+}
+
+std::vector<HolderReport> without_harmless_trouble(std::vector<HolderReport> reports,
+                                                   const StoreTable& stores,
+                                                   std::set<std::string> must_answer) {
+  for (const StoreEntry& store : stores.owed()) must_answer.insert(store.holder);
+  std::set<std::string> done;
+  for (const StoreEntry& store : stores.all()) {
+    if (store.stage >= StoreStage::kept && !store.is_whole_copy()) done.insert(store.tree());
+  }
+  const auto is_harmless = [&](const Outcome& outcome) {
+    return !outcome.is_done() && outcome.copies.size() == 1 &&
+           done.contains(outcome.copies.front());
+  };
+  for (HolderReport& report : reports) {
+    if (!must_answer.contains(report.holder)) report.failure.reset();
+    std::erase_if(report.outcomes, is_harmless);
+  }
+  return reports;
+}
+
+Verdict judge(const std::vector<HolderReport>& reports, const StoreTable& stores, Detail detail) {
   Verdict verdict;
+  std::set<std::string> explained;
   for (const HolderReport& report : reports) {
     for (const Outcome& outcome : report.outcomes) add(outcome, report.holder, detail, verdict);
-    if (!report.failure) continue;
-    verdict.is_complete = false;
-    verdict.lines.push_back(fmt::format(
-        "{} may hold local files of the job's other nodes: {}. `ferry recover` brings them back",
-        report.holder, *report.failure));
+    if (report.failure) add_unasked(report.holder, *report.failure, verdict);
+    if (report.failure || !std::ranges::all_of(report.outcomes, &Outcome::is_done))
+      explained.insert(report.holder);
   }
+  add_owed(stores, std::move(explained), verdict);
+  add_kept(stores, verdict);
   return verdict;
 }
 

@@ -30,7 +30,7 @@ std::optional<std::string> find_objection(NodeId node, const std::string& succes
   if (in_touch && report.cordon != Cordon::drained)
     return fmt::format("it is in service; run `ferry drain {}` first", name);
   if (std::ranges::any_of(overview.ranks, is_there) ||
-      (report.holds_files && report.cordon != Cordon::drained))
+      ((report.has_news_of_files || !report.stores.empty()) && report.cordon != Cordon::drained))
     return "it was lost with ranks or their files, which only that machine can bring back";
   if (!std::ranges::all_of(overview.ranks, &RankView::accounted))
     return "some ranks are out of touch, and may have moved there; repeat this when they are back";

@@ -3,6 +3,7 @@
 #include <csignal>
 
 #include "agent/hold_point.h"
+#include "agent/home/store_notes.h"
 #include "agent/memory/memory.h"
 #include "agent/moves/retry_policy.h"
 #include "base/refusal.h"
@@ -56,6 +57,7 @@ void ArrivingRank::get_ready() {
   image::HostResources& resources = work_.state->host_resources = std::move(place->first);
   resources.free_memory = node_.memory.gauge();
   resources.local_scope = node_.local_scope(work_.rank);
+  resources.local_scope.on_store_event = home::recorder_for(node_.context.store_log);
   work_.host_ends = std::move(place->second);
   const protocol::transfer::Needs& needs = work_.transfer.machine.needs(work_.rank);
   attempt(

@@ -1,5 +1,6 @@
 #include "agent/moves/destination/rank_release.h"
 
+#include "agent/home/store_notes.h"
 #include "base/timeouts/image.h"
 #include "base/timeouts/moves.h"
 
@@ -58,6 +59,8 @@ void RankRelease::adopt() {
                                     .program = own.program};
   is_adopted_ = true;
   log_info("{}: runs here as pid {}, in epoch {}", work_.subject, report.pid, report.epoch);
+  if (const StorePtr store = state.process->store())
+    home::note_commit(*node_.context.store_log, *store, {rank, report.epoch});
   node_.adopt_store(rank, state.process->store());
   work_.transfer.bookings.release(rank);
   const auto missed_signals = node_.tree.catch_up(own.signals_seen);

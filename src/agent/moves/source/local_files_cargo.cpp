@@ -1,5 +1,6 @@
 #include "agent/moves/source/local_files_cargo.h"
 
+#include "agent/home/store_log.h"
 #include "image/parts/raw_listings.h"
 
 namespace ferry::agent {
@@ -23,6 +24,7 @@ std::vector<Rank> LocalFilesCargo::owners() const {
 
 GroupCargo::Pass LocalFilesCargo::pass(Moment moment) {
   exited_ = transfer_.node.stores.exited_with(store_);
+  if (moment != Moment::trial) note_copy(home::StoreStage::arriving);
   std::vector<int> moving;
   for (const Rank rank : owners()) {
     if (const auto process = transfer_.node.ranks.process(rank))
@@ -53,7 +55,32 @@ std::vector<int> LocalFilesCargo::keepers() const {
 StorePtr LocalFilesCargo::on_departed(Rank rank) {
   LocalStores& stores = transfer_.node.stores;
   const bool has_copy = transfer_.machine.finding(rank).needs_local_files;
+  if (has_copy) note_copy(home::StoreStage::live);
   return stores.on_departed(rank, has_copy ? exited_ : stores.exited_with(store_));
+}
+
+void LocalFilesCargo::on_resumed(Rank rank) {
+  resumed_.insert(rank);
+  if (noted_ && resumed_.size() == ranks_.size()) note_copy(home::StoreStage::obsolete);
+}
+
+// The destination may die before anybody else has heard of its copy.
+void LocalFilesCargo::note_copy(home::StoreStage stage) {
+  if (std::exchange(noted_, stage) == stage) return;
+  home::StoreLog& log = *transfer_.node.context.store_log;
+  home::StoreEntry copy{
+      .job = log.job(),
+      .holder = transfer_.node.name_of(transfer_.destination()),
+      .copy = files_->id(),
+      .first_node = store_ ? store_->roots().front().record.home_node : log.writer(),
+      .stage = stage,
+      .was_used = true};
+  if (stage == home::StoreStage::live) {
+    for (const Rank rank : owners())
+      copy.ranks.push_back({rank, transfer_.machine.roster().member(rank).epoch + 1});
+    std::ranges::sort(copy.ranks);
+  }
+  log.note({copy});
 }
 
 }  // namespace ferry::agent

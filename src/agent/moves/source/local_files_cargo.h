@@ -16,15 +16,19 @@ class LocalFilesCargo final : public GroupCargo {
 
   const std::shared_ptr<image::LocalFiles>& files() const { return files_; }
   StorePtr on_departed(Rank rank);  // as LocalStores::on_departed()
+  void on_resumed(Rank rank);       // it stays here
 
  private:
   std::vector<int> keepers() const;
+  void note_copy(protocol::home::StoreStage stage);
 
   const TransferContext& transfer_;
   StorePtr store_;
   std::vector<Rank> ranks_;
   std::shared_ptr<image::LocalFiles> files_;
   std::set<Rank> exited_;  // before the latest pass began
+  std::set<Rank> resumed_;
+  std::optional<protocol::home::StoreStage> noted_;
 };
 
 }  // namespace ferry::agent

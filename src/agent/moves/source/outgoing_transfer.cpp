@@ -168,6 +168,7 @@ void OutgoingTransfer::act(Source::Work work) {
     case Step::resume:
       link_.on_dropped(work.rank);
       cargo_.on_dropped(work.rank);
+      cargo_.local_files_of(work.rank).on_resumed(work.rank);
       return leaving.resume();
     default:
       return leaving.stop(work.step);

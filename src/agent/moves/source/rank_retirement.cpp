@@ -1,5 +1,6 @@
 #include "agent/moves/source/rank_retirement.h"
 
+#include "agent/home/store_notes.h"
 #include "base/timeouts/moves.h"
 
 namespace ferry::agent {
@@ -69,8 +70,8 @@ void RankRetirement::remove(const StorePtr& store) {
   // To remove many files can take minutes, which a drain need not wait for.
   removal_timer_.after(timeouts::discard_restorer, [this] { finish(); });
   work_.worker.run(
-      [store, discarding = store ? node_.begin_discard() : nullptr] {
-        return store ? store->remove() : Result<>();
+      [store, log = node_.context.store_log, discarding = store ? node_.begin_discard() : nullptr] {
+        return store ? home::discard(*log, *store) : Result<>();
       },
       [this, has_store = store != nullptr](const Result<>& removed) {
         if (!removed && has_store)

@@ -12,7 +12,7 @@ using Kind = Outcome::Kind;
 
 Verdict judge_one(Kind kind, Summary summary = {}) {
   return judge(
-      {{"n2", {}, {{kind, 1, "n0", "the disk is full", {"/tmp/copy"}, std::move(summary)}}}},
+      {{"n2", {}, {{kind, 1, "n0", "the disk is full", {"/tmp/copy"}, std::move(summary)}}}}, {},
       Detail::surprises);
 }
 
@@ -40,7 +40,7 @@ TEST(HomeVerdict, AStoreThatStaysGives125UnlessTheJobHasFailed) {
 }
 
 TEST(HomeVerdict, AHolderThatCannotBeAskedGives125) {
-  const Verdict verdict = judge({{"n2", "no route"}}, Detail::surprises);
+  const Verdict verdict = judge({{"n2", "no route"}}, {}, Detail::surprises);
   EXPECT_FALSE(verdict.is_complete);
   EXPECT_EQ(exit_status_after(verdict, 0), 125);
 }

@@ -1,0 +1,24 @@
+// $FERRY_HOME/returns as a whole: what all writers have on record. All these calls block.
+#pragma once
+
+#include <optional>
+
+#include "agent/home/record.h"
+
+namespace ferry::agent::home {
+
+// One for each job, from those of all its writers. A file that cannot be read is an error in the
+// list.
+std::vector<Result<Record>> read_records(std::optional<JobId> job = {});
+
+// Of that job, or of all.
+Result<StoreTable> read_stores(std::optional<JobId> job);
+
+// Adds what a command has learned. If no store of the job is open then, all its files go.
+Result<> update_records(JobId job, const StoreEntries& learned);
+
+// Removes that writer's old files of jobs that have no record here. No command does, if it runs on
+// a host with another $FERRY_HOME.
+void remove_expired_logs(const std::string& writer);
+
+}  // namespace ferry::agent::home

@@ -1,0 +1,178 @@
+#include "agent/home/store_log.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+
+#include "agent/contact.h"
+#include "agent/home/returns_directory.h"
+#include "base/catching.h"
+#include "base/directories.h"
+#include "base/fd.h"
+#include "base/json.h"
+#include "base/log.h"
+#include "base/text.h"
+#include "base/thread_without_signals.h"
+#include "base/timeouts/home.h"
+#include "image/files/sync.h"
+#include "protocol/ledger/entries.h"
+
+namespace ferry::protocol::home {
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE(RankEpoch, rank, epoch)
+}
+
+namespace ferry::agent::home {
+namespace {
+
+using protocol::home::store_stage_names;
+
+// A path need not be UTF-8.
+Json path_to_json(const std::string& path) {
+  const std::vector<std::uint8_t> bytes(path.begin(), path.end());
+  return std::ranges::all_of(bytes, isascii) ? Json(path) : Json(bytes);
+}
+
+std::string path_from_json(const nlohmann::json& json) {
+  if (json.is_string()) return json;
+  const std::vector<std::uint8_t> bytes = json;
+  return {bytes.begin(), bytes.end()};
+}
+
+std::string line_of(const StoreEntry& entry) {
+  return to_line({{"job", entry.job},
+                  {"holder", entry.holder},
+                  {"copy", entry.copy},
+                  {"path", path_to_json(entry.path)},
+                  {"first_node", entry.first_node},
+                  {"stage", store_stage_names.at(static_cast<std::size_t>(entry.stage))},
+                  {"ranks", nlohmann::json(entry.ranks)},
+                  {"disk", entry.disk},
+                  {"was_used", entry.was_used},
+                  {"outdates_nothing", entry.outdates_nothing}});
+}
+
+// Nothing for a line that a loss of power or a full disk has cut short.
+std::optional<StoreEntry> parse_line(std::string_view line) try {
+  const auto json = nlohmann::json::parse(line);
+  const auto* stage = std::ranges::find(store_stage_names, json.at("stage").get<std::string>());
+  if (stage == store_stage_names.end()) return std::nullopt;
+  return StoreEntry{.job = json.at("job"),
+                    .holder = json.at("holder"),
+                    .copy = json.at("copy"),
+                    .path = path_from_json(json.at("path")),
+                    .first_node = json.at("first_node"),
+                    .stage = static_cast<StoreStage>(stage - store_stage_names.begin()),
+                    .ranks = json.at("ranks"),
+                    .disk = json.at("disk"),
+                    .was_used = json.at("was_used"),
+                    .outdates_nothing = json.at("outdates_nothing")};
+} catch (const nlohmann::json::exception&) {
+  return std::nullopt;
+}
+
+}  // namespace
+
+Result<StoreEntries> read_store_log(const std::string& path) {
+  const std::string text = FERRY_TRY(read_own_file(path));
+  StoreEntries entries;
+  for (const std::string_view line : split(text, "\n")) {
+    if (auto entry = parse_line(line)) entries.push_back(std::move(*entry));
+  }
+  return entries;
+}
+
+// The text begins a new line, in case the last one was cut short.
+Result<> append_store_log(JobId job, const std::string& writer, const StoreEntries& entries) {
+  if (entries.empty()) return {};
+  std::string text = "\n";
+  for (const StoreEntry& entry : entries) text += line_of(entry);
+  FERRY_TRY(make_private_directories(records_directory()));
+  const std::string path = record_path(job, writer, store_log_extension);
+  const Fd file = FERRY_TRY(open_file(path, O_WRONLY | O_CREAT | O_APPEND | O_NONBLOCK));
+  const bool is_new = lseek(file.get(), 0, SEEK_END) == 0;
+  FERRY_TRY(write_all(file.get(), as_bytes(text)));
+  if (fdatasync(file.get()) != 0) return fail_errno("cannot write out {}", path);
+  return is_new ? image::sync_files({path, records_directory()}) : Result<>();
+}
+
+void StoreLog::describe_job(const protocol::JobSpec& spec) {
+  const std::scoped_lock lock(mutex_);
+  if (!record_)
+    record_ = Record{spec.id, spec.name, spec.nodes, spec.agents, {}, directories_of(spec)};
+  if (!protocol::ledger::take_later_machines(spec.nodes, record_->nodes)) return;
+  if (std::exchange(is_record_written_, false)) start_writing();
+}
+
+void StoreLog::note(const StoreEntries& entries) {
+  const std::scoped_lock lock(mutex_);
+  const StoreEntries news = table_.merge(entries);
+  for (const StoreEntry& entry : news)
+    backlog_.push_back(entry.is_whole_copy() ? entry : table_.latest(entry));
+  if (!news.empty()) start_writing();
+}
+
+void StoreLog::learn(const StoreEntries& entries) {
+  const std::scoped_lock lock(mutex_);
+  table_.merge(entries);
+}
+
+void StoreLog::flush() {
+  std::unique_lock lock(mutex_);
+  if (!backlog_.empty()) start_writing();
+  while (writing_since_ && Clock::now() < *writing_since_ + timeouts::home_record_write)
+    written_.wait_for(lock, *writing_since_ + timeouts::home_record_write - Clock::now());
+}
+
+bool StoreLog::needs_record(const StoreTable& table) const {
+  return std::ranges::any_of(table.open(), [this](const StoreEntry& entry) {
+    return writer_ == command_writer || writer_ == entry.holder;
+  });
+}
+
+void StoreLog::start_writing() {
+  if (writing_since_) return;
+  std::ignore = catching([this] {
+    start_thread_without_signals(&StoreLog::write_backlog, shared_from_this()).detach();
+    writing_since_ = Clock::now();
+    return Result<>();
+  });
+}
+
+// After a failure the entries wait for the next note or flush.
+void StoreLog::write_backlog() {
+  std::unique_lock lock(mutex_);
+  for (Result<> outcome; outcome;) {
+    const bool is_needed = needs_record(table_);
+    const bool was_written = std::exchange(is_record_written_, is_needed);
+    const std::optional<Record> record = is_needed && !was_written ? record_ : std::nullopt;
+    if (backlog_.empty() && !record) break;
+    const StoreEntries entries = std::exchange(backlog_, {});
+    writing_since_ = Clock::now();
+    lock.unlock();
+    outcome = catching([&] { return write(entries, record, !is_needed); });
+    if (!outcome)
+      log_warning("files: `ferry recover` may need --host: {}", outcome.error().message);
+    lock.lock();
+    if (!outcome) backlog_.insert(backlog_.begin(), entries.begin(), entries.end());
+    is_record_written_ &= outcome.has_value();
+  }
+  writing_since_.reset();
+  written_.notify_all();
+}
+
+// A node's log outlasts its record, for a command that has not heard of its receipts. The log may
+// also list the stores of an earlier agent.
+Result<> StoreLog::write(const StoreEntries& entries, const std::optional<Record>& record,
+                         bool is_idle) {
+  FERRY_TRY(append_store_log(job_, writer_, entries));
+  if (record) return write_record(*record, writer_);
+  if (is_idle && !std::exchange(has_swept_, true)) remove_expired_logs(writer_);
+  if (!is_idle || std::ranges::count(entries, writer_, &StoreEntry::holder) == 0) return {};
+  StoreTable logged;
+  logged.merge(FERRY_TRY(read_store_log(record_path(job_, writer_, store_log_extension))));
+  if (!needs_record(logged)) unlink(record_path(job_, writer_, record_extension).c_str());
+  return {};
+}
+
+}  // namespace ferry::agent::home

@@ -1,0 +1,62 @@
+// $FERRY_HOME/returns/ID.WRITER.stores: what one node, or the commands, know about a job's stores.
+// Each line is an entry, and lines are only appended. The logs of all writers make one StoreTable.
+#pragma once
+
+#include <condition_variable>
+#include <memory>
+#include <mutex>
+
+#include "agent/home/record.h"
+
+namespace ferry::agent::home {
+
+constexpr const char* command_writer = "launcher";
+
+// These block.
+Result<StoreEntries> read_store_log(const std::string& path);
+Result<> append_store_log(JobId job, const std::string& writer, const StoreEntries& entries);
+
+// Keeps one writer's log, and its record for as long as that is needed. Any thread may use it. A
+// thread of its own does the writing, since a file server that hangs must not cost a drain.
+class StoreLog : public std::enable_shared_from_this<StoreLog> {
+ public:
+  StoreLog(JobId job, std::string writer) : job_(job), writer_(std::move(writer)) {}
+
+  JobId job() const { return job_; }
+  const std::string& writer() const { return writer_; }
+
+  void describe_job(const protocol::JobSpec& spec);  // again when a machine has been replaced
+  void note(const StoreEntries& entries);
+  void learn(const StoreEntries& entries);  // those that are in some log already
+
+  // Waits until what has been noted is on the disk, unless that disk fails or hangs.
+  void flush();
+
+  template <class Query>
+  auto ask(Query query) const {
+    const std::scoped_lock lock(mutex_);
+    return std::invoke(query, table_);
+  }
+  StoreEntry latest(const StoreEntry& entry) const {
+    return ask([&](const StoreTable& table) { return table.latest(entry); });
+  }
+
+ private:
+  bool needs_record(const StoreTable& table) const;
+  void start_writing();
+  void write_backlog();
+  Result<> write(const StoreEntries& entries, const std::optional<Record>& record, bool is_idle);
+
+  const JobId job_;
+  const std::string writer_;
+  bool has_swept_ = false;    // only the writing thread uses it
+  mutable std::mutex mutex_;  // for all below
+  std::condition_variable written_;
+  StoreTable table_;
+  StoreEntries backlog_;  // a few lines for each store, so no longer than the table in proportion
+  std::optional<Record> record_;
+  bool is_record_written_ = false;
+  std::optional<Instant> writing_since_;
+};
+
+}  // namespace ferry::agent::home

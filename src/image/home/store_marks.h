@@ -1,0 +1,16 @@
+// How a store that stays after its job shows what has been done with it. These calls block.
+#pragma once
+
+#include "image/local/record.h"
+
+namespace ferry::image::home {
+
+enum class StoreMark : std::uint8_t {
+  settled,  // its files have had their real names on this node, and the user may remove them
+  kept,     // its files are at home
+};
+
+Result<> set_mark(const local::StoredRoot& root, StoreMark mark);
+bool has_mark(const local::StoredRoot& root, StoreMark mark);
+
+}  // namespace ferry::image::home

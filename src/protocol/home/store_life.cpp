@@ -1,0 +1,45 @@
+#include "protocol/home/store_life.h"
+
+namespace ferry::protocol::home {
+namespace {
+
+using enum StoreStep;
+
+bool is_needless(const StoreEntry& entry) {
+  return entry.stage >= StoreStage::kept;
+}
+
+StoreStep step_if_found(const StoreEntry& entry, const Waivers& waivers) {
+  if (entry.stage != StoreStage::kept) return is_needless(entry) ? StoreStep::remove : deliver;
+  if (waivers.first_node_is_gone) return deliver;
+  return waivers.drops_copies ? StoreStep::remove : leave;
+}
+
+// The keeper removes the store of a move that has not committed, and a boot may clear /tmp.
+bool may_vanish(const StoreEntry& entry) {
+  return entry.stage == StoreStage::arriving || is_needless(entry) || !entry.was_used;
+}
+
+}  // namespace
+
+StoreStep next_step(const StoreEntry& entry, Sighting sighting, const Waivers& waivers) {
+  if (sighting == Sighting::found) return step_if_found(entry, waivers);
+  if (sighting == Sighting::absent && may_vanish(entry)) return StoreStep::close;
+  if (sighting != Sighting::busy && waivers.holder_is_gone) return StoreStep::close;
+  return entry.stage < StoreStage::given_up ? complain : leave;
+}
+
+StoreStage stage_when_lost(const StoreEntry& entry) {
+  return is_needless(entry) ? StoreStage::removed : StoreStage::given_up;
+}
+
+StoreStage stage_after(Receipt receipt) {
+  if (receipt == Receipt::interim) return StoreStage::settled;
+  return receipt == Receipt::at_risk ? StoreStage::kept : StoreStage::obsolete;
+}
+
+bool outdates_first_node(const StoreEntry& entry) {
+  return entry.was_used && !entry.outdates_nothing;
+}
+
+}  // namespace ferry::protocol::home
