@@ -37,7 +37,10 @@ struct Conflict {
     job_beside,   // the node's version stays, and the job's has the other name
     node_beside,  // the job's version has the name, and the node's older one has the other name
     not_removed,  // the job has removed the file, and the node has changed it
-    saved,  // the directory has files that were written during the job, and removed on the node
+    saved,     // the directory has files that were written during the job, and removed on the node
+    renamed,   // on the node, to the other path, and the job has gone on under the first
+    restored,  // among the missing files that are back, and may have been removed on purpose
+    left_in_store,  // among those for which the node has no room, or the user no right there
   };
   Kind kind = Kind::job_beside;
   std::string path;
