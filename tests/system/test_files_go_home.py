@@ -9,6 +9,7 @@ import pytest
 
 from harness import FERRY, HoldPoints, wait_until
 from harness.cluster import PORT
+from harness.processes import send_signal
 from harness.scripted_ranks import ScriptedRanks
 from harness.slurm import Slurm
 from harness.sshd import SshHosts
@@ -511,7 +512,7 @@ def test_recover_starts_agents_by_ssh(ferry, by_ssh):
 
 @needs_root
 @pytest.mark.privileged
-@pytest.mark.parametrize("end", ["agent gone", "time limit"])
+@pytest.mark.parametrize("end", ["agent gone", "time limit", "blackout"])
 def test_under_slurm(ferry, end):
     """Slurm's own files and the batch's output stay in the shared directory."""
     slurm = ferry.own(Slurm(ferry, 3))
@@ -542,10 +543,14 @@ wait("stop")""")
         (ferry.directory / "stop").touch()
     else:
         wait_until(lambda: list(ferry.home.glob("returns/*")), "the record")
+        agents = [node["pid"] for node in slurm.command(FERRY, "status", "--json").json()["nodes"]]
+        send_signal(agents if end == "blackout" else [], signal.SIGSTOP)
         slurm.command("scancel", "--signal=KILL", "--full", 1).ok()
+        send_signal(agents if end == "blackout" else [], signal.SIGKILL)
         batch.wait()
-        rerun = slurm.submit("--nodes=3", "--no-kill", "--wrap", f"{FERRY} run -n 2 --spares 1 --assume-no-kill true")
-        assert rerun.wait().status == 125 and "may be outdated" in (ferry.directory / "err").read_text()
+        if end == "blackout":
+            rerun = slurm.submit("--nodes=3", "--wrap", f"{FERRY} run -n 2 --spares 1 --assume-no-kill true")
+            assert rerun.wait().status == 125 and "may be outdated" in (ferry.directory / "err").read_text()
         batch = slurm.submit("--nodes=3", "--wrap", f"{FERRY} recover")
     assert batch.wait().status == 0, (ferry.directory / "err").read_text()
     found = {name[5:]: text for name, text in site.files("host1").items() if name.startswith("disk/")}
