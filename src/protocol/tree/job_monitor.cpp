@@ -201,9 +201,9 @@ bool JobMonitor::awaits_anyone(const Ending& ending) const {
 bool JobMonitor::awaits_output_of_silent_node(const Ending& ending) const {
   const bool has_failed = ending.job_exit.exit_status != 0;
   if (has_failed && ending.is_ordered) return false;
-  return std::ranges::any_of(rank_table_.entries(), [&](const RankTable::Entry& entry) {
-    const NodeId node = entry.view.location.node;
-    return is_output_missing(entry) && !is_host_dead(node, entry.host) &&
+  return std::ranges::any_of(find_missing_output(ending), [&](const auto& missing) {
+    const auto& [node, ranks] = missing;
+    return !is_host_dead(node, rank_table_.entries()[ranks.front()].host) &&
            silence_of(node) < (has_failed ? timing_.brief_loss : timing_.loss);
   });
 }
@@ -213,30 +213,32 @@ const NodeTable::Row* JobMonitor::host_of(const RankTable::Entry& entry) const {
 }
 
 // A rank that ran when its node last reported may have written since.
-bool JobMonitor::is_output_missing(const RankTable::Entry& entry) const {
+bool JobMonitor::is_output_missing(Rank rank, const Ending& ending) const {
+  if (ending.is_settled(rank)) return false;
+  const RankTable::Entry& entry = rank_table_.entries()[rank];
   const NodeTable::Row* row = host_of(entry);
   if (row == nullptr) return !entry.view.accounted;
   const Record& record = row->record;
   return !record.in_touch && !record.finished && (record.owes_output || !entry.view.exited);
 }
 
-std::map<NodeId, std::vector<Rank>> JobMonitor::find_missing_output() const {
+std::map<NodeId, std::vector<Rank>> JobMonitor::find_missing_output(const Ending& ending) const {
   std::map<NodeId, std::vector<Rank>> missing;
   for (Rank rank = 0; rank < spec_.rank_count(); ++rank) {
     const RankTable::Entry& entry = rank_table_.entries()[rank];
-    if (is_output_missing(entry)) missing[entry.view.location.node].push_back(rank);
+    if (is_output_missing(rank, ending)) missing[entry.view.location.node].push_back(rank);
   }
   return missing;
 }
 
-std::string JobMonitor::describe_missing_output() const {
+std::string JobMonitor::describe_missing_output(const Ending& ending) const {
   const auto is_silent = [](const auto& entry) {
     return !entry.second.record.in_touch && !entry.second.record.report.ranks.empty();
   };
   if (rank_table_.complete() && std::ranges::none_of(table_.rows(), is_silent)) return "";
   std::vector<std::string> nodes;
   std::vector<Rank> all;
-  for (const auto& [node, ranks] : find_missing_output()) {
+  for (const auto& [node, ranks] : find_missing_output(ending)) {
     nodes.push_back(spec_.nodes[node].name);
     all.insert(all.end(), ranks.begin(), ranks.end());
   }
@@ -244,8 +246,8 @@ std::string JobMonitor::describe_missing_output() const {
   return all.empty() ? "" : fmt::format("{} on {}", name_ranks(all), compress_hostlist(nodes));
 }
 
-std::optional<JobExit> JobMonitor::job_exit_on_lost_output() const {
-  const auto missing = find_missing_output();
+std::optional<JobExit> JobMonitor::job_exit_on_lost_output(const Ending& ending) const {
+  const auto missing = find_missing_output(ending);
   if (missing.empty()) return std::nullopt;
   const auto& [node, ranks] = *missing.begin();
   return JobExit{
@@ -254,13 +256,26 @@ std::optional<JobExit> JobMonitor::job_exit_on_lost_output() const {
                   spec_.nodes[node].name, name_ranks(ranks))};
 }
 
-bool JobMonitor::is_minority_without_output() const {
-  std::ptrdiff_t hosts_in_touch = 0;
-  for (const auto& [identity, row] : table_.rows()) {
-    if (row.record.in_touch && !row.record.finished) return false;
-    if (row.record.in_touch && !row.record.report.ranks.empty()) ++hosts_in_touch;
+void JobMonitor::note_settled_ranks(Ending& ending) const {
+  for (Rank rank = 0; rank < spec_.rank_count(); ++rank) {
+    const NodeTable::Row* row =
+        ending.is_settled(rank) ? nullptr : host_of(rank_table_.entries()[rank]);
+    if (row != nullptr && row->record.finished) ending.settle(rank);
   }
-  return hosts_in_touch < std::ssize(find_missing_output());
+}
+
+bool JobMonitor::has_output() const {
+  return std::ranges::any_of(table_.rows(), [](const auto& entry) {
+    return entry.second.record.in_touch && !entry.second.record.finished;
+  });
+}
+
+std::ptrdiff_t JobMonitor::lead_in_hosts(const Ending& ending) const {
+  const auto is_host_in_touch = [](const auto& entry) {
+    return entry.second.record.in_touch && !entry.second.record.report.ranks.empty();
+  };
+  return std::ranges::count_if(table_.rows(), is_host_in_touch) -
+         std::ssize(find_missing_output(ending));
 }
 
 bool JobMonitor::lost_host_between(Instant earliest, Instant latest) const {

@@ -45,11 +45,13 @@ class JobMonitor {
   // After the job's end: whether any node has yet to finish, or is still worth waiting for.
   bool awaits_anyone(const Ending& ending) const;
   bool awaits_output_of_silent_node(const Ending& ending) const;
-  std::string describe_missing_output() const;
-  std::optional<JobExit> job_exit_on_lost_output() const;
+  std::string describe_missing_output(const Ending& ending) const;
+  std::optional<JobExit> job_exit_on_lost_output(const Ending& ending) const;
+  void note_settled_ranks(Ending& ending) const;
 
-  // Whether most hosts of ranks are out of touch, and no node in touch has output to give.
-  bool is_minority_without_output() const;
+  bool has_output() const;  // some node in touch may
+  // How many more hosts of ranks are in touch than are missed.
+  std::ptrdiff_t lead_in_hosts(const Ending& ending) const;
   // Whether a host of ranks went out of touch between these times.
   bool lost_host_between(Instant earliest, Instant latest) const;
 
@@ -62,8 +64,8 @@ class JobMonitor {
   bool is_host_dead(NodeId node, std::optional<Incarnation> host) const;
   bool is_expected(NodeId node) const;
   const NodeTable::Row* host_of(const RankTable::Entry& entry) const;
-  bool is_output_missing(const RankTable::Entry& entry) const;
-  std::map<NodeId, std::vector<Rank>> find_missing_output() const;
+  bool is_output_missing(Rank rank, const Ending& ending) const;
+  std::map<NodeId, std::vector<Rank>> find_missing_output(const Ending& ending) const;
   std::string describe_fate(const RankTable::Entry& entry) const;
   Instant lost_at(const NodeTable::Row* row) const;
   std::string describe_loss(NodeId node, const std::vector<Rank>& ranks) const;

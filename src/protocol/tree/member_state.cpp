@@ -88,6 +88,7 @@ void MemberState::merge(const Facts& heard) {
   if (!heard.ending || !heard.ending->binding) return;
   end({.job_exit = heard.ending->job_exit});  // only this member's own root can make it final
   facts.ending->told_launcher |= heard.ending->told_launcher;
+  if (facts.ending->settled.empty()) facts.ending->settled = heard.ending->settled;
   facts.ending->is_ordered |= heard.ending->is_ordered;
 }
 

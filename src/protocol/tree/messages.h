@@ -53,11 +53,23 @@ struct Ending {
   // False if nodes without ranks have only given up on finding the rest of the job. Such an ending
   // never stops a rank.
   bool binding = true;
-  bool told_launcher = false;
-  bool is_final = false;    // no output is awaited any more, and the status counts what was lost
+  bool told_launcher = false;  // one has been attached since, and may have gone again
+  bool was_taken = false;      // a launcher has had the final ending
+  bool is_final = false;       // no output is awaited any more, and the status counts what was lost
   bool is_ordered = false;  // somebody has asked for the stop, and does not wait for silent nodes
   // The ranks whose last output is on a node that is out of touch, for the user. Empty if none.
   std::string missing_output;
+  // A bit for each rank of which no output is owed, while no launcher is attached. It outlasts the
+  // reports of nodes that shut down.
+  std::vector<std::uint8_t> settled;
+
+  bool is_settled(Rank rank) const {
+    return rank / 8 < settled.size() && (settled[rank / 8] >> rank % 8 & 1) != 0;
+  }
+  void settle(Rank rank) {
+    settled.resize(std::max<std::size_t>(settled.size(), rank / 8 + 1));
+    settled[rank / 8] |= 1U << rank % 8;
+  }
 };
 
 // The job's node timeout. Of two settings the greater counts.

@@ -70,7 +70,7 @@ void RootRole::hear_of(NodeId node, Finding finding, const std::optional<Ending>
   job_monitor_->departures().note(node, finding, state_.now);
   if (!ending || state_.is_launcher()) return;
   state_.end({.job_exit = ending->job_exit});
-  heard_of_dismissal_ |= ending->told_launcher;
+  heard_of_dismissal_ |= ending->was_taken;
 }
 
 void RootRole::publish() {
@@ -84,20 +84,23 @@ void RootRole::publish() {
   state_.adopt(root_broadcast);
   if (!state_.facts.ending || state_.dismissed_at) return;
   state_.facts.ending->told_launcher |= root_broadcast.attended;
+  if (!root_broadcast.attended) job_monitor_->note_settled_ranks(*state_.facts.ending);
   if (!state_.facts.ending->is_final)
-    state_.facts.ending->missing_output = job_monitor_->describe_missing_output();
+    state_.facts.ending->missing_output =
+        job_monitor_->describe_missing_output(*state_.facts.ending);
   if (!may_dismiss()) return;
 
   if (!state_.facts.ending->is_final) make_final(*state_.facts.ending);
   // Nobody could give the status to a launcher that missed it and found the agents gone.
   if (root_broadcast.attended && !children_.launcher_has_final_ending()) return;
+  state_.facts.ending->was_taken |= root_broadcast.attended;
   root_broadcast.dismissed = true;
   state_.adopt(root_broadcast);
 }
 
 void RootRole::make_final(Ending& ending) {
   if (ending.job_exit.exit_status == 0)
-    ending.job_exit = job_monitor_->job_exit_on_lost_output().value_or(ending.job_exit);
+    ending.job_exit = job_monitor_->job_exit_on_lost_output(ending).value_or(ending.job_exit);
   ending.is_final = true;
   children_.replicate_table();
 }
@@ -183,8 +186,13 @@ bool RootRole::may_dismiss() const {
 bool RootRole::has_outlived_the_job() const {
   const bool is_empty = job_monitor_->rank_table().accounted() == 0;
   if (is_empty && state_.now - state_.ended_at >= state_.timing.rejoin_timeout) return true;
-  return (state_.woke_at || is_empty) && state_.now - state_.ended_at >= state_.timing.silence &&
-         job_monitor_->rest_is_gone();
+  if (state_.now - state_.ended_at < state_.timing.silence || !job_monitor_->rest_is_gone())
+    return false;
+  if (is_empty || !state_.woke_at) return is_empty;
+  const bool has_slept_through_launcher =
+      state_.ended_at >= *state_.woke_at && state_.launcher_lost_at >= state_.woke_at;
+  return job_monitor_->lead_in_hosts(*state_.facts.ending) <= 0 &&
+         (has_slept_through_launcher || !job_monitor_->has_output());
 }
 
 // Whether this part of the job was cut off or has missed the dismissal, so that no launcher will
@@ -193,11 +201,13 @@ bool RootRole::is_left_behind() const {
   const Duration wait =
       job_monitor_->rest_is_gone() ? state_.timing.brief_loss : state_.timing.loss;
   if (state_.launcher_lost_at && state_.now - *state_.launcher_lost_at < wait) return false;
+  if (job_monitor_->has_output()) return false;
   if (state_.facts.ending->told_launcher && state_.now - state_.ended_at >= wait &&
       !job_monitor_->awaits_anyone(*state_.facts.ending)) {
     return true;
   }
-  if (!state_.launcher_lost_at || !job_monitor_->is_minority_without_output()) return false;
+  if (!state_.launcher_lost_at || job_monitor_->lead_in_hosts(*state_.facts.ending) >= 0)
+    return false;
 
   // The launcher was lost together with hosts of ranks, and the job ended at about that time. It
   // may have died with them, and then the greater part keeps the status.

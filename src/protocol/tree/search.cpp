@@ -49,7 +49,9 @@ bool ParentSearch::wants_to_search() const {
   if (state_.facts.ending)
     return state_.root_broadcast.attended
                ? root_.job_monitor().awaits_output_of_silent_node(*state_.facts.ending)
-               : state_.now - state_.ended_at < state_.timing.rejoin_timeout;
+               : state_.now - state_.ended_at < state_.timing.rejoin_timeout ||
+                     (!state_.facts.ending->missing_output.empty() &&
+                      !root_.job_monitor().rest_is_gone());
   return root_.job_monitor().longest_missing(true) >= state_.patience.silence();
 }
 
