@@ -8,12 +8,14 @@
 #include <fmt/core.h>
 #include <link.h>
 #include <sched.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <atomic>
 #include <cstdint>
+#include <filesystem>
 #include <span>
 #include <utility>
 
@@ -98,21 +100,32 @@ struct OpenFile {
 // For the file that this thread is opening. Empty if its lock file can lie beside it.
 thread_local std::string name_for_lock_file;
 
-// Collective. Ranks of one group share /dev/shm wherever they move.
-std::string choose_name_for_lock_file(bool can_lock_beside, one_sided::Handle communicator) {
+// The original cuts a longer name short, once it has added its own part.
+bool leaves_room_for_lock_file(std::string_view name) {
+  constexpr std::size_t letters_max = 200;
+  return name.size() <= letters_max;
+}
+
+// Collective. Each rank derives the lock file's name from its own name for the file, so all must be
+// in one directory. Ranks of one group share /dev/shm wherever they move.
+std::string choose_name_for_lock_file(const OpenFile& file, bool can_lock_beside) {
   struct Opener {
-    std::uint64_t number;  // random, if it cannot
-    Rank group;
-    std::uint32_t can_lock_beside;
+    std::uint64_t number;     // the first rank's counts
+    std::uint64_t directory;  // its inode; 0 if it cannot have the lock file
+    std::uint64_t group;
   };
   if (!one_sided::take_over_windows()) return "";
-  const Opener own{can_lock_beside ? 0 : random_number(), Endpoint::instance().group(),
-                   can_lock_beside ? 1U : 0U};
-  const std::vector<Opener> all = one_sided::gather_from_all(own, communicator);
-  const auto unable = std::ranges::find(all, 0, &Opener::can_lock_beside);
-  if (unable == all.end() || std::ranges::count(all, own.group, &Opener::group) != std::ssize(all))
+  struct stat directory{};
+  if (can_lock_beside)
+    stat((std::filesystem::path(file.name).parent_path() / ".").c_str(), &directory);
+  const Opener own{random_number(), directory.st_ino, Endpoint::instance().group()};
+  const std::vector<Opener> all = one_sided::gather_from_all(own, file.communicator);
+  const auto all_share = [&](std::uint64_t Opener::* field) {
+    return std::ranges::count(all, own.*field, field) == std::ssize(all);
+  };
+  if (!all_share(&Opener::group) || (own.directory != 0 && all_share(&Opener::directory)))
     return "";
-  return fmt::format("/dev/shm/mpi-file-pointer-{:x}", unable->number);
+  return fmt::format("/dev/shm/mpi-file-pointer-{:x}", all.front().number);
 }
 
 void replace(const char* name, auto* wrapper) {
@@ -128,9 +141,9 @@ void replace(const char* name, auto* wrapper) {
 FERRY_EXPORT void* mca_sharedfp_lockedfile_component_file_query(void* record, int* priority) {
   static const auto original = find_next<void*(void*, int*)>(__func__);
   auto* const file = static_cast<OpenFile*>(record);
-  void* module = original(file, priority);
-  name_for_lock_file = choose_name_for_lock_file(module != nullptr, file->communicator);
-  if (name_for_lock_file.empty()) return module;
+  void* module = leaves_room_for_lock_file(file->name) ? original(file, priority) : nullptr;
+  name_for_lock_file = choose_name_for_lock_file(*file, module != nullptr);
+  if (name_for_lock_file.empty()) return module != nullptr ? module : original(file, priority);
   const char* const name = std::exchange(file->name, name_for_lock_file.c_str());
   module = original(file, priority);
   file->name = name;
