@@ -1,6 +1,7 @@
 #include "agent/local_scope.h"
 
 #include <filesystem>
+#include <set>
 
 #include "agent/contact.h"
 #include "agent/hosting/scratch_directories.h"
@@ -29,6 +30,27 @@ std::string path_in_variable(const protocol::Part& part, std::string_view prefix
   return "";
 }
 
+void add_home(const std::string& home, image::local::Scope& scope) {
+  if (home.starts_with('/') && home != scope.home_directory) scope.other_homes.push_back(home);
+}
+
+// The group's files move as one, in the scope of any of its ranks.
+void add_other_programs(const protocol::JobSpec& spec, Rank rank, image::local::Scope& scope) {
+  if (spec.parts.size() == 1) return;
+  std::set<const protocol::Part*> parts;
+  for (const Rank other : spec.first_ranks_on(spec.first_nodes[rank]))
+    parts.insert(&spec.part_of(other));
+  parts.erase(&spec.part_of(rank));
+  for (const protocol::Part* part : parts) {
+    for (const std::string& path : {part->working_directory, path_in_variable(*part, "TMPDIR=")}) {
+      if (!path.empty()) scope.other_directories.push_back(path);
+    }
+    add_home(path_in_variable(*part, "HOME="), scope);
+    std::ranges::move(image::local::credentials_named_in(part->environment),
+                      std::back_inserter(scope.named_credentials));
+  }
+}
+
 }  // namespace
 
 void keep_on_this_host(const std::string& path) {
@@ -54,6 +76,8 @@ image::local::Scope local_scope(const Context& context, Rank rank, Duration star
       .accepted = accepted,
       .free_memory = memory_gauge(context)};
   if (scope.temporary_directory.empty()) scope.temporary_directory = tmpdir_of_node();
+  add_other_programs(spec, rank, scope);
+  if (const char* home = std::getenv("HOME")) add_home(home, scope);
   if (geteuid() == 0) scope.system_changes = context.system_changes;
   if (const std::string home = absolute(ferry_home());
       !image::local::is_within(part.working_directory, home))

@@ -12,7 +12,7 @@ import pytest
 from harness import SOURCE, program
 from harness.ferry import Ferry, Job
 from harness.hold_points import HoldPoints
-from harness.other_mpis import PACKAGES, OtherMpi
+from harness.other_mpis import PACKAGES, STANDARD_ABIS, OtherMpi
 from harness.processes import send_signal
 from test_replay import SLOW_LINK, assert_predicted
 from test_windows import NODES, finish, wait_for_rounds
@@ -22,7 +22,7 @@ Build = Callable[[str], Path]
 WARM_ROUNDS = 140
 
 
-@pytest.fixture(params=["openmpi4", *PACKAGES])
+@pytest.fixture(params=["openmpi4", *PACKAGES, *STANDARD_ABIS])
 def build(request: pytest.FixtureRequest, ferry: Ferry) -> Build:
     return program if request.param == "openmpi4" else OtherMpi(ferry, request.param).program
 
@@ -51,6 +51,11 @@ def test_small_collectives_give_the_librarys_bits(ferry: Ferry, build: Build, ra
 def test_large_collectives_give_the_librarys_bits(ferry: Ferry, build: Build, ranks: int, nodes: int) -> None:
     run = ferry.run("--local", nodes, "-n", ranks, build("collectives/mixed"), ranks, 100, 19, 7)
     assert run.ok().stdout == "ok\n"
+
+
+@pytest.mark.parametrize("ranks, nodes", [(3, 3), (4, 1)])
+def test_a_collective_may_send_records_and_receive_their_parts(ferry: Ferry, build: Build, ranks: int, nodes: int) -> None:
+    assert ferry.run("--local", nodes, "-n", ranks, build("collectives/unequal_counts")).ok().stdout == "done\n"
 
 
 @pytest.mark.parametrize("nodes", [1, 2])

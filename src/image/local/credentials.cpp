@@ -53,7 +53,9 @@ bool holds_work(const std::string& path, const Scope& scope) {
                                              "/tmp",
                                              "/var/tmp",
                                              "/dev/shm"};
-  return std::ranges::any_of(used, [&](std::string_view each) { return is_within(each, path); });
+  const auto is_held = [&](std::string_view each) { return is_within(each, path); };
+  return std::ranges::any_of(used, is_held) ||
+         std::ranges::any_of(scope.other_directories, is_held);
 }
 
 }  // namespace
@@ -65,6 +67,7 @@ std::vector<std::string> credentials_of(const Scope& scope) {
   paths.push_back(fmt::format("/tmp/x509up_u{}", geteuid()));
   for (const char* name : credentials) {
     if (!scope.home_directory.empty()) paths.push_back(joined(scope.home_directory, name));
+    for (const std::string& home : scope.other_homes) paths.push_back(joined(home, name));
   }
   return paths;
 }

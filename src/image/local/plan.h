@@ -44,6 +44,7 @@ struct RootPlan {
   std::string program;     // the path of one that the job can execute there, if there is any
   bool is_unused = false;  // so a destination that cannot store it may show its own instead
   std::vector<StateChange> passed;  // see read_passed()
+  std::string first_mount;          // see read_first_mount()
 };
 
 struct Plan {
