@@ -30,6 +30,7 @@ Both need a `pid_max` of 4,194,304 in the namespace, which Linux 6.14 always giv
 
 A `kill` that gives `ESRCH` for a pid beyond the rank's range goes to the [owner service](groups-and-acls.md), which root's ranks now have too. It looks in the user's other ranks with that host name,
 and then, on the host of that name, among the host's own processes. `stat` and `access` of `/proc/PID` and five of its files go the same way. A rank that moves between stand-in nodes is there twice, and both get the signal, as from Slurm.
+The caller's own job comes first. Another job's rank gets no signal under a pid below 32,768, which nobody has booked, unless that is its pid on the host too.
 
 **Start times.** One offset of the time namespace cannot serve the clock and each process. So the keeper reads the times, since only it sees them rounded as the rank does, and the library rewrites the line.
 The first plan was to hand out a copy at `open`. But a program that keeps the file open would never see its CPU time grow, and one that a move stops between `open` and `read` would see the new time; a tight loop of psutil's is there much of the time.

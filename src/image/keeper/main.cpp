@@ -148,7 +148,7 @@ class Keeper {
   // Continues in a new process. That process is the init of the namespaces, and a child of the host
   // like this one.
   Result<> isolate() {
-    owner_service_ = FERRY_TRY(start_owner_service(orders_.identity->host_name));
+    owner_service_ = FERRY_TRY(start_owner_service(*orders_.identity));
     FERRY_TRY(make_namespaces(*orders_.identity));
     Pipe turn = FERRY_TRY(make_pipe());
     int pidfd = -1;
@@ -164,7 +164,7 @@ class Keeper {
     FERRY_TRY(start_probe_target());
     FERRY_TRY(set_up_namespaces(*orders_.identity));
     FERRY_TRY(publish_owner_service(owner_service_));
-    FERRY_TRY(publish_host_name(orders_.identity->host_name));
+    FERRY_TRY(publish_host_name(*orders_.identity));
     pid_range_ = take_pid_range(*orders_.identity, FERRY_TRY(read_pid_max()));
     FERRY_TRY(publish_pid_range(*pid_range_));
     pid_requests_ = FERRY_TRY(open_pid_requests());

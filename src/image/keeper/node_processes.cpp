@@ -10,6 +10,7 @@
 
 #include <csignal>
 #include <filesystem>
+#include <functional>
 #include <map>
 #include <ranges>
 
@@ -21,6 +22,11 @@ namespace ferry::image::keeper {
 namespace {
 
 constexpr const char* host_name_path = "/var/local/ferry-guest/host-name";
+constexpr const char* job_path = "/var/local/ferry-guest/job";
+
+std::string job_of(const Identity& identity) {
+  return fmt::format("{} {}", identity.job_pids.first, identity.job_pids.count);
+}
 
 // What every user may read of a process.
 constexpr std::array public_files{"stat", "statm", "status", "cmdline", "comm"};
@@ -67,15 +73,24 @@ std::vector<int> list_pids() {
   return pids;
 }
 
-Result<> publish_host_name(const std::string& host_name) {
-  if (symlink(('@' + host_name).c_str(), host_name_path) == 0) return {};
+NodeProcesses::NodeProcesses(const Identity& identity)
+    : host_name_(identity.host_name), job_(job_of(identity)) {}
+
+Result<> publish_host_name(const Identity& identity) {
+  if (symlink(job_of(identity).c_str(), job_path) == 0 &&
+      symlink(('@' + identity.host_name).c_str(), host_name_path) == 0)
+    return {};
   return fail_errno("cannot make {}", host_name_path);
 }
 
 // A rank that moves within this host is here twice. Its move delivers such a signal once.
 Result<> NodeProcesses::send_signal(int pid, int number) const {
   if (pid <= 0 || number < 0 || number >= NSIG) return with_errno(EINVAL);
-  const std::vector<std::string> roots = roots_of_ranks_with(fmt::format("/proc/{}", pid));
+  std::vector<std::string> roots = roots_of_ranks_with(fmt::format("/proc/{}", pid));
+  // Nobody books the small pids, so the caller may mean another process than another job's.
+  const auto is_own = std::bind_front(&NodeProcesses::is_of_own_job, this);
+  if ((number != 0 && pid < small_pid_max) || std::ranges::any_of(roots, is_own))
+    std::erase_if(roots, std::not_fn(is_own));
   if (roots.empty() && is_at_home()) return signal_hosts_own(pid, number);
   Result<> outcome = with_errno(ESRCH);
   for (const std::string& root : roots) {
@@ -119,6 +134,11 @@ std::vector<std::string> NodeProcesses::roots_of_ranks_with(const std::string& p
   }
   const auto roots = std::views::values(by_age);
   return {roots.begin(), roots.end()};
+}
+
+bool NodeProcesses::is_of_own_job(const std::string& root) const {
+  std::error_code gone;
+  return std::filesystem::read_symlink(root + job_path, gone) == job_;
 }
 
 bool NodeProcesses::is_at_home() const {

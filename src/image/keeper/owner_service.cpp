@@ -132,10 +132,10 @@ void serve(int keeper, const NodeProcesses& processes) {
   }
 }
 
-[[noreturn]] void become_service(int keeper, const std::string& host_name) {
+[[noreturn]] void become_service(int keeper, const Identity& identity) {
   dup2(keeper, STDIN_FILENO);
   closefrom(STDERR_FILENO + 1);
-  if (chdir("/") == 0) serve(STDIN_FILENO, NodeProcesses(host_name));
+  if (chdir("/") == 0) serve(STDIN_FILENO, NodeProcesses(identity));
   _exit(0);
 }
 
@@ -145,7 +145,7 @@ bool needs_user_namespace = false;
 
 }  // namespace
 
-Result<Fd> start_owner_service(const std::string& host_name) {
+Result<Fd> start_owner_service(const Identity& identity) {
   needs_user_namespace = !may_make_namespaces();
   has_unmapped_groups = needs_user_namespace && std::ranges::any_of(list_groups(), [](gid_t group) {
                           return group != getegid();
@@ -153,7 +153,7 @@ Result<Fd> start_owner_service(const std::string& host_name) {
   auto [ours, theirs] = FERRY_TRY(make_socket_pair(SOCK_SEQPACKET));
   const pid_t pid = fork();
   if (pid < 0) return fail_errno("cannot start the service for groups and ACLs");
-  if (pid == 0) become_service(theirs.get(), host_name);
+  if (pid == 0) become_service(theirs.get(), identity);
   return std::move(ours);
 }
 
