@@ -129,8 +129,8 @@ def test_no_file_is_passed_on_while_another_jobs_ranks_see_the_directory(ferry, 
                          env={"FERRY_HOME": str(ferry.make_directory(ferry.root / "second-home"))})
     wait_until(lambda: site.run("host1", "cat result || true"), "the second job's file")
     for probe in probes:  # each takes a turn of the watch, and one whole turn must follow the file
-        site.ranks.must(0, f"os.remove('{probe}')")
-        wait_until(lambda probe=probe: site.run("host1", f"ls {probe} || true") == "", "the original to go")
+        site.run("host1", f"rm {probe}")
+        wait_until(lambda probe=probe: probe not in listing(site), "the copy to go")
     go_on.touch()
     second.wait().ok()
     pass_on_file(site, "host1", ".")

@@ -10,6 +10,7 @@
 #include "base/log.h"
 #include "base/random.h"
 #include "image/files/nameless.h"
+#include "image/local/credentials.h"
 #include "image/local/disk_room.h"
 #include "image/local/empty_copies.h"
 #include "image/local/left_stores.h"
@@ -227,6 +228,7 @@ struct Arrival::State {
       StoredRoot& stored = root.stored();
       std::ranges::copy_if(plan->left_out, std::back_inserter(stored.record.left_out),
                            [&](const auto& path) { return is_within(path, stored.record.root); });
+      FERRY_TRY(write_first_credentials(stored, plan->roots[index].credentials));
       for (const std::string& path : plan->credential_directories) {
         // Or else the job would make it in the copy, and that would go home over the real one.
         if (is_within(path, stored.record.root)) FERRY_TRY(root.make_missing(path));

@@ -1,11 +1,15 @@
 #include "image/local/credentials.h"
 
+#include <fcntl.h>
 #include <fmt/format.h>
 #include <unistd.h>
 
 #include <array>
+#include <cstdio>
 
+#include "base/codec.h"
 #include "image/local/paths.h"
+#include "image/local/status.h"
 
 namespace ferry::image::local {
 namespace {
@@ -91,6 +95,29 @@ bool is_ticket_name(std::string_view name) {
   const std::string cache = fmt::format("krb5cc_{}", geteuid());
   return name == cache || name.starts_with(cache + '_') ||
          name == fmt::format("x509up_u{}", geteuid());
+}
+
+std::vector<std::string> read_first_credentials(const StoredRoot& root) {
+  using Paths = std::vector<std::string>;
+  return decode<Paths>(as_bytes(read_file(root.file("secrets")).value_or(""))).value_or(Paths());
+}
+
+// It needs no sync: without it, both versions are kept at home.
+Result<> write_first_credentials(const StoredRoot& root, const std::vector<std::string>& paths) {
+  if (paths.empty()) return {};
+  const Fd file = FERRY_TRY(open_file(root.file("secrets"), O_WRONLY | O_CREAT | O_EXCL));
+  return write_all(file.get(), encode(paths));
+}
+
+void leave_credentials(const StoredRoot& root) {
+  if (root.record.root.empty()) return;  // it was never finished
+  for (const std::string& path : read_first_credentials(root)) {
+    const Fd top = open_file(root.tree(), O_PATH | O_DIRECTORY).value_or(Fd());
+    const Fd directory = open_below(top.get(), directory_of(relative_to(path, root.record.root)),
+                                    O_PATH | O_DIRECTORY);
+    renameat2(directory.get(), last_name_of(path).c_str(), AT_FDCWD, path.c_str(),
+              RENAME_NOREPLACE);
+  }
 }
 
 }  // namespace ferry::image::local

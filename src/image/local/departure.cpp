@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "image/files/nameless.h"
 #include "image/local/canary.h"
+#include "image/local/credentials.h"
 #include "image/local/outside_roots.h"
 #include "image/local/paths.h"
 #include "image/local/plan.h"
@@ -272,6 +273,17 @@ struct Departure::State {
            std::ranges::none_of(all.roots.work_directories, is_in_root);
   }
 
+  std::vector<std::string> first_credentials_in(const Source& source) const {
+    if (source.stored != nullptr) return read_first_credentials(*source.stored);
+    std::vector<std::string> paths = credentials_of(scope);
+    std::erase_if(paths, [&](const std::string& path) {
+      return sources->source_of(path) != &source || !is_within(path, source.path) ||
+             !source.rules.excluded.contains(relative_to(path, source.path)) ||
+             !status_at(AT_FDCWD, path);
+    });
+    return paths;
+  }
+
   // A link within a root travels with that.
   std::vector<RootLink> links_to(const Source& source) const {
     if (source.stored != nullptr) return source.stored->links;
@@ -307,6 +319,7 @@ struct Departure::State {
         plan.known_names.push_back(known_names_in(source.top.get(), directory.path));
     }
     plan.links = links_to(source);
+    plan.credentials = first_credentials_in(source);
     const bool may_execute = nameless_needs_at(path_to(source.top.get())).executable;
     for_each_file(tree, [&](const Directory& directory, const Entry& entry) {
       if (may_execute && plan.program.empty() && S_ISREG(entry.status.mode) &&

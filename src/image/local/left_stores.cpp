@@ -9,6 +9,7 @@
 #include "base/timeouts/file_systems.h"
 #include "image/files/file.h"
 #include "image/files/sync.h"
+#include "image/local/credentials.h"
 #include "image/local/paths.h"
 #include "image/local/roots.h"
 #include "image/local/status.h"
@@ -143,6 +144,7 @@ Result<> remove_stored_root(const StoredRoot& root) {
   chmod(root.directory.c_str(), S_IRWXU);
   if (rename(root.file("record").c_str(), root.file(unfinished_mark).c_str()) == 0)
     FERRY_TRY(sync_file(root.directory, root.directory));
+  leave_credentials(root);
   const Fd above(open(directory_of(root.directory).c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
   const std::string name = last_name_of(root.directory);
   if (above) FERRY_TRY(remove_tree(above.get(), name + "/tree"));

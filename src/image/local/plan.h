@@ -41,6 +41,7 @@ struct RootPlan {
   std::vector<KnownNames> known_names;
   std::vector<RenamedPath> renamed;  // sorted
   std::vector<RootLink> links;
+  std::vector<std::string> credentials;  // see read_first_credentials()
   std::string program;     // the path of one that the job can execute there, if there is any
   bool is_unused = false;  // so a destination that cannot store it may show its own instead
   std::vector<StateChange> passed;  // see read_passed()

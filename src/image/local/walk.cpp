@@ -156,12 +156,11 @@ class Walker {
 
 WalkRules rules_for(const StoredRoot& root) {
   const Record& record = root.record;
-  std::set<std::string> tickets;  // that the job has got on this host, as by kinit
-  for (const std::string& path : record.left_out) {
-    if (is_ticket_name(last_name_of(path))) tickets.insert(relative_to(path, record.root));
-  }
+  std::set<std::string> credentials;
+  for (const std::string& path : read_first_credentials(root))
+    credentials.insert(relative_to(path, record.root));
   return {.root = record.root,
-          .excluded = std::move(tickets),
+          .excluded = std::move(credentials),
           .placeholders = {record.placeholders.begin(), record.placeholders.end()},
           .entered = {record.shared_directories.begin(), record.shared_directories.end()},
           .is_store = true};

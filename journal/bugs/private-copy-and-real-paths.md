@@ -1,0 +1,24 @@
+# A moved group and the real paths do not act as one directory
+
+**Symptom.** After a move:
+
+- `rm -rf case`, with `--same-everywhere case/input`, removes the spare's input and then fails with `EBUSY`. The first node keeps its own.
+- `cp -al input run2` of such input fails with `EXDEV`.
+- `tar` by the script fails on the closed directory of a store.
+- A wrapper does not see what the launcher has added to its log on the first node.
+- A `SELECT` at home on a moved rank's SQLite database in WAL mode ends the job with 125. Both versions are kept.
+
+**Cause.** The group has a private copy. Paths that stay behind are mounts in it.
+
+**Fix.** None was built. These were only reasoned about:
+
+- Hard links to the destination's input, in place of the mount, would mend the first two. But the ranks would no longer see a file that is renewed or added there, as the manual promises, and a removal would have to delete files at home that ferry has never read.
+- A read-only mount keeps the spare's input, but fails every job that writes a cache there.
+- A store that can be listed lets `tar` pass, but opens the only copy to the user's cleaners.
+- The last two need the first node and the copy to be one file while they are on two machines, one of which may be off.
+
+**Cost.** None.
+
+**Test.** `home/same-everywhere-cleaned-up`, `home/link-to-same-everywhere`, `home/store-seen-by-script`, `home/wrapper-reads-launchers-log` and `home/database-read-at-home`, which are expected to fail.
+
+**Found by.** An independent tester (a model).
