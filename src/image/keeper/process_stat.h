@@ -41,7 +41,7 @@ inline std::optional<StatLine> parse_stat_line(std::string_view text) {
   const char* const end = text.data() + text.size();
   StatLine line;
   if (text.size() > line_bytes_max) return std::nullopt;
-  const char* const name = std::from_chars(text.data(), end, line.pid).ptr;
+  const char* const name = std::from_chars(text.data(), text.data() + text.size(), line.pid).ptr;
   if (line.pid <= 0 || !std::string_view(name, end).starts_with(" (")) return std::nullopt;
   std::size_t space = text.rfind(')');
   line.parent_offset = space + std::string_view(") R ").size();

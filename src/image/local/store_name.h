@@ -19,7 +19,7 @@ constexpr bool has_prefix_and_id(std::string_view name, std::string_view prefix)
 constexpr bool is_store_name(std::string_view name) {
   if (!name.starts_with(store_prefix)) return false;
   for (; name.size() >= id_digits; name.remove_prefix(1)) {
-    if (has_prefix_and_id({name.data(), id_digits}, "")) return true;
+    if (has_prefix_and_id(name.substr(0, id_digits), "")) return true;
   }
   return false;
 }
