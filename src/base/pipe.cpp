@@ -14,18 +14,23 @@ Result<Pipe> make_pipe_of(int capacity_bytes) {
   return pipe;
 }
 
+Result<Pipe> copy_pipe(int read_end, int count) {
+  // The kernel refuses large pipes to a user with many pipes open. A small pipe may still be
+  // enough.
+  auto large = make_pipe_of(fcntl(read_end, F_GETPIPE_SZ));
+  Pipe copy = FERRY_TRY(large ? std::move(large) : make_pipe());
+  if (tee(read_end, copy.write_end.get(), count, SPLICE_F_NONBLOCK) != count) {
+    return fail("cannot copy the {} bytes that wait in a pipe", count);
+  }
+  return copy;
+}
+
 Result<Bytes> peek_into_pipe(int read_end) {
   int count = 0;
   if (ioctl(read_end, FIONREAD, &count) != 0) return fail_errno("cannot look into a pipe");
   Bytes bytes(count);
   if (count == 0) return bytes;
-  // The kernel refuses large pipes to a user with many pipes open. A small pipe may still be
-  // enough.
-  auto large = make_pipe_of(fcntl(read_end, F_GETPIPE_SZ));
-  const Pipe copy = FERRY_TRY(large ? std::move(large) : make_pipe());
-  if (tee(read_end, copy.write_end.get(), count, SPLICE_F_NONBLOCK) != count) {
-    return fail("cannot copy the {} bytes that wait in a pipe", count);
-  }
+  const Pipe copy = FERRY_TRY(copy_pipe(read_end, count));
   FERRY_TRY(read_exactly(copy.read_end.get(), bytes));
   return bytes;
 }

@@ -7,6 +7,9 @@ namespace ferry {
 
 Result<Pipe> make_pipe_of(int capacity_bytes);
 
+// A new pipe with the first `count` bytes that wait in this one.
+Result<Pipe> copy_pipe(int read_end, int count);
+
 // Leaves the bytes in the pipe, because the move may abort and the reader continue here.
 Result<Bytes> peek_into_pipe(int read_end);
 

@@ -31,6 +31,9 @@ struct TreeNode {
   std::optional<std::int32_t> wait_status;  // of a zombie
   std::string name;
   MmapBase mmap_base;  // once read_mmap_bases() has filled it in
+  // These two are known only in the freeze.
+  std::int32_t parent_thread = 0;  // if that is not the main one, and its end signals this process
+  bool has_continued = false;  // after a stop, and its parent can still learn that with WCONTINUED
 
   bool is_reaped() const { return wait_status && parent == keeper; }  // only the first can be
 };

@@ -15,13 +15,13 @@ namespace {
 
 // On one machine the clocks continue exactly. Between two machines they lose the time that the
 // manifest spent on the network.
-keeper::Identity identity_here(const Requirements& requirements, Instant made_at) {
-  keeper::Identity identity = requirements.identity;
-  if (requirements.boot_id == boot_id()) return identity;
+std::shared_ptr<const ClockOffsets> clocks_here(const Requirements& requirements, Instant made_at) {
+  const ClockOffsets at_source = requirements.identity.clocks;
+  if (requirements.boot_id == boot_id()) return std::make_shared<ClockOffsets>(at_source);
   const Duration age = Clock::now() - made_at;
   const ClockOffsets offsets = offsets_to_continue(requirements.clocks);
-  identity.clocks = {offsets.monotonic + age, offsets.boottime + age};
-  return identity;
+  return share_offsets(requirements.boot_id, at_source,
+                       {offsets.monotonic + age, offsets.boottime + age});
 }
 
 }  // namespace
@@ -29,6 +29,7 @@ keeper::Identity identity_here(const Requirements& requirements, Instant made_at
 struct Restorer::State : ArrivingRank {
   using ArrivingRank::ArrivingRank;
 
+  std::shared_ptr<const ClockOffsets> clocks;
   std::vector<int> pids;     // of all its processes, once they are rebuilt
   std::string last_warning;  // once they have been released
 
@@ -73,7 +74,9 @@ Result<std::unique_ptr<Restorer>> Restorer::prepare(const Manifest& manifest,
                                                     HostResources host_resources) {
   const auto requirements = FERRY_TRY(decode<Requirements>(manifest.requirements));
   auto state = std::make_unique<State>(std::move(host_resources));
-  state->process->identity = identity_here(requirements, manifest.made_at);
+  state->clocks = clocks_here(requirements, manifest.made_at);
+  state->process->identity = requirements.identity;
+  state->process->identity->clocks = *state->clocks;
   state->process->accepted = requirements.accepted;
   FERRY_TRY(
       on_side(Side::destination, state->hand_out(requirements.sections, &DestinationPart::fit)));

@@ -22,7 +22,8 @@ struct SharedDescriptor {
 };
 
 struct OpenExternalFd {
-  std::int32_t number = 0;  // in the HostResources
+  std::int32_t number = 0;    // in the HostResources
+  std::int32_t capacity = 0;  // positive for a pipe
 };
 
 struct OpenFile {
@@ -118,6 +119,12 @@ struct Lock {
   bool needs_fence() const { return exclusive && visible_to_others; }
 };
 
+// A struct f_owner_ex.
+struct SignalOwner {
+  std::int32_t type = 0;
+  std::int32_t id = 0;  // as the rank sees it
+};
+
 struct Descriptor {
   std::int32_t number = 0;
   std::int32_t flags = 0;  // as open takes them
@@ -125,6 +132,8 @@ struct Descriptor {
   std::vector<Lock> locks;
   std::uint32_t type = 0;            // S_IFREG and so on
   std::uint64_t special_device = 0;  // st_rdev
+  SignalOwner owner;                 // from F_SETOWN
+  std::int32_t signal = 0;           // from F_SETSIG, if positive
 };
 
 // One descriptor of a process, as the source reads it from /proc.

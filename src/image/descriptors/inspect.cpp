@@ -10,6 +10,7 @@
 #include "image/descriptors/events.h"
 #include "image/descriptors/locks.h"
 #include "image/descriptors/pipes.h"
+#include "image/descriptors/settings.h"
 #include "image/descriptors/sockets.h"
 #include "image/descriptors/table.h"
 #include "image/files/devices.h"
@@ -99,8 +100,7 @@ class DescriptorInspector {
     for (const FdInfo& seen : all_) {
       if (seen.pid != pid) continue;
       Descriptor descriptor{seen.number, seen.flags, FERRY_TRY(target_of(seen))};
-      if ((seen.flags & O_ASYNC) != 0)
-        return fail("its descriptor {} raises signals (O_ASYNC)", seen.number);
+      FERRY_TRY(check_raises_no_signals(seen));
       descriptor.type = seen.status.st_mode & S_IFMT;
       descriptor.special_device = seen.status.st_rdev;
       descriptor.locks = FERRY_TRY(locks_of(seen, descriptor.target));

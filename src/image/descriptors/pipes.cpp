@@ -8,6 +8,7 @@
 
 #include "base/pipe.h"
 #include "image/borrow.h"
+#include "image/descriptors/socket_state.h"
 
 namespace ferry::image {
 namespace {
@@ -23,6 +24,15 @@ bool other_end_is_closed(int end) {
   return poll(&state, 1, 0) == 1;
 }
 
+// Only a writing end has the flag for packets. A read ends with a packet, and discards its rest.
+Result<bool> holds_packets(int read_end, int count) {
+  if (count < 2) return false;
+  const Pipe copy = FERRY_TRY(copy_pipe(read_end, count));
+  Bytes bytes(count - 1);
+  return read(copy.read_end.get(), bytes.data(), bytes.size()) != count - 1 ||
+         unread_bytes(copy.read_end.get()) != 1;
+}
+
 }  // namespace
 
 Result<> check_other_end(const FdInfo& seen, const std::vector<FdInfo>& all) {
@@ -33,14 +43,15 @@ Result<> check_other_end(const FdInfo& seen, const std::vector<FdInfo>& all) {
 }
 
 Result<Target> capture_pipe(const FdInfo& seen, const std::vector<FdInfo>& all, bool frozen) {
-  if ((seen.flags & O_DIRECT) != 0)
-    return fail("it has a pipe in packet mode (descriptor {})", seen.number);
   const Fd end = FERRY_TRY(borrow(seen.pidfd, seen.number));
   // In a running tree the other end may be with a process that has only just started.
   if (frozen) FERRY_TRY(check_other_end(seen, all));
   PipeEnd pipe{seen.status.st_ino, fcntl(end.get(), F_GETPIPE_SZ)};
   if (frozen && (seen.flags & O_ACCMODE) != O_WRONLY)
     pipe.unread = FERRY_TRY(peek_into_pipe(end.get()));
+  if ((seen.flags & O_DIRECT) != 0 ||
+      FERRY_TRY(holds_packets(end.get(), static_cast<int>(pipe.unread.size()))))
+    return fail("it has a pipe in packet mode (descriptor {})", seen.number);
   return pipe;
 }
 

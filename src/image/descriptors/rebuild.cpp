@@ -9,6 +9,7 @@
 #include "image/borrow.h"
 #include "image/descriptors/events.h"
 #include "image/descriptors/pipes.h"
+#include "image/descriptors/settings.h"
 #include "image/descriptors/sockets.h"
 #include "image/descriptors/table.h"
 #include "image/proc.h"
@@ -116,6 +117,7 @@ Result<> restore_descriptors(Tracee& restore_target, std::int32_t own_pid,
     }
     calls.add(fmt::format("open descriptor {} (see ulimit -n)", descriptor.number), SYS_fcntl,
               descriptor.number, F_SETFD, (descriptor.flags & O_CLOEXEC) != 0 ? FD_CLOEXEC : 0);
+    restore_settings(calls, descriptor);
   }
   fd_passer.finish(calls);
   for (const Descriptor& descriptor : descriptors) {

@@ -128,4 +128,14 @@ void unlock_buffer_sizes(int socket) {
   set_option(socket, buffer_lock, 0);
 }
 
+KeptSendBuffer::KeptSendBuffer(int socket)
+    : socket_(socket),
+      bytes_(option_of(socket, SO_SNDBUF)),
+      locks_(option_of(socket, buffer_lock)) {}
+
+KeptSendBuffer::~KeptSendBuffer() {
+  if (option_of(socket_, SO_SNDBUF) != bytes_) set_buffer_size(socket_, SO_SNDBUF, bytes_);
+  set_option(socket_, buffer_lock, locks_);
+}
+
 }  // namespace ferry::image

@@ -24,4 +24,18 @@ Result<> restore_options(int socket, const SocketOptions& options);
 // The kernel notes that the size of a buffer has been set. This undoes that, from Linux 5.15 on.
 void unlock_buffer_sizes(int socket);
 
+// Sets the size of a socket's send buffer back, if it has changed.
+class KeptSendBuffer {
+ public:
+  explicit KeptSendBuffer(int socket);
+  KeptSendBuffer(const KeptSendBuffer&) = delete;
+  KeptSendBuffer& operator=(const KeptSendBuffer&) = delete;
+  ~KeptSendBuffer();
+
+ private:
+  int socket_;
+  int bytes_;
+  int locks_;
+};
+
 }  // namespace ferry::image

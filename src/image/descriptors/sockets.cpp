@@ -4,9 +4,7 @@
 #include <linux/netlink.h>
 #include <linux/rtnetlink.h>
 #include <linux/sock_diag.h>
-#include <linux/sockios.h>
 #include <linux/unix_diag.h>
-#include <sys/ioctl.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
@@ -15,6 +13,7 @@
 #include "base/transient.h"
 #include "image/borrow.h"
 #include "image/descriptors/events.h"
+#include "image/descriptors/socket_queue.h"
 #include "image/descriptors/socket_state.h"
 #include "image/keeper/owner_requests.h"
 #include "image/proc.h"
@@ -96,84 +95,22 @@ Result<Target> capture_listener(const FdInfo& seen, int socket, const std::strin
                          found.queue.udiag_wqueue, FERRY_TRY(read_options(socket))};
 }
 
-// Stops at the last byte, because beyond it even a peek would consume a pending error.
-std::vector<Bytes> peek_into_stream(int socket) {
-  std::vector<Bytes> pieces;
-  const int peek_offset = option_of(socket, SO_PEEK_OFF);
-  set_option(socket, SO_PEEK_OFF, 0);
-  for (ssize_t left = unread_bytes(socket), size = 0; left > 0; left -= size) {
-    Bytes piece(std::min<std::size_t>(left, 64 * kibibyte));
-    size = recv(socket, piece.data(), piece.size(), MSG_PEEK | MSG_DONTWAIT);
-    if (size <= 0) break;
-    pieces.emplace_back(piece.begin(), piece.begin() + size);
-  }
-  set_option(socket, SO_PEEK_OFF, peek_offset);
-  return pieces;
-}
-
-std::vector<Bytes> read_messages(int socket, std::size_t size_max, int flags = 0) {
-  std::vector<Bytes> messages;
-  Bytes buffer(size_max);
-  for (ssize_t size = 0;
-       (size = recv(socket, buffer.data(), size_max, MSG_DONTWAIT | flags)) >= 0;) {
-    messages.emplace_back(buffer.begin(), buffer.begin() + size);
-  }
-  return messages;
-}
-
-Result<> fill(const SocketEnd& end, int sender) {
-  for (const Bytes& message : end.unread) {
-    if (send(sender, message.data(), message.size(), MSG_DONTWAIT | MSG_NOSIGNAL) !=
-        std::ssize(message)) {
-      return fail("cannot put back what waited in a socket pair");
-    }
-  }
-  return {};
-}
-
-int unreceived_memory_bytes(int sender) {
-  int bytes = 0;
-  ioctl(sender, SIOCOUTQ, &bytes);
-  return bytes;
-}
-
-// An empty datagram that the kernel hides still takes memory, so a copy of the rest takes less.
-Result<> peek_into_datagrams(SocketEnd& end, int socket, int sender) {
-  const int peek_offset = option_of(socket, SO_PEEK_OFF);
-  set_option(socket, SO_PEEK_OFF, 0);
-  end.unread = read_messages(socket, option_of(sender, SO_SNDBUF), MSG_PEEK);
-  set_option(socket, SO_PEEK_OFF, peek_offset);
-  std::erase(end.unread, Bytes());
-  const auto [copy, receiver] = FERRY_TRY(make_socket_pair(end.type));
-  set_option(copy.get(), SO_SNDBUF, option_of(sender, SO_SNDBUF));
-  FERRY_TRY(fill(end, copy.get()));
-  if (unreceived_memory_bytes(copy.get()) == unreceived_memory_bytes(sender)) return {};
-  return fail_transient("it has an empty datagram unread in a socket with an edge-triggered watch");
-}
-
-// Leaves the data in the socket, because the move may abort. Datagrams are read and sent again
-// instead of peeked, because the kernel shows an empty datagram only once. But that would
-// repeat the event of an edge-triggered watch.
+// Leaves the data in the socket, because the move may abort.
 Result<> capture_unread(SocketEnd& end, int socket, const FdInfo* peer,
                         const std::vector<FdInfo>& all) {
-  if (end.type == SOCK_STREAM) {
-    end.unread = peek_into_stream(socket);
-    return {};
-  }
+  if (end.type == SOCK_STREAM) return peek_into_stream(end, socket);
   const Diagnosis other = peer != nullptr ? FERRY_TRY(diagnose(end.peer)) : Diagnosis();
   if (peer == nullptr || (end.shut_down & 1) != 0 || (other.shut_down & 2) != 0) {
-    if (unread_bytes(socket) > 0)
+    if (has_datagrams(socket))
       return fail("it has unread datagrams in a socket that was shut down");
     return {};
   }
   const Fd sender = FERRY_TRY(borrow(peer->pidfd, peer->number));
-  if (unreceived_memory_bytes(sender.get()) == 0) return {};
+  if (FERRY_TRY(peek_into_datagrams(end, socket, sender.get()))) return {};
   if (has_edge_watch(all, end.self) || has_edge_watch(all, end.peer))
-    return peek_into_datagrams(end, socket, sender.get());
-  const int peek_offset = option_of(socket, SO_PEEK_OFF);
-  end.unread = read_messages(socket, option_of(sender.get(), SO_SNDBUF));
-  set_option(socket, SO_PEEK_OFF, peek_offset);
-  return fill(end, sender.get());
+    return fail_transient(
+        "it has an empty datagram unread in a socket with an edge-triggered watch");
+  return read_and_resend_datagrams(end, socket, sender.get());
 }
 
 Result<> finish(const SocketEnd& end, int socket) {
@@ -339,11 +276,10 @@ Result<Fd> SocketMaker::open(const SocketEnd& end, const std::vector<Descriptor>
   auto made = connections_.extract(end.self);
   if (!made) return fail("the image's sockets are malformed");
   auto [first, second] = std::move(made.mapped());
-  for (const Fd* socket : {&first, &second})
-    set_option(socket->get(), SO_SNDBUF, int{64 * mebibyte});
-  FERRY_TRY(fill(end, second.get()));
+  for (const Fd* socket : {&first, &second}) enlarge_send_buffer(socket->get());
+  FERRY_TRY(put_back_unread(end, second.get()));
   if (const SocketEnd* peer = find_end(all, end.peer)) {
-    FERRY_TRY(fill(*peer, first.get()));
+    FERRY_TRY(put_back_unread(*peer, first.get()));
     FERRY_TRY(finish(*peer, second.get()));
     second_ends_[end.peer] = std::move(second);
   } else if (end.is_reset) {

@@ -6,10 +6,13 @@
 #include <sys/socket.h>
 
 #include "image/destination/restore_policies.h"
+#include "image/file_ids/guest_memory.h"
+#include "image/memory/file_ends.h"
 #include "image/memory/future_locking.h"
 #include "image/memory/shared_memory_views.h"
 #include "image/memory/sparse_blocks.h"
 #include "image/memory/vm_flags.h"
+#include "image/numa/binding.h"
 #include "image/precopy/early_layout.h"
 #include "image/proc.h"
 #include "image/properties/compare.h"
@@ -64,7 +67,8 @@ void RestoreTarget::advise_early_memory(Calls& calls, int advice) const {
 // If the child inherited the pages that went ahead, each would cost this process a fault later.
 Result<RestoreTarget> RestoreTarget::fork(const TreeNode& node) {
   auto [ours, theirs] = FERRY_TRY(make_socket_pair(SOCK_SEQPACKET));
-  Calls calls(tracee_);
+  if (node.parent_thread != 0) FERRY_TRY(create_threads(tracee_, {node.parent_thread}, threads_));
+  Calls calls(tracee_, node.parent_thread != 0 ? threads_.at(node.parent_thread) : tracee_.pid());
   const int socket = FERRY_TRY(fd_passer_.pass(calls, theirs.get()));
   const bool is_orphan = node.parent == TreeNode::keeper;
   const clone_args arguments{.flags = is_orphan ? CLONE_PARENT : 0U,
@@ -225,7 +229,12 @@ Result<> RestoreTarget::enter_directory(Calls& calls, const std::string& path,
 
 Result<> RestoreTarget::restore_threads(const Image& image) {
   const int own_pid = image.pid;
-  host_ids_ = FERRY_TRY(create_threads(tracee_, image.threads));
+  if (image.threads.empty()) return fail("the image has no thread");
+  std::vector<std::int32_t> ids(image.threads.size());
+  std::ranges::transform(image.threads, ids.begin(), &Thread::id);
+  threads_[ids.front()] = tracee_.pid();
+  FERRY_TRY(create_threads(tracee_, ids, threads_));
+  for (const std::int32_t id : ids) host_ids_.push_back(threads_.at(id));
 
   for (std::size_t i = 0; i < image.threads.size(); ++i) {
     FERRY_TRY(restore_thread(tracee_, host_ids_.at(i), image.threads[i], own_pid, process_.cpus));
@@ -246,6 +255,9 @@ PendingSignals RestoreTarget::signals_from_outside() const {
 }
 
 Result<> RestoreTarget::make_ready(const Image& image) {
+  FERRY_TRY(restore_file_ends(memory(), image.resources.layout));
+  if (const auto guest = GuestMemory::find(memory()))
+    FERRY_TRY(guest->write_cpus(image.attributes.host_cpus, offered_cpus(process_.cpus)));
   FERRY_TRY(unmap_views(tracee_, image.resources.layout.views));
   for (std::size_t i = 0; i < image.threads.size(); ++i)
     FERRY_TRY(

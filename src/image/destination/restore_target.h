@@ -76,7 +76,8 @@ class RestoreTarget {
 
   Layout early_;
   RebuiltSmaps smaps_;
-  std::vector<int> host_ids_;
+  HostThreadIds threads_;
+  std::vector<int> host_ids_;  // in the image's order
   PendingSignals restored_signals_;
 };
 

@@ -107,6 +107,13 @@ Result<> TargetTree::check_outline(const TreeImage& image) const {
            node->wait_status == early.wait_status &&
            (node->wait_status || node->mmap_base == early.mmap_base);
   };
+  // These were started before any thread was.
+  for (const TreeNode& node : image.nodes) {
+    if (node.parent_thread == 0 || find_node(lineage_, node.pid) == nullptr) continue;
+    FERRY_TRY(rank_.accepted.check(
+        Loss::attributes, "its process {} has PR_SET_PDEATHSIG for a thread of its wrapper",
+        node.name));
+  }
   if (image.processes.front().pid == lineage_.back().pid &&
       std::ranges::all_of(lineage_, is_unchanged))
     return {};
@@ -119,6 +126,7 @@ Result<> TargetTree::complete(const TreeImage& image) {
     if (!processes_.contains(node.pid)) FERRY_TRY(add(node, image.nodes));
   }
   FERRY_TRY(form_groups(image.nodes));
+  FERRY_TRY(stop_and_continue(image.nodes));
   FERRY_TRY(make_sockets(image));
   FERRY_TRY(make_zombies(image.nodes));
   for (const Image& each : image.processes)
@@ -140,6 +148,28 @@ Result<> TargetTree::form_groups(const TreeNodes& nodes) {
   return {};
 }
 
+// For one that is ignored by default.
+Result<> TargetTree::discard_signal(std::int32_t pid, int signal) {
+  if (!processes_.contains(pid)) return malformed();
+  Calls calls(processes_.at(pid).tracee());
+  set_signal_action(calls, signal, SIG_DFL);
+  FERRY_TRY(calls.run());
+  return {};
+}
+
+// The tracer has a process go on with its calls after SIGSTOP.
+Result<> TargetTree::stop_and_continue(const TreeNodes& nodes) {
+  for (const TreeNode& node : nodes) {
+    if (!node.has_continued) continue;
+    for (const int signal : {SIGSTOP, SIGCONT})
+      FERRY_TRY(call(processes_.at(node.pid).tracee(), "stop and continue a process", SYS_kill,
+                     node.pid, signal));
+    FERRY_TRY(discard_signal(node.pid, SIGCONT));
+    FERRY_TRY(discard_signal(node.parent, SIGCHLD));
+  }
+  return {};
+}
+
 // The image has the SIGCHLD of each, if that is still pending.
 Result<> TargetTree::make_zombies(const TreeNodes& nodes) {
   for (const TreeNode& node : nodes) {
@@ -150,10 +180,7 @@ Result<> TargetTree::make_zombies(const TreeNodes& nodes) {
       FERRY_TRY(rank_.kept->await_end());
       continue;
     }
-    if (!processes_.contains(node.parent)) return malformed();
-    Calls calls(processes_.at(node.parent).tracee());
-    set_signal_action(calls, SIGCHLD, SIG_DFL);
-    FERRY_TRY(calls.run());
+    FERRY_TRY(discard_signal(node.parent, SIGCHLD));
   }
   return {};
 }

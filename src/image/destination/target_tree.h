@@ -37,6 +37,8 @@ class TargetTree {
   Result<> check_outline(const TreeImage& image) const;
   Result<> add(const TreeNode& node, const TreeNodes& all);
   Result<> form_groups(const TreeNodes& nodes);
+  Result<> discard_signal(std::int32_t pid, int signal);
+  Result<> stop_and_continue(const TreeNodes& nodes);
   Result<> make_zombies(const TreeNodes& nodes);
   Result<SocketOwner> socket_owner(std::int32_t pid);
   Result<> end_socket_owner(std::int32_t pid);

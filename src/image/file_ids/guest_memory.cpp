@@ -87,6 +87,15 @@ Result<IdMap> GuestMemory::read_map(const FreeMemory& free_memory) const {
                header.arrived};
 }
 
+Result<> GuestMemory::write_cpus(std::span<const int> of_last_host,
+                                 std::span<const int> present) const {
+  constexpr Address address = guest_state_address + offsetof(GuestState, cpus);
+  GuestCpus cpus{.earlier = FERRY_TRY(memory_->load<GuestCpus>(address)).earlier};
+  for (const int cpu : of_last_host) CPU_SET(cpu, &cpus.earlier);
+  for (const int cpu : present) CPU_SET(cpu, &cpus.present);
+  return memory_->store(address, cpus);
+}
+
 Result<> GuestMemory::write_table(ByteView table) const {
   return memory_->write(table_address, table);
 }

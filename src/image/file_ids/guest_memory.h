@@ -22,6 +22,7 @@ class GuestMemory {
   Result<IdMap> read_map(const FreeMemory& free_memory = {}) const;  // fails if it does not fit
 
   Result<> write_table(ByteView table) const;
+  Result<> write_cpus(std::span<const int> of_last_host, std::span<const int> present) const;
 
  private:
   GuestMemory(const RemoteMemory& memory, FileUsage usage) : memory_(&memory), usage_(usage) {}

@@ -3,6 +3,8 @@
 // stopped, which may be at any instruction, so they check everything that they read.
 #pragma once
 
+#include <sched.h>
+
 #include <array>
 #include <atomic>
 
@@ -72,8 +74,15 @@ struct FileUsage {
   std::uint64_t pending_count = 0;
 };
 
+// Written by the destination, for guest/affinity_calls.h.
+struct GuestCpus {
+  cpu_set_t earlier;  // all that its earlier hosts had
+  cpu_set_t present;  // the rank's own
+};
+
 struct GuestState {
   FileUsage usage;
+  GuestCpus cpus;
   std::array<SeenFile, 256> first_on_device;
   std::array<PendingPath, 1024> pending;  // a ring
   std::array<SeenFile, 4096> seen;        // a ring of the files on local disks

@@ -10,12 +10,12 @@
 
 #include <atomic>
 
+#include "image/guest/carried_times.h"
 #include "image/guest/kept_errno.h"
 #include "image/guest/next.h"
 #include "image/guest/peak_note.h"
 #include "image/guest/state.h"
 #include "image/threads/clocks.h"
-#include "image/threads/cpu_times.h"
 
 namespace ferry::image {
 namespace {
@@ -44,33 +44,6 @@ bool is_mapped(void* place) {
     asked_after_moves = moves;
   }
   return mapped;
-}
-
-CpuTimes& carried_times() {
-  auto* const place = reinterpret_cast<CpuTimes*>(stub::cpu_times);
-  return is_mapped(place) && place->mark == CpuTimes::valid ? *place : never_moved;
-}
-
-// Repeats the query if the process has moved meanwhile.
-template <class Ask>
-int with_carried_times(Ask ask) {
-  for (;;) {
-    CpuTimes& carried = carried_times();
-    const std::uint64_t moves = carried.moves;
-    std::atomic_signal_fence(std::memory_order_seq_cst);
-    const int result = ask(carried);
-    std::atomic_signal_fence(std::memory_order_seq_cst);
-    if (carried_times().moves == moves) return result;
-  }
-}
-
-// A negative id names a process or, with bit 2, a thread.
-Duration carried_for(const CpuTimes& carried, clockid_t clock) {
-  if (clock == CLOCK_PROCESS_CPUTIME_ID) return carried.total;
-  if (clock == CLOCK_THREAD_CPUTIME_ID) return carried.of_thread(gettid());
-  const int id = ~(clock >> 3);
-  if ((clock & 4) != 0) return carried.of_thread(id == 0 ? gettid() : id);
-  return id == 0 || id == getpid() ? carried.total : Duration();
 }
 
 int read_cpu_clock(clockid_t clock, timespec* time) {
@@ -109,11 +82,22 @@ void add_carried_of_child(pid_t pid, rusage& usage) {
   }
 }
 
-void add(timeval& time, Duration more) {
-  time = to_timeval(to_duration(time) + more);
+}  // namespace
+
+CpuTimes& carried_times() {
+  auto* const place = reinterpret_cast<CpuTimes*>(stub::cpu_times);
+  return is_mapped(place) && place->mark == CpuTimes::valid ? *place : never_moved;
 }
 
-}  // namespace
+// A negative id names a process or, with bit 2, a thread.
+Duration carried_for(const CpuTimes& carried, clockid_t clock) {
+  if (clock == CLOCK_PROCESS_CPUTIME_ID) return carried.total;
+  if (clock == CLOCK_THREAD_CPUTIME_ID) return carried.of_thread(gettid()).used;
+  const int id = ~(clock >> 3);
+  if ((clock & 4) != 0) return carried.of_thread(id == 0 ? gettid() : id).used;
+  return id == 0 || id == getpid() ? carried.total : carried.of_process(id).used;
+}
+
 }  // namespace ferry::image
 
 using namespace ferry;
@@ -133,7 +117,7 @@ clock_t clock() noexcept {
 int getrusage(int whose, rusage* usage) noexcept {
   return with_carried_times([&](CpuTimes& carried) {
     if (syscall(SYS_getrusage, whose, usage) != 0) return -1;
-    if (whose == RUSAGE_THREAD) add(usage->ru_utime, carried.of_thread(gettid()));
+    if (whose == RUSAGE_THREAD) carried.of_thread(gettid()).usage.add_to(*usage);
     if (whose == RUSAGE_SELF) carried.own.add_to(*usage);
     if (whose == RUSAGE_CHILDREN) carried_for_children(carried).add_to(*usage);
     return 0;

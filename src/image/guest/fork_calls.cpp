@@ -3,6 +3,9 @@
 #include <pthread.h>
 #include <unistd.h>
 
+#include <cerrno>
+
+#include "image/guest/affinity_calls.h"
 #include "image/guest/before_child.h"
 #include "image/guest/next.h"
 
@@ -33,7 +36,11 @@ extern "C" [[gnu::used]] void* ferry_before_vfork() {
 int pthread_create(pthread_t* thread, const pthread_attr_t* attributes, void* (*start)(void*),
                    void* argument) noexcept {
   ferry::image::before_new_pid();
-  return FERRY_NEXT(pthread_create)(thread, attributes, start, argument);
+  const auto create = [&] {
+    return FERRY_NEXT(pthread_create)(thread, attributes, start, argument);
+  };
+  const int error = create();
+  return error == EINVAL && ferry::image::replace_earlier_cpus(attributes) ? create() : error;
 }
 
 #pragma GCC visibility pop

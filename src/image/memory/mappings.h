@@ -40,13 +40,19 @@ struct Mapping {
   std::uint64_t used_bytes = 0;        // what its pages will take at the destination
 };
 
+struct FileEnd {
+  Address address = 0;
+  Bytes bytes;
+};
+
 struct Layout {
   std::vector<Mapping> mappings;
   Address vdso = 0;
   bool vdso_sealed = false;
   bool locks_future_mappings = false;  // known only in the freeze
-  std::vector<Range> views;     // the mappings that ferry has added: see shared_memory_views.h
-  std::vector<Range> joinable;  // only in an early layout, which lacks some of their parts
+  std::vector<Range> views;        // the mappings that ferry has added: see shared_memory_views.h
+  std::vector<Range> joinable;     // only in an early layout, which lacks some of their parts
+  std::vector<FileEnd> file_ends;  // known only in the freeze: see file_ends.h
 };
 Ranges ranges_of(const Layout& layout);
 std::vector<Address> starts_of(const Layout& layout);

@@ -8,6 +8,7 @@
 #include "image/descriptors/events.h"
 #include "image/descriptors/locks.h"
 #include "image/descriptors/pipes.h"
+#include "image/descriptors/settings.h"
 #include "image/descriptors/table.h"
 #include "image/leaving_rank.h"
 #include "image/parts/each_process.h"
@@ -98,13 +99,14 @@ class DescriptorsSource : public SourcePart {
   }
 
   Result<> capture(const Inspection& found) override {
-    FERRY_TRY(rank().for_each_frozen(found, [](Frozen& frozen, const InspectedProcess& each,
-                                               Image& image) {
+    const auto capture_one = [](Frozen& frozen, const InspectedProcess& each,
+                                Image& image) -> Result<> {
       descriptors_of(image) = each.resources.descriptors;
-      return capture_edges(frozen.tracee(), frozen.pidfd(), descriptors_of(image)).and_then([&] {
-        return read_peer_pids(frozen.tracee(), descriptors_of(image));
-      });
-    }));
+      FERRY_TRY(capture_edges(frozen.tracee(), frozen.pidfd(), descriptors_of(image)));
+      FERRY_TRY(capture_settings(frozen.tracee(), descriptors_of(image)));
+      return read_peer_pids(frozen.tracee(), descriptors_of(image));
+    };
+    FERRY_TRY(rank().for_each_frozen(found, capture_one));
     return rank().freezer.trace([&] {
       return find_mapped_descriptors(rank().freezer.tree(), *rank().image, found.accepted);
     });

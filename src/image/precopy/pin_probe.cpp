@@ -29,12 +29,7 @@ constexpr std::uint64_t withheld_bytes_min = 256 * kibibyte;
 
 // To ignore SIGCHLD would discard one that is pending.
 Result<> check_no_pending_child_signal(Tracee& stopped) {
-  for (const auto& [thread, context] : stopped.threads()) {
-    const std::string status = FERRY_TRY(read_proc(thread, "status"));
-    const std::uint64_t pending = leading_number(value_after(status, "SigPnd:"), 16) |
-                                  leading_number(value_after(status, "ShdPnd:"), 16);
-    if ((pending >> (SIGCHLD - 1) & 1) != 0) return fail("it has a pending SIGCHLD");
-  }
+  if (FERRY_TRY(is_signal_pending(stopped, SIGCHLD))) return fail("it has a pending SIGCHLD");
   return {};
 }
 

@@ -6,13 +6,17 @@
 #include <algorithm>
 
 #include "image/borrow.h"
+#include "image/file_ids/guest_memory.h"
+#include "image/memory/file_ends.h"
 #include "image/memory/future_locking.h"
 #include "image/memory/joint_probe.h"
 #include "image/memory/shared_holes.h"
 #include "image/memory/shared_memory_views.h"
+#include "image/proc.h"
 #include "image/properties/compare.h"
 #include "image/source/robust_mutexes.h"
 #include "image/threads/interrupted_call.h"
+#include "image/threads/timer_signals.h"
 
 namespace ferry::image {
 
@@ -23,6 +27,7 @@ Result<Frozen> Frozen::open(const Process::State& rank, int pid) {
 
 // Each thread that has stopped is suspended, whatever becomes of the others.
 Result<> Frozen::stop(const SleepWatch& sleepers) {
+  tracee_.inherit_filters_from(process_.kept->keeper_pid());
   Trampolines trampolines(tracee_);
   Result<> outcome = tracee_.stop([&](int thread) {
     return suspend(thread, trampolines, {now().monotonic, sleepers.slept(thread)}).map([this] {
@@ -112,41 +117,18 @@ Result<> Frozen::capture_timers_and_signals(Image& image) {
   constexpr int attempts_max = 100;
   for (int attempt = 0; attempt < attempts_max; ++attempt) {
     const auto queues = FERRY_TRY(read_signal_queues());
-    image.timers = FERRY_TRY(capture_timers(tracee_));
+    const FirstExpiries expired = FERRY_TRY(find_first_expiries(tracee_, host_ids(), queues));
+    image.timers = FERRY_TRY(capture_timers(tracee_, expired));
     image.frozen_at = now();
     const auto later = FERRY_TRY(read_signal_queues());
     if (!std::ranges::equal(queues, later, {}, &PendingSignals::size, &PendingSignals::size))
       continue;
     for (std::size_t i = 0; i < image.threads.size(); ++i)
-      image.threads[i].pending_signals = queues[i];
-    image.pending_signals = queues.back();
+      image.threads[i].pending_signals = without_signals_of(expired, queues[i]);
+    image.pending_signals = without_signals_of(expired, queues.back());
     return {};
   }
   return fail("signals keep coming in for it");
-}
-
-Result<CpuTimes> Frozen::capture_cpu_times(const std::vector<Thread>& threads) {
-  Calls calls(tracee_);
-  const Address usage = calls.place(rusage{});
-  const Address children = calls.place(rusage{});
-  const Address total = calls.place(timespec{});
-  calls.add("read the CPU time", SYS_getrusage, RUSAGE_SELF, usage);
-  calls.add("read the children's CPU time", SYS_getrusage, RUSAGE_CHILDREN, children);
-  calls.add("read the CPU time", SYS_clock_gettime, CLOCK_PROCESS_CPUTIME_ID, total);
-  FERRY_TRY(calls.run());
-  const CpuTimes earlier = FERRY_TRY(memory().load<CpuTimes>(stub::cpu_times));
-  CpuTimes times{
-      CpuTimes::valid, earlier.moves + 1, earlier.total + to_duration(calls.fetch<timespec>(total)),
-      earlier.own,     earlier.children,  earlier.moved_children};
-  const ResourceUsage by_children = ResourceUsage::from(calls.fetch<rusage>(children));
-  used_here_ = ResourceUsage::from(calls.fetch<rusage>(usage));
-  times.own += used_here_;
-  times.children += by_children;
-  used_here_ += by_children;
-  for (std::size_t i = 0; i < std::min(threads.size(), times.threads.size()); ++i) {
-    times.threads[i] = {threads[i].id, threads[i].cpu_time + earlier.of_thread(threads[i].id)};
-  }
-  return times;
 }
 
 Result<ResourceUsage> Frozen::read_usage_of_zombie(std::int32_t child) {
@@ -158,6 +140,25 @@ Result<ResourceUsage> Frozen::read_usage_of_zombie(std::int32_t child) {
   return ResourceUsage::from(calls.fetch<rusage>(usage));
 }
 
+Result<bool> Frozen::has_unreported_continuation(std::int32_t child) {
+  Calls calls(tracee_);
+  const Address report = calls.place(siginfo_t{});
+  calls.attempt(SYS_waitid, P_PID, child, report, WCONTINUED | WNOHANG | WNOWAIT, 0);
+  FERRY_TRY(calls.run());
+  return calls.fetch<siginfo_t>(report).si_code == CLD_CONTINUED;
+}
+
+Result<std::int32_t> Frozen::other_thread_with_child(int host_pid) {
+  for (const auto& [thread, context] : tracee_.threads()) {
+    if (thread == tracee_.pid()) continue;
+    const std::string children =
+        FERRY_TRY(read_proc(thread, fmt::format("task/{}/children", thread)));
+    if (std::ranges::count(words_of(children), std::to_string(host_pid)) > 0)
+      return own_thread_id(thread);
+  }
+  return 0;
+}
+
 Result<Image> Frozen::capture(const FileTable& files) {
   Image image;
   image.inherited = FERRY_TRY(read_inherited_properties(process_.kept->keeper_pid()));
@@ -165,9 +166,10 @@ Result<Image> Frozen::capture(const FileTable& files) {
   image.mm_fields = FERRY_TRY(capture_mm_fields(tracee_, files));
   image.signal_actions = FERRY_TRY(capture_signal_actions(tracee_));
   image.attributes = FERRY_TRY(capture_attributes(tracee_));
-  image.cpu_times = FERRY_TRY(capture_cpu_times(image.threads));
+  used_here_ = FERRY_TRY(capture_cpu_times(tracee_, image));
   image.pid = image.threads.front().id;
   FERRY_TRY(capture_timers_and_signals(image));
+  if (GuestMemory::find(memory())) add_limit_timer(image);  // nothing else would follow a new limit
   return image;
 }
 
@@ -175,6 +177,7 @@ Result<> Frozen::finish_layout(Image& image, const FileList& files) {
   Layout& layout = image.resources.layout;
   FERRY_TRY(check_robust_mutexes(memory(), image.threads, layout, files.files, process_.accepted));
   layout.views = views_;
+  capture_file_ends(memory(), layout, files.files);
   layout.locks_future_mappings = FERRY_TRY(locks_future_mappings(tracee_));
   const auto policies = FERRY_TRY(read_policies(tracee_, starts_of(layout)));
   for (std::size_t i = 0; i < policies.size(); ++i) layout.mappings[i].numa_policy = policies[i];

@@ -3,6 +3,7 @@
 #pragma once
 
 #include "image/image.h"
+#include "image/source/cpu_usage.h"
 #include "image/threads/call_timeout.h"
 #include "image/threads/sleep_watch.h"
 
@@ -28,9 +29,10 @@ class Frozen {
   // The signals that other processes have sent since capture() made the image.
   Result<PendingSignals> late_signals(const Image& image);
 
-  // What the process and the children that it has waited for have used on this host, as of
-  // capture().
-  const ResourceUsage& used_here() const { return used_here_; }
+  const UsageHere& used_here() const { return used_here_; }  // as of capture()
+  // The own id of the thread that is this child's parent, or zero for the main thread.
+  Result<std::int32_t> other_thread_with_child(int host_pid);
+  Result<bool> has_unreported_continuation(std::int32_t child);
   Result<ResourceUsage> read_usage_of_zombie(std::int32_t child);
 
   Tracee& tracee() { return tracee_; }
@@ -47,7 +49,6 @@ class Frozen {
   Result<std::vector<Thread>> capture_threads(const Properties& inherited);
   Result<std::vector<PendingSignals>> read_signal_queues();
   Result<> capture_timers_and_signals(Image& image);
-  Result<CpuTimes> capture_cpu_times(const std::vector<Thread>& threads);
   std::vector<int> host_ids();
   ClockReadings now() const { return read_clocks(process_.identity->clocks); }
 
@@ -56,7 +57,7 @@ class Frozen {
   Fd pidfd_;
   std::map<int, Duration> call_deadlines_;
   std::vector<Range> views_;
-  ResourceUsage used_here_;
+  UsageHere used_here_;
 };
 
 }  // namespace ferry::image

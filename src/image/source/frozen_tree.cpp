@@ -101,13 +101,30 @@ Result<> FrozenTree::capture(const Inspection& found, TreeImage& image) {
     image.processes.push_back(FERRY_TRY(process.member.explain(capture_process(process, found))));
   }
   FERRY_TRY(capture_usage_of_children(image));
+  FERRY_TRY(capture_ties_to_parents(image));
   image.last_pid = FERRY_TRY(rank_.kept->pid_counter()).last_pid;
+  return {};
+}
+
+Result<> FrozenTree::capture_ties_to_parents(TreeImage& image) {
+  const auto ends_with_parent = [](const Thread& thread) {
+    return !value_of(thread.properties, "PR_SET_PDEATHSIG").empty();
+  };
+  for (const Image& child : image.processes) {
+    TreeNode& node = *std::ranges::find(image.nodes, child.pid, &TreeNode::pid);
+    if (node.parent == TreeNode::keeper) continue;
+    Frozen& parent = processes_.at(host_pids_.at(node.parent));
+    node.has_continued = FERRY_TRY(parent.has_unreported_continuation(node.pid));
+    if (std::ranges::any_of(child.threads, ends_with_parent))
+      node.parent_thread = FERRY_TRY(parent.other_thread_with_child(host_pids_.at(node.pid)));
+  }
   return {};
 }
 
 // Children before their parents, since a child's usage includes its descendants'.
 Result<> FrozenTree::capture_usage_of_children(TreeImage& image) {
   std::map<std::int32_t, UsageByPid> children_of;
+  std::map<std::int32_t, Duration> own_times;
   const auto frozen = [&](std::int32_t pid) -> Frozen& {
     return processes_.at(host_pids_.at(pid));
   };
@@ -115,10 +132,14 @@ Result<> FrozenTree::capture_usage_of_children(TreeImage& image) {
     if (node.is_reaped()) continue;
     ResourceUsage& used = children_of[node.parent][node.pid];
     used = node.wait_status ? FERRY_TRY(frozen(node.parent).read_usage_of_zombie(node.pid))
-                            : frozen(node.pid).used_here();
+                            : frozen(node.pid).used_here().with_children;
+    if (!node.wait_status) own_times[node.pid] = frozen(node.pid).used_here().own_time;
     for (const auto& [pid, by_child] : children_of[node.pid]) used += by_child;
   }
-  for (Image& each : image.processes) renew_moved_children(each.cpu_times, children_of[each.pid]);
+  for (Image& each : image.processes) {
+    renew_moved_children(each.cpu_times, children_of[each.pid]);
+    renew_process_clocks(each.cpu_times, own_times);
+  }
   return {};
 }
 

@@ -35,6 +35,7 @@ class FrozenTree {
   Result<bool> stop_listed(const SleepWatch& sleepers, bool may_wait);
   Result<bool> stop_member(const TreeMember& member, const SleepWatch& sleepers, bool may_wait);
   Result<Image> capture_process(const InspectedProcess& process, const Inspection& found);
+  Result<> capture_ties_to_parents(TreeImage& image);
   Result<> capture_usage_of_children(TreeImage& image);
 
   const Process::State& rank_;

@@ -4,6 +4,7 @@
 #include <sys/prctl.h>
 
 #include "image/memory/sparse_blocks.h"
+#include "image/numa/binding.h"
 #include "image/proc.h"
 
 namespace ferry::image {
@@ -41,7 +42,8 @@ Result<Attributes> capture_attributes(Tracee& tracee) {
       .limits = FERRY_TRY(read_limits(tracee.pid())),
       .file_mode_mask = static_cast<std::uint32_t>(leading_number(value_after(status, "Umask"), 8)),
       .personality = static_cast<std::uint32_t>(leading_number(personality, 16)),
-      .no_new_privileges = value_after(status, "NoNewPrivs") == "1"};
+      .no_new_privileges = value_after(status, "NoNewPrivs") == "1",
+      .host_cpus = offered_cpus({})};
   Calls calls(tracee);
   const Address permitted = calls.place(attributes.permitted_registers);
   calls.attempt(SYS_arch_prctl, get_permitted_registers, permitted);

@@ -14,6 +14,7 @@ struct Attributes {
   std::uint64_t huge_page_setting = 0;  // from PR_GET_THP_DISABLE
   std::uint32_t barriers = 0;  // the commands with which it has registered in membarrier(2)
   std::uint64_t permitted_registers = 0;  // XSAVE components; AMX must be asked for
+  std::vector<int> host_cpus;             // that it could bind threads to
 };
 
 Result<Attributes> capture_attributes(Tracee& tracee);

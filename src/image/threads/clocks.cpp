@@ -3,6 +3,8 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <map>
+#include <mutex>
 #include <thread>
 
 #include "base/timeouts/image.h"
@@ -37,6 +39,20 @@ ClockOffsets offsets_to_continue(const ClockReadings& readings) {
   return {std::max(readings.monotonic - kernel.monotonic,
                    readings.monotonic_raw - kernel.monotonic_raw),
           readings.boottime - kernel.boottime};
+}
+
+std::shared_ptr<const ClockOffsets> share_offsets(const std::string& source_boot_id,
+                                                  const ClockOffsets& at_source,
+                                                  const ClockOffsets& estimate) {
+  static std::mutex mutex;
+  static std::map<std::tuple<std::string, Duration, Duration>, std::weak_ptr<const ClockOffsets>>
+      in_use;
+  const std::scoped_lock lock(mutex);
+  std::erase_if(in_use, [](const auto& entry) { return entry.second.expired(); });
+  auto& entry = in_use[{source_boot_id, at_source.monotonic, at_source.boottime}];
+  std::shared_ptr<const ClockOffsets> offsets = entry.lock();
+  if (!offsets) entry = offsets = std::make_shared<ClockOffsets>(estimate);
+  return offsets;
 }
 
 Result<> await_clocks(const ClockOffsets& offsets, const ClockReadings& at_freeze) {

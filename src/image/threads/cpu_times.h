@@ -7,6 +7,7 @@
 
 #include <algorithm>
 #include <array>
+#include <optional>
 
 #include "base/kernel_time.h"
 #include "image/trace/stub.h"
@@ -44,8 +45,23 @@ struct ResourceUsage {
   }
 };
 
+// Not a timeout: the kernel repeats SIGXCPU after this much CPU time.
+constexpr Duration cpu_limit_interval = 1s;
+
+// The CPU time at which RLIMIT_CPU raises SIGXCPU, if it does.
+inline std::optional<Duration> soft_cpu_limit(std::uint64_t soft, std::uint64_t hard) {
+  if (soft >= hard || soft > INT32_MAX) return std::nullopt;
+  return std::chrono::seconds(soft);
+}
+
 struct CpuTimes {
   struct OfThread {
+    std::int64_t id = 0;  // zero ends the list
+    Duration used{};
+    ResourceUsage usage;
+  };
+
+  struct OfProcess {
     std::int64_t id = 0;  // zero ends the list
     Duration used{};
   };
@@ -61,6 +77,7 @@ struct CpuTimes {
   };
 
   static constexpr std::uint64_t valid = 0x6665'7272'7920'6370;
+  static constexpr std::int32_t no_timer = -1;
 
   std::uint64_t mark = 0;
   std::uint64_t moves = 0;  // a reader that sees this change must read again
@@ -69,10 +86,16 @@ struct CpuTimes {
   ResourceUsage children;  // that it had waited for before the last move
   std::array<OfChild, 256> moved_children{};
   std::array<OfThread, 1022> threads{};
+  std::array<OfProcess, 256> processes{};  // all that have moved with it
+  std::int32_t limit_timer = 0;            // raises SIGXCPU; set in a process that has moved
 
-  Duration of_thread(std::int64_t id) const {
-    for (const OfThread& thread : threads) {
-      if (thread.id == id || thread.id == 0) return thread.used;
+  OfThread of_thread(std::int64_t id) const { return find(threads, id); }
+  OfProcess of_process(std::int64_t id) const { return find(processes, id); }
+
+  template <class Entry, std::size_t size>
+  static Entry find(const std::array<Entry, size>& list, std::int64_t id) {
+    for (const Entry& entry : list) {
+      if (entry.id == id || entry.id == 0) return entry;
     }
     return {};
   }

@@ -21,6 +21,11 @@ Address action_at(Address table, int number) {
   return table + (number - 1) * sizeof(SignalActions::value_type);
 }
 
+Result<std::uint64_t> pending_set(int thread, bool shared) {
+  const std::string status = FERRY_TRY(read_proc(thread, "status"));
+  return leading_number(value_after(status, shared ? "ShdPnd" : "SigPnd"), 16);
+}
+
 }  // namespace
 
 Result<SignalActions> capture_signal_actions(Tracee& tracee) {
@@ -43,19 +48,33 @@ void restore_signal_actions(Calls& calls, const SignalActions& actions) {
   }
 }
 
+// A signal that came when RLIMIT_SIGPENDING was used up has no entry in the queue. The kernel
+// delivers it like one from outside.
 Result<PendingSignals> capture_pending_signals(int thread, bool shared) {
+  std::uint64_t unlisted =
+      FERRY_TRY(pending_set(thread, shared)) & ~signal_bit(SIGKILL) & ~signal_bit(SIGSTOP);
   PendingSignals signals;
   __ptrace_peeksiginfo_args query{.flags = shared ? unsigned{PTRACE_PEEKSIGINFO_SHARED} : 0U,
                                   .nr = 1};
   for (;; ++query.off) {
     siginfo_t signal{};
     FERRY_TRY(trace(PTRACE_PEEKSIGINFO, thread, &query, &signal));
-    if (signal.si_signo == 0) return signals;
+    if (signal.si_signo == 0) break;
+    unlisted &= ~signal_bit(signal.si_signo);
     // SIGSTOP is not carried, because its sender will continue this copy, and not the copy that has
     // moved.
     if (has_action(signal.si_signo))
       signals.push_back(std::bit_cast<PendingSignals::value_type>(signal));
   }
+  std::ranges::copy(as_signals_from_outside(unlisted), std::back_inserter(signals));
+  return signals;
+}
+
+Result<bool> is_signal_pending(Tracee& stopped, int number) {
+  std::uint64_t set = FERRY_TRY(pending_set(stopped.pid(), true));
+  for (const auto& [thread, context] : stopped.threads())
+    set |= FERRY_TRY(pending_set(thread, false));
+  return (set & signal_bit(number)) != 0;
 }
 
 void restore_pending_signals(Calls& calls, const PendingSignals& signals, int pid,
@@ -112,7 +131,7 @@ PendingSignals without_repeats(PendingSignals signals, const PendingSignals& del
 }
 
 std::uint64_t pending_signal_set(int pid) {
-  return leading_number(value_after(read_proc(pid, "status").value_or(""), "ShdPnd"), 16);
+  return pending_set(pid, true).value_or(0);
 }
 
 PendingSignals as_signals_from_outside(std::uint64_t set) {

@@ -18,6 +18,9 @@ using PendingSignals = std::vector<std::array<std::byte, sizeof(siginfo_t)>>;
 // The signals pending for the thread, or with `shared` for its whole process.
 Result<PendingSignals> capture_pending_signals(int thread, bool shared);
 
+// For any thread, or for the whole process.
+Result<bool> is_signal_pending(Tracee& stopped, int number);
+
 // Only a thread itself may queue a signal that claims to be from the kernel. For shared signals
 // `calls` are the main thread's, and there is no `thread`. The ids are the process's own.
 void restore_pending_signals(Calls& calls, const PendingSignals& signals, int pid,

@@ -38,12 +38,14 @@ Result<> capture_from_inside(Tracee& tracee, int host_id, Thread& thread) {
   const Address list = calls.place(thread.robust_list);
   const Address name = calls.place(std::array<char, 16>{});
   const Address cpu_time = calls.place(timespec{});
+  const Address usage = calls.place(rusage{});
   const PolicyQuery policy(calls);
   calls.add("read a signal stack", SYS_sigaltstack, 0, stack);
   calls.add("read a thread's id address", SYS_prctl, PR_GET_TID_ADDRESS, id_address);
   calls.add("read a robust list", SYS_get_robust_list, 0, list, list + offsetof(Range, size));
   calls.add("read a thread's name", SYS_prctl, PR_GET_NAME, name);
   calls.add("read a thread's CPU time", SYS_clock_gettime, CLOCK_THREAD_CPUTIME_ID, cpu_time);
+  calls.add("read a thread's CPU time", SYS_getrusage, RUSAGE_THREAD, usage);
   calls.add("read a thread's timer slack", SYS_prctl, PR_GET_TIMERSLACK);
   thread.timer_slack_nanoseconds = FERRY_TRY(calls.run());
   thread.signal_stack = calls.fetch<decltype(thread.signal_stack)>(stack);
@@ -54,6 +56,7 @@ Result<> capture_from_inside(Tracee& tracee, int host_id, Thread& thread) {
   thread.robust_list = calls.fetch<Range>(list);
   thread.name = calls.fetch<std::array<char, 16>>(name).data();
   thread.cpu_time = to_duration(calls.fetch<timespec>(cpu_time));
+  thread.usage = ResourceUsage::from(calls.fetch<rusage>(usage));
   return {};
 }
 
@@ -123,20 +126,20 @@ Result<Thread> capture_thread(Tracee& tracee, int host_id, const std::vector<int
   return thread;
 }
 
-Result<std::vector<int>> create_threads(Tracee& restore_target,
-                                        const std::vector<Thread>& threads) {
-  if (threads.empty()) return fail("the image has no thread");
+Result<> create_threads(Tracee& restore_target, std::vector<std::int32_t> ids,
+                        HostThreadIds& made) {
+  std::erase_if(ids, [&](std::int32_t id) { return made.contains(id); });
   Calls calls(restore_target);
-  for (const Thread& thread : std::span(threads).subspan(1)) {
+  for (const std::int32_t id : ids) {
     const clone_args arguments{
-        .flags = thread_flags, .set_tid = calls.place(thread.id), .set_tid_size = 1};
-    calls.add(fmt::format("start thread {}", thread.id), SYS_clone3, calls.place(arguments),
+        .flags = thread_flags, .set_tid = calls.place(id), .set_tid_size = 1};
+    calls.add(fmt::format("start thread {}", id), SYS_clone3, calls.place(arguments),
               sizeof arguments);
   }
   FERRY_TRY(calls.run());
-  std::vector<int> host_ids = restore_target.take_new_threads();
-  host_ids.insert(host_ids.begin(), restore_target.pid());
-  return host_ids;
+  for (auto id = ids.begin(); const int host_id : restore_target.take_new_threads())
+    made[*id++] = host_id;
+  return {};
 }
 
 Result<std::vector<int>> create_unnumbered_threads(Tracee& tracee, std::size_t count) {

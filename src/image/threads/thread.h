@@ -3,6 +3,7 @@
 
 #include "image/numa/policy.h"
 #include "image/properties/property.h"
+#include "image/threads/cpu_times.h"
 #include "image/threads/scheduling.h"
 #include "image/threads/signals.h"
 #include "image/threads/vector_registers.h"
@@ -34,6 +35,7 @@ struct Thread {
   NumaPolicy numa_policy;
   std::uint64_t timer_slack_nanoseconds = 0;
   Duration cpu_time{};  // on this host
+  ResourceUsage usage;  // likewise
   Properties properties;
 };
 
@@ -47,9 +49,11 @@ Result<> abort_restartable_sequence(const RemoteMemory& memory, int thread, Regi
 // of the process's HostResources.
 Result<Thread> capture_thread(Tracee& tracee, int host_id, const std::vector<int>& cpus);
 
-// Creates all threads in a restore target. The main thread is first in `threads`. Returns their
-// host ids.
-Result<std::vector<int>> create_threads(Tracee& restore_target, const std::vector<Thread>& threads);
+// By the ids that the process knows.
+using HostThreadIds = std::map<std::int32_t, int>;
+
+// Creates those of these threads that `made` lacks, and adds them.
+Result<> create_threads(Tracee& restore_target, std::vector<std::int32_t> ids, HostThreadIds& made);
 
 // Memory and signal actions must be in place. The thread loses the restore target's privileges.
 Result<> restore_thread(Tracee& restore_target, int host_id, const Thread& thread, int own_pid,

@@ -29,10 +29,57 @@ Result<PosixTimer> parse_timer(std::string_view text) {
         FERRY_TRY(own_thread_id(static_cast<int>(leading_number(notify.substr(mark + 5)))));
   }
   if (timer.id > timer_id_max) return fail("it has made over {} POSIX timers", timer_id_max);
-  constexpr int clock_of_its_creator = -2;
-  if (timer.clock == clock_of_its_creator && timer.thread != 0) timer.clock = ~timer.thread * 8 | 6;
   return timer;
 }
+
+template <class Setting>
+Countdown countdown_at(const Calls& calls, Address address) {
+  const auto setting = calls.fetch<Setting>(address);
+  return {to_duration(setting.it_value), to_duration(setting.it_interval)};
+}
+
+// The thread whose running uses up the timer's time. One that stands still is started for this.
+Result<std::optional<int>> find_counted_thread(Tracee& tracee, const PosixTimer& timer) {
+  const bool stands_still = timer.countdown.left == 0s;
+  for (const auto& [thread, context] : tracee.threads()) {
+    Calls calls(tracee, thread);
+    const auto set = [&](time_t seconds) {
+      const itimerspec setting{to_timespec(timer.countdown.interval), {seconds, 0}};
+      if (stands_still) calls.attempt(SYS_timer_settime, timer.id, 0, calls.place(setting), 0);
+    };
+    set(INT32_MAX);
+    const TimerQuery before(calls, timer);
+    const TimerQuery after(calls, timer);
+    set(0);
+    FERRY_TRY(calls.run());
+    if (before.countdown(calls).left != after.countdown(calls).left) return own_thread_id(thread);
+  }
+  return std::nullopt;
+}
+
+// /proc does not tell whose CLOCK_THREAD_CPUTIME_ID a timer counts. To set one that has expired
+// would drop its pending signal.
+Result<> name_counted_thread(Tracee& tracee, PosixTimer& timer) {
+  if (timer.clock != clock_of_thread(0) && timer.clock != CLOCK_THREAD_CPUTIME_ID) return {};
+  if (tracee.threads().size() == 1) return {};
+  if (timer.countdown.left == 0s && timer.notification != SIGEV_NONE &&
+      FERRY_TRY(is_signal_pending(tracee, timer.signal)))
+    return fail_transient("it has yet to take the signal of a timer on a thread's CPU clock");
+  if (const auto thread = FERRY_TRY(find_counted_thread(tracee, timer))) {
+    timer.clock = clock_of_thread(*thread);
+  } else if (timer.thread != 0) {  // it may be about to expire
+    timer.clock = clock_of_thread(timer.thread);
+  }
+  return {};
+}
+
+// The monotonic clocks go on from the source's readings, and the others are this host's own.
+Duration expiry_of(const PosixTimer& timer, Duration elapsed) {
+  const bool goes_on = timer.clock == CLOCK_MONOTONIC || timer.clock == CLOCK_BOOTTIME;
+  return (goes_on ? timer.read_at : read_clock(timer.clock) - elapsed) + timer.countdown.left;
+}
+
+}  // namespace
 
 Result<std::vector<PosixTimer>> list_posix_timers(int pid) {
   const std::string text = FERRY_TRY(read_proc(pid, "timers"));
@@ -45,30 +92,45 @@ Result<std::vector<PosixTimer>> list_posix_timers(int pid) {
   return timers;
 }
 
-template <class Setting>
-Countdown countdown_at(const Calls& calls, Address address) {
-  const auto setting = calls.fetch<Setting>(address);
-  return {to_duration(setting.it_value), to_duration(setting.it_interval)};
+TimerQuery::TimerQuery(Calls& calls, const PosixTimer& timer)
+    : setting_(calls.place(itimerspec{})), now_(calls.place(timespec{})) {
+  calls.add("read a timer", SYS_timer_gettime, timer.id, setting_);
+  calls.attempt(SYS_clock_gettime, timer.clock, now_);  // its thread may have ended
 }
 
-}  // namespace
+Countdown TimerQuery::countdown(const Calls& calls) const {
+  return countdown_at<itimerspec>(calls, setting_);
+}
 
-Result<Timers> capture_timers(Tracee& tracee) {
+Duration TimerQuery::now(const Calls& calls) const {
+  return to_duration(calls.fetch<timespec>(now_));
+}
+
+void set_timer_at(Calls& calls, int id, Duration time, Duration interval) {
+  const itimerspec setting{to_timespec(interval), to_timespec(at_least_an_instant(time))};
+  calls.add("start a timer", SYS_timer_settime, id, TIMER_ABSTIME, calls.place(setting), 0);
+}
+
+Result<Timers> capture_timers(Tracee& tracee, const FirstExpiries& expired) {
   Timers timers{.posix_timers = FERRY_TRY(list_posix_timers(tracee.pid()))};
   Calls calls(tracee);
   std::vector<Address> answers;
   for (const int which : {ITIMER_REAL, ITIMER_VIRTUAL, ITIMER_PROF}) {
     calls.add("read a timer", SYS_getitimer, which, answers.emplace_back(calls.place(itimerval{})));
   }
-  for (const PosixTimer& timer : timers.posix_timers) {
-    calls.add("read a timer", SYS_timer_gettime, timer.id,
-              answers.emplace_back(calls.place(itimerspec{})));
-  }
+  std::vector<TimerQuery> queries;
+  queries.reserve(timers.posix_timers.size());
+  for (const PosixTimer& timer : timers.posix_timers) queries.emplace_back(calls, timer);
   FERRY_TRY(calls.run());
   auto answer = answers.begin();
   for (Countdown& timer : timers.interval_timers) timer = countdown_at<itimerval>(calls, *answer++);
-  for (auto& timer : timers.posix_timers)
-    timer.countdown = countdown_at<itimerspec>(calls, *answer++);
+  for (auto query = queries.begin(); PosixTimer & timer : timers.posix_timers) {
+    timer.countdown = query->countdown(calls);
+    timer.read_at = (query++)->now(calls);
+    if (expired.contains(timer.id))
+      timer.countdown.left = -at_least_an_instant(timer.read_at - expired.at(timer.id));
+    FERRY_TRY(name_counted_thread(tracee, timer));
+  }
   return timers;
 }
 
@@ -111,9 +173,13 @@ void start_timers(Calls& calls, const Timers& timers, Duration elapsed) {
     calls.add("start a timer", SYS_setitimer, which, calls.place(setting), 0);
   }
   for (const PosixTimer& timer : timers.posix_timers) {
-    const itimerspec setting =
-        setting_after(timer.countdown, counts_cpu_time(timer.clock) ? 0s : elapsed);
-    calls.add("start a timer", SYS_timer_settime, timer.id, 0, calls.place(setting), 0);
+    const Duration lost = counts_cpu_time(timer.clock) ? 0s : elapsed;
+    if (timer.countdown.left == 0s || timer.countdown.left > lost) {
+      calls.add("start a timer", SYS_timer_settime, timer.id, 0,
+                calls.place(setting_after(timer.countdown, lost)), 0);
+    } else {
+      set_timer_at(calls, timer.id, expiry_of(timer, elapsed), timer.countdown.interval);
+    }
   }
 }
 

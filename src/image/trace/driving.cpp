@@ -5,9 +5,11 @@
 
 #include <algorithm>
 #include <csignal>
+#include <thread>
 #include <tuple>
 
 #include "base/hang_watch.h"
+#include "base/timeouts/image.h"
 #include "image/proc.h"
 #include "image/trace/tracee.h"
 #include "image/trace/vdso.h"
@@ -25,28 +27,67 @@ bool holds_stub(const RemoteMemory& memory) {
   return memory.read(stub::code, present) && std::ranges::equal(present, stub::machine_code());
 }
 
+// The strict mode counts as one.
+std::uint64_t seccomp_filters_of(int thread) {
+  const std::string status = read_proc(thread, "status").value_or("");
+  return value_after(status, "Seccomp:") == "1"
+             ? 1
+             : leading_number(value_after(status, "Seccomp_filters:"));
+}
+
+bool is_killed(int pid) {
+  return value_after(read_proc(pid, "status").value_or(""), "State").starts_with('Z');
+}
+
 }  // namespace
 
+// A filter that the program has added may kill it for a call of ferry's.
+Result<> Tracee::suspend_own_filter(int thread) {
+  if (!inherited_filters_ || unfiltered_.contains(thread)) return {};
+  if (seccomp_filters_of(thread) > *inherited_filters_ &&
+      !trace(PTRACE_SETOPTIONS, thread, 0L, options_ | PTRACE_O_SUSPEND_SECCOMP))
+    return fail(
+        "it has a seccomp filter, and can move only if root runs it, under no other filter");
+  unfiltered_.insert(thread);
+  return {};
+}
+
+void Tracee::inherit_filters_from(int pid) {
+  inherited_filters_ = seccomp_filters_of(pid);
+}
+
 Result<> Tracee::take_over(int thread, Registers registers, std::uint64_t blocked_signals) {
+  FERRY_TRY(suspend_own_filter(thread));
   restored_.erase(thread);
   registers.orig_rax = -1;  // otherwise the kernel would first restart the program's own call
   FERRY_TRY(trace(PTRACE_SETSIGMASK, thread, sizeof blocked_signals, &blocked_signals));
   return trace(PTRACE_SETREGS, thread, 0L, &registers);
 }
 
+// Waits for any thread, because a killed leader is not reported until all other threads have been.
+// But another process's end is left unread: its parent is told only then, and this one may just be
+// ignoring SIGCHLD for ferry.
+Result<int> Tracee::await_report(int thread) {
+  for (int status = 0;;) {
+    siginfo_t next{};
+    if (TEMP_FAILURE_RETRY(waitid(P_ALL, 0, &next, WEXITED | WNOWAIT | __WALL | __WNOTHREAD)) != 0)
+      return fail("the process has ended");
+    const bool is_left = next.si_code != CLD_TRAPPED && !threads_.contains(next.si_pid);
+    const int reporter = waitpid(is_left ? thread : next.si_pid, &status, __WALL | WNOHANG);
+    const bool has_ended =
+        reporter == 0 ? is_left && is_killed(pid_) : reporter < 0 || !WIFSTOPPED(status);
+    if (has_ended) return fail("the process has ended");
+    if (reporter == thread) return status;
+    if (reporter != 0) FERRY_TRY(read_context(reporter));
+    if (is_left) std::this_thread::sleep_for(timeouts::stop_poll_interval_min);
+  }
+}
+
 Result<> Tracee::resume(int thread, int request, int awaited_signal, long delivered_signal) {
   const WatchedThread watched(thread);
   for (long signal = delivered_signal;;) {
     FERRY_TRY(trace(request, thread, 0L, signal));
-    int status = 0;
-    // Waits for any thread, because a killed leader is not reported until all other threads have
-    // been.
-    for (int reporter = 0; reporter != thread;) {
-      reporter = TEMP_FAILURE_RETRY(waitpid(-1, &status, __WALL | __WNOTHREAD));
-      if (reporter < 0 || (!WIFSTOPPED(status) && threads_.contains(reporter)))
-        return fail("the process has ended");
-      if (reporter != thread && WIFSTOPPED(status)) FERRY_TRY(read_context(reporter));
-    }
+    const int status = FERRY_TRY(await_report(thread));
     const int event = status >> 16;
     if (event == 0 && WSTOPSIG(status) == awaited_signal) return {};
     if (event == PTRACE_EVENT_CLONE || event == PTRACE_EVENT_FORK)

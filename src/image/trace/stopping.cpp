@@ -71,10 +71,6 @@ Result<> await_breakable_moment(int thread, Instant began) {
   return {};
 }
 
-std::uint64_t signal_bit(int number) {
-  return std::uint64_t{1} << (number - 1);
-}
-
 // The kernel keeps a fault's error code apart from its signal, where no other process can be given
 // it.
 bool has_pending_fault(int thread, std::uint64_t blocked_signals) {
@@ -138,11 +134,10 @@ Result<> Tracee::stop(const BeforeRunning& before_running) {
     for (const int thread : fresh) FERRY_TRY(leave_vdso(thread, vdso, began, before_running));
   }
   if (!threads_.contains(pid_)) return fail("its main thread has ended");
-  for (const auto& [thread, context] : threads_) {
-    FERRY_TRY(trace(PTRACE_SETOPTIONS, thread, 0L,
-                    long{PTRACE_O_EXITKILL | PTRACE_O_TRACESYSGOOD | PTRACE_O_TRACECLONE |
-                         PTRACE_O_TRACEFORK}));
-  }
+  options_ |= PTRACE_O_EXITKILL | PTRACE_O_TRACECLONE | PTRACE_O_TRACEFORK;
+  unfiltered_.clear();
+  for (const auto& [thread, context] : threads_)
+    FERRY_TRY(trace(PTRACE_SETOPTIONS, thread, 0L, options_));
   return {};
 }
 
@@ -156,7 +151,7 @@ Result<std::vector<int>> Tracee::seize_new_threads(Instant began) const {
     // Threads that are seized must be awaited first.
     if (seized.empty()) FERRY_TRY(await_breakable_moment(thread, began));
     if (!seized.empty() && unbreakable_wait(thread)) continue;
-    if (const auto attached = trace(PTRACE_SEIZE, thread, 0L, long{PTRACE_O_TRACESYSGOOD})) {
+    if (const auto attached = trace(PTRACE_SEIZE, thread, 0L, options_)) {
       std::ignore = trace(PTRACE_INTERRUPT, thread);  // if it has just ended, waitpid says so
       seized.push_back(thread);
       // Otherwise retry in the next round, once the seized threads stop.

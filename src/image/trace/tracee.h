@@ -9,6 +9,7 @@
 #include <csignal>
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
 
 #include "base/time.h"
@@ -23,6 +24,10 @@ struct Context {
   Registers registers{};
   std::uint64_t blocked_signals = 0;
 };
+
+constexpr std::uint64_t signal_bit(int number) {
+  return std::uint64_t{1} << (number - 1);
+}
 
 // ptrace(2), with its arguments made uniform.
 template <class First = long, class Second = long>
@@ -52,6 +57,9 @@ class Tracee {
 
   // By the host's thread ids.
   std::map<int, Context>& threads() { return threads_; }
+
+  // From now on, no thread makes a call for ferry under a seccomp filter that this process lacks.
+  void inherit_filters_from(int pid);
 
   // Maps the stub, unless an earlier move has.
   Result<> plant_stub();
@@ -90,6 +98,8 @@ class Tracee {
   Result<> read_context(int thread);
   Result<> write_context(int thread);
   Result<> resume(int thread, int request, int awaited_signal, long delivered_signal = 0);
+  Result<int> await_report(int thread);
+  Result<> suspend_own_filter(int thread);
   Result<> adopt_new_thread(int parent);
   Result<> await_exit(int thread);
   Result<> take_over(int thread, Registers registers, std::uint64_t blocked_signals);
@@ -103,6 +113,9 @@ class Tracee {
   std::map<int, Context> threads_;
   std::set<int> restored_;  // threads whose registers and mask are those in threads_
   std::vector<int> new_threads_;
+  long options_ = PTRACE_O_TRACESYSGOOD;
+  std::optional<std::uint64_t> inherited_filters_;
+  std::set<int> unfiltered_;  // threads that have no filter of their own, or a suspended one
   bool has_stop_signal_ = false;
 };
 

@@ -9,6 +9,7 @@
 #include <cerrno>
 #include <cstdarg>
 
+#include "image/guest/affinity_calls.h"
 #include "image/guest/kept_errno.h"
 #include "image/guest/next.h"
 #include "image/guest/note_text.h"
@@ -164,6 +165,8 @@ long call_for_program(long number, const Arguments& arguments) {
     case SYS_getdents: case SYS_getdents64:
       note_raw_listing(file(0));
       return call();
+    case SYS_sched_setaffinity:
+      return after_setaffinity(call(), file(0), arguments[1], owners.pointer<cpu_set_t>(2));
     case SYS_execve:
       before_exec(text(0), words(2));
       return call();

@@ -1,0 +1,24 @@
+// Reads the CPU time of a stopped process, for its next host.
+#pragma once
+
+#include "image/image.h"
+
+namespace ferry::image {
+
+// What a process has used on this host.
+struct UsageHere {
+  Duration own_time{};
+  ResourceUsage with_children;  // that it has waited for
+};
+
+// Fills in the image's CPU times. It must have its threads.
+Result<UsageHere> capture_cpu_times(Tracee& tracee, Image& image);
+
+// The next kernel counts towards RLIMIT_CPU from zero, and children would inherit a lower limit. So
+// a timer raises SIGXCPU in its place. The image must have its timers, limits and CPU times.
+void add_limit_timer(Image& image);
+
+// `used_here` has each process of the tree.
+void renew_process_clocks(CpuTimes& times, const std::map<std::int32_t, Duration>& used_here);
+
+}  // namespace ferry::image
