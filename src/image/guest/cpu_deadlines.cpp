@@ -65,7 +65,8 @@ void make_limit_timer(CpuTimes& carried) {
 
 int set_limit_timer(CpuTimes& carried) {
   rlimit limit{};
-  if (carried.moves == 0 || getrlimit(RLIMIT_CPU, &limit) != 0) return 0;
+  const bool has_moved = carried.threads.front().id == syscall(SYS_getpid);  // no child of vfork
+  if (!has_moved || getrlimit(RLIMIT_CPU, &limit) != 0) return 0;
   const std::optional<Duration> due = soft_cpu_limit(limit.rlim_cur, limit.rlim_max);
   if (due && carried.limit_timer == CpuTimes::no_timer) make_limit_timer(carried);
   itimerspec setting{.it_interval = to_timespec(cpu_limit_interval)};

@@ -58,11 +58,13 @@ class PropertiesSource : public SourcePart {
     const Properties properties = FERRY_TRY(read_properties(pid, pid, keeper_pid()));
     FERRY_TRY(check_restorable({properties, inherited_}, found.accepted));
     FERRY_TRY(check_no_own_mounts(pid, rank().process.first_mounts, found.accepted));
-    if (found.purpose == Purpose::status) FERRY_TRY(check_other_threads(pid, found.accepted));
+    if (found.purpose == Purpose::status || found.purpose == Purpose::forecast)
+      FERRY_TRY(check_other_threads(pid, found.accepted));
     return check_no_ipc_objects(pid, found.accepted);
   }
 
-  // A move checks them when it captures them. A thread that is ending has lost its namespaces.
+  // A move checks them again when it captures them. A thread that is ending has lost its
+  // namespaces.
   Result<> check_other_threads(int pid, const AcceptedLosses& accepted) const {
     for (const int thread : FERRY_TRY(list_threads(pid))) {
       if (thread == pid) continue;

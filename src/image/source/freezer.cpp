@@ -78,10 +78,16 @@ Result<Frozen*> Freezer::stop_one(int pid) {
   return stopped;
 }
 
+void Freezer::end_tracing() {
+  if (!tracer_) return;
+  if (const LateThreads late = tracer_->run([this] { return tree_->thaw(); }); !late.empty())
+    tracer_->leave_to_finish(std::bind_front(release_late_threads, late, rank_.identity->clocks));
+  tracer_.reset();
+}
+
 void Freezer::thaw() {
   const std::scoped_lock lock(mutex_);
-  if (tracer_) tracer_->run([this] { tree_->thaw(); });
-  tracer_.reset();  // this also releases a thread that never stopped
+  end_tracing();
   tree_.reset();
 }
 
@@ -107,8 +113,7 @@ void Freezer::remove_replay_buffers() {
 void Freezer::abandon() {
   const std::scoped_lock lock(mutex_);
   if (std::exchange(is_abandoned_, true)) return;
-  if (tracer_) tracer_->run([this] { tree_->thaw(); });
-  tracer_.reset();
+  end_tracing();
   Freezer other(rank_);
   other.sleepers_ = sleepers_;
   other.remove_replay_buffers();

@@ -41,6 +41,7 @@ class Freezer {
 
  private:
   Result<> begin_stop();
+  void end_tracing();
 
   Process::State& rank_;
   std::recursive_mutex mutex_;

@@ -76,8 +76,13 @@ Result<Frozen*> FrozenTree::stop_one(int pid, const SleepWatch& sleepers) {
   return &process;
 }
 
-void FrozenTree::thaw() {
-  for (auto& [pid, process] : processes_) process.thaw();
+LateThreads FrozenTree::thaw() {
+  LateThreads late;
+  for (auto& [pid, process] : processes_) {
+    process.thaw();
+    for (const int thread : process.tracee().late_threads()) late[thread] = pid;
+  }
+  return late;
 }
 
 std::vector<int> FrozenTree::host_pids() const {

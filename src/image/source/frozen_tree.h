@@ -5,6 +5,7 @@
 
 #include "image/source/frozen.h"
 #include "image/source/inspection.h"
+#include "image/source/late_threads.h"
 
 namespace ferry::image {
 
@@ -16,7 +17,7 @@ class FrozenTree {
   Result<> stop(const SleepWatch& sleepers);
   // The others run on.
   Result<Frozen*> stop_one(int pid, const SleepWatch& sleepers);
-  void thaw();  // only once
+  LateThreads thaw();  // only once
 
   // These follow stop().
   const TreeMembers& members() const { return members_; }

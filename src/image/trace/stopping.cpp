@@ -71,6 +71,18 @@ Result<> await_breakable_moment(int thread, Instant began) {
   return {};
 }
 
+// Whether a stop that was given up had yet to release the thread.
+Result<bool> await_earlier_tracer(int thread, Instant began) {
+  const auto is_held = [thread] {
+    const std::string status = read_proc(thread, "status").value_or("");
+    return read_proc(getpid(), fmt::format("task/{}/comm", value_after(status, "TracerPid")))
+        .has_value();
+  };
+  if (!is_held()) return false;
+  while (is_held()) FERRY_TRY(wait_a_little(thread, began));
+  return true;
+}
+
 // The kernel keeps a fault's error code apart from its signal, where no other process can be given
 // it.
 bool has_pending_fault(int thread, std::uint64_t blocked_signals) {
@@ -156,6 +168,7 @@ Result<std::vector<int>> Tracee::seize_new_threads(Instant began) const {
       seized.push_back(thread);
       // Otherwise retry in the next round, once the seized threads stop.
     } else if (seized.empty() && !has_ended(thread)) {
+      if (FERRY_TRY(await_earlier_tracer(thread, began))) return seize_new_threads(began);
       return fail("{}; is a debugger attached, or kernel.yama.ptrace_scope 3?",
                   attached.error().message);
     }
@@ -164,10 +177,11 @@ Result<std::vector<int>> Tracee::seize_new_threads(Instant began) const {
 }
 
 // Polls, because a thread in a call to a dead file server would never stop.
-Result<> Tracee::await_stops(std::vector<int> threads, Instant began) {
+Result<> Tracee::await_stops(std::vector<int> interrupted, Instant began, int reporters) {
+  std::vector<int>& threads = late_threads_ = std::move(interrupted);
   while (!threads.empty()) {
     int status = 0;
-    const int thread = waitpid(-1, &status, __WALL | __WNOTHREAD | WNOHANG);
+    const int thread = waitpid(reporters, &status, __WALL | __WNOTHREAD | WNOHANG);
     if (thread < 0) return fail("the process has ended");
     if (thread == 0) {
       FERRY_TRY(wait_a_little(threads.front(), began));

@@ -48,6 +48,10 @@ class Tracee {
   Result<> stop(const BeforeRunning& before_running = {});
   Result<> let_go();
 
+  // After a failure of stop(): the threads that it has interrupted, and that have yet to stop.
+  const std::vector<int>& late_threads() const { return late_threads_; }
+  Result<> await_late_stop(int thread) { return await_stops({thread}, Clock::now(), thread); }
+
   // Gives each thread its context, as let_go() would. After this threads() must not
   // change, and let_go() only has to detach the threads that have made no further calls.
   Result<> restore_contexts();
@@ -91,7 +95,7 @@ class Tracee {
 
  private:
   Result<std::vector<int>> seize_new_threads(Instant began) const;
-  Result<> await_stops(std::vector<int> threads, Instant began);
+  Result<> await_stops(std::vector<int> interrupted, Instant began, int reporters = -1);
   Result<> leave_vdso(int thread, Range vdso, Instant began, const BeforeRunning& before_running);
   Result<bool> keep_stopped(int thread);
   Result<> continue_traced(int thread, Instant began);
@@ -113,6 +117,7 @@ class Tracee {
   std::map<int, Context> threads_;
   std::set<int> restored_;  // threads whose registers and mask are those in threads_
   std::vector<int> new_threads_;
+  std::vector<int> late_threads_;
   long options_ = PTRACE_O_TRACESYSGOOD;
   std::optional<std::uint64_t> inherited_filters_;
   std::set<int> unfiltered_;  // threads that have no filter of their own, or a suspended one

@@ -11,16 +11,25 @@
 
 namespace ferry::image {
 
-Tracer::Tracer()
-    : thread_([this, watch = HangWatch::current()] {
-        const WatchedThread watched(watch);
-        pthread_setname_np(pthread_self(), "tracer");
-        serve();
-      }) {}
+Tracer::Tracer() {
+  std::promise<void> served;
+  served_ = served.get_future();
+  thread_ = std::thread([this, watch = HangWatch::current(), served = std::move(served),
+                         last_work = last_work_]() mutable {
+    pthread_setname_np(pthread_self(), "tracer");
+    {
+      const WatchedThread watched(watch);
+      serve();
+    }
+    served.set_value();
+    if (*last_work) (*last_work)();
+  });
+}
 
 Tracer::~Tracer() {
   hand_over([this] { ending_ = true; });
-  thread_.join();
+  served_.wait();
+  *last_work_ ? thread_.detach() : thread_.join();
 }
 
 void Tracer::hand_over(std::function<void()> work) {

@@ -23,6 +23,9 @@ class Tracer {
     return result.get();
   }
 
+  // The thread does this last, for as long as it takes. The destructor does not wait for it.
+  void leave_to_finish(std::function<void()> work) { *last_work_ = std::move(work); }
+
  private:
   void hand_over(std::function<void()> work);
   void serve();
@@ -31,6 +34,8 @@ class Tracer {
   std::condition_variable changed_;
   std::function<void()> work_;
   bool ending_ = false;
+  std::shared_ptr<std::function<void()>> last_work_ = std::make_shared<std::function<void()>>();
+  std::future<void> served_;
   std::thread thread_;
 };
 
