@@ -22,8 +22,8 @@ inline clockid_t clock_of_thread(int id) {
   return ~id * 8 | 6;
 }
 
-// Not a timeout: a time of zero would stop a timer.
 inline Duration at_least_an_instant(Duration time) {
+  // Not a timeout: a time of zero would stop a timer.
   return std::max(time, Duration(1));
 }
 

@@ -165,8 +165,6 @@ long call_for_program(long number, const Arguments& arguments) {
     case SYS_getdents: case SYS_getdents64:
       note_raw_listing(file(0));
       return call();
-    case SYS_sched_setaffinity:
-      return after_setaffinity(call(), file(0), arguments[1], owners.pointer<cpu_set_t>(2));
     case SYS_execve:
       before_exec(text(0), words(2));
       return call();
@@ -206,7 +204,11 @@ using namespace ferry::image;
   const auto caller = reinterpret_cast<Address>(__builtin_return_address(0));
   const bool is_own = caller >= reinterpret_cast<Address>(&own_code_start) &&
                       caller < reinterpret_cast<Address>(&own_code_end);
-  return is_own ? enter_kernel(number, arguments) : call_for_program(number, arguments);
+  if (is_own) return enter_kernel(number, arguments);
+  const long result = call_for_program(number, arguments);
+  if (number != SYS_sched_setaffinity) return result;
+  return after_setaffinity(result, static_cast<pid_t>(arguments[0]), arguments[1],
+                           reinterpret_cast<const cpu_set_t*>(arguments[2]));
 }
 
 int fexecve(int file, char* const* words, char* const* environment) noexcept {
