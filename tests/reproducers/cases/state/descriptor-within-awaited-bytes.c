@@ -1,0 +1,32 @@
+#include <pthread.h>
+#include <sys/socket.h>
+
+#include "job.h"
+
+struct Rights {
+  struct cmsghdr header;
+  int descriptor;
+};
+static int ends[2];
+
+static void* receive(void* unused) {
+  struct Rights rights;
+  struct msghdr message = {NULL, 0, &(struct iovec){(char[2]){0}, 2}, 1, &rights, sizeof rights};
+  const long count = recvmsg(ends[1], &message, MSG_WAITALL);
+  printf("rank %d: %ld bytes and %d descriptors\n", rank, count, message.msg_controllen > 0);
+  return NULL;
+}
+
+int main(void) {
+  begin();
+  pthread_t thread;
+  if (socketpair(AF_UNIX, SOCK_STREAM, 0, ends) != 0 || send(ends[0], "a", 1, 0) != 1) abort();
+  pthread_create(&thread, NULL, receive, NULL);
+  usleep(200000);
+  ready();
+  idle();
+  struct Rights rights = {{CMSG_LEN(sizeof(int)), SOL_SOCKET, SCM_RIGHTS}, 2};
+  sendmsg(ends[0], &(struct msghdr){NULL, 0, &(struct iovec){"b", 1}, 1, &rights, sizeof rights}, 0);
+  pthread_join(thread, NULL);
+  return MPI_Finalize();
+}
