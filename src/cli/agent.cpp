@@ -8,6 +8,7 @@
 #include "agent/boot.h"
 #include "agent/contact.h"
 #include "agent/daemon/daemon.h"
+#include "agent/daemon/drained_boot.h"
 #include "agent/hosting/scratch_directories.h"
 #include "agent/kept_release.h"
 #include "agent/local_scope.h"
@@ -16,7 +17,6 @@
 #include "cli/launch/launchers.h"
 #include "cli/launch/shell_words.h"
 #include "cli/logging/logging.h"
-#include "cli/rejoin/drained_boot.h"
 #include "cli/subcommands.h"
 #include "scheduler/allocation.h"
 #include "scheduler/munge.h"
@@ -68,7 +68,8 @@ Result<net::AgentKey> read_agent_key(const Options& options) {
   if (!key.only_job)
     return fail("--rejoin takes a job's id in hex digits, not '{}'", options.rejoin);
   const auto last_boot = parse_number<std::uint64_t>(options.unless_boot, 16);
-  if (last_boot == agent::boot_number() ? !options.was_open : last_boot > 0U && is_boot_drained())
+  if ((last_boot == agent::boot_number() && !options.was_open) ||
+      (last_boot && agent::is_boot_drained()))
     return fail("it was drained, and has not rebooted since; `ferry undrain` brings it back");
   return key;
 }
@@ -180,7 +181,7 @@ Action declare_agent(Syntax& syntax) {
   // drained node must stay away until it has rebooted. `ferry watch` turns it on. See
   // journal/bugs/drain-between-reboot-and-return.md.
   syntax.flag("--was-open", options->was_open,
-              "With --unless-boot: fail only in a later boot that has had 'ferry drain --here'");
+              "With --unless-boot: fail only in a boot that has had 'ferry drain --here'");
   syntax.option("--release", "NAME", options->release,
                 "For launchers: if this is another release, run that one from $FERRY_HOME");
   syntax.option("--name", "NAME", options->name,

@@ -47,6 +47,12 @@ Result<Host> describe_this_host(const Options& options) {
   return parse_one_host(name.empty() ? own_host_name() : name, Ports::none);
 }
 
+Result<NodeId> find_place(const Contact& contact, const Options& options) {
+  const Host host = FERRY_TRY(describe_this_host(options));
+  if (const auto taken = find_earlier_success(contact, options.replaced, host)) return *taken;
+  return find_one_node(contact, options.replaced);
+}
+
 Result<pid_t> start_agent(const protocol::JobSpec& spec, const Contact& contact, NodeId node,
                           const Options& options, Introduce introduce = {}) {
   if (spec.native) return fail("the job was started with --native, so its ranks cannot move");
@@ -65,14 +71,6 @@ Result<pid_t> take_place(Contact& contact, NodeId node, const Host& host, const 
   const protocol::JobSpec spec = FERRY_TRY(plan_replacement(contact, node, host));
   return start_agent(spec, contact, node, options,
                      std::bind_front(enter_machine, std::ref(contact), node, spec.nodes[node]));
-}
-
-bool is_held_by_roll(const protocol::tree::Overview& overview, const Contact& contact,
-                     NodeId node) {
-  protocol::ledger::Ledger ledger;
-  ledger.merge(overview.ledger_entries);
-  return ledger.roll_step(node).holds(contact.nodes[node].generation()) &&
-         !was_last_open(overview.nodes[node].report);
 }
 
 // The end of this process would end the allocation, so it outlasts a SIGTERM until the agent has
@@ -98,33 +96,28 @@ Result<int> run(const Options& options) {
   const auto overview = inquire_and_update(*contact);  // this machine may have been replaced
   if (!overview) return summary.print_failure(overview.error());
   const bool may_replace = !options.replaced.empty();
-  const auto node =
-      may_replace ? find_one_node(*contact, options.replaced) : find_own_node(*contact, options);
+  const auto node = may_replace ? find_place(*contact, options) : find_own_node(*contact, options);
   if (!node) return give_up(exit_bad_usage, node.error());
   const auto host = may_replace ? describe_this_host(options) : Host{contact->nodes[*node].name};
   if (!host) return give_up(exit_bad_usage, host.error());
   const bool replaces = host->name != contact->nodes[*node].name;
-  const auto open = [&] {
-    return dispatch(*contact, {{*node, move::UndrainOrder{}}}, never).at(*node);
+  // This lifts no hold, and is answered once the root knows the agent.
+  const auto await_agent = [&] {
+    return dispatch(*contact, {{*node, move::ReleaseOrder{}}}, never).at(*node);
   };
   Result<pid_t> agent = 0;
-  Result<move::Completion> opened = replaces ? fail("it has no agent") : open();
-  bool is_held = false;
-  if (!opened) {
+  Result<move::Completion> joined = replaces ? fail("it has no agent") : await_agent();
+  if (!joined) {
     const auto restart = [&](const auto& spec) {
       return start_agent(spec, *contact, *node, options);
     };
     agent = replaces ? take_place(*contact, *node, *host, options)
                      : fetch_spec(*contact).and_then(restart);
     if (!agent) return summary.print_failure(agent.error());
-    is_held = is_held_by_roll(*overview, *contact, *node);
-    opened = is_held ? move::Completion{} : open();  // answered once the root knows the new agent
+    joined = await_agent();
   }
-  if (summary.add(*contact, *node, opened)) {
-    summary.add_remark(fmt::format(
-        "{} {}", contact->nodes[*node].name,
-        is_held ? "stays drained until `ferry roll` has finished with it" : "may take ranks"));
-  }
+  if (summary.add(*contact, *node, joined))
+    summary.add_opening(contact->nodes[*node].name, joined->why_closed);
   const int exit_status = summary.print();
   return *agent != 0 ? wait_for_agent(*agent) : exit_status;
 }

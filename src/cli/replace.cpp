@@ -93,15 +93,6 @@ Result<> bring_in(Contact& contact, const JobSpec& current, NodeId node, const H
   return {};
 }
 
-// The node that NEW is, if it has taken the place of OLD already.
-std::optional<NodeId> find_earlier_success(const Contact& contact, const std::string& old,
-                                           const Host& host) {
-  const std::optional<NodeId> node = contact.find_node(host.name);
-  if (!node || old == host.name) return std::nullopt;
-  const std::vector<protocol::FormerMachine>& former = contact.nodes[*node].former;
-  return !former.empty() && former.back().name == old ? node : std::nullopt;
-}
-
 Result<int> run(const MoveArguments& options) {
   if (options.operands.size() != 2)
     return give_up(exit_bad_usage,
@@ -121,11 +112,12 @@ Result<int> run(const MoveArguments& options) {
   const std::string need = contact->nodes[*node].why_it_must_stay_on();
   if (const Result<> joined = bring_in(*contact, *spec, *node, *host, taken.has_value()); !joined)
     return summary.print_failure(joined.error());
-  // The order is answered once the root knows the new agent.
-  const Completions opened = dispatch(*contact, {{*node, move::UndrainOrder{}}}, never);
-  if (summary.add(*contact, *node, opened.at(*node)))
-    summary.add_remark(
-        fmt::format("{} has taken the place of {}, and may take ranks", host->name, old));
+  // This lifts no hold, and is answered once the root knows the new agent.
+  const Completions joined = dispatch(*contact, {{*node, move::ReleaseOrder{}}}, never);
+  if (summary.add(*contact, *node, joined.at(*node))) {
+    summary.add_opening(fmt::format("{} has taken the place of {}, and", host->name, old),
+                        joined.at(*node)->why_closed);
+  }
   if (!taken && !need.empty()) summary.add_remark(fmt::format("{} must stay on: {}", old, need));
   std::ignore = inquire(*contact);  // a roll call, after which every node knows the new address
   return summary.print();

@@ -89,6 +89,7 @@ Result<roll::Settings> plan(const Options& options, const Contact& contact,
   if (options.grace_seconds) settings.grace = from_seconds(*options.grace_seconds);
   settings.timeout = std::max(settings.timeout, options.must_reboot ? 0s : *settings.grace);
   if (options.must_reboot) settings.grace.reset();
+  settings.adopts_drains = !options.operands.empty();
   if (!options.operands.empty()) settings.nodes = FERRY_TRY(find_places(contact, options.operands));
   for (const NodeId node : FERRY_TRY(find_places(contact, options.except)))
     std::erase(settings.nodes, node);
@@ -162,21 +163,21 @@ Outcome roll_nodes(JobLink& job, roll::Settings settings, const Options& options
   return outcome;
 }
 
-// A turn ends by opening its node, which somebody may have drained for a fault. A roll that resumes
-// has passed this check, and may have drained nodes itself.
+// Somebody may have drained a node for a fault, and not want the command to run there.
 Result<> check_none_is_closed(JobLink& job, const roll::Settings& settings) {
   const roll::View view = FERRY_TRY(job.await_view());
-  if (view.ledger.roll_lead().roll == settings.roll) return {};
   Words names;
   for (const NodeId node : settings.nodes) {
-    if (view.nodes[node].report.cordon != protocol::Cordon::open &&
-        !view.ledger.roll_step(node).is_unfinished())
+    const protocol::ledger::RollStep step = view.ledger.roll_step(node);
+    const bool has_had_turn = step.term != 0 && step.roll == settings.roll;
+    if (view.nodes[node].report.cordon != protocol::Cordon::open && !has_had_turn &&
+        !view.ledger.is_held(node, protocol::ledger::Holder::roll))
       names.push_back(job.name_of(node));
   }
   if (names.empty()) return {};
   return fail(
-      "{0} has been drained, and would take ranks again after its turn; give --except {0}, or "
-      "name the nodes to roll",
+      "{0} has been drained; give --except {0}, or name the nodes to roll, which then take ranks "
+      "again",
       compress_hostlist(names));
 }
 

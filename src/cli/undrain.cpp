@@ -14,7 +14,8 @@ namespace {
 constexpr std::size_t restarts_max = 64;  // at once
 
 void restart_some(const Contact& contact, const protocol::JobSpec& spec,
-                  std::span<const NodeId> nodes, Completions& completions) {
+                  std::span<const NodeId> nodes, const move::Order& order,
+                  Completions& completions) {
   net::Loop loop;
   std::map<NodeId, net::Pending> restarts;
   std::vector<NodeId> joined;
@@ -30,11 +31,11 @@ void restart_some(const Contact& contact, const protocol::JobSpec& spec,
   }
   loop.run();
   // The order is answered once the root knows the new agent.
-  for (auto& [node, completion] : dispatch(contact, to_each(joined, move::UndrainOrder{}), never))
+  for (auto& [node, completion] : dispatch(contact, to_each(joined, order), never))
     completions.at(node) = std::move(completion);
 }
 
-void restart_unreached(const Contact& contact, Completions& completions) {
+void restart_unreached(const Contact& contact, const move::Order& order, Completions& completions) {
   std::vector<NodeId> nodes;
   for (const auto& [node, completion] : completions) {
     if (!completion && completion.error().kind != ErrorKind::unanswered) nodes.push_back(node);
@@ -53,7 +54,7 @@ void restart_unreached(const Contact& contact, Completions& completions) {
   });
   for (std::size_t first = 0; first < nodes.size(); first += restarts_max) {
     const std::size_t count = std::min(restarts_max, nodes.size() - first);
-    restart_some(contact, *spec, std::span(nodes).subspan(first, count), completions);
+    restart_some(contact, *spec, std::span(nodes).subspan(first, count), order, completions);
   }
 }
 
@@ -61,6 +62,8 @@ Result<int> run(const MoveArguments& options) {
   Summary summary(options.json);
   if (const Result<> usage = options.check_here(); !usage)
     return give_up(exit_bad_usage, usage.error());
+  const auto party = options.party();
+  if (!party) return give_up(exit_bad_usage, party.error());
   if (options.here) {
     undrain_this_host(summary);
     return summary.print();
@@ -71,12 +74,13 @@ Result<int> run(const MoveArguments& options) {
   if (!contact) return summary.print_failure(contact.error());
   const auto nodes = find_nodes(*contact, options.operands);
   if (!nodes) return give_up(exit_bad_usage, nodes.error());
-  Completions completions =
-      dispatch(*contact, to_each(*nodes, move::UndrainOrder{}), options.limit());
-  restart_unreached(*contact, completions);
+  const move::Order order =
+      options.holder.empty() ? move::Order(move::UndrainOrder{}) : move::ReleaseOrder{{*party}};
+  Completions completions = dispatch(*contact, to_each(*nodes, order), options.limit());
+  restart_unreached(*contact, order, completions);
   for (const auto& [node, completion] : completions) {
     if (!summary.add(*contact, node, completion)) continue;
-    summary.add_remark(fmt::format("{} may take ranks", contact->nodes[node].name));
+    summary.add_opening(contact->nodes[node].name, completion->why_closed);
   }
   return summary.print();
 }
@@ -88,6 +92,7 @@ Action declare_undrain(Syntax& syntax) {
   syntax.operands("NODE", options->operands, Syntax::Need::optional,
                   "The nodes to open, by name or as in node[01-04]");
   options->declare_here(syntax);
+  options->declare_holder(syntax);
   options->declare_basics(syntax);
   return [options] { return run(*options); };
 }

@@ -31,7 +31,7 @@ struct Offer {
   std::vector<Incarnation> predecessors;  // if it runs: the node's earlier agents
   std::vector<tree::Identity> replaced;   // and the replaced agents of other nodes
   bool on_tunnel = false;  // if it runs: as its agents found, since the node's tunnel may be down
-  std::optional<ledger::Term> roll_term;  // if it runs: stay drained until that roll is done here
+  ledger::Entries holds;   // if it runs: as in tree::Absent
 };
 
 struct Start {};
@@ -85,9 +85,9 @@ struct Replace {
   ledger::Replacement replacement;
 };
 
-// From `ferry roll`. Answered by Accepted, which does not mean that any other node knows of it.
-struct NoteRoll {
-  std::variant<ledger::RollLead, ledger::RollStep> entry;
+// Answered by Accepted, which does not mean that any other node knows of it.
+struct WriteLedger {
+  std::variant<ledger::RollLead, ledger::RollStep, ledger::Hold> entry;
 };
 
 struct AskBoot {};  // answered by Boot
@@ -95,7 +95,9 @@ struct AskBoot {};  // answered by Boot
 struct Boot {
   std::uint64_t number = 0;  // as NodeReport::boot
   Incarnation agent = 0;
-  bool ends_soon = false;  // a shutdown of the host is scheduled, or under way
+  bool ends_soon = false;                      // a shutdown of the host is scheduled, or under way
+  std::optional<std::uint64_t> first_in_roll;  // the first number since a roll has closed the node
+  std::string why_closed;                      // empty if it takes ranks
 };
 
 struct Accepted {};
@@ -138,7 +140,7 @@ struct Serving {
 
 using LaunchRequest = std::variant<Ping, Offer, Start, Dismiss, AskSpec, AskCpu, Stay,
                                    AskInterfaces, TryPath, AskAddresses, AskKey, SetNodeTimeout,
-                                   NodesDown, ClaimWatch, AskDisks, Replace, NoteRoll, AskBoot>;
+                                   NodesDown, ClaimWatch, AskDisks, Replace, WriteLedger, AskBoot>;
 using LaunchReply = std::variant<Serving, Accepted, Declined, JobSpec, Cpu, std::vector<Interface>,
                                  PathTried, Addresses, EncryptedKey, WatchClaimed, Disks, Boot>;
 

@@ -5,7 +5,7 @@
 
 namespace ferry::protocol {
 
-struct StatusRequest {};
+using StatusRequest = tree::StatusQuery;
 
 struct StatusReply {
   tree::Overview overview;

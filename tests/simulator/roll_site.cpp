@@ -57,6 +57,7 @@ void RollSite::start(NodeId node, const JobSpec& spec, const tree::Absent& absen
   const std::uint64_t random = std::uint64_t{1 + stage_.dice.below(UINT32_MAX)} << 32;
   started->report = {
       .node = node, .incarnation = make_incarnation(host.generation, random), .boot = host.boot};
+  started->holds = ledger::Holds({node, started->report.incarnation, host.boot});
   const auto sample = [&report = started->report, absent] {
     return tree::Record{.report = report, .predecessors = absent.predecessors};
   };
@@ -91,11 +92,10 @@ void RollSite::perform(const AgentPointer& agent, const tree::Action& action) {
           [&](const tree::Answered& answer) {
             agent->questions.extract(answer.id).mapped()(std::get<Overview>(*answer.content));
           },
-          [&](const tree::TurnOver& turn) {
+          [&](const tree::HoldNews& news) {
             agent->actor->after(0s, [=, this] {
-              if (agent == machines_[self].agent && agent->roll_term &&
-                  turn.term >= agent->roll_term)
-                undrain(self);
+              agent->holds.hear({news.entry});
+              if (agent == machines_[self].agent) follow_holds(self);
             });
           },
           [&](const tree::Retired&) {
@@ -141,18 +141,16 @@ void RollSite::offer(const Agent& root, const tree::Absent& absent) {
   Machine& host = machines_[node];
   if (is_cut_off(root) || root.spec.nodes[node].generation() != host.generation) return;
   if (!std::exchange(host.awaits_offer, false) || !host.is_on || agent(node) != nullptr) return;
-  const bool joins_drained = absent.roll_step.holds(host.generation);
-  stage_.trace("node {} has a new agent, {}", node, joins_drained ? "drained" : "open");
+  stage_.trace("node {} has a new agent", node);
   start(node, root.spec, absent);
-  if (!joins_drained) return;
-  drain(node, [] {});
-  host.agent->roll_term = absent.roll_step.term;
+  host.agent->holds.hear(absent.holds);
+  follow_holds(node);
 }
 
 void RollSite::ask_for_overview(std::function<void(const Overview&)> done) {
   const AgentPointer& asked = machines_[stage_.dice.below(node_count())].agent;
   apply(asked, [&](tree::Member& member) {
-    asked->questions[member.ask(tree::StatusQuery{}, stage_.now())] = done;
+    asked->questions[member.ask(tree::StatusQuery{.awaits_everyone = true}, stage_.now())] = done;
   });
 }
 
@@ -180,21 +178,44 @@ void RollSite::spread_ranks() {
   if (from != to && agent(to)->tree->sees_every_rank()) move_ranks(from, to);
 }
 
-void RollSite::drain(NodeId node, Task done) {
+void RollSite::drain(NodeId node, ledger::Party party, Task done) {
   if (agent(node) == nullptr) return;
+  agent(node)->holds.set(party);
+  write_holds(node);
+  if (agent(node) != nullptr && agent(node)->holds.has(party.holder)) empty(node, std::move(done));
+}
+
+void RollSite::release(NodeId node, ledger::Party party) {
+  if (agent(node) == nullptr) return;
+  agent(node)->holds.lift(party);
+  follow_holds(node);
+}
+
+// As agent::Moves.
+void RollSite::follow_holds(NodeId node) {
+  write_holds(node);
+  if (agent(node) != nullptr && agent(node)->holds.is_closed() == is_open(node))
+    is_open(node) ? empty(node, [] {}) : open(node);
+}
+
+void RollSite::write_holds(NodeId node) {
+  const AgentPointer own = machines_[node].agent;
+  for (const ledger::Entry& entry : own->holds.take_writes())
+    apply(own, [&](tree::Member& member) { member.write(entry, stage_.now()); });
+}
+
+void RollSite::empty(NodeId node, Task done) {
   const auto others = nodes_that([&](NodeId other) { return other != node && is_open(other); });
   if (!agent(node)->report.ranks.empty()) {
     if (others.empty()) return;
     move_ranks(node, stage_.dice.one_of(others));
   }
-  agent(node)->roll_term.reset();
   agent(node)->report.cordon = Cordon::drained;
   agent(node)->on_retired.push_back(std::move(done));
   apply(machines_[node].agent, [this](tree::Member& member) { member.retire(stage_.now()); });
 }
 
-void RollSite::undrain(NodeId node) {
-  if (agent(node) == nullptr || is_open(node)) return;
+void RollSite::open(NodeId node) {
   stage_.trace("node {} is opened", node);
   agent(node)->report.cordon = Cordon::open;
   agent(node)->on_retired.clear();

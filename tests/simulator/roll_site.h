@@ -2,6 +2,7 @@
 // the spec. Ranks change nodes in an instant, since the other campaigns try the moves.
 #pragma once
 
+#include "protocol/ledger/holds.h"
 #include "protocol/tree/member.h"
 #include "simulator/stage.h"
 
@@ -19,7 +20,7 @@ class RollSite {
     std::map<std::uint64_t, std::function<void(const Overview&)>> questions;
     std::vector<Task> on_retired;
     Instant cut_off_until;
-    std::optional<protocol::ledger::Term> roll_term;  // while only its offer keeps it drained
+    protocol::ledger::Holds holds{protocol::ledger::Holds::Agent()};
   };
   using AgentPointer = std::shared_ptr<Agent>;
 
@@ -43,8 +44,8 @@ class RollSite {
   // As a command does. Any of these may get no answer.
   void ask_for_overview(std::function<void(const Overview&)> done);
   void write(const protocol::ledger::Entry& entry);
-  void drain(NodeId node, Task done);
-  void undrain(NodeId node);
+  void drain(NodeId node, protocol::ledger::Party party, Task done);
+  void release(NodeId node, protocol::ledger::Party party);
   bool replace(NodeId node);
 
   void power_off(NodeId node);
@@ -60,6 +61,10 @@ class RollSite {
   void perform(const AgentPointer& agent, const protocol::tree::Action& action);
   void transmit(const AgentPointer& from, const protocol::tree::Send& send);
   void offer(const Agent& root, const protocol::tree::Absent& absent);
+  void write_holds(NodeId node);
+  void follow_holds(NodeId node);
+  void empty(NodeId node, Task done);
+  void open(NodeId node);
   void move_ranks(NodeId from, NodeId to);
   std::vector<NodeId> nodes_that(const std::function<bool(NodeId)>& qualify) const;
   bool is_cut_off(const Agent& agent) const { return stage_.now() < agent.cut_off_until; }

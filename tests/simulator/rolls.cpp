@@ -160,7 +160,7 @@ void RollTrial::perform(const Roll& roll, const Rollout::Drain& drain) {
     act(roll);
   };
   for (const NodeId node : drain.nodes) {
-    site_.drain(node, [=, this] {
+    site_.drain(node, {ledger::Holder::roll, drain.term}, [=, this] {
       roll->actor->after(dice_.span(1ms, 2s), [=] {
         if (--*left == 0) answer(true);
       });
@@ -193,7 +193,7 @@ void RollTrial::perform(const Roll& roll, const Rollout::BringBack& order) {
         machine.boot != step.boot || machine.generation != generation_of(step.agent);
     machine.awaits_offer = site_.agent(step.node) == nullptr;
     const bool opens = !machine.awaits_offer && (has_rebooted || !order.needs_reboot);
-    if (opens) site_.undrain(step.node);
+    if (opens) site_.release(step.node, {ledger::Holder::roll, order.term});
     if (opens) away_.erase(step.node);
     roll->machine.on_brought_back(step, opens);
     act(roll);

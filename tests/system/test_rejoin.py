@@ -186,7 +186,6 @@ class TestSsh:
         (ferry.directory / "stop").touch()
         job.wait().ok()
 
-    @pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="nothing records a drain of a node that is still booting")
     def test_a_drain_during_a_reboot_keeps_the_node_drained(self, ferry, hosts):
         job = hosts.start("-n", 2, "--host", "host[0-1]", CHATTER).wait_running()
         job.drain("host1")

@@ -1,21 +1,17 @@
 #include "agent/daemon/closed_host.h"
 
 #include <fcntl.h>
-#include <sys/socket.h>
 #include <unistd.h>
 
 #include "agent/boot.h"
+#include "agent/host_duty.h"
 #include "base/fd.h"
-#include "image/descriptors/socket_state.h"
 
 namespace ferry::agent {
 namespace {
 
-// The kernel gives a namespace's inode number to later ones, but never its cookie.
 std::string path_of_mark() {
-  const Fd any(socket(AF_UNIX, SOCK_DGRAM | SOCK_CLOEXEC, 0));
-  return fmt::format("/run/ferry-closed-{:x}-{}", boot_number(),
-                     image::option_of<std::uint64_t>(any.get(), SO_NETNS_COOKIE));
+  return fmt::format("/run/ferry-closed-{:x}-{}", boot_number(), network_namespace_cookie());
 }
 
 }  // namespace

@@ -6,6 +6,7 @@
 
 #include "agent/contact.h"
 #include "agent/daemon/closed_host.h"
+#include "agent/daemon/drained_boot.h"
 #include "base/log.h"
 #include "base/overloaded.h"
 #include "base/timeouts/job.h"
@@ -403,11 +404,12 @@ void Daemon::serve(protocol::Offer offer) {
   job_->start();
   // A later `ferry drain --here` finds the job's own socket. Only root's holds for a new job.
   const bool has_order = drain_socket_ && drain_socket_->take_orders();
-  if (left_closed_.erase(job_->spec().id) > 0) {
-    job_->drain("it was drained before it lost touch");
-  } else if ((has_order && rejoins) || is_host_closed()) {
-    job_->drain("ferry drain --here, before its agent joined");
+  if (const auto kept = unreported_holds_.extract(job_->spec().id)) {
+    for (const Party party : kept.mapped())
+      job_->drain(party, "it was drained before it lost touch");
   }
+  if ((has_order && rejoins) || is_host_closed() || (key_.only_job && is_boot_drained()))
+    job_->drain({Holder::host}, "ferry drain --here, before its agent joined");
 }
 
 void Daemon::become_idle() {
@@ -419,7 +421,8 @@ void Daemon::become_idle() {
     last_job_ended_ = Clock::now();
     if (auto ending = job_->binding_ending()) endings_.emplace_back(last_job_, std::move(*ending));
     if (endings_.size() > endings_max) endings_.pop_front();
-    if (job_->has_left_closed()) left_closed_.insert(last_job_);
+    if (auto holds = job_->unreported_holds(); !holds.empty())
+      unreported_holds_[last_job_] = std::move(holds);
     if (drain_socket_) drain_socket_->take_orders();  // the job has had them too
     job_.reset();
     home_.end_job(last_job_);

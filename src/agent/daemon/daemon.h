@@ -3,7 +3,7 @@
 #pragma once
 
 #include <deque>
-#include <set>
+#include <map>
 
 #include "agent/daemon/cpu_survey.h"
 #include "agent/daemon/job.h"
@@ -83,7 +83,7 @@ class Daemon {
   Instant last_job_ended_;
   // For the nodes that were hung or cut off when these jobs ended. The latest endings_max.
   std::deque<std::pair<JobId, protocol::tree::Ending>> endings_;
-  std::set<JobId> left_closed_;  // jobs that this node may rejoin only drained
+  std::map<JobId, std::vector<Party>> unreported_holds_;  // for the jobs that it may rejoin
   std::optional<StandingDrainSocket> drain_socket_;
   net::Timer idle_after_;
   net::Listener listener_;

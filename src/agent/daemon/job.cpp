@@ -54,7 +54,7 @@ struct Job::Parts {
       : spec(std::move(offer.spec)),
         permit(offer.permit),
         rejoins(offer.running),
-        roll_term(offer.roll_term),
+        inherited_holds(std::move(offer.holds)),
         on_over(std::move(over)),
         home_service(service),
         mesh(loop, credentials, offer.nodes.first, spec.addresses(), incarnation),
@@ -92,7 +92,7 @@ struct Job::Parts {
         });
     commands.subscribe<protocol::StatusRequest>(
         net::Topic::status,
-        [this](Caller caller, protocol::StatusRequest) { tell_status(caller); });
+        [this](Caller caller, protocol::StatusRequest request) { tell_status(caller, request); });
     commands.subscribe<protocol::HistoryRequest>(net::Topic::history, [this](Caller caller, auto) {
       if (const auto connection = caller.lock())
         connection->send(net::Topic::history, tree.history());
@@ -121,16 +121,7 @@ struct Job::Parts {
             .on_replaced = [this] { on_over(); },
             .on_node_timeout = [this](Duration timeout) { use_node_timeout(timeout); },
             .on_new_machine = [this](const auto& replacement) { use_machine(replacement); },
-            .on_turn_over = [this](protocol::ledger::Term term) { reopen_after_roll(term); }};
-  }
-
-  // The roll has opened an earlier agent of this node, which died before the root had heard of
-  // that.
-  void reopen_after_roll(protocol::ledger::Term term) {
-    if (!roll_term || term < *roll_term) return;
-    roll_term.reset();
-    if (!moves.is_open() && moves.cordon_count() == roll_cordon)
-      moves.reopen_unasked("ferry roll is done with it");
+            .on_hold_news = [this](const auto& entry) { moves.hear_of_holds({entry}); }};
   }
 
   void use_machine(const protocol::ledger::Replacement& replacement) {
@@ -231,10 +222,11 @@ struct Job::Parts {
       return protocol::Serving{.this_job = true, .replacements = spec.count_replacements()};
     if (std::holds_alternative<protocol::AskBoot>(request))
       return protocol::Boot{boot_number(), context.incarnation,
-                            drain_on_sigterm || is_shutdown_scheduled()};
+                            drain_on_sigterm || is_shutdown_scheduled(),
+                            moves.holds().boot_of(Holder::roll), moves.holds().describe()};
     if (const auto* order = std::get_if<protocol::Replace>(&request))
       return replace(order->replacement);
-    if (const auto* note = std::get_if<protocol::NoteRoll>(&request)) {
+    if (const auto* note = std::get_if<protocol::WriteLedger>(&request)) {
       std::visit([this](const auto& entry) { tree.write(entry); }, note->entry);
       return protocol::Accepted{};
     }
@@ -286,8 +278,8 @@ struct Job::Parts {
     return protocol::Accepted{};
   }
 
-  void tell_status(const Caller& caller) {
-    tree.collect_status([caller](const protocol::StatusReply& status) {
+  void tell_status(const Caller& caller, protocol::StatusRequest request) {
+    tree.collect_status(request, [caller](const protocol::StatusReply& status) {
       if (const auto connection = caller.lock()) connection->send(net::Topic::status, status);
     });
   }
@@ -297,7 +289,6 @@ struct Job::Parts {
   void invite(const protocol::tree::Absent& absent) {
     const NodeId node = absent.node;
     if (ending || invitations.contains(node)) return;
-    const bool is_held = absent.roll_step.holds(spec.nodes.at(node).generation());
     const protocol::Offer offer{FERRY_VERSION,
                                 spec,
                                 {node, node + 1},
@@ -306,7 +297,7 @@ struct Job::Parts {
                                 absent.predecessors,
                                 absent.replaced,
                                 context.on_tunnel,
-                                is_held ? std::optional(absent.roll_step.term) : std::nullopt};
+                                absent.holds};
     invitations[node] = request(context.loop, spec.nodes.at(node).address, context.credentials,
                                 offer, timeouts::rejoin_offer,
                                 [this, node](const Result<Response>&) { invitations.erase(node); });
@@ -405,8 +396,7 @@ struct Job::Parts {
   protocol::JobSpec spec;  // only its node timeout and its other nodes change
   const net::Signature permit;
   const bool rejoins;
-  std::optional<protocol::ledger::Term> roll_term;  // for which this agent has joined drained
-  std::uint64_t roll_cordon = 0;                    // Moves::cordon_count() after that drain
+  const protocol::ledger::Entries inherited_holds;
   net::Task on_over;
   home::Service& home_service;
   net::Pending homeward;
@@ -475,20 +465,19 @@ bool Job::is_still_looking() const {
          parts_->ranks.reports().empty();
 }
 
-bool Job::has_left_closed() const {
-  return (parts_->tree.has_given_up() || is_still_looking()) && !parts_->moves.is_open();
+std::vector<Party> Job::unreported_holds() const {
+  const bool was_alone = parts_->tree.has_given_up() || is_still_looking();
+  return was_alone ? parts_->moves.holds().parties() : std::vector<Party>();
 }
 
-void Job::drain(std::string cause) {
-  parts_->moves.drain_unasked({.cause = std::move(cause)}, [](const auto&) {});
+void Job::drain(Party party, std::string cause) {
+  parts_->moves.drain_unasked(party, {.cause = std::move(cause)}, [](const auto&) {});
 }
 
 void Job::start() {
   if (!parts_->rejoins) return parts_->ranks.start_first_ranks();
   parts_->tree.record(Note{Note::Kind::rejoined});
-  if (!parts_->roll_term) return;
-  drain("ferry roll is not done with it");
-  parts_->roll_cordon = parts_->moves.cordon_count();
+  parts_->moves.hear_of_holds(parts_->inherited_holds);
 }
 
 void Job::quit(int signal_number) {

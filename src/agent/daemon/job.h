@@ -25,11 +25,11 @@ class Job {
   // job may have ended since.
   bool is_still_looking() const;
 
-  // Whether the node has given up a job that may still run, after it was closed to its ranks.
-  bool has_left_closed() const;
+  // If the node has given up a job that may still run, its holds. The job may not know of them.
+  std::vector<protocol::ledger::Party> unreported_holds() const;
 
   void start();  // the node's first ranks, unless the job already runs
-  void drain(std::string cause);
+  void drain(protocol::ledger::Party party, std::string cause);
 
   // Called when the agent is told to exit. SIGTERM drains the node first. Any other signal stops
   // the job if the job has ranks here.

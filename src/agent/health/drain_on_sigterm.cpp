@@ -28,7 +28,7 @@ DrainOnSigterm::DrainOnSigterm(Context& context, Ranks& ranks, Tree& tree, Moves
       on_free_(std::move(on_free)),
       next_drain_(context.loop),
       next_check_(context.loop) {
-  moves.cordon();
+  moves.cordon({Holder::sigterm});
   tree.report_now();
   next_drain_.after(timeouts::sigterm_check_interval, [this] { drain(); });
   next_check_.every(timeouts::sigterm_check_interval, [this] { check(); });
@@ -40,7 +40,7 @@ void DrainOnSigterm::drain() {
   const move::MoveOptions options{
       .cause = "SIGTERM to its agent",
       .deadline = signalled_at_ + spec_.auto_drain_config.notice - Clock::now()};
-  moves_.drain_unasked(options, [this](const std::string& failure) {
+  moves_.drain_unasked({Holder::sigterm}, options, [this](const std::string& failure) {
     if (failure.empty()) return on_free_();
     log_warning("drain: retry in {:g} s, as the agent got SIGTERM", to_seconds(retry_delay_));
     next_drain_.after(retry_delay_, [this] { drain(); });

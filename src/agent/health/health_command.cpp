@@ -71,27 +71,22 @@ void HealthCommand::drain(std::string_view reason, std::optional<Duration> annou
   const Instant now = Clock::now();
   const Instant power_off = options.deadline ? now + *options.deadline : never;
   const bool is_nearer = power_off < power_off_ - timeouts::announced_deadline_jitter;
+  if (!moves_.is_open() && !moves_.holds().has(Holder::health)) moves_.cordon({Holder::health});
   if (moves_.is_drained() || (now < next_drain_ && !is_nearer)) return;
   next_drain_ = never;
-  const auto before = node_state();
   power_off_ = power_off;
   options.cause = fmt::format("health command: {}", reason);
-  moves_.drain_unasked(options, [this](const std::string&) {
+  moves_.drain_unasked({Holder::health}, options, [this](const std::string&) {
     next_drain_ = Clock::now() + timeouts::health_drain_retry;
   });
-  recovery_.on_drain(before, node_state());
 }
 
 void HealthCommand::note_success() {
-  const auto healthy = recovery_.on_success(node_state(), Clock::now());
+  const auto healthy = recovery_.on_success(moves_.holds().has(Holder::health), Clock::now());
   if (!healthy) return;
   power_off_ = never;
-  moves_.reopen_unasked(
-      fmt::format("its health command has passed for {:g} s", to_seconds(*healthy)));
-}
-
-protocol::health::Recovery::Node HealthCommand::node_state() const {
-  return {moves_.is_open(), moves_.cordon_count()};
+  moves_.release_unasked({Holder::health}, fmt::format("its health command has passed for {:g} s",
+                                                       to_seconds(*healthy)));
 }
 
 }  // namespace ferry::agent

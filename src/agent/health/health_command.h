@@ -1,5 +1,5 @@
 // Runs the site's health command periodically, and drains this node when the command fails.
-// The node opens again once the command has passed for a while.
+// It lifts its hold once the command has passed for a while.
 #pragma once
 
 #include "agent/moves/moves.h"
@@ -14,7 +14,6 @@ class HealthCommand {
  private:
   void run();
   void note_success();
-  protocol::health::Recovery::Node node_state() const;
   void start_clock();
   void handle_result(const Result<std::string>& output);
   move::MoveOptions plan_drain(std::optional<Duration> announced) const;

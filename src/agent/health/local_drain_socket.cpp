@@ -102,6 +102,14 @@ TokenSocket open_or_warn(std::string_view prefix) {
   return {};
 }
 
+// The command has made the socket on which it awaits the answer.
+bool is_of_own_user(const Fd& answer_socket) {
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  return getsockopt(answer_socket.get(), SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 &&
+         peer.uid == geteuid();
+}
+
 }  // namespace
 
 // The link reads "/memfd:NAME TOKEN (deleted)".
@@ -185,7 +193,7 @@ void LocalDrainSocket::execute(const move::DrainOrder& order,
     answer(*answer_socket, failure);
   };
   if (order.move_options.dry_run) return moves_.try_drain(order.move_options, on_end);
-  moves_.drain_unasked(order.move_options, [=, this](const std::string& failure) {
+  moves_.drain_unasked({Holder::host}, order.move_options, [=, this](const std::string& failure) {
     if (failure.empty()) return on_end(failure);  // the root has confirmed that the node is drained
     tree_.when_root_knows([=] { on_end(failure); });
   });
@@ -194,8 +202,12 @@ void LocalDrainSocket::execute(const move::DrainOrder& order,
 
 void LocalDrainSocket::execute(const move::UndrainOrder&,
                                const std::shared_ptr<Fd>& answer_socket) {
-  moves_.reopen_unasked("`ferry undrain --here` was given on its host");
-  tree_.when_root_knows([this, answer_socket] { answer(*answer_socket, ""); });
+  constexpr const char* cause = "`ferry undrain --here` was given on its host";
+  moves_.release_unasked({Holder::host}, cause);
+  if (is_of_own_user(*answer_socket))
+    moves_.release_unasked({Holder::user, Holder::slowness, Holder::health}, cause);
+  tree_.when_root_knows(
+      [this, answer_socket] { answer(*answer_socket, "", moves_.holds().describe()); });
 }
 
 void LocalDrainSocket::execute(const move::CancelOrder&, const std::shared_ptr<Fd>& answer_socket) {
@@ -217,10 +229,15 @@ void LocalDrainSocket::execute(const StatusOrder&, const std::shared_ptr<Fd>& an
 }
 
 void LocalDrainSocket::answer(const Fd& socket, const std::string& failure) const {
+  answer(socket, failure, context_.spec.nodes[context_.self].why_it_must_stay_on());
+}
+
+void LocalDrainSocket::answer(const Fd& socket, const std::string& failure,
+                              const std::string& caveat) const {
   const protocol::JobSpec& spec = context_.spec;
   const DrainSocketAnswer answer{spec.name.substr(0, text_bytes_max),
                                  spec.nodes[context_.self].name, failure.substr(0, text_bytes_max),
-                                 spec.nodes[context_.self].why_it_must_stay_on()};
+                                 caveat};
   if (socket) std::ignore = send_packet(socket.get(), encode(answer));
 }
 

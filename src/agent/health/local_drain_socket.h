@@ -32,7 +32,7 @@ struct DrainSocketAnswer {
   std::string job;
   std::string node;
   std::string failure;
-  std::string why_it_must_stay_on;
+  std::string caveat;  // why the node must stay on; for an UndrainOrder, why it stays closed
 };
 
 // The answer to a StatusOrder.
@@ -90,6 +90,7 @@ class LocalDrainSocket {
   void execute(const move::CancelOrder& order, const std::shared_ptr<Fd>& answer_socket);
   void execute(const StatusOrder& order, const std::shared_ptr<Fd>& answer_socket);
   void answer(const Fd& socket, const std::string& failure) const;
+  void answer(const Fd& socket, const std::string& failure, const std::string& caveat) const;
 
   Context& context_;
   Tree& tree_;

@@ -192,9 +192,10 @@ void SlowNodeWatch::act(const StragglerDetector::Drain& drain) {
   has_tried_to_drain_ = true;
   const std::string cause = fmt::format("--auto-drain: {}; {} {}", detector_.suspicion(),
                                         context_.spec.nodes[drain.to].name, drain.advantage);
-  moves_.drain_unasked({.only = {drain.to}, .cause = cause}, [this](const std::string& failure) {
-    if (!failure.empty()) detector_.on_drain_failed(Clock::now());
-  });
+  moves_.drain_unasked({Holder::slowness}, {.only = {drain.to}, .cause = cause},
+                       [this](const std::string& failure) {
+                         if (!failure.empty()) detector_.on_drain_failed(Clock::now());
+                       });
 }
 
 void SlowNodeWatch::act(const StragglerDetector::Stay& stay) {

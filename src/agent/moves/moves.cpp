@@ -1,6 +1,7 @@
 // Routes the events of a move to this node's role in that move. orders.cpp serves the commands.
 #include "agent/moves/moves.h"
 
+#include "agent/boot.h"
 #include "image/disk_identity.h"
 #include "protocol/group.h"
 
@@ -13,6 +14,9 @@ Moves::Moves(Context& context, Ranks& ranks, Output& output, Tree& tree, LinkBro
       bookings_(move_context_),
       witness_(context.loop, context.mesh, context.incarnation),
       handover_(move_context_, witness_, incoming_),
+      holds_({context.self, context.incarnation, boot_number(),
+              context.spec.agents.launcher == protocol::Launcher::stand_in ||
+                  context.spec.agents.launcher == protocol::Launcher::none}),
       advance_(context.loop) {
   context.mesh.subscribe<move::Message>(
       net::Topic::move, [this](NodeId from, const auto& message) { receive(from, message); });
@@ -83,7 +87,7 @@ void Moves::end() {
 }
 
 void Moves::rescue_output() {
-  cordon();
+  close();
   if (!output_rescue_) output_rescue_.emplace(move_context_);
 }
 

@@ -5,8 +5,12 @@
 #include "agent/moves/drain_forecast.h"
 #include "agent/moves/local_survey.h"
 #include "agent/moves/source/cpu_share.h"
+#include "protocol/ledger/holds.h"
 
 namespace ferry::agent {
+
+using protocol::ledger::Holder;
+using protocol::ledger::Party;
 
 class Moves {
  public:
@@ -15,18 +19,18 @@ class Moves {
 
   // Starts a drain that no command waits for, or joins the one under way. `on_end` must not call
   // back into this class.
-  void drain_unasked(const move::MoveOptions& move_options, DrainDriver::OnEnd on_end);
+  void drain_unasked(Party party, const move::MoveOptions& move_options, DrainDriver::OnEnd on_end);
   void move_unasked(const std::vector<Rank>& ranks, const move::MoveOptions& move_options,
                     DrainDriver::OnEnd on_end);
   void try_drain(const move::MoveOptions& dry_run, DrainDriver::OnEnd on_end);
   void cancel(net::Task done);  // `done` is called once the moves have ended, and the root knows
   bool has_orders() const { return !tasks_.empty(); }
 
-  void cordon();
-  std::uint64_t cordon_count() const {
-    return cordon_count_;
-  }  // also of those that found it closed
-  void reopen_unasked(const std::string& cause);  // calls off its drains, and opens the node
+  const protocol::ledger::Holds& holds() const { return holds_; }
+  void hear_of_holds(const protocol::ledger::Entries& entries);
+  void cordon(Party party);
+  // If no other party holds the node, this calls off its drains and opens it.
+  void release_unasked(std::initializer_list<Holder> holders, const std::string& cause);
   void set_node_timeout(Duration timeout) { move_context_.timing.node_timeout = timeout; }
   void set_slowdown(double share) { move_context_.slowdown = share; }
   void set_clocks_at_rest(drain::PaceSample clocks) {
@@ -66,17 +70,22 @@ class Moves {
 
   void execute(Caller caller, const move::Order& order);
   void execute(Caller caller, const move::ClusterViewOrder&);
-  void execute(Caller caller, const move::CordonOrder&);
+  void execute(Caller caller, const move::CordonOrder& order);
+  void execute(Caller caller, const move::ReleaseOrder& order);
   void execute(Caller caller, const move::UndrainOrder&);
-  void execute(Caller caller, const move::DrainOrder& order);
+  void execute(Caller caller, const move::HoldOrder& hold);
   void execute(Caller caller, const move::MoveOrder& order);
   void execute(Caller caller, const move::CancelOrder&);
   std::string find_objection(const move::Order& order) const;
   std::shared_ptr<Client> find_client(move::OrderId id) const;
   std::shared_ptr<Client> add_client(move::OrderId id, const Caller& caller);
-  void undrain(const std::string& for_drains, const std::string& cause, bool unasked = false);
-  void reopen(const std::string& cause, bool unasked = false);
+  void write_holds();
+  void close();
+  void reopen_if_free(const std::string& for_drains, const std::string& cause,
+                      bool unasked = false);
+  DrainDriver* find_drain();  // that is under way
   DrainDriver& drain(const move::MoveOptions& move_options, bool unasked);
+  DrainDriver& drain_for(Party party, const move::MoveOptions& move_options, bool unasked);
   void answer_when_in_tree(Caller caller);
   void advance();
   std::uint32_t stalls_ready() const;
@@ -96,7 +105,9 @@ class Moves {
   std::list<DrainDriver> tasks_;
   std::deque<std::shared_ptr<Client>> clients_;  // the latest clients_max
   std::vector<net::Task> on_cancelled_;
-  std::uint64_t cordon_count_ = 0;
+  protocol::ledger::Holds holds_;  // the node is open exactly if it has none, until the job ends
+  std::map<Holder, Party> parties_of_drain_;  // whose orders the latest drain carries out
+  net::Timer drain_after_cordon_{move_context_.context.loop};
   Instant started_at_ = Clock::now();
   std::uint32_t reported_stalls_ = protocol::all_stalls;
   bool was_busy_ = false;

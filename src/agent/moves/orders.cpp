@@ -1,17 +1,14 @@
-// What an agent does for `ferry drain`, `undrain`, `move` and `cancel`.
+// What an agent does for `ferry drain` and `move`. holds.cpp closes and opens the node.
 #include "agent/moves/moves.h"
-#include "base/timeouts/commands.h"
-#include "base/timeouts/rejoin.h"
 
 namespace ferry::agent {
 namespace {
 
-using protocol::Cordon;
-
 constexpr std::size_t clients_max = 256;
 
 const move::MoveOptions* move_options_of(const move::Order& order) {
-  if (const auto* drain = std::get_if<move::DrainOrder>(&order)) return &drain->move_options;
+  if (const auto* hold = std::get_if<move::HoldOrder>(&order)) return &hold->drain.move_options;
+  if (const auto* cordon = std::get_if<move::CordonOrder>(&order)) return &cordon->move_options;
   if (const auto* transfer = std::get_if<move::MoveOrder>(&order)) return &transfer->move_options;
   return nullptr;
 }
@@ -47,67 +44,15 @@ void Moves::execute(Caller caller, const move::ClusterViewOrder&) {
   });
 }
 
-void Moves::execute(Caller caller, const move::CordonOrder&) {
-  cordon();
+void Moves::execute(Caller caller, const move::CordonOrder& order) {
+  cordon(order.party);
   move_context_.tree.when_root_knows(answer_to(caller));
-}
-
-void Moves::cordon() {
-  ++cordon_count_;
-  if (move_context_.cordon != Cordon::open) return;
-  move_context_.cordon = Cordon::draining;
-  witness_.retire();
-  for (auto& [id, incoming] : incoming_)
-    incoming.abort({"it is being drained itself", move::RetryPolicy::undrain});
-  move_context_.tree.report_now();
-}
-
-void Moves::execute(Caller caller, const move::UndrainOrder&) {
-  undrain("called off by `ferry undrain`", "ferry undrain");
-  answer_when_in_tree(caller);
-}
-
-void Moves::undrain(const std::string& for_drains, const std::string& cause, bool unasked) {
-  for (DrainDriver& task : tasks_) {
-    if (task.is_drain()) task.cancel(for_drains);
-  }
-  reopen(cause, unasked);
-}
-
-void Moves::reopen_unasked(const std::string& cause) {
-  if (move_context_.ended) return;
-  undrain("called off, as " + cause, cause, true);
-  move_context_.on_change();
-}
-
-// A new agent begins as the root of a tree of its own.
-void Moves::answer_when_in_tree(Caller caller) {
-  if (move_context_.tree.sees_every_rank() ||
-      Clock::now() > started_at_ + timeouts::new_agent_in_tree)
-    return move_context_.tree.when_root_knows(answer_to(caller));
-  move_context_.tree.request_cluster_view([=, this](const auto&) { answer_when_in_tree(caller); });
-}
-
-void Moves::execute(Caller caller, const move::CancelOrder&) {
-  cancel(answer_to(caller));
-}
-
-void Moves::cancel(net::Task done) {
-  if (move_context_.ended) return done();
-  for (DrainDriver& task : tasks_) {
-    if (!task.is_drain() || !is_drained()) task.cancel("called off by `ferry cancel`");
-  }
-  if (!is_drained()) reopen("ferry cancel");
-  on_cancelled_.push_back(std::move(done));
-  move_context_.on_change();
-}
-
-void Moves::reopen(const std::string& cause, bool unasked) {
-  if (!is_open()) move_context_.tree.record(Note{Note::Kind::reopened, cause, unasked});
-  move_context_.cordon = Cordon::open;
-  witness_.rejoin();
-  handover_.undo();
-  move_context_.tree.report_now();
+  move::MoveOptions options = order.move_options;
+  const Duration wait = 2 * drain::wait_for_cordons(options.deadline);
+  if (options.deadline) *options.deadline -= wait;
+  drain_after_cordon_.after(wait, [this, party = order.party, options] {
+    if (holds_.has(party.holder)) drain_unasked(party, options, [](const auto&) {});
+  });
 }
 
 std::shared_ptr<Client> Moves::find_client(move::OrderId id) const {
@@ -124,15 +69,21 @@ std::shared_ptr<Client> Moves::add_client(move::OrderId id, const Caller& caller
       std::make_shared<Client>(Client{.order_id = id, .callers = {caller}, .can_come_back = true}));
 }
 
-void Moves::execute(Caller caller, const move::DrainOrder& order) {
+void Moves::execute(Caller caller, const move::HoldOrder& hold) {
+  const move::DrainOrder& order = hold.drain;
   if (order.move_options.dry_run) {
     return tasks_.emplace_back(move_context_, handover_, std::nullopt, order.move_options)
         .add_client(std::make_shared<Client>(Client{.callers = {caller}}));
   }
   const auto known = find_client(order.id);
-  if (!known)
-    drain(order.move_options, false)
+  if (!known) {
+    drain_after_cordon_.cancel();
+    cordon(hold.party);
+    if (!holds_.has(hold.party.holder))
+      return answer(caller, move::Completion{"a later `ferry roll` has finished with it"});
+    drain_for(hold.party, order.move_options, false)
         .add_client(add_client(order.id, order.wait ? caller : Caller()));
+  }
   if (!order.wait) return move_context_.tree.when_root_knows(answer_to(caller));
   if (!known) return;
   if (auto& end = known->completion; end && end->failure.empty() && !is_drained())
@@ -140,13 +91,16 @@ void Moves::execute(Caller caller, const move::DrainOrder& order) {
   known->reconnect(caller);
 }
 
-void Moves::drain_unasked(const move::MoveOptions& move_options, DrainDriver::OnEnd on_end) {
-  const std::string objection = find_objection(move::DrainOrder{move_options});
-  objection.empty() ? drain(move_options, true).add_listener(std::move(on_end)) : on_end(objection);
+void Moves::drain_unasked(Party party, const move::MoveOptions& move_options,
+                          DrainDriver::OnEnd on_end) {
+  const std::string objection = find_objection(move::HoldOrder{party, {move_options}});
+  if (!objection.empty()) return on_end(objection);
+  cordon(party);
+  drain_for(party, move_options, true).add_listener(std::move(on_end));
 }
 
 void Moves::try_drain(const move::MoveOptions& dry_run, DrainDriver::OnEnd on_end) {
-  const std::string objection = find_objection(move::DrainOrder{dry_run});
+  const std::string objection = find_objection(move::HoldOrder{.drain = {dry_run}});
   if (!objection.empty()) return on_end(objection);
   tasks_.emplace_back(move_context_, handover_, std::nullopt, dry_run)
       .add_listener(std::move(on_end));
@@ -162,14 +116,25 @@ void Moves::move_unasked(const std::vector<Rank>& ranks, const move::MoveOptions
   move_context_.on_change();
 }
 
-DrainDriver& Moves::drain(const move::MoveOptions& move_options, bool unasked) {
-  cordon();
-  auto task = std::ranges::find_if(
+DrainDriver* Moves::find_drain() {
+  const auto task = std::ranges::find_if(
       tasks_, [](const DrainDriver& known) { return known.is_drain() && !known.cancelled(); });
-  if (task == tasks_.end()) {
+  return task != tasks_.end() ? &*task : nullptr;
+}
+
+DrainDriver& Moves::drain_for(Party party, const move::MoveOptions& move_options, bool unasked) {
+  DrainDriver& task = drain(move_options, unasked);
+  parties_of_drain_[party.holder] = party;
+  return task;
+}
+
+DrainDriver& Moves::drain(const move::MoveOptions& move_options, bool unasked) {
+  DrainDriver* task = find_drain();
+  if (task == nullptr) {
     if (!is_drained())
       move_context_.tree.record(Note{Note::Kind::draining, move_options.cause, unasked});
-    task = tasks_.emplace(task, move_context_, handover_, std::nullopt, move_options);
+    task = &tasks_.emplace_back(move_context_, handover_, std::nullopt, move_options);
+    parties_of_drain_.clear();
   }
   task->amend(move_options);
   move_context_.on_change();

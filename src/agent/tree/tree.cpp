@@ -173,11 +173,13 @@ void Tree::locate(Rank rank, std::function<void(RankPosition)> done) {
   });
 }
 
-void Tree::collect_status(std::function<void(const protocol::StatusReply&)> done) {
-  collect_status(std::move(done), Clock::now() + timeouts::status_in_doubt);
+void Tree::collect_status(protocol::StatusRequest request,
+                          std::function<void(const protocol::StatusReply&)> done) {
+  collect_status(request, std::move(done), Clock::now() + timeouts::status_in_doubt);
 }
 
-void Tree::collect_status(std::function<void(const protocol::StatusReply&)> done, Instant limit) {
+void Tree::collect_status(protocol::StatusRequest request,
+                          std::function<void(const protocol::StatusReply&)> done, Instant limit) {
   const auto timer = std::make_shared<net::Timer>(context_.loop);
   const auto must_wait = [this, limit](const protocol::StatusReply& reply) {
     return may_be_mistaken(reply) && Clock::now() < limit;
@@ -186,9 +188,9 @@ void Tree::collect_status(std::function<void(const protocol::StatusReply&)> done
     const auto* overview = std::get_if<tree::Overview>(&content);
     if (overview == nullptr) return;
     const protocol::StatusReply reply{*overview, true};
-    must_wait(reply) ? collect_status(done, limit) : done(reply);
+    must_wait(reply) ? collect_status(request, done, limit) : done(reply);
   };
-  const auto id = ask(tree::StatusQuery{}, hear);
+  const auto id = ask(request, hear);
   timer->every(timeouts::status_from_root, [=, this] {
     const protocol::StatusReply guess{membership_->guess_overview(), false};
     if (must_wait(guess)) return;
@@ -272,7 +274,7 @@ void Tree::handle(const tree::Action& action) {
             context_.mesh.disconnect(old.agent.node, old.agent.incarnation);
           },
           [&](const tree::MachineReplaced& news) { handlers_.on_new_machine(news.replacement); },
-          [&](const tree::TurnOver& turn) { handlers_.on_turn_over(turn.term); },
+          [&](const tree::HoldNews& news) { handlers_.on_hold_news(news.entry); },
           [&](const tree::Superseded&) {
             log_warning("job: another agent has replaced this one, which leaves the job");
             handlers_.on_replaced();

@@ -19,7 +19,7 @@ class Tree {
     net::Task on_replaced;  // the node has a newer agent: drop the job at once
     std::function<void(Duration)> on_node_timeout;  // `ferry set` has changed it
     std::function<void(const protocol::ledger::Replacement&)> on_new_machine;  // of another node
-    std::function<void(protocol::ledger::Term)> on_turn_over;
+    std::function<void(const protocol::ledger::Entry&)> on_hold_news;
   };
 
   Tree(Context& context, std::vector<Incarnation> predecessors,
@@ -99,7 +99,8 @@ class Tree {
   // For `ferry status`. Every node reports first. A reply that may be outdated, or wrongly call
   // nodes lost, is put off for a while. If no root has answered by then, it has what this node
   // knows.
-  void collect_status(std::function<void(const protocol::StatusReply&)> done);
+  void collect_status(protocol::StatusRequest request,
+                      std::function<void(const protocol::StatusReply&)> done);
 
   // Adds an event to the job's history. It reaches the other nodes with the next heartbeats.
   void record(protocol::history::Event::Content content);
@@ -135,7 +136,8 @@ class Tree {
   void ask_for_confirmation(RootWaits::iterator wait);
   void end_wait(RootWaits::iterator wait);
   bool has_new_root() const;
-  void collect_status(std::function<void(const protocol::StatusReply&)> done, Instant limit);
+  void collect_status(protocol::StatusRequest request,
+                      std::function<void(const protocol::StatusReply&)> done, Instant limit);
   bool may_be_mistaken(const protocol::StatusReply& reply) const;
   void handle(const protocol::tree::Action& action);
   std::uint64_t ask(const protocol::tree::Question::Subject& subject, OnAnswer on_answer);

@@ -47,7 +47,9 @@ constexpr Duration default_roll_grace = 30s;
 constexpr Duration default_roll_grace_of_stand_in = 3s;
 // The interval between views of the job. Each is a roll call.
 constexpr Duration roll_poll_interval = 1s;
-// The same while an entry waits for the views that confirm it.
+// How long the root waits for all answers to such a roll call. It is less than status_in_doubt.
+constexpr Duration slow_roll_call = 8s;
+// The interval while an entry waits for the views that confirm it.
 constexpr Duration roll_confirm_interval = 50ms;
 // The longest delay between attempts to bring a node back. Each may be a login.
 constexpr Duration roll_retry_max = 5s;

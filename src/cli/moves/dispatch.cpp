@@ -30,7 +30,7 @@ class Conversation {
         limit_(limit),
         handlers_(std::move(handlers)),
         timeout_(loop) {
-    if (auto* drain = std::get_if<move::DrainOrder>(&order_)) drain->id = random_number();
+    if (auto* hold = std::get_if<move::HoldOrder>(&order_)) hold->drain.id = random_number();
     if (auto* transfer = std::get_if<move::MoveOrder>(&order_)) transfer->id = random_number();
     connect();
   }
@@ -123,7 +123,7 @@ Completions dispatch_dry_run(const Contact& contact, std::span<const NodeId> nod
   assumed.draining.assign(nodes.begin(), nodes.end());
   Completions completions;
   for (const NodeId node : nodes) {
-    completions.merge(dispatch(contact, {{node, order}}, limit));
+    completions.merge(dispatch(contact, {{node, move::HoldOrder{.drain = order}}}, limit));
     if (const Result<move::Completion>& completion = completions.at(node))
       std::ranges::copy(completion->planned, std::back_inserter(assumed.moves));
   }

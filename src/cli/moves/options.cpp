@@ -2,6 +2,7 @@
 
 #include "base/hostlist.h"
 #include "base/loss.h"
+#include "base/text.h"
 #include "base/timeouts/commands.h"
 #include "cli/seconds.h"
 #include "cli/units.h"
@@ -32,7 +33,25 @@ void MoveArguments::declare_here(Syntax& syntax) {
               "Act on this host in every job that runs on it; for root, in those of all users");
 }
 
+void MoveArguments::declare_holder(Syntax& syntax) {
+  syntax.option("--holder", "WHO", holder, "For 'ferry watch' and 'ferry roll': act in their name");
+}
+
+Result<protocol::ledger::Party> MoveArguments::party() const {
+  using protocol::ledger::Holder;
+  using protocol::ledger::Party;
+  constexpr std::string_view roll = "roll:";
+  if (holder.empty()) return Party{Holder::user};
+  if (holder == "slurm") return Party{Holder::scheduler};
+  if (holder.starts_with(roll)) {
+    if (const auto term = parse_number<protocol::ledger::Term>(holder.substr(roll.size()), 16))
+      return Party{Holder::roll, *term};
+  }
+  return fail("--holder is for `ferry watch` and `ferry roll` themselves; drop it");
+}
+
 Result<> MoveArguments::check_here() const {
+  if (here && !holder.empty()) return fail("--here takes no --holder");
   if (!here || (operands.empty() && job.empty() && to.empty())) return {};
   return fail("--here is for every job on this host, so it takes no NODE, --job or --to");
 }

@@ -21,13 +21,17 @@ struct MoveArguments {
   std::vector<std::string> accept;
   DeclaredDirectories directories;
   std::string method = "auto";
+  std::string holder;
 
   void declare_basics(Syntax& syntax);
   void declare_here(Syntax& syntax);
+  void declare_holder(Syntax& syntax);
   void declare_move_options(Syntax& syntax);
 
   // Everything but the destinations, so that bad usage is reported before the job is searched for.
   Result<move::MoveOptions> move_options(std::string cause) const;
+
+  Result<protocol::ledger::Party> party() const;
 
   // Fails if --here is given with words that are for one job.
   Result<> check_here() const;

@@ -71,6 +71,11 @@ void Summary::add_must_stay_on(const std::string& node, std::string_view state,
       .push_back(fmt::format("{}, but must stay on: {}", state, reason));
 }
 
+void Summary::add_opening(std::string_view node, std::string_view why_closed) {
+  add_remark(why_closed.empty() ? fmt::format("{} may take ranks", node)
+                                : fmt::format("{} stays drained: {}", node, why_closed));
+}
+
 // The exit status describes the nodes, so a failure to write must not change it.
 void Summary::show(const std::string& text) const {
   if (!json_) std::ignore = write_all(STDOUT_FILENO, as_bytes(text + "\n"));

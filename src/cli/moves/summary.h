@@ -19,6 +19,8 @@ class Summary {
   bool add_if_unanswered(const std::string& node, const Error& error);
   // `state` is text such as "n1 is drained".
   void add_must_stay_on(const std::string& node, std::string_view state, std::string_view reason);
+  // For a command that would open the node. `why_closed` is empty if it has.
+  void add_opening(std::string_view node, std::string_view why_closed);
   void add_failure(std::string failure) { failures_.push_back(std::move(failure)); }
   void add_remark(std::string remark) { remarks_.push_back(std::move(remark)); }
 

@@ -5,9 +5,9 @@
 #include <algorithm>
 
 #include "agent/daemon/closed_host.h"
+#include "agent/daemon/drained_boot.h"
 #include "base/timeouts/commands.h"
 #include "cli/moves/host_orders.h"
-#include "cli/rejoin/drained_boot.h"
 
 namespace ferry::cli {
 namespace {
@@ -40,12 +40,13 @@ bool give(const agent::HostOrder& order, std::string_view state, Summary& summar
     const std::string who = name_in_job(agent, answer->job, answer->node);
     if (!answer->failure.empty()) {
       summary.add_failure(fmt::format("{}: {}", who, escaped(answer->failure)));
-    } else if (answer->why_it_must_stay_on.empty() ||
-               !std::holds_alternative<move::DrainOrder>(order)) {
+    } else if (!answer->caveat.empty() && std::holds_alternative<move::UndrainOrder>(order)) {
+      summary.add_opening(who, escaped(answer->caveat));
+    } else if (answer->caveat.empty() || !std::holds_alternative<move::DrainOrder>(order)) {
       summary.add_remark(fmt::format("{} {}", who, state));
     } else {
       summary.add_must_stay_on(escaped(answer->node), fmt::format("{} {}", who, state),
-                               escaped(answer->why_it_must_stay_on));
+                               escaped(answer->caveat));
     }
   }
   for (const std::string& failure : failures) summary.add_failure(failure);
@@ -62,12 +63,13 @@ void drain_this_host(const move::DrainOrder& order, Instant limit, Summary& summ
     return;
   }
   // These come first, so that no agent joins a job unseen.
-  note_drained_boot(false);
+  Result<> noted = agent::note_drained_boot(false);
   const Result<> closed = geteuid() == 0 ? agent::close_host() : Result<>();
   tell_standing_agents(order);
   if (!give(order, order.wait ? "is drained" : "is being drained", summary, limit,
             limit_for_strangers(order, limit)))
-    note_drained_boot(true);
+    noted = agent::note_drained_boot(true);
+  if (!noted && !agent::is_host_closed()) summary.add_failure(noted.error().message);
   if (!closed) summary.add_remark("new jobs can still start here: " + closed.error().message);
 }
 
@@ -76,7 +78,7 @@ void undrain_this_host(Summary& summary) {
     return summary.add_failure(std::string(agent::closed_host_advice));
   if (const Result<> opened = agent::open_host(); !opened && agent::is_host_closed())
     return summary.add_failure(opened.error().message);
-  forget_drained_boot();
+  agent::forget_drained_boot();
   tell_standing_agents(move::UndrainOrder{});
   give(move::UndrainOrder{}, "may take ranks", summary);
 }

@@ -7,11 +7,11 @@
 #include <csignal>
 
 #include "agent/contact.h"
+#include "agent/daemon/drained_boot.h"
 #include "agent/request.h"
 #include "base/timeouts/commands.h"
 #include "base/timeouts/network.h"
 #include "base/timeouts/rejoin.h"
-#include "cli/rejoin/drained_boot.h"
 #include "scheduler/steps.h"
 
 namespace ferry::cli {
@@ -130,8 +130,8 @@ AgentCommand restart_command(const protocol::JobSpec& spec, NodeId node,
     auto [arguments, secret] = scheduler::step_command({&target.name, 1}, spec.agents, agent);
     return {AgentCommand::Kind::supervisor, std::move(arguments), {node}, secret};
   }
-  if (unless_boot > 0U && !spec.agents.prefix.empty()) {
-    const std::vector<std::string> check = unless_boot_is_drained(*unless_boot);
+  if (unless_boot && !spec.agents.prefix.empty()) {
+    const std::vector<std::string> check = agent::unless_boot_is_drained();
     agent.insert(agent.begin(), check.begin(), check.end());
   }
   if (is_loopback(host) || host == own_host_name()) {

@@ -82,6 +82,14 @@ Result<protocol::JobSpec> plan_replacement(const Contact& contact, NodeId node, 
   return spec;
 }
 
+std::optional<NodeId> find_earlier_success(const Contact& contact, const std::string& old,
+                                           const Host& host) {
+  const std::optional<NodeId> node = contact.find_node(host.name);
+  if (!node || old == host.name) return std::nullopt;
+  const std::vector<protocol::FormerMachine>& former = contact.nodes[*node].former;
+  return !former.empty() && former.back().name == old ? node : std::nullopt;
+}
+
 Result<> enter_machine(Contact& contact, NodeId node, NodeSpec machine,
                        const protocol::Address& address) {
   machine.address = address;

@@ -15,4 +15,8 @@ Result<protocol::JobSpec> plan_replacement(const Contact& contact, NodeId node, 
 Result<> enter_machine(Contact& contact, NodeId node, protocol::NodeSpec machine,
                        const protocol::Address& address);
 
+// The node that `host` is, if it has taken the place of `old` already.
+std::optional<NodeId> find_earlier_success(const Contact& contact, const std::string& old,
+                                           const Host& host);
+
 }  // namespace ferry::cli

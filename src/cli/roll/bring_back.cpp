@@ -48,12 +48,22 @@ Result<> start_agent(const Contact& contact, const JobSpec& spec, NodeId node) {
 bool has_rebooted(const protocol::Boot& boot, const protocol::ledger::RollStep& step,
                   Launcher launcher) {
   if (launcher == Launcher::stand_in) return boot.agent != step.agent;
-  return boot.number != step.boot || generation_of(boot.agent) != generation_of(step.agent);
+  if (generation_of(boot.agent) != generation_of(step.agent)) return true;
+  return boot.number != step.boot && boot.number != boot.first_in_roll;
 }
 
 }  // namespace
 
-Result<> bring_back(const Contact& contact, const protocol::roll::Rollout::BringBack& order) {
+Result<> start_missing_agent(const Contact& contact, NodeId node) {
+  const JobSpec spec = FERRY_TRY(fetch_spec(contact));
+  if (ask_boot(contact, spec, node)) return {};
+  if (spec.agents.launcher == Launcher::slurm)
+    FERRY_TRY(check_is_in_service(spec.nodes[node].name));
+  return start_agent(contact, spec, node);
+}
+
+Result<std::string> bring_back(const Contact& contact,
+                               const protocol::roll::Rollout::BringBack& order) {
   const NodeId node = order.step.node;
   const JobSpec spec = FERRY_TRY(fetch_spec(contact));
   if (spec.agents.launcher == Launcher::slurm)
@@ -67,10 +77,12 @@ Result<> bring_back(const Contact& contact, const protocol::roll::Rollout::Bring
   if (order.needs_reboot && !has_rebooted(*boot, order.step, spec.agents.launcher))
     return fail("it has not rebooted");
   const Contact current{contact.name, contact.credentials, spec.nodes};
-  const move::Completion opened =
-      FERRY_TRY(dispatch(current, {{node, move::UndrainOrder{}}}, never).at(node));
-  if (!opened.failure.empty()) return fail("{}", opened.failure);
-  return {};
+  // Slurm has just said that it does not want the node.
+  using enum protocol::ledger::Holder;
+  const move::ReleaseOrder release{{{scheduler}, {roll, order.term}}};
+  const move::Completion released = FERRY_TRY(dispatch(current, {{node, release}}, never).at(node));
+  if (!released.failure.empty()) return fail("{}", released.failure);
+  return released.why_closed;
 }
 
 }  // namespace ferry::cli

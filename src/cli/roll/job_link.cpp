@@ -9,7 +9,8 @@
 namespace ferry::cli {
 
 Result<std::optional<protocol::roll::View>> JobLink::view() {
-  Result<protocol::tree::Overview> overview = inquire_and_update(contact_);
+  Result<protocol::tree::Overview> overview =
+      inquire_and_update(contact_, {.awaits_everyone = true});
   if (overview ? overview->facts.ending.has_value() : has_no_contact_file(contact_))
     return fail("job {} has ended", contact_.name);
   if (!overview || !overview->is_settled) {
@@ -32,7 +33,7 @@ Result<protocol::roll::View> JobLink::await_view() {
 
 // The next view shows whether the entry has arrived.
 void JobLink::write(const protocol::roll::Write& write) const {
-  const protocol::LaunchRequest request = protocol::NoteRoll{write.entry};
+  const protocol::LaunchRequest request = protocol::WriteLedger{write.entry};
   std::ignore = ask_in_touch(contact_, overview_, net::Topic::launch, encode(request));
 }
 

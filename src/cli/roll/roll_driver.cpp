@@ -53,20 +53,23 @@ void RollDriver::perform(const Rollout::Drain& drain) {
   const std::string list = compress_hostlist(names);
   show(list, "draining");
   std::vector<std::string> arguments = ferry_arguments("drain");
+  arguments.push_back(fmt::format("--holder=roll:{:x}", drain.term));
   std::ranges::copy(commands_.drain_options, std::back_inserter(arguments));
   std::ranges::copy(names, std::back_inserter(arguments));
-  run_beside(
-      drain.nodes.front(), std::bind_front(run_to_its_end, arguments, commands_.output),
-      [this, drain, list](const Result<int>& status) {
-        if (!status) say("{}", status.error().message);
-        if (status != 0) {
-          failures_.push_back(fmt::format(
-              "the drain of {0} has failed; remove the cause and repeat this command, or run "
-              "`ferry undrain {0}`",
-              list));
-        }
-        machine_.on_drained(drain.nodes, status == 0);
-      });
+  const auto work = [drain, arguments, contact = job_.contact(), output = commands_.output] {
+    for (const NodeId node : drain.nodes) std::ignore = start_missing_agent(contact, node);
+    return run_to_its_end(arguments, output);
+  };
+  run_beside(drain.nodes.front(), work, [this, drain, list](const Result<int>& status) {
+    if (!status) say("{}", status.error().message);
+    if (status != 0) {
+      failures_.push_back(fmt::format(
+          "the drain of {0} has failed; remove the cause and repeat this command, or run "
+          "`ferry undrain {0}`",
+          list));
+    }
+    machine_.on_drained(drain.nodes, status == 0);
+  });
 }
 
 void RollDriver::perform(const Rollout::StartTurn& turn) {
@@ -84,8 +87,9 @@ void RollDriver::perform(const Rollout::StartTurn& turn) {
 void RollDriver::perform(const Rollout::BringBack& order) {
   const NodeId node = order.step.node;
   run_beside(node, std::bind_front(bring_back, job_.contact(), order),
-             [this, node, order](const Result<>& opened) {
+             [this, node, order](const Result<std::string>& opened) {
                machine_.on_brought_back(order.step, opened.has_value());
+               reasons_to_stay_closed_[node] = opened.value_or("");
                if (opened) return;
                const std::string& reason = opened.error().message;
                if (std::exchange(reasons_to_wait_[node], reason) != reason)
@@ -107,6 +111,8 @@ void RollDriver::perform(const Rollout::Notice& notice) {
                                     to_seconds(*settings_.grace)));
     case done:
       has_done_any_ = true;
+      if (const std::string& why = reasons_to_stay_closed_[notice.step.node]; !why.empty())
+        return show(name, "back, and stays drained: " + why);
       return show(name, "back, and may take ranks");
     case not_started:
       return failures_.push_back(

@@ -41,6 +41,7 @@ class RollDriver {
   net::Loop loop_;
   std::map<NodeId, net::Worker> workers_;          // of the nodes that have an action under way
   std::map<NodeId, std::string> reasons_to_wait_;  // the last for each node
+  std::map<NodeId, std::string> reasons_to_stay_closed_;
   std::vector<std::string> failures_;
   bool has_done_any_ = false;
 };

@@ -28,7 +28,8 @@ bool sees_most_ranks(const StatusReply& reply) {
 // asked too, and the one that sees most is believed.
 class Inquiry {
  public:
-  explicit Inquiry(const Contact& contact) : contact_(contact), unasked_(contact.all_nodes()) {}
+  Inquiry(const Contact& contact, protocol::StatusRequest request)
+      : contact_(contact), request_(request), unasked_(contact.all_nodes()) {}
 
   Result<protocol::tree::Overview> run() {
     ask_another();
@@ -62,7 +63,7 @@ class Inquiry {
     waiting_[node] = reached.connection;
     reached.connection->start([this, node](net::Topic, ByteView bytes) { hear(node, bytes); },
                               [this, node](const Error&) { hear(node, {}); });
-    reached.connection->send(net::Topic::status, protocol::StatusRequest{});
+    reached.connection->send(net::Topic::status, request_);
     second_opinion_.after(timeouts::status_second_agent, [this] { ask_another(); });
   }
 
@@ -104,6 +105,7 @@ class Inquiry {
   }
 
   const Contact& contact_;
+  protocol::StatusRequest request_;
   net::Loop loop_;
   net::Timer second_opinion_{loop_};
   net::Timer deadline_{loop_};
@@ -119,11 +121,12 @@ class Inquiry {
 }  // namespace
 
 Result<protocol::tree::Overview> inquire(const Contact& contact) {
-  return Inquiry(contact).run();
+  return Inquiry(contact, {}).run();
 }
 
-Result<protocol::tree::Overview> inquire_and_update(Contact& contact) {
-  protocol::tree::Overview overview = FERRY_TRY(inquire(contact));
+Result<protocol::tree::Overview> inquire_and_update(Contact& contact,
+                                                    protocol::StatusRequest request) {
+  protocol::tree::Overview overview = FERRY_TRY(Inquiry(contact, request).run());
   bool has_changed = false;
   for (const protocol::ledger::Entry& entry : overview.ledger_entries) {
     if (const auto* replacement = std::get_if<protocol::ledger::Replacement>(&entry))

@@ -11,7 +11,8 @@ Result<protocol::tree::Overview> inquire(const Contact& contact);
 
 // As inquire(). It also enters the machines that have replaced others in the contact and its file,
 // which are out of date on a host that has no agent of the job and shares no $FERRY_HOME with one.
-Result<protocol::tree::Overview> inquire_and_update(Contact& contact);
+Result<protocol::tree::Overview> inquire_and_update(Contact& contact,
+                                                    protocol::StatusRequest request = {});
 
 // As inquire_and_update(), but it gives slow nodes more time. The root then has all their events.
 Result<protocol::tree::Overview> inquire_of_everyone(Contact& contact);

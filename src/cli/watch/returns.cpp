@@ -69,14 +69,24 @@ void Returns::start(NodeId node) {
                                 [this, node](const auto& outcome) { end_attempt(node, outcome); });
 }
 
+void Returns::announce(NodeId node) {
+  const auto hear = [this, node](const Result<agent::Response>& answer) {
+    const auto* boot = answer ? std::get_if<protocol::Boot>(&answer->reply) : nullptr;
+    if (boot != nullptr) {
+      say("{} has rejoined the job{}", spec_.nodes[node].name,
+          boot->why_closed.empty() ? " as a spare" : ", and stays drained: " + boot->why_closed);
+    }
+    nodes_[node].attempt.reset();
+  };
+  nodes_[node].attempt = agent::request(loop_, spec_.nodes[node].address, credentials_,
+                                        protocol::AskBoot{}, timeouts::agent_ping, hear);
+}
+
 void Returns::end_attempt(NodeId node, const Result<pid_t>& outcome) {
-  if (outcome) {
-    say("{} has rejoined the job as a spare", spec_.nodes[node].name);
-  } else if (std::exchange(nodes_[node].last_failure, outcome.error().message) !=
-             outcome.error().message) {
-    log_info("rejoin: {}; trying again from time to time", outcome.error().message);
-  }
   postpone(node);
+  if (outcome) return announce(node);
+  if (std::exchange(nodes_[node].last_failure, outcome.error().message) != outcome.error().message)
+    log_info("rejoin: {}; trying again from time to time", outcome.error().message);
   nodes_[node].attempt.reset();
 }
 

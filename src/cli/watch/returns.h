@@ -48,6 +48,7 @@ class Returns {
   };
 
   void start(NodeId node);
+  void announce(NodeId node);
   void end_attempt(NodeId node, const Result<pid_t>& outcome);
 
   net::Loop& loop_;

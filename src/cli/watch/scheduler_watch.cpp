@@ -219,8 +219,8 @@ std::vector<std::string> SchedulerWatch::names_of(const Nodes& nodes) const {
 
 Programs::Arguments SchedulerWatch::ferry_arguments(const char* command, const Nodes& nodes) const {
   Programs::Arguments arguments = names_of(nodes);
-  arguments.insert(arguments.begin(),
-                   {own_executable(), command, "--job", agent::format_job_id(spec_.id)});
+  arguments.insert(arguments.begin(), {own_executable(), command, "--holder=slurm", "--job",
+                                       agent::format_job_id(spec_.id)});
   return arguments;
 }
 

@@ -2,7 +2,7 @@
 // does.
 //
 // It polls, which any user may; triggers need the scheduler's own account. It acts through
-// `ferry drain` and `ferry undrain`, as an operator would.
+// `ferry drain` and `ferry undrain`, with a hold of its own.
 #pragma once
 
 #include "cli/watch/allocations.h"

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "base/timeouts/commands.h"
 #include "base/timeouts/moves.h"
 
 namespace ferry::protocol::drain {
@@ -29,6 +30,11 @@ Duration Cargo::copy_time(double bytes_per_second) const {
 
 Duration patience_within(Duration time) {
   return from_seconds(share_for_patience * to_seconds(time));
+}
+
+Duration wait_for_cordons(std::optional<Duration> deadline) {
+  return deadline ? std::clamp(patience_within(*deadline), Duration(), timeouts::cordon)
+                  : timeouts::cordon;
 }
 
 void Deadline::tighten(Instant at, Duration doubt, Instant now) {

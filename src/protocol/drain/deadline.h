@@ -5,6 +5,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "base/time.h"
 
@@ -21,6 +22,9 @@ struct Cargo {
 
 // How long a drain with that much time may wait for something that is merely of help.
 Duration patience_within(Duration time);
+
+// How long a drain of several nodes waits until all of them are closed.
+Duration wait_for_cordons(std::optional<Duration> deadline);
 
 class Deadline {
  public:

@@ -1,10 +1,11 @@
 // What commands have told the whole job, and what must outlast any of its nodes: which machines
-// have taken the places of others, and how far a roll is.
+// have taken the places of others, who keeps each node closed, and how far a roll is.
 //
 // Each entry has a subject and an order, and of two entries on one subject the later counts. So
 // copies may be merged in any order and any number of times.
 #pragma once
 
+#include <array>
 #include <tuple>
 #include <variant>
 
@@ -24,10 +25,15 @@ using Term = std::uint64_t;
 // The digest of a roll's name, or else of its command. Runs with the same one do one roll.
 using RollId = std::uint64_t;
 
+// A node that has not rebooted this long after its command's end has returned as it is. Without
+// it, only a reboot counts.
+using Grace = std::optional<Duration>;
+
 struct RollLead {
   Term term = 0;
   RollId roll = 0;
   std::uint32_t at_once = 1;
+  Grace grace;
 
   bool supersedes(const RollLead& other) const { return term > other.term; }
 };
@@ -52,23 +58,54 @@ struct RollStep {
   std::uint64_t boot = 0;     // likewise
   bool runs_on_node = false;  // so that the node's reboot ends the command
   std::uint8_t exit_status = 0;
+  Grace grace;  // of the run that has started the command
 
   bool supersedes(const RollStep& other) const {
     return std::tie(term, phase, pulse) > std::tie(other.term, other.phase, other.pulse);
   }
   bool is_unfinished() const { return phase != Phase::withdrawn && phase != Phase::returned; }
-  // Whether a new agent of that machine must join drained: the command may reboot it again.
-  bool holds(Generation machine) const {
-    return is_unfinished() && generation_of(agent) == machine;
+};
+
+// Who can close a node to ranks.
+enum class Holder : std::uint8_t { user, host, slowness, roll, health, scheduler, sigterm };
+inline constexpr std::array all_holders = {Holder::user,   Holder::host,   Holder::slowness,
+                                           Holder::roll,   Holder::health, Holder::scheduler,
+                                           Holder::sigterm};
+
+struct Party {
+  Holder holder = Holder::user;
+  Term term = 0;  // of a roll
+};
+
+// Whether one party keeps one node closed. holds.h has the rules.
+struct Hold {
+  NodeId node = 0;
+  Party party;
+  Generation machine = 0;
+  // How often a command has set it without the node's agent. That outranks all that an agent may
+  // have done unseen.
+  std::uint32_t outside_changes = 0;
+  std::uint32_t changes = 0;
+  bool is_held = false;
+  Incarnation agent = 0;   // that has set it or first read it; 0 until one has
+  std::uint64_t boot = 0;  // of that agent
+
+  bool supersedes(const Hold& other) const {
+    const auto order = [](const Hold& hold) {
+      return std::tie(hold.machine, hold.outside_changes, hold.changes, hold.is_held, hold.agent,
+                      hold.party.term);
+    };
+    return order(*this) > order(other);
   }
 };
 
-using Entry = std::variant<Replacement, RollLead, RollStep>;
+using Entry = std::variant<Replacement, RollLead, RollStep, Hold>;
 using Entries = std::vector<Entry>;
 
 // 0 for an entry that is about no node.
 inline NodeId node_of(const Entry& entry) {
   if (const auto* replacement = std::get_if<Replacement>(&entry)) return replacement->node;
+  if (const auto* hold = std::get_if<Hold>(&entry)) return hold->node;
   const auto* step = std::get_if<RollStep>(&entry);
   return step != nullptr ? step->node : 0;
 }

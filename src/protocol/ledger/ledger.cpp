@@ -3,7 +3,19 @@
 namespace ferry::protocol::ledger {
 
 Ledger::Subject Ledger::subject_of(const Entry& entry) {
-  return {entry.index(), node_of(entry)};
+  const auto* hold = std::get_if<Hold>(&entry);
+  return {entry.index(), node_of(entry), hold != nullptr ? hold->party.holder : Holder()};
+}
+
+bool Ledger::is_held(NodeId node, Holder holder) const {
+  const Hold found = hold(node, holder);
+  return found.is_held && found.machine >= find(Replacement{node}).machine.generation();
+}
+
+Entries Ledger::entries_about(NodeId node) const {
+  Entries found{roll_step(node)};
+  for (const Holder holder : all_holders) found.emplace_back(hold(node, holder));
+  return found;
 }
 
 bool Ledger::merge(const Entry& entry) {

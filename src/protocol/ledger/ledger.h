@@ -43,9 +43,12 @@ class Ledger {
   Entries entries(std::uint64_t after = 0) const;
   RollLead roll_lead() const { return find(RollLead{}); }
   RollStep roll_step(NodeId node) const { return find(RollStep{node}); }
+  Hold hold(NodeId node, Holder holder) const { return find(Hold{node, {holder}}); }
+  bool is_held(NodeId node, Holder holder) const;  // a machine's holds do not bind its successor
+  Entries entries_about(NodeId node) const;        // all that its agent's Holds need
 
  private:
-  using Subject = std::pair<std::size_t, NodeId>;  // the kind of entry, and its node
+  using Subject = std::tuple<std::size_t, NodeId, Holder>;  // the first is the kind of entry
   struct Row {
     Entry entry;
     std::uint64_t stamp = 0;  // the sequence number of its last change
@@ -59,7 +62,7 @@ class Ledger {
     return row != rows_.end() ? std::get<Kind>(row->second.entry) : blank;
   }
 
-  std::map<Subject, Row> rows_;  // two for each node at most, and one more
+  std::map<Subject, Row> rows_;  // a few for each node at most
   Position position_;            // no row has a higher stamp
 };
 

@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/declared_directories.h"
+#include "protocol/ledger/entries.h"
 #include "protocol/move/outcome.h"
 #include "protocol/view.h"
 
@@ -47,8 +48,16 @@ struct ClusterView {
 };
 
 struct ClusterViewOrder {};
-struct CordonOrder {};
-struct UndrainOrder {};
+// Closes the node ahead of a HoldOrder. The drain begins even if that order never comes.
+struct CordonOrder {
+  ledger::Party party;
+  MoveOptions move_options;
+};
+// These two are answered once the root knows the node's agent, and their effect.
+struct UndrainOrder {};  // lifts every hold
+struct ReleaseOrder {
+  std::vector<ledger::Party> parties;
+};
 struct CancelOrder {};  // answered once the ranks run again
 
 // A random number. An order that is repeated with the same id is answered, but not carried out
@@ -61,6 +70,12 @@ struct DrainOrder {
   OrderId id = 0;
 };
 
+// A DrainOrder keeps its form, since `ferry drain --here` gives it to the agents of any release.
+struct HoldOrder {
+  ledger::Party party;
+  DrainOrder drain;
+};
+
 struct MoveOrder {
   std::vector<Rank> ranks;
   MoveOptions move_options;
@@ -68,8 +83,8 @@ struct MoveOrder {
   OrderId id = 0;
 };
 
-using Order =
-    std::variant<ClusterViewOrder, CordonOrder, UndrainOrder, DrainOrder, MoveOrder, CancelOrder>;
+using Order = std::variant<ClusterViewOrder, CordonOrder, UndrainOrder, HoldOrder, MoveOrder,
+                           CancelOrder, ReleaseOrder>;
 
 struct RankProgress {
   Rank rank = 0;
@@ -94,6 +109,7 @@ struct Completion {
   std::vector<Rank> elsewhere;       // for a MoveOrder: the ranks that are not on this node
   ClusterView cluster_view;          // for a ClusterViewOrder
   std::vector<PlannedMove> planned;  // for a dry run
+  std::string why_closed;  // for a ReleaseOrder or a CancelOrder; empty if the node takes ranks
 };
 
 using Answer = std::variant<Progress, Completion>;

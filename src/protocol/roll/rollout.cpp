@@ -4,10 +4,12 @@
 #include <numeric>
 
 #include "base/timeouts/rejoin.h"
+#include "protocol/ledger/holds.h"
 
 namespace ferry::protocol::roll {
 namespace {
 
+using ledger::Holder;
 using ledger::RollStep;
 using Phase = RollStep::Phase;
 
@@ -20,7 +22,7 @@ ledger::RollLead next_lead(const Settings& settings, const View& view) {
   const auto spares = static_cast<std::uint32_t>(std::ranges::count_if(view.nodes, is_spare));
   const std::uint32_t usual = last.roll == settings.roll ? last.at_once : spares;
   return {((last.term >> 32) + 1) << 32 | settings.random, settings.roll,
-          std::max(settings.at_once.value_or(usual), 1U)};
+          std::max(settings.at_once.value_or(usual), 1U), settings.grace};
 }
 
 RollStep with_phase(RollStep step, Phase phase) {
@@ -60,7 +62,7 @@ void Rollout::on_view(const View& view, Instant now) {
   if (last_view_ != never) clock_ += std::min(now - last_view_, timeouts::roll_view_gap_max);
   last_view_ = now;
   known_.merge(view.ledger.entries());
-  if (!take_lead(view)) return;
+  if (!take_lead(view) || !write_adoptions(view)) return;
 
   std::vector<NodeId> waiting;
   std::size_t away = 0;
@@ -80,7 +82,10 @@ void Rollout::on_view(const View& view, Instant now) {
 }
 
 bool Rollout::take_lead(const View& view) {
-  if (!lead_) lead_ = next_lead(settings_, view);
+  if (!lead_) {
+    lead_ = next_lead(settings_, view);
+    if (settings_.adopts_drains) plan_adoptions();
+  }
   if (known_.roll_lead().supersedes(*lead_)) {
     ending_ = Ending::taken_over;
     return false;
@@ -94,11 +99,52 @@ bool Rollout::take_lead(const View& view) {
   return confirmations_ == views_to_confirm;
 }
 
+// Only what was drained before this run counts, and only before the node's turn.
+void Rollout::plan_adoptions() {
+  for (const NodeId node : settings_.nodes) {
+    if (is_done(node) || known_.is_held(node, Holder::roll)) continue;
+    for (const Holder holder : {Holder::user, Holder::slowness}) {
+      if (!known_.is_held(node, holder)) continue;
+      const ledger::Hold hold = known_.hold(node, holder);
+      adoptions_.push_back(
+          set_from_outside(known_, node, hold.machine, {Holder::roll, lead_->term}));
+      adoptions_.push_back(lifted(hold));
+    }
+  }
+}
+
+// One at a time for each node, so that it is never without a hold. True once all are written.
+bool Rollout::write_adoptions(const View& view) {
+  std::erase_if(adoptions_, [&](const ledger::Hold& hold) {
+    return !hold.supersedes(view.ledger.hold(hold.node, hold.party.holder));
+  });
+  std::set<NodeId> busy;
+  for (const ledger::Hold& hold : adoptions_) {
+    if (busy.insert(hold.node).second) actions_.emplace_back(Write{hold});
+  }
+  return adoptions_.empty();
+}
+
+// The run that has started a command knows best what reboot may follow, so the stricter counts.
+ledger::Grace Rollout::grace_of(const Node& node) const {
+  if (!node.is_held) return settings_.grace;
+  if (!settings_.grace || !node.step.grace) return std::nullopt;
+  return std::max(settings_.grace, node.step.grace);
+}
+
+// Whether `ferry undrain` has taken the node out of another roll.
+bool Rollout::is_abandoned(const Node& node) const {
+  return !node.is_held && node.step.roll != settings_.roll;
+}
+
 // A shutdown ends the agent some time before the boot, so the grace starts anew then.
 void Rollout::note_step(NodeId id, Node& node, const NodeStatus& view) {
   if (std::exchange(node.was_in_touch, view.in_touch) && !view.in_touch) node.quiet_since = clock_;
   const RollStep before = std::exchange(node.step, known_.roll_step(id));
   const RollStep& step = node.step;
+  node.is_held =
+      known_.is_held(id, Holder::roll) &&
+      (step.roll == settings_.roll || known_.hold(id, Holder::roll).party.term <= step.term);
   node.has_same_agent = view.in_touch && view.report.incarnation == step.agent;
   if (!step.supersedes(before)) return;
   node.changed_at = node.quiet_since = node.next_attempt = clock_;
@@ -115,13 +161,15 @@ Rollout::Standing Rollout::advance(NodeId id, Node& node) {
   if (node.is_given_up) return Standing::given_up;
   if (node.has_had_turn && (node.step.term != lead_->term || node.step.phase == Phase::withdrawn))
     return give_up(node, Notice::Kind::not_started);
+  if (is_abandoned(node) && node.step.phase != Phase::running) return Standing::waiting;
+  const ledger::Grace grace = grace_of(node);
   switch (node.step.phase) {
     case Phase::running:
       return follow_command(id, node);
     case Phase::cut_off:
       return follow_cut_off(node);
     case Phase::succeeded:
-      return await_return(node, !settings_.grace || !is_past(*settings_.grace, node));
+      return await_return(node, !grace || !is_past(*grace, node));
     default:
       return node.has_had_turn ? give_up(node, Notice::Kind::command_failed) : Standing::waiting;
   }
@@ -132,7 +180,8 @@ Rollout::Standing Rollout::advance(NodeId id, Node& node) {
 Rollout::Standing Rollout::follow_command(NodeId id, Node& node) {
   if (!node.has_had_turn && clock_ - node.changed_at < timeouts::roll_pulse_silence)
     return Standing::away;
-  if (!node.has_had_turn && settings_.to_repeat.contains(id)) return Standing::waiting;
+  if (!node.has_had_turn && (settings_.to_repeat.contains(id) || is_abandoned(node)))
+    return Standing::waiting;
   if (!node.has_had_turn && settings_.succeeded.contains(id)) {
     known_.merge(with_phase(node.step, Phase::succeeded));
     return Standing::away;
@@ -144,7 +193,7 @@ Rollout::Standing Rollout::follow_command(NodeId id, Node& node) {
 // A node that keeps its agent through the grace was not rebooting, so the command has failed. The
 // next run repeats it.
 Rollout::Standing Rollout::follow_cut_off(Node& node) {
-  const Duration grace = settings_.grace.value_or(timeouts::default_roll_grace);
+  const Duration grace = grace_of(node).value_or(timeouts::default_roll_grace);
   if (!node.has_same_agent || !is_past(grace, node)) return await_return(node, true);
   return node.has_had_turn ? give_up(node, Notice::Kind::not_rebooted) : Standing::waiting;
 }
@@ -156,7 +205,7 @@ Rollout::Standing Rollout::await_return(Node& node, bool needs_reboot) {
   if (clock_ < node.next_attempt) return Standing::away;
   node.activity = Activity::bringing_back;
   node.last_attempt = clock_;
-  actions_.emplace_back(BringBack{node.step, needs_reboot});
+  actions_.emplace_back(BringBack{node.step, needs_reboot, lead_->term});
   return Standing::away;
 }
 
@@ -166,7 +215,10 @@ void Rollout::on_brought_back(const RollStep& step, bool is_open) {
   node.next_attempt = clock_ + std::clamp((clock_ - node.changed_at) / 8,
                                           timeouts::roll_poll_interval, timeouts::roll_retry_max);
   if (!is_open) return;
-  known_.merge(with_phase(step, Phase::returned));
+  // With this run's term, it also voids the late drain of a run that this one has taken over.
+  RollStep last = with_phase(step, Phase::returned);
+  if (step.roll == settings_.roll) last.term = lead_->term;
+  known_.merge(last);
   if (is_done(step.node)) actions_.emplace_back(Notice{Notice::Kind::done, step});
 }
 
@@ -183,7 +235,7 @@ void Rollout::start_drains(std::vector<NodeId> waiting, std::size_t away) {
                                 [this](NodeId id) { return nodes_.at(id).step.is_unfinished(); });
   waiting.resize(std::min(waiting.size(), lead_->at_once - away));
   for (const NodeId id : waiting) nodes_.at(id).activity = Activity::drain;
-  actions_.emplace_back(Drain{std::move(waiting)});
+  actions_.emplace_back(Drain{std::move(waiting), lead_->term});
 }
 
 void Rollout::on_drained(std::span<const NodeId> nodes, bool has_succeeded) {

@@ -16,13 +16,13 @@ struct Settings {
   std::uint32_t random = 0;              // tells two runs apart that start at the same time
   std::vector<NodeId> nodes;             // in the order of their turns
   std::optional<std::uint32_t> at_once;  // by default the roll's own, or the number of spares
-  // A node that has not rebooted this long after its command's end has returned as it is. Without
-  // it, only a reboot counts.
-  std::optional<Duration> grace;
+  ledger::Grace grace;
   Duration timeout{};  // for a node's return
   // The user's word on commands whose end nobody has seen.
   std::set<NodeId> succeeded;
   std::set<NodeId> to_repeat;
+  bool adopts_drains =
+      false;  // the user has named the nodes, so their earlier drains are the roll's
 };
 
 // Empty nodes go first, so that each rank moves once, and only to a node that has had its turn.
@@ -34,16 +34,18 @@ class Rollout {
  public:
   struct Drain {  // as one order; answer with on_drained()
     std::vector<NodeId> nodes;
+    ledger::Term term = 0;
   };
   struct StartTurn {  // answer with on_turn_ended()
     NodeId node = 0;
     ledger::Term term = 0;
   };
-  // Give the node an agent, and open it unless a shutdown is on its way. Answer with
+  // Give the node an agent, and lift the roll's hold unless a shutdown is on its way. Answer with
   // on_brought_back().
   struct BringBack {
     ledger::RollStep step;
     bool needs_reboot = false;  // since that step began
+    ledger::Term term = 0;
   };
   struct Notice {
     enum class Kind : std::uint8_t {
@@ -86,6 +88,7 @@ class Rollout {
     bool is_given_up = false;            // likewise
     bool was_in_touch = true;            // in the last view
     bool has_same_agent = false;         // likewise: it is in touch, with the agent of its step
+    bool is_held = false;                // for the roll of `step`
     ledger::RollStep step;               // as in known_
     Duration changed_at{};               // when `step` did, by clock_
     Duration quiet_since{};              // that, or when the node last went out of touch
@@ -94,6 +97,10 @@ class Rollout {
   };
 
   bool take_lead(const View& view);
+  void plan_adoptions();
+  bool write_adoptions(const View& view);
+  ledger::Grace grace_of(const Node& node) const;
+  bool is_abandoned(const Node& node) const;
   void note_step(NodeId id, Node& node, const NodeStatus& view);
   Standing advance(NodeId id, Node& node);
   Standing follow_command(NodeId id, Node& node);
@@ -108,6 +115,7 @@ class Rollout {
   int confirmations_ = 0;                 // views that have had lead_; stops at views_to_confirm
   ledger::Ledger known_;                  // all that any view has had, and all that was written
   std::map<NodeId, Node> nodes_;          // those of the settings
+  std::vector<ledger::Hold> adoptions_;   // that no view has had yet; written in this order
   Duration clock_{};                      // stands still while there is no view
   Instant last_view_ = never;
   bool is_stopping_ = false;  // no further node is drained; never cleared

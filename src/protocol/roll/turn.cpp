@@ -19,11 +19,13 @@ void Turn::on_view(const View& view) {
 // term begins with a view of its own, and so finds that step.
 void Turn::announce(const View& view) {
   const NodeReport& node = view.nodes[step_.node].report;
-  const bool may_start =
-      view.ledger.roll_lead().term == step_.term && node.cordon == Cordon::drained;
+  const bool may_start = view.ledger.roll_lead().term == step_.term &&
+                         node.cordon == Cordon::drained &&
+                         view.ledger.is_held(step_.node, ledger::Holder::roll);
   if (stage_ == Stage::unannounced) {
     stage_ = may_start ? Stage::announcing : Stage::over;
     step_.roll = view.ledger.roll_lead().roll;
+    step_.grace = view.ledger.roll_lead().grace;
     step_.agent = node.incarnation;
     step_.boot = node.boot;
   }

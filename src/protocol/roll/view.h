@@ -20,7 +20,7 @@ struct View {
 constexpr int views_to_confirm = 2;
 
 struct Write {  // to any agent; it may be lost
-  std::variant<ledger::RollLead, ledger::RollStep> entry;
+  std::variant<ledger::RollLead, ledger::RollStep, ledger::Hold> entry;
 };
 
 }  // namespace ferry::protocol::roll

@@ -24,7 +24,7 @@ struct Absent {  // offer the job to whichever agent has the node's address now
   NodeId node = 0;
   std::vector<Incarnation> predecessors;  // for that agent's Record
   std::vector<Identity> replaced;         // for its Member::note_replaced()
-  ledger::RollStep roll_step;  // if this holds the node's machine, the agent joins drained
+  ledger::Entries holds;                  // for its ledger::Holds
 };
 struct Disconnect {  // once for each agent that is found to be replaced
   Identity agent;
@@ -32,8 +32,8 @@ struct Disconnect {  // once for each agent that is found to be replaced
 struct MachineReplaced {  // the driver must enter this in the member's spec
   ledger::Replacement replacement;
 };
-struct TurnOver {  // the roll of that term has finished with this node
-  ledger::Term term = 0;
+struct HoldNews {  // for the ledger::Holds of this node
+  ledger::Entry entry;
 };
 struct Answered {
   std::uint64_t id = 0;
@@ -59,6 +59,6 @@ struct WaitOver {  // after Waiting: no rank is missing any more
 
 using Action = std::variant<Send, Signalled, Ended, Dismissed, Released, Superseded, Absent,
                             Answered, Retired, Rerouted, Learned, Disconnect, Inquire, Retimed,
-                            Waiting, WaitOver, MachineReplaced, TurnOver>;
+                            Waiting, WaitOver, MachineReplaced, HoldNews>;
 
 }  // namespace ferry::protocol::tree

@@ -119,12 +119,12 @@ void MemberState::merge(const ledger::News& news, ledger::Neighbour& neighbour) 
 }
 
 // A replacement spreads at once, since any node may have to call the new machine. A roll's entries
-// go with its roll calls.
+// go with its roll calls, and a hold with the report that shows its effect.
 void MemberState::merge(const ledger::Entry& entry) {
   if (ledger::node_of(entry) >= spec.node_count() || !job_ledger.merge(entry)) return;
-  const auto* step = std::get_if<ledger::RollStep>(&entry);
-  if (step != nullptr && step->node == self.node && !step->is_unfinished())
-    actions.emplace_back(TurnOver{step->term});
+  const bool bears_on_holds = std::holds_alternative<ledger::Hold>(entry) ||
+                              std::holds_alternative<ledger::RollStep>(entry);
+  if (bears_on_holds && ledger::node_of(entry) == self.node) actions.emplace_back(HoldNews{entry});
   const auto* replacement = std::get_if<ledger::Replacement>(&entry);
   if (replacement == nullptr) return;
   const auto& [node, machine] = *replacement;

@@ -138,8 +138,10 @@ struct Offer {
 
 // ---- Questions to the root.
 
-struct ClusterViewQuery {};  // answered by a NodeView for each node
-struct StatusQuery {};       // answered by an Overview, after a roll call
+struct ClusterViewQuery {};      // answered by a NodeView for each node
+struct StatusQuery {             // answered by an Overview, after a roll call
+  bool awaits_everyone = false;  // however slow the nodes are
+};
 struct Locate {
   Rank rank = 0;
 };

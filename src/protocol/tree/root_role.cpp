@@ -2,6 +2,7 @@
 
 #include "base/check.h"
 #include "base/overloaded.h"
+#include "base/timeouts/rejoin.h"
 
 namespace ferry::protocol::tree {
 namespace {
@@ -22,6 +23,11 @@ StallReadiness readiness_for(const StallQuery& asked, const RankTable::DrainingN
     readiness = StallReadiness::all_are_ready;
   }
   return readiness;
+}
+
+bool awaits_everyone(const Question& question) {
+  const auto* status = std::get_if<StatusQuery>(&question.subject);
+  return status != nullptr && status->awaits_everyone;
 }
 
 }  // namespace
@@ -53,6 +59,7 @@ void RootRole::update(const std::vector<Identity>& dead) {
   if (!state_.facts.ending) {
     if (const auto ending = check_for_loss()) state_.end(*ending);
   }
+  call_roll_if_due();
   publish();
 }
 
@@ -215,25 +222,44 @@ void RootRole::name_absentees() {
   }
 }
 
-// A node that was open when it left has been taken out of a stopped roll by `ferry undrain`.
 Absent RootRole::describe_absence(NodeId node) const {
-  const NodeTable::Row* row = state_.table.latest_incarnation(node);
-  const bool was_open = row != nullptr && was_last_open(row->record.report);
   return {node, state_.table.incarnations_of(node), state_.table.replaced().latest(),
-          was_open ? ledger::RollStep{node} : state_.job_ledger.roll_step(node)};
+          state_.job_ledger.entries_about(node)};
 }
 
 void RootRole::hold(Question question) {
   if (held_.size() >= held_questions_max) return;
-  if (std::holds_alternative<StatusQuery>(question.subject)) call_roll();
-  held_.push_back({std::move(question), state_.now});
+  const auto is_repeated = [&](const Held& held) {
+    return held.question.id == question.id && held.question.route == question.route;
+  };
+  if (awaits_everyone(question) && std::ranges::any_of(held_, is_repeated)) return;
+  const bool needs_roll_call = std::holds_alternative<StatusQuery>(question.subject);
+  held_.push_back({std::move(question), state_.now, needs_roll_call});
+  if (needs_roll_call) call_roll_if_due();
+}
+
+// A new roll call voids the answers to the last. In a slow job none would then ever be complete.
+void RootRole::call_roll_if_due() {
+  const auto awaits_last = [](const Held& held) {
+    return awaits_everyone(held.question) && !held.needs_roll_call;
+  };
+  if (std::ranges::none_of(held_, &Held::needs_roll_call) ||
+      std::ranges::any_of(held_, awaits_last))
+    return;
+  for (Held& held : held_) held.needs_roll_call = false;
+  call_roll();
+}
+
+bool RootRole::is_overdue(const Held& held) const {
+  return state_.now - held.since >=
+         (awaits_everyone(held.question) ? timeouts::slow_roll_call : state_.timing.answer);
 }
 
 std::vector<Answer> RootRole::take_answers() {
   std::vector<Answer> answers;
   std::erase_if(held_, [&](const Held& held) {
     auto content = try_to_answer(held);
-    if (!content) return state_.now - held.since >= state_.timing.answer;
+    if (!content) return is_overdue(held);
     answers.push_back({held.question.route, held.question.id, std::move(*content)});
     return true;
   });
@@ -244,10 +270,13 @@ std::vector<Answer> RootRole::take_answers() {
 std::optional<Answer::Content> RootRole::try_to_answer(const Held& held) {
   using Content = std::optional<Answer::Content>;
   const RankTable& rank_table = job_monitor_->rank_table();
+  const auto all_have_answered = [&] {
+    return !held.needs_roll_call && children_.roll_call_answered();
+  };
   const auto must_wait = [&](bool with_roll_call) {
     const bool is_calm = rank_table.complete() && !job_monitor_->expects_anyone() &&
-                         (!with_roll_call || children_.roll_call_answered());
-    return !is_calm && state_.now - held.since < state_.timing.answer;
+                         (!with_roll_call || all_have_answered());
+    return !is_calm && !is_overdue(held);
   };
   const auto cluster_view = [&](ClusterViewQuery) -> Content {
     if (must_wait(false)) return std::nullopt;
@@ -256,7 +285,7 @@ std::optional<Answer::Content> RootRole::try_to_answer(const Held& held) {
   const auto status = [&](StatusQuery) -> Content {
     if (must_wait(true)) return std::nullopt;
     Overview overview = state_.overview(rank_table);
-    overview.all_have_answered = children_.roll_call_answered();
+    overview.all_have_answered = all_have_answered();
     overview.is_settled = rank_table.complete() && overview.all_have_answered;
     return overview;
   };

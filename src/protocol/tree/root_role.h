@@ -37,10 +37,13 @@ class RootRole {
   struct Held {
     Question question;
     Instant since;
+    bool needs_roll_call = false;  // none has begun since the question came
   };
 
   void publish();
   void call_roll();
+  void call_roll_if_due();
+  bool is_overdue(const Held& held) const;
   std::optional<Ending> check_for_loss();
   bool death_is_proved();
   void make_final(Ending& ending);
@@ -54,7 +57,7 @@ class RootRole {
   std::optional<JobMonitor> job_monitor_;      // set exactly while there is no parent
   std::optional<Instant> death_suspected_at_;  // only during a term
   bool death_roll_called_ = false;             // a roll call has begun since death_suspected_at_
-  std::deque<Held> held_;                      // only during a term; each for timing.answer at most
+  std::deque<Held> held_;                      // only during a term; each until it is overdue
   bool heard_of_dismissal_ = false;            // from an agent that has left; implies an ending
   placement::Placer placer_;
   NodeId absentee_cursor_ = 0;  // the last node checked for absence; below the node count

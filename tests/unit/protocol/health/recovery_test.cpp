@@ -7,26 +7,24 @@ namespace {
 
 class HealthRecovery : public testing::Test {
  protected:
-  void close() { node_ = {false, node_.cordon_count + 1}; }
-
   void fail_check() {
     recovery_.on_failure();
-    const Recovery::Node before = node_;
-    close();
-    recovery_.on_drain(before, node_);
+    is_held_ = true;
   }
 
-  // Whether the node opens in that time.
+  // Whether the hold ends in that time.
   bool pass_for(Duration length) {
     for (const Instant end = now_ + length; now_ < end; now_ += 5s) {
-      if (recovery_.on_success(node_, now_)) return node_.is_open = true;
+      if (!recovery_.on_success(is_held_, now_)) continue;
+      is_held_ = false;
+      return true;
     }
     return false;
   }
 
  private:
   Recovery recovery_;
-  Recovery::Node node_;
+  bool is_held_ = false;
   Instant now_;
 };
 
@@ -47,20 +45,6 @@ TEST_F(HealthRecovery, TakesLongerAfterARelapseUntilTheNodeHasLongBeenWell) {
   EXPECT_FALSE(pass_for(2h));
   fail_check();
   EXPECT_TRUE(pass_for(65s));
-}
-
-TEST_F(HealthRecovery, LeavesANodeThatSomeoneElseHasClosedBefore) {
-  close();
-  fail_check();
-  EXPECT_FALSE(pass_for(2h));
-}
-
-TEST_F(HealthRecovery, LeavesANodeThatSomeoneElseHasClosedSince) {
-  fail_check();
-  close();
-  EXPECT_FALSE(pass_for(2h));
-  fail_check();
-  EXPECT_FALSE(pass_for(2h));
 }
 
 }  // namespace

@@ -83,7 +83,7 @@ void World::carry_out(NodeId node, const Action& action) {
                  [&](const WaitOver&) { self.wait_is_over = true; },
                  [](const Retimed&) {},
                  [](const MachineReplaced&) {},
-                 [](const TurnOver&) {},
+                 [](const HoldNews&) {},
                  [](const Learned&) {},
                  [](const Disconnect&) {},
                  [&](const Released&) {

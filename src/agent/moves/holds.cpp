@@ -1,0 +1,103 @@
+// Closes and opens the node as its ledger::Holds decide, and serves the commands that lift holds.
+#include "agent/moves/moves.h"
+#include "base/timeouts/rejoin.h"
+
+namespace ferry::agent {
+
+void Moves::write_holds() {
+  for (const auto& entry : holds_.take_writes()) move_context_.tree.write(entry);
+}
+
+void Moves::hear_of_holds(const protocol::ledger::Entries& entries) {
+  holds_.hear(entries);
+  if (move_context_.ended) return;
+  if (is_open() && holds_.is_closed()) {
+    close();
+    drain({.cause = holds_.describe()}, true).add_listener([](const auto&) {});
+  }
+  reopen_if_free("called off, as ferry roll is done with it", "ferry roll is done with it", true);
+}
+
+void Moves::cordon(Party party) {
+  holds_.set(party);
+  if (holds_.is_closed()) close();
+  write_holds();
+}
+
+void Moves::close() {
+  if (!is_open()) return;
+  move_context_.cordon = protocol::Cordon::draining;
+  witness_.retire();
+  for (auto& [id, incoming] : incoming_)
+    incoming.abort({"it is being drained itself", move::RetryPolicy::undrain});
+  move_context_.tree.report_now();
+}
+
+// The ledger is written last, since the tree hands each entry back to hear_of_holds().
+void Moves::reopen_if_free(const std::string& for_drains, const std::string& cause, bool unasked) {
+  if (!is_open() && !holds_.is_closed()) {
+    for (DrainDriver& task : tasks_) {
+      if (task.is_drain()) task.cancel(for_drains);
+    }
+    move_context_.cordon = protocol::Cordon::open;
+    move_context_.tree.record(Note{Note::Kind::reopened, cause, unasked});
+    witness_.rejoin();
+    handover_.undo();
+    move_context_.tree.report_now();
+  }
+  write_holds();
+  move_context_.on_change();
+}
+
+void Moves::release_unasked(std::initializer_list<Holder> holders, const std::string& cause) {
+  if (move_context_.ended) return;
+  for (const Holder holder : holders) holds_.lift({holder});
+  reopen_if_free("called off, as " + cause, cause, true);
+}
+
+void Moves::execute(Caller caller, const move::UndrainOrder&) {
+  holds_.lift_all();
+  reopen_if_free("called off by `ferry undrain`", "ferry undrain");
+  answer_when_in_tree(caller);
+}
+
+void Moves::execute(Caller caller, const move::ReleaseOrder& order) {
+  for (const Party party : order.parties) {
+    const std::string cause =
+        party.holder == Holder::roll ? "ferry roll is done with it" : "Slurm has it in service";
+    holds_.lift(party);
+    reopen_if_free("called off, as " + cause, cause);
+  }
+  answer_when_in_tree(caller);
+}
+
+// A new agent begins as the root of a tree of its own.
+void Moves::answer_when_in_tree(Caller caller) {
+  if (move_context_.tree.sees_every_rank() ||
+      Clock::now() > started_at_ + timeouts::new_agent_in_tree) {
+    return move_context_.tree.when_root_knows(
+        [=, this] { answer(caller, move::Completion{.why_closed = holds_.describe()}); });
+  }
+  move_context_.tree.request_cluster_view([=, this](const auto&) { answer_when_in_tree(caller); });
+}
+
+void Moves::execute(Caller caller, const move::CancelOrder&) {
+  cancel([=, this] { answer(caller, move::Completion{.why_closed = holds_.describe()}); });
+}
+
+// Only the orders that it calls off lose their holds.
+void Moves::cancel(net::Task done) {
+  constexpr const char* reason = "called off by `ferry cancel`";
+  if (move_context_.ended) return done();
+  const bool spares_drain = is_drained();
+  if (find_drain() != nullptr && !spares_drain) {
+    for (const auto& [holder, party] : parties_of_drain_) holds_.lift(party);
+  }
+  for (DrainDriver& task : tasks_) {
+    if (!task.is_drain() || !spares_drain) task.cancel(reason);
+  }
+  reopen_if_free(reason, "ferry cancel");
+  on_cancelled_.push_back(std::move(done));
+}
+
+}  // namespace ferry::agent

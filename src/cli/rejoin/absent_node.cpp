@@ -1,0 +1,108 @@
+#include "cli/rejoin/absent_node.h"
+
+#include <set>
+#include <thread>
+
+#include "base/refusal.h"
+#include "base/timeouts/commands.h"
+#include "base/timeouts/rejoin.h"
+#include "cli/rejoin/agent_restart.h"
+#include "cli/status/inquiry.h"
+#include "protocol/ledger/holds.h"
+#include "protocol/roll/view.h"
+
+namespace ferry::cli {
+namespace {
+
+namespace ledger = protocol::ledger;
+
+// A node that is out of touch may have been given a rank since it last reported.
+bool all_ranks_are_elsewhere(const move::ClusterView& known, NodeId node) {
+  std::set<Rank> found;
+  for (const auto& [report, in_touch] : known.nodes) {
+    for (const protocol::RankSpan& span : report.ranks) {
+      if (span.exited || (in_touch && report.node != node))
+        std::ranges::copy(span.ranks(), std::inserter(found, found.end()));
+    }
+    if (!in_touch) continue;
+    for (const protocol::MoveReport& move : report.moves) {
+      if (move.destination == node) return false;
+      if (move.phase == protocol::MovePhase::resume) found.insert(move.rank);
+    }
+  }
+  return found.size() == known.rank_count;
+}
+
+// A new agent is invited within seconds.
+Result<> drain_once_joined(const Contact& contact, NodeId node, const move::HoldOrder& order,
+                           Instant limit, Result<move::Completion>& completion) {
+  const Instant until = std::min(limit, Clock::now() + timeouts::agent_rejoin);
+  for (;; std::this_thread::sleep_for(timeouts::rejoin_poll_interval)) {
+    completion = dispatch(contact, {{node, order}}, limit).at(node);
+    if (completion || completion.error().error_number == ECONNREFUSED) return {};
+    if (!failed_as(completion, ErrorKind::job_not_served) || Clock::now() > until) break;
+  }
+  return fail("{}; it may be returning to the job, so drain it again", completion.error().message);
+}
+
+// A hold ends with the boot in which an agent first reads it. So a node that has rebooted is
+// brought back now, and its next reboot opens it as usual.
+Result<> forestall_return(const Contact& contact, NodeId node, const move::HoldOrder& order,
+                          Instant limit, Result<move::Completion>& completion) {
+  if (failed_as(completion, ErrorKind::job_not_served))
+    return drain_once_joined(contact, node, order, limit, completion);
+  if (completion.error().error_number != ECONNREFUSED) return {};
+  const protocol::JobSpec spec = FERRY_TRY(fetch_spec(contact));
+  if (spec.agents.launcher != protocol::Launcher::ssh || !spec.rejoin_config.automatic) return {};
+  const std::uint64_t boot =
+      FERRY_TRY(fetch_cluster_view(contact, limit)).nodes.at(node).report.boot;
+  net::Loop loop;
+  net::Timer deadline(loop);
+  (void)await<pid_t>(loop, [&](auto done) {
+    if (limit != never) deadline.at(limit, [done] { done(fail("timed out")); });
+    return restart_agent(loop, spec, contact.credentials, restart_command(spec, node, boot), done);
+  });
+  return drain_once_joined(contact, node, order, limit, completion);
+}
+
+// It is confirmed as a roll's entries are. An agent that has read it may have renewed it since.
+Result<> write_hold(Contact contact, NodeId node, ledger::Party party) {
+  const Instant limit = Clock::now() + timeouts::status_any;
+  std::optional<ledger::Hold> hold;
+  for (int confirmations = 0; confirmations < protocol::roll::views_to_confirm;) {
+    if (Clock::now() > limit)
+      return fail("it does not answer, and the job has not confirmed the order; drain it again");
+    const auto overview = FERRY_TRY(inquire_and_update(contact, {.awaits_everyone = true}));
+    ledger::Ledger known;
+    known.merge(overview.ledger_entries);
+    if (!hold) hold = set_from_outside(known, node, contact.nodes[node].generation(), party);
+    const bool is_written = !hold->supersedes(known.hold(node, party.holder));
+    confirmations = is_written && overview.is_settled ? confirmations + 1 : 0;
+    if (is_written) continue;
+    const protocol::LaunchRequest request = protocol::WriteLedger{*hold};
+    std::ignore = ask_in_touch(contact, overview, net::Topic::launch, encode(request));
+  }
+  return {};
+}
+
+}  // namespace
+
+bool is_drained_already(const Contact& contact, NodeId node, Instant limit, Error& silence) {
+  const auto known = fetch_cluster_view(contact, limit);
+  if (!known || !all_ranks_are_elsewhere(*known, node)) return false;
+  const protocol::NodeSummary& report = known->nodes.at(node).report;
+  if (report.cordon == protocol::Cordon::open && report.ranks.empty())
+    silence.message += "; it has no ranks, but takes some if it comes back: drain it again then";
+  return report.cordon == protocol::Cordon::drained;
+}
+
+Result<> hold_absent_node(const Contact& contact, NodeId node, const move::HoldOrder& order,
+                          Instant limit, Result<move::Completion>& completion) {
+  if (order.drain.move_options.dry_run) return {};
+  // The scheduler's watch drains each new agent itself, if that is still due.
+  if (order.party.holder != ledger::Holder::scheduler)
+    FERRY_TRY(write_hold(contact, node, order.party));
+  return forestall_return(contact, node, order, limit, completion);
+}
+
+}  // namespace ferry::cli
