@@ -35,6 +35,7 @@ std::string to_text(const Contact& contact) {
                      {"runs_batch_script", node.runs_batch_script},
                      {"runs_launcher", node.runs_launcher},
                      {"may_lack_no_kill", node.may_lack_no_kill}});
+    if (node.under_other_scheduler) nodes.back()["under_other_scheduler"] = true;
     if (!node.former.empty()) nodes.back()["former"] = node.former;
   }
   const Json json = {{"job", contact.name},
@@ -108,6 +109,7 @@ Result<Contact> parse_contact(std::string_view text) try {
                              node.value("runs_batch_script", false),
                              node.value("may_lack_no_kill", false)});
     contact.nodes.back().runs_launcher = node.value("runs_launcher", false);
+    contact.nodes.back().under_other_scheduler = node.value("under_other_scheduler", false);
     if (node.contains("former")) node.at("former").get_to(contact.nodes.back().former);
   }
   return contact;

@@ -4,6 +4,7 @@
 #include "cli/moves/other_jobs.h"
 #include "cli/moves/summary.h"
 #include "cli/moves/this_host.h"
+#include "cli/moves/verdict.h"
 #include "cli/rejoin/absent_node.h"
 #include "cli/seconds.h"
 #include "cli/subcommands.h"
@@ -31,32 +32,47 @@ void add_state(const protocol::NodeSpec& node, const move::DrainOrder& order,
   summary.add_remark(is_drained ? state + ", and may lose power" : state);
 }
 
-void drain(const Contact& contact, std::span<const NodeId> nodes, move::HoldOrder hold,
-           Instant limit, Summary& summary) {
-  move::DrainOrder& order = hold.drain;
-  // All nodes are cordoned first, so that none of them sends its ranks to another of them.
-  if (nodes.size() > 1 && !order.move_options.dry_run) {
-    const Instant began = Clock::now();
-    dispatch(contact, to_each(nodes, move::CordonOrder{hold.party, order.move_options}),
-             began + protocol::drain::wait_for_cordons(order.move_options.deadline));
-    order.move_options.deadline_doubt = Clock::now() - began;
-  }
-  Completions completions = order.move_options.dry_run
-                                ? dispatch_dry_run(contact, nodes, order, limit)
-                                : dispatch(contact, to_each(nodes, hold), limit);
-  auto needs_of_other_jobs = find_needs_of_other_jobs(contact, nodes, limit);
+// Returns the nodes that count as drained without an answer.
+std::vector<NodeId> hold_absent_nodes(const Contact& contact, const move::HoldOrder& hold,
+                                      Instant limit, Completions& completions, Summary& summary) {
+  std::vector<NodeId> silent;
   for (auto& [node, completion] : completions) {
-    if (!completion && is_drained_already(contact, node, limit, completion.error())) {
-      if (const Result<> kept_away = hold_absent_node(contact, node, hold, limit, completion);
-          !kept_away) {
-        completion = tl::unexpected(kept_away.error());
-      } else if (!completion) {
-        summary.add_if_unanswered(contact.nodes[node].name, completion.error());
-        completion = move::Completion{};
-      }
+    if (completion || !is_drained_already(contact, node, limit, completion.error())) continue;
+    if (const Result<> held = hold_absent_node(contact, node, hold, limit, completion); !held) {
+      completion = tl::unexpected(held.error());
+    } else if (!completion) {
+      summary.add_if_unanswered(contact.nodes[node].name, completion.error());
+      completion = move::Completion{};
+      silent.push_back(node);
     }
+  }
+  return silent;
+}
+
+// All nodes are cordoned first, so that none of them sends its ranks to another of them.
+Completions give_order(const Contact& contact, std::span<const NodeId> nodes, move::HoldOrder hold,
+                       Instant limit) {
+  move::MoveOptions& options = hold.drain.move_options;
+  if (options.dry_run) return dispatch_dry_run(contact, nodes, hold.drain, limit);
+  if (nodes.size() > 1) {
+    const Instant began = Clock::now();
+    dispatch(contact, to_each(nodes, move::CordonOrder{hold.party, options}),
+             began + protocol::drain::wait_for_cordons(options.deadline));
+    options.deadline_doubt = Clock::now() - began;
+  }
+  return dispatch(contact, to_each(nodes, hold), limit);
+}
+
+void drain(const Contact& contact, std::span<const NodeId> nodes, const move::HoldOrder& hold,
+           Instant limit, Summary& summary) {
+  Completions completions = give_order(contact, nodes, hold, limit);
+  const std::vector<NodeId> silent = hold_absent_nodes(contact, hold, limit, completions, summary);
+  std::map<NodeId, std::string> needs = find_needs_of_other_jobs(contact, nodes, limit);
+  if (hold.drain.wait && !hold.drain.move_options.dry_run)
+    needs.merge(give_verdicts(contact, hold.party.holder, silent, limit, completions));
+  for (const auto& [node, completion] : completions) {
     if (summary.add(contact, node, completion))
-      add_state(contact.nodes[node], order, needs_of_other_jobs[node], summary);
+      add_state(contact.nodes[node], hold.drain, needs[node], summary);
   }
 }
 

@@ -77,7 +77,7 @@ void declare_nodes(Syntax& syntax, RunOptions& job) {
   // shutdown ends the job. Turn it on if sbatch or salloc had that option and sacct cannot show it.
   // See journal/slurm-needed-nodes.md.
   syntax.flag("--assume-no-kill", job.assume_no_kill,
-              "The job has Slurm's --no-kill, though ferry cannot see that");
+              "The scheduler lets the job lose a node, as with Slurm's --no-kill");
   syntax.option("--node-timeout", "SECONDS", job.node_timeout_seconds,
                 "How long a node with ranks may be silent before the job stops (default 900)");
 }

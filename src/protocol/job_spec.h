@@ -33,11 +33,12 @@ struct NodeSpec {
   Address address;
   std::uint32_t slots = 0;
   bool runs_batch_script = false;
-  bool may_lack_no_kill = false;      // the node is in a Slurm allocation
-  std::string user;                   // for ssh; empty for the user's own name
-  bool runs_launcher = false;         // `ferry run` was started on its host
-  std::vector<FormerMachine> former;  // the oldest first
-  std::uint32_t allocated_cpus = 0;   // by a scheduler, at the launch; 0 if that is not known
+  bool may_lack_no_kill = false;       // the node is in a Slurm allocation
+  std::string user;                    // for ssh; empty for the user's own name
+  bool runs_launcher = false;          // `ferry run` was started on its host
+  std::vector<FormerMachine> former;   // the oldest first
+  std::uint32_t allocated_cpus = 0;    // by a scheduler, at the launch; 0 if that is not known
+  bool under_other_scheduler = false;  // one that ferry cannot ask
 
   Generation generation() const { return former.size(); }
 
@@ -53,6 +54,9 @@ struct NodeSpec {
   std::string why_it_must_stay_on() const {
     if (runs_batch_script) return "it runs the job's script, and Slurm ends a job that loses that";
     if (runs_launcher) return "`ferry run` was started there, and a shutdown would stop the job";
+    if (under_other_scheduler)
+      return "the scheduler may end a job that loses a node; if it does not, start the job with "
+             "--assume-no-kill";
     if (!may_lack_no_kill) return "";
     return "without --no-kill, Slurm ends a job that loses any node of its allocation";
   }

@@ -125,4 +125,9 @@ Result<Grant> granted_nodes() {
   return Grant();
 }
 
+bool in_job_of_other_scheduler() {
+  const Result<Grant> grant = granted_nodes();
+  return !grant || !std::holds_alternative<std::monostate>(*grant);
+}
+
 }  // namespace ferry::scheduler

@@ -24,6 +24,7 @@ struct HostFile {
 // Neither outside a job of these schedulers. In a job whose nodes cannot be found, an error.
 using Grant = std::variant<std::monostate, HostFile, Shares>;
 Result<Grant> granted_nodes();
+bool in_job_of_other_scheduler();
 
 // Flux's description of a set of resources, in version 1 of its RFC 20.
 Result<Shares> parse_flux_resources(std::string_view text);

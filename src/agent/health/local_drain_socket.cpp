@@ -112,13 +112,10 @@ bool is_of_own_user(const Fd& answer_socket) {
 
 }  // namespace
 
-// The link reads "/memfd:NAME TOKEN (deleted)".
-std::optional<DrainSocketAddress> DrainSocketAddress::from_link(std::string_view target,
-                                                                std::string_view prefix) {
-  constexpr std::string_view memfd = "/memfd:";
-  if (!target.starts_with(memfd)) return std::nullopt;
-  const auto words = split(target.substr(memfd.size()), " ");
-  if (words.size() != 3 || !words[0].starts_with(prefix)) return std::nullopt;
+// The mark reads "NAME TOKEN".
+std::optional<DrainSocketAddress> DrainSocketAddress::from_mark(std::string_view mark) {
+  const auto words = split(mark, " ");
+  if (words.size() != 2) return std::nullopt;
   DrainSocketAddress address{std::string(words[0])};
   words[1].copy(address.token.data(), address.token.size());
   return address;

@@ -18,10 +18,8 @@ constexpr std::string_view standing_socket_prefix = "ferry-standing-";
 struct DrainSocketAddress {
   using Token = std::array<char, 32>;
 
-  // Parses the target of a link in /proc/PID/fd. Returns nothing if the link is not such an
-  // address.
-  static std::optional<DrainSocketAddress> from_link(std::string_view target,
-                                                     std::string_view prefix);
+  // Nothing if the name of that ProcessMark is not such an address.
+  static std::optional<DrainSocketAddress> from_mark(std::string_view mark);
 
   std::string name;  // of the socket
   Token token{};

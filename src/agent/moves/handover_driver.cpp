@@ -43,7 +43,7 @@ drain::Duties HandoverDriver::sample() const {
 
 void HandoverDriver::retire(bool unasked) {
   exited_rank_sender_.reset();
-  move_context_.cordon = protocol::Cordon::drained;
+  move_context_.set_cordon(protocol::Cordon::drained);
   const protocol::NodeSpec& node = move_context_.context.spec.nodes[move_context_.context.self];
   move_context_.tree.record(Note{Note::Kind::drained, node.why_it_must_stay_on(), unasked});
   move_context_.link_broker.retire();

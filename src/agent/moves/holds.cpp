@@ -26,7 +26,7 @@ void Moves::cordon(Party party) {
 
 void Moves::close() {
   if (!is_open()) return;
-  move_context_.cordon = protocol::Cordon::draining;
+  move_context_.set_cordon(protocol::Cordon::draining);
   witness_.retire();
   for (auto& [id, incoming] : incoming_)
     incoming.abort({"it is being drained itself", move::RetryPolicy::undrain});
@@ -39,7 +39,7 @@ void Moves::reopen_if_free(const std::string& for_drains, const std::string& cau
     for (DrainDriver& task : tasks_) {
       if (task.is_drain()) task.cancel(for_drains);
     }
-    move_context_.cordon = protocol::Cordon::open;
+    move_context_.set_cordon(protocol::Cordon::open);
     move_context_.tree.record(Note{Note::Kind::reopened, cause, unasked});
     witness_.rejoin();
     handover_.undo();

@@ -3,6 +3,7 @@
 
 #include <fmt/format.h>
 
+#include "agent/host_duty.h"
 #include "agent/link_broker/link_broker.h"
 #include "agent/local_scope.h"
 #include "agent/memory/node_memory.h"
@@ -43,7 +44,8 @@ struct MoveContext {
   net::Task on_change;  // a move may have ended or changed its step; runs later, from the loop
   move::Timing timing{.node_timeout = context.spec.node_timeout};
   std::shared_ptr<Throttle> throttle = std::make_shared<Throttle>();
-  protocol::Cordon cordon = protocol::Cordon::open;
+  protocol::Cordon cordon = protocol::Cordon::open;  // changed only by set_cordon()
+  HostDuty duty;
   bool ended = false;  // the job is ending
   std::uint64_t voter_ids_issued = 0;
   std::uint64_t placements_asked = 0;
@@ -79,6 +81,17 @@ struct MoveContext {
 
   // Until a rank has answered every Resume, a Flushed from it belongs to an earlier attempt.
   std::map<Rank, std::uint32_t> unanswered_resumes;
+
+  void set_cordon(protocol::Cordon next) {
+    cordon = next;
+    const std::string& job = context.spec.name;
+    if (cordon != protocol::Cordon::drained) {
+      return duty.set(fmt::format("job {0} has its node {1} there; drain that with --job {0} too",
+                                  job, name_of(context.self)));
+    }
+    const std::string need = context.spec.nodes[context.self].why_it_must_stay_on();
+    duty.set(need.empty() ? "" : fmt::format("job {} needs it: {}", job, need));
+  }
 
   bool is_discarding() const { return !discarding.expired() && Clock::now() < discard_deadline; }
 

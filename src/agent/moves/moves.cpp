@@ -18,6 +18,7 @@ Moves::Moves(Context& context, Ranks& ranks, Output& output, Tree& tree, LinkBro
               context.spec.agents.launcher == protocol::Launcher::stand_in ||
                   context.spec.agents.launcher == protocol::Launcher::none}),
       advance_(context.loop) {
+  move_context_.set_cordon(protocol::Cordon::open);
   context.mesh.subscribe<move::Message>(
       net::Topic::move, [this](NodeId from, const auto& message) { receive(from, message); });
   context.mesh.subscribe<protocol::transfer::Message>(

@@ -5,6 +5,7 @@
 #include "agent/moves/drain_forecast.h"
 #include "agent/moves/local_survey.h"
 #include "agent/moves/source/cpu_share.h"
+#include "net/worker.h"
 #include "protocol/ledger/holds.h"
 
 namespace ferry::agent {
@@ -76,6 +77,7 @@ class Moves {
   void execute(Caller caller, const move::HoldOrder& hold);
   void execute(Caller caller, const move::MoveOrder& order);
   void execute(Caller caller, const move::CancelOrder&);
+  void execute(Caller caller, move::VerdictOrder order);
   std::string find_objection(const move::Order& order) const;
   std::shared_ptr<Client> find_client(move::OrderId id) const;
   std::shared_ptr<Client> add_client(move::OrderId id, const Caller& caller);
@@ -108,6 +110,7 @@ class Moves {
   protocol::ledger::Holds holds_;  // the node is open exactly if it has none, until the job ends
   std::map<Holder, Party> parties_of_drain_;  // whose orders the latest drain carries out
   net::Timer drain_after_cordon_{move_context_.context.loop};
+  net::Worker duty_search_{move_context_.context.loop, net::ThreadStart::with_first_work};
   Instant started_at_ = Clock::now();
   std::uint32_t reported_stalls_ = protocol::all_stalls;
   bool was_busy_ = false;

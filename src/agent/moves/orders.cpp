@@ -87,7 +87,7 @@ void Moves::execute(Caller caller, const move::HoldOrder& hold) {
   if (!order.wait) return move_context_.tree.when_root_knows(answer_to(caller));
   if (!known) return;
   if (auto& end = known->completion; end && end->failure.empty() && !is_drained())
-    end->failure = "it was drained, but has been opened to ranks again";
+    end->failure = move::was_reopened;
   known->reconnect(caller);
 }
 

@@ -47,7 +47,7 @@ Result<> Launch::start_agents_and_ranks() {
   FERRY_TRY(await_step());
   log_info("launch: every node has accepted the job");
   FERRY_TRY(agent::write_contact({spec_.name, credentials_, spec_.nodes}));
-  note_launchers_addresses(spec_);
+  duty_ = note_launchers_host(spec_);
   offering.start();
   return {};
 }

@@ -1,6 +1,7 @@
 // Starts a planned job on all its nodes, or on none.
 #pragma once
 
+#include "agent/host_duty.h"
 #include "cli/launch/own_agents.h"
 #include "cli/launch/plan.h"
 
@@ -37,6 +38,7 @@ class Launch {
   net::Key root_key_;
   net::Credentials credentials_;
   OwnAgents agents_;
+  agent::HostDuty duty_;
   std::optional<Result<>> step_outcome_;
 };
 

@@ -65,16 +65,23 @@ void mark_launchers_host(std::span<protocol::NodeSpec> nodes) {
   for (const NodeId node : nodes_on_this_host(nodes)) nodes[node].runs_launcher = true;
 }
 
-void note_launchers_addresses(const protocol::JobSpec& spec) {
+agent::HostDuty note_launchers_host(const protocol::JobSpec& spec) {
   const std::set<std::string> ips = own_ips();
   const auto stands_in = [&](const protocol::NodeSpec& node) {
     return ips.contains(node.address.ip_at_launch) || is_loopback_ip(node.address.ip_at_launch);
   };
-  if (std::ranges::all_of(spec.nodes, stands_in)) return;
+  if (std::ranges::all_of(spec.nodes, stands_in)) return {};
   std::string text;
   for (const std::string& ip : ips) text += is_loopback_ip(ip) ? "" : ip + '\n';
   const Result<> noted = agent::replace_file(agent::launcher_addresses_path(spec.id), text);
   if (!noted) say("drains of other jobs will not spare this host: {}", noted.error().message);
+  agent::HostDuty duty;
+  duty.set(describe_launchers_need(spec.name));
+  return duty;
+}
+
+std::string describe_launchers_need(const std::string& job) {
+  return fmt::format("job {} was started there, and a shutdown would stop it", job);
 }
 
 bool was_launched_at(JobId job, const std::string& ip) {
@@ -85,6 +92,9 @@ bool was_launched_at(JobId job, const std::string& ip) {
 // A job without spares may never be drained, and mpirun would say nothing.
 void warn_of_launchers_host(const protocol::JobSpec& spec) {
   if (spec.native || !spec.first_ranks_on(spec.node_count() - 1).empty()) return;
+  if (spec.nodes.back().under_other_scheduler && !spec.nodes.back().runs_launcher)
+    return say("no node may lose power, even when drained: {}",
+               spec.nodes.back().why_it_must_stay_on());
   for (const protocol::NodeSpec& node : spec.nodes) {
     if (!node.runs_launcher || node.runs_batch_script || node.may_lack_no_kill) continue;
     say("{} must stay on, even when drained: {}", node.name, node.why_it_must_stay_on());

@@ -3,6 +3,7 @@
 
 #include <span>
 
+#include "agent/host_duty.h"
 #include "protocol/job_spec.h"
 
 namespace ferry::cli {
@@ -16,7 +17,8 @@ std::vector<NodeId> nodes_on_this_host(std::span<const protocol::NodeSpec> nodes
 void mark_launchers_host(std::span<protocol::NodeSpec> nodes);
 
 // For the drains of other jobs. Call it once the contact file is there.
-void note_launchers_addresses(const protocol::JobSpec& spec);
+[[nodiscard]] agent::HostDuty note_launchers_host(const protocol::JobSpec& spec);
+std::string describe_launchers_need(const std::string& job);
 bool was_launched_at(JobId job, const std::string& ip);
 
 void warn_of_launchers_host(const protocol::JobSpec& spec);

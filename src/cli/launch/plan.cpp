@@ -18,6 +18,7 @@
 #include "cli/seconds.h"
 #include "scheduler/allocation.h"
 #include "scheduler/cluster.h"
+#include "scheduler/granted_nodes.h"
 #include "scheduler/needed_nodes.h"
 
 namespace ferry::cli {
@@ -80,10 +81,13 @@ Result<> describe_job(const RunOptions& options, const Nodes& nodes, const Mappi
   if (options.node_timeout_seconds) {
     spec.node_timeout = FERRY_TRY(checked_seconds("--node-timeout", *options.node_timeout_seconds));
   }
-  if (scheduler::in_allocation() && nodes.launcher != Launcher::stand_in && !options.native) {
+  if (nodes.launcher == Launcher::stand_in || options.native) return {};
+  if (scheduler::in_allocation()) {
     scheduler::mark_needed_nodes(spec.nodes, options.assume_no_kill);
     spec.slurm_polls_memory =
         scheduler::ask(scheduler::settings()).value_or(scheduler::Settings()).polls_memory;
+  } else if (!options.assume_no_kill && scheduler::in_job_of_other_scheduler()) {
+    for (protocol::NodeSpec& node : spec.nodes) node.under_other_scheduler = true;
   }
   return {};
 }

@@ -90,7 +90,8 @@ Result<std::string> why_it_needs(const SharedNode& shared, Instant limit) {
   const protocol::NodeSummary& report = view.nodes[shared.theirs].report;
   if (report.cordon == protocol::Cordon::drained) return "";
   if (report.ranks.empty() && report.moves.empty()) {
-    if (report.cordon == protocol::Cordon::open && !has_exited_rank(view)) return "";
+    if (report.cordon == protocol::Cordon::open && !has_exited_rank(view))
+      return fmt::format("job {0} may send ranks there; drain it with --job {0} too", job.name);
     return fmt::format("job {0} may have files there; drain it with --job {0} too", job.name);
   }
   return fmt::format("job {0} has ranks there; drain it with --job {0} too", job.name);
@@ -158,9 +159,7 @@ std::map<NodeId, std::string> find_needs_of_other_jobs(const Contact& own,
   limit = std::max(limit, Clock::now() + timeouts::abort_after_timeout / 2);
   for (const Contact* job : those_that_answer(started_here, limit)) {
     for (const NodeId node : nodes) {
-      if (started_at(*job, node))
-        needs[node] =
-            fmt::format("job {} was started there, and a shutdown would stop it", job->name);
+      if (started_at(*job, node)) needs[node] = describe_launchers_need(job->name);
     }
   }
   return needs;

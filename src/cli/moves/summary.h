@@ -24,6 +24,8 @@ class Summary {
   void add_failure(std::string failure) { failures_.push_back(std::move(failure)); }
   void add_remark(std::string remark) { remarks_.push_back(std::move(remark)); }
 
+  bool has_objection() const { return !failures_.empty() || !must_stay_on_.empty(); }
+
   // Returns the exit status.
   int print() const;
   int print_failure(const Error& error);

@@ -6,6 +6,7 @@
 
 #include "agent/daemon/closed_host.h"
 #include "agent/daemon/drained_boot.h"
+#include "agent/host_duty.h"
 #include "base/timeouts/commands.h"
 #include "cli/moves/host_orders.h"
 
@@ -55,6 +56,17 @@ bool give(const agent::HostOrder& order, std::string_view state, Summary& summar
   return false;
 }
 
+// A launcher has no drain socket, and a node that has answered early may have been opened since.
+void add_duties(Summary& summary) {
+  const auto duties = agent::find_host_duties();
+  if (!duties) return summary.add_failure(duties.error().message);
+  if (duties->empty()) return;
+  const auto& [user, reason] = duties->front();
+  summary.add_must_stay_on(
+      own_host_name(), "this host has been drained",
+      user == geteuid() ? escaped(reason) : fmt::format("user {}: {}", user, escaped(reason)));
+}
+
 }  // namespace
 
 void drain_this_host(const move::DrainOrder& order, Instant limit, Summary& summary) {
@@ -70,6 +82,7 @@ void drain_this_host(const move::DrainOrder& order, Instant limit, Summary& summ
             limit_for_strangers(order, limit)))
     noted = agent::note_drained_boot(true);
   if (!noted && !agent::is_host_closed()) summary.add_failure(noted.error().message);
+  if (order.wait && !summary.has_objection()) add_duties(summary);
   if (!closed) summary.add_remark("new jobs can still start here: " + closed.error().message);
 }
 

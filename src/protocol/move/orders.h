@@ -76,6 +76,11 @@ struct HoldOrder {
   DrainOrder drain;
 };
 
+// The last word of a drain: fails unless the node is still drained for this party.
+struct VerdictOrder {
+  ledger::Holder holder = ledger::Holder::user;
+};
+
 struct MoveOrder {
   std::vector<Rank> ranks;
   MoveOptions move_options;
@@ -84,7 +89,7 @@ struct MoveOrder {
 };
 
 using Order = std::variant<ClusterViewOrder, CordonOrder, UndrainOrder, HoldOrder, MoveOrder,
-                           CancelOrder, ReleaseOrder>;
+                           CancelOrder, ReleaseOrder, VerdictOrder>;
 
 struct RankProgress {
   Rank rank = 0;
@@ -102,6 +107,8 @@ struct Progress {
 
 constexpr const char* job_is_ending = "the job is ending";  // the failure of every order then
 
+constexpr const char* was_reopened = "it was drained, but has been opened to ranks again";
+
 // The last answer to every order.
 struct Completion {
   std::string failure;               // empty if all went well
@@ -109,7 +116,8 @@ struct Completion {
   std::vector<Rank> elsewhere;       // for a MoveOrder: the ranks that are not on this node
   ClusterView cluster_view;          // for a ClusterViewOrder
   std::vector<PlannedMove> planned;  // for a dry run
-  std::string why_closed;  // for a ReleaseOrder or a CancelOrder; empty if the node takes ranks
+  std::string why_closed;            // for a ReleaseOrder; empty if the node takes ranks
+  std::string duty_of_host;          // for a VerdictOrder: why its machine must stay on
 };
 
 using Answer = std::variant<Progress, Completion>;

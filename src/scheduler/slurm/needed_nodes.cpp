@@ -48,41 +48,55 @@ Result<BatchHost> find_batch_host() {
   return BatchHost{std::string(names.front()), flags.front() != "0", slurm::has_step_manager(job)};
 }
 
-// The nearest salloc among this process's ancestors.
-std::optional<int> find_salloc() {
+// The nearest of this process's ancestors whose file in /proc has that text.
+std::optional<int> find_ancestor(const char* file, std::string_view text) {
   for (int pid = getppid(); pid > 0;) {
-    if (image::read_proc(pid, "comm") == "salloc\n") return pid;
+    if (('\n' + image::read_proc(pid, file).value_or("")).find(text) != text.npos) return pid;
     const std::string status = image::read_proc(pid, "status").value_or("");
     pid = static_cast<int>(image::leading_number(image::value_after(status, "PPid:")));
   }
   return std::nullopt;
 }
 
-// This process may have got the variable only after the allocation was made.
+// As that process was started. This one may have got the variable only after the allocation was
+// made.
+std::optional<bool> option_in_environment(int pid, std::string_view name) {
+  const std::string environment = image::read_proc(pid, "environ").value_or("");
+  const std::string start = fmt::format("{}=", name);
+  for (const std::string_view entry : split(environment, {"\0", 1})) {
+    if (entry.starts_with(start)) return is_on(entry.substr(start.size()));
+  }
+  return std::nullopt;
+}
+
 bool salloc_has_no_kill(int pid) {
   std::string line = image::read_proc(pid, "cmdline").value_or("");
   std::ranges::replace(line, '\0', ' ');
-  const std::string environment = image::read_proc(pid, "environ").value_or("");
-  const auto sets_it = [](std::string_view entry) {
-    constexpr std::string_view name = "SALLOC_NO_KILL=";
-    return entry.starts_with(name) && is_on(entry.substr(name.size()));
-  };
-  return std::ranges::any_of(split(environment, {"\0", 1}), sets_it) && !may_turn_off_no_kill(line);
+  return option_in_environment(pid, "SALLOC_NO_KILL").value_or(false) &&
+         !may_turn_off_no_kill(line);
+}
+
+// Only the script's own shell has the environment of sbatch. Without it, the variable can at most
+// speak against the option.
+bool sbatch_was_asked_for_no_kill(const std::string& job) {
+  if (const auto shell = find_ancestor("cmdline", "/slurm_script")) {
+    if (const auto option = option_in_environment(*shell, "SBATCH_NO_KILL")) return *option;
+  } else if (!is_on(variable("SBATCH_NO_KILL"))) {
+    return false;
+  }
+  return script_has_no_kill(
+      ask(slurm::command({"scontrol", "write", "batch_script", job, "-"})).value_or(""));
 }
 
 // The command line takes precedence over the environment, and that over the script. So neither
 // counts unless the command line is known, from salloc itself or from Slurm's accounting.
 bool finds_no_kill(bool is_batch_job) {
-  if (const auto salloc = is_batch_job ? std::nullopt : find_salloc())
+  if (const auto salloc = is_batch_job ? std::nullopt : find_ancestor("comm", "\nsalloc\n"))
     return salloc_has_no_kill(*salloc);
   const std::string job = variable("SLURM_JOB_ID");
-  const char* value = std::getenv(is_batch_job ? "SBATCH_NO_KILL" : "SALLOC_NO_KILL");
+  const char* value = std::getenv("SALLOC_NO_KILL");
   const bool is_asked_for =
-      value != nullptr
-          ? is_on(value)
-          : is_batch_job && script_has_no_kill(
-                                ask(slurm::command({"scontrol", "write", "batch_script", job, "-"}))
-                                    .value_or(""));
+      is_batch_job ? sbatch_was_asked_for_no_kill(job) : value != nullptr && is_on(value);
   if (!is_asked_for) return false;
   const auto line = ask(slurm::command({"sacct", "--noheader", "--parsable2", "--allocations",
                                         "--format=SubmitLine", "--jobs=" + job}));

@@ -1,0 +1,52 @@
+#include "cli/moves/verdict.h"
+
+#include <algorithm>
+
+#include "base/timeouts/commands.h"
+
+namespace ferry::cli {
+namespace {
+
+// An agent may exit as soon as its node is drained.
+void judge_by_reports(const Contact& contact, std::span<const NodeId> nodes, Instant limit,
+                      Completions& completions) {
+  const Result<move::ClusterView> view = fetch_cluster_view(contact, limit);
+  if (!view && (view.error().message == move::job_is_ending || is_over(contact, limit))) return;
+  for (const NodeId node : nodes) {
+    std::string& failure = completions.at(node)->failure;
+    if (!view) {
+      failure =
+          "it was drained, but the job does not confirm that it still is: " + view.error().message;
+    } else if (view->nodes[node].report.cordon != protocol::Cordon::drained) {
+      failure = move::was_reopened;
+    }
+  }
+}
+
+}  // namespace
+
+std::map<NodeId, std::string> give_verdicts(const Contact& contact, protocol::ledger::Holder holder,
+                                            std::vector<NodeId> silent, Instant limit,
+                                            Completions& completions) {
+  // The drain may have used up the time.
+  const auto soon = [limit] {
+    return std::max(limit, Clock::now() + timeouts::abort_after_timeout / 2);
+  };
+  std::vector<NodeId> drained;
+  for (const auto& [node, completion] : completions) {
+    if (completion && completion->failure.empty() && std::ranges::count(silent, node) == 0)
+      drained.push_back(node);
+  }
+  std::map<NodeId, std::string> duties;
+  for (const auto& [node, verdict] :
+       dispatch(contact, to_each(drained, move::VerdictOrder{holder}), soon())) {
+    if (!verdict) silent.push_back(node);
+    if (!verdict || verdict->failure == move::job_is_ending) continue;
+    completions.at(node)->failure = verdict->failure;
+    duties[node] = verdict->duty_of_host;
+  }
+  if (!silent.empty()) judge_by_reports(contact, silent, soon(), completions);
+  return duties;
+}
+
+}  // namespace ferry::cli
