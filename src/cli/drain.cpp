@@ -58,7 +58,7 @@ Completions give_order(const Contact& contact, std::span<const NodeId> nodes, mo
     const Instant began = Clock::now();
     dispatch(contact, to_each(nodes, move::CordonOrder{hold.party, options}),
              began + protocol::drain::wait_for_cordons(options.deadline));
-    options.deadline_doubt = Clock::now() - began;
+    options.note_delay(Clock::now() - began);
   }
   return dispatch(contact, to_each(nodes, hold), limit);
 }
@@ -84,22 +84,25 @@ Result<> check_usage(const DrainOptions& options) {
 }
 
 Result<int> run(const DrainOptions& options) {
+  const Instant began = Clock::now();
   Summary summary(options.json, options.stay_on);
   if (const Result<> usage = check_usage(options); !usage)
     return give_up(exit_bad_usage, usage.error());
   auto move_options = options.move_options(options.here ? "ferry drain --here" : "ferry drain");
   if (!move_options) return give_up(exit_bad_usage, move_options.error());
   if (options.deadline_seconds) {
-    const auto deadline = checked_seconds("--deadline", *options.deadline_seconds);
-    if (!deadline) return give_up(exit_bad_usage, deadline.error());
-    move_options->deadline = *deadline;
+    const auto seconds = checked_seconds("--deadline", *options.deadline_seconds);
+    if (!seconds) return give_up(exit_bad_usage, seconds.error());
+    move_options->deadline = *seconds;
   }
   if (options.here) {
     if (!options.dry_run) explain_interrupts("each job's drain", "NAME");
     drain_this_host({*move_options, !options.no_wait}, options.limit(), summary);
     return summary.print();
   }
-  const auto contact = find_job(options.job);
+  const auto deadline = move_options->deadline;
+  const auto contact = find_job(
+      options.job, never, deadline ? began + protocol::drain::patience_within(*deadline) : never);
   if (!contact) return summary.print_failure(contact.error());
   const auto nodes = find_nodes(*contact, options.operands);
   const auto only = find_nodes(*contact, options.to);
@@ -108,6 +111,7 @@ Result<int> run(const DrainOptions& options) {
     return give_up(exit_bad_usage, {"--to names a node that is to be drained"});
   }
   move_options->only = *only;
+  move_options->note_delay(Clock::now() - began);
   if (!options.dry_run) explain_interrupts("the drain", options.job);
   drain(*contact, *nodes, {*options.party(), {*move_options, !options.no_wait}}, options.limit(),
         summary);

@@ -143,8 +143,9 @@ struct Liveness {
   std::vector<Contact> unreachable;
 };
 
-Liveness probe(const std::vector<Contact>& contacts, Instant limit = never) {
+Liveness probe(const std::vector<Contact>& contacts, Instant limit = never, Instant hurry = never) {
   net::Loop loop;
+  net::Timer end_of_patience(loop);
   Liveness found;
   std::size_t waiting = contacts.size();
   std::vector<net::Pending> searches;
@@ -152,6 +153,7 @@ Liveness probe(const std::vector<Contact>& contacts, Instant limit = never) {
   for (const Contact& contact : contacts) {
     const auto hear = [&](const Result<Reached>& reached) {
       if (reached) found.answering.push_back(contact);
+      if (reached && hurry != never) end_of_patience.at(hurry, [&] { loop.stop(); });
       if (!reached && reached.error().kind != ErrorKind::job_not_running)
         found.unreachable.push_back(contact);
       if (--waiting == 0) loop.stop();
@@ -169,10 +171,10 @@ void warn_of_unreachable(const std::vector<Contact>& contacts) {
   }
 }
 
-Result<Contact> choose_job(const std::string& name, Instant limit) {
+Result<Contact> choose_job(const std::string& name, Instant limit, Instant hurry) {
   const std::vector<Contact> contacts = contacts_named(name);
   if (contacts.size() == 1) return contacts.front();
-  auto [answering, unreachable] = probe(contacts, limit);
+  auto [answering, unreachable] = probe(contacts, limit, hurry);
   // Only a job's own release can tell whether it runs.
   const auto is_foreign = [](const Contact& contact) {
     return !contact.release.empty() && contact.release != protocol::release_name();
@@ -237,8 +239,8 @@ bool job_answers(const std::string& name) {
   return !answering.empty();
 }
 
-Result<Contact> find_job(const std::string& name, Instant limit) {
-  Contact contact = FERRY_TRY(choose_job(name, limit));
+Result<Contact> find_job(const std::string& name, Instant limit, Instant hurry) {
+  Contact contact = FERRY_TRY(choose_job(name, limit, hurry));
   FERRY_TRY(agent::switch_to_release(contact.release));
   return with_key(std::move(contact), limit);
 }

@@ -16,7 +16,8 @@ using agent::Contact;
 // only if several contact files match or this host lacks the key, so the job may still turn out to
 // be over. A job that answers is preferred to unreachable jobs, whose files may be left from a loss
 // of power. If the job belongs to another release of ferry, that release runs the command instead.
-Result<Contact> find_job(const std::string& name, Instant limit = never);
+// From `hurry` on, a job that has answered is taken without waiting for silent ones.
+Result<Contact> find_job(const std::string& name, Instant limit = never, Instant hurry = never);
 
 // Asks the job's agents for its key, if the contact has only a ticket.
 Result<Contact> with_key(Contact contact, Instant limit = never);

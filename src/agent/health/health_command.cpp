@@ -65,14 +65,16 @@ move::MoveOptions HealthCommand::plan_drain(std::optional<Duration> announced) c
           .deadline_doubt = std::min(config.health_period, config.notice / 2)};
 }
 
-// A deadline that has come nearer goes to the drain under way, or starts one without delay.
+// A deadline that has come nearer goes to the drain under way, or starts one without delay. So
+// does an announced one, if somebody has opened the node.
 void HealthCommand::drain(std::string_view reason, std::optional<Duration> announced) {
   move::MoveOptions options = plan_drain(announced);
   const Instant now = Clock::now();
   const Instant power_off = options.deadline ? now + *options.deadline : never;
   const bool is_nearer = power_off < power_off_ - timeouts::announced_deadline_jitter;
   if (!moves_.is_open() && !moves_.holds().has(Holder::health)) moves_.cordon({Holder::health});
-  if (moves_.is_drained() || (now < next_drain_ && !is_nearer)) return;
+  const bool is_urgent = is_nearer || (announced && options.deadline && moves_.is_open());
+  if (moves_.is_drained() || (now < next_drain_ && !is_urgent)) return;
   next_drain_ = never;
   power_off_ = power_off;
   options.cause = fmt::format("health command: {}", reason);

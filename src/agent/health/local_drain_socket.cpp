@@ -208,7 +208,8 @@ void LocalDrainSocket::execute(const move::UndrainOrder&,
 }
 
 void LocalDrainSocket::execute(const move::CancelOrder&, const std::shared_ptr<Fd>& answer_socket) {
-  moves_.cancel([this, answer_socket] { answer(*answer_socket, ""); });
+  moves_.cancel(
+      [this, answer_socket](const std::string& failure) { answer(*answer_socket, failure); });
 }
 
 void LocalDrainSocket::execute(const StatusOrder&, const std::shared_ptr<Fd>& answer_socket) {

@@ -29,6 +29,8 @@ class DrainDriver final : public Driver<drain::DrainTask> {
   bool advance();  // true once the task is over
 
   bool is_drain() const { return machine_.is_drain(); }
+  bool is_move() const { return !is_drain() && !is_dry_run_; }
+  bool is_before_deadline() const { return machine_.is_before_deadline(Clock::now()); }
   std::uint32_t stalls_ready() const { return machine_.stalls_ready(); }
   bool cancelled() const { return machine_.cancelled(); }
   std::uint64_t bytes_per_second() const { return machine_.bytes_per_second(); }

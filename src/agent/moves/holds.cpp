@@ -24,6 +24,10 @@ void Moves::cordon(Party party) {
   write_holds();
 }
 
+bool Moves::is_at_risk() const {
+  return holds_.has(Holder::health) || holds_.has(Holder::sigterm) || power_off_ != never;
+}
+
 void Moves::close() {
   if (!is_open()) return;
   move_context_.set_cordon(protocol::Cordon::draining);
@@ -39,6 +43,7 @@ void Moves::reopen_if_free(const std::string& for_drains, const std::string& cau
     for (DrainDriver& task : tasks_) {
       if (task.is_drain()) task.cancel(for_drains);
     }
+    power_off_ = never;
     move_context_.set_cordon(protocol::Cordon::open);
     move_context_.tree.record(Note{Note::Kind::reopened, cause, unasked});
     witness_.rejoin();
@@ -82,22 +87,30 @@ void Moves::answer_when_in_tree(Caller caller) {
 }
 
 void Moves::execute(Caller caller, const move::CancelOrder&) {
-  cancel([=, this] { answer(caller, move::Completion{.why_closed = holds_.describe()}); });
+  cancel([caller](const std::string& failure) { answer(caller, move::Completion{failure}); });
 }
 
-// Only the orders that it calls off lose their holds.
-void Moves::cancel(net::Task done) {
+// Only the orders that it calls off lose their holds. A notice is no order that a user can take
+// back.
+void Moves::cancel(DrainDriver::OnEnd done) {
   constexpr const char* reason = "called off by `ferry cancel`";
-  if (move_context_.ended) return done();
-  const bool spares_drain = is_drained();
-  if (find_drain() != nullptr && !spares_drain) {
+  if (move_context_.ended) return done("");
+  const DrainDriver* running = find_drain();
+  const bool has_notice =
+      running != nullptr && running->is_before_deadline() && !is_drained() &&
+      (parties_of_drain_.contains(Holder::health) || parties_of_drain_.contains(Holder::sigterm));
+  const bool spares_drain = is_drained() || has_notice;
+  if (running != nullptr && !spares_drain) {
     for (const auto& [holder, party] : parties_of_drain_) holds_.lift(party);
   }
   for (DrainDriver& task : tasks_) {
     if (!task.is_drain() || !spares_drain) task.cancel(reason);
   }
   reopen_if_free(reason, "ferry cancel");
-  on_cancelled_.push_back(std::move(done));
+  on_cancelled_.emplace_back(
+      std::bind_front(std::move(done), has_notice ? "its drain goes on, since the node has had a "
+                                                    "notice; `ferry undrain` calls even that off"
+                                                  : ""));
 }
 
 }  // namespace ferry::agent

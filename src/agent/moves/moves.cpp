@@ -52,12 +52,7 @@ void Moves::advance() {
   }
   if (std::exchange(reported_stalls_, stalls_ready()) != stalls_ready())
     move_context_.tree.report_now();
-  std::uint64_t lowest_cap = 0;
-  for (const DrainDriver& task : tasks_) {
-    const std::uint64_t cap = task.bytes_per_second();
-    if (cap > 0 && (lowest_cap == 0 || cap < lowest_cap)) lowest_cap = cap;
-  }
-  move_context_.throttle->set_rate(lowest_cap);
+  move_context_.throttle->set_rate(find_cap());
   std::size_t frozen = 0;
   bool replays = false;
   for (const auto& [rank, transfer] : move_context_.leaving) {
@@ -67,6 +62,18 @@ void Moves::advance() {
   }
   cpu_share_.set_ranks(frozen, replays && frozen == 0 ? move_context_.running_ranks() : 0);
   if (std::exchange(was_busy_, is_busy()) && !was_busy_) move_context_.memory.trim_heap();
+}
+
+// All that leaves the node shares one cap, in bytes a second.
+std::uint64_t Moves::find_cap() {
+  if (const DrainDriver* task = find_drain(); task != nullptr && task->is_before_deadline())
+    return task->bytes_per_second();
+  std::uint64_t lowest_cap = 0;
+  for (const DrainDriver& task : tasks_) {
+    const std::uint64_t cap = task.bytes_per_second();
+    if (cap > 0 && (lowest_cap == 0 || cap < lowest_cap)) lowest_cap = cap;
+  }
+  return lowest_cap;
 }
 
 std::uint32_t Moves::stalls_ready() const {

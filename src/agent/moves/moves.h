@@ -24,7 +24,8 @@ class Moves {
   void move_unasked(const std::vector<Rank>& ranks, const move::MoveOptions& move_options,
                     DrainDriver::OnEnd on_end);
   void try_drain(const move::MoveOptions& dry_run, DrainDriver::OnEnd on_end);
-  void cancel(net::Task done);  // `done` is called once the moves have ended, and the root knows
+  // `done` is called once the moves have ended, and the root knows. It fails if a drain goes on.
+  void cancel(DrainDriver::OnEnd done);
   bool has_orders() const { return !tasks_.empty(); }
 
   const protocol::ledger::Holds& holds() const { return holds_; }
@@ -39,7 +40,8 @@ class Moves {
   }
   bool is_open() const { return move_context_.cordon == protocol::Cordon::open; }
   bool is_drained() const { return move_context_.cordon == protocol::Cordon::drained; }
-  bool is_busy() const;  // whether a rank is arriving or leaving
+  bool is_at_risk() const;  // it is closed for its health, or has been given a deadline
+  bool is_busy() const;     // whether a rank is arriving or leaving
   bool holds_files() const { return handover_.holds_files(); }
 
   // The copies of local files that groups have here, also after their ranks have exited.
@@ -85,11 +87,14 @@ class Moves {
   void close();
   void reopen_if_free(const std::string& for_drains, const std::string& cause,
                       bool unasked = false);
+  void note_deadline(Duration deadline);
+  move::MoveOptions with_deadline_of_node(move::MoveOptions options) const;
   DrainDriver* find_drain();  // that is under way
   DrainDriver& drain(const move::MoveOptions& move_options, bool unasked);
   DrainDriver& drain_for(Party party, const move::MoveOptions& move_options, bool unasked);
   void answer_when_in_tree(Caller caller);
   void advance();
+  std::uint64_t find_cap();
   std::uint32_t stalls_ready() const;
 
   MoveContext move_context_;
@@ -109,6 +114,8 @@ class Moves {
   std::vector<net::Task> on_cancelled_;
   protocol::ledger::Holds holds_;  // the node is open exactly if it has none, until the job ends
   std::map<Holder, Party> parties_of_drain_;  // whose orders the latest drain carries out
+  Instant power_off_ =
+      never;  // the earliest deadline that is ahead, or else the last; until it opens
   net::Timer drain_after_cordon_{move_context_.context.loop};
   net::Worker duty_search_{move_context_.context.loop, net::ThreadStart::with_first_work};
   Instant started_at_ = Clock::now();

@@ -49,7 +49,7 @@ void Moves::execute(Caller caller, const move::CordonOrder& order) {
   move_context_.tree.when_root_knows(answer_to(caller));
   move::MoveOptions options = order.move_options;
   const Duration wait = 2 * drain::wait_for_cordons(options.deadline);
-  if (options.deadline) *options.deadline -= wait;
+  options.note_delay(wait);
   drain_after_cordon_.after(wait, [this, party = order.party, options] {
     if (holds_.has(party.holder)) drain_unasked(party, options, [](const auto&) {});
   });
@@ -111,9 +111,24 @@ void Moves::move_unasked(const std::vector<Rank>& ranks, const move::MoveOptions
                          DrainDriver::OnEnd on_end) {
   const std::string objection = find_objection(move::MoveOrder{ranks, move_options});
   if (!objection.empty()) return on_end(objection);
-  tasks_.emplace_back(move_context_, handover_, ranks, move_options)
+  tasks_.emplace_back(move_context_, handover_, ranks, with_deadline_of_node(move_options))
       .add_listener(std::move(on_end));
   move_context_.on_change();
+}
+
+// The drain takes over the ranks of every other move, whose pace nobody has chosen for a deadline.
+void Moves::note_deadline(Duration deadline) {
+  const Instant now = Clock::now();
+  power_off_ = std::min(power_off_ > now ? power_off_ : never, now + deadline);
+  for (DrainDriver& task : tasks_) {
+    if (task.is_move()) task.cancel("called off, as the node's drain has a deadline");
+  }
+}
+
+move::MoveOptions Moves::with_deadline_of_node(move::MoveOptions options) const {
+  const Instant now = Clock::now();
+  if (power_off_ != never && power_off_ > now) options.deadline = power_off_ - now;
+  return options;
 }
 
 DrainDriver* Moves::find_drain() {
@@ -129,11 +144,13 @@ DrainDriver& Moves::drain_for(Party party, const move::MoveOptions& move_options
 }
 
 DrainDriver& Moves::drain(const move::MoveOptions& move_options, bool unasked) {
+  if (move_options.deadline) note_deadline(*move_options.deadline);
   DrainDriver* task = find_drain();
   if (task == nullptr) {
     if (!is_drained())
       move_context_.tree.record(Note{Note::Kind::draining, move_options.cause, unasked});
-    task = &tasks_.emplace_back(move_context_, handover_, std::nullopt, move_options);
+    task = &tasks_.emplace_back(move_context_, handover_, std::nullopt,
+                                with_deadline_of_node(move_options));
     parties_of_drain_.clear();
   }
   task->amend(move_options);
@@ -144,8 +161,8 @@ DrainDriver& Moves::drain(const move::MoveOptions& move_options, bool unasked) {
 void Moves::execute(Caller caller, const move::MoveOrder& order) {
   if (const auto known = find_client(order.id)) return known->reconnect(caller);
   if (order.move_options.only != std::vector{move_context_.context.self}) {
-    DrainDriver& task =
-        tasks_.emplace_back(move_context_, handover_, order.ranks, order.move_options);
+    DrainDriver& task = tasks_.emplace_back(move_context_, handover_, order.ranks,
+                                            with_deadline_of_node(order.move_options));
     task.add_client(add_client(order.id, caller));
     return task.on_cluster_view(order.cluster_view);
   }

@@ -22,11 +22,12 @@ class Conversation {
   };
 
   Conversation(net::Loop& loop, const Contact& contact, NodeId node, move::Order order,
-               Instant limit, Handlers handlers)
+               Instant given_at, Instant limit, Handlers handlers)
       : loop_(loop),
         contact_(contact),
         node_(node),
         order_(std::move(order)),
+        given_at_(given_at),
         limit_(limit),
         handlers_(std::move(handlers)),
         timeout_(loop) {
@@ -43,10 +44,17 @@ class Conversation {
       connection_ = reached->connection;
       connection_->start([this](net::Topic, ByteView bytes) { hear(bytes); },
                          [this](const Error& error) { reconnect(error); });
-      connection_->send(net::Topic::drain, order_);
+      send_order();
     };
     search_ = node_ == any_node ? reach_any_agent(loop_, contact_, give_order)
                                 : reach_agent(loop_, contact_, {node_}, give_order);
+  }
+
+  void send_order() {
+    move::Order order = order_;
+    if (auto* hold = std::get_if<move::HoldOrder>(&order))
+      hold->drain.move_options.note_delay(Clock::now() - given_at_);
+    connection_->send(net::Topic::drain, order);
   }
 
   void reconnect(const Error& error) {
@@ -80,6 +88,7 @@ class Conversation {
   const Contact& contact_;
   NodeId node_;
   move::Order order_;
+  Instant given_at_;
   Instant limit_;
   Handlers handlers_;
   net::Timer timeout_;
@@ -92,6 +101,7 @@ class Conversation {
 
 Completions dispatch(const Contact& listed, const std::map<NodeId, move::Order>& orders,
                      Instant limit) {
+  const Instant given_at = Clock::now();
   net::Loop loop;
   std::vector<NodeId> nodes;
   for (const auto& [node, order] : orders) {
@@ -111,7 +121,7 @@ Completions dispatch(const Contact& listed, const std::map<NodeId, move::Order>&
               completions.emplace(node, std::move(completion));
               if (completions.size() == orders.size()) loop.stop();
             }};
-    conversations.emplace_back(loop, contact, node, order, limit, std::move(handlers));
+    conversations.emplace_back(loop, contact, node, order, given_at, limit, std::move(handlers));
   }
   if (!orders.empty()) loop.run();
   return completions;

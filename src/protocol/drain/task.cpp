@@ -55,19 +55,32 @@ DrainTask::DrainTask(const JobSpec& spec, NodeId self, std::optional<std::vector
 }
 
 void DrainTask::amend(const move::MoveOptions& options, Instant now) {
-  if (!options.only.empty()) options_.only = options.only;
-  options_.pins |= options.pins;
+  amend_limits(options, now);
   options_.declared.add(options.declared);
   options_.oversubscribe |= options.oversubscribe;
-  if (options.bytes_per_second > 0) options_.bytes_per_second = options.bytes_per_second;
   if (options.method != move::Method::automatic) options_.method = options.method;
   for (const std::string& loss : options.accepted) {
     if (std::ranges::count(options_.accepted, loss) == 0) options_.accepted.push_back(loss);
   }
   if (options.deadline) power_off_.tighten(now + *options.deadline, options.deadline_doubt, now);
-  if (!options.timeout) return;
+}
+
+// The limits are --to, --bandwidth and --timeout. An order with a deadline drops those that it does
+// not have, and until that deadline later orders can only change what is left.
+void DrainTask::amend_limits(const move::MoveOptions& options, Instant now) {
+  const bool may_add = !is_before_deadline(now);
+  const auto takes = [&](bool is_given, bool is_set) {
+    return is_given ? may_add || is_set : options.deadline.has_value();
+  };
+  if (takes(!options.only.empty(), !options_.only.empty())) {
+    options_.only = options.only;
+    options_.pins = options.pins || (options_.pins && !options.only.empty());
+  }
+  if (takes(options.bytes_per_second > 0, options_.bytes_per_second > 0))
+    options_.bytes_per_second = options.bytes_per_second;
+  if (!takes(options.timeout.has_value(), options_.timeout.has_value())) return;
   options_.timeout = options.timeout;
-  due_ = now + *options.timeout;
+  due_ = options.timeout ? now + *options.timeout : never;
 }
 
 void DrainTask::cancel(const std::string& reason) {

@@ -138,8 +138,8 @@ class DrainTask {
   DrainTask(const JobSpec& spec, NodeId self, std::optional<std::vector<Rank>> ranks,
             const move::MoveOptions& options, Instant now);
 
-  void amend(const move::MoveOptions& options,
-             Instant now);  // options that are not set keep their values
+  // Options that are not set keep their values, but no order's limits hold up another's deadline.
+  void amend(const move::MoveOptions& options, Instant now);
   // That node is chosen only if no other has room.
   void avoid(NodeId node) { avoided_.insert(node); }
   void cancel(const std::string& reason);
@@ -206,6 +206,7 @@ class DrainTask {
   };
 
   // task.cpp
+  void amend_limits(const move::MoveOptions& options, Instant now);
   std::vector<Rank> wanted(const NodeState& node) const;     // the order's ranks that run here
   std::vector<Rank> remaining(const NodeState& node) const;  // wanted, and not closed
   bool awaits_mpi_init(const RankReport& rank, Instant now) const;

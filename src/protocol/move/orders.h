@@ -39,6 +39,10 @@ struct MoveOptions {
   std::optional<Duration> deadline;
   Duration deadline_doubt{};     // the power may go this much earlier, as the notice was seen late
   DeclaredDirectories declared;  // in addition to the job's own
+
+  void note_delay(Duration delay) {
+    if (deadline) *deadline -= delay;
+  }
 };
 
 struct ClusterView {

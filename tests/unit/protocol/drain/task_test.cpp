@@ -475,6 +475,26 @@ TEST_F(Drain, AnAmendmentAddsLossesAndKeepsWhatItLeavesOpen) {
   EXPECT_EQ(task->deadline(), now + 50ms);
 }
 
+TEST_F(Drain, ADeadlineIsFreeOfTheLimitsOfEarlierAndLaterOrders) {
+  const move::MoveOptions gentle{.only = {3}, .timeout = 1s, .bytes_per_second = 5};
+  cluster_view.nodes[3].report.cordon = Cordon::draining;
+  start_with_one_rank(gentle);
+  task->amend({.deadline = 30s}, now);
+  task->amend(gentle, now);
+  pass(2s);
+  EXPECT_FALSE(task->cancelled());
+  EXPECT_EQ(task->bytes_per_second(), 0U);
+  EXPECT_TRUE(node.leaving.contains(0));
+}
+
+TEST_F(Drain, AnOrderWithADeadlineKeepsItsOwnLimitsUntilANoticeComes) {
+  start_with_one_rank({.bytes_per_second = 5, .deadline = 1h});
+  task->amend({}, now);
+  EXPECT_EQ(task->bytes_per_second(), 5U);
+  task->amend({.deadline = 30s}, now);
+  EXPECT_EQ(task->bytes_per_second(), 0U);
+}
+
 TEST_F(Drain, AGroupStaysTogetherWhereNoNodeIsEmpty) {
   for (NodeId id = 1; id < 4; ++id) cluster_view.nodes[id].report.ranks = {{id + 1}};
   start();
