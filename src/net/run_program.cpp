@@ -1,6 +1,7 @@
 #include "net/run_program.h"
 
 #include <fcntl.h>
+#include <sys/ioctl.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -63,6 +64,8 @@ class RunningProgram {
           if (!output) return finish(tl::unexpected(output.error()));
           output_ = std::move(*output);
           watch_.emplace(loop, output_.get()).when_readable([this] { read_output(); });
+          worker_.run([child = child_] { return Result<int>(child->reap()); },
+                      [this](const Result<int>& status) { finish_with(status.value_or(SIGKILL)); });
         });
   }
 
@@ -75,17 +78,25 @@ class RunningProgram {
   }
 
  private:
-  void read_output() {
+  ssize_t read_block() {
     std::array<char, 16 * kibibyte> block;
     const ssize_t count = read(output_.get(), block.data(), block.size());
     if (count > 0 && on_first_output_) std::exchange(on_first_output_, nullptr)();
     if (count > 0 && text_.size() < 16 * mebibyte) text_.append(block.data(), count);
-    if (count != 0) return watch_->when_readable([this] { read_output(); });
-    worker_.run([child = child_] { return Result<int>(child->reap()); },
-                [this](const Result<int>& status) { finish_with(status.value_or(SIGKILL)); });
+    return count;
   }
 
+  void read_output() {
+    if (read_block() != 0) watch_->when_readable([this] { read_output(); });
+  }
+
+  // A process that the program has left behind may keep the pipe open for good.
   void finish_with(int status) {
+    watch_.reset();
+    int unread_bytes = 0;
+    ioctl(output_.get(), FIONREAD, &unread_bytes);
+    for (ssize_t left = unread_bytes, count = 1; left > 0 && count > 0; left -= count)
+      count = read_block();
     text_.erase(text_.find_last_not_of('\n') + 1);
     if (status == 0) return finish(text_);
     const bool not_run = WEXITSTATUS(status) == 126 || WEXITSTATUS(status) == 127;

@@ -8,8 +8,7 @@
 namespace ferry::agent {
 
 // Slurm sends a job's signals to all its processes. The empty line starts the clock, because the
-// working directory's server is no part of this node. The outer shell keeps the pipe open until the
-// command ends, even if the command closes its output.
+// working directory's server is no part of this node.
 constexpr const char* script = R"(trap "" HUP INT QUIT USR1 USR2 ALRM XCPU VTALRM PROF IO PWR
 cd "$1"; echo
 export PATH="$PATH:$3" FERRY_JOB="$4" FERRY_NODE="$5"; (eval "set --; $2"); exit $?)";
