@@ -5,6 +5,7 @@
 #include <ranges>
 
 #include "agent/moves/moves.h"
+#include "net/loopback.h"
 
 namespace ferry::agent {
 namespace {
@@ -18,10 +19,10 @@ Result<std::string> find_duty_of_own_user() {
 }
 
 bool stands_in_for_a_machine(const Context& context) {
+  if (net::is_loopback_ip(context.spec.nodes[context.self].address.ip_at_launch)) return true;
   return std::ranges::all_of(
-      std::views::iota(NodeId{0}, context.spec.node_count()), [&](NodeId node) {
-        return node == context.self || context.spec.share_a_host(node, context.self);
-      });
+      std::views::iota(NodeId{0}, context.spec.node_count()),
+      [&](NodeId node) { return context.spec.share_a_host(node, context.self); });
 }
 
 }  // namespace

@@ -37,10 +37,6 @@ std::string without_domain(const std::string& name) {
 
 }  // namespace
 
-bool is_loopback_ip(const std::string& ip) {
-  return ip.starts_with("127.") || ip == "::1";
-}
-
 // The names count too, since a host may be listed by an address that is translated on the way. But
 // names that all match, as mpi.a and mpi.b do, tell nothing.
 std::vector<NodeId> nodes_on_this_host(std::span<const protocol::NodeSpec> nodes) {

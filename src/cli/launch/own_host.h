@@ -4,11 +4,12 @@
 #include <span>
 
 #include "agent/host_duty.h"
+#include "net/loopback.h"
 #include "protocol/job_spec.h"
 
 namespace ferry::cli {
 
-bool is_loopback_ip(const std::string& ip);
+using net::is_loopback_ip;
 
 // Empty if all are, because they then only stand in for machines.
 std::vector<NodeId> nodes_on_this_host(std::span<const protocol::NodeSpec> nodes);

@@ -21,7 +21,7 @@ bool is_same_node(const protocol::NodeSpec& one, const protocol::NodeSpec& other
   const std::string& ip = one.address.ip_at_launch;
   if (ip.empty() || ip != other.address.ip_at_launch)
     return one.name == other.name && one.address.host == other.address.host;
-  return one.name == other.name || !(ip.starts_with("127.") || ip == "::1");
+  return one.name == other.name || !is_loopback_ip(ip);
 }
 
 // A contact file may outlast its job, so a job does not count if the node has no agent of it. One

@@ -8,6 +8,7 @@
 #include "agent/daemon/drained_boot.h"
 #include "agent/host_duty.h"
 #include "base/timeouts/commands.h"
+#include "cli/launch/launchers.h"
 #include "cli/moves/host_orders.h"
 
 namespace ferry::cli {

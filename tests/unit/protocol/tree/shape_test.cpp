@@ -243,5 +243,18 @@ TEST(TreeShape, EveryNodeLearnsTheLeastWaitingAndForgetsIt) {
   }
 }
 
+TEST(TreeShape, AViewThatAwaitsEveryoneOutlastsASlowNodeAndOtherRollCalls) {
+  World world({.nodes = 4, .node_timeout = 900s});
+  world.pause(3);
+  world.apply(1, [](Member& member, Instant now) {
+    member.ask(StatusQuery{.awaits_everyone = true}, now);
+  });
+  for (int status = 0; status < 4; ++status) EXPECT_FALSE(world.cluster_view(2).is_settled);
+  EXPECT_FALSE(world[1].answer);
+  world.resume(3);
+  ASSERT_TRUE(world.run_until([&] { return world[1].answer.has_value(); }, 1s));
+  EXPECT_TRUE(std::get<Overview>(*world[1].answer).is_settled);
+}
+
 }  // namespace
 }  // namespace ferry::protocol::tree
