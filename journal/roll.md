@@ -51,7 +51,7 @@ While a step is unfinished, the root's offer tells a new agent to join drained. 
 It found one fault of the design, after 2,152 clean seeds. A node that crashed just after it was opened, before the root knew, got a new agent that joined drained, and stayed so after a complete roll.
 Such an agent now opens by itself when it learns that its step is over, unless somebody else has drained it since.
 
-The simulator's drains and undrains end with their roll. A real one can outlast a run that was taken over by some seconds. That can leave a finished node drained, and has no test.
+The simulator's drains and undrains end with their roll. A real one can outlast a run that was taken over by some seconds. That could leave a finished node drained, until [holds](holds.md) had terms.
 
 ## With real jobs
 
@@ -60,4 +60,4 @@ Writing it showed a gap: under Slurm, `ferry attach` started no watch, since the
 It now starts one with `--stand-by`, which gives way to the launcher's own.
 
 128 stand-in nodes, 32 at once and each with its agent killed, took 52 s. A view counts only if its roll call is answered within the 300 ms for which the root holds a question.
-A job whose roll calls are always slower would stop its roll after 20 minutes. No larger job was tried.
+A job whose roll calls are always slower stopped its roll after 20 minutes, until [a later fix](bugs/roll-in-slow-job.md). No larger job was tried.

@@ -9,11 +9,10 @@ file for this boot, and an agent that would return because of a reboot does not 
 
 `--here` reaches a standing agent that has not joined [in another way](drain-here-before-agent-joins.md).
 
-A node that cannot be logged in to counts as still booting, and returns afterwards. Under Slurm a node returns when Slurm has it in service, whatever ferry was told since.
+That left out a node that is still booting, and Slurm. [A later fix](drain-of-absent-node.md) covers them.
 
 **Cost.** One login, for a drain of a drained node that is up and has no agent. One empty file in `/run/lock` or `/tmp` for each boot and user.
 
 **Test.** `test_a_drain_between_a_reboot_and_the_return_keeps_the_node_drained`, and the tests beside it.
-`test_a_drain_during_a_reboot_keeps_the_node_drained` and `control/drain-of-node-back-in-service` are expected to fail.
 
 **Found by.** A tester of the operator's commands.

@@ -6,11 +6,10 @@ down. So it did if `SALLOC_NO_KILL` was set only after the allocation had been m
 **Cause.** Slurm does not report the option. ferry read its own environment, and only `sacct` could overrule that.
 
 **Fix.** Under `salloc`, ferry reads the command line and the environment of that process. Elsewhere a variable counts only if `sacct` shows the
-command line, as [the script](no-kill-off-on-command-line.md) does. There it is still taken for one that `sbatch` has had.
+command line, as [the script](no-kill-off-on-command-line.md) does. [A later fix](scheduler-may-end-job.md) checks that `sbatch` has had it.
 
 **Cost.** At a site without accounting, `--assume-no-kill` is needed for every batch job, and wherever `salloc` is no ancestor of `ferry run`.
 
 **Test.** `control/no-kill-variable-turned-off` and `control/no-kill-variable-set-late`.
-`control/no-kill-variable-set-in-script` is expected to fail.
 
 **Found by.** Not recorded. It turned up while other bugs were being fixed and checked.
