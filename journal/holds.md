@@ -15,6 +15,7 @@ The options below were weighed by reasoning and against the existing tests. Only
 | When does a user's hold end? | With the boot, as the manual has always said | Only at `ferry undrain`: safe, but no reclaimed or repaired node would return by itself |
 | And if a roll reboots the node? | It stays, since that reboot has mended nothing. The hold of `drain --here` ends, since shutdown scripts give it | The same rule for both: either the faulty node opens, or every rolled node stays closed |
 | A hold on a node that is off | It ends with the boot in which an agent first reads it | The last boot that the job has seen: that is the old bug for a node that is booting |
+| Slurm sets the node DOWN, and resumes it | That counts as a reboot. A hand-back does not | Only the boot id: the first design, which kept the nodes of `test_slurm.py` closed, since their loss of power keeps that id |
 | Two writers | A command's write has a counter of its own, which outranks the agent's | One counter, where "held" wins a tie: an agent that is cut off can count further |
 | A roll's late drain or release | The hold has the roll's term. A finished step voids older terms | A new phase `given_up` in the step, written by `ferry undrain`: the repeated roll would run a successful command again |
 | `ferry undrain NODE` | Lifts everything, root's too. The manual promises that, and it can harm only the owner's job | |

@@ -2,6 +2,7 @@
 
 #include <sys/mman.h>
 #include <sys/socket.h>
+#include <unistd.h>
 
 #include "agent/process_marks.h"
 #include "base/log.h"
@@ -36,8 +37,9 @@ void HostDuty::set(const std::string& reason) {
 Result<std::vector<FoundDuty>> find_host_duties() {
   const std::string prefix = prefix_of_marks();
   std::vector<FoundDuty> duties;
-  for (const ProcessMark& mark : FERRY_TRY(find_process_marks(prefix)))
-    duties.push_back({mark.user, mark.name.substr(prefix.size())});
+  for (const ProcessMark& mark : FERRY_TRY(find_process_marks(prefix))) {
+    if (mark.pid != getpid()) duties.push_back({mark.user, mark.name.substr(prefix.size())});
+  }
   return duties;
 }
 

@@ -27,7 +27,7 @@ struct FoundDuty {
   std::string reason;  // any user can make one up
 };
 
-// Those of this user's processes, and for root of all. It reads all of /proc.
+// Those of this user's other processes, and for root of all. It reads all of /proc.
 Result<std::vector<FoundDuty>> find_host_duties();
 
 std::uint64_t network_namespace_cookie();

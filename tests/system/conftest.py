@@ -21,6 +21,7 @@ def pytest_addoption(parser):
     parser.addoption("--whole-matrix", action="store_true", help="every case of the fault matrix")
     parser.addoption("--file-jobs", type=int, default=12, help="jobs of generated file operations, a seed each")
     parser.addoption("--first-file-seed", type=int, default=0, help="the seed of the first of those")
+    parser.addoption("--operator-steps", type=int, default=400, help="commands and faults of the racing operators")
     parser.addoption("--soak-jobs", type=int, default=1, help="jobs in the soak, a seed each")
     parser.addoption("--soak-drains", type=int, default=8, help="drains of each job in the soak")
 

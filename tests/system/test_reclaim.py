@@ -114,8 +114,10 @@ def test_root_drains_every_job_on_its_host_and_a_stranger_cannot(ferry, cluster)
     assert "host1 is drained" in host.shell(f"FERRY_HOME=/nowhere {FERRY} drain --here")
     nodes.power_off("host1")
     assert trial.placement() == ["host0", "host0", "host2", "host2"]
-    assert "no job runs" in nodes.command("drain", "--here").ok().stdout
+    head = nodes.command("drain", "--here")
+    assert head.status == 1 and "no job runs" in head.stdout and "was started there" in head.stderr
     trial.finish()
+    assert "no job runs" in nodes.command("drain", "--here").ok().stdout
 
 
 def test_here_reaches_several_jobs_and_fails_if_one_cannot_leave(ferry, cluster):

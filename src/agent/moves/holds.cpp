@@ -5,6 +5,8 @@
 namespace ferry::agent {
 
 void Moves::write_holds() {
+  move_context_.stays_closed = holds_.stays_closed();
+  move_context_.show_duty();
   for (const auto& entry : holds_.take_writes()) move_context_.tree.write(entry);
 }
 

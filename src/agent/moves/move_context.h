@@ -45,6 +45,7 @@ struct MoveContext {
   move::Timing timing{.node_timeout = context.spec.node_timeout};
   std::shared_ptr<Throttle> throttle = std::make_shared<Throttle>();
   protocol::Cordon cordon = protocol::Cordon::open;  // changed only by set_cordon()
+  bool stays_closed = false;                         // as in ledger::Holds
   HostDuty duty;
   bool ended = false;  // the job is ending
   std::uint64_t voter_ids_issued = 0;
@@ -84,8 +85,12 @@ struct MoveContext {
 
   void set_cordon(protocol::Cordon next) {
     cordon = next;
+    show_duty();
+  }
+
+  void show_duty() {
     const std::string& job = context.spec.name;
-    if (cordon != protocol::Cordon::drained) {
+    if (cordon != protocol::Cordon::drained || !stays_closed) {
       return duty.set(fmt::format("job {0} has its node {1} there; drain that with --job {0} too",
                                   job, name_of(context.self)));
     }

@@ -2,6 +2,7 @@
 #include "agent/moves/moves.h"
 
 #include "agent/boot.h"
+#include "agent/tree/suspension_watch.h"
 #include "image/disk_identity.h"
 #include "protocol/group.h"
 
@@ -16,7 +17,8 @@ Moves::Moves(Context& context, Ranks& ranks, Output& output, Tree& tree, LinkBro
       handover_(move_context_, witness_, incoming_),
       holds_({context.self, context.incarnation, boot_number(),
               context.spec.agents.launcher == protocol::Launcher::stand_in ||
-                  context.spec.agents.launcher == protocol::Launcher::none}),
+                  context.spec.agents.launcher == protocol::Launcher::none,
+              own_allocation()}),
       advance_(context.loop) {
   move_context_.set_cordon(protocol::Cordon::open);
   context.mesh.subscribe<move::Message>(

@@ -87,8 +87,9 @@ struct Hold {
   std::uint32_t outside_changes = 0;
   std::uint32_t changes = 0;
   bool is_held = false;
-  Incarnation agent = 0;   // that has set it or first read it; 0 until one has
-  std::uint64_t boot = 0;  // of that agent
+  Incarnation agent = 0;         // that has set it or first read it; 0 until one has
+  std::uint64_t boot = 0;        // of that agent
+  std::uint32_t allocation = 0;  // likewise, as in NodeReport
 
   bool supersedes(const Hold& other) const {
     const auto order = [](const Hold& hold) {

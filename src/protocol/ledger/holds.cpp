@@ -37,6 +37,17 @@ Hold lifted(Hold hold) {
   return hold;
 }
 
+bool stays_closed(const Ledger& ledger, NodeId node, std::uint64_t boot) {
+  return std::ranges::any_of(lasting_holders, [&](Holder holder) {
+    const Hold hold = ledger.hold(node, holder);
+    return ledger.is_held(node, holder) && (hold.agent == 0 || hold.boot == boot);
+  });
+}
+
+bool Holds::stays_closed() const {
+  return std::ranges::any_of(lasting_holders, [this](Holder holder) { return has(holder); });
+}
+
 // What an earlier agent has written may arrive late, and outrank what this one has set.
 void Holds::hear(const Entries& entries) {
   for (const Entry& entry : entries) {
@@ -59,10 +70,13 @@ void Holds::review(Holder holder) {
 }
 
 // The health command, the scheduler and SIGTERM close each agent anew. A reboot that a roll has
-// caused has mended nothing that somebody else has drained the node for.
+// caused has mended nothing that somebody else has drained the node for. A node that has lost its
+// allocation without a warning was set down by the scheduler, which counts as a reboot.
 bool Holds::has_lapsed(const Hold& hold) const {
   if (hold.agent == 0 || hold.agent == self_.incarnation) return false;
-  const bool has_rebooted = self_.counts_as_boot || hold.boot != self_.boot;
+  const bool was_down =
+      hold.allocation != self_.allocation && !has(Holder::scheduler) && !has(Holder::sigterm);
+  const bool has_rebooted = self_.counts_as_boot || hold.boot != self_.boot || was_down;
   switch (hold.party.holder) {
     case Holder::user:
     case Holder::slowness:
@@ -88,6 +102,7 @@ void Holds::set(Party party) {
       renewed(known_.hold(self_.node, party.holder), generation_of(self_.incarnation), party);
   hold.agent = self_.incarnation;
   hold.boot = self_.boot;
+  hold.allocation = self_.allocation;
   write(hold);
 }
 

@@ -15,6 +15,13 @@ namespace ferry::protocol::ledger {
 Hold set_from_outside(const Ledger& ledger, NodeId node, Generation machine, Party party);
 Hold lifted(Hold hold);
 
+// These never open a node by themselves before its reboot.
+inline constexpr std::array lasting_holders = {Holder::user, Holder::host, Holder::slowness,
+                                               Holder::sigterm};
+
+// Whether the node stays closed in that boot of its machine, unless a person opens it.
+bool stays_closed(const Ledger& ledger, NodeId node, std::uint64_t boot);
+
 class Holds {
  public:
   struct Agent {
@@ -22,6 +29,7 @@ class Holds {
     Incarnation incarnation = 0;
     std::uint64_t boot = 0;
     bool counts_as_boot = false;  // a stand-in node, or one whose owner starts its agents
+    std::uint32_t allocation = 0;
   };
 
   explicit Holds(Agent self) : self_(self) {}
@@ -33,6 +41,7 @@ class Holds {
 
   bool has(Holder holder) const;
   bool is_closed() const { return !parties().empty(); }
+  bool stays_closed() const;
   std::vector<Party> parties() const;
   std::string describe() const;  // for the user; empty if the node is open
   // The first boot that an agent has seen since the hold was last set.

@@ -61,6 +61,17 @@ TEST_F(NodeHolds, ANewAgentIsTheRebootOfAStandIn) {
   EXPECT_FALSE(holds_.is_closed());
 }
 
+TEST_F(NodeHolds, AnotherAllocationCountsAsARebootUnlessTheNodeWasHandedBack) {
+  holds_.set({user});
+  holds_.set({scheduler});
+  for (const std::uint32_t allocation : {1, 2}) {
+    sync();
+    holds_ = Holds({node, make_incarnation(0, ++agents_ << 32), 1, false, allocation});
+    sync();
+    EXPECT_EQ(holds_.is_closed(), allocation == 1);
+  }
+}
+
 TEST_F(NodeHolds, TheRebootsOfARollDoNotEndTheDrainOfAUser) {
   for (const Party party : {Party{roll, 1}, {user}, {host}}) holds_.set(party);
   start_agent(2);

@@ -1,10 +1,14 @@
-#include "cli/moves/other_jobs.h"
+#include "cli/drain/other_jobs.h"
 
 #include <algorithm>
+#include <set>
 
+#include "base/refusal.h"
 #include "base/timeouts/commands.h"
 #include "cli/launch/own_host.h"
 #include "cli/moves/dispatch.h"
+#include "cli/status/inquiry.h"
+#include "protocol/ledger/holds.h"
 
 namespace ferry::cli {
 namespace {
@@ -14,6 +18,7 @@ struct SharedNode {
   const Contact* job = nullptr;
   NodeId theirs = 0;
   bool is_silent = false;
+  bool has_agent = true;
 };
 
 // Nodes on the loopback interface differ only in their names.
@@ -24,7 +29,7 @@ bool is_same_node(const protocol::NodeSpec& one, const protocol::NodeSpec& other
   return one.name == other.name || !is_loopback_ip(ip);
 }
 
-// A contact file may outlast its job, so a job does not count if the node has no agent of it. One
+// A contact file may outlast its job, so the node may have no agent of it. One
 // that is silent may only be slow.
 std::vector<SharedNode> find_shared_nodes(const Contact& own, std::span<const NodeId> nodes,
                                           std::span<const Contact> jobs, Instant limit) {
@@ -35,8 +40,9 @@ std::vector<SharedNode> find_shared_nodes(const Contact& own, std::span<const No
   const auto call = [&](const SharedNode& shared) {
     const auto hear = [&, shared](const Result<Reached>& reached) {
       const int absence = reached ? 0 : reached.error().error_number;
-      if (reached || absence == ETIMEDOUT || absence == EPROTONOSUPPORT)
-        served.push_back({shared.own, shared.job, shared.theirs, !reached});
+      const bool has_agent = reached || absence == ETIMEDOUT || absence == EPROTONOSUPPORT;
+      if (has_agent || absence == ECONNREFUSED || failed_as(reached, ErrorKind::job_not_served))
+        served.push_back({shared.own, shared.job, shared.theirs, !reached, has_agent});
       if (++answers == calls.size()) loop.stop();
     };
     calls.push_back(reach_agent(loop, *shared.job, {shared.theirs}, hear, limit));
@@ -97,6 +103,33 @@ Result<std::string> why_it_needs(const SharedNode& shared, Instant limit) {
   return fmt::format("job {0} has ranks there; drain it with --job {0} too", job.name);
 }
 
+// Whether the job would bring back a node that has no agent now, and open it.
+Result<bool> would_return(const SharedNode& shared, const Contact& own, Instant limit) {
+  const Contact job = FERRY_TRY(with_key(*shared.job, limit));
+  if (!FERRY_TRY(fetch_spec(job, limit)).rejoin_config.automatic) return false;
+  const std::uint64_t boot =
+      FERRY_TRY(fetch_cluster_view(own, limit)).nodes[shared.own].report.boot;
+  protocol::ledger::Ledger ledger;
+  ledger.merge(FERRY_TRY(inquire(job)).ledger_entries);
+  return !stays_closed(ledger, shared.theirs, boot);
+}
+
+// The jobs may be long over, so they get little time to answer.
+std::map<NodeId, std::string> find_returns(const Contact& own, std::span<const SharedNode> absent) {
+  std::set<const Contact*> jobs;
+  for (const SharedNode& shared : absent) jobs.insert(shared.job);
+  const auto live = those_that_answer({jobs.begin(), jobs.end()},
+                                      Clock::now() + timeouts::abort_after_timeout / 2);
+  std::map<NodeId, std::string> needs;
+  for (const SharedNode& shared : absent) {
+    if (std::ranges::count(live, shared.job) > 0 &&
+        would_return(shared, own, Clock::now() + timeouts::status_any).value_or(true))
+      needs[shared.own] =
+          fmt::format("job {0} may return there; drain it with --job {0} too", shared.job->name);
+  }
+  return needs;
+}
+
 // Such a job cannot be asked, so it counts if anything but this job's agent has its port.
 std::optional<std::string> find_older_job_at(const protocol::NodeSpec& own,
                                              std::span<const Contact> jobs, Instant limit) {
@@ -140,13 +173,19 @@ std::map<NodeId, std::string> find_needs_of_other_jobs(const Contact& own,
   const Instant halfway = now + (limit - now) / 2;  // the rest is for a silent agent's fellows
   const std::vector<Contact> jobs = agent::read_contacts();
   std::map<NodeId, std::string> needs = find_needs_of_older_jobs(own, nodes, halfway);
+  std::vector<SharedNode> absent;
   for (const SharedNode& shared : find_shared_nodes(own, nodes, jobs, halfway)) {
+    if (!shared.has_agent) {
+      absent.push_back(shared);
+      continue;
+    }
     Result<std::string> reason = why_it_needs(shared, limit);
     if (!reason && !is_over(*shared.job, limit))
       reason =
           fmt::format("job {} has an agent there: {}", shared.job->name, reason.error().message);
     if (reason && !reason->empty()) needs.emplace(shared.own, *reason);
   }
+  needs.merge(find_returns(own, absent));
   const auto started_at = [&](const Contact& job, NodeId node) {
     return job.credentials.job != own.credentials.job && !needs.contains(node) &&
            was_launched_at(job.credentials.job, own.nodes[node].address.ip_at_launch);

@@ -1,4 +1,4 @@
-#include "cli/rejoin/absent_node.h"
+#include "cli/drain/absent_node.h"
 
 #include <set>
 #include <thread>

@@ -1,4 +1,4 @@
-#include "cli/moves/verdict.h"
+#include "cli/drain/verdict.h"
 
 #include <algorithm>
 
