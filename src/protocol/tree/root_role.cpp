@@ -182,9 +182,15 @@ bool RootRole::death_is_proved() {
 bool RootRole::may_dismiss() const {
   if (state_.root_broadcast.attended || state_.is_launcher())
     return state_.facts.ending->is_final || !job_monitor_->awaits_anyone(*state_.facts.ending);
-  if (state_.has_given_up() || state_.now - state_.ended_at >= state_.spec.unattended_timeout)
-    return true;
+  if (state_.has_given_up() || has_kept_output_long_enough()) return true;
   return heard_of_dismissal_ || has_outlived_the_job() || is_left_behind();
+}
+
+// An orphan has lost its launcher too, and needs time to find it again.
+bool RootRole::has_kept_output_long_enough() const {
+  const Instant lost_for_good =
+      state_.launcher_lost_at ? *state_.launcher_lost_at + 2 * state_.timing.silence : Instant();
+  return state_.now - std::max(state_.ended_at, lost_for_good) >= state_.spec.unattended_timeout;
 }
 
 // Whether all other agents have gone, and this part of the job has slept through that or has

@@ -49,6 +49,7 @@ class RootRole {
   void make_final(Ending& ending);
   bool may_dismiss() const;
   bool is_left_behind() const;
+  bool has_kept_output_long_enough() const;
   bool has_outlived_the_job() const;
   std::optional<Answer::Content> try_to_answer(const Held& held);
 
