@@ -4,7 +4,7 @@
 
 **Cause.** The count was the sum of the chosen nodes' shares, and a plane's size counted as a share.
 
-**Fix.** 65 lines under Slurm 22.05 showed one rule: `-n`, or else `SLURM_NTASKS`, or else the tasks for each node times the nodes. ferry now starts the allocation's tasks less those of the spares, and a plane keeps to the slots.
+**Fix.** 65 lines under Slurm 22.05 showed one rule: `-n`, or else `SLURM_NTASKS`, or else the tasks for each node times the nodes. ferry now starts the allocation's tasks less those of the spares, and a plane keeps to the slots. Plain rounds of planes failed the generated lines: srun gives every node one task first.
 
 srun refuses if those tasks do not fit, and overrules `--ntasks-per-node`. Such lines worked in 0.2.0, so they keep their meaning and get a note. So does `-w` without `-N`, to which srun adds nodes.
 

@@ -47,11 +47,24 @@ Counts share_out(const Counts& first, const Counts& room, std::uint32_t ranks) {
   return shares;
 }
 
-std::vector<NodeId> number_ranks(Counts shares, std::uint32_t in_a_row, std::uint64_t ranks) {
+// srun gives every node one rank before it fills the first plane.
+Counts share_in_planes(const Counts& room, std::uint32_t plane, std::uint32_t ranks) {
+  Counts shares(room.size());
+  for (std::uint32_t level = 1; ranks > 0; level = (level / plane + 1) * plane) {
+    for (std::size_t node = 0; node < room.size(); ++node) {
+      const std::uint32_t more = std::min(std::min(level, room[node]) - shares[node], ranks);
+      shares[node] += more;
+      ranks -= more;
+    }
+  }
+  return shares;
+}
+
+std::vector<NodeId> number_ranks(Counts shares, std::uint32_t in_a_row) {
   std::vector<NodeId> nodes;
+  const std::uint64_t ranks = sum(shares);
   for (NodeId node = 0; nodes.size() < ranks; node = (node + 1) % shares.size()) {
-    const std::uint32_t count =
-        std::min<std::uint64_t>({shares[node], in_a_row, ranks - nodes.size()});
+    const std::uint32_t count = std::min(shares[node], in_a_row);
     nodes.insert(nodes.end(), count, node);
     shares[node] -= count;
   }
@@ -94,8 +107,9 @@ Result<std::vector<NodeId>> lay_out(std::span<const Host> hosts, const LayoutOpt
   if (distribution == Distribution::in_rounds) return lay_out_in_rounds(hosts, wishes, ranks);
   if (distribution == Distribution::even) usual.assign(hosts.size(), 0);
   const Counts room = FERRY_TRY(find_room(hosts, wishes, ranks));
-  if (wishes.ranks_per_round) return number_ranks(room, *wishes.ranks_per_round, ranks);
-  return number_ranks(share_out(usual, room, ranks), wishes.cyclic ? 1 : ranks_max, ranks);
+  if (const auto plane = wishes.ranks_per_round)
+    return number_ranks(share_in_planes(room, *plane, ranks), *plane);
+  return number_ranks(share_out(usual, room, ranks), wishes.cyclic ? 1 : ranks_max);
 }
 
 }  // namespace ferry::cli
