@@ -199,7 +199,10 @@ class RootFinder {
     const std::optional<Status> status = status_at(AT_FDCWD, path);
     if (!status) return is_system ? Result<>() : check_is_absent(path);
     if (S_ISDIR(status->mode)) return search(path, *status);
-    if (S_ISREG(status->mode) && may_hold_users_files(path) && may(path, W_OK))
+    // A system's file that everybody may write, such as a daemon's log, was not given to the user.
+    const bool is_everybodys =
+        is_system && (status->mode & S_IWOTH) != 0 && status->owner != geteuid();
+    if (S_ISREG(status->mode) && may_hold_users_files(path) && !is_everybodys && may(path, W_OK))
       roots_.writable_outside.push_back(path);
     return {};
   }
@@ -369,7 +372,8 @@ Result<> check_unchanged(const std::vector<std::string>& writable_outside, const
   for (const std::string& path : writable_outside) {
     const std::optional<Status> status = status_at(AT_FDCWD, path);
     if (!status) continue;
-    if (status->times.changed >= since || (status->size > 0 && hides_stores(path, mounts)))
+    if (status->times.changed >= since ||
+        (status->size > 0 && !is_the_systems(path) && hides_stores(path, mounts)))
       return refuse_changed_outside(path, accepted);
   }
   return {};
