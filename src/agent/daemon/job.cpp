@@ -86,6 +86,7 @@ struct Job::Parts {
         contact_check(loop),
         quit_deadline(loop),
         quit_question(loop) {
+    output.ask_whether_stopped([this](Rank rank) { return ranks.is_stopped(rank); });
     output.on_settled([this] { leave_if_finished(); });
     mesh.on_trouble([this](NodeId node, const Error& error) { log_trouble(node, error); });
     serve_commands();

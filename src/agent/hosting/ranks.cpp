@@ -18,6 +18,7 @@
 #include "base/log.h"
 #include "base/timeouts/job.h"
 #include "image/group_memory/group_memory.h"
+#include "image/proc.h"
 
 namespace ferry::agent {
 namespace {
@@ -309,6 +310,14 @@ void Ranks::tell(Rank rank, const protocol::ToRank& message, std::vector<Fd> des
 std::size_t Ranks::backlog(Rank rank) const {
   const Hosted* hosted = alive(rank);
   return hosted != nullptr ? hosted->socket->backlog() : 0;
+}
+
+bool Ranks::is_stopped(Rank rank) const {
+  const Hosted* hosted = alive(rank);
+  if (hosted == nullptr) return false;
+  const std::string status = image::read_proc(hosted->report.pid, "status").value_or("");
+  const std::string_view state = image::value_after(status, "State");
+  return state.starts_with('T') || state.starts_with('t');
 }
 
 bool Ranks::is_resuming(Rank rank) const {

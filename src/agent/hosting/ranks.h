@@ -49,7 +49,8 @@ class Ranks {
   // Until its MPI program has answered every Resume, a Flushed belongs to an earlier attempt.
   bool is_resuming(Rank rank) const;
   void note_resumed(Rank rank);
-  void hear_all(Rank rank);  // handles at once whatever the rank has sent
+  bool is_stopped(Rank rank) const;  // by a signal or a debugger
+  void hear_all(Rank rank);          // handles at once whatever the rank has sent
 
   void set_obstacle(Rank rank, std::string obstacle);  // for its report
 

@@ -253,7 +253,9 @@ void Output::tick() {
   if (was_settled_ || settled()) return;
   for (const auto& [rank, streams] : ranks_) {
     for (const auto& pipe : streams.outputs) {
-      if (const auto poll = pipe->outlet().tick(streams.next_node.has_value())) send_own(*poll);
+      const bool frozen =
+          streams.next_node || (pipe->outlet().awaits_end_of_line() && is_stopped_(rank));
+      if (const auto poll = pipe->outlet().tick(frozen)) send_own(*poll);
     }
   }
   pump_all();

@@ -34,6 +34,10 @@ class Output {
   // Whether the launcher has everything. `on_settled` is called whenever that becomes true.
   bool settled() const;
   void on_settled(net::Task task);
+  // A rank that is stopped cannot finish its line, so that line is no prompt.
+  void ask_whether_stopped(std::function<bool(Rank)> is_stopped) {
+    is_stopped_ = std::move(is_stopped);
+  }
 
   // Call this while the rank is frozen. Returns what its next node needs: the unacknowledged output
   // and the unread input. Either resume() or forget() must follow. Until then `next` is told what
@@ -89,6 +93,7 @@ class Output {
   std::map<protocol::output::StreamId, std::uint64_t> written_;
   std::unique_ptr<InputPipe> input_;
   net::Task on_settled_;
+  std::function<bool(Rank)> is_stopped_ = [](Rank) { return false; };
   net::Timer tick_;
   net::Timer notice_;
   std::uint64_t ticks_ = 0;

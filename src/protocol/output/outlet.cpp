@@ -63,8 +63,7 @@ void Outlet::rewind() {
 }
 
 std::optional<Chunk> Outlet::tick(bool frozen) {
-  // While earlier lines are unacknowledged, the rest of this line may be waiting in a full pipe.
-  if (!frozen && released_ == acknowledged_ && released_ < end()) {
+  if (!frozen && awaits_end_of_line()) {
     const auto timeout = stream_.rank == 0 ? prompt_ticks : unfinished_line_ticks;
     if (++ticks_without_output_ > timeout) flush();
   }

@@ -27,6 +27,8 @@ class Outlet {
   std::optional<Chunk> tick(bool frozen);
 
   std::uint64_t acknowledged() const { return acknowledged_; }
+  // While earlier lines are unacknowledged, the rest of a line may be waiting in a full pipe.
+  bool awaits_end_of_line() const { return released_ == acknowledged_ && released_ < end(); }
   ByteView kept() const { return kept_; }
   std::size_t bytes_in_flight() const { return sent_ - acknowledged_; }
 
