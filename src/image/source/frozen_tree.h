@@ -5,6 +5,7 @@
 
 #include "image/source/frozen.h"
 #include "image/source/inspection.h"
+#include "image/source/late_threads.h"
 
 namespace ferry::image {
 
@@ -16,7 +17,7 @@ class FrozenTree {
   Result<> stop(const SleepWatch& sleepers);
   // The others run on.
   Result<Frozen*> stop_one(int pid, const SleepWatch& sleepers);
-  void thaw();  // only once
+  LateThreads thaw();  // only once
 
   // These follow stop().
   const TreeMembers& members() const { return members_; }
@@ -35,6 +36,7 @@ class FrozenTree {
   Result<bool> stop_listed(const SleepWatch& sleepers, bool may_wait);
   Result<bool> stop_member(const TreeMember& member, const SleepWatch& sleepers, bool may_wait);
   Result<Image> capture_process(const InspectedProcess& process, const Inspection& found);
+  Result<> capture_ties_to_parents(TreeImage& image);
   Result<> capture_usage_of_children(TreeImage& image);
 
   const Process::State& rank_;
