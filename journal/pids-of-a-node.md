@@ -29,7 +29,7 @@ Both need a `pid_max` of 4,194,304 in the namespace, which Linux 6.14 always giv
 ## Lookups
 
 A `kill` that gives `ESRCH` for a pid beyond the rank's range goes to the [owner service](groups-and-acls.md), which root's ranks now have too. It looks in the user's other ranks with that host name,
-and then, on the host of that name, among the host's own processes. `stat` and `access` of `/proc/PID` and five of its files go the same way. A rank that moves between stand-in nodes is there twice, and both get the signal, as from Slurm.
+and then, on the host of that name, among the host's own processes. `stat` and `access` of `/proc/PID` and five of its files go the same way. A rank that moves between stand-in nodes is there twice. At first both got the signal, and [some came twice](bugs/neighbours-signal-comes-twice.md).
 The caller's own job comes first. Another job's rank gets no signal under a pid below 32,768, which nobody has booked, unless that is its pid on the host too.
 
 **Start times.** One offset of the time namespace cannot serve the clock and each process. So the keeper reads the times, since only it sees them rounded as the rank does, and the library rewrites the line.
@@ -37,6 +37,7 @@ The first plan was to hand out a copy at `open`. But a program that keeps the fi
 So `read` and its kin know the line by its form, and then ask the kernel whether it came from `/proc`.
 
 **The parent.** A process between keeper and rank would be one more to move. The keeper has a second thread with the id 2 on every host, so `getppid` gives that.
+A tester found the price: a thread is no process to `psutil.pid_exists`, `pidfd_open` or `ps -p`, all of which had found process 1. The library now answers the first two. `ps -p $PPID` still fails, which is rarer than the test for 1.
 
 ## What the real programs showed
 

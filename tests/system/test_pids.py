@@ -99,7 +99,7 @@ def test_psutil_knows_a_rank_its_parent_and_its_child_while_they_move(ferry):
         threading.Thread(target=watch, daemon=True).start()""")
     for node in ["local1", "local0"] * 3:
         ranks.job.move([0], node)
-        assert ranks.run(0, "result = doubts, me.children() == [child], parent.pid == os.getppid() > 1") == "([], True, True)"
+        assert ranks.run(0, "result = doubts, me.children() == [child], parent.pid == os.getppid() > 1 and psutil.pid_exists(parent.pid)") == "([], True, True)"
     assert ranks.run(0, "child.kill(); result = int(child.wait())") == "-9"
     ranks.finish()
 

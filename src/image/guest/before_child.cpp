@@ -12,6 +12,7 @@
 #include "base/kernel_time.h"
 #include "base/timeouts/image.h"
 #include "image/guest/kept_errno.h"
+#include "image/guest/state.h"
 #include "image/keeper/pid_range.h"
 
 namespace ferry::image {
@@ -66,9 +67,15 @@ void before_child() {
   before_new_pid();
 }
 
+// A move between the two looks would show two namespaces.
 bool is_beyond_range(int pid) {
   const KeptErrno kept;
-  return is_true_of_range([&](const keeper::PidRange& range) { return !range.contains(pid); });
+  for (;;) {
+    const std::uint64_t moves = move_count();
+    const bool is_beyond =
+        is_true_of_range([&](const keeper::PidRange& range) { return !range.contains(pid); });
+    if (moves == move_count()) return is_beyond;
+  }
 }
 
 void check_child(int pid) {

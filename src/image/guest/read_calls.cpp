@@ -23,11 +23,21 @@ int descriptor_of(FILE* stream) {
   return fileno_unlocked(stream);
 }
 
+// psutil takes an id that is not its thread group's for no process at all.
+void show_parent_as_process(std::span<char> status) {
+  const std::string_view text(status.data(), status.size());
+  if (!text.starts_with("Name:\tferry-keeper\n")) return;
+  static_assert(keeper::shown_parent == 2);
+  const std::size_t ids = text.find("\nTgid:\t1\n");
+  if (ids != text.npos && text.find("\nPid:\t2\n") != text.npos) status[text.find('1', ids)] = '2';
+}
+
 // Returns the new size of what has been read.
 template <class Size>
 Size translated(auto source, void* buffer, Size size) {
   if (size <= 0) return size;
   const std::span text(static_cast<char*>(buffer), size);
+  show_parent_as_process(text);
   const auto line = keeper::parse_stat_line({text.data(), text.size()});
   if (!line) return size;
   const KeptErrno kept;
@@ -94,6 +104,10 @@ ssize_t __getdelim(char** line, size_t* room, int end, FILE* stream) {
   const ssize_t new_size = translated(stream, *line, size);
   (*line)[new_size] = '\0';
   return new_size;
+}
+
+ssize_t getdelim(char** line, size_t* room, int end, FILE* stream) {
+  return __getdelim(line, room, end, stream);
 }
 }
 #pragma GCC visibility pop

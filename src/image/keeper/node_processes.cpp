@@ -16,6 +16,7 @@
 
 #include "base/fd.h"
 #include "image/keeper/pid_behind.h"
+#include "image/keeper/process_stat.h"
 #include "image/keeper/start_times.h"
 
 namespace ferry::image::keeper {
@@ -55,6 +56,19 @@ Result<> signal_through(const std::string& directory, int number) {
   return with_errno(errno);
 }
 
+// A rank that moves within this host is here twice. Only while the new process is built but not yet
+// released is it open which will run. Both get the signal then, and the move delivers it once.
+void drop_idle_copy(std::vector<std::string>& roots, int pid) {
+  if (roots.size() < 2) return;
+  const std::string status =
+      read_file(fmt::format("{}/proc/{}/status", roots[0], pid)).value_or("");
+  if (numbers_in_link(roots[0], start_time_prefix, pid)[1] == 0) {
+    roots.erase(roots.begin());
+  } else if (status.find("\nState:\tt") == std::string::npos) {
+    roots.resize(1);
+  }
+}
+
 // With hidepid, /proc lacks other users' processes.
 Result<> signal_hosts_own(int pid, int number) {
   if (own_pid_in("/proc") != getpid()) return signal_through(fmt::format("/proc/{}", pid), number);
@@ -83,7 +97,6 @@ Result<> publish_host_name(const Identity& identity) {
   return fail_errno("cannot make {}", host_name_path);
 }
 
-// A rank that moves within this host is here twice. Its move delivers such a signal once.
 Result<> NodeProcesses::send_signal(int pid, int number) const {
   if (pid <= 0 || number < 0 || number >= NSIG) return with_errno(EINVAL);
   std::vector<std::string> roots = roots_of_ranks_with(fmt::format("/proc/{}", pid));
@@ -91,6 +104,7 @@ Result<> NodeProcesses::send_signal(int pid, int number) const {
   const auto is_own = std::bind_front(&NodeProcesses::is_of_own_job, this);
   if ((number != 0 && pid < small_pid_max) || std::ranges::any_of(roots, is_own))
     std::erase_if(roots, std::not_fn(is_own));
+  drop_idle_copy(roots, pid);
   if (roots.empty() && is_at_home()) return signal_hosts_own(pid, number);
   Result<> outcome = with_errno(ESRCH);
   for (const std::string& root : roots) {

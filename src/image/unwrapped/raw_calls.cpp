@@ -10,6 +10,7 @@
 #include <cstdarg>
 
 #include "image/guest/affinity_calls.h"
+#include "image/guest/before_child.h"
 #include "image/guest/kept_errno.h"
 #include "image/guest/next.h"
 #include "image/guest/note_text.h"
@@ -17,6 +18,7 @@
 #include "image/guest/owner_calls.h"
 #include "image/guest/search_path.h"
 #include "image/guest/state.h"
+#include "image/keeper/process_stat.h"
 #include "image/keeper/static_programs.h"
 
 // The linker's names for the bounds of this library's code.
@@ -143,6 +145,9 @@ long call_for_program(long number, const Arguments& arguments) {
       return owners.after_setxattr(call(path(0)), named);
     case SYS_fsetxattr:
       return owners.after_setxattr(call(), {file(0)});
+    case SYS_pidfd_open:  // which takes no thread's id
+      return file(0) == keeper::shown_parent && is_beyond_range(file(0))
+          ? enter_kernel(number, {1, arguments[1]}) : call();
     case SYS_getgroups:
       return finish_getgroups(call(), file(0), owners.pointer<gid_t>(1));
     case SYS_statfs: case SYS_access: case SYS_readlink: case SYS_chdir: case SYS_mkdir:
