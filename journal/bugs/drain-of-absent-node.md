@@ -1,6 +1,6 @@
 # A drain of a silent, drained node was recorded nowhere
 
-**Symptom.** It exited 0. The node then took ranks when its health command passed, when its boot was over, or when Slurm had it in service.
+**Symptom.** It exited 0. The node then took ranks when its health command passed, when its boot was over, when a login worked again, or when Slurm had it in service.
 
 **Cause.** Only an agent could note an order, and it did not note whose it was.
 
@@ -8,6 +8,6 @@
 
 **Cost.** Three roll calls. A node that is drained again while it is off returns drained.
 
-**Test.** `operator/drain-of-silent-sick-node-does-not-hold`, `control/drain-of-node-back-in-service`, `test_a_drain_during_a_reboot_keeps_the_node_drained`.
+**Test.** `operator/drain-of-silent-sick-node-does-not-hold`, `control/drain-of-node-back-in-service`, `sites/drain-cannot-log-in`, `test_a_drain_during_a_reboot_keeps_the_node_drained`.
 
 **Found by.** An independent tester (a model).

@@ -63,12 +63,29 @@ Completions give_order(const Contact& contact, std::span<const NodeId> nodes, mo
   return dispatch(contact, to_each(nodes, hold), limit);
 }
 
+// The nodes that may lose power as far as this job goes.
+std::vector<NodeId> find_candidates(const Contact& contact, const Completions& completions) {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, completion] : completions) {
+    if (completion && completion->failure.empty() &&
+        contact.nodes[node].why_it_must_stay_on().empty())
+      nodes.push_back(node);
+  }
+  return nodes;
+}
+
 void drain(const Contact& contact, std::span<const NodeId> nodes, const move::HoldOrder& hold,
-           Instant limit, Summary& summary) {
+           Instant limit, bool stay_on, Summary& summary) {
   Completions completions = give_order(contact, nodes, hold, limit);
   const std::vector<NodeId> silent = hold_absent_nodes(contact, hold, limit, completions, summary);
-  std::map<NodeId, std::string> needs = find_needs_of_other_jobs(contact, nodes, limit);
-  if (hold.drain.wait && !hold.drain.move_options.dry_run)
+  const bool is_dry_run = hold.drain.move_options.dry_run;
+  if (!is_dry_run && !stay_on) {
+    for (std::string& line :
+         drain_spares_of_other_jobs(contact, find_candidates(contact, completions), limit))
+      summary.add_remark(std::move(line));
+  }
+  std::map<NodeId, std::string> needs = find_needs_of_other_jobs(contact, nodes, limit, is_dry_run);
+  if (hold.drain.wait && !is_dry_run)
     needs.merge(give_verdicts(contact, hold.party.holder, silent, limit, completions));
   for (const auto& [node, completion] : completions) {
     if (summary.add(contact, node, completion))
@@ -114,7 +131,7 @@ Result<int> run(const DrainOptions& options) {
   move_options->note_delay(Clock::now() - began);
   if (!options.dry_run) explain_interrupts("the drain", options.job);
   drain(*contact, *nodes, {*options.party(), {*move_options, !options.no_wait}}, options.limit(),
-        summary);
+        options.stay_on, summary);
   return summary.print();
 }
 

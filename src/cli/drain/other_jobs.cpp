@@ -85,8 +85,25 @@ bool has_exited_rank(const move::ClusterView& view) {
   });
 }
 
+bool is_open_spare(const move::ClusterView& view, NodeId node) {
+  const protocol::NodeSummary& report = view.nodes[node].report;
+  return report.cordon == protocol::Cordon::open && report.ranks.empty() && report.moves.empty() &&
+         !has_exited_rank(view);
+}
+
+// Whether the node was such a spare, and is drained now.
+Result<bool> drain_if_spare(const SharedNode& shared, const Contact& own, Instant limit) {
+  const Contact job = FERRY_TRY(with_key(*shared.job, limit));
+  if (FERRY_TRY(fetch_spec(job, limit)).agents.launcher == protocol::Launcher::stand_in ||
+      !is_open_spare(FERRY_TRY(fetch_cluster_view(job, limit)), shared.theirs))
+    return false;
+  const move::HoldOrder order{.drain = {{.cause = "ferry drain of job " + own.name}}};
+  return FERRY_TRY(dispatch(job, {{shared.theirs, order}}, limit).at(shared.theirs))
+      .failure.empty();
+}
+
 // Empty if the job can do without the node.
-Result<std::string> why_it_needs(const SharedNode& shared, Instant limit) {
+Result<std::string> why_it_needs(const SharedNode& shared, Instant limit, bool is_dry_run) {
   const Contact job = FERRY_TRY(with_key(*shared.job, limit));
   if (FERRY_TRY(fetch_spec(job, limit)).agents.launcher == protocol::Launcher::stand_in) return "";
   const std::string reason = job.nodes[shared.theirs].why_it_must_stay_on();
@@ -95,11 +112,12 @@ Result<std::string> why_it_needs(const SharedNode& shared, Instant limit) {
   const move::ClusterView view = FERRY_TRY(fetch_cluster_view(job, limit));
   const protocol::NodeSummary& report = view.nodes[shared.theirs].report;
   if (report.cordon == protocol::Cordon::drained) return "";
-  if (report.ranks.empty() && report.moves.empty()) {
-    if (report.cordon == protocol::Cordon::open && !has_exited_rank(view))
-      return fmt::format("job {0} may send ranks there; drain it with --job {0} too", job.name);
+  if (is_open_spare(view, shared.theirs))
+    return is_dry_run
+               ? ""
+               : fmt::format("job {0} may send ranks there; drain it with --job {0} too", job.name);
+  if (report.ranks.empty() && report.moves.empty())
     return fmt::format("job {0} may have files there; drain it with --job {0} too", job.name);
-  }
   return fmt::format("job {0} has ranks there; drain it with --job {0} too", job.name);
 }
 
@@ -164,9 +182,25 @@ std::map<NodeId, std::string> find_needs_of_older_jobs(const Contact& own,
 
 }  // namespace
 
+std::vector<std::string> drain_spares_of_other_jobs(const Contact& own,
+                                                    std::span<const NodeId> nodes, Instant limit) {
+  const Instant soon = Clock::now() + timeouts::abort_after_timeout / 2;
+  limit = std::clamp(limit, soon + timeouts::abort_after_timeout / 2, soon + timeouts::status_any);
+  const std::vector<Contact> jobs = agent::read_contacts();
+  std::vector<std::string> lines;
+  for (const SharedNode& shared : find_shared_nodes(own, nodes, jobs, soon)) {
+    if (shared.is_silent || !drain_if_spare(shared, own, limit).value_or(false)) continue;
+    lines.push_back(
+        fmt::format("{0} was a spare of job {1}, and is drained there too, until its reboot or "
+                    "`ferry undrain --job {1} {0}`",
+                    shared.job->nodes[shared.theirs].name, shared.job->name));
+  }
+  return lines;
+}
+
 std::map<NodeId, std::string> find_needs_of_other_jobs(const Contact& own,
-                                                       std::span<const NodeId> nodes,
-                                                       Instant limit) {
+                                                       std::span<const NodeId> nodes, Instant limit,
+                                                       bool is_dry_run) {
   const Instant now = Clock::now();
   // A silent node of this job may have used up the time.
   limit = std::max(limit, now + timeouts::abort_after_timeout / 2);
@@ -179,7 +213,7 @@ std::map<NodeId, std::string> find_needs_of_other_jobs(const Contact& own,
       absent.push_back(shared);
       continue;
     }
-    Result<std::string> reason = why_it_needs(shared, limit);
+    Result<std::string> reason = why_it_needs(shared, limit, is_dry_run);
     if (!reason && !is_over(*shared.job, limit))
       reason =
           fmt::format("job {} has an agent there: {}", shared.job->name, reason.error().message);

@@ -15,6 +15,8 @@
 namespace ferry::cli {
 namespace {
 
+constexpr std::uint64_t failed_polls_told = 3;  // a controller that restarts may miss fewer
+
 void relay(const Result<std::string>& output) {
   const std::string text = output ? *output : output.error().message;
   for (std::string_view line : split(text, "\n")) {
@@ -42,7 +44,13 @@ void SchedulerWatch::poll() {
   Nodes all(nodes_.size());
   std::iota(all.begin(), all.end(), 0);
   programs_.ask(scheduler::states_of(names_of(all)), [this](const auto& states) {
+    failed_polls_ = states ? 0 : failed_polls_ + 1;
     if (states) react(*states);
+    if (failed_polls_ == failed_polls_told) {
+      say("cannot learn the nodes' states from Slurm, and so does not empty a node that Slurm "
+          "wants back: {}; with PrivateData=nodes, have the site run `ferry drain --here` there",
+          states.error().message);
+    }
     next_poll_.after(timeouts::watch_poll_interval, [this] { poll(); });
   });
 }

@@ -64,6 +64,7 @@ class SchedulerWatch {
   std::vector<Node> nodes_;
   Programs programs_;
   net::Pending report_;
+  std::uint64_t failed_polls_ = 0;  // in a row
   net::Timer next_poll_;
 };
 
