@@ -1,9 +1,12 @@
 #include "agent/local_scope.h"
 
 #include <filesystem>
+#include <set>
 
 #include "agent/contact.h"
+#include "agent/hosting/scratch_directories.h"
 #include "agent/memory/node_memory.h"
+#include "image/local/credentials.h"
 #include "image/local/paths.h"
 
 namespace ferry::agent {
@@ -27,6 +30,27 @@ std::string path_in_variable(const protocol::Part& part, std::string_view prefix
   return "";
 }
 
+void add_home(const std::string& home, image::local::Scope& scope) {
+  if (home.starts_with('/') && home != scope.home_directory) scope.other_homes.push_back(home);
+}
+
+// The group's files move as one, in the scope of any of its ranks.
+void add_other_programs(const protocol::JobSpec& spec, Rank rank, image::local::Scope& scope) {
+  if (spec.parts.size() == 1) return;
+  std::set<const protocol::Part*> parts;
+  for (const Rank other : spec.first_ranks_on(spec.first_nodes[rank]))
+    parts.insert(&spec.part_of(other));
+  parts.erase(&spec.part_of(rank));
+  for (const protocol::Part* part : parts) {
+    for (const std::string& path : {part->working_directory, path_in_variable(*part, "TMPDIR=")}) {
+      if (!path.empty()) scope.other_directories.push_back(path);
+    }
+    add_home(path_in_variable(*part, "HOME="), scope);
+    std::ranges::move(image::local::credentials_named_in(part->environment),
+                      std::back_inserter(scope.named_credentials));
+  }
+}
+
 }  // namespace
 
 void keep_on_this_host(const std::string& path) {
@@ -37,18 +61,23 @@ image::local::Scope local_scope(const Context& context, Rank rank, Duration star
                                 const AcceptedLosses& accepted) {
   const protocol::JobSpec& spec = context.spec;
   const protocol::Part& part = spec.part_of(rank);
-  image::local::Scope scope{.job = spec.id,
-                            .job_name = spec.name,
-                            .group = rank,
-                            .node = spec.nodes[context.self].name,
-                            .started = started,
-                            .working_directory = part.working_directory,
-                            .temporary_directory = path_in_variable(part, "TMPDIR="),
-                            .home_directory = path_in_variable(part, "HOME="),
-                            .own_paths = own_files(),
-                            .declared = spec.declared,
-                            .accepted = accepted,
-                            .free_memory = memory_gauge(context)};
+  image::local::Scope scope{
+      .job = spec.id,
+      .job_name = spec.name,
+      .group = rank,
+      .node = spec.nodes[context.self].name,
+      .started = started,
+      .working_directory = part.working_directory,
+      .temporary_directory = path_in_variable(part, "TMPDIR="),
+      .home_directory = path_in_variable(part, "HOME="),
+      .named_credentials = image::local::credentials_named_in(part.environment),
+      .own_paths = own_files(),
+      .declared = spec.declared,
+      .accepted = accepted,
+      .free_memory = memory_gauge(context)};
+  if (scope.temporary_directory.empty()) scope.temporary_directory = tmpdir_of_node();
+  add_other_programs(spec, rank, scope);
+  if (const char* home = std::getenv("HOME")) add_home(home, scope);
   if (geteuid() == 0) scope.system_changes = context.system_changes;
   if (const std::string home = absolute(ferry_home());
       !image::local::is_within(part.working_directory, home))

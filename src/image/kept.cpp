@@ -18,14 +18,12 @@
 #include "base/hang_watch.h"
 #include "base/installation.h"
 #include "base/packet.h"
-#include "base/random.h"
 #include "base/refusal.h"
 #include "base/retry.h"
 #include "base/scratch_variable.h"
 #include "base/spawn.h"
 #include "base/timeouts/image.h"
 #include "image/files/fuse_mounts.h"
-#include "image/files/leftovers.h"
 #include "image/keeper/pid_behind.h"
 #include "image/local/roots.h"
 #include "image/local/system_changes.h"
@@ -35,24 +33,15 @@
 namespace ferry::image {
 namespace {
 
-// A new directory inside the host's scratch directory, because the previous keeper may still be
-// cleaning up there.
-std::string name_scratch_directory(const HostResources& host_resources) {
-  return std::filesystem::absolute(host_resources.scratch_directory) /
-         fmt::format("{:08x}", random_number() >> 32);
-}
-
 void reap(int pid) {
   TEMP_FAILURE_RETRY(waitpid(pid, nullptr, 0));
 }
 
 // The keeper removes the directory itself, unless it was killed.
-void clean_up(int keeper_pid, const std::string& scratch_directory,
-              const keeper::SetLeftovers& leftovers) {
+void clean_up(int keeper_pid, const std::string& scratch_directory) {
   if (keeper_pid != 0) reap(keeper_pid);
-  if (access(scratch_directory.c_str(), F_OK) == 0)
-    clear_scratch_directory(leftovers.directory.empty() ? scratch_directory : leftovers.directory,
-                            leftovers.fate, leftovers.temporary);
+  std::error_code ignored;
+  std::filesystem::remove_all(scratch_directory, ignored);
 }
 
 void set_variable(std::vector<std::string>& environment, const std::string& name,
@@ -78,6 +67,13 @@ Error with_advice(const Error& error, bool is_from_isolating) {
           .kind = ErrorKind::no_namespaces};
 }
 
+template <class Reply>
+auto value_of(const std::string& text) -> Result<std::variant_alternative_t<0, Reply>> {
+  Reply reply = FERRY_TRY(decode<Reply>(as_bytes(text)));
+  if (const auto* error = std::get_if<Error>(&reply)) return tl::unexpected(*error);
+  return std::get<0>(std::move(reply));
+}
+
 }  // namespace
 
 Result<std::vector<ExternalFdMark>> marks_of(const std::vector<ExternalFd>& external_fds) {
@@ -92,25 +88,18 @@ Result<std::vector<ExternalFdMark>> marks_of(const std::vector<ExternalFd>& exte
   return marks;
 }
 
-bool has_own_tmpdir(const std::vector<std::string>& environment) {
-  return std::ranges::any_of(environment, [](const std::string& entry) {
-    return entry.starts_with("TMPDIR=") && entry != "TMPDIR=";
-  });
-}
-
 Result<std::unique_ptr<Kept>> Kept::start(keeper::Orders orders,
                                           const HostResources& host_resources,
                                           std::optional<keeper::ExecSettings> settings) {
   auto kept = std::make_unique<Kept>();
-  if (!orders.identity || orders.identity->scratch_is_tmpdir)
-    kept->scratch_directory_ = name_scratch_directory(host_resources);
+  if (!orders.identity)
+    kept->scratch_directory_ = std::filesystem::absolute(host_resources.scratch_directory);
   orders.scratch_directory = kept->scratch_directory_;
   orders.cpus = host_resources.cpus;
   for (const ExternalFd& external_fd : host_resources.external_fds)
     orders.external_fd_numbers.push_back(external_fd.number);
   const auto& scratch = orders.identity ? orders.identity->scratch_path : orders.scratch_directory;
   set_variable(orders.environment, scratch_variable, scratch);
-  if (!has_own_tmpdir(orders.environment)) set_variable(orders.environment, "TMPDIR", scratch);
   if (orders.identity && host_resources.watches_fuse) FERRY_TRY(add_fuse_mounts(orders));
   if (orders.identity && host_resources.system_changes)
     kept->watch_ = FERRY_TRY(host_resources.system_changes->watch());
@@ -125,13 +114,13 @@ Kept::~Kept() {
   if (guards_stores_) ask(keeper::ReleaseStores{});
   socket_.reset();
   const Result<> begun = catching([this] {
-    std::packaged_task<void(int, std::string, keeper::SetLeftovers)> cleanup(clean_up);
+    std::packaged_task<void(int, std::string)> cleanup(clean_up);
     const std::future<void> cleaned_up = cleanup.get_future();
-    std::thread(std::move(cleanup), keeper_pid_, scratch_directory_, leftovers_).detach();
+    std::thread(std::move(cleanup), keeper_pid_, scratch_directory_).detach();
     cleaned_up.wait_for(timeouts::dropped_process_exit);
     return Result<>();
   });
-  if (!begun) clean_up(keeper_pid_, scratch_directory_, leftovers_);
+  if (!begun) clean_up(keeper_pid_, scratch_directory_);
 }
 
 Result<> Kept::spawn(std::optional<keeper::ExecSettings> settings) {
@@ -184,7 +173,8 @@ Result<> Kept::await_start() {
     reap(std::exchange(keeper_pid_, isolated->keeper_pid));
     return await_start();
   }
-  pid_ = std::get<keeper::Started>(report).pid;
+  started_ = std::get<keeper::Started>(report);
+  pid_ = started_.pid;
   if ((*packet)->descriptors.empty()) return {};
   pidfd_ = std::move((*packet)->descriptors.front());
   pid_ = FERRY_TRY(keeper::pid_behind(pidfd()));
@@ -211,11 +201,6 @@ void Kept::ask(const keeper::Request& request) const {
   std::ignore = send_packet(socket(), encode(request));  // a dead keeper has nothing left to do
 }
 
-void Kept::set_leftovers(keeper::SetLeftovers leftovers) {
-  ask(leftovers);
-  leftovers_ = std::move(leftovers);
-}
-
 void Kept::guard(const keeper::GuardStore& store) {
   guards_stores_ = true;
   ask(store);
@@ -237,10 +222,13 @@ Result<std::vector<std::string>> Kept::unused_fuse_mounts() const {
 }
 
 Result<keeper::PidCounter> Kept::access_pid_counter(const keeper::AccessPidCounter& request) const {
-  const std::string text = FERRY_TRY(ask_and_wait(request));
-  const auto reply = FERRY_TRY(decode<keeper::PidCounterReply>(as_bytes(text)));
-  if (const auto* error = std::get_if<Error>(&reply)) return tl::unexpected(*error);
-  return std::get<keeper::PidCounter>(reply);
+  return value_of<keeper::PidCounterReply>(FERRY_TRY(ask_and_wait(request)));
+}
+
+Result<std::vector<keeper::StartTime>> Kept::start_times(
+    std::vector<keeper::StartTime> restored) const {
+  return value_of<keeper::StartTimesReply>(
+      FERRY_TRY(ask_and_wait(keeper::AccessStartTimes{std::move(restored)})));
 }
 
 Result<> Kept::set_last_pid(std::int32_t pid) const {

@@ -9,6 +9,7 @@
 #include "agent/daemon/job.h"
 #include "agent/daemon/offering.h"
 #include "agent/health/local_drain_socket.h"
+#include "agent/host_duty.h"
 #include "net/listener.h"
 
 namespace ferry::agent {
@@ -27,6 +28,9 @@ class Daemon {
 
   // Stops the loop, after Job::quit() has dealt with the job.
   void shut_down(int signal_number);
+  void relay_signal(int number) {
+    if (job_) job_->relay_signal(number);
+  }
 
  private:
   using ConnectionPointer = std::shared_ptr<net::Connection>;
@@ -45,6 +49,9 @@ class Daemon {
   Job* start_if_reserved(const net::Callee& callee);
 
   void adopt_other_command(const net::Callee& callee, ConnectionPointer connection);
+  void close_other_command(const ConnectionPointer& connection);
+  void handle_other_command(const net::Callee& callee, const ConnectionPointer& connection,
+                            net::Topic topic, ByteView bytes);
   void handle_ticket(const net::Callee& callee, const ConnectionPointer& connection,
                      const protocol::LaunchRequest& request);
   void handle_launch_request(const net::Callee& callee, ConnectionPointer connection,
@@ -64,6 +71,7 @@ class Daemon {
   void answer_parent(const Result<>& outcome);
   void serve(protocol::Offer offer);
   void become_idle();
+  void show_return_duty();
   void stop_if_done();
   std::optional<protocol::tree::Ending> ending_of(JobId job) const;
 
@@ -85,6 +93,7 @@ class Daemon {
   std::deque<std::pair<JobId, protocol::tree::Ending>> endings_;
   std::map<JobId, std::vector<Party>> unreported_holds_;  // for the jobs that it may rejoin
   std::optional<StandingDrainSocket> drain_socket_;
+  HostDuty return_duty_;
   net::Timer idle_after_;
   net::Listener listener_;
 };

@@ -41,7 +41,9 @@ class Tree {
   void handed_over(Rank rank, Location to);
 
   void stop_job(protocol::JobExit job_exit);
+  void order_stop(const protocol::JobExit& job_exit);
 
+  bool has_new_agents() const { return !membership_->table().replaced().latest().empty(); }
   bool sees_every_rank() const { return membership_->sees_every_rank(); }
   bool has_met_the_job() const { return membership_->has_been_in_tree(); }
   bool is_root() const { return !membership_->parent(); }
@@ -154,6 +156,7 @@ class Tree {
   std::vector<net::Task> on_retired_;
   RootWaits root_waits_;
   net::Timer report_;
+  bool has_ended_ = false;
   Membership membership_;
 };
 

@@ -3,6 +3,8 @@
 // stopped, which may be at any instruction, so they check everything that they read.
 #pragma once
 
+#include <sched.h>
+
 #include <array>
 #include <atomic>
 
@@ -13,6 +15,11 @@
 namespace ferry::image {
 
 constexpr Address guest_state_address = stub::end;
+
+// For the records of threads/trampoline.h. The library maps the first step, and hosts any others.
+constexpr Address trampoline_records = stub::code + 1024 * mebibyte;
+constexpr Address trampoline_records_end = trampoline_records + 256 * mebibyte;
+constexpr std::size_t trampoline_records_step = 64 * kibibyte;
 
 // In `guest_mount`, for the programs that the process starts after a move.
 constexpr const char* id_table_path = "/var/local/ferry-guest/file-ids";
@@ -67,12 +74,20 @@ struct FileUsage {
   std::uint64_t pending_count = 0;
 };
 
+// Written by the destination, for guest/affinity_calls.h.
+struct GuestCpus {
+  cpu_set_t earlier;  // all that its earlier hosts had
+  cpu_set_t present;  // the rank's own
+};
+
 struct GuestState {
   FileUsage usage;
+  GuestCpus cpus;
   std::array<SeenFile, 256> first_on_device;
   std::array<PendingPath, 1024> pending;  // a ring
   std::array<SeenFile, 4096> seen;        // a ring of the files on local disks
   IdTable ids;
 };
+static_assert(guest_state_address + sizeof(GuestState) < trampoline_records);
 
 }  // namespace ferry::image

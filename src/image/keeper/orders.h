@@ -10,7 +10,6 @@
 
 #include "base/result.h"
 #include "base/time.h"
-#include "image/files/leftovers.h"
 #include "image/keeper/pid_range.h"
 
 namespace ferry::image::keeper {
@@ -27,12 +26,12 @@ struct ClockOffsets {
 struct Identity {
   std::int32_t pid = 0;
   std::string host_name;
-  std::string scratch_path;       // where the process sees its scratch directory
-  bool scratch_is_tmpdir = true;  // or else it has only MPI's own files, and is in memory
+  std::string scratch_path;  // where the process sees its scratch directory, which is in memory
   ClockOffsets clocks;
   Duration started{};  // Unix time
   JobPids job_pids;
   Seat seat;
+  std::uint32_t range_choice = 0;  // among its RangeChoices
 };
 
 // The settings by which the kernel lays out an address space. A keeper that gets these as its two
@@ -49,7 +48,7 @@ struct Orders {
   std::vector<std::string> arguments;  // none: a restore target, which sleeps until it is traced
   std::vector<std::string> environment;
   std::string working_directory;
-  // Made by the keeper, so that it is removed however the host ends. Empty for one in memory.
+  // Made by the keeper, so that it is removed however the host ends. Only without namespaces.
   std::string scratch_directory;
   std::vector<std::int32_t> external_fd_numbers;
   std::vector<std::int32_t> cpus;
@@ -64,14 +63,6 @@ struct Signal {
   std::int32_t number = 0;
 };
 
-// What becomes of the files in the scratch directory, however the host ends. At first they go.
-struct SetLeftovers {
-  Leftovers fate = Leftovers::remove;
-  // As for clear_scratch_directory(). A rename needs paths to both through one mount.
-  std::string directory;
-  std::string temporary;
-};
-
 // Comes with the write end of a pipe, which gets a PidCounterReply.
 struct AccessPidCounter {
   std::optional<std::int32_t> new_last_pid;
@@ -83,6 +74,19 @@ struct PidCounter {
 };
 
 using PidCounterReply = std::variant<PidCounter, Error>;
+
+struct StartTime {
+  std::int32_t pid = 0;
+  std::uint64_t ticks = 0;  // as the rank has first seen them in /proc/PID/stat
+};
+
+// Comes with the write end of a pipe, which gets a StartTimesReply about all processes. The times
+// in `restored` are set first.
+struct AccessStartTimes {
+  std::vector<StartTime> restored;
+};
+
+using StartTimesReply = std::variant<std::vector<StartTime>, Error>;
 
 // Comes with the write end of a pipe, which gets those `fuse_mounts` that the rank has not used.
 struct ListUnusedMounts {};
@@ -96,8 +100,8 @@ struct GuardStore {
 // The host lives, and removes its unfinished stores itself.
 struct ReleaseStores {};
 
-using Request = std::variant<AccessPidCounter, Signal, SetLeftovers, ListUnusedMounts, GuardStore,
-                             ReleaseStores>;
+using Request = std::variant<AccessPidCounter, AccessStartTimes, Signal, ListUnusedMounts,
+                             GuardStore, ReleaseStores>;
 
 // ---- From the keeper: Isolated if there are to be namespaces, then Started, then a wait status.
 
@@ -105,9 +109,11 @@ struct Isolated {
   std::int32_t keeper_pid = 0;  // the init, which takes over from the keeper that was spawned
 };
 
-// In namespaces, the pid is not valid for the host, so a pidfd comes with this message.
+// In namespaces, the pid is not valid for the host, so a pidfd comes with this message. For a
+// program, both fields replace those of its Identity.
 struct Started {
   std::int32_t pid = 0;
+  std::uint32_t range_choice = 0;
 };
 
 struct CannotIsolate {

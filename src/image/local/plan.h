@@ -33,14 +33,16 @@ struct RootPlan {
   std::vector<KnownNames> known_names;
   bool is_unused = false;  // so a destination that cannot store it may show its own instead
   std::vector<StateChange> passed;  // see read_passed()
+  std::string first_mount;          // see read_first_mount()
 };
 
 struct Plan {
   bool is_last = false;
   std::vector<RootPlan> roots;  // the same in every pass
   std::vector<Alias> aliases;
-  std::vector<std::string> left_out;             // for which the ranks get the destination's own
-  std::vector<std::string> working_directories;  // the job's, and those of its processes
+  std::vector<std::string> left_out;                // for which the ranks get the destination's own
+  std::vector<std::string> credential_directories;  // those of them that the source has
+  std::vector<std::string> working_directories;     // the job's, and those of its processes
   AcceptedLosses accepted;
   std::vector<KnownNames> beside_new_caches;  // see check_no_name_returns()
 };

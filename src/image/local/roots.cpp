@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "base/hang_watch.h"
+#include "image/local/credentials.h"
 #include "image/local/paths.h"
 #include "image/local/walk.h"
 
@@ -21,35 +22,18 @@ constexpr std::array system_directories{"/bin",   "/boot", "/dev", "/etc",  "/li
                                         "/lib64", "/nix",  "/opt", "/proc", "/run", "/sbin",
                                         "/snap",  "/sys",  "/usr", "/var"};
 
-// Below the home directory.
-constexpr std::array credentials{".ssh",
-                                 ".gnupg",
-                                 ".aws",
-                                 ".azure",
-                                 ".config/gcloud",
-                                 ".config/gh",
-                                 ".config/rclone",
-                                 ".oci",
-                                 ".kube",
-                                 ".docker",
-                                 ".netrc",
-                                 ".git-credentials",
-                                 ".pgpass",
-                                 ".my.cnf",
-                                 ".s3cfg",
-                                 ".boto",
-                                 ".pypirc",
-                                 ".npmrc",
-                                 ".vault-token",
-                                 ".globus",
-                                 ".Xauthority",
-                                 ".password-store",
-                                 ".local/share/keyrings",
-                                 ".cache/huggingface/token",
-                                 ".ferry"};
-
 bool is_the_systems(std::string_view path) {
   return is_within_any(path, system_directories) && !is_within_any(path, standard_roots);
+}
+
+// Where an administrator may have given the user a single file. The others hold only programs.
+constexpr std::array system_data_directories{"/etc", "/opt", "/usr/local", "/var"};
+// Other programs fill the user's files in these at any time.
+constexpr std::array spool_directories{"/var/mail", "/var/spool"};
+
+bool may_hold_users_files(std::string_view directory) {
+  return !is_the_systems(directory) || (is_within_any(directory, system_data_directories) &&
+                                        !is_within_any(directory, spool_directories));
 }
 
 bool may(const std::string& path, int rights) {
@@ -88,15 +72,6 @@ std::set<std::string> mounts_of_parts(const std::string& path, const Mounts& mou
       points.insert(mount.point);
   }
   return points;
-}
-
-std::vector<std::string> credentials_of(const Scope& scope) {
-  std::vector<std::string> paths{fmt::format("/tmp/krb5cc_{}", geteuid()),
-                                 fmt::format("/tmp/x509up_u{}", geteuid())};
-  for (const char* name : credentials) {
-    if (!scope.home_directory.empty()) paths.push_back(joined(scope.home_directory, name));
-  }
-  return paths;
 }
 
 class RootFinder {
@@ -141,6 +116,8 @@ class RootFinder {
     for (const std::string& path : {scope_.working_directory, scope_.temporary_directory}) {
       if (!path.empty()) roots_.work_directories.insert(resolved(path, mounts_));
     }
+    for (const std::string& path : scope_.other_directories)
+      roots_.work_directories.insert(resolved(path, mounts_));
   }
 
   Result<> find_all(const std::vector<StoredRoot>& stored) {
@@ -207,8 +184,9 @@ class RootFinder {
     const Fd directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
     const auto names = directory ? list_names(directory.get()) : std::nullopt;
     if (!names) return is_system || has_vanished(errno) ? Result<>() : check_hides_nothing(path);
+    const bool looks_at_files = may_hold_users_files(path);
     for (const Name& name : *names) {
-      if ((name.may_be_directory || !is_system) && !is_own_name(name.text))
+      if ((name.may_be_directory || looks_at_files) && !is_own_name(name.text))
         FERRY_TRY(look_at(joined(path, name.text), is_system));
     }
     return {};
@@ -221,7 +199,7 @@ class RootFinder {
     const std::optional<Status> status = status_at(AT_FDCWD, path);
     if (!status) return is_system ? Result<>() : check_is_absent(path);
     if (S_ISDIR(status->mode)) return search(path, *status);
-    if (S_ISREG(status->mode) && !is_system && may(path, W_OK))
+    if (S_ISREG(status->mode) && may_hold_users_files(path) && may(path, W_OK))
       roots_.writable_outside.push_back(path);
     return {};
   }
@@ -349,6 +327,16 @@ std::set<std::string> staying_paths(const Scope& scope, const Mounts& mounts) {
     }
   }
   return staying;
+}
+
+std::vector<std::string> credential_directories(const Scope& scope, const Mounts& mounts) {
+  std::vector<std::string> directories;
+  for (const std::string& path : credentials_of(scope)) {
+    if (is_on_local_disk(path, mounts) &&
+        S_ISDIR(status_at(AT_FDCWD, path).value_or(Status()).mode))
+      directories.push_back(resolved(path, mounts));
+  }
+  return directories;
 }
 
 std::vector<std::string> system_mount_points(const Mounts& mounts) {

@@ -14,8 +14,8 @@ struct Roots {
   std::vector<std::string> paths;  // each comes before those below it
   std::vector<Alias> aliases;
   std::vector<std::string> searched;  // where the search has started
-  // What an ordinary user may change outside the roots and the system's directories. It does not
-  // travel. For root, see outside_roots.h.
+  // What an ordinary user may change outside the roots. It does not travel.
+  // For root, see outside_roots.h.
   std::vector<std::string> writable_outside;
   std::set<std::string> staying;           // see staying_paths()
   std::set<std::string> work_directories;  // the job's, without symbolic links
@@ -30,6 +30,9 @@ Result<Roots> find_roots(const Scope& scope, const Disks& here, const Disks& oth
 // What each host has for itself, though it is the user's and may lie in a root: credentials,
 // ferry's own files, and what is the same everywhere.
 std::set<std::string> staying_paths(const Scope& scope, const Mounts& mounts);
+
+// The directories of credentials that this host has on its own disks.
+std::vector<std::string> credential_directories(const Scope& scope, const Mounts& mounts);
 
 // The mounts on which root's job can change what is in none of its roots.
 std::vector<std::string> system_mount_points(const Mounts& mounts);

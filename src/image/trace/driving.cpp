@@ -5,9 +5,11 @@
 
 #include <algorithm>
 #include <csignal>
+#include <thread>
 #include <tuple>
 
 #include "base/hang_watch.h"
+#include "base/timeouts/image.h"
 #include "image/proc.h"
 #include "image/trace/tracee.h"
 #include "image/trace/vdso.h"
@@ -25,28 +27,67 @@ bool holds_stub(const RemoteMemory& memory) {
   return memory.read(stub::code, present) && std::ranges::equal(present, stub::machine_code());
 }
 
+// The strict mode counts as one.
+std::uint64_t seccomp_filters_of(int thread) {
+  const std::string status = read_proc(thread, "status").value_or("");
+  return value_after(status, "Seccomp:") == "1"
+             ? 1
+             : leading_number(value_after(status, "Seccomp_filters:"));
+}
+
+bool is_killed(int pid) {
+  return value_after(read_proc(pid, "status").value_or(""), "State").starts_with('Z');
+}
+
 }  // namespace
 
+// A filter that the program has added may kill it for a call of ferry's.
+Result<> Tracee::suspend_own_filter(int thread) {
+  if (!inherited_filters_ || unfiltered_.contains(thread)) return {};
+  if (seccomp_filters_of(thread) > *inherited_filters_ &&
+      !trace(PTRACE_SETOPTIONS, thread, 0L, options_ | PTRACE_O_SUSPEND_SECCOMP))
+    return fail(
+        "it has a seccomp filter, and can move only if root runs it, under no other filter");
+  unfiltered_.insert(thread);
+  return {};
+}
+
+void Tracee::inherit_filters_from(int pid) {
+  inherited_filters_ = seccomp_filters_of(pid);
+}
+
 Result<> Tracee::take_over(int thread, Registers registers, std::uint64_t blocked_signals) {
+  FERRY_TRY(suspend_own_filter(thread));
   restored_.erase(thread);
   registers.orig_rax = -1;  // otherwise the kernel would first restart the program's own call
   FERRY_TRY(trace(PTRACE_SETSIGMASK, thread, sizeof blocked_signals, &blocked_signals));
   return trace(PTRACE_SETREGS, thread, 0L, &registers);
 }
 
+// Waits for any thread, because a killed leader is not reported until all other threads have been.
+// But another process's end is left unread: its parent is told only then, and this one may just be
+// ignoring SIGCHLD for ferry.
+Result<int> Tracee::await_report(int thread) {
+  for (int status = 0;;) {
+    siginfo_t next{};
+    if (TEMP_FAILURE_RETRY(waitid(P_ALL, 0, &next, WEXITED | WNOWAIT | __WALL | __WNOTHREAD)) != 0)
+      return fail("the process has ended");
+    const bool is_left = next.si_code != CLD_TRAPPED && !threads_.contains(next.si_pid);
+    const int reporter = waitpid(is_left ? thread : next.si_pid, &status, __WALL | WNOHANG);
+    const bool has_ended =
+        reporter == 0 ? is_left && is_killed(pid_) : reporter < 0 || !WIFSTOPPED(status);
+    if (has_ended) return fail("the process has ended");
+    if (reporter == thread) return status;
+    if (reporter != 0) FERRY_TRY(read_context(reporter));
+    if (is_left) std::this_thread::sleep_for(timeouts::stop_poll_interval_min);
+  }
+}
+
 Result<> Tracee::resume(int thread, int request, int awaited_signal, long delivered_signal) {
   const WatchedThread watched(thread);
   for (long signal = delivered_signal;;) {
     FERRY_TRY(trace(request, thread, 0L, signal));
-    int status = 0;
-    // Waits for any thread, because a killed leader is not reported until all other threads have
-    // been.
-    for (int reporter = 0; reporter != thread;) {
-      reporter = TEMP_FAILURE_RETRY(waitpid(-1, &status, __WALL | __WNOTHREAD));
-      if (reporter < 0 || (!WIFSTOPPED(status) && threads_.contains(reporter)))
-        return fail("the process has ended");
-      if (reporter != thread && WIFSTOPPED(status)) threads_[reporter] = threads_.at(thread);
-    }
+    const int status = FERRY_TRY(await_report(thread));
     const int event = status >> 16;
     if (event == 0 && WSTOPSIG(status) == awaited_signal) return {};
     if (event == PTRACE_EVENT_CLONE || event == PTRACE_EVENT_FORK)
@@ -71,38 +112,46 @@ Result<> Tracee::adopt_new_thread(int parent) {
   return {};
 }
 
-Result<std::uint64_t> Tracee::call_directly(Address instruction, long number,
-                                            std::array<std::uint64_t, 6> arguments) {
-  Registers registers = threads_.at(pid_).registers;
-  registers.rip = instruction;
+// Before there is a stub, by way of a system call instruction that the process already has.
+Result<std::uint64_t> Tracee::call_directly(long number, std::array<std::uint64_t, 6> arguments) {
+  const int thread = threads_.contains(pid_) ? pid_ : threads_.begin()->first;
+  Registers registers = threads_.at(thread).registers;
+  registers.rip = stub::system_call;
+  if (!holds_stub(memory_))
+    registers.rip = FERRY_TRY(first_vdso_range(pid_)).start + FERRY_TRY(vdso_system_call_offset());
   registers.rax = number;
   std::tie(registers.rdi, registers.rsi, registers.rdx, registers.r10, registers.r8, registers.r9) =
       std::tuple_cat(arguments);
-  FERRY_TRY(take_over(pid_, registers, all_signals));
-  FERRY_TRY(resume(pid_, PTRACE_SYSCALL, system_call_stop));  // its entry
-  FERRY_TRY(resume(pid_, PTRACE_SYSCALL, system_call_stop));  // its exit
-  FERRY_TRY(trace(PTRACE_GETREGS, pid_, 0L, &registers));
+  FERRY_TRY(take_over(thread, registers, all_signals));
+  FERRY_TRY(resume(thread, PTRACE_SYSCALL, system_call_stop));  // its entry
+  FERRY_TRY(resume(thread, PTRACE_SYSCALL, system_call_stop));  // its exit
+  FERRY_TRY(trace(PTRACE_GETREGS, thread, 0L, &registers));
   return registers.rax;
 }
 
-// Before there is a stub, by way of a system call instruction that the process already has.
-Result<> Tracee::map_directly(Address instruction, Range range, int protection) {
+Result<> Tracee::map_directly(Range range, int protection) {
   constexpr std::uint64_t flags = MAP_PRIVATE | MAP_ANONYMOUS | MAP_NORESERVE | MAP_FIXED_NOREPLACE;
-  const Address result = FERRY_TRY(call_directly(
-      instruction, SYS_mmap,
-      {range.start, range.size, static_cast<std::uint64_t>(protection), flags, ~0ULL, 0}));
+  const Address result =
+      FERRY_TRY(call_directly(SYS_mmap, {range.start, range.size,
+                                         static_cast<std::uint64_t>(protection), flags, ~0ULL, 0}));
   if (result == range.start) return {};
   const std::string hint = mapping_limit_hint(pid_, -static_cast<int>(result));
   return fail_errno("cannot map ferry's stub at {:#x}{}", range.start, hint);
 }
 
+Result<> Tracee::map_memory(Range range) {
+  return map_directly(range, PROT_READ | PROT_WRITE);
+}
+
+Result<> Tracee::unmap_memory(Range range) {
+  FERRY_TRY(call_directly(SYS_munmap, {range.start, range.size}));
+  return {};
+}
+
 Result<> Tracee::plant_stub() {
   if (holds_stub(memory_)) return {};
-  const Address instruction =
-      FERRY_TRY(first_vdso_range(pid_)).start + FERRY_TRY(vdso_system_call_offset());
-  FERRY_TRY(map_directly(instruction, {stub::cpu_times, stub::parking - stub::cpu_times},
-                         PROT_READ | PROT_WRITE));
-  FERRY_TRY(map_directly(instruction, {stub::code, page_bytes}, PROT_READ | PROT_EXEC));
+  FERRY_TRY(map_memory({stub::cpu_times, stub::more_call_data - stub::cpu_times}));
+  FERRY_TRY(map_directly({stub::code, page_bytes}, PROT_READ | PROT_EXEC));
   return memory_.write(stub::code, stub::machine_code());
 }
 
@@ -180,7 +229,7 @@ Result<Tracee> Tracee::split_off(int child_pid) {
 }
 
 Result<> Tracee::execute(Address path, Address words) {
-  const auto result = FERRY_TRY(call_directly(stub::system_call, SYS_execve, {path, words, words}));
+  const auto result = FERRY_TRY(call_directly(SYS_execve, {path, words, words}));
   errno = -static_cast<int>(result);
   if (result != 0) return fail_errno("cannot execute ferry-keeper for a process");
   memory_ = FERRY_TRY(RemoteMemory::open(pid_));

@@ -7,7 +7,9 @@
 
 #include <array>
 #include <csignal>
+#include <functional>
 #include <map>
+#include <optional>
 #include <set>
 
 #include "base/time.h"
@@ -23,6 +25,10 @@ struct Context {
   std::uint64_t blocked_signals = 0;
 };
 
+constexpr std::uint64_t signal_bit(int number) {
+  return std::uint64_t{1} << (number - 1);
+}
+
 // ptrace(2), with its arguments made uniform.
 template <class First = long, class Second = long>
 Result<> trace(int request, int thread, First address = 0, Second data = 0) {
@@ -35,9 +41,16 @@ class Tracee {
  public:
   Tracee(int pid, RemoteMemory memory) : pid_(pid), memory_(std::move(memory)) {}
 
+  // Gets a thread that has to run a little further, and may change its context first.
+  using BeforeRunning = std::function<Result<>(int thread)>;
+
   // let_go() must follow even after a failure, for the threads that did stop.
-  Result<> stop();
+  Result<> stop(const BeforeRunning& before_running = {});
   Result<> let_go();
+
+  // After a failure of stop(): the threads that it has interrupted, and that have yet to stop.
+  const std::vector<int>& late_threads() const { return late_threads_; }
+  Result<> await_late_stop(int thread) { return await_stops({thread}, Clock::now(), thread); }
 
   // Gives each thread its context, as let_go() would. After this threads() must not
   // change, and let_go() only has to detach the threads that have made no further calls.
@@ -49,8 +62,15 @@ class Tracee {
   // By the host's thread ids.
   std::map<int, Context>& threads() { return threads_; }
 
+  // From now on, no thread makes a call for ferry under a seccomp filter that this process lacks.
+  void inherit_filters_from(int pid);
+
   // Maps the stub, unless an earlier move has.
   Result<> plant_stub();
+
+  // Private and writable. Like plant_stub(), these need only one thread that has stopped.
+  Result<> map_memory(Range range);
+  Result<> unmap_memory(Range range);
 
   // Has a thread work through the stub's table. Returns the address of the entry where it stopped.
   Result<Address> run_calls(int thread, Address start = stub::run_calls);
@@ -75,23 +95,32 @@ class Tracee {
 
  private:
   Result<std::vector<int>> seize_new_threads(Instant began) const;
-  Result<> await_stops(std::vector<int> threads, Instant began);
-  Result<> leave_vdso(int thread, Range vdso, Instant began);
+  Result<> await_stops(std::vector<int> interrupted, Instant began, int reporters = -1);
+  Result<> leave_vdso(int thread, Range vdso, Instant began, const BeforeRunning& before_running);
+  Result<bool> keep_stopped(int thread);
+  Result<> continue_traced(int thread, Instant began);
+  Result<> read_context(int thread);
+  Result<> write_context(int thread);
   Result<> resume(int thread, int request, int awaited_signal, long delivered_signal = 0);
+  Result<int> await_report(int thread);
+  Result<> suspend_own_filter(int thread);
   Result<> adopt_new_thread(int parent);
   Result<> await_exit(int thread);
   Result<> take_over(int thread, Registers registers, std::uint64_t blocked_signals);
   Result<Address> finish_calls_without_signal(int thread, Registers registers);
 
-  Result<std::uint64_t> call_directly(Address instruction, long number,
-                                      std::array<std::uint64_t, 6> arguments);
-  Result<> map_directly(Address instruction, Range range, int protection);
+  Result<std::uint64_t> call_directly(long number, std::array<std::uint64_t, 6> arguments);
+  Result<> map_directly(Range range, int protection);
 
   int pid_;
   RemoteMemory memory_;
   std::map<int, Context> threads_;
   std::set<int> restored_;  // threads whose registers and mask are those in threads_
   std::vector<int> new_threads_;
+  std::vector<int> late_threads_;
+  long options_ = PTRACE_O_TRACESYSGOOD;
+  std::optional<std::uint64_t> inherited_filters_;
+  std::set<int> unfiltered_;  // threads that have no filter of their own, or a suspended one
   bool has_stop_signal_ = false;
 };
 

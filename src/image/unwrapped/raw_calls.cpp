@@ -9,6 +9,7 @@
 #include <cerrno>
 #include <cstdarg>
 
+#include "image/guest/affinity_calls.h"
 #include "image/guest/kept_errno.h"
 #include "image/guest/next.h"
 #include "image/guest/note_text.h"
@@ -203,7 +204,11 @@ using namespace ferry::image;
   const auto caller = reinterpret_cast<Address>(__builtin_return_address(0));
   const bool is_own = caller >= reinterpret_cast<Address>(&own_code_start) &&
                       caller < reinterpret_cast<Address>(&own_code_end);
-  return is_own ? enter_kernel(number, arguments) : call_for_program(number, arguments);
+  if (is_own) return enter_kernel(number, arguments);
+  const long result = call_for_program(number, arguments);
+  if (number != SYS_sched_setaffinity) return result;
+  return after_setaffinity(result, static_cast<pid_t>(arguments[0]), arguments[1],
+                           reinterpret_cast<const cpu_set_t*>(arguments[2]));
 }
 
 int fexecve(int file, char* const* words, char* const* environment) noexcept {

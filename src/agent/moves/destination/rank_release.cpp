@@ -1,5 +1,6 @@
 #include "agent/moves/destination/rank_release.h"
 
+#include "agent/home/store_notes.h"
 #include "base/timeouts/image.h"
 #include "base/timeouts/moves.h"
 
@@ -58,6 +59,8 @@ void RankRelease::adopt() {
                                     .program = own.program};
   is_adopted_ = true;
   log_info("{}: runs here as pid {}, in epoch {}", work_.subject, report.pid, report.epoch);
+  if (const StorePtr store = state.process->store())
+    home::note_commit(*node_.context.store_log, *store, {rank, report.epoch});
   node_.adopt_store(rank, state.process->store());
   work_.transfer.bookings.release(rank);
   const auto missed_signals = node_.tree.catch_up(own.signals_seen);
@@ -67,7 +70,7 @@ void RankRelease::adopt() {
   const bool has_mpi = has_mpi_process(report.stage);
   if (has_mpi) node_.resume(rank);
   control_messages_ += node_.link_broker.arrived(rank, own.peers);
-  node_.signal(rank, missed_signals);
+  node_.ranks.release_signals(rank, missed_signals);
   control_messages_ += node_.messages_to_root();  // the report of its arrival
   timer_.after(has_mpi ? timeouts::rank_resume : 0s, [this] { confirm(); });
 }

@@ -4,17 +4,16 @@ namespace ferry::agent {
 
 RankHold::RankHold(MoveContext& node, Rank rank) : node_(node), rank_(rank) {
   node_.link_broker.hold(rank_);
-  node_.ranks.hold_signals(rank_);
-  state_.signals_seen = node_.tree.signals();
+  state_.signals_seen = node_.tree.signals().without_last(node_.ranks.hold_signals(rank_));
   node_.ranks.tell(rank_, protocol::Flush{});
 }
 
-void RankHold::pack() {
+void RankHold::pack(NodeId destination) {
   is_packed_ = true;
   const protocol::RankReport report = node_.ranks.find(rank_).value();
   state_.stage = report.stage;
   state_.program = report.program;
-  state_.output = node_.output.pack(rank_);
+  state_.output = node_.output.pack(rank_, destination);
   state_.peers = node_.link_broker.known_peers(rank_);
   state_.peak_memory_bytes = node_.memory.needs_of(rank_, 0).peak_bytes;
 }
@@ -30,7 +29,7 @@ void RankHold::let_run_here() {
   if (is_packed_) node_.output.resume(rank_);
   if (node_.hosts(rank_)) node_.resume(rank_);
   node_.link_broker.release(rank_);
-  node_.signal(rank_, node_.ranks.take_held_signals(rank_));
+  node_.ranks.release_signals(rank_);
 }
 
 void RankHold::hand_over(Location location) {
