@@ -21,7 +21,8 @@ The options below were weighed by reasoning and against the existing tests. Only
 | `ferry undrain NODE` | Lifts everything, root's too. The manual promises that, and it can harm only the owner's job | |
 | `undrain --here` | Lifts the host's hold, and for the job's own user that user's too | Only the host's: the first design, but `test_fresh_status.py` shows a user who mixes the two forms |
 
-`simulate rolls` runs the same machine.
+`simulate rolls` runs the same machine. `test_racing_operators.py` gives random commands to two real jobs on six hosts, and cuts the power of each host that a drain has released.
+It passed one run of `--operator-steps 10000`, with 120 cuts, before drains closed the spares of other jobs. Its first form passed on d5b70119 too, since few commands met a released host; it now aims some there, and d5b70119 loses a job.
 
 ## The verdict
 

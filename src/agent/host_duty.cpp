@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include "agent/boot.h"
 #include "agent/process_marks.h"
 #include "base/log.h"
 #include "image/descriptors/socket_state.h"
@@ -14,7 +15,7 @@ namespace {
 constexpr std::size_t memfd_name_bytes_max = 249;
 
 std::string prefix_of_marks() {
-  return fmt::format("ferry-duty-{} ", network_namespace_cookie());
+  return fmt::format("ferry-duty-{:x}-{} ", boot_number(), network_namespace_cookie());
 }
 
 }  // namespace

@@ -1,7 +1,7 @@
 // How a process shows that its host must stay on, to whoever is about to say the opposite. The mark
 // is an empty memfd with the reason in its name. So it ends with the process, can be read while
 // that is stopped, and does not depend on any name or address of the host. A host is one network
-// namespace, as for `ferry drain --here`.
+// namespace of one boot, as for `ferry drain --here`.
 #pragma once
 
 #include <sys/types.h>
