@@ -12,6 +12,7 @@
 #include "image/home/open_way.h"
 #include "image/home/rewrite.h"
 #include "image/local/paths.h"
+#include "image/proc.h"
 
 namespace ferry::image::home {
 namespace {
@@ -19,6 +20,15 @@ namespace {
 using local::directory_of;
 using local::open_below;
 using Kind = Step::Kind;
+
+local::Status status_of(int place) {
+  return local::status_at(place, "").value_or(local::Status());
+}
+
+// Always the same name, so that the next return clears what a loss of power has left.
+std::string spare_beside(const std::string& path) {
+  return local::joined(directory_of(path), fmt::format("{}next-{:016x}", local::store_prefix, 0));
+}
 
 // What this node does not allow, such as a group that the user is not in, is left out, and the
 // mode then gives nobody more than before.
@@ -76,12 +86,14 @@ Result<> Applier::try_step(const Step& step) {
     case Kind::rename:
       return rename(step);
     case Kind::link:
-      return link(real_.top(), step);
+      return link(step);
     case Kind::put:
       FERRY_TRY(put(step));
       break;
     case Kind::rewrite:
-      FERRY_TRY(rewrite(step));
+      // A program that runs here keeps its old text.
+      if (const Result<> written = rewrite(step); !written)
+        FERRY_TRY(written.error().error_number == ETXTBSY ? put(step) : written);
       break;
     case Kind::make_directory:
       FERRY_TRY(
@@ -151,24 +163,61 @@ Result<> Applier::rename(const Step& step) const {
                step.source);
 }
 
-Result<> Applier::link(int from, const Step& step) const {
-  const OpenWay way(from, directory_of(step.source), X_OK);
+// `spare` is a free path, from which one rename replaces what has the name.
+Result<> Applier::give_name(int file, const Step& step, const std::string& spare) const {
+  const auto link_to = [&](const std::string& path) {
+    return linkat(AT_FDCWD, path_to(file).c_str(), real_.top(), path.c_str(), AT_SYMLINK_FOLLOW) ==
+           0;
+  };
+  if (!step.seen) return check(link_to(step.path), "make", step.path);
+  unlinkat(real_.top(), spare.c_str(), 0);
+  Result<> named = check(
+      link_to(spare) && renameat(real_.top(), spare.c_str(), real_.top(), step.path.c_str()) == 0,
+      "replace", step.path);
+  unlinkat(real_.top(), spare.c_str(), 0);  // a rename onto another link of the same file leaves it
+  return named;
+}
+
+Result<> Applier::link(const Step& step) const {
+  const OpenWay way(real_.top(), directory_of(step.source), X_OK);
   FERRY_TRY(check_source(step));
-  const char* const source = step.source.c_str();
-  if (!step.seen)
-    return check(linkat(from, source, real_.top(), step.path.c_str(), 0) == 0, "make", step.path);
-  const std::string spare = staging_.spare_name();
-  unlink(spare.c_str());  // a rename onto another link of the same file leaves it
-  return check(linkat(from, source, AT_FDCWD, spare.c_str(), 0) == 0 &&
-                   renameat(AT_FDCWD, spare.c_str(), real_.top(), step.path.c_str()) == 0,
-               "replace", step.path);
+  return give_name(open_below(real_.top(), step.source, O_PATH).get(), step,
+                   spare_beside(step.path));
 }
 
 // By links, so that a store which is the source stays whole until all is durable. finish() gives
 // the file its restrictions back.
-Result<> Applier::put(const Step& step) const {
+Result<> Applier::put(const Step& step) {
+  const OpenWay way(files_.get(), directory_of(step.source), X_OK);
   if (step.properties.restrictions != 0) local::lift_restrictions(files_.get(), step.source);
-  return link(files_.get(), step);
+  const Fd source = open_below(files_.get(), step.source, O_PATH);
+  Result<> named = give_name(source.get(), step, staging_.spare_name());
+  if (named || named.error().error_number != EXDEV) return named;
+  // No link leads into an XFS project or a btrfs subvolume.
+  const std::uint64_t inode = status_of(source.get()).id.inode;
+  if (copied_.contains(inode) && link({Kind::link, step.path, copied_[inode], step.seen}))
+    return {};
+  const std::string draft = spare_beside(step.path) + "-draft";
+  unlinkat(real_.top(), draft.c_str(), 0);
+  named = copy_to(source.get(), step, draft).and_then([&] {
+    return link({Kind::link, step.path, draft, step.seen});
+  });
+  unlinkat(real_.top(), draft.c_str(), 0);
+  if (named) copied_[inode] = step.path;
+  return named;
+}
+
+Result<> Applier::copy_to(int source, const Step& step, const std::string& path) const {
+  const local::Status status = status_of(source);
+  const int made = S_ISLNK(status.mode)
+                       ? symlinkat(link_target_at(source, "").c_str(), real_.top(), path.c_str())
+                       : mknodat(real_.top(), path.c_str(), status.type(), 0);
+  FERRY_TRY(check(made == 0, "make", step.path));
+  const OpenWay to_source(files_.get(), step.source, are_files_staged_ ? R_OK | W_OK : R_OK);
+  if (S_ISREG(status.mode)) FERRY_TRY(rewrite({Kind::rewrite, path, step.source}));
+  const Metadata metadata = FERRY_TRY(local::metadata_at(source));
+  return set_properties(path,
+                        {status.mode, status.times.modified, status.owner, status.group, metadata});
 }
 
 Result<> Applier::rewrite(const Step& step) const {
@@ -177,13 +226,10 @@ Result<> Applier::rewrite(const Step& step) const {
   const Fd source = open_below(files_.get(), step.source, O_PATH);
   const Fd target = open_below(real_.top(), step.path, O_PATH);
   FERRY_TRY(check(source && target, "write", step.path));
-  const bool is_spare =
-      are_files_staged_ && local::status_at(source.get(), "").value_or(local::Status()).links == 1;
-  const Result<> written = rewrite_file(source.get(), target.get(),
-                                        is_spare ? Source::may_be_consumed : Source::must_stay,
-                                        local::joined(real_.root(), step.path));
-  // A program that runs here keeps its old text.
-  return !written && written.error().error_number == ETXTBSY ? put(step) : written;
+  const bool is_spare = are_files_staged_ && status_of(source.get()).links == 1;
+  return rewrite_file(source.get(), target.get(),
+                      is_spare ? Source::may_be_consumed : Source::must_stay,
+                      local::joined(real_.root(), step.path));
 }
 
 Result<> Applier::set_properties(const std::string& path, const Properties& properties) const {

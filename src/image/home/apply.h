@@ -26,8 +26,10 @@ class Applier {
   Result<> check_source(const Step& step) const;
   Result<> remove(const Step& step) const;
   Result<> rename(const Step& step) const;
-  Result<> link(int from, const Step& step) const;
-  Result<> put(const Step& step) const;
+  Result<> link(const Step& step) const;
+  Result<> give_name(int file, const Step& step, const std::string& spare) const;
+  Result<> copy_to(int source, const Step& step, const std::string& path) const;
+  Result<> put(const Step& step);
   Result<> rewrite(const Step& step) const;
   Result<> set_properties(const std::string& path, const Properties& properties) const;
   Result<> check(bool has_worked, const char* verb, const std::string& path) const;
@@ -36,7 +38,8 @@ class Applier {
   const Staging& staging_;
   Fd files_;
   bool are_files_staged_ = false;
-  std::map<std::string, Properties> last_;  // what would bar other steps, or be undone by them
+  std::map<std::string, Properties> last_;       // what would bar other steps, or be undone by them
+  std::map<std::uint64_t, std::string> copied_;  // the first name, by the inode of the source
   std::set<std::string> failed_;
   Result<> outcome_;
 };

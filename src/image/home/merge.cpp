@@ -203,8 +203,12 @@ class NameMerger {
     if (is_rewritten()) return false;
     // Other bytes under the same times come from a mapping, or from a bad disk.
     if (slot_.holds_original() && here.changed == before_->changed && here.size != UINT64_MAX)
-      return planning_.real.is_in_memory() || planning_.has_writer(slot_);
-    if (!may_be_output() || FERRY_TRY(is_under_another_name())) return true;
+      return !planning_.real.has_true_times() || planning_.has_writer(slot_);
+    if (FERRY_TRY(is_under_another_name())) return true;
+    if (!may_be_output()) {
+      if (planning_.has_new_root) planning_.to_save.push_back(path_);
+      return true;
+    }
     const bool is_later = here.modified >= before_->modified;
     if (planning_.site == Site::kept) return is_later || here.changed < given_.ranks_left;
     // A prolog may have staged it again, even into the same inode if that is older than the job.

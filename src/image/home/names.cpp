@@ -112,6 +112,7 @@ class Namer {
       target.before = &originals_.at(original)->second;
       return {};
     }
+    if (!planning_.given.can_move_files) return {};
     // The names in a directory need it at once. A directory that the group has only made anew
     // stays.
     if (is_directory(&after) && (!target.is_directory() || FERRY_TRY(will_move(target))))

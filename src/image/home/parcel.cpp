@@ -215,12 +215,13 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
     if (local::is_within(given, record.root))
       circumstances.work_directories.push_back(local::relative_to(given, record.root));
   }
-  // A machine that has replaced the first node may have other mounts.
-  if (circumstances.site != Site::foreign && address.first_node == record.home_node)
-    FERRY_TRY(check_mounted(record.root, versions));
+  // A machine that has replaced the first node has files of its own.
+  if (address.first_node != record.home_node) circumstances.site = Site::foreign;
+  const bool is_first_node = circumstances.site != Site::foreign;
+  if (is_first_node) FERRY_TRY(check_mounted(record.root, versions));
   Plan plan = FERRY_TRY(merge_into(record.root, versions, std::move(circumstances), supply));
   history = std::move(plan.history);
-  if (address.tenure.site != Site::foreign) own_output = history.written;
+  if (is_first_node) own_output = history.written;
   return plan;
 }
 

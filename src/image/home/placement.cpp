@@ -27,6 +27,10 @@ bool has_gone_back(const Planning& planning, const Slot& slot, const FileState& 
          !planning.has_writer(slot);
 }
 
+bool is_output(const Planning& planning, const FileState& after, const Slot& slot) {
+  return !is_version(after, slot.before) || after.modified >= planning.given.job_started;
+}
+
 // Ranks that were parted after a move have outdated duplicates of each other's files, so the
 // later of two copies' versions goes first. On a foreign node, the job's output goes before what
 // was there when the job began, such as staged input. It never goes before the output of that
@@ -38,8 +42,7 @@ bool takes_name(const Planning& planning, const std::string& path, const Slot& s
   if (is_version(here, find(given.earlier.written, path))) return after.modified > here.modified;
   if (planning.site != Site::foreign) return is_stale(planning, slot, after);
   if (is_version(here, find(given.own_output, path))) return false;
-  const bool is_output = !is_version(after, slot.before) || after.modified >= given.job_started;
-  return is_output &&
+  return is_output(planning, after, slot) &&
          (is_stale(planning, slot, after) ||
           (!is_directory(&here) && here.owner == after.owner && here.changed < given.job_started));
 }
@@ -163,7 +166,8 @@ Result<> put_beside(Planning& planning, const std::string& path, const Slot& tak
       }));
   const bool is_duplicate =
       taken.file && is_version(*taken.file, find(planning.given.earlier.written, path));
-  planning.plan.clashes.push_back({taken.path(), beside, false, is_duplicate});
+  const bool is_input = planning.site == Site::foreign && !is_output(planning, after, taken);
+  planning.plan.clashes.push_back({taken.path(), beside, false, is_duplicate, false, is_input});
   if (Slot& target = *FERRY_TRY(planning.tree.slot(beside)); !target.file)
     put(planning, path, target);
   return {};

@@ -22,8 +22,8 @@ void judge_disk(Planning& planning) {
       planning.plan.history.directories.emplace(slot.path(), slot.file->changed);
     if (slot.before == nullptr || planning.site == Site::foreign) continue;
     planning.has_gone_back |= slot.holds_original() && slot.file->changed < slot.before->changed;
-    if (planning.has_gone_back || (slot.name == "." && !slot.holds_original()))
-      planning.site = Site::regained;
+    planning.has_new_root |= slot.name == "." && !slot.holds_original();
+    if (planning.has_gone_back || planning.has_new_root) planning.site = Site::regained;
   }
 }
 

@@ -52,6 +52,7 @@ struct Circumstances {
   FileStates own_output;  // what has come home to this node from the ranks that began here
   std::vector<std::string> work_directories;  // the Tenure's that are in the root, relative to it
   std::set<Identity> half_written;            // perhaps, by a return that was cut short
+  bool can_move_files = true;                 // by a rename or a link, anywhere in the root
   bool has_room_to_save = true;               // in Plan::saved_in
 };
 
@@ -92,6 +93,7 @@ struct Clash {
   bool job_has_name = false;
   bool is_duplicate = false;  // the name has a later version, of another copy of the job's
   bool is_renamed = false;    // somebody on the node has given it the other path
+  bool is_input = false;      // the job has only carried its version to a foreign node
 };
 
 struct Plan {

@@ -88,7 +88,7 @@ void PlannedTree::make(Slot& target, Step step, const FileState& result) {
 void PlannedTree::update(Slot& target, Step step, const FileState& result) {
   step.path = target.path();
   step.seen = std::exchange(target.file, result);
-  if (S_ISDIR(result.mode) || updated_.insert(result.inode).second)
+  if (S_ISDIR(result.mode) || updated_.insert(identity_of(result)).second)
     updates_.push_back(std::move(step));
 }
 

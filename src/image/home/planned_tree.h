@@ -56,7 +56,7 @@ class PlannedTree {
   std::deque<Slot> slots_;  // the first is the root
   std::vector<Step> steps_;
   std::vector<Step> updates_;
-  std::set<std::uint64_t> updated_;  // inodes
+  std::set<Identity> updated_;
 };
 
 }  // namespace ferry::image::home

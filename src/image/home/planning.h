@@ -27,6 +27,7 @@ struct Planning {
   const RealFiles& real;
   Site site = given.site;  // `regained` too if the disk under an agent has changed or gone back
   bool has_gone_back = false;
+  bool has_new_root = false;
   FileStates before = versions.before;  // without what is outdated; slots point to these
   FileStates after = versions.after;    // likewise
   PlannedTree tree{real};

@@ -119,8 +119,8 @@ bool RealFiles::may_write(const std::string& path) const {
          errno != EACCES || status_of(path).owner == user_;
 }
 
-bool RealFiles::is_in_memory() const {
-  return local::is_in_memory(top());
+bool RealFiles::has_true_times() const {
+  return local::has_true_times(top());
 }
 
 std::multimap<std::uint64_t, std::string> RealFiles::find(

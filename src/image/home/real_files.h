@@ -28,7 +28,7 @@ class RealFiles {
   bool is_open(const std::string& path, local::OpenFor use) const;
   bool is_restricted(const std::string& path) const;  // by chattr's `a` or `i`
   bool may_write(const std::string& path) const;      // if need be, after a chmod
-  bool is_in_memory() const;
+  bool has_true_times() const;
 
   // The paths that these inodes have now. It enters only these directories and the user's own.
   std::multimap<std::uint64_t, std::string> find(const std::set<std::uint64_t>& inodes) const;

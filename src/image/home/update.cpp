@@ -11,6 +11,7 @@
 #include "image/files/sync.h"
 #include "image/home/apply.h"
 #include "image/home/open_way.h"
+#include "image/wire.h"
 
 namespace ferry::image::home {
 namespace {
@@ -43,7 +44,8 @@ bool has_all_names(const Plan& plan, const RealFiles& real) {
 class RewriteList {
  public:
   RewriteList(const std::string& root, const std::string& tag)
-      : path_(fmt::format("{}/{}rewrites-{}", root, local::store_prefix, tag)) {}
+      : path_(fmt::format("{}/{}rewrites-{:016x}", root, local::store_prefix,
+                          digest_of(as_bytes(tag)))) {}
 
   std::set<Identity> read() const {
     const auto listed = decode<std::vector<Identity>>(as_bytes(read_file(path_).value_or("")));
@@ -177,6 +179,10 @@ Result<Plan> merge_into(const std::string& root, const Versions& versions,
       if (rewrites.remove()) FERRY_TRY(sync_file_system(real));
       return plan;
     }
+    // As between XFS projects, or for a directory in an overlay's lower layer.
+    if (!applied && applied.error().error_number == EXDEV &&
+        std::exchange(circumstances.can_move_files, false))
+      continue;
     if (!applied && (!applied.error().transient || attempt == plans_max))
       return tl::unexpected(applied.error());
     if (attempt++ == plans_max) return fail("{} keeps losing the files that come back", root);

@@ -21,11 +21,10 @@ struct PresentFile {
   Metadata metadata;
 };
 
-// On a tmpfs, a store through a mapping may leave no time.
 Result<std::vector<PresentFile>> read_present_files(const StoredRoot& root) {
   const FileStates arrived = FERRY_TRY(read_states(root.file("arrived")));
   const auto copy = FERRY_TRY(ReadableCopy::open(root));
-  const bool has_true_times = !is_in_memory(copy->top());
+  const bool do_times_tell = has_true_times(copy->top());
   std::vector<PresentFile> all{{".", copy->tree().front().status}};
   for (const Directory& directory : copy->tree()) {
     for (const Entry& entry : directory.entries)
@@ -36,7 +35,7 @@ Result<std::vector<PresentFile>> read_present_files(const StoredRoot& root) {
     auto& [path, status, state, metadata] = all[index];
     const auto old = arrived.find(path);
     const bool is_as_arrived =
-        has_true_times && old != arrived.end() && old->second.inode == status.id.inode &&
+        do_times_tell && old != arrived.end() && old->second.inode == status.id.inode &&
         old->second.changed == status.times.changed && status.times.changed < root.record.activated;
     if (is_as_arrived) state = old->second;
     if (is_as_arrived && state.attributes_digest == no_attributes) return {};

@@ -9,6 +9,7 @@
 #include "base/timeouts/file_systems.h"
 #include "image/files/file.h"
 #include "image/files/sync.h"
+#include "image/local/decoys.h"
 #include "image/local/paths.h"
 #include "image/local/roots.h"
 #include "image/local/status.h"
@@ -80,6 +81,8 @@ Result<std::vector<Result<StoredRoot>>> find_left_stores(const Scope& scope) {
 Result<> check_intact(const StoredRoot& root) {
   std::vector<const char*> names(store_files.begin(), store_files.end());
   names.push_back("tree");
+  const std::optional<std::string> decoy = find_taken_decoy(root);
+  if (decoy) names.push_back(decoy->c_str());
   for (const char* name : names) {
     if (status_at(AT_FDCWD, root.file(name))) continue;
     if (errno == ENOMEM) return fail_transient("too little memory to look at {}", root.file(name));

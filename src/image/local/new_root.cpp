@@ -7,6 +7,7 @@
 #include "base/hang_watch.h"
 #include "base/log.h"
 #include "base/random.h"
+#include "image/local/decoys.h"
 #include "image/local/paths.h"
 #include "image/wire.h"
 
@@ -125,6 +126,7 @@ Result<> NewRoot::receive(Stream& stream, const RootPlan& plan, const MetadataPo
     FERRY_TRY(append_ledger(ledger_.get(), Ledger(news)));
   FERRY_TRY(append_states((is_first_store ? origin_ : ids_).get(), changes.at_source));
   FERRY_TRY(append_states(arrived_.get(), changes.of_copies));
+  FERRY_TRY(add_decoys(stored(), changes.of_copies));
   FileStates passed;
   for (const auto& [path, state] : plan.passed) passed[path] = state.value_or(FileState());
   if (passed != FERRY_TRY(read_passed(stored()))) FERRY_TRY(write_passed(stored(), passed));

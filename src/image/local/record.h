@@ -11,6 +11,7 @@
 //                          mount     the mount point of the root's disk on the first node
 //                          passed    the state of each stop file in the copy, if there has been one
 //                          canary    as old as the oldest file, so a cleaner takes it too
+//                          decoys    the files that have a NAME.decoy.ENDING; see decoys.h
 #pragma once
 
 #include <array>

@@ -9,6 +9,7 @@
 #include "base/thread_without_signals.h"
 #include "base/timeouts/file_systems.h"
 #include "image/local/canary.h"
+#include "image/local/decoys.h"
 #include "image/local/empty_copies.h"
 #include "image/local/stop_files.h"
 
@@ -38,7 +39,10 @@ class StoreWatch::Watcher {
       });
       for (StopFiles& each : stop_files) each.update();
       if (Clock::now() >= renewal) {
-        for (const StoredRoot& root : roots_) std::ignore = renew_canary(root);
+        for (const StoredRoot& root : roots_) {
+          std::ignore = renew_canary(root);
+          std::ignore = renew_decoys(root);
+        }
         renewal = Clock::now() + timeouts::canary_renewal_interval;
       }
       wait();

@@ -1,7 +1,10 @@
 #include "image/local/tree_sender.h"
 
 #include <fcntl.h>
+#include <linux/fiemap.h>
+#include <linux/fs.h>
 #include <linux/magic.h>
+#include <sys/ioctl.h>
 #include <sys/vfs.h>
 #include <unistd.h>
 
@@ -54,6 +57,12 @@ bool is_same_status(Status before, const Status& now) {
 
 bool is_same_version(const Status& before, const Status& now) {
   return before.id == now.id && before.times == now.times && before.size == now.size;
+}
+
+// An overlay passes this call on to the layer that has the file, and only a disk answers it.
+bool has_disk_blocks(const Fd& file) {
+  fiemap first_byte{.fm_length = 1};
+  return ioctl(file.get(), FS_IOC_FIEMAP, &first_byte) == 0;
 }
 
 Result<Fd> duplicate(const Fd& file) {
@@ -405,8 +414,9 @@ class TreeSender::Pass {
                          sent.status == work.status && sent.status.times.changed < sender_.walked_;
     work.is_done = true;
     sent.pass = sender_.passes_;
-    sent.shows_changes = writers_.shows_changes(work.status) &&
-                         !(sender_.is_in_memory_ && S_ISREG(work.status.mode));
+    sent.shows_changes =
+        writers_.shows_changes(work.status) &&
+        (sender_.has_true_times_ || !S_ISREG(work.status.mode) || has_disk_blocks(file));
     if (is_same) return {};
     sent.status = work.status;
     const Metadata metadata = FERRY_TRY(metadata_with_mode(file, work.status));
@@ -518,7 +528,7 @@ class TreeSender::Pass {
 };
 
 TreeSender::TreeSender(int top, Options options)
-    : top_(top), options_(std::move(options)), is_in_memory_(is_in_memory(top)) {}
+    : top_(top), options_(std::move(options)), has_true_times_(has_true_times(top)) {}
 
 Result<> TreeSender::send(Stream& stream, Tree tree, const Writers& writers, std::stop_token cut) {
   ++passes_;
@@ -559,6 +569,12 @@ bool TreeSender::has_sent(const std::string& path) const {
   return directories_.contains(path) ||
          (directory != directories_.end() &&
           std::ranges::count(directory->second->entries, last_name_of(path), &Entry::name) > 0);
+}
+
+bool has_true_times(int descriptor) {
+  struct statfs disk{};
+  return !is_in_memory(descriptor) && fstatfs(descriptor, &disk) == 0 &&
+         disk.f_type != OVERLAYFS_SUPER_MAGIC;
 }
 
 bool is_in_memory(int descriptor) {

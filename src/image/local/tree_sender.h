@@ -64,7 +64,7 @@ class TreeSender {
   std::vector<Version> gone_;
   int top_;
   Options options_;
-  bool is_in_memory_;
+  bool has_true_times_;
   Tree tree_;                                                           // as the receiver has it
   std::unordered_map<std::string_view, const Directory*> directories_;  // of `tree_`
   std::unordered_map<Key, SentFile, KeyHash> files_;
@@ -76,5 +76,9 @@ class TreeSender {
 };
 
 bool is_in_memory(int descriptor);
+
+// Whether a store through a new mapping is sure to set a file's times. On a tmpfs it is not, and an
+// overlay may lie on one.
+bool has_true_times(int descriptor);
 
 }  // namespace ferry::image::local

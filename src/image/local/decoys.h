@@ -1,0 +1,21 @@
+// The canary shows only a cleaner that goes by age. For one that goes by size or name, a store has
+// a decoy of its largest file with each ending: a hole of that size, with a like name and the same
+// times. No rank sees a decoy, so if it is gone with its file, the group has not removed that file.
+#pragma once
+
+#include "image/local/record.h"
+
+namespace ferry::image::local {
+
+constexpr std::size_t decoys_max = 16;
+
+// For the files that a pass has brought.
+Result<> add_decoys(const StoredRoot& root, const std::vector<StateChange>& arrived);
+
+// Gives each decoy its file's size and times. It gives one up if only one of the two is gone.
+Result<> renew_decoys(const StoredRoot& root);
+
+// The name of a decoy that is gone with its file.
+std::optional<std::string> find_taken_decoy(const StoredRoot& root);
+
+}  // namespace ferry::image::local

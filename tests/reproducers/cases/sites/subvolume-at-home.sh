@@ -1,0 +1,15 @@
+# The job's directory is a btrfs subvolume in the scratch directory. The rank writes after a drain.
+# Rule: the job ends with 0, and the first node has the output. In a control run the directory is a plain one.
+. "$CASES/disks.bash"
+need btrfs
+KIND=btrfs
+make_site 2
+if control; then on $N0 'mkdir run'; else on $N0 'btrfs -q subvolume create run'; fi
+start_job -n 1 --spares 1
+rank 0 'echo "day 1" >restart'
+must_drain $N0
+rank 0 'echo "day 9" >restart; echo done >result'
+end_job
+((JOB_STATUS == 0)) || { recover; fail "status $JOB_STATUS, recover $RECOVER_STATUS, restart has \"$(on $N0 'cat run/restart')\": $(last_said)"; }
+on $N0 'grep -q "day 9" run/restart && test -e run/result' || fail "status 0 without the output"
+ok
