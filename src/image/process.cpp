@@ -21,8 +21,8 @@
 namespace ferry::image {
 namespace {
 
-// Consecutive within a job, because programs name files after their pid; spread between jobs; and
-// under the smallest usual pid_max, 32,768, for up to 16,384 processes.
+// For a host with few pids. Consecutive within a job, because programs name files after their pid;
+// spread between jobs; and under the smallest usual pid_max, 32,768, for up to 16,384 processes.
 keeper::JobPids pids_of_job(const Launch& launch) {
   return {static_cast<std::int32_t>(1000 + launch.job % 15000), launch.count};
 }
@@ -33,7 +33,6 @@ keeper::Identity first_identity(const Launch& launch) {
   return {.pid = pids_of_job(launch).first + static_cast<std::int32_t>(launch.index),
           .host_name = names.nodename,
           .scratch_path = fmt::format("{}/{}", scratch_mount, launch.index),
-          .scratch_is_tmpdir = !has_own_tmpdir(launch.environment),
           .clocks = host_clock_offsets(),
           .started = read_clock(CLOCK_REALTIME_COARSE),
           .job_pids = pids_of_job(launch),
@@ -94,6 +93,10 @@ Result<std::unique_ptr<Process>> Process::start(const Launch& launch,
     kept = Kept::start(orders, host_resources);
   }
   state->kept = FERRY_TRY(std::move(kept));
+  if (state->identity) {
+    state->identity->pid = state->kept->started().pid;
+    state->identity->range_choice = state->kept->started().range_choice;
+  }
   return std::make_unique<Process>(std::move(state));
 }
 
@@ -144,18 +147,6 @@ std::vector<std::string> Process::process_names() const {
 
 void Process::send_signal(int number) {
   state_->kept->ask(keeper::Signal{number});
-}
-
-void Process::set_leftovers(Leftovers fate) {
-  keeper::SetLeftovers leftovers{fate};
-  const std::string& scratch = state_->kept->scratch_directory();
-  if (state_->store && fate == Leftovers::publish && !scratch.empty()) {
-    leftovers.directory = scratch;
-    for (const local::StoredRoot& root : state_->store->roots())
-      leftovers.directory = local::original_of(leftovers.directory, root.record.aliases);
-    leftovers.temporary = state_->store->host_path(parent_of(parent_of(scratch)));
-  }
-  state_->kept->set_leftovers(std::move(leftovers));
 }
 
 Result<> Process::block_lock_calls(const std::set<std::uint64_t>& inodes) {

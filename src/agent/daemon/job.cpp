@@ -16,6 +16,7 @@
 #include "agent/health/slow_node.h"
 #include "agent/hosting/boards.h"
 #include "agent/hosting/ranks.h"
+#include "agent/hosting/step_signal_relay.h"
 #include "agent/link_broker/link_broker.h"
 #include "agent/memory/node_memory.h"
 #include "agent/moves/moves.h"
@@ -58,7 +59,14 @@ struct Job::Parts {
         on_over(std::move(over)),
         home_service(service),
         mesh(loop, credentials, offer.nodes.first, spec.addresses(), incarnation),
-        context{loop, mesh, spec, credentials, offer.nodes.first, incarnation, offer.on_tunnel},
+        context{loop,
+                mesh,
+                spec,
+                credentials,
+                offer.nodes.first,
+                incarnation,
+                offer.on_tunnel,
+                service.log_of(spec.id, spec.nodes[offer.nodes.first].name)},
         tree(context, std::move(offer.predecessors), offer.replaced, tree_handlers()),
         output(context, tree, SpoolLimit(memory_gauge(context), Clock::now())),
         ranks(context, output, rank_handlers()),
@@ -68,6 +76,7 @@ struct Job::Parts {
         obstacle_watch(context, ranks, tree),
         health_command(context, tree, moves),
         suspension_watch(context, tree),
+        step_signals(context, ranks, tree),
         spreading(context, ranks, tree, moves),
         boards(context.loop, ranks),
         group_memory(ranks),
@@ -98,8 +107,8 @@ struct Job::Parts {
         connection->send(net::Topic::history, tree.history());
     });
     commands.subscribe<protocol::StopRequest>(net::Topic::stop,
-                                              [this](Caller caller, auto request) {
-                                                tree.stop_job(std::move(request.job_exit));
+                                              [this](Caller caller, const auto& request) {
+                                                tree.order_stop(request.job_exit);
                                                 if (const auto connection = caller.lock())
                                                   connection->send_bytes(net::Topic::stop, {});
                                               });
@@ -138,7 +147,7 @@ struct Job::Parts {
     mesh.readdress(replacement.node, replacement.machine.address);
     link_broker.paths().forget(replacement.node);
     link_broker.relay().forget(replacement.node);
-    home_service.note_nodes(spec.id, spec.nodes);
+    home_service.note_nodes(spec);
     contact.update(spec.nodes);
   }
 
@@ -174,7 +183,8 @@ struct Job::Parts {
     report.ranks = ranks.reports();
     report.quitting = quitting || drain_on_sigterm.has_value();
     report.networks = link_broker.paths().networks_in_use();
-    report.holds_files = has_tried_home ? home_service.has_news(spec.id) : !moves.stores().empty();
+    report.has_news_of_files = has_tried_home && home_service.has_news(spec.id);
+    report.store_entries = context.store_log->ask(&home::StoreTable::for_report);
     moves.describe(report);
     slow_node_watch.describe(report);
     return report;
@@ -431,6 +441,7 @@ struct Job::Parts {
   ObstacleWatch obstacle_watch;
   HealthCommand health_command;
   SuspensionWatch suspension_watch;
+  StepSignalRelay step_signals;
   Spreading spreading;
   Boards boards;
   GroupMemoryRequests group_memory;
@@ -493,6 +504,10 @@ void Job::start() {
 
 void Job::quit(int signal_number) {
   parts_->quit(signal_number);
+}
+
+void Job::relay_signal(int number) {
+  parts_->step_signals.on_signal(number);
 }
 
 void Job::adopt_node(NodeId caller, Incarnation incarnation,

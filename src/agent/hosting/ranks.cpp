@@ -22,8 +22,6 @@
 namespace ferry::agent {
 namespace {
 
-constexpr std::size_t held_signals_max = 64;
-
 // Only rank 0 has input.
 Result<Fd> make_input(Rank rank, StandardPipes& pipes) {
   if (rank != 0) return open_file("/dev/null", O_RDONLY);
@@ -49,6 +47,18 @@ void report_binding(const std::string& rank, const CpuClaim& claim, const Fd& er
   (void)write_all(errors.get(), as_bytes(fmt::format("ferry: {} {}\n", rank, state)));
 }
 
+bool has_several_hosts(const protocol::JobSpec& spec) {
+  return std::ranges::any_of(std::views::iota(NodeId{0}, NodeId(spec.nodes.size())),
+                             [&](NodeId node) { return !spec.share_a_host(node, 0); });
+}
+
+// Stand-in nodes draw their pids from one kernel.
+image::keeper::Seat keepers_seat(const protocol::JobSpec& spec, Rank rank,
+                                 const protocol::Seat& seat) {
+  if (!has_several_hosts(spec)) return {seat.index, seat.most_neighbours};
+  return {seat.index, seat.most_neighbours, spec.first_nodes[rank], NodeId(spec.nodes.size())};
+}
+
 image::Launch launch_for(const protocol::JobSpec& spec, Rank rank, const protocol::Seat& seat) {
   return {.arguments = spec.program_of(rank).arguments,
           .environment = environment_of(spec, rank, seat),
@@ -57,7 +67,7 @@ image::Launch launch_for(const protocol::JobSpec& spec, Rank rank, const protoco
           .job = spec.id,
           .index = rank,
           .count = spec.rank_count(),
-          .seat = image::keeper::Seat{seat.index, seat.most_neighbours},
+          .seat = keepers_seat(spec, rank, seat),
           .movable = !spec.native};
 }
 
@@ -118,13 +128,9 @@ Result<std::pair<image::HostResources, HostEnds>> Ranks::make_host_resources(Ran
                      .socket_of_rank = Fd(fcntl(rank_end.get(), F_DUPFD_CLOEXEC, 0)),
                      .cpus = std::move(claim.token)};
   if (!host_ends.socket_of_rank) return fail_errno("cannot duplicate a socket");
-  image::HostResources host_resources{
-      .cpus = claim.cpus, .scratch_directory = name_scratch_directory(context_.spec.id, rank)};
-  const auto is_elsewhere = [&](NodeId node) {
-    return !context_.spec.share_a_host(node, context_.self);
-  };
-  if (std::ranges::any_of(std::views::iota(NodeId{0}, NodeId(context_.spec.nodes.size())),
-                          is_elsewhere)) {
+  image::HostResources host_resources{.cpus = claim.cpus,
+                                      .scratch_directory = name_scratch_directory()};
+  if (has_several_hosts(context_.spec)) {
     if (geteuid() == 0) host_resources.system_changes = context_.system_changes;
     host_resources.watches_fuse =
         std::ranges::count(context_.spec.accepted, name_of(Loss::fuse)) == 0;
@@ -151,7 +157,6 @@ void Ranks::adopt(protocol::RankReport report, std::unique_ptr<image::Process> p
   Hosted& hosted = *(hosted_[rank] = std::make_unique<Hosted>(report));
   hosted.cpus = std::move(host_ends.cpus);
   hosted.process = std::move(process);
-  hosted.process->set_leftovers(image::Leftovers::set_aside);
   hosted.socket.emplace(context_.loop, std::move(host_ends.socket),
                         std::move(host_ends.socket_of_rank),
                         [this, rank](const protocol::FromRank& message) {
@@ -160,6 +165,7 @@ void Ranks::adopt(protocol::RankReport report, std::unique_ptr<image::Process> p
                           // a wake-up.
                           if (std::holds_alternative<protocol::Dial>(message)) hear_all(rank);
                         });
+  hosted.signals.emplace(context_.loop, hosted.process);
   hosted.exit_watch.emplace(context_.loop, hosted.process->exit_notice());
   hosted.exit_watch->when_readable([this, rank] { on_first_exit(rank); });
   if (has_mpi_process(report.stage)) watch_mpi_process(rank);
@@ -270,31 +276,21 @@ void Ranks::set_obstacle(Rank rank, std::string obstacle) {
 
 void Ranks::signal_all(int number) {
   for (const auto& [rank, hosted] : hosted_) {
-    if (!hosted->process) continue;
-    if (!hosted->held_signals) {
-      hosted->process->send_signal(number);
-    } else if (hosted->held_signals->size() < held_signals_max) {
-      hosted->held_signals->push_back(number);
-    }
+    if (hosted->process) hosted->signals->send(number);
   }
 }
 
-void Ranks::hold_signals(Rank rank) {
+std::size_t Ranks::hold_signals(Rank rank) {
   Hosted* hosted = alive(rank);
-  if (hosted != nullptr && !hosted->held_signals) hosted->held_signals.emplace();
+  return hosted != nullptr ? hosted->signals->hold() : 0;
 }
 
-std::vector<int> Ranks::take_held_signals(Rank rank) {
-  Hosted* hosted = alive(rank);
-  if (hosted == nullptr) return {};
-  return std::exchange(hosted->held_signals, std::nullopt).value_or(std::vector<int>());
+void Ranks::release_signals(Rank rank, std::span<const int> missed) {
+  if (Hosted* hosted = alive(rank)) hosted->signals->release(missed);
 }
 
 void Ranks::forget(Rank rank) {
-  if (Hosted* hosted = alive(rank)) {
-    hosted->process->set_leftovers(image::Leftovers::remove);
-    ++departures_;
-  }
+  if (alive(rank) != nullptr) ++departures_;
   if (hosted_.erase(rank) > 0) handlers_.on_change(rank);
 }
 

@@ -58,7 +58,7 @@ class Ranks {
   // Somebody else has sent the ranks SIGTERM. Until then end_all() leaves them to act on it.
   void grant_grace(Instant until) { grace_ends_at_ = until; }
   bool is_in_grace() const { return Clock::now() < grace_ends_at_; }
-  bool any_alive() const;  // or still has its keeper, which puts its leftovers in place
+  bool any_alive() const;  // or still has its keeper, which ends its last processes
 
   // Shared, so that a move's worker thread can finish with a rank that has just ended.
   // Null if the rank is not here, has not started or has exited.
@@ -75,9 +75,9 @@ class Ranks {
   // How many ranks have left this node, or have exited here.
   std::uint64_t departures() const { return departures_; }
 
-  // For a leaving rank. Signals for a held rank are queued and not sent, until take_held_signals().
-  void hold_signals(Rank rank);
-  std::vector<int> take_held_signals(Rank rank);
+  // For a rank that moves: see SignalQueue.
+  std::size_t hold_signals(Rank rank);
+  void release_signals(Rank rank, std::span<const int> missed = {});
   void forget(Rank rank);  // the rank's move kills the copy here, which must not end the job
 
   // Arriving.
