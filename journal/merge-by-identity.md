@@ -19,7 +19,7 @@ Only the chosen options below were built. The others were dropped by reasoning, 
 
 Input that only lay there is not read, unless the agent or the root is new, or some file's time of change has gone back.
 
-A difference then needs a verdict. The node's version stands alone if it extends the group's in the same inode, or is later on a disk that the job has had all along.
+A difference then needs a verdict. The node's version stands alone if it extends the group's in the same inode, or is later or in the same inode on a disk that the job has had all along.
 No call turns a time of change back, so an earlier one proves an older disk, and the group's version takes the name.
 Equal times with other bytes come from a bad block or from a mapping, which nothing tells apart once the writer has gone. That keeps both, with 125.
 
@@ -68,4 +68,6 @@ if a spare version does not fit, or if a rank has written where the user may not
 ## What went wrong
 
 - The first plan failed 5 of 12,000 random trees with hard links whose return was cut short, each with a needless conflict or notice. It had taken a link under its old path, in a new directory, for one that had not moved.
+- Any failed disk gave 125 at first, even one that the job had never used. Four older tests of failing disks showed that. A root with no output is now left alone. One with output and no changes keeps its copy, as for a silent node, and the job keeps its status.
+- A tester of the change found [six regressions](bugs/regressions-of-the-merge.md), two of which lost data.
 - It let any file with an earlier time of change give way on a node with a new agent. On a replaced disk that would have displaced files which were never the job's. A file of another identity now gives way only if the disk is known to have gone back.

@@ -4,9 +4,9 @@
 
 **Cause.** For an agent that had stayed, the plan asked only whether the name existed. For a new one, it trusted any file with the same time of birth.
 
-**Fix.** The group's version goes only if the node's extends it, or is later on a disk that the job has had all along. Otherwise both are kept.
+**Fix.** The group's version goes only if the node's extends it, or is later or in the same inode on a disk that the job has had all along. Otherwise both are kept.
 
-**Cost.** A script that puts an older file over the job's output while the job runs gets 125 and both versions.
+**Cost.** A script that replaces the job's output with a new file of an older date while the job runs gets 125 and both versions.
 
 **Test.** `returns/two-jobs-and-a-cleaner` and `restart-staged-again`.
 

@@ -44,6 +44,10 @@ void add_notes(const std::string& root, const Plan& plan, Summary& summary) {
   if (!plan.restored.empty()) note(Conflict::Kind::restored, plan.restored.front());
   if (!plan.unsaved.empty()) note(Conflict::Kind::left_in_store, plan.unsaved.front());
   summary.needs_store |= !plan.unsaved.empty();
+  if (plan.disk_failure.empty()) return;
+  ++summary.conflict_count;
+  summary.conflicts.push_back({Conflict::Kind::disk_fails, root, plan.disk_failure});
+  summary.unproven_roots.push_back(root);
 }
 
 }  // namespace

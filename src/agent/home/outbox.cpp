@@ -37,6 +37,22 @@ Result<> act_on_receipt(StoreLog& log, const local::Store& store,
   return marked;
 }
 
+// A root whose disk at home has failed waits as for a silent node. It gets no mark, since its files
+// have no names here.
+void hold_back(const std::string& root, StoreLog& log, std::vector<local::StoredRoot>& roots,
+               std::shared_ptr<const Parcel>& parcel) {
+  const auto held =
+      std::ranges::find_if(roots, [&](const auto& each) { return each.record.root == root; });
+  if (held == roots.end()) return;
+  StoreEntry entry = entry_of(*held, log.writer(), StoreStage::settled);
+  entry.was_used = entry.outdates_nothing = true;
+  log.note({entry});
+  roots.erase(held);
+  Parcel rest = *parcel;
+  std::erase_if(rest, [&](const auto& each) { return each.stored.record.root == root; });
+  parcel = std::make_shared<Parcel>(std::move(rest));
+}
+
 }  // namespace
 
 Outbox::Outbox(net::Loop& loop, Inbox& inbox, std::function<image::home::Tenure(JobId)> tenure_of)
@@ -280,7 +296,10 @@ void Outbox::conclude(Item& item, Kind kind, Receipt receipt, const Result<Summa
            item.outcome.first_node, kind == Kind::settled ? "here" : "there", summary->written,
            summary->removed, summary->conflict_count);
   if (summary->needs_store && receipt == Receipt::lasting) receipt = Receipt::at_risk;
-  worker().run([log = item.log, store = item.store, roots = item.roots, parcel = item.parcel,
+  std::vector<local::StoredRoot> roots = item.roots;
+  for (const std::string& root : summary->unproven_roots)
+    hold_back(root, *item.log, roots, item.parcel);
+  worker().run([log = item.log, store = item.store, roots, parcel = item.parcel,
                 receipt] { return act_on_receipt(*log, *store, roots, *parcel, receipt); },
                [this, &item, kind, receipt, summary = *summary](const Result<>& done) {
                  if (!done) log_warning("files: a store is left: {}", done.error().message);

@@ -122,7 +122,7 @@ class NameMerger {
     if (do_attributes_clash(here)) return put_beside(planning_, path_, slot_);
     if (needs_own_inode(here)) {
       rewrite(planning_, path_, slot_, *before_);
-    } else if (may_change_name()) {
+    } else if (may_change_name() && !was_never_writable(here)) {
       put(planning_, path_, slot_);
     } else {
       return leave_in_store();
@@ -130,11 +130,20 @@ class NameMerger {
     return {};
   }
 
+  // The copy of another user's file is the user's own.
+  bool was_never_writable(const FileState& here) const {
+    return has_kept_inode() && slot_.holds_original() && have_equal_rights(here, *before_) &&
+           !planning_.real.may_write(slot_.real_path);
+  }
+
   // A rename is all or nothing, so it serves wherever nobody could tell the difference.
   bool needs_own_inode(const FileState& here) const {
     const RealFiles& real = planning_.real;
     if (!has_kept_inode() || !S_ISREG(here.mode) || !real.may_write(slot_.real_path)) return false;
     if (!slot_.holds_original()) return planning_.has_writer(slot_);
+    // Without a time of birth, the group's file may be a new one, and the node's link a backup.
+    if (here.born == Duration() && real.status_of(slot_.real_path).links > detail_.links)
+      return false;
     return !have_equal_rights(here, *before_) || !planning_.owns(here) || !may_change_name() ||
            is_shared() || real.is_restricted(slot_.real_path);
   }
@@ -149,7 +158,8 @@ class NameMerger {
     if (is_decided()) return {};
     if (!is_rewritten() && FERRY_TRY(is_under_another_name())) return {};
     if (!is_touched() && !should_restore()) {
-      if (may_be_output() || !has_kept_inode()) planning_.missing.push_back(path_);
+      if (may_be_output() || !has_kept_inode() || !planning_.versions.before.contains(path_))
+        planning_.missing.push_back(path_);
       return {};
     }
     if (!may_change_name()) return leave_in_store();
@@ -162,8 +172,7 @@ class NameMerger {
     if (other == nullptr || other->path().empty() || !other->holds(identity_of(*before_)))
       return false;
     const FileState* there = FERRY_TRY(planning_.tree.read(other->path()));
-    // On a disk that has gone back, that name is the earlier one.
-    return there != nullptr && there->changed >= before_->changed && !planning_.has_gone_back &&
+    return there != nullptr && there->changed >= before_->changed &&
            (have_equal_contents(*there, after_) ||
             planning_.real.starts_with(other->real_path, after_));
   }
@@ -205,12 +214,20 @@ class NameMerger {
     if (slot_.holds_original() && here.changed == before_->changed && here.size != UINT64_MAX)
       return !planning_.real.has_true_times() || planning_.has_writer(slot_);
     if (FERRY_TRY(is_under_another_name())) return true;
+    // Whoever has overwritten it may have meant the name that the group has taken it from.
+    const bool is_renamed = slot_.real_path != path_;
     if (!may_be_output()) {
-      if (planning_.has_new_root) planning_.to_save.push_back(path_);
+      if (planning_.has_new_root || is_renamed) planning_.to_save.push_back(path_);
       return true;
     }
     const bool is_later = here.modified >= before_->modified;
-    if (planning_.site == Site::kept) return is_later || here.changed < given_.ranks_left;
+    // An older version in a new inode may be another job's duplicate, in place of a lost file.
+    if (planning_.site == Site::kept) {
+      const bool follows = is_later || here.changed < given_.ranks_left || slot_.holds_original() ||
+                           (here.born != Duration() && here.born <= before_->changed);
+      if (follows && is_renamed) planning_.to_save.push_back(path_);
+      return follows;
+    }
     // A prolog may have staged it again, even into the same inode if that is older than the job.
     if (!is_later || !slot_.holds_original() || before_->born < given_.job_started) return false;
     planning_.to_save.push_back(path_);

@@ -81,7 +81,9 @@ class Namer {
     places_[path] = slot;
     if (slot == nullptr || slot->holds_original()) return {};
     slot->before = &before;
-    if (slot->holds_original()) holders_.emplace(identity_of(before), slot);
+    if (!slot->holds_original()) return {};
+    holders_.emplace(identity_of(before), slot);
+    unmoved_.emplace(identity_of(before), slot);
     return {};
   }
 
@@ -115,17 +117,41 @@ class Namer {
     if (!planning_.given.can_move_files) return {};
     // The names in a directory need it at once. A directory that the group has only made anew
     // stays.
-    if (is_directory(&after) && (!target.is_directory() || FERRY_TRY(will_move(target))))
+    if (is_directory(&after) && (!target.is_directory() || FERRY_TRY(will_move(target)) ||
+                                 FERRY_TRY(is_anothers_directory(target, after))))
       FERRY_TRY(make_way(target, after));
     return original ? move_here(path, after, original) : Result<>();
   }
 
   // A file that was overwritten here is no longer the one that the group has renamed.
+  // Nor is a directory whose name the group has used again, if others have worked here by that
+  // name.
   Result<bool> is_intact(Slot& slot) const {
+    if (slot.holds_original() && slot.is_directory()) {
+      return !is_directory(find(planning_.after, slot.path())) || FERRY_TRY(is_undisturbed(slot)) ||
+             planning_.real.is_worked_in(slot.real_path);
+    }
     const FileState* here = slot.holds_original() ? FERRY_TRY(tree_.read(slot)) : nullptr;
     return here != nullptr && (have_equal_contents(*here, *slot.before) ||
                                (planning_.has_only_grown(slot) &&
                                 (slot.before->size > 0 || planning_.has_writer(slot))));
+  }
+
+  Result<bool> is_undisturbed(Slot& slot) const {
+    if (!slot.holds_original()) return !slot.file && slot.before == nullptr;
+    if (!slot.is_directory()) return is_intact(slot);
+    FERRY_TRY(entries_of(planning_, slot));
+    for (const auto& [name, entry] : slot.children) {
+      if (!FERRY_TRY(is_undisturbed(*entry))) return false;
+    }
+    return true;
+  }
+
+  // If the group has made it anew, it is the user's.
+  Result<bool> is_anothers_directory(Slot& slot, const FileState& after) const {
+    if (!slot.file || planning_.owns(*slot.file) || slot.file->owner == after.owner) return false;
+    return planning_.real.may_write(slot.real_path) ||
+           FERRY_TRY(entries_of(planning_, slot)).empty();
   }
 
   // Whether the group has the slot's file, but not under this name. After another copy of the root,
@@ -146,11 +172,15 @@ class Namer {
 
   Result<> move_here(const std::string& path, const FileState& after, Identity original) {
     Slot* source = nullptr;
-    bool is_rename = false;
-    for (auto [each, end] = holders_.equal_range(original); each != end && !is_rename; ++each) {
-      is_rename = FERRY_TRY(will_move(*each->second));
-      if (is_rename || (source == nullptr && FERRY_TRY(may_link(*each->second))))
-        source = each->second;
+    for (auto each = unmoved_.lower_bound(original);
+         source == nullptr && each != unmoved_.end() && each->first == original;
+         each = unmoved_.erase(each)) {
+      if (FERRY_TRY(will_move(*each->second))) source = each->second;
+    }
+    const bool is_rename = source != nullptr;
+    for (auto [each, end] = holders_.equal_range(original); source == nullptr && each != end;
+         ++each) {
+      if (FERRY_TRY(may_link(*each->second))) source = each->second;
     }
     if (source == nullptr || !FERRY_TRY(has_clear_way(path, *source))) return {};
     Slot& occupant = *FERRY_TRY(tree_.slot(path));
@@ -161,9 +191,11 @@ class Namer {
     return {};
   }
 
-  // The kernel may forbid a link to another user's file.
+  // The kernel may forbid a link to another user's file. A write under a name that the group has
+  // kept would have reached the new name too.
   Result<bool> may_link(Slot& slot) const {
     if (slot.is_directory() || !planning_.real.may_write(slot.real_path)) return false;
+    if (slot.holds_original() && slot.holds(original_of(slot.path()))) return true;
     return is_intact(slot);
   }
 
@@ -225,6 +257,7 @@ class Namer {
   std::set<Identity> kept_;                 // the originals that the group still has
   std::map<std::string, Slot*> places_;     // by the path that left; null if it has none
   std::multimap<Identity, Slot*> holders_;  // of the originals
+  std::multimap<Identity, Slot*> unmoved_;  // those of them that may yet be renamed
   std::optional<std::multimap<std::uint64_t, std::string>> paths_;  // the node's, by inode
 };
 

@@ -70,6 +70,7 @@ Result<> send_versions(Stream& stream, const Versions& versions) {
   FERRY_TRY(send_map(stream, versions.after));
   FERRY_TRY(send_long(stream, versions.ledger.lines()));
   FERRY_TRY(send_map(stream, versions.details));
+  FERRY_TRY(send_long(stream, versions.has_changes));
   return send_long(stream, versions.first_mount);
 }
 
@@ -79,6 +80,7 @@ Result<Versions> receive_versions(Stream& stream) {
   versions.ledger =
       local::Ledger(FERRY_TRY(receive_long<std::vector<local::Ledger::Line>>(stream)));
   versions.details = FERRY_TRY(receive_map<local::FileDetail>(stream));
+  versions.has_changes = FERRY_TRY(receive_long<bool>(stream));
   versions.first_mount = FERRY_TRY(receive_long<std::string>(stream));
   return versions;
 }
@@ -99,6 +101,7 @@ Result<SurveyedRoot> survey_root(const local::StoredRoot& stored) {
   ledger.merge(ledger.news_from(std::move(present)));
   root.versions = {std::move(found.origin), std::move(found.now), std::move(ledger),
                    std::move(found.details)};
+  root.versions.has_changes = root.has_changes;
   root.versions.first_mount = FERRY_TRY(local::read_first_mount(stored));
   return root;
 }
@@ -196,11 +199,12 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
     if (local::is_within(given, record.root))
       circumstances.work_directories.push_back(local::relative_to(given, record.root));
   }
+  for (const std::string& path : record.left_out)
+    circumstances.left_out.push_back(local::relative_to(path, record.root));
   // A machine that has replaced the first node has files of its own.
   if (address.first_node != record.home_node) circumstances.site = Site::foreign;
   const bool is_first_node = circumstances.site != Site::foreign;
-  if (is_first_node) FERRY_TRY(check_mounted(record.root, versions));
-  Plan plan = FERRY_TRY(merge_into(record.root, versions, std::move(circumstances), supply));
+  Plan plan = FERRY_TRY(merge_into(record.root, versions, circumstances, supply));
   history = std::move(plan.history);
   if (is_first_node) own_output = history.written;
   return plan;

@@ -52,6 +52,8 @@ bool Planning::may_change_names_in(const Slot& directory) const {
   if (directory.parent == nullptr) return true;  // or no return could be staged
   if (!directory.file) return may_change_names_in(*directory.parent);
   return owns(*directory.file) || !directory.holds_original() ||
+         (after.contains(directory.path()) &&
+          !directory.holds(detail_of(directory.path()).original)) ||
          directory.file->mode != directory.before->mode ||
          directory.file->owner != directory.before->owner || real.may_write(directory.real_path);
 }
@@ -68,6 +70,7 @@ Result<Plan> make_plan(const Versions& versions, const Circumstances& circumstan
   FERRY_TRY(drop_outdated_versions(planning));
   FERRY_TRY(plan_names(planning));
   judge_disk(planning);
+  if (planning.has_gone_back) FERRY_TRY(set_old_names_aside(planning));
   FERRY_TRY(plan_removals(planning));
   FERRY_TRY(plan_merge(planning));
   FERRY_TRY(plan_missing_files(planning));

@@ -18,6 +18,7 @@ struct Versions {
   local::Ledger ledger;        // up to `after`
   local::FileDetails details;  // of `after`
   std::string first_mount;     // see read_first_mount()
+  bool has_changes = true;
 };
 
 enum class Site : std::uint8_t {
@@ -51,6 +52,7 @@ struct Circumstances {
   History earlier;
   FileStates own_output;  // what has come home to this node from the ranks that began here
   std::vector<std::string> work_directories;  // the Tenure's that are in the root, relative to it
+  std::vector<std::string> left_out;          // what did not travel, likewise
   std::set<Identity> half_written;            // perhaps, by a return that was cut short
   bool can_move_files = true;                 // by a rename or a link, anywhere in the root
   bool has_room_to_save = true;               // in Plan::saved_in
@@ -103,6 +105,7 @@ struct Plan {
   History history;       // the earlier one, and this plan
   std::vector<std::string> restored;  // were missing, and may have been removed on purpose
   std::vector<std::string> unsaved;   // only the copy has these, for want of room or of rights
+  std::string disk_failure;  // why the disk is not proven to have a copy that has no changes
 };
 
 // An error if a path would lead out of the root, or a real file cannot be read.

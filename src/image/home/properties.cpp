@@ -8,9 +8,15 @@ namespace {
 
 using Kind = Step::Kind;
 
+// If nobody has changed the node's file since it left, then whatever differs was lost.
+FileState base_of(const FileState& left, const FileState& here) {
+  return identity_of(here) == identity_of(left) && here.changed < left.changed ? here : left;
+}
+
 // Each bit of the mode is a property. Where both sides have changed one, the group's value counts.
-Properties merge_rights(const FileState& before, const FileState& after, const FileState& here,
+Properties merge_rights(const FileState& left, const FileState& after, const FileState& here,
                         const Metadata& metadata) {
+  const FileState& before = base_of(left, here);
   Properties merged{.restrictions = metadata.restrictions};
   if (after.owner != before.owner && after.owner != here.owner) merged.owner = after.owner;
   if (after.group != before.group && after.group != here.group) merged.group = after.group;
@@ -22,7 +28,8 @@ Properties merge_rights(const FileState& before, const FileState& after, const F
   return merged;
 }
 
-Duration merge_times(const FileState& before, const FileState& after, const FileState& here) {
+Duration merge_times(const FileState& left, const FileState& after, const FileState& here) {
+  const FileState& before = base_of(left, here);
   if (after.modified == before.modified) return here.modified;
   return here.modified == before.modified ? after.modified
                                           : std::max(here.modified, after.modified);

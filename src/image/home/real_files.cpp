@@ -9,6 +9,7 @@
 #include "image/home/open_way.h"
 #include "image/local/paths.h"
 #include "image/local/tree_sender.h"
+#include "image/proc.h"
 
 namespace ferry::image::home {
 namespace {
@@ -117,6 +118,13 @@ bool RealFiles::may_write(const std::string& path) const {
   const OpenWay way(top(), local::directory_of(path), X_OK);
   return faccessat(top(), path.c_str(), W_OK, AT_EACCESS | AT_SYMLINK_NOFOLLOW) == 0 ||
          errno != EACCES || status_of(path).owner == user_;
+}
+
+bool RealFiles::is_worked_in(const std::string& directory) const {
+  const auto processes = list_directory("/proc");
+  return processes && std::ranges::any_of(*processes, [&](const auto& process) {
+           return is_within(read_link(process / "cwd").value_or(""), joined(root_, directory));
+         });
 }
 
 bool RealFiles::has_true_times() const {

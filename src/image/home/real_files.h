@@ -26,8 +26,9 @@ class RealFiles {
 
   local::Status status_of(const std::string& path) const;
   bool is_open(const std::string& path, local::OpenFor use) const;
-  bool is_restricted(const std::string& path) const;  // by chattr's `a` or `i`
-  bool may_write(const std::string& path) const;      // if need be, after a chmod
+  bool is_restricted(const std::string& path) const;      // by chattr's `a` or `i`
+  bool may_write(const std::string& path) const;          // if need be, after a chmod
+  bool is_worked_in(const std::string& directory) const;  // by some process, or one below it
   bool has_true_times() const;
 
   // The paths that these inodes have now. It enters only these directories and the user's own.

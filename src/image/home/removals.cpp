@@ -2,6 +2,9 @@
 #include <ranges>
 
 #include "image/home/placement.h"
+#include "image/local/credentials.h"
+#include "image/local/paths.h"
+#include "image/local/walk.h"
 
 namespace ferry::image::home {
 namespace {
@@ -35,7 +38,40 @@ Result<> remove_file(Planning& planning, const std::string& path, Slot& slot) {
   return {};
 }
 
+bool would_have_travelled(const Planning& planning, const Slot& slot, const FileState& file) {
+  const auto is_in_slot = [&](const std::string& path) { return is_within(path, slot.real_path); };
+  return file.owner == planning.real.user() && (file.mode & S_IRUSR) != 0 &&
+         (S_ISREG(file.mode) || S_ISDIR(file.mode) || S_ISLNK(file.mode) || S_ISFIFO(file.mode)) &&
+         !local::is_own_name(slot.name) && !local::is_ticket_name(slot.name) &&
+         std::ranges::none_of(planning.given.left_out, is_in_slot);
+}
+
+// A new name would have set the file's time of change.
+bool was_gone_at_departure(const Planning& planning, const Slot& slot, Duration directory_changed) {
+  if (!slot.file || slot.real_path.empty() || slot.file->changed > directory_changed) return false;
+  if (slot.before != nullptr) return slot.is_directory() != is_directory(slot.before);
+  return !planning.versions.before.contains(slot.real_path) &&
+         would_have_travelled(planning, slot, *slot.file);
+}
+
+Result<> set_old_names_aside(Planning& planning, Slot& slot) {
+  slot.renamed_to = nullptr;  // that name may be the earlier one
+  if (slot.file && slot.is_directory() && is_directory(slot.before) &&
+      slot.file->changed < slot.before->changed) {
+    for (Slot* const entry : FERRY_TRY(entries_of(planning, slot))) {
+      if (was_gone_at_departure(planning, *entry, slot.before->changed))
+        FERRY_TRY(set_aside(planning, *entry));
+    }
+  }
+  for (const auto& [name, entry] : slot.children) FERRY_TRY(set_old_names_aside(planning, *entry));
+  return {};
+}
+
 }  // namespace
+
+Result<> set_old_names_aside(Planning& planning) {
+  return set_old_names_aside(planning, *FERRY_TRY(planning.tree.slot(".")));
+}
 
 Result<> plan_removals(Planning& planning) {
   std::set<std::string> removed;

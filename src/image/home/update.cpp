@@ -87,8 +87,9 @@ std::optional<std::size_t> steps_that_make_room(const Plan& plan, const Versions
     if (needed_bytes <= free_bytes) return count;
     if (needs_file(step)) return std::nullopt;
     ++count;
-    if (step.kind != Kind::remove) continue;
-    const local::Status status = real.status_of(step.source);
+    const local::Status status =
+        real.status_of(step.kind == Kind::remove ? step.source : step.path);
+    if (!step.seen || step.seen->inode != status.id.inode) continue;
     if (++removed_links[status.id.inode] == status.links) free_bytes += status.allocated_bytes;
   }
   return 0;
@@ -104,8 +105,7 @@ Result<> prove_disk(const RealFiles& real) {
   return sync_file_system(real);
 }
 
-}  // namespace
-
+// A later mount would hide what is written beneath a bare mount point.
 Result<> check_mounted(const std::string& root, const Versions& versions) {
   const auto left = versions.before.find(".");
   if (versions.first_mount.empty() || left == versions.before.end()) return {};
@@ -119,6 +119,46 @@ Result<> check_mounted(const std::string& root, const Versions& versions) {
   return fail("the disk that had {} is not mounted at {}; mount it, or another in its place", root,
               versions.first_mount);
 }
+
+Result<Plan> plan_and_carry_out(const std::string& root, const Versions& versions,
+                                Circumstances circumstances, const Supply& supply,
+                                bool& needs_steps) {
+  const RewriteList rewrites(root, circumstances.tag);
+  circumstances.half_written = rewrites.read();
+  for (int attempt = 1;;) {
+    std::error_code shows_below;
+    std::filesystem::create_directories(root, shows_below);
+    const RealFiles real = FERRY_TRY(RealFiles::open(root));
+    Plan plan = FERRY_TRY(make_plan(versions, circumstances, real));
+    needs_steps |= !plan.steps.empty() || !plan.clashes.empty();
+    const auto early_steps = supply.needs_room ? steps_that_make_room(plan, versions, real) : 0;
+    if (!early_steps && !plan.saved_in.empty()) {
+      circumstances.has_room_to_save = false;
+      continue;
+    }
+    Supply listing = supply;
+    listing.fetch = [&](const auto& paths, const auto& staging) -> Result<std::string> {
+      std::string files = FERRY_TRY(supply.fetch(paths, staging));
+      FERRY_TRY(rewrites.add(plan));
+      return files;
+    };
+    const Result<Applied> applied = carry_out(plan, real, listing, early_steps.value_or(0));
+    if (applied == Applied::whole) {
+      if (rewrites.remove()) FERRY_TRY(sync_file_system(real));
+      return plan;
+    }
+    // As between XFS projects, or for a directory in an overlay's lower layer.
+    if (!applied && applied.error().error_number == EXDEV &&
+        std::exchange(circumstances.can_move_files, false))
+      continue;
+    if (!applied && (!applied.error().transient || attempt == plans_max))
+      return tl::unexpected(applied.error());
+    if (attempt++ == plans_max) return fail("{} keeps losing the files that come back", root);
+    if (applied && circumstances.site == Site::kept) circumstances.site = Site::regained;
+  }
+}
+
+}  // namespace
 
 Result<Applied> carry_out(const Plan& plan, const RealFiles& real, const Supply& supply,
                           std::size_t early_steps) {
@@ -154,40 +194,23 @@ Result<Applied> carry_out(const Plan& plan, const RealFiles& real, const Supply&
   return has_all_names(plan, real) ? Applied::whole : Applied::wiped_meanwhile;
 }
 
+// A disk that fails, and on which nothing is known to be outdated, is like a node that is silent.
 Result<Plan> merge_into(const std::string& root, const Versions& versions,
-                        Circumstances circumstances, const Supply& supply) {
-  const RewriteList rewrites(root, circumstances.tag);
-  circumstances.half_written = rewrites.read();
-  for (int attempt = 1;;) {
-    std::error_code shows_below;
-    std::filesystem::create_directories(root, shows_below);
-    const RealFiles real = FERRY_TRY(RealFiles::open(root));
-    Plan plan = FERRY_TRY(make_plan(versions, circumstances, real));
-    const auto early_steps = supply.needs_room ? steps_that_make_room(plan, versions, real) : 0;
-    if (!early_steps && !plan.saved_in.empty()) {
-      circumstances.has_room_to_save = false;
-      continue;
-    }
-    Supply listing = supply;
-    listing.fetch = [&](const auto& paths, const auto& staging) -> Result<std::string> {
-      std::string files = FERRY_TRY(supply.fetch(paths, staging));
-      FERRY_TRY(rewrites.add(plan));
-      return files;
-    };
-    const Result<Applied> applied = carry_out(plan, real, listing, early_steps.value_or(0));
-    if (applied == Applied::whole) {
-      if (rewrites.remove()) FERRY_TRY(sync_file_system(real));
-      return plan;
-    }
-    // As between XFS projects, or for a directory in an overlay's lower layer.
-    if (!applied && applied.error().error_number == EXDEV &&
-        std::exchange(circumstances.can_move_files, false))
-      continue;
-    if (!applied && (!applied.error().transient || attempt == plans_max))
-      return tl::unexpected(applied.error());
-    if (attempt++ == plans_max) return fail("{} keeps losing the files that come back", root);
-    if (applied && circumstances.site == Site::kept) circumstances.site = Site::regained;
-  }
+                        const Circumstances& circumstances, const Supply& supply) {
+  const bool has_output = std::ranges::any_of(versions.before, [&](const auto& entry) {
+    return !S_ISDIR(entry.second.mode) && entry.second.changed >= circumstances.job_started;
+  });
+  bool needs_steps = versions.has_changes || circumstances.site == Site::foreign ||
+                     !circumstances.earlier.changed.empty() || !circumstances.earlier.named.empty();
+  if (!needs_steps && !has_output && circumstances.site == Site::kept)
+    return Plan{.history = circumstances.earlier};
+  const Result<> mounted =
+      circumstances.site == Site::foreign ? Result<>() : check_mounted(root, versions);
+  needs_steps |= !mounted && has_output;
+  Result<Plan> plan = mounted.and_then(
+      [&] { return plan_and_carry_out(root, versions, circumstances, supply, needs_steps); });
+  if (plan || needs_steps) return plan;
+  return Plan{.history = circumstances.earlier, .disk_failure = plan.error().message};
 }
 
 }  // namespace ferry::image::home

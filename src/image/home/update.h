@@ -15,14 +15,12 @@ struct Supply {
   std::function<void(std::string_view)> at_point = [](std::string_view) {};
 };
 
-// An error if the root is not the one that left, and nothing is mounted where its disk was. A later
-// mount would hide what was written there.
-Result<> check_mounted(const std::string& root, const Versions& versions);
-
 // Plans and carries out. Success means that the disk has taken a write and a sync, and has each of
-// the group's versions under some name, or a successor of it, but for Plan::unsaved.
+// the group's versions under some name, or a successor of it; but see Plan::unsaved and
+// Plan::disk_failure. A root in which the job has written nothing is left alone if the agent has
+// stayed, so that a dead disk which the job never used costs nothing.
 Result<Plan> merge_into(const std::string& root, const Versions& versions,
-                        Circumstances circumstances, const Supply& supply);
+                        const Circumstances& circumstances, const Supply& supply);
 
 enum class Applied : bool { whole, wiped_meanwhile };
 

@@ -41,6 +41,7 @@ struct Conflict {
     renamed,   // on the node, to the other path, and the job has gone on under the first
     restored,  // among the missing files that are back, and may have been removed on purpose
     left_in_store,  // among those for which the node has no room, or the user no right there
+    disk_fails,     // that of this root, in which nothing is outdated; `other_path` says how
   };
   Kind kind = Kind::job_beside;
   std::string path;
@@ -55,8 +56,9 @@ struct Summary {
   std::uint64_t path_count = 0;
   std::vector<Conflict> conflicts;
   std::uint64_t conflict_count = 0;
-  bool has_other_in_place = false;  // a version that is not the job's keeps a name
-  bool needs_store = false;         // the node may not keep all of it, so the store stays
+  bool has_other_in_place = false;          // a version that is not the job's keeps a name
+  bool needs_store = false;                 // the node may not keep all of it, so the store stays
+  std::vector<std::string> unproven_roots;  // for which this is no receipt
 };
 
 struct Outcome {

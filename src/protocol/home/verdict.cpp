@@ -24,8 +24,7 @@ std::string describe(const Conflict& conflict, const std::string& node) {
     case Conflict::Kind::renamed:
       return fmt::format(
           "{0} was renamed on {1} while the job changed it, so both are kept: the job's changes "
-          "are in "
-          "{0}, and {2} lacks them",
+          "are in {0}, and {2} lacks them",
           conflict.path, node, conflict.other_path);
     case Conflict::Kind::restored:
       return fmt::format(
@@ -37,6 +36,12 @@ std::string describe(const Conflict& conflict, const std::string& node) {
           "some changes stay in the job's copy, such as {}: {} lacks the room for a spare version, "
           "does not let the user make them, or has changed the same attributes",
           conflict.path, node);
+    case Conflict::Kind::disk_fails:
+      return fmt::format(
+          "{0} may have lost files in {1}: {2}. The job's copy is kept; run `ferry recover` when "
+          "that disk works again, or `ferry recover --gone {0}` to give the files their names "
+          "where they are",
+          node, conflict.path, conflict.other_path);
     case Conflict::Kind::not_removed:
       break;
   }
