@@ -9,6 +9,7 @@
 #include <csignal>
 #include <functional>
 #include <map>
+#include <optional>
 #include <set>
 
 #include "base/time.h"
@@ -23,6 +24,10 @@ struct Context {
   Registers registers{};
   std::uint64_t blocked_signals = 0;
 };
+
+constexpr std::uint64_t signal_bit(int number) {
+  return std::uint64_t{1} << (number - 1);
+}
 
 // ptrace(2), with its arguments made uniform.
 template <class First = long, class Second = long>
@@ -43,6 +48,10 @@ class Tracee {
   Result<> stop(const BeforeRunning& before_running = {});
   Result<> let_go();
 
+  // After a failure of stop(): the threads that it has interrupted, and that have yet to stop.
+  const std::vector<int>& late_threads() const { return late_threads_; }
+  Result<> await_late_stop(int thread) { return await_stops({thread}, Clock::now(), thread); }
+
   // Gives each thread its context, as let_go() would. After this threads() must not
   // change, and let_go() only has to detach the threads that have made no further calls.
   Result<> restore_contexts();
@@ -52,6 +61,9 @@ class Tracee {
 
   // By the host's thread ids.
   std::map<int, Context>& threads() { return threads_; }
+
+  // From now on, no thread makes a call for ferry under a seccomp filter that this process lacks.
+  void inherit_filters_from(int pid);
 
   // Maps the stub, unless an earlier move has.
   Result<> plant_stub();
@@ -83,13 +95,15 @@ class Tracee {
 
  private:
   Result<std::vector<int>> seize_new_threads(Instant began) const;
-  Result<> await_stops(std::vector<int> threads, Instant began);
+  Result<> await_stops(std::vector<int> interrupted, Instant began, int reporters = -1);
   Result<> leave_vdso(int thread, Range vdso, Instant began, const BeforeRunning& before_running);
   Result<bool> keep_stopped(int thread);
   Result<> continue_traced(int thread, Instant began);
   Result<> read_context(int thread);
   Result<> write_context(int thread);
   Result<> resume(int thread, int request, int awaited_signal, long delivered_signal = 0);
+  Result<int> await_report(int thread);
+  Result<> suspend_own_filter(int thread);
   Result<> adopt_new_thread(int parent);
   Result<> await_exit(int thread);
   Result<> take_over(int thread, Registers registers, std::uint64_t blocked_signals);
@@ -103,6 +117,10 @@ class Tracee {
   std::map<int, Context> threads_;
   std::set<int> restored_;  // threads whose registers and mask are those in threads_
   std::vector<int> new_threads_;
+  std::vector<int> late_threads_;
+  long options_ = PTRACE_O_TRACESYSGOOD;
+  std::optional<std::uint64_t> inherited_filters_;
+  std::set<int> unfiltered_;  // threads that have no filter of their own, or a suspended one
   bool has_stop_signal_ = false;
 };
 

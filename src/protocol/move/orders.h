@@ -6,6 +6,7 @@
 
 #include "base/bytes.h"
 #include "base/declared_directories.h"
+#include "protocol/ledger/entries.h"
 #include "protocol/move/outcome.h"
 #include "protocol/view.h"
 
@@ -38,6 +39,10 @@ struct MoveOptions {
   std::optional<Duration> deadline;
   Duration deadline_doubt{};     // the power may go this much earlier, as the notice was seen late
   DeclaredDirectories declared;  // in addition to the job's own
+
+  void note_delay(Duration delay) {
+    if (deadline) *deadline -= delay;
+  }
 };
 
 struct ClusterView {
@@ -47,8 +52,16 @@ struct ClusterView {
 };
 
 struct ClusterViewOrder {};
-struct CordonOrder {};
-struct UndrainOrder {};
+// Closes the node ahead of a HoldOrder. The drain begins even if that order never comes.
+struct CordonOrder {
+  ledger::Party party;
+  MoveOptions move_options;
+};
+// These two are answered once the root knows the node's agent, and their effect.
+struct UndrainOrder {};  // lifts every hold
+struct ReleaseOrder {
+  std::vector<ledger::Party> parties;
+};
 struct CancelOrder {};  // answered once the ranks run again
 
 // A random number. An order that is repeated with the same id is answered, but not carried out
@@ -61,6 +74,17 @@ struct DrainOrder {
   OrderId id = 0;
 };
 
+// A DrainOrder keeps its form, since `ferry drain --here` gives it to the agents of any release.
+struct HoldOrder {
+  ledger::Party party;
+  DrainOrder drain;
+};
+
+// The last word of a drain: fails unless the node is still drained for this party.
+struct VerdictOrder {
+  ledger::Holder holder = ledger::Holder::user;
+};
+
 struct MoveOrder {
   std::vector<Rank> ranks;
   MoveOptions move_options;
@@ -68,8 +92,8 @@ struct MoveOrder {
   OrderId id = 0;
 };
 
-using Order =
-    std::variant<ClusterViewOrder, CordonOrder, UndrainOrder, DrainOrder, MoveOrder, CancelOrder>;
+using Order = std::variant<ClusterViewOrder, CordonOrder, UndrainOrder, HoldOrder, MoveOrder,
+                           CancelOrder, ReleaseOrder, VerdictOrder>;
 
 struct RankProgress {
   Rank rank = 0;
@@ -87,6 +111,8 @@ struct Progress {
 
 constexpr const char* job_is_ending = "the job is ending";  // the failure of every order then
 
+constexpr const char* was_reopened = "it was drained, but has been opened to ranks again";
+
 // The last answer to every order.
 struct Completion {
   std::string failure;               // empty if all went well
@@ -94,6 +120,8 @@ struct Completion {
   std::vector<Rank> elsewhere;       // for a MoveOrder: the ranks that are not on this node
   ClusterView cluster_view;          // for a ClusterViewOrder
   std::vector<PlannedMove> planned;  // for a dry run
+  std::string why_closed;            // for a ReleaseOrder; empty if the node takes ranks
+  std::string duty_of_host;          // for a VerdictOrder: why its machine must stay on
 };
 
 using Answer = std::variant<Progress, Completion>;
