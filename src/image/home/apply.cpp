@@ -91,9 +91,7 @@ Result<> Applier::try_step(const Step& step) {
       FERRY_TRY(put(step));
       break;
     case Kind::rewrite:
-      // A program that runs here keeps its old text.
-      if (const Result<> written = rewrite(step); !written)
-        FERRY_TRY(written.error().error_number == ETXTBSY ? put(step) : written);
+      FERRY_TRY(rewrite(step));
       break;
     case Kind::make_directory:
       FERRY_TRY(

@@ -139,7 +139,9 @@ class NameMerger {
   // A rename is all or nothing, so it serves wherever nobody could tell the difference.
   bool needs_own_inode(const FileState& here) const {
     const RealFiles& real = planning_.real;
-    if (!has_kept_inode() || !S_ISREG(here.mode) || !real.may_write(slot_.real_path)) return false;
+    if (!given_.can_move_files || !has_kept_inode() || !S_ISREG(here.mode) ||
+        !real.may_write(slot_.real_path))
+      return false;
     if (!slot_.holds_original()) return planning_.has_writer(slot_);
     // Without a time of birth, the group's file may be a new one, and the node's link a backup.
     if (here.born == Duration() && real.status_of(slot_.real_path).links > detail_.links)

@@ -147,8 +147,9 @@ Result<Plan> plan_and_carry_out(const std::string& root, const Versions& version
       if (rewrites.remove()) FERRY_TRY(sync_file_system(real));
       return plan;
     }
-    // As between XFS projects, or for a directory in an overlay's lower layer.
-    if (!applied && applied.error().error_number == EXDEV &&
+    // As between XFS projects, in an overlay's lower layer, or for a program that runs here.
+    const int refusal = applied ? 0 : applied.error().error_number;
+    if ((refusal == EXDEV || refusal == ETXTBSY) &&
         std::exchange(circumstances.can_move_files, false))
       continue;
     if (!applied && (!applied.error().transient || attempt == plans_max))

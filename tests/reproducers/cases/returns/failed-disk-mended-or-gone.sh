@@ -1,7 +1,8 @@
 # A node's disk takes an error just after the rank has written its output. The node is drained, and the job ends.
 # The output must get its name: at home once the disk is mended, or on the spare after `ferry recover --gone`.
 . "$CASES/site.bash"
-MOUNT=,errors=remount-ro make_site 2
+MOUNT=,errors=remount-ro
+make_site 2
 for place in $N0 $N1; do
   on $N0 'rm -rf run; mkdir run; sync -f .'
   start_job -n 1 --spares 1 --rejoin manual
