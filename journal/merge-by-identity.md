@@ -69,5 +69,5 @@ if a spare version does not fit, or if a rank has written where the user may not
 
 - The first plan failed 5 of 12,000 random trees with hard links whose return was cut short, each with a needless conflict or notice. It had taken a link under its old path, in a new directory, for one that had not moved.
 - Any failed disk gave 125 at first, even one that the job had never used. Four older tests of failing disks showed that. A root with no output is now left alone. One with output and no changes keeps its copy, as for a silent node, and the job keeps its status.
-- A tester of the change found [seven regressions](bugs/regressions-of-the-merge.md), two of which lost data.
+- A tester of the change found [eight regressions](bugs/regressions-of-the-merge.md), three of which lost data.
 - It let any file with an earlier time of change give way on a node with a new agent. On a replaced disk that would have displaced files which were never the job's. A file of another identity now gives way only if the disk is known to have gone back.

@@ -180,7 +180,7 @@ class Namer {
     const bool is_rename = source != nullptr;
     for (auto [each, end] = holders_.equal_range(original); source == nullptr && each != end;
          ++each) {
-      if (FERRY_TRY(may_link(*each->second))) source = each->second;
+      if (may_link(*each->second)) source = each->second;
     }
     if (source == nullptr || !FERRY_TRY(has_clear_way(path, *source))) return {};
     Slot& occupant = *FERRY_TRY(tree_.slot(path));
@@ -191,12 +191,11 @@ class Namer {
     return {};
   }
 
-  // The kernel may forbid a link to another user's file. A write under a name that the group has
-  // kept would have reached the new name too.
-  Result<bool> may_link(Slot& slot) const {
-    if (slot.is_directory() || !planning_.real.may_write(slot.real_path)) return false;
-    if (slot.holds_original() && slot.holds(original_of(slot.path()))) return true;
-    return is_intact(slot);
+  // The group must have the file under both names, so a write here would have reached the new one
+  // too. The kernel may forbid a link to another user's file.
+  bool may_link(const Slot& slot) const {
+    return !slot.is_directory() && slot.holds_original() && slot.holds(original_of(slot.path())) &&
+           planning_.real.may_write(slot.real_path);
   }
 
   // Whether the directories above the path are there, or can be made.
