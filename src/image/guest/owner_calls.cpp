@@ -84,8 +84,8 @@ std::optional<long> ask_owner_service(keeper::OwnerRequest request, std::optiona
 }
 
 OwnerReply ask_about_process(keeper::OwnerRequest request, std::span<const char> data,
-                             std::span<char> room) {
-  return exchange(request, -1, data, room);
+                             std::span<char> room, int file) {
+  return exchange(request, file, data, room);
 }
 
 gid_t true_group_of(Location file, gid_t shown) {
@@ -119,6 +119,12 @@ extern "C" {
 // Programs compare a file's group with these, to tell their rights.
 int getgroups(int count, gid_t* groups) noexcept {
   return ferry::image::finish_getgroups(syscall(SYS_getgroups, count, groups), count, groups);
+}
+
+int group_member(gid_t group) noexcept {
+  const int count = std::max(0, getgroups(0, nullptr));
+  const std::span groups(static_cast<gid_t*>(alloca(count * sizeof(gid_t))), count);
+  return getgroups(count, groups.data()) == count && std::ranges::count(groups, group) > 0 ? 1 : 0;
 }
 
 // The C library's own checks the bound.
