@@ -104,6 +104,10 @@ void Ranks::on_first_exit(Rank rank) {
   const bool ends_job = *wait_status != 0 && !ends_alone(hosted->report.program, *wait_status);
   if (ends_job && !hosted->terminated) hosted->failed_at = Clock::now();
   hosted->next_look.emplace(context_.loop);
+  const bool may_be_slurms = *wait_status == SIGKILL && !ending_ &&
+                             context_.spec.agents.launcher == protocol::Launcher::slurm;
+  if (may_be_slurms)
+    return hosted->next_look->after(timeouts::step_kill, [this, rank] { end_if_over(rank); });
   end_if_over(rank);
 }
 

@@ -46,6 +46,8 @@ constexpr Duration held_signal_pause = 250ms;
 constexpr Duration held_signal = 3s;
 // Between repeats of a batch system's signal to a node of another allocation.
 constexpr Duration relayed_signal_retry = 250ms;
+// How long after a rank Slurm may take to kill its agent too. The rank is then not to blame.
+constexpr Duration step_kill = 500ms;
 // The delay before SIGTERM when the job ends. If all ranks fail in the same way, the first must not
 // cut short the rank that prints the reason.
 constexpr Duration rank_sigterm = 500ms;

@@ -239,7 +239,8 @@ bool Console::sees_every_rank() const {
 }
 
 bool Console::knows_the_end() const {
-  return state_->membership->facts().ending.has_value();
+  const auto& ending = state_->membership->facts().ending;
+  return ending && (ending->is_final || ending->missing_output.empty());
 }
 
 std::vector<NodeId> Console::nodes_with_news_of_files() const {
