@@ -26,7 +26,7 @@ void add_steps(const std::string& root, const Plan& plan, Summary& summary) {
 
 void add_clash(const std::string& root, const Clash& clash, Summary& summary) {
   summary.has_other_in_place |=
-      !clash.other_path.empty() && !clash.job_has_name && !clash.is_duplicate;
+      !clash.other_path.empty() && !clash.job_has_name && !clash.is_duplicate && !clash.is_input;
   if (++summary.conflict_count > named_files_max) return;
   using enum Conflict::Kind;
   Conflict::Kind kind = clash.job_has_name ? node_beside : job_beside;
@@ -44,6 +44,10 @@ void add_notes(const std::string& root, const Plan& plan, Summary& summary) {
   if (!plan.restored.empty()) note(Conflict::Kind::restored, plan.restored.front());
   if (!plan.unsaved.empty()) note(Conflict::Kind::left_in_store, plan.unsaved.front());
   summary.needs_store |= !plan.unsaved.empty();
+  if (plan.disk_failure.empty()) return;
+  ++summary.conflict_count;
+  summary.conflicts.push_back({Conflict::Kind::disk_fails, root, plan.disk_failure});
+  summary.unproven_roots.push_back(root);
 }
 
 }  // namespace
