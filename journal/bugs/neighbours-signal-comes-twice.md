@@ -9,6 +9,6 @@ That is not all of it: in 20 runs, so 400 moves, no `kill` failed, but one signa
 
 **Cost.** None.
 
-**Test.** None in the tree. The tester's case fails once in 20 runs, so it can be neither expected to pass nor to fail.
+**Test.** `apps/neighbours-signal-comes-twice`, which may fail.
 
 **Found by.** An independent tester (a model).

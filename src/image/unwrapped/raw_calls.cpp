@@ -107,6 +107,14 @@ Location location_at(const Arguments& arguments, int flags_index) {
           (arguments[flags_index] & AT_SYMLINK_NOFOLLOW) == 0};
 }
 
+// The first process is shown a thread's id for its parent, and pidfd_open takes none.
+Arguments with_true_parent(long number, Arguments arguments) {
+  const auto pid = static_cast<int>(arguments[0]);
+  if (number == SYS_pidfd_open && pid == keeper::shown_parent && is_beyond_range(pid))
+    arguments[0] = 1;
+  return arguments;
+}
+
 long call_for_program(long number, const Arguments& arguments) {
   const auto text = [&](int index) { return reinterpret_cast<const char*>(arguments[index]); };
   const auto words = [&](int index) { return reinterpret_cast<char* const*>(arguments[index]); };
@@ -145,9 +153,6 @@ long call_for_program(long number, const Arguments& arguments) {
       return owners.after_setxattr(call(path(0)), named);
     case SYS_fsetxattr:
       return owners.after_setxattr(call(), {file(0)});
-    case SYS_pidfd_open:  // which takes no thread's id
-      return file(0) == keeper::shown_parent && is_beyond_range(file(0))
-          ? enter_kernel(number, {1, arguments[1]}) : call();
     case SYS_getgroups:
       return finish_getgroups(call(), file(0), owners.pointer<gid_t>(1));
     case SYS_statfs: case SYS_access: case SYS_readlink: case SYS_chdir: case SYS_mkdir:
@@ -210,7 +215,7 @@ using namespace ferry::image;
   const bool is_own = caller >= reinterpret_cast<Address>(&own_code_start) &&
                       caller < reinterpret_cast<Address>(&own_code_end);
   if (is_own) return enter_kernel(number, arguments);
-  const long result = call_for_program(number, arguments);
+  const long result = call_for_program(number, with_true_parent(number, arguments));
   if (number != SYS_sched_setaffinity) return result;
   return after_setaffinity(result, static_cast<pid_t>(arguments[0]), arguments[1],
                            reinterpret_cast<const cpu_set_t*>(arguments[2]));
