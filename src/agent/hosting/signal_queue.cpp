@@ -25,7 +25,7 @@ std::size_t SignalQueue::hold() {
 void SignalQueue::release(std::span<const int> missed) {
   is_held_ = false;
   queued_.insert(queued_.begin(), missed.begin(), missed.end());
-  if (!queued_.empty()) backlog_moved_at_ = Clock::now();
+  if (!queued_.empty()) backlog_due_ = Clock::now() + timeouts::held_signals;
   send_queued();
 }
 
@@ -33,21 +33,25 @@ void SignalQueue::send_queued() {
   const auto process = process_.lock();
   for (; process && !queued_.empty(); queued_.pop_front()) {
     const int number = queued_.front();
-    if (must_wait(number))
-      return next_try_.after(timeouts::held_signal_pause, [this] { send_queued(); });
+    if (must_wait(number)) return next_try_.after(pause(), [this] { send_queued(); });
     process->send_signal(number);
-    if (queued_.size() > 1) backlog_moved_at_ = Clock::now();
     sent_at_[number] = Clock::now();
   }
+}
+
+// It shrinks, so that the queue also catches up with signals that keep coming.
+Duration SignalQueue::pause() const {
+  return std::clamp<Duration>((backlog_due_ - Clock::now()) / std::ssize(queued_),
+                              timeouts::held_signal_pause_min, timeouts::held_signal_pause_max);
 }
 
 // A rank that blocks a signal for long would have lost its repeats without a move too.
 bool SignalQueue::must_wait(int number) const {
   const Instant now = Clock::now();
-  if (number == SIGSTOP || number == SIGCONT || now > backlog_moved_at_ + timeouts::held_signal)
+  if (number == SIGSTOP || number == SIGCONT || now > backlog_due_ + timeouts::held_signals)
     return false;
   const auto last = sent_at_.find(number);
-  return (last != sent_at_.end() && now < last->second + timeouts::held_signal_pause) ||
+  return (last != sent_at_.end() && now < last->second + pause()) ||
          (image::pending_signal_set(process_.lock()->pid()) >> (number - 1) & 1) != 0;
 }
 

@@ -25,12 +25,13 @@ class SignalQueue {
 
  private:
   void send_queued();
+  Duration pause() const;
   bool must_wait(int number) const;
 
   std::weak_ptr<image::Process> process_;
   std::deque<int> queued_;  // at most SignalLog::kept_max
   std::map<int, Instant> sent_at_;
-  Instant backlog_moved_at_;  // when signals that had to wait were last released or sent
+  Instant backlog_due_;  // when those that were last held, and all since, should have been sent
   bool is_held_ = false;
   net::Timer next_try_;
 };

@@ -41,9 +41,11 @@ constexpr Duration reserved_agent = 5min;
 constexpr Duration rejoin_offer = 5s;
 // Between two signals of one number that a move has held back. A handler often only sets a flag,
 // which the program must have time to clear.
-constexpr Duration held_signal_pause = 250ms;
-// How long such a signal waits for the rank to take the one before.
-constexpr Duration held_signal = 3s;
+constexpr Duration held_signal_pause_min = 5ms;
+constexpr Duration held_signal_pause_max = 250ms;
+// Such signals are spread over this time at most. They wait as long again for a rank that blocks
+// them.
+constexpr Duration held_signals = 3s;
 // Between repeats of a batch system's signal to a node of another allocation.
 constexpr Duration relayed_signal_retry = 250ms;
 // How long after a rank Slurm may take to kill its agent too. The rank is then not to blame.

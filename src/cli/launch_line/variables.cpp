@@ -54,7 +54,7 @@ void note_unread_parameters(LaunchLine& line) {
 }  // namespace
 
 std::string first_remote_shell(std::string_view list) {
-  return std::string(list.substr(0, list.find(" :")));
+  return std::string(list.substr(0, list.find(':')));
 }
 
 void read_remote_shell_variable(LaunchLine& line) {

@@ -106,24 +106,28 @@ bool leaves_room_for_lock_file(std::string_view name) {
   return name.size() <= letters_max;
 }
 
-// Collective. Each rank derives the lock file's name from its own name for the file, so all must be
-// in one directory. Ranks of one group share /dev/shm wherever they move.
+// Collective. Each rank derives the lock file's name from its own name for the file, so all must
+// have one name in one directory. Ranks of one group share /dev/shm wherever they move.
 std::string choose_name_for_lock_file(const OpenFile& file, bool can_lock_beside) {
   struct Opener {
     std::uint64_t number;     // the first rank's counts
     std::uint64_t directory;  // its inode; 0 if it cannot have the lock file
+    std::uint64_t last_name;  // its hash
     std::uint64_t group;
   };
   if (!one_sided::take_over_windows()) return "";
   struct stat directory{};
   if (can_lock_beside)
     stat((std::filesystem::path(file.name).parent_path() / ".").c_str(), &directory);
-  const Opener own{random_number(), directory.st_ino, Endpoint::instance().group()};
+  const Opener own{random_number(), directory.st_ino,
+                   hash_value(std::filesystem::path(file.name).filename()),
+                   Endpoint::instance().group()};
   const std::vector<Opener> all = one_sided::gather_from_all(own, file.communicator);
   const auto all_share = [&](std::uint64_t Opener::* field) {
     return std::ranges::count(all, own.*field, field) == std::ssize(all);
   };
-  if (!all_share(&Opener::group) || (own.directory != 0 && all_share(&Opener::directory)))
+  if (!all_share(&Opener::group) ||
+      (own.directory != 0 && all_share(&Opener::directory) && all_share(&Opener::last_name)))
     return "";
   return fmt::format("/dev/shm/mpi-file-pointer-{:x}", all.front().number);
 }
