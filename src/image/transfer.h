@@ -104,8 +104,9 @@ struct SharedFiles {
 // What the destination learns from the source about the process's locks.
 struct LockNews {
   std::vector<std::string> written_by_other_ranks;  // a change in these files proves nothing
-  std::atomic<bool> source_unlocked = false;        // may be set during Restorer::release()
-  std::atomic<bool> is_called_off = false;          // likewise; it then fails if it must wait
+  Duration source_patience{};  // how long the source keeps its locks for the destination
+  std::atomic<bool> source_unlocked = false;  // may be set during Restorer::release()
+  std::atomic<bool> is_called_off = false;    // likewise; it then fails if it must wait
 };
 
 class GroupMemoryDeparture;

@@ -4,7 +4,7 @@
 #include <sys/epoll.h>
 
 #include <algorithm>
-#include <set>
+#include <map>
 
 #include "image/borrow.h"
 #include "image/descriptors/of_kind.h"
@@ -22,6 +22,10 @@ bool has_fired(const Epoll::Watch& watch) {
 
 bool is_edge(const Epoll::Watch& watch) {
   return (watch.events & (EPOLLET | EPOLLONESHOT)) == EPOLLET;
+}
+
+bool is_level(const Epoll::Watch& watch) {
+  return (watch.events & (EPOLLET | EPOLLONESHOT)) == 0;
 }
 
 bool is_ready(const Fd& file, std::uint32_t events) {
@@ -61,14 +65,16 @@ Result<Edge> edge_of(int pidfd, const std::vector<Descriptor>& descriptors,
   return is_quiet ? Edge::can_be_read : Edge::unknown;
 }
 
-// Returns their data.
-Result<std::set<std::uint64_t>> take_events(int pidfd, int number, const Epoll& epoll) {
+// The place of each event in the queue, by its data.
+using Events = std::map<std::uint64_t, int>;
+
+Result<Events> take_events(int pidfd, int number, const Epoll& epoll) {
   const Fd events = FERRY_TRY(borrow(pidfd, number));
   std::vector<epoll_event> taken(epoll.watches.size());
   const int count = epoll_wait(events.get(), taken.data(), static_cast<int>(taken.size()), 0);
   if (count < 0) return fail_errno("cannot read its epoll descriptor {}", number);
-  std::set<std::uint64_t> data;
-  for (int i = 0; i < count; ++i) data.insert(std::uint64_t{taken[i].data.u64});
+  Events data;
+  for (int i = 0; i < count; ++i) data.emplace(std::uint64_t{taken[i].data.u64}, i);
   return data;
 }
 
@@ -79,12 +85,10 @@ void renew(Calls& calls, int number, const Epoll::Watch& watch, std::uint32_t mo
             watch.number, calls.place(event));
 }
 
-Result<> put_events_back(Tracee& tracee, int number, const Epoll& epoll,
-                         const std::set<std::uint64_t>& taken) {
+Result<> put_events_back(Tracee& tracee, int number, const Epoll& epoll, const Events& taken) {
   Calls calls(tracee);
   for (const Epoll::Watch& watch : epoll.watches) {
-    if (taken.contains(watch.data) && !watch.is_reported && !has_fired(watch) &&
-        (watch.events & (EPOLLET | EPOLLONESHOT)) != 0)
+    if (taken.contains(watch.data) && !watch.is_reported && !has_fired(watch) && !is_level(watch))
       renew(calls, number, watch);
   }
   FERRY_TRY(calls.run());
@@ -146,10 +150,16 @@ Result<> capture_edges(Tracee& frozen, int pidfd, std::vector<Descriptor>& descr
       if (FERRY_TRY(edge_of(pidfd, descriptors, watch)) == Edge::can_be_read)
         ready.push_back(&watch);
     }
-    if (ready.empty()) continue;
+    // The kernel queues the events of level-triggered watches again, in the same order.
+    if (epoll->watches.empty() || (ready.empty() && !std::ranges::all_of(epoll->watches, is_level)))
+      continue;
     const auto pending = FERRY_TRY(take_events(pidfd, descriptor.number, *epoll));
     for (Epoll::Watch* watch : ready)
       watch->is_reported = has_fired(*watch) || !pending.contains(watch->data);
+    // The destination adds them in this order, and so queues their events in it.
+    std::ranges::stable_sort(epoll->watches, {}, [&](const Epoll::Watch& watch) {
+      return pending.contains(watch.data) ? pending.at(watch.data) : std::ssize(epoll->watches);
+    });
     FERRY_TRY(put_events_back(frozen, descriptor.number, *epoll, pending));
   }
   return {};

@@ -89,12 +89,31 @@ bool risks_shared_lock(const Remaining& wanted) {
   return wanted.is_shared && wanted.lock.kind == Lock::Kind::flock;
 }
 
-// Returns false if another process holds the lock.
-Result<bool> try_upgrade(Tracee& restore_target, const Remaining& wanted) {
-  if (FERRY_TRY(try_lock(restore_target, wanted.number, wanted.lock))) return true;
-  if (risks_shared_lock(wanted))
-    std::ignore = set_lock(restore_target, wanted.number, wanted.lock, F_RDLCK);
-  return false;
+// Returns false if another process holds the lock. A shared lock that is lost is taken again by the
+// very next call.
+Result<bool> try_upgrade(Tracee& restore_target, const Remaining& wanted, int tries = 1) {
+  Calls calls(restore_target);
+  for (int i = 0; i < tries; ++i) {
+    add_lock_call(calls, wanted.number, wanted.lock, F_WRLCK);
+    calls.end_if_last_succeeds();
+    if (!risks_shared_lock(wanted)) continue;
+    add_lock_call(calls, wanted.number, wanted.lock, F_RDLCK);
+    calls.attempt_last();
+  }
+  FERRY_TRY(calls.run());
+  if (calls.has_ended_early()) return true;
+  errno = static_cast<int>(-calls.result(0));
+  if (errno == EAGAIN || errno == EACCES) return false;
+  return fail_errno("at the destination: cannot lock {}", wanted.lock.path);
+}
+
+// Whether an upgrade is sure to fail. The list lacks readers on other hosts.
+bool has_other_reader(const Lock& lock) {
+  const std::string all = read_proc_locks().value_or("");
+  const std::string file = fmt::format(":{} 0 EOF", lock.inode);
+  return std::ranges::count_if(lines_of(all), [&](std::string_view line) {
+           return line.ends_with(file) && words_of(line).at(1) == "FLOCK";
+         }) > 1;
 }
 
 // Not if each host has a file system of its own there.
@@ -127,14 +146,7 @@ bool is_held_for_writing(int pid, int number, const Lock& lock) {
 
 // No kernel lets a writer queue ahead of readers, and a reader in a loop leaves the lock free for a
 // microsecond. Only tries without a pause can hit that.
-Result<> try_lock_in_a_burst(Tracee& restore_target, int number, const Lock& lock) {
-  constexpr int tries = 2000;
-  Calls calls(restore_target);
-  add_lock_call(calls, number, lock, F_WRLCK);
-  calls.attempt_last(tries);
-  FERRY_TRY(calls.run());
-  return {};
-}
+constexpr int tries_in_a_burst = 2000;
 
 // Returns whether the lock is now held as a shared one.
 bool await_shared_lock(Tracee& restore_target, const Remaining& wanted, const LockNews& news,
@@ -162,7 +174,13 @@ Result<bool> await_lock(Tracee& restore_target, const Remaining& wanted, const L
   bool has_met_reader = false;
   while (!news.is_called_off) {
     const bool should_be_free = news.source_unlocked;
-    if (FERRY_TRY(try_upgrade(restore_target, wanted))) return has_met_reader;
+    const bool is_long = has_met_reader && Clock::now() - began > timeouts::lock_reader_patience;
+    if (is_long) FERRY_TRY(on_long_wait());
+    const bool is_in_vain =
+        has_met_reader && !is_long && risks_shared_lock(wanted) && has_other_reader(lock);
+    if (!is_in_vain &&
+        FERRY_TRY(try_upgrade(restore_target, wanted, is_long ? tries_in_a_burst : 1)))
+      return has_met_reader;
     if (should_be_free && is_held_for_writing(restore_target.pid(), number, lock)) {
       return fail("a process outside the job took the lock on {} while it passed between hosts",
                   lock.path);
@@ -170,12 +188,7 @@ Result<bool> await_lock(Tracee& restore_target, const Remaining& wanted, const L
     if (should_be_free && !std::exchange(has_met_reader, true))
       log_warning("waiting for a process outside the job to give up its read lock on {}",
                   lock.path);
-    if (has_met_reader && Clock::now() - began > timeouts::lock_reader_patience) {
-      FERRY_TRY(on_long_wait());
-      FERRY_TRY(try_lock_in_a_burst(restore_target, number, lock));
-    } else {
-      pause_briefly(began);
-    }
+    if (!is_long) pause_briefly(began);
   }
   return fail("{} is still locked", lock.path);
 }
@@ -184,6 +197,7 @@ Result<bool> await_lock(Tracee& restore_target, const Remaining& wanted, const L
 
 Result<> LockHandover::take_available(Tracee& restore_target,
                                       const std::vector<Descriptor>& descriptors) {
+  before_commit_ = Clock::now();
   for (const Descriptor& descriptor : descriptors) {
     for (const Lock& lock : descriptor.locks) {
       if (FERRY_TRY(try_lock(restore_target, descriptor.number, lock))) {
@@ -206,6 +220,8 @@ void LockHandover::share_remaining(Tracee& restore_target, const LockNews& news)
   const Gap gap = std::ranges::all_of(remaining_, is_flock) ? Gap::none : Gap::possible;
   for (Remaining& each : remaining_)
     each.is_shared = await_shared_lock(restore_target, each, news, gap);
+  has_shared_in_time_ =
+      !news.source_unlocked && Clock::now() - before_commit_ < news.source_patience;
   // The free locks are the most urgent.
   std::ranges::stable_sort(remaining_, {}, &Remaining::is_shared);
 }
@@ -236,16 +252,29 @@ Result<std::string> LockHandover::await_all(Tracee& restore_target, const LockNe
   return warning;
 }
 
+// If so, the lock was never free, and whoever has changed the file has not had it. A source that
+// has died, and so has lost its lock early, sends no word.
+bool LockHandover::was_shared_with_source(const Remaining& lock, const LockNews& news) const {
+  if (!lock.is_shared || !has_shared_in_time_) return false;
+  await_release_by_source(news, Clock::now());
+  return news.source_unlocked;
+}
+
 // Logs are commonly appended to by processes that take no lock, so growth proves nothing.
 Result<std::string> LockHandover::take_remaining(Tracee& restore_target,
                                                  const LockNews& news) const {
   const Instant began = Clock::now();
   std::string warning = FERRY_TRY(await_all(restore_target, news));
-  for (const auto& [number, lock, before, is_shared] : remaining_) {
+  const bool has_met_reader = !warning.empty();
+  for (const Remaining& each : remaining_) {
+    const auto& [number, lock, before, is_shared] = each;
     if (std::ranges::count(news.written_by_other_ranks, lock.path) > 0) continue;
     const Result<Contents> after = read_contents(restore_target.pid(), number, lock, before);
-    if (after && (after->digest != before.digest || after->file_bytes < before.file_bytes))
+    if (after && (after->digest != before.digest || after->file_bytes < before.file_bytes)) {
+      if (!(has_met_reader && risks_shared_lock(each)) && was_shared_with_source(each, news))
+        continue;
       return fail("another process changed {} while its lock passed between hosts", lock.path);
+    }
     if (!after) {
       warning =
           fmt::format("cannot tell whether {} changed while its lock passed between hosts: {}",

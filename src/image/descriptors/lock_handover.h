@@ -48,7 +48,10 @@ class LockHandover {
 
  private:
   Result<std::string> await_all(Tracee& restore_target, const LockNews& news) const;
+  bool was_shared_with_source(const Remaining& lock, const LockNews& news) const;
 
+  Instant before_commit_;
+  bool has_shared_in_time_ = false;  // before the source could have stopped waiting for that
   std::vector<Remaining> remaining_;
   bool shares_with_source_ = false;  // some lock is held by both copies
 };

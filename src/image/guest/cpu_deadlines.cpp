@@ -67,7 +67,10 @@ int set_limit_timer(CpuTimes& carried) {
   rlimit limit{};
   const bool has_moved = carried.threads.front().id == syscall(SYS_getpid);  // no child of vfork
   if (!has_moved || getrlimit(RLIMIT_CPU, &limit) != 0) return 0;
-  const std::optional<Duration> due = soft_cpu_limit(limit.rlim_cur, limit.rlim_max);
+  struct sigaction action{};
+  sigaction(SIGXCPU, nullptr, &action);
+  const std::optional<Duration> due =
+      soft_cpu_limit(limit.rlim_cur, limit.rlim_max, action.sa_handler != SIG_DFL);
   if (due && carried.limit_timer == CpuTimes::no_timer) make_limit_timer(carried);
   itimerspec setting{.it_interval = to_timespec(cpu_limit_interval)};
   if (due) setting.it_value = to_timespec(at_least_an_instant(*due - carried.total));

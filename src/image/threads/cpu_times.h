@@ -48,9 +48,11 @@ struct ResourceUsage {
 // Not a timeout: the kernel repeats SIGXCPU after this much CPU time.
 constexpr Duration cpu_limit_interval = 1s;
 
-// The CPU time at which RLIMIT_CPU raises SIGXCPU, if it does.
-inline std::optional<Duration> soft_cpu_limit(std::uint64_t soft, std::uint64_t hard) {
-  if (soft >= hard || soft > INT32_MAX) return std::nullopt;
+// The CPU time at which RLIMIT_CPU warns a process. Not if SIGXCPU would kill it, since a timer
+// cannot know that another process has raised the limit.
+inline std::optional<Duration> soft_cpu_limit(std::uint64_t soft, std::uint64_t hard,
+                                              bool has_handler) {
+  if (!has_handler || soft >= hard || soft > INT32_MAX) return std::nullopt;
   return std::chrono::seconds(soft);
 }
 

@@ -85,16 +85,16 @@ Result<> make_restartable(const RemoteMemory& memory, Registers& registers) {
   return {};
 }
 
-// ptrace tells the mask from before the call, and /proc the call's own. The thread keeps the call's
-// until the call has returned.
+// ptrace tells the mask from before the call, and /proc the call's own. Outside the call, the
+// thread blocks the signals of both until the call has returned.
 Result<> keep_signal_mask(const StoppedCall& call, int thread, std::uint64_t& blocked_signals) {
   if (!is_among(calls_with_signal_mask, call.registers.orig_rax)) return {};
   const std::string status = FERRY_TRY(read_proc(thread, "status"));
-  const std::uint64_t of_call = leading_number(value_after(status, "SigBlk"), 16);
-  if (of_call == blocked_signals) return {};
+  const std::uint64_t both = blocked_signals | leading_number(value_after(status, "SigBlk"), 16);
+  if (both == blocked_signals) return {};
   return call.trampolines.enter(call.registers, [&](Trampoline& record) {
     record.restores_signal_mask = 1;
-    record.signal_mask = std::exchange(blocked_signals, of_call);
+    record.signal_mask = std::exchange(blocked_signals, both);
   });
 }
 

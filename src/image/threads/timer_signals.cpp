@@ -62,7 +62,7 @@ class TimerSignals {
     if (left > interval) return false;
     const Duration first = query->second.now(calls_) + left - (signal.si_overrun + 1L) * interval;
     set_timer_at(calls_, query->first, first, interval);
-    found[query->first] = first;
+    found.emplace(query->first, FirstExpiry{first, static_cast<std::uint32_t>(found.size())});
     return true;
   }
 

@@ -109,6 +109,8 @@ Duration TimerQuery::now(const Calls& calls) const {
 void set_timer_at(Calls& calls, int id, Duration time, Duration interval) {
   const itimerspec setting{to_timespec(interval), to_timespec(at_least_an_instant(time))};
   calls.add("start a timer", SYS_timer_settime, id, TIMER_ABSTIME, calls.place(setting), 0);
+  // The interrupt that ends this sleep raises the signal, ahead of the next timer's.
+  calls.attempt(SYS_nanosleep, calls.place(timespec{0, 1}), 0);
 }
 
 Result<Timers> capture_timers(Tracee& tracee, const FirstExpiries& expired) {
@@ -127,8 +129,10 @@ Result<Timers> capture_timers(Tracee& tracee, const FirstExpiries& expired) {
   for (auto query = queries.begin(); PosixTimer & timer : timers.posix_timers) {
     timer.countdown = query->countdown(calls);
     timer.read_at = (query++)->now(calls);
-    if (expired.contains(timer.id))
-      timer.countdown.left = -at_least_an_instant(timer.read_at - expired.at(timer.id));
+    if (const auto first = expired.find(timer.id); first != expired.end()) {
+      timer.countdown.left = -at_least_an_instant(timer.read_at - first->second.time);
+      timer.place = first->second.place;
+    }
     FERRY_TRY(name_counted_thread(tracee, timer));
   }
   return timers;
@@ -172,7 +176,11 @@ void start_timers(Calls& calls, const Timers& timers, Duration elapsed) {
                             to_timeval(std::max<Duration>(left, 1us))};
     calls.add("start a timer", SYS_setitimer, which, calls.place(setting), 0);
   }
-  for (const PosixTimer& timer : timers.posix_timers) {
+  std::vector<PosixTimer> in_order = timers.posix_timers;
+  std::ranges::sort(in_order, {}, [](const PosixTimer& timer) {
+    return std::pair(timer.place, timer.countdown.left);
+  });
+  for (const PosixTimer& timer : in_order) {
     const Duration lost = counts_cpu_time(timer.clock) ? 0s : elapsed;
     if (timer.countdown.left == 0s || timer.countdown.left > lost) {
       calls.add("start a timer", SYS_timer_settime, timer.id, 0,

@@ -18,7 +18,8 @@ struct PosixTimer {
   std::uint64_t value = 0;
   std::int32_t thread = 0;  // in the process's own ids
   Countdown countdown;
-  Duration read_at{};  // on its clock
+  Duration read_at{};                // on its clock
+  std::uint32_t place = UINT32_MAX;  // as in FirstExpiry, if its signal is pending
 };
 
 struct Timers {
@@ -41,8 +42,12 @@ class TimerQuery {
   Address now_;
 };
 
-// For timers whose signal is pending, by id: when that was raised, on the timer's clock.
-using FirstExpiries = std::map<std::int32_t, Duration>;
+// Of a timer whose signal is pending.
+struct FirstExpiry {
+  Duration time{};          // on the timer's clock
+  std::uint32_t place = 0;  // in the order in which the signals were raised
+};
+using FirstExpiries = std::map<std::int32_t, FirstExpiry>;  // by the timer's id
 
 Result<Timers> capture_timers(Tracee& tracee, const FirstExpiries& expired);
 

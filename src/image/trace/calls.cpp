@@ -36,7 +36,8 @@ Result<std::uint64_t> Calls::run() {
 Result<> Calls::run_all(std::span<Entry> entries, std::span<const std::string> purposes) {
   constexpr std::size_t entries_max = (stub::call_data - stub::call_table) / sizeof(Entry) - 1;
   FERRY_TRY(tracee_.memory().write(stub::call_data, data_));
-  for (std::size_t first = 0; first < entries.size(); first += entries_max) {
+  has_ended_early_ = false;
+  for (std::size_t first = 0; first < entries.size() && !has_ended_early_; first += entries_max) {
     const std::size_t count = std::min(entries_max, entries.size() - first);
     FERRY_TRY(run_some(entries.subspan(first, count), purposes.subspan(first, count)));
   }
@@ -50,10 +51,13 @@ Result<> Calls::run_some(std::span<Entry> entries, std::span<const std::string> 
   FERRY_TRY(memory.write(stub::call_table, std::as_bytes(entries)));
   FERRY_TRY(memory.store(end, Entry{}));
   const Address reached = FERRY_TRY(tracee_.run_calls(thread_));
-  if (reached == end) return memory.read(stub::call_table, std::as_writable_bytes(entries));
+  const std::size_t index = (reached - stub::call_table) / sizeof(Entry);
+  has_ended_early_ = index < entries.size() && entries[index].ends_run == Outcome::success;
+  if (reached == end || has_ended_early_)
+    return memory.read(stub::call_table, std::as_writable_bytes(entries));
   const auto error_number = static_cast<int>(-FERRY_TRY(memory.load<Entry>(reached)).result);
   const std::string hint = mapping_limit_hint(tracee_.pid(), error_number);
-  return fail_errno("cannot {}{}", purposes[(reached - stub::call_table) / sizeof(Entry)], hint);
+  return fail_errno("cannot {}{}", purposes[index], hint);
 }
 
 }  // namespace ferry::image

@@ -26,15 +26,14 @@ class Calls {
   template <class... Arguments>
   void attempt(long number, Arguments... arguments) {
     add("", number, arguments...);
-    entries_.back().may_fail = 1;
+    attempt_last();
   }
 
-  // Makes the last call that many times, and ignores its failures.
-  void attempt_last(std::size_t times) {
-    entries_.back().may_fail = 1;
-    entries_.resize(entries_.size() + times - 1, entries_.back());
-    purposes_.resize(entries_.size());
-  }
+  void attempt_last() { entries_.back().ends_run = Outcome::neither; }
+
+  // The last call may fail. If it does not, run() skips the rest.
+  void end_if_last_succeeds() { entries_.back().ends_run = Outcome::success; }
+  bool has_ended_early() const { return has_ended_early_; }
 
   // Copies an argument, or room for an answer, to where the calls can reach it.
   Address place_bytes(ByteView bytes);
@@ -59,10 +58,12 @@ class Calls {
   }
 
  private:
+  enum class Outcome : std::int64_t { success = -1, failure = 0, neither = 1 };  // as in the stub
+
   struct Entry {
     long number = -1;
     std::array<std::uint64_t, 6> arguments{};
-    std::uint64_t may_fail = 0;
+    Outcome ends_run = Outcome::failure;
     std::int64_t result = 0;
   };
 
@@ -75,6 +76,7 @@ class Calls {
   std::vector<std::string> purposes_;
   std::vector<std::int64_t> results_;
   Bytes data_;
+  bool has_ended_early_ = false;
 };
 
 }  // namespace ferry::image

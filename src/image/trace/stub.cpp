@@ -9,7 +9,7 @@ asm(R"(
 ferry_stub_start:
 
   # run_calls: makes the system calls in the table at %rbx (Calls::Entry), up to a negative number
-  # or a failure that is not allowed. It uses no stack.
+  # or an outcome at which its entry ends the run. It uses no stack.
 .Lferry_run_calls:
 1:mov (%rbx), %rax
   test %rax, %rax
@@ -23,10 +23,10 @@ ferry_stub_start:
   syscall
   mov %rax, 64(%rbx)
   cmp $-4095, %rax
-  jb 2f
-  cmpq $0, 56(%rbx)
+  sbb %rax, %rax
+  cmp 56(%rbx), %rax
   je 3f
-2:add $72, %rbx
+  add $72, %rbx
   jmp 1b
 
   # tkill(gettid(), SIGSTKFLT) stops it for the tracer. A breakpoint would do too, but the kernel

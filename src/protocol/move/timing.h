@@ -20,6 +20,12 @@ struct Timing {
   Duration vote = timeouts::vote_result;
   Duration resignation = timeouts::witness_drain;
   Duration node_timeout = timeouts::default_node_timeout;  // the job's
+
+  // How long a source waits for the destination to share its file locks. A destination that cannot
+  // reach the source gives its own up after one node timeout.
+  Duration lock_sharing() const {
+    return std::min<Duration>(node_timeout, timeouts::brief_node_timeout_max) / 2;
+  }
 };
 
 // When to repeat a message: soon at first, then at a quarter of that rate.

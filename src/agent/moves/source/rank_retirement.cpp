@@ -18,9 +18,7 @@ RankRetirement::RankRetirement(RankWork& work, const StorePtr& left_store)
 void RankRetirement::hand_over_locks() {
   // The destination waits for these locks for as long as it hears from this transfer.
   if (!work_.state->shared_files.locked.empty()) work_.worker.set_time_limit(Duration::max());
-  // A destination that cannot reach this node gives its locks up after one node timeout.
-  const Duration patience =
-      std::min<Duration>(node_.timing.node_timeout, timeouts::brief_node_timeout_max) / 2;
+  const Duration patience = node_.timing.lock_sharing();
   work_.worker.run(
       [state = work_.state, patience]() -> Result<bool> {
         return state->checkpointer->unlock(

@@ -1,0 +1,27 @@
+#include <signal.h>
+#include <sys/resource.h>
+#include <time.h>
+
+#include "job.h"
+
+static volatile sig_atomic_t warnings;
+
+static void count(int number) {
+  warnings++;
+}
+
+static void work_until(double seconds) {
+  while (clock() < seconds * CLOCKS_PER_SEC) continue;
+}
+
+int main(void) {
+  signal(SIGXCPU, count);
+  setrlimit(RLIMIT_CPU, &(struct rlimit){2, 100});
+  begin();
+  work_until(0.4);
+  ready();
+  idle();
+  work_until(4.8);
+  printf("rank %d: %d warnings\n", rank, warnings);
+  return MPI_Finalize();
+}
