@@ -29,7 +29,7 @@ None of the losing options was built.
 | On the stack, with only a fixed record | A goroutine or a coroutine may have no room even for that |
 | One record for each thread | A handler can interrupt a continued call, and be stopped in a call of its own |
 | In the stub | It does not move, and a failed stop may be unable to map it |
-| **A mapping of its own, with a register that points to the record** | Chosen. It moves as plain memory, and the preloaded library maps it at the start |
+| **A mapping of its own, with a register that points to the record** | Chosen. It moves as plain memory, and the preloaded library maps it at the start. 24 bytes [stay on the stack](bugs/trampoline-overruns-stack.md), for garbage collectors |
 
 ## The test
 

@@ -4,7 +4,7 @@
 
 **Cause.** ptrace gives the mask from before the call, and the thread was let go with that.
 
-**Fix.** The thread keeps the call's mask, which `/proc` shows. The trampoline sets the earlier one after the call. To set it at the restarted call's entry, under ptrace, would have made the release wait for each such thread to get a CPU.
+**Fix.** The thread also blocks what the call's mask does, which `/proc` shows. The trampoline sets the earlier mask after the call. A first version gave the thread the call's mask alone. One `sigsuspend` then took all pending signals (`review/sigsuspend-takes-all-signals`). To set it at the restarted call's entry, under ptrace, would have made the release wait for each such thread to get a CPU.
 
 **Cost.** None known.
 

@@ -6,6 +6,8 @@
 
 **Fix.** The source takes the signal, which tells the overruns, and sets the timer to its first expiry, so that the kernel raises it again. The destination sets the new timer to that time too. Ticks within the freeze now count as well.
 
+A first version raised the signals in the order of the timers' ids (`review/timer-signals-reordered`), and raised a thread's before it had taken the shared ones, which refused the move (`review/timers-of-thread-and-process`).
+
 A copy is still carried if the timer is on a CPU clock, which has no past at the destination, or if another sender has the same signal pending.
 
 **Cost.** Setting the timer clears what `timer_getoverrun` says of the signal before the pending one, also in a dry run. Such a timer on `CLOCK_REALTIME` follows later steps of that clock.

@@ -6,8 +6,10 @@
 
 **Fix.** They have a mapping of their own, and `rbx` points to them. [The design](../stopped-calls.md) has the options.
 
+A first version left nothing on the stack. The Boehm collector then freed an object that only `rbx` had pointed to (`review/collector-frees-live-object`). So three registers, 24 bytes, are also kept below the red zone.
+
 **Cost.** 64 KiB of address space in each process. A call that the program leaves by `longjmp` or cancellation keeps its record, usually 256 bytes.
 
-**Test.** `state/writev-overruns-stack`. In the table in `tests/programs/state/stopped_calls.c`, each transfer checks the 4 KiB below its red zone.
+**Test.** `state/writev-overruns-stack`. In the table in `tests/programs/state/stopped_calls.c`, each transfer checks 4 KiB of the stack below that.
 
 **Found by.** An independent tester (a model).

@@ -70,9 +70,9 @@ int set_limit_timer(CpuTimes& carried) {
   struct sigaction action{};
   sigaction(SIGXCPU, nullptr, &action);
   const std::optional<Duration> due =
-      soft_cpu_limit(limit.rlim_cur, limit.rlim_max, action.sa_handler != SIG_DFL);
+      soft_cpu_limit(limit, carried.total, action.sa_handler != SIG_DFL);
   if (due && carried.limit_timer == CpuTimes::no_timer) make_limit_timer(carried);
-  itimerspec setting{.it_interval = to_timespec(cpu_limit_interval)};
+  itimerspec setting{};
   if (due) setting.it_value = to_timespec(at_least_an_instant(*due - carried.total));
   return static_cast<int>(
       syscall(SYS_timer_settime, carried.limit_timer, TIMER_ABSTIME, &setting, nullptr));

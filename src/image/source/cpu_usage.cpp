@@ -41,19 +41,19 @@ Result<UsageHere> capture_cpu_times(Tracee& tracee, Image& image) {
 void add_limit_timer(Image& image) {
   const auto [soft, hard] = image.attributes.limits[RLIMIT_CPU];
   const bool has_handler = image.signal_actions[SIGXCPU - 1][0] != 0;
-  const std::optional<Duration> due = soft_cpu_limit(soft, hard, has_handler);
+  const std::optional<Duration> due =
+      soft_cpu_limit({soft, hard}, image.cpu_times.total, has_handler);
   std::vector<PosixTimer>& timers = image.timers.posix_timers;
   std::erase_if(timers,
                 [&](const PosixTimer& timer) { return timer.id == image.cpu_times.limit_timer; });
   image.cpu_times.limit_timer = CpuTimes::no_timer;
   if (!due) return;
   image.cpu_times.limit_timer = timers.empty() ? 0 : timers.back().id + 1;
-  timers.push_back(
-      {.id = image.cpu_times.limit_timer,
-       .clock = CLOCK_PROCESS_CPUTIME_ID,
-       .notification = SIGEV_SIGNAL,
-       .signal = SIGXCPU,
-       .countdown = {at_least_an_instant(*due - image.cpu_times.total), cpu_limit_interval}});
+  timers.push_back({.id = image.cpu_times.limit_timer,
+                    .clock = CLOCK_PROCESS_CPUTIME_ID,
+                    .notification = SIGEV_SIGNAL,
+                    .signal = SIGXCPU,
+                    .countdown = {at_least_an_instant(*due - image.cpu_times.total)}});
 }
 
 void renew_process_clocks(CpuTimes& times, const std::map<std::int32_t, Duration>& used_here) {

@@ -126,7 +126,7 @@ Result<> Frozen::capture_timers_and_signals(Image& image) {
     for (std::size_t i = 0; i < image.threads.size(); ++i)
       image.threads[i].pending_signals = without_signals_of(expired, queues[i]);
     image.pending_signals = without_signals_of(expired, queues.back());
-    return {};
+    return name_counted_threads(tracee_, image.timers, timers_with_signals(queues));
   }
   return fail("signals keep coming in for it");
 }

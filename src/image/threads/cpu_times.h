@@ -48,12 +48,14 @@ struct ResourceUsage {
 // Not a timeout: the kernel repeats SIGXCPU after this much CPU time.
 constexpr Duration cpu_limit_interval = 1s;
 
-// The CPU time at which RLIMIT_CPU warns a process. Not if SIGXCPU would kill it, since a timer
-// cannot know that another process has raised the limit.
-inline std::optional<Duration> soft_cpu_limit(std::uint64_t soft, std::uint64_t hard,
-                                              bool has_handler) {
-  if (!has_handler || soft >= hard || soft > INT32_MAX) return std::nullopt;
-  return std::chrono::seconds(soft);
+// The CPU time at which ferry raises the first SIGXCPU of RLIMIT_CPU, if the kernel would be late
+// by an interval or more. Not if that would kill the process, since a timer cannot know that
+// another process has raised the limit.
+inline std::optional<Duration> soft_cpu_limit(rlimit limit, Duration carried, bool has_handler) {
+  if (!has_handler || carried < cpu_limit_interval || limit.rlim_cur >= limit.rlim_max ||
+      limit.rlim_cur > INT32_MAX)
+    return std::nullopt;
+  return std::chrono::seconds(limit.rlim_cur);
 }
 
 struct CpuTimes {

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 #include <bit>
+#include <list>
 #include <ranges>
 
 #include "image/threads/clocks.h"
@@ -40,9 +41,10 @@ class TimerSignals {
     if (timer != timers_.end()) queries_.emplace(timer->id, TimerQuery(calls_, *timer));
   }
 
+  Result<std::uint64_t> run() { return calls_.run(); }
+
   // `pid` and `thread` are as restore_pending_signals() takes them.
   Result<> raise_again(int pid, std::optional<int> thread, FirstExpiries& found) {
-    FERRY_TRY(calls_.run());
     for (const Address address : taken_) {
       const auto signal = calls_.fetch<siginfo_t>(address);
       if (signal.si_signo != 0 && !set_timer_back(signal, found))
@@ -85,6 +87,7 @@ Result<FirstExpiries> find_first_expiries(Tracee& tracee, std::span<const int> t
     if (counts_cpu_time(timer.clock)) numbers.erase(timer.signal);
   }
   const int pid = FERRY_TRY(own_thread_id(tracee.pid()));
+  std::list<std::pair<TimerSignals, std::optional<int>>> taken;
   for (std::size_t i = 0; i < queues.size(); ++i) {
     if (queues[i].empty()) continue;
     std::optional<int> own_id;
@@ -93,9 +96,20 @@ Result<FirstExpiries> find_first_expiries(Tracee& tracee, std::span<const int> t
     for (const Signal& signal : queues[i]) {
       if (numbers.contains(details_of(signal).si_signo)) signals.take(details_of(signal));
     }
-    FERRY_TRY(signals.raise_again(pid, own_id, found));
+    FERRY_TRY(signals.run());
+    taken.emplace_back(std::move(signals), own_id);
   }
+  // Only now, or the main thread would take its own again in place of a shared one.
+  for (auto& [signals, own_id] : taken) FERRY_TRY(signals.raise_again(pid, own_id, found));
   return found;
+}
+
+std::set<int> timers_with_signals(std::span<const PendingSignals> queues) {
+  std::set<int> ids;
+  for (const Signal& signal : std::views::join(queues)) {
+    if (details_of(signal).si_code == SI_TIMER) ids.insert(details_of(signal).si_timerid);
+  }
+  return ids;
 }
 
 PendingSignals without_signals_of(const FirstExpiries& timers, PendingSignals signals) {

@@ -13,6 +13,8 @@ namespace ferry::image {
 Result<FirstExpiries> find_first_expiries(Tracee& tracee, std::span<const int> threads,
                                           std::span<const PendingSignals> queues);
 
+std::set<int> timers_with_signals(std::span<const PendingSignals> queues);
+
 // Without those that their timers will raise.
 PendingSignals without_signals_of(const FirstExpiries& timers, PendingSignals signals);
 

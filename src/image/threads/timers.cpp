@@ -39,9 +39,11 @@ Countdown countdown_at(const Calls& calls, Address address) {
 }
 
 // The thread whose running uses up the timer's time. One that stands still is started for this.
-Result<std::optional<int>> find_counted_thread(Tracee& tracee, const PosixTimer& timer) {
+// That drops its pending signal, so it then expires again.
+Result<std::optional<int>> find_counted_thread(Tracee& tracee, const PosixTimer& timer,
+                                               std::span<const int> threads, bool has_signal) {
   const bool stands_still = timer.countdown.left == 0s;
-  for (const auto& [thread, context] : tracee.threads()) {
+  for (const int thread : threads) {
     Calls calls(tracee, thread);
     const auto set = [&](time_t seconds) {
       const itimerspec setting{to_timespec(timer.countdown.interval), {seconds, 0}};
@@ -51,26 +53,13 @@ Result<std::optional<int>> find_counted_thread(Tracee& tracee, const PosixTimer&
     const TimerQuery before(calls, timer);
     const TimerQuery after(calls, timer);
     set(0);
+    if (stands_still && has_signal)
+      calls.attempt(SYS_timer_settime, timer.id, TIMER_ABSTIME, calls.place(itimerspec{{}, {0, 1}}),
+                    0);
     FERRY_TRY(calls.run());
     if (before.countdown(calls).left != after.countdown(calls).left) return own_thread_id(thread);
   }
   return std::nullopt;
-}
-
-// /proc does not tell whose CLOCK_THREAD_CPUTIME_ID a timer counts. To set one that has expired
-// would drop its pending signal.
-Result<> name_counted_thread(Tracee& tracee, PosixTimer& timer) {
-  if (timer.clock != clock_of_thread(0) && timer.clock != CLOCK_THREAD_CPUTIME_ID) return {};
-  if (tracee.threads().size() == 1) return {};
-  if (timer.countdown.left == 0s && timer.notification != SIGEV_NONE &&
-      FERRY_TRY(is_signal_pending(tracee, timer.signal)))
-    return fail_transient("it has yet to take the signal of a timer on a thread's CPU clock");
-  if (const auto thread = FERRY_TRY(find_counted_thread(tracee, timer))) {
-    timer.clock = clock_of_thread(*thread);
-  } else if (timer.thread != 0) {  // it may be about to expire
-    timer.clock = clock_of_thread(timer.thread);
-  }
-  return {};
 }
 
 // The monotonic clocks go on from the source's readings, and the others are this host's own.
@@ -133,9 +122,27 @@ Result<Timers> capture_timers(Tracee& tracee, const FirstExpiries& expired) {
       timer.countdown.left = -at_least_an_instant(timer.read_at - first->second.time);
       timer.place = first->second.place;
     }
-    FERRY_TRY(name_counted_thread(tracee, timer));
   }
   return timers;
+}
+
+Result<> name_counted_threads(Tracee& tracee, Timers& timers, const std::set<int>& with_signals) {
+  std::vector<int> threads;
+  HostThreadIds host_ids;
+  for (PosixTimer& timer : timers.posix_timers) {
+    if (timer.clock != clock_of_thread(0) && timer.clock != CLOCK_THREAD_CPUTIME_ID) continue;
+    if (threads.empty()) {
+      for (const auto& [thread, context] : tracee.threads())
+        host_ids[FERRY_TRY(own_thread_id(thread))] = threads.emplace_back(thread);
+    }
+    // Most count the thread that they signal.
+    std::ranges::partition(threads,
+                           [likely = host_ids[timer.thread]](int id) { return id == likely; });
+    const auto counted =
+        FERRY_TRY(find_counted_thread(tracee, timer, threads, with_signals.contains(timer.id)));
+    timer.clock = clock_of_thread(counted.value_or(timer.thread));  // it may just have expired
+  }
+  return {};
 }
 
 Result<> create_timers(Calls& calls, const Timers& timers) {

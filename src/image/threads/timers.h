@@ -51,6 +51,10 @@ using FirstExpiries = std::map<std::int32_t, FirstExpiry>;  // by the timer's id
 
 Result<Timers> capture_timers(Tracee& tracee, const FirstExpiries& expired);
 
+// /proc does not tell whose CLOCK_THREAD_CPUTIME_ID a timer counts. This finds out, and gives it
+// that thread's clock. `with_signals` has the timers whose signal is pending.
+Result<> name_counted_threads(Tracee& tracee, Timers& timers, const std::set<int>& with_signals);
+
 // A time in the past raises the signal at once, with the overruns since then.
 void set_timer_at(Calls& calls, int id, Duration time, Duration interval);
 

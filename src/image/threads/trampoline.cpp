@@ -5,6 +5,20 @@
 #include "image/file_ids/guest_state.h"
 
 namespace ferry::image {
+namespace {
+
+// A conservative garbage collector looks for pointers only in registers and on the stack.
+Result<> push_pointers(const RemoteMemory& memory, Registers& registers) {
+  constexpr std::size_t red_zone_bytes = 128;
+  const std::array pointers{registers.rbx, registers.rsi, registers.rdi};
+  static_assert(red_zone_bytes + sizeof pointers == 152, "the trampoline pops them");
+  const Address top = registers.rsp - red_zone_bytes - sizeof pointers;
+  FERRY_TRY(memory.store(top, pointers));
+  registers.rsp = top;
+  return {};
+}
+
+}  // namespace
 
 static_assert(offsetof(Trampoline, rip) == 64 && offsetof(Trampoline, message_bytes) == 104);
 
@@ -41,6 +55,7 @@ Result<Trampoline> Trampolines::make_record(Registers& registers, std::size_t si
   const Range place = FERRY_TRY(allocate(std::bit_ceil(size_bytes)));
   if (has_record)
     FERRY_TRY(memory.store(registers.rbx, Trampoline{.size_bytes = record.size_bytes}));
+  if (!has_record) FERRY_TRY(push_pointers(memory, registers));
   record.size_bytes = place.size;
   registers.rbx = place.start;
   registers.rip = registers.rcx = code;

@@ -8,7 +8,7 @@
 // length, and goes on with the others if the message is whole.
 #define FERRY_TRAMPOLINE_CODE                \
   ".cfi_startproc\n"                         \
-  ".cfi_def_cfa %rsp, 0\n"                   \
+  ".cfi_def_cfa %rsp, 152\n"                 \
   ".cfi_escape 0x10, 3, 2, 0x73, 56\n"       \
   ".cfi_escape 0x10, 16, 3, 0x73, 0xc0, 0\n" \
   "6:syscall\n"                              \
@@ -39,6 +39,8 @@
   ".cfi_remember_state\n"                    \
   ".cfi_register %rip, %rcx\n"               \
   ".cfi_same_value %rbx\n"                   \
+  "  lea 152(%rsp), %rsp\n"                  \
+  ".cfi_def_cfa_offset 0\n"                  \
   "  movq $0, (%r11)\n"                      \
   "  jmp *%rcx\n"                            \
   ".cfi_restore_state\n"                     \

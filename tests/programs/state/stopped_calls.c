@@ -50,15 +50,16 @@ static void expect(const struct Case* test, bool holds, const char* condition) {
   _exit(1);
 }
 
-// Checks that the call keeps its registers. A transfer must also leave the stack below it alone.
+// Checks that the call keeps its registers. A transfer must also leave the stack alone, but for
+// two red zones with three pointers below each.
 static long make_call(struct Case* test, long a, const void* b, long c, long d, long e, long f) {
   test->id = gettid();
   long result = test->call.number, rdi = a, rsi = (long)b, rdx = c, rbx = 77, changed;
   register long r10 __asm__("r10") = d, r8 __asm__("r8") = e, r9 __asm__("r9") = f;
   __asm__ volatile(
-      "mov $-4096, %%rcx; 1: movb $90, -128(%%rsp,%%rcx); inc %%rcx; jnz 1b\n"
+      "mov $-4096, %%rcx; 1: movb $90, -304(%%rsp,%%rcx); inc %%rcx; jnz 1b\n"
       "syscall\n"
-      "mov $-4096, %%rcx; 2: cmpb $90, -128(%%rsp,%%rcx); jne 3f; inc %%rcx; jnz 2b; 3:"
+      "mov $-4096, %%rcx; 2: cmpb $90, -304(%%rsp,%%rcx); jne 3f; inc %%rcx; jnz 2b; 3:"
       : "+a"(result), "+D"(rdi), "+S"(rsi), "+d"(rdx), "+b"(rbx), "+r"(r10), "+r"(r8), "+r"(r9),
         "=&c"(changed)::"r11", "memory");
   EXPECT(test,
