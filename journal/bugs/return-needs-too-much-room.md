@@ -8,6 +8,6 @@
 
 **Cost.** In that last case the whole copy is kept until the user drops it.
 
-**Test.** `home/sparse-file-open-at-home`, `room-of-removed-restart`, `staged-out-file-has-no-room` and `returns/rewrite-on-nearly-full-disk`.
+**Test.** `home/sparse-file-open-at-home`, `room-of-removed-restart`, `staged-out-file-has-no-room` and `returns/rewrite-on-nearly-full-disk`. The first fix counted neither inodes nor a rename over a file, and made its staging directory first: `merge/inodes-of-removed-files`, `room-of-rotated-restart` and `full-disk-and-removed-file`.
 
 **Found by.** An independent tester (a model).

@@ -53,9 +53,10 @@ Result<> set_rights(int place, const Properties& properties, const std::string& 
 
 }  // namespace
 
-Result<> Applier::use_files_in(const std::string& directory) {
+Result<> Applier::use_files_in(const std::string& directory, const Staging& staging) {
   files_ = FERRY_TRY(open_file(directory, O_PATH | O_DIRECTORY));
-  are_files_staged_ = is_within(directory, staging_.files());
+  are_files_staged_ = is_within(directory, staging.files());
+  spare_name_ = staging.spare_name();
   return {};
 }
 
@@ -189,7 +190,7 @@ Result<> Applier::put(const Step& step) {
   const OpenWay way(files_.get(), directory_of(step.source), X_OK);
   if (step.properties.restrictions != 0) local::lift_restrictions(files_.get(), step.source);
   const Fd source = open_below(files_.get(), step.source, O_PATH);
-  Result<> named = give_name(source.get(), step, staging_.spare_name());
+  Result<> named = give_name(source.get(), step, spare_name_);
   if (named || named.error().error_number != EXDEV) return named;
   // No link leads into an XFS project or a btrfs subvolume.
   const std::uint64_t inode = status_of(source.get()).id.inode;

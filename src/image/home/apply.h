@@ -8,10 +8,10 @@ namespace ferry::image::home {
 
 class Applier {
  public:
-  Applier(const RealFiles& real, const Staging& staging) : real_(real), staging_(staging) {}
+  explicit Applier(const RealFiles& real) : real_(real) {}
 
   // Where the group's files are, on the root's file system. Outside `staging`, they stay whole.
-  Result<> use_files_in(const std::string& directory);
+  Result<> use_files_in(const std::string& directory, const Staging& staging);
 
   // A step that fails bars only the later ones on its names, and on those below them.
   void take(const Step& step);
@@ -35,7 +35,7 @@ class Applier {
   Result<> check(bool has_worked, const char* verb, const std::string& path) const;
 
   const RealFiles& real_;
-  const Staging& staging_;
+  std::string spare_name_;
   Fd files_;
   bool are_files_staged_ = false;
   std::map<std::string, Properties> last_;       // what would bar other steps, or be undone by them

@@ -46,6 +46,10 @@ class NameMerger {
     return slot_.parent == nullptr || planning_.may_change_names_in(*slot_.parent);
   }
 
+  bool is_duplicate(const FileState& here) const {
+    return is_version(here, find(given_.earlier.named, path_));
+  }
+
   // An earlier copy has given the name up, and did not know of this version.
   bool is_revived() const {
     const local::Version version = version_of(path_, after_);
@@ -65,12 +69,31 @@ class NameMerger {
     return {};
   }
 
+  // A return that was cut short has made the directory, and not yet given it its rights.
+  Result<bool> is_half_made(const FileState* here) const {
+    if (before_ != nullptr || planning_.site != Site::regained || slot_.parent == nullptr ||
+        slot_.real_path.empty() || !is_directory(here) || (here->mode & ACCESSPERMS) != S_IRWXU ||
+        have_equal_rights(*here, after_) || here->owner != planning_.real.user() ||
+        given_.earlier.named.contains(path_))
+      return false;
+    return FERRY_TRY(entries_of(planning_, slot_)).empty();
+  }
+
   Result<> merge_directory(const FileState* here) {
     if (before_ != nullptr && is_directory(here)) {
       if (do_attributes_clash(*here)) FERRY_TRY(leave_in_store());
       adjust(planning_, path_, slot_);
       return {};
     }
+    // The copy that has made a directory has its latest rights, unless another has changed them.
+    if (detail_.has_new_rights) planning_.plan.history.written[path_] = after_;
+    const bool has_latest_rights =
+        detail_.has_new_rights || (detail_.was_replaced && !given_.earlier.written.contains(path_));
+    if (is_directory(here) && has_latest_rights && is_duplicate(*here)) {
+      slot_.before = find(given_.earlier.named, path_);
+      adjust(planning_, path_, slot_);
+    }
+    if (FERRY_TRY(is_half_made(here))) planning_.tree.remove(slot_);
     const bool is_lost = here == nullptr && should_restore() && slot_.renamed_to == nullptr;
     if (before_ != nullptr && !is_revived() && !is_lost) return {};
     if (!may_change_name()) return leave_in_store();
@@ -88,7 +111,12 @@ class NameMerger {
       if (have_equal_contents(*here, after_)) return merge_equal_changes(*here);
       if (given_.half_written.contains(identity_of(*here))) FERRY_TRY(set_aside(planning_, slot_));
     }
-    return may_change_name() ? bring(planning_, path_) : leave_in_store();
+    if (!may_change_name()) return leave_in_store();
+    if (here == nullptr || !detail_.was_replaced || slot_.real_path.empty() ||
+        !is_duplicate(*here) || !have_equal_contents(*here, after_))
+      return bring(planning_, path_);
+    put(planning_, path_, slot_);
+    return {};
   }
 
   // Whether the group wrote by the name or through a descriptor or a working directory, no one can

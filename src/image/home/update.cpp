@@ -76,7 +76,9 @@ std::optional<std::size_t> steps_that_make_room(const Plan& plan, const Versions
   struct statvfs disk{};
   if (fstatvfs(real.top(), &disk) != 0 || disk.f_blocks == 0) return 0;
   std::uint64_t free_bytes = (real.user() == 0 ? disk.f_bfree : disk.f_bavail) * disk.f_frsize;
-  std::uint64_t needed_bytes = 0;
+  std::uint64_t free_inodes = disk.f_files == 0 ? UINT32_MAX : disk.f_favail;
+  constexpr std::uint64_t staging_inodes = 16;
+  std::uint64_t needed_bytes = staging_inodes * disk.f_frsize;
   std::set<std::uint64_t> counted;
   for (const Step& step : plan.steps) {
     if (needs_file(step) && counted.insert(versions.after.at(step.source).inode).second)
@@ -84,15 +86,17 @@ std::optional<std::size_t> steps_that_make_room(const Plan& plan, const Versions
   }
   std::map<std::uint64_t, std::uint32_t> removed_links;
   for (std::size_t count = 0; const Step& step : plan.steps) {
-    if (needed_bytes <= free_bytes) return count;
+    if (needed_bytes <= free_bytes && counted.size() + staging_inodes <= free_inodes) return count;
     if (needs_file(step)) return std::nullopt;
     ++count;
     const local::Status status =
         real.status_of(step.kind == Kind::remove ? step.source : step.path);
     if (!step.seen || step.seen->inode != status.id.inode) continue;
-    if (++removed_links[status.id.inode] == status.links) free_bytes += status.allocated_bytes;
+    if (++removed_links[status.id.inode] != status.links) continue;
+    free_bytes += status.allocated_bytes;
+    ++free_inodes;
   }
-  return 0;
+  return plan.steps.size();
 }
 
 // A disk that is full, or closed to the user, refuses the write and is sound all the same.
@@ -165,8 +169,7 @@ Result<Applied> carry_out(const Plan& plan, const RealFiles& real, const Supply&
                           std::size_t early_steps) {
   if (plan.steps.empty()) return prove_disk(real).map([] { return Applied::whole; });
   std::optional<OpenWay> way(std::in_place, real.top(), ".", W_OK | X_OK);
-  Staging staging = FERRY_TRY(Staging::open(real.root()));
-  Applier applier(real, staging);
+  Applier applier(real);
   const auto take = [&](std::span<const Step> steps) {
     for (const Step& step : steps) {
       applier.take(step);
@@ -174,13 +177,14 @@ Result<Applied> carry_out(const Plan& plan, const RealFiles& real, const Supply&
     }
   };
   take(std::span(plan.steps).first(early_steps));
+  Staging staging = FERRY_TRY(Staging::open(real.root()));
   std::vector<std::string> paths;
   for (const Step& step : plan.steps) {
     if (needs_file(step)) paths.push_back(step.source);
   }
   if (!paths.empty()) {
     const std::string files = FERRY_TRY(supply.fetch(paths, staging.files()));
-    FERRY_TRY(applier.use_files_in(files));
+    FERRY_TRY(applier.use_files_in(files, staging));
     FERRY_TRY(sync_file_system(real));
   }
   supply.at_point("home.staged");

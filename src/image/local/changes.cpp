@@ -18,7 +18,7 @@ struct PresentFile {
   std::string path;
   Status status;
   FileState state;
-  Metadata metadata;
+  FileDetail detail;
 };
 
 Result<std::vector<PresentFile>> read_present_files(const StoredRoot& root) {
@@ -32,7 +32,7 @@ Result<std::vector<PresentFile>> read_present_files(const StoredRoot& root) {
   }
   const std::uint64_t no_attributes = state_of({}, {}, 0).attributes_digest;
   const auto read_one = [&](std::size_t index) -> Result<> {
-    auto& [path, status, state, metadata] = all[index];
+    auto& [path, status, state, detail] = all[index];
     const auto old = arrived.find(path);
     const bool is_as_arrived =
         do_times_tell && old != arrived.end() && old->second.inode == status.id.inode &&
@@ -43,7 +43,11 @@ Result<std::vector<PresentFile>> read_present_files(const StoredRoot& root) {
     const Fd place = open_below(copy->top(), path, O_PATH);
     if (!place) return fail_errno("cannot read {}", name);
     if (!is_as_arrived) state = FERRY_TRY(read_state_at(place.get(), status, name));
-    metadata = FERRY_TRY(metadata_at(place.get()));
+    detail.metadata = FERRY_TRY(metadata_at(place.get()));
+    detail.was_replaced = S_ISDIR(state.mode);  // a new one counts
+    if (old == arrived.end()) return {};
+    detail.was_replaced = identity_of(old->second) != identity_of(state);
+    detail.has_new_rights = !have_equal_rights(old->second, state);
     return {};
   };
   FERRY_TRY(for_each_in_parallel(all.size(), read_one));
@@ -62,15 +66,26 @@ Result<> drop_stop_files(const StoredRoot& root, FileStates& now) {
 
 // For a store without Originals. A file that was renamed or rewritten then counts as a new one.
 void pair_by_name(Comparison& found) {
-  std::map<std::uint64_t, Identity> originals;  // by the copy's inode
   std::set<Identity> taken;
   for (const auto& [path, now] : found.now) {
     const auto origin = found.origin.find(path);
     if (origin != found.origin.end() && have_equal_contents(origin->second, now) &&
-        !originals.contains(now.inode) && taken.insert(identity_of(origin->second)).second)
-      originals[now.inode] = identity_of(origin->second);
+        taken.insert(identity_of(origin->second)).second)
+      found.details[path].original = identity_of(origin->second);
   }
-  for (const auto& [path, now] : found.now) found.details[path].original = originals[now.inode];
+}
+
+// A file that is known only by one of its names has the same original under the others.
+void share_among_links(Comparison& found) {
+  std::map<std::uint64_t, Identity> originals;  // by the copy's inode
+  for (const auto& [path, now] : found.now) {
+    if (const FileDetail& detail = found.details[path];
+        detail.links > 1 && detail.original && !S_ISDIR(now.mode))
+      originals.emplace(now.inode, detail.original);
+  }
+  for (const auto& [path, now] : found.now) {
+    if (originals.contains(now.inode)) found.details[path].original = originals[now.inode];
+  }
 }
 
 void restore_untouched_properties(const FileState& origin, const FileState& first_copy,
@@ -116,13 +131,16 @@ Result<Comparison> compare_with_origin(const StoredRoot& root) {
   FERRY_TRY(check_intact(root));
   const std::optional<Originals> originals = FERRY_TRY(Originals::read(root));
   Comparison found{FERRY_TRY(read_origin(root))};
-  for (auto& [path, status, state, metadata] : FERRY_TRY(read_present_files(root))) {
+  for (auto& [path, status, state, detail] : FERRY_TRY(read_present_files(root))) {
     found.now[path] = state;
-    found.details[path] = {originals ? originals->of(path, identity_of(state)) : Identity(),
-                           status.links, status.allocated_bytes, std::move(metadata)};
+    detail.original = originals ? originals->of(path, identity_of(state)) : Identity();
+    detail.links = status.links;
+    detail.allocated_bytes = status.allocated_bytes;
+    found.details[path] = std::move(detail);
   }
   FERRY_TRY(drop_stop_files(root, found.now));
   if (!originals) pair_by_name(found);
+  share_among_links(found);
   restore_untouched_properties(FERRY_TRY(read_states(root.file("baseline"))), found);
   FERRY_TRY(check_intact(root));
   return found;

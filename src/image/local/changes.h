@@ -12,6 +12,9 @@ struct FileDetail {
   std::uint32_t links = 0;
   std::uint64_t allocated_bytes = 0;
   Metadata metadata;  // only its attributes, flags and restrictions count
+  // Since the last move. The ledger shows neither, so these tell a parted copy from its duplicates.
+  bool was_replaced = false;
+  bool has_new_rights = false;
 };
 using FileDetails = std::map<std::string, FileDetail>;
 
