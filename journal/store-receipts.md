@@ -24,9 +24,14 @@ None of these was built.
 | Receipts on the first node | It is the node that is most likely gone. The holder must be asked anyway |
 | Refuse a move whose record cannot be written | A hung home directory would cost a drain, and then the job. Three parties write, and the move waits 2 s at most |
 | Every missing store is a loss | Each job has an empty store in `/dev/shm`, so every reboot would need `--gone`. An entry says whether the store has held a file, and on which file system it was made |
-| Report a loss once, and close the record | The second `ferry recover` would exit 0 beside outdated files |
+| Report a loss once, and close the record | The second `ferry recover` would exit 0 beside outdated files. It is done only for a store that came empty, so that one temporary file and a reboot do not bar a requeue |
 | `--gone` marks a store as removed | If the node did come back, its store would be deleted without a receipt. So "given up" is a stage below "obsolete" |
 | Bar later jobs only within one Slurm allocation, [as before](silent-first-node.md) | A requeue is a later allocation, and is the usual reader of the old restart file. A job that has waited for days can now be refused |
+
+## What went wrong
+
+- A copy was taken for its group's only one because it listed all ranks. It still lists those that have moved on, so the first node kept no history, and `parted-copies-in-two-rounds` failed.
+- A store was logged before it knew that it was empty. The audit's `last_gasp` then got status 1 for an empty `/dev/shm`. `returns/reboot-clears-shared-memory` now covers that.
 
 ## What is left
 

@@ -131,8 +131,11 @@ class Site {
     if (&source == &destination) return;
     for (Rank rank = 0; rank < rank_count; ++rank)
       is_frozen_[rank] = (mask >> rank) % 2 == 1 && places_[rank] == places_[first];
-    const StoreEntry copy{
-        .job = job, .holder = destination.name, .copy = stores_.size() + 1, .was_used = true};
+    const StoreEntry copy{.job = job,
+                          .holder = destination.name,
+                          .copy = stores_.size() + 1,
+                          .was_used = true,
+                          .arrived_used = true};
     source.note({copy});
     step();
     destination.is_up = true;

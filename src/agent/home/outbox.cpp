@@ -113,7 +113,9 @@ void Outbox::run(Round round) {
 void Outbox::begin_round() {
   const Round& round = rounds_.front();
   if (!round.looks_up) return queue_items();
-  items_.remove_if([](const Item& item) { return !item.store && !item.outcome.is_done(); });
+  items_.remove_if([](const Item& item) {
+    return !item.store && !item.outcome.is_done() && item.outcome.kind != Kind::lost;
+  });
   Search search{round.self, round.gather, {}, round.searches};
   std::ranges::move(entries(round.gather.job), std::back_inserter(search.gather.stores));
   for (const Item& item : items_) {
@@ -133,17 +135,20 @@ void Outbox::take_in(const SightedStore& sighted) {
   const auto& [entry, sighting, trouble, store] = sighted;
   const std::string& self = rounds_.front().self;
   const StoreStep step = step_for(entry, sighting);
+  const bool is_lost = step == StoreStep::close_as_lost;
   // The agent that holds a store may be of a release that gives no receipt.
   if (entry.job != 0 && sighting != Sighting::busy) {
     log_of(entry.job, self)
-        ->note({step == StoreStep::close ? at_stage(entry, stage_when_lost(entry)) : entry});
+        ->note({step == StoreStep::close || is_lost ? at_stage(entry, stage_when_lost(entry))
+                                                    : entry});
   }
   if (step == StoreStep::deliver || step == StoreStep::remove) {
     add(store, self, false);
     items_.back().was_left = true;
-  } else if (step == StoreStep::complain) {
+  } else if (step == StoreStep::complain || is_lost) {
     const Kind kind = sighting >= Sighting::absent ? Kind::missing : Kind::failed;
-    items_.push_back({{kind, entry.job, entry.first_node, trouble, {entry.tree()}}});
+    items_.push_back(
+        {{is_lost ? Kind::lost : kind, entry.job, entry.first_node, trouble, {entry.tree()}}});
   }
 }
 

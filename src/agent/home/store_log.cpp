@@ -49,6 +49,7 @@ std::string line_of(const StoreEntry& entry) {
                   {"ranks", nlohmann::json(entry.ranks)},
                   {"disk", entry.disk},
                   {"was_used", entry.was_used},
+                  {"arrived_used", entry.arrived_used},
                   {"outdates_nothing", entry.outdates_nothing}});
 }
 
@@ -66,6 +67,7 @@ std::optional<StoreEntry> parse_line(std::string_view line) try {
                     .ranks = json.at("ranks"),
                     .disk = json.at("disk"),
                     .was_used = json.at("was_used"),
+                    .arrived_used = json.at("arrived_used"),
                     .outdates_nothing = json.at("outdates_nothing")};
 } catch (const nlohmann::json::exception&) {
   return std::nullopt;

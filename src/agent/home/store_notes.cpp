@@ -12,7 +12,8 @@ StoreEntry entry_of(const local::StoredRoot& root, const std::string& holder, St
           .path = root.directory,
           .first_node = root.record.home_node,
           .stage = stage,
-          .was_used = !root.record.was_unused};
+          .was_used = !root.record.was_unused,
+          .arrived_used = !root.record.was_unused};
 }
 
 void note_roots(StoreLog& log, const std::vector<local::StoredRoot>& roots, StoreStage stage) {

@@ -64,6 +64,7 @@ struct Outcome {
     waiting,   // the store has not been offered, or its first node's agent was not reached
     failed,    // the store stays
     missing,   // the store is on record, and not on the disk
+    lost,      // likewise, and it is taken off the record
     returned,  // its changes are on the first node
     settled,   // its files have their real names at the holder
   };

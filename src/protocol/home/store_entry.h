@@ -39,9 +39,10 @@ struct StoreEntry {
   std::string path;        // ROOT/.ferry-store-ID
   std::string first_node;
   StoreStage stage = StoreStage::arriving;
-  std::vector<RankEpoch> ranks;   // of a whole copy: those that have committed to it, sorted
-  std::uint64_t disk = 0;         // identifies its file system; zero for one in memory
-  bool was_used = false;          // it has held a file
+  std::vector<RankEpoch> ranks;  // of a whole copy: those that have committed to it, sorted
+  std::uint64_t disk = 0;        // identifies its file system; zero for one in memory
+  bool was_used = false;         // it has held a file
+  bool arrived_used = false;  // also when it came, so its first node may have versions of its files
   bool outdates_nothing = false;  // its group has ended, and has changed no file of the first node
 
   bool is_whole_copy() const { return path.empty(); }

@@ -26,7 +26,9 @@ StoreStep next_step(const StoreEntry& entry, Sighting sighting, const Waivers& w
   if (sighting == Sighting::found) return step_if_found(entry, waivers);
   if (sighting == Sighting::absent && may_vanish(entry)) return StoreStep::close;
   if (sighting != Sighting::busy && waivers.holder_is_gone) return StoreStep::close;
-  return entry.stage < StoreStage::given_up ? complain : leave;
+  if (entry.stage >= StoreStage::given_up) return leave;
+  const bool had_only_new_files = !entry.is_whole_copy() && !entry.arrived_used;
+  return sighting == Sighting::absent && had_only_new_files ? close_as_lost : complain;
 }
 
 StoreStage stage_when_lost(const StoreEntry& entry) {

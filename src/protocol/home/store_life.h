@@ -32,9 +32,10 @@ struct Waivers {
 enum class StoreStep : std::uint8_t {
   deliver,
   remove,
-  leave,     // nobody waits for it
-  complain,  // a first node waits for it in vain
-  close,     // its entry goes to stage_when_lost()
+  leave,          // nobody waits for it
+  complain,       // a first node waits for it in vain
+  close,          // its entry goes to stage_when_lost()
+  close_as_lost,  // likewise, and the user is told, once: its first node has nothing outdated
 };
 StoreStep next_step(const StoreEntry& entry, Sighting sighting, const Waivers& waivers);
 

@@ -17,6 +17,7 @@ StoreEntry joined(StoreEntry known, const StoreEntry& news) {
   if (known.disk == 0) known.disk = news.disk;
   known.stage = std::max(known.stage, news.stage);
   known.was_used |= news.was_used;
+  known.arrived_used |= news.arrived_used;
   known.outdates_nothing |= news.outdates_nothing;
   std::vector<RankEpoch> ranks;
   std::ranges::set_union(known.ranks, news.ranks, std::back_inserter(ranks));

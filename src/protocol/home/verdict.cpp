@@ -67,6 +67,11 @@ std::string first_node_or_any(const std::string& name) {
 }
 
 std::string describe_trouble(const Outcome& outcome, const std::string& holder) {
+  if (outcome.kind == Outcome::Kind::lost) {
+    return fmt::format(
+        "on {}, {}, and with it any file that the ranks of {} had left in that directory", holder,
+        outcome.reason, outcome.first_node);
+  }
   if (outcome.kind == Outcome::Kind::missing) {
     return fmt::format(
         "the local files of {0} may be outdated: {1} had the job's copy of them, and {2}. Once its "
