@@ -16,6 +16,7 @@
 #include "agent/health/slow_node.h"
 #include "agent/hosting/boards.h"
 #include "agent/hosting/ranks.h"
+#include "agent/hosting/step_signal_relay.h"
 #include "agent/link_broker/link_broker.h"
 #include "agent/memory/node_memory.h"
 #include "agent/moves/moves.h"
@@ -75,6 +76,7 @@ struct Job::Parts {
         obstacle_watch(context, ranks, tree),
         health_command(context, tree, moves),
         suspension_watch(context, tree),
+        step_signals(context, ranks, tree),
         spreading(context, ranks, tree, moves),
         boards(context.loop, ranks),
         group_memory(ranks),
@@ -105,8 +107,8 @@ struct Job::Parts {
         connection->send(net::Topic::history, tree.history());
     });
     commands.subscribe<protocol::StopRequest>(net::Topic::stop,
-                                              [this](Caller caller, auto request) {
-                                                tree.stop_job(std::move(request.job_exit));
+                                              [this](Caller caller, const auto& request) {
+                                                tree.order_stop(request.job_exit);
                                                 if (const auto connection = caller.lock())
                                                   connection->send_bytes(net::Topic::stop, {});
                                               });
@@ -439,6 +441,7 @@ struct Job::Parts {
   ObstacleWatch obstacle_watch;
   HealthCommand health_command;
   SuspensionWatch suspension_watch;
+  StepSignalRelay step_signals;
   Spreading spreading;
   Boards boards;
   GroupMemoryRequests group_memory;
@@ -501,6 +504,10 @@ void Job::start() {
 
 void Job::quit(int signal_number) {
   parts_->quit(signal_number);
+}
+
+void Job::relay_signal(int number) {
+  parts_->step_signals.on_signal(number);
 }
 
 void Job::adopt_node(NodeId caller, Incarnation incarnation,

@@ -221,7 +221,7 @@ bool is_call_to_owner_service(const FdInfo& seen) {
 }
 
 bool is_calling_owner_service(int pid) {
-  if (access(seen_by(pid, keeper::owner_service_path).c_str(), F_OK) != 0) return false;
+  if (access(seen_by(pid, keeper::process_service_path).c_str(), F_OK) != 0) return false;
   const Result<Fd> pidfd = open_pidfd(pid);
   const auto numbers = list_proc(pid, "fd");
   // To close a duplicate of a file could write that file out.
@@ -286,8 +286,8 @@ Result<> read_peer_pids(Tracee& tracee, std::vector<Descriptor>& descriptors) {
   return {};
 }
 
-// Only a process of the rank has that path. The copy of TMPDIR has a file of that name, to which no
-// socket can be bound.
+// Only a process of the rank has that path. The scratch directory has a file of that name, to which
+// no socket can be bound.
 Result<> SocketMaker::listen(const ListeningSocket& listener, const FindOwner& process) {
   sockaddr_un address{.sun_family = AF_UNIX};
   if (!is_in_scratch(listener.path) || listener.path.size() > sizeof address.sun_path)

@@ -34,10 +34,19 @@ TEST(Process, MissingProgramGivesItsErrorNumber) {
   EXPECT_EQ(process.error().error_number, ENOENT);
 }
 
-TEST(Process, PidsFollowTheIndex) {
-  const Hosted first = Hosted::start({.arguments = {"sh", "-c", "echo $$"}, .job = 5, .index = 0});
-  const Hosted last = Hosted::start({.arguments = {"sh", "-c", "echo $$"}, .job = 5, .index = 900});
-  EXPECT_EQ(std::stoi(last.read_line()) - std::stoi(first.read_line()), 900);
+TEST(Process, PidsDifferBetweenTheHostsOfAJob) {
+  for (const std::uint32_t index : {0, 3, 6}) {
+    const Hosted hosted = Hosted::start(
+        {.arguments = {"sh", "-c", "echo $$; cat /proc/sys/kernel/pid_max; read line"},
+         .job = 1,
+         .index = index,
+         .count = 7,
+         .seat = keeper::Seat{index, 1, index, 7}});
+    const int pid = std::stoi(hosted.read_line());
+    EXPECT_EQ(pid % 7, index);
+    const bool has_few_pids = std::stoi(hosted.read_line()) < keeper::large_pid_max;
+    EXPECT_EQ(pid, has_few_pids ? 1001 + index : hosted.process->pid());
+  }
 }
 
 // The limit kills the host as it writes the keeper's orders.
@@ -60,7 +69,7 @@ class EitherWay : public testing::TestWithParam<bool> {};
 INSTANTIATE_TEST_SUITE_P(Movable, EitherWay, testing::Bool());
 
 TEST_P(EitherWay, DroppingLeavesNoDescendantAndNoScratchDirectory) {
-  const std::string script = "touch $TMPDIR/file && echo up; setsid sleep 1000 & sleep 1000";
+  const std::string script = "touch $FERRY_SCRATCH/file && echo up; setsid sleep 1000 & sleep 1000";
   Hosted hosted = Hosted::start({.arguments = {"sh", "-c", script}, .movable = GetParam()});
   ASSERT_EQ(hosted.read_line(), "up");
   const std::string entry = fmt::format("/proc/{}", hosted.process->pid());
