@@ -31,6 +31,7 @@ Result<> act_on_receipt(StoreLog& log, const local::Store& store,
     entry.outdates_nothing = !root.outdates_files;
     log.note({entry});
     std::erase_if(roots, [&](const auto& each) { return each.directory == entry.path; });
+    if (marked) marked = image::home::write_inventory(root.stored, root.versions.after);
     if (marked) marked = set_mark(root.stored, stage == StoreStage::kept ? kept : settled);
   }
   FERRY_TRY(discard(log, store, roots));
@@ -245,6 +246,9 @@ void Outbox::deliver(Item& item) {
   if (item.parcel->empty()) return conclude(item, Kind::returned, Receipt::lasting, Summary{});
   FirstNode& to = *first_node_of(item);
   if (to.name != item.outcome.first_node) item.outcome.successor = to.name;
+  if (const auto& refuge = rounds_.front().gather.refuge;
+      refuge && to.state == FirstNode::State::gone)
+    return ship(item, *refuge, to.name);
   const bool is_here = to.name == rounds_.front().self;
   if (!is_here && to.state == FirstNode::State::serving) return ship(item, to);
   const bool has_changes =
@@ -261,18 +265,20 @@ void Outbox::deliver(Item& item) {
                               is_interim ? Receipt::interim : Receipt::lasting));
 }
 
-void Outbox::ship(Item& item, FirstNode& to) {
+void Outbox::ship(Item& item, const FirstNode& to, const std::string& gone_node) {
+  const Kind kind = gone_node.empty() ? Kind::returned : Kind::settled;
+  item.outcome.refuge = gone_node.empty() ? "" : to.name;
   if (unreached_.contains(to.name)) return keep(item, Kind::waiting, unreached_[to.name]);
   log_info("files: bringing {} back to {}", item.roots.front().directory, to.name);
   // An earlier try, of this agent or of the one that has left the store, may have failed on a path
   // that drops large packets.
   const bool is_retry = item.outcome.kind == Kind::failed || item.was_left;
   shipment_.emplace(loop_, worker(), rounds_.front().authority, to,
-                    Bring{item.outcome.job, item.is_only_copy}, item.parcel,
+                    Bring{item.outcome.job, item.is_only_copy, gone_node}, item.parcel,
                     is_retry ? net::Packets::small : net::Packets::usual,
-                    [this, &item](const Result<Summary>& summary) {
+                    [this, &item, kind](const Result<Summary>& summary) {
                       if (summary || shipment_->has_reached_agent())
-                        return conclude(item, Kind::returned, Receipt::lasting, summary);
+                        return conclude(item, kind, Receipt::lasting, summary);
                       unreached_[item.outcome.first_node] = summary.error().message;
                       keep(item, Kind::waiting, summary.error().message);
                     });
@@ -289,12 +295,23 @@ void Outbox::conclude(Item& item, Kind kind, Receipt receipt, const Result<Summa
                 receipt] { return act_on_receipt(*log, *store, roots, *parcel, receipt); },
                [this, &item, kind, receipt, summary = *summary](const Result<>& done) {
                  if (!done) log_warning("files: a store is left: {}", done.error().message);
+                 if (receipt != Receipt::interim) add_lost_files(item);
                  item = {item.outcome, item.roots};
                  item.outcome.kind = kind;
                  item.outcome.summary = summary;
                  item.outcome.keeps_store = receipt == Receipt::interim;
                  take_next();
                });
+}
+
+void Outbox::add_lost_files(const Item& item) {
+  for (const image::home::SurveyedRoot& root : *item.parcel) {
+    if (root.lost_file.empty()) continue;
+    items_.push_back({{Kind::lost, item.outcome.job, item.outcome.first_node,
+                       "files such as " + root.lost_file +
+                           " have been removed since the job ended. The rest is back, but not the "
+                           "job's removals"}});
+  }
 }
 
 void Outbox::remove(Item& item) {
@@ -315,6 +332,12 @@ void Outbox::drop(const Item& item) {
 void Outbox::keep(Item& item, Kind kind, std::string reason) {
   log_warning("files: those of {} stay in their store: {}", item.outcome.first_node, reason);
   note_roots(*item.log, item.roots, StoreStage::stranded);
+  if (item.parcel) {
+    worker().run([parcel = item.parcel] {
+      for (const image::home::SurveyedRoot& root : *parcel)
+        std::ignore = image::home::write_inventory(root.stored, root.versions.after);
+    });
+  }
   item.outcome.kind = kind;
   item.outcome.reason = std::move(reason);
   take_next();

@@ -71,8 +71,9 @@ class Outbox {
   void survey(Item& item);
   void split(Item& item);
   void deliver(Item& item);
-  void ship(Item& item, FirstNode& to);
+  void ship(Item& item, const FirstNode& to, const std::string& gone_node = "");
   void conclude(Item& item, Outcome::Kind kind, Receipt receipt, const Result<Summary>& summary);
+  void add_lost_files(const Item& item);
   void remove(Item& item);
   void drop(const Item& item);
   void keep(Item& item, Outcome::Kind kind, std::string reason);

@@ -6,6 +6,7 @@
 #include "base/random.h"
 #include "base/timeouts/home.h"
 #include "image/local/left_stores.h"
+#include "scheduler/allocation.h"
 
 namespace ferry::agent::home {
 
@@ -44,6 +45,9 @@ void Service::begin_job(const protocol::JobSpec& spec, NodeId self, const Author
   job.first_nodes = spec.first_nodes;
   job.authority = authority;
   job.from_launch = from_launch;
+  job.is_borrowed = spec.agents.launcher == protocol::Launcher::slurm &&
+                    scheduler::in_allocation() && !from_launch &&
+                    scheduler::own_allocation() != spec.agents.allocation;
   job.directories = directories_of(spec);
   // A loss of power may have brought back what an aborted move had removed. The search clears that.
   if (!from_launch && spec.agents.launcher != protocol::Launcher::stand_in) {
@@ -96,9 +100,11 @@ net::Pending Service::bring_back(JobId id, const Outbox::Stores& stores, net::Ta
   for (const auto& store : stores) outbox_.add(store, job.log->writer(), is_only_copy(job, *store));
   outbox_.stop_watching(stores, [this, id] { note_ranks_gone(id); });
   const auto waiter = std::make_shared<net::Task>(std::move(done));
+  std::vector<FirstNode> homes = job.nodes;
+  if (job.is_borrowed) homes.erase(homes.begin() + job.self);
   outbox_.run({.authority = job.authority,
                .self = job.nodes[job.self].name,
-               .gather = {id, job.nodes},
+               .gather = {id, std::move(homes)},
                .done = [this, weak = std::weak_ptr(waiter)](const Result<>&) {
                  if (const auto task = weak.lock()) (*task)();
                  on_change_();
@@ -175,6 +181,8 @@ void Service::hear(const CallerPointer& caller, const Message& message) {
   if (const auto* question = std::get_if<Gather>(&message)) return gather(caller, *question);
   const auto* bring = std::get_if<Bring>(&message);
   if (bring == nullptr) return;
+  if (knows(bring->job) && jobs_.at(bring->job).is_borrowed)
+    return caller->line->send(Refused{"it is in a second allocation, which ends with the job"});
   caller->brought = *bring;
   if (!knows(bring->job) || jobs_.at(bring->job).is_still) return give_ticket(*caller);
   caller->patience.emplace(loop_).after(timeouts::home_ranks_end,
@@ -195,8 +203,12 @@ void Service::offer_stream(std::uint64_t ticket, std::unique_ptr<Stream>& stream
   Caller& caller = **found;
   caller.stream = std::move(stream);
   const JobId job = caller.brought.job;
-  inbox_.receive({job, caller.self, tenure_of(job), history_prefix(caller.brought, caller.self)},
-                 caller.stream, [this, job, weak = std::weak_ptr(*found)](Result<Summary> summary) {
+  Inbox::Address address{job, caller.self, tenure_of(job),
+                         history_prefix(caller.brought, caller.self)};
+  if (!caller.brought.gone_node.empty())
+    address = {job, caller.brought.gone_node, {Site::foreign}, address.history_prefix};
+  inbox_.receive(address, caller.stream,
+                 [this, job, weak = std::weak_ptr(*found)](Result<Summary> summary) {
                    if (summary && knows(job)) summary->needs_store |= jobs_.at(job).is_at_risk;
                    if (const CallerPointer sender = weak.lock()) {
                      sender->line->send(summary ? Message(Applied{*summary})

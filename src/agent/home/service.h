@@ -54,6 +54,7 @@ class Service {
     std::vector<FirstNode> nodes;
     std::vector<NodeId> first_nodes;  // by rank
     bool from_launch = false;
+    bool is_borrowed = false;  // in a second allocation, which ends with the job
     bool is_at_risk = false;
     Duration ranks_left{};
     std::vector<std::string> directories;

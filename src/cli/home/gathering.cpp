@@ -33,7 +33,33 @@ void Gathering::call_first_nodes() {
   for (const HolderReport& report : reports_)
     std::ranges::copy(first_nodes_of(report), std::back_inserter(nodes));
   if (nodes.empty()) return finish();
+  choose_refuges();
+  for (const auto& [holder, refuge] : refuges_) nodes.push_back(refuge);
   call(nodes, [this] { ask_holders([this] { finish(); }); });
+}
+
+// From the last node on, since those are the spares, and have no files with the same names.
+void Gathering::choose_refuges() {
+  std::vector<NodeId> inside;
+  for (NodeId node = setting_.spec.node_count(); node-- > 0;) {
+    if (!setting_.outside.contains(setting_.spec.nodes[node].name)) inside.push_back(node);
+  }
+  for (const HolderReport& report : reports_) {
+    if (!inside.empty() && setting_.outside.contains(report.holder) &&
+        !first_nodes_of(report).empty())
+      refuges_.emplace(report.holder, inside[refuges_.size() % inside.size()]);
+  }
+}
+
+Gather Gathering::question_for(const HolderReport& report) const {
+  Gather gather = setting_.question;
+  for (const NodeId node : first_nodes_of(report)) {
+    FirstNode& first = gather.first_nodes.emplace_back(calls_.at(node).node());
+    if (setting_.outside.contains(first.name)) first.state = FirstNode::State::gone;
+  }
+  if (refuges_.contains(report.holder))
+    gather.refuge = calls_.at(refuges_.at(report.holder)).node();
+  return gather;
 }
 
 void Gathering::finish() {
@@ -78,10 +104,8 @@ void Gathering::ask_holders(net::Task then) {
   for (const StoreEntry& entry : stores_.all()) by_holder[entry.holder].push_back(entry);
   for (std::size_t index = 0; index < holders_.size(); ++index) {
     HolderReport& report = reports_[index];
-    Gather gather = setting_.question;
+    Gather gather = question_for(report);
     gather.stores = by_holder[report.holder];
-    for (const NodeId node : first_nodes_of(report))
-      gather.first_nodes.push_back(calls_.at(node).node());
     const bool has_answered = report.failure || !report.outcomes.empty();
     if (has_answered && gather.first_nodes.empty()) continue;
     ++awaited_;

@@ -25,6 +25,8 @@ class Gathering {
   void finish_step();
   std::vector<NodeId> first_nodes_of(const protocol::home::HolderReport& report) const;
   void call_first_nodes();
+  void choose_refuges();
+  protocol::home::Gather question_for(const protocol::home::HolderReport& report) const;
   void finish();
 
   net::Loop& loop_;
@@ -34,6 +36,7 @@ class Gathering {
   std::set<std::string> must_answer_;
   std::function<void(Reports)> done_;
   Reports reports_;
+  std::map<std::string, NodeId> refuges_;  // by holder; see Gather
   std::set<NodeId> uncalled_;
   std::map<NodeId, NodeCall> calls_;
   std::size_t awaited_ = 0;  // calls or answers, in the present step

@@ -32,7 +32,7 @@ void Homecoming::note_reports() {
 CallSetting Homecoming::setting() const {
   CallSetting setting{spec_, credentials_};
   setting.question = {.job = spec_.id, .directories = directories_of(spec_)};
-  setting.gone = nodes_outside_allocation(spec_);
+  setting.gone = setting.outside = nodes_outside_allocation(spec_);
   return setting;
 }
 
@@ -76,14 +76,20 @@ Verdict Homecoming::gather(StoreTable& stores) {
   }
   if (holders.empty()) return judge({}, stores, Detail::surprises);
   std::optional<Gathering::Reports> reports;
-  const Gathering gathering(loop_, setting(), stores, holders, nodes_with_news(),
+  const CallSetting calls = setting();
+  const Gathering gathering(loop_, calls, stores, holders, nodes_with_news(),
                             [&](Gathering::Reports all) {
                               reports = std::move(all);
                               loop_.stop();
                             });
   while (!reports && !is_interrupted_) loop_.run();
-  if (reports) return judge(*reports, stores, Detail::surprises);
-  return {{"stopped waiting for the job's local files; `ferry recover` brings them back"}, false};
+  if (!reports)
+    return {{"stopped waiting for the job's local files; `ferry recover` brings them back"}, false};
+  Verdict verdict = judge(*reports, stores, Detail::surprises);
+  std::map<std::string, std::string> heirs;
+  for (const std::string& node : calls.outside) heirs[node] = verdict.heirs[node];
+  if (!heirs.empty()) note_places(spec_.agents.allocation, places_after(spec_, heirs));
+  return verdict;
 }
 
 void Homecoming::interrupt() {

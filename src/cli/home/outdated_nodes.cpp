@@ -3,8 +3,10 @@
 #include <algorithm>
 
 #include "agent/home/returns_directory.h"
+#include "cli/launch/own_host.h"
 #include "cli/reach.h"
 #include "image/local/in_time.h"
+#include "net/name_cache.h"
 #include "protocol/home/store_life.h"
 
 namespace ferry::cli {
@@ -33,19 +35,58 @@ bool waits_for(const StoreEntry& store, const Record& record, NodeId node) {
   return protocol::find_node_or_successor(record.nodes, store.first_node) == node;
 }
 
-Result<> check_against(const JobOnRecord& job, const std::set<std::string>& first_nodes) {
-  const Record& record = job.record;
-  for (const StoreEntry& store : job.stores.owed()) {
-    if (!outdates_first_node(store)) continue;
-    for (NodeId node = 0; node < record.nodes.size(); ++node) {
-      if (!first_nodes.contains(record.nodes[node].name) || !waits_for(store, record, node))
-        continue;
-      return fail(
-          "the local files of {0} may be outdated, since job {1} has left its copy of them on {2}; "
-          "`ferry recover --job {3}` brings them up to date, also on an empty disk. If that copy "
-          "is "
-          "lost, add --gone {2}",
-          record.nodes[node].name, record.name, store.holder, agent::format_job_id(record.job));
+// Where the ranks of the new job begin.
+struct FirstHosts {
+  std::set<std::string> names;
+  std::set<std::string> ips;
+  bool has_this_host = false;
+};
+
+FirstHosts find_first_hosts(const protocol::JobSpec& spec) {
+  FirstHosts first{.has_this_host = spec.agents.launcher == protocol::Launcher::stand_in};
+  std::set<std::string> hosts;
+  for (const NodeId node : spec.first_nodes) {
+    first.names.insert(spec.nodes[node].name);
+    hosts.insert(spec.nodes[node].address.host);
+  }
+  first.ips = image::local::in_time([hosts]() -> Result<std::set<std::string>> {
+                std::set<std::string> ips;
+                for (const std::string& host : hosts)
+                  ips.insert(net::look_up_now(host).value_or(host));
+                return ips;
+              }).value_or(hosts);
+  // A standing agent at a loopback address stands for a node of its own.
+  if (std::erase_if(first.ips, is_loopback_ip) > 0)
+    first.has_this_host |= spec.agents.launcher != protocol::Launcher::none;
+  return first;
+}
+
+std::vector<NodeId> nodes_among(const FirstHosts& first, const Record& record) {
+  std::vector<NodeId> nodes =
+      first.has_this_host ? nodes_on_this_host(record.nodes) : std::vector<NodeId>();
+  for (NodeId node = 0; node < record.nodes.size(); ++node) {
+    const protocol::NodeSpec& known = record.nodes[node];
+    if (first.names.contains(known.name) || first.ips.contains(known.address.ip_at_launch))
+      nodes.push_back(node);
+  }
+  return nodes;
+}
+
+Result<> refuse(const std::string& node, const Record& record, const StoreEntry& store) {
+  return fail(
+      "{0} {4} when job {1} ended, so its local files may be outdated; `ferry recover --job {3}` "
+      "brings them up to date from {2}, also on an empty disk. If that copy is lost, add --gone "
+      "{2}",
+      node, record.name, store.holder, agent::format_job_id(record.job),
+      store.stage == StoreStage::settled ? "did not answer" : "did not get its files back");
+}
+
+Result<> check_against(const JobOnRecord& job, const FirstHosts& first) {
+  const StoreEntries owed = job.stores.owed();
+  for (const NodeId node : nodes_among(first, job.record)) {
+    for (const StoreEntry& store : owed) {
+      if (outdates_first_node(store) && waits_for(store, job.record, node))
+        return refuse(job.record.nodes[node].name, job.record, store);
     }
   }
   return {};
@@ -71,10 +112,9 @@ bool has_stranded_store(const StoreTable& stores) {
 Result<> check_up_to_date(const protocol::JobSpec& spec) {
   const auto jobs = image::local::in_time([] { return read_jobs(); });
   if (!jobs || jobs->empty()) return {};
-  std::set<std::string> first_nodes;
-  for (const NodeId node : spec.first_nodes) first_nodes.insert(spec.nodes[node].name);
+  const FirstHosts first = find_first_hosts(spec);
   for (const JobOnRecord& job : *jobs) {
-    Result<> checked = check_against(job, first_nodes);
+    Result<> checked = check_against(job, first);
     if (!checked && (has_stranded_store(job.stores) || !still_runs(job.record.job))) return checked;
   }
   return {};

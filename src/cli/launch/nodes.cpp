@@ -10,6 +10,7 @@
 #include "base/text.h"
 #include "base/text_file.h"
 #include "cli/launch/launchers.h"
+#include "cli/launch/places.h"
 #include "scheduler/allocation.h"
 #include "scheduler/granted_nodes.h"
 
@@ -142,12 +143,20 @@ Result<Launcher> choose_launcher(const RunOptions& options, bool has_hosts) {
   return fail("ferry srun makes no allocation; run it under sbatch or salloc, or give --local K");
 }
 
+void keep_places(std::vector<Host>& hosts) {
+  const std::vector<std::string> places = read_places(scheduler::own_allocation());
+  if (!std::ranges::is_permutation(hosts, places, {}, &Host::name)) return;
+  std::ranges::sort(hosts, {},
+                    [&](const Host& host) { return std::ranges::find(places, host.name); });
+}
+
 // A host file that the script wrote earlier still lists them.
 std::vector<std::string> drop_gone_nodes(Nodes& nodes) {
   std::vector<std::string> gone = scheduler::gone_nodes();
   const auto is_gone = [&](const Host& host) { return std::ranges::count(gone, host.name) > 0; };
   if (std::ranges::all_of(nodes.hosts, is_gone)) return {};
   std::erase_if(nodes.hosts, is_gone);
+  if (!gone.empty()) keep_places(nodes.hosts);
   for (std::vector<Host>& own : nodes.of_parts) std::erase_if(own, is_gone);
   return gone;
 }

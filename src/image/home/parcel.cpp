@@ -83,10 +83,29 @@ Result<Versions> receive_versions(Stream& stream) {
   return versions;
 }
 
+// Returns one of them. It is an error if the first node has an older version of one.
+Result<std::string> find_lost_files(const local::StoredRoot& stored,
+                                    const local::Comparison& found) {
+  std::string lost;
+  for (const auto& [path, state] : read_inventory(stored)) {
+    if (found.now.contains(path)) continue;
+    lost = local::joined(stored.tree(), path);
+    const auto original = found.origin.find(path);
+    if (original != found.origin.end() && !local::have_equal_contents(original->second, state))
+      return fail("the job's copy is damaged: {} has been removed since the job ended", lost);
+  }
+  return lost;
+}
+
+// A copy that has lost files removes none at home, where the old name may be the last of a file.
 Result<SurveyedRoot> survey_root(const local::StoredRoot& stored) {
   local::Comparison found = FERRY_TRY(local::compare_with_origin(stored));
   SurveyedRoot root{stored};
   root.is_settled = has_mark(stored, StoreMark::settled);
+  root.lost_file = FERRY_TRY(find_lost_files(stored, found));
+  const bool is_whole = root.lost_file.empty();
+  std::erase_if(found.origin,
+                [&](const auto& file) { return !is_whole && !found.now.contains(file.first); });
   for (const std::string& path : found.changed_paths()) {
     root.has_changes = true;
     root.outdates_files |= found.origin.contains(path);
@@ -96,7 +115,8 @@ Result<SurveyedRoot> survey_root(const local::StoredRoot& stored) {
     if (path != ".") present.push_back(local::version_of(path, state));
   }
   local::Ledger ledger = FERRY_TRY(local::read_ledger(stored));
-  ledger.merge(ledger.news_from(std::move(present)));
+  ledger.merge(is_whole ? ledger.news_from(std::move(present))
+                        : ledger.news_from(std::move(present), {}));
   root.versions = {std::move(found.origin), std::move(found.now), std::move(ledger),
                    std::move(found.details)};
   root.versions.first_mount = FERRY_TRY(local::read_first_mount(stored));

@@ -14,6 +14,7 @@ struct SurveyedRoot {
   bool has_changes = false;
   bool outdates_files = false;  // some change is to a name that the first node had
   bool is_settled = false;      // its files have had their real names on this node
+  std::string lost_file;        // one of those that have left the copy since its ranks ended
 };
 using Parcel = std::vector<SurveyedRoot>;
 

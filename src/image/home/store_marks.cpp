@@ -24,4 +24,17 @@ bool has_mark(const local::StoredRoot& root, StoreMark mark) {
   return access(path_of(root, mark).c_str(), F_OK) == 0;
 }
 
+Result<> write_inventory(const local::StoredRoot& root, const local::FileStates& files) {
+  const std::string path = root.file("inventory");
+  if (access(path.c_str(), F_OK) == 0) return {};
+  const Fd file = FERRY_TRY(open_file(path + ".new", O_WRONLY | O_CREAT | O_TRUNC));
+  FERRY_TRY(local::append_states(file.get(), local::as_changes(files)));
+  if (fsync(file.get()) == 0 && rename((path + ".new").c_str(), path.c_str()) == 0) return {};
+  return fail_errno("cannot write out {}", path);
+}
+
+local::FileStates read_inventory(const local::StoredRoot& root) {
+  return local::read_states(root.file("inventory")).value_or(local::FileStates());
+}
+
 }  // namespace ferry::image::home

@@ -13,4 +13,8 @@ enum class StoreMark : std::uint8_t {
 Result<> set_mark(const local::StoredRoot& root, StoreMark mark);
 bool has_mark(const local::StoredRoot& root, StoreMark mark);
 
+// What the copy held when its ranks had ended. Whatever is missing later, the job has not removed.
+Result<> write_inventory(const local::StoredRoot& root, const local::FileStates& files);  // once
+local::FileStates read_inventory(const local::StoredRoot& root);  // empty if there is none
+
 }  // namespace ferry::image::home

@@ -76,6 +76,7 @@ struct Outcome {
   Summary summary;
   bool keeps_store = false;  // although it is settled, since the first node is only silent
   std::string successor;     // the machine that has replaced the first node, and has got its files
+  std::string refuge;  // where its files have their names, if it is settled and not on the holder
 
   bool is_done() const { return kind == Kind::returned || kind == Kind::settled; }
 };
@@ -111,6 +112,8 @@ struct Gather {
   std::vector<JobId> running_jobs;      // whose stores are left alone
   std::vector<std::string> gone_nodes;  // as the user has said
   bool drops_copies = false;
+  // For a holder that the job's script cannot reach: the node that takes a gone node's files.
+  std::optional<FirstNode> refuge;
 
   bool covers(JobId other) const {
     return job ? other == *job : std::ranges::count(running_jobs, other) == 0;
@@ -126,6 +129,7 @@ struct Gathered {
 struct Bring {
   JobId job = 0;
   bool is_only_copy = false;  // of its group, so the first node need not remember it for another
+  std::string gone_node;      // whose files these are, if the callee is only their refuge
 };
 struct Ticket {
   std::uint64_t number = 0;  // of the stream

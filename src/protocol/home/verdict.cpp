@@ -67,9 +67,8 @@ std::string first_node_or_any(const std::string& name) {
 
 std::string describe_trouble(const Outcome& outcome, const std::string& holder) {
   if (outcome.kind == Outcome::Kind::lost) {
-    return fmt::format(
-        "on {}, {}, and with it any file that the ranks of {} had left in that directory", holder,
-        outcome.reason, outcome.first_node);
+    return fmt::format("{} has lost files that the ranks of {} had left there: {}", holder,
+                       outcome.first_node, outcome.reason);
   }
   if (outcome.kind == Outcome::Kind::missing) {
     return fmt::format(
@@ -117,13 +116,15 @@ void add_kept(const StoreTable& stores, Verdict& verdict) {
   }
 }
 
-void add(const Outcome& outcome, const std::string& holder, Detail detail, Verdict& verdict) {
+void add(const Outcome& outcome, std::string holder, Detail detail, Verdict& verdict) {
   const Summary& summary = outcome.summary;
   if (!outcome.is_done()) {
     verdict.is_complete = false;
     return verdict.lines.push_back(describe_trouble(outcome, holder));
   }
   const bool is_settled = outcome.kind == Outcome::Kind::settled;
+  if (!outcome.refuge.empty()) holder = outcome.refuge;
+  if (is_settled) verdict.heirs[outcome.first_node] = holder;
   const std::string& home = outcome.successor.empty() ? outcome.first_node : outcome.successor;
   if (is_settled && summary.path_count > 0) {
     verdict.lines.push_back(

@@ -16,6 +16,7 @@ struct Verdict {
   std::vector<std::string> lines;
   bool is_complete = true;       // no store waits to give its files their names
   bool leaves_outdated = false;  // some first node has another file in place of the job's
+  std::map<std::string, std::string> heirs;  // by gone first node: where its files have their names
 
   bool is_good() const { return is_complete && !leaves_outdated; }
 };

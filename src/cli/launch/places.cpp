@@ -1,0 +1,65 @@
+#include "cli/launch/places.h"
+
+#include <fmt/ranges.h>
+
+#include <algorithm>
+#include <deque>
+
+#include "agent/contact.h"
+#include "agent/home/store_log.h"
+#include "base/directories.h"
+#include "base/log.h"
+#include "base/text.h"
+#include "image/local/in_time.h"
+
+namespace ferry::cli {
+namespace {
+
+// It expires with the commands' logs.
+std::string path_of(const std::string& allocation) {
+  return fmt::format("{}/allocation-{}.{}.places", agent::home::records_directory(), allocation,
+                     agent::home::command_writer);
+}
+
+}  // namespace
+
+std::vector<std::string> places_after(const protocol::JobSpec& spec,
+                                      const std::map<std::string, std::string>& heirs) {
+  const std::set<NodeId> first_nodes(spec.first_nodes.begin(), spec.first_nodes.end());
+  std::vector<std::string> places;
+  std::deque<std::string> spares;
+  for (NodeId node = 0; node < spec.node_count(); ++node) {
+    const std::string& name = spec.nodes[node].name;
+    if (first_nodes.contains(node)) places.push_back(name);
+    if (!first_nodes.contains(node) && !heirs.contains(name)) spares.push_back(name);
+  }
+  for (std::string& place : places) {
+    if (heirs.contains(place) && std::erase(spares, heirs.at(place)) > 0) place = heirs.at(place);
+  }
+  for (std::string& place : places) {
+    if (!heirs.contains(place) || spares.empty()) continue;
+    place = spares.front();
+    spares.pop_front();
+  }
+  std::erase_if(places, [&](const std::string& place) { return heirs.contains(place); });
+  places.insert(places.end(), spares.begin(), spares.end());
+  return places;
+}
+
+void note_places(const std::string& allocation, const std::vector<std::string>& nodes) {
+  const Result<> noted = image::local::in_time([=]() -> Result<> {
+    FERRY_TRY(make_private_directories(agent::home::records_directory()));
+    return agent::replace_file(path_of(allocation), fmt::format("{}\n", fmt::join(nodes, "\n")));
+  });
+  if (!noted) say("the ranks of a later job may not keep their places: {}", noted.error().message);
+}
+
+std::vector<std::string> read_places(const std::string& allocation) {
+  const std::string text = image::local::in_time([=] {
+                             return agent::home::read_own_file(path_of(allocation));
+                           }).value_or("");
+  const auto names = split(text, "\n");
+  return {names.begin(), names.end()};
+}
+
+}  // namespace ferry::cli
