@@ -17,6 +17,7 @@ struct Ranks::Hosted {
   std::optional<RankSocket> socket;
   std::optional<SignalQueue> signals;
   bool awaits_resume = false;  // it has been told to flush
+  std::uint32_t unanswered_resumes = 0;
 
   std::optional<net::Watch> exit_watch;  // of the first process
   Fd mpi_exit_notice;

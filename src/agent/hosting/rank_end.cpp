@@ -62,6 +62,8 @@ void Ranks::note_end_of_mpi(Rank rank) {
   hosted->report.stage = RankStage::mpi_ended;
   hosted->report.obstacle.clear();
   hosted->socket->take_back_unread();
+  hosted->awaits_resume = false;
+  hosted->unanswered_resumes = 0;
   if (!hosted->process->is_ending()) handlers_.on_change(rank);
 }
 

@@ -296,17 +296,28 @@ void Ranks::forget(Rank rank) {
 
 void Ranks::tell(Rank rank, const protocol::ToRank& message, std::vector<Fd> descriptors) {
   Hosted* hosted = alive(rank);
-  if (hosted == nullptr) return;
+  if (hosted == nullptr || hosted->report.stage == protocol::RankStage::mpi_ended) return;
   if (hosted->awaits_resume && std::holds_alternative<protocol::FreezeAnswer>(message)) return;
   if (std::holds_alternative<protocol::Flush>(message)) hosted->awaits_resume = true;
-  if (std::holds_alternative<protocol::Resume>(message)) hosted->awaits_resume = false;
-  if (hosted->report.stage != protocol::RankStage::mpi_ended)
-    hosted->socket->send({message, hosted->report.program.pid}, std::move(descriptors));
+  if (std::holds_alternative<protocol::Resume>(message)) {
+    hosted->awaits_resume = false;
+    ++hosted->unanswered_resumes;
+  }
+  hosted->socket->send({message, hosted->report.program.pid}, std::move(descriptors));
 }
 
 std::size_t Ranks::backlog(Rank rank) const {
   const Hosted* hosted = alive(rank);
   return hosted != nullptr ? hosted->socket->backlog() : 0;
+}
+
+bool Ranks::is_resuming(Rank rank) const {
+  const Hosted* hosted = alive(rank);
+  return hosted != nullptr && hosted->unanswered_resumes > 0;
+}
+
+void Ranks::note_resumed(Rank rank) {
+  if (is_resuming(rank)) --alive(rank)->unanswered_resumes;
 }
 
 bool Ranks::awaits_resume(Rank rank) const {

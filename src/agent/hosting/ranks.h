@@ -46,7 +46,10 @@ class Ranks {
   void tell(Rank rank, const protocol::ToRank& message, std::vector<Fd> descriptors = {});
   std::size_t backlog(Rank rank) const;
   bool awaits_resume(Rank rank) const;  // it has been told to flush
-  void hear_all(Rank rank);             // handles at once whatever the rank has sent
+  // Until its MPI program has answered every Resume, a Flushed belongs to an earlier attempt.
+  bool is_resuming(Rank rank) const;
+  void note_resumed(Rank rank);
+  void hear_all(Rank rank);  // handles at once whatever the rank has sent
 
   void set_obstacle(Rank rank, std::string obstacle);  // for its report
 

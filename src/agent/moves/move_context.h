@@ -80,24 +80,6 @@ struct MoveContext {
   std::weak_ptr<Lifetime> discarding;
   Instant discard_deadline;
 
-  // Until a rank has answered every Resume, a Flushed from it belongs to an earlier attempt.
-  std::map<Rank, std::uint32_t> unanswered_resumes;
-
-  void set_cordon(protocol::Cordon next) {
-    cordon = next;
-    show_duty();
-  }
-
-  void show_duty() {
-    const std::string& job = context.spec.name;
-    if (cordon != protocol::Cordon::drained || !stays_closed) {
-      return duty.set(fmt::format("job {0} has its node {1} there; drain that with --job {0} too",
-                                  job, name_of(context.self)));
-    }
-    const std::string need = context.spec.nodes[context.self].why_it_must_stay_on();
-    duty.set(need.empty() ? "" : fmt::format("job {} needs it: {}", job, need));
-  }
-
   bool is_discarding() const { return !discarding.expired() && Clock::now() < discard_deadline; }
 
   std::shared_ptr<void> begin_discard() {
@@ -132,10 +114,7 @@ struct MoveContext {
   move::VoterId issue_voter_id() { return {context.incarnation, ++voter_ids_issued}; }
   void send(const move::Send& send) { context.mesh.send(send.to, net::Topic::move, send.message); }
 
-  void resume(Rank rank) {
-    ++unanswered_resumes[rank];
-    ranks.tell(rank, protocol::Resume{});
-  }
+  void resume(Rank rank) { ranks.tell(rank, protocol::Resume{}); }
 
   // For a report or a cluster view: up the tree, and back.
   std::uint32_t messages_to_root() const { return 2 * tree.hops_to_root(); }

@@ -179,10 +179,9 @@ void Moves::on_stream(NodeId caller, std::uint64_t ticket, std::unique_ptr<Strea
 void Moves::on_rank_message(Rank rank, const protocol::FromRank& message) {
   if (const auto* addresses = std::get_if<protocol::CounterAddresses>(&message))
     move_context_.counter_addresses[rank] = *addresses;
-  const auto unanswered = move_context_.unanswered_resumes.find(rank);
-  const bool resuming = unanswered != move_context_.unanswered_resumes.end();
+  const bool resuming = move_context_.ranks.is_resuming(rank);
   if (const auto* resumed = std::get_if<protocol::Resumed>(&message); resumed && resuming) {
-    if (--unanswered->second == 0) move_context_.unanswered_resumes.erase(unanswered);
+    move_context_.ranks.note_resumed(rank);
     for (auto& [id, incoming] : incoming_) incoming.on_resumed(rank, *resumed);
   }
   const auto* flushed = std::get_if<protocol::Flushed>(&message);
@@ -201,7 +200,6 @@ void Moves::on_rank_change(Rank rank) {
   if (move_context_.hosts(rank)) return;
   if (move_context_.ranks.notes_of_exited().contains(rank) && move_context_.ranks.find(rank))
     move_context_.stores.on_exited(rank);
-  move_context_.unanswered_resumes.erase(rank);
   move_context_.memory.forget(rank);
 }
 
