@@ -1,6 +1,8 @@
 // Routes the events of a move to this node's role in that move. orders.cpp serves the commands.
 #include "agent/moves/moves.h"
 
+#include "agent/boot.h"
+#include "agent/tree/suspension_watch.h"
 #include "image/disk_identity.h"
 #include "protocol/group.h"
 
@@ -13,7 +15,12 @@ Moves::Moves(Context& context, Ranks& ranks, Output& output, Tree& tree, LinkBro
       bookings_(move_context_),
       witness_(context.loop, context.mesh, context.incarnation),
       handover_(move_context_, witness_, incoming_),
+      holds_({context.self, context.incarnation, boot_number(),
+              context.spec.agents.launcher == protocol::Launcher::stand_in ||
+                  context.spec.agents.launcher == protocol::Launcher::none,
+              own_allocation()}),
       advance_(context.loop) {
+  move_context_.set_cordon(protocol::Cordon::open);
   context.mesh.subscribe<move::Message>(
       net::Topic::move, [this](NodeId from, const auto& message) { receive(from, message); });
   context.mesh.subscribe<protocol::transfer::Message>(
@@ -47,12 +54,7 @@ void Moves::advance() {
   }
   if (std::exchange(reported_stalls_, stalls_ready()) != stalls_ready())
     move_context_.tree.report_now();
-  std::uint64_t lowest_cap = 0;
-  for (const DrainDriver& task : tasks_) {
-    const std::uint64_t cap = task.bytes_per_second();
-    if (cap > 0 && (lowest_cap == 0 || cap < lowest_cap)) lowest_cap = cap;
-  }
-  move_context_.throttle->set_rate(lowest_cap);
+  move_context_.throttle->set_rate(find_cap());
   std::size_t frozen = 0;
   bool replays = false;
   for (const auto& [rank, transfer] : move_context_.leaving) {
@@ -62,6 +64,18 @@ void Moves::advance() {
   }
   cpu_share_.set_ranks(frozen, replays && frozen == 0 ? move_context_.running_ranks() : 0);
   if (std::exchange(was_busy_, is_busy()) && !was_busy_) move_context_.memory.trim_heap();
+}
+
+// All that leaves the node shares one cap, in bytes a second.
+std::uint64_t Moves::find_cap() {
+  if (const DrainDriver* task = find_drain(); task != nullptr && task->is_before_deadline())
+    return task->bytes_per_second();
+  std::uint64_t lowest_cap = 0;
+  for (const DrainDriver& task : tasks_) {
+    const std::uint64_t cap = task.bytes_per_second();
+    if (cap > 0 && (lowest_cap == 0 || cap < lowest_cap)) lowest_cap = cap;
+  }
+  return lowest_cap;
 }
 
 std::uint32_t Moves::stalls_ready() const {
@@ -83,7 +97,7 @@ void Moves::end() {
 }
 
 void Moves::rescue_output() {
-  cordon();
+  close();
   if (!output_rescue_) output_rescue_.emplace(move_context_);
 }
 
@@ -165,10 +179,9 @@ void Moves::on_stream(NodeId caller, std::uint64_t ticket, std::unique_ptr<Strea
 void Moves::on_rank_message(Rank rank, const protocol::FromRank& message) {
   if (const auto* addresses = std::get_if<protocol::CounterAddresses>(&message))
     move_context_.counter_addresses[rank] = *addresses;
-  const auto unanswered = move_context_.unanswered_resumes.find(rank);
-  const bool resuming = unanswered != move_context_.unanswered_resumes.end();
+  const bool resuming = move_context_.ranks.is_resuming(rank);
   if (const auto* resumed = std::get_if<protocol::Resumed>(&message); resumed && resuming) {
-    if (--unanswered->second == 0) move_context_.unanswered_resumes.erase(unanswered);
+    move_context_.ranks.note_resumed(rank);
     for (auto& [id, incoming] : incoming_) incoming.on_resumed(rank, *resumed);
   }
   const auto* flushed = std::get_if<protocol::Flushed>(&message);
@@ -187,7 +200,6 @@ void Moves::on_rank_change(Rank rank) {
   if (move_context_.hosts(rank)) return;
   if (move_context_.ranks.notes_of_exited().contains(rank) && move_context_.ranks.find(rank))
     move_context_.stores.on_exited(rank);
-  move_context_.unanswered_resumes.erase(rank);
   move_context_.memory.forget(rank);
 }
 

@@ -3,11 +3,13 @@
 
 #include <span>
 
+#include "agent/host_duty.h"
+#include "net/loopback.h"
 #include "protocol/job_spec.h"
 
 namespace ferry::cli {
 
-bool is_loopback_ip(const std::string& ip);
+using net::is_loopback_ip;
 
 // Empty if all are, because they then only stand in for machines.
 std::vector<NodeId> nodes_on_this_host(std::span<const protocol::NodeSpec> nodes);
@@ -16,7 +18,8 @@ std::vector<NodeId> nodes_on_this_host(std::span<const protocol::NodeSpec> nodes
 void mark_launchers_host(std::span<protocol::NodeSpec> nodes);
 
 // For the drains of other jobs. Call it once the contact file is there.
-void note_launchers_addresses(const protocol::JobSpec& spec);
+[[nodiscard]] agent::HostDuty note_launchers_host(const protocol::JobSpec& spec);
+std::string describe_launchers_need(const std::string& job);
 bool was_launched_at(JobId job, const std::string& ip);
 
 void warn_of_launchers_host(const protocol::JobSpec& spec);

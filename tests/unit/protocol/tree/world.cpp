@@ -84,7 +84,7 @@ void World::carry_out(NodeId node, const Action& action) {
                  [&](const AwaitingOutput& output) { self.awaited_output = output.ranks; },
                  [](const Retimed&) {},
                  [](const MachineReplaced&) {},
-                 [](const TurnOver&) {},
+                 [](const HoldNews&) {},
                  [](const Learned&) {},
                  [](const Disconnect&) {},
                  [&](const Released&) {
