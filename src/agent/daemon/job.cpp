@@ -329,6 +329,7 @@ struct Job::Parts {
     check_contact_later();
     invitations.clear();
     if (drain_on_sigterm) finish_soon();
+    home_service.note_risk(spec.id, moves.is_at_risk());
     moves.end();
     ranks.end_all();
     if (drain_on_sigterm) moves.rescue_output();

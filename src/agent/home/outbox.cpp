@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <ranges>
 
-#include "agent/hold_point.h"
+#include "agent/home/real_path_users.h"
+#include "agent/home/receipts.h"
 #include "agent/home/store_notes.h"
 #include "base/log.h"
-#include "image/home/store_marks.h"
 
 namespace ferry::agent::home {
 namespace {
@@ -15,28 +15,6 @@ namespace local = image::local;
 using image::home::Parcel;
 using image::home::Site;
 using Kind = Outcome::Kind;
-
-// A root that has never had a file goes in any case.
-Result<> act_on_receipt(StoreLog& log, const local::Store& store,
-                        std::vector<local::StoredRoot> roots, const Parcel& parcel,
-                        Receipt receipt) {
-  using enum image::home::StoreMark;
-  const StoreStage stage = stage_after(receipt);
-  if (stage == StoreStage::obsolete) HoldPoint::block("home.durable");
-  Result<> marked;
-  for (const image::home::SurveyedRoot& root : parcel) {
-    if (stage == StoreStage::obsolete) break;
-    StoreEntry entry = entry_of(root.stored, log.writer(), stage);
-    entry.was_used = true;
-    entry.outdates_nothing = !root.outdates_files;
-    log.note({entry});
-    std::erase_if(roots, [&](const auto& each) { return each.directory == entry.path; });
-    if (marked) marked = image::home::write_inventory(root.stored, root.versions.after);
-    if (marked) marked = set_mark(root.stored, stage == StoreStage::kept ? kept : settled);
-  }
-  FERRY_TRY(discard(log, store, roots));
-  return marked;
-}
 
 }  // namespace
 
@@ -61,6 +39,7 @@ void Outbox::add(const std::shared_ptr<local::Store>& store, const std::string& 
     Item& item = by_first_node[root.record.home_node];
     item.outcome.job = root.record.job;
     item.outcome.first_node = root.record.home_node;
+    item.outcome.left_home = root.record.left_home;
     item.outcome.reason = "its first node is not among those that were named";
     item.outcome.copies.push_back(root.tree());
     item.roots.push_back(root);
@@ -176,7 +155,7 @@ void Outbox::queue_items() {
 
 FirstNode* Outbox::first_node_of(const Item& item) {
   std::vector<FirstNode>& nodes = rounds_.front().gather.first_nodes;
-  const auto node = protocol::find_node_or_successor(nodes, item.outcome.first_node);
+  const auto node = find_home(nodes, item.outcome);
   return node ? &nodes[*node] : nullptr;
 }
 
@@ -255,14 +234,30 @@ void Outbox::deliver(Item& item) {
       std::ranges::any_of(*item.parcel, &image::home::SurveyedRoot::has_changes);
   if (!is_here && to.state == FirstNode::State::no_agent && has_changes)
     return keep(item, Kind::waiting, "the node is up, but has no agent: " + to.reason);
+  if (is_here) return take_here(item, to.name, Kind::returned, Receipt::lasting);
+  const bool is_interim = to.state == FirstNode::State::silent && has_changes;
+  settle(item, to.name, is_interim ? Receipt::interim : Receipt::lasting);
+}
+
+void Outbox::settle(Item& item, const std::string& first_node, Receipt receipt) {
+  worker().run(
+      [parcel = item.parcel, job = item.outcome.job]() -> Result<bool> {
+        return !parcel->front().is_settled && clashes_with_running_job(*parcel, job);
+      },
+      [this, &item, first_node, receipt](const Result<bool>& clashes) {
+        if (!clashes) return keep(item, Kind::failed, clashes.error().message);
+        item.outcome.is_deferred = *clashes;
+        if (*clashes) return conclude(item, Kind::settled, Receipt::deferred, Summary{});
+        take_here(item, first_node, Kind::settled, receipt);
+      });
+}
+
+void Outbox::take_here(Item& item, const std::string& first_node, Kind kind, Receipt receipt) {
   const JobId job = item.outcome.job;
-  const bool is_interim = !is_here && to.state == FirstNode::State::silent && has_changes;
-  inbox_.take({job, to.name, is_here ? tenure_of_(job) : image::home::Tenure{Site::foreign},
+  inbox_.take({job, first_node,
+               kind == Kind::returned ? tenure_of_(job) : image::home::Tenure{Site::foreign},
                history_prefix({job, item.is_only_copy}, rounds_.front().self)},
-              item.parcel,
-              std::bind_front(&Outbox::conclude, this, std::ref(item),
-                              is_here ? Kind::returned : Kind::settled,
-                              is_interim ? Receipt::interim : Receipt::lasting));
+              item.parcel, std::bind_front(&Outbox::conclude, this, std::ref(item), kind, receipt));
 }
 
 void Outbox::ship(Item& item, const FirstNode& to, const std::string& gone_node) {
@@ -295,11 +290,12 @@ void Outbox::conclude(Item& item, Kind kind, Receipt receipt, const Result<Summa
                 receipt] { return act_on_receipt(*log, *store, roots, *parcel, receipt); },
                [this, &item, kind, receipt, summary = *summary](const Result<>& done) {
                  if (!done) log_warning("files: a store is left: {}", done.error().message);
-                 if (receipt != Receipt::interim) add_lost_files(item);
+                 const bool stays_owed = stage_after(receipt) == StoreStage::settled;
+                 if (!stays_owed) add_lost_files(item);
                  item = {item.outcome, item.roots};
                  item.outcome.kind = kind;
                  item.outcome.summary = summary;
-                 item.outcome.keeps_store = receipt == Receipt::interim;
+                 item.outcome.keeps_store = stays_owed;
                  take_next();
                });
 }
@@ -332,12 +328,11 @@ void Outbox::drop(const Item& item) {
 void Outbox::keep(Item& item, Kind kind, std::string reason) {
   log_warning("files: those of {} stay in their store: {}", item.outcome.first_node, reason);
   note_roots(*item.log, item.roots, StoreStage::stranded);
-  if (item.parcel) {
-    worker().run([parcel = item.parcel] {
-      for (const image::home::SurveyedRoot& root : *parcel)
-        std::ignore = image::home::write_inventory(root.stored, root.versions.after);
-    });
-  }
+  // A command's round is the last before the agent, and so its lock, may go.
+  const bool is_last_try = rounds_.front().looks_up;
+  if (item.parcel)
+    worker().run([parcel = item.parcel, is_last_try] { prepare_to_wait(*parcel, is_last_try); });
+  if (is_last_try) item.parcel.reset();
   item.outcome.kind = kind;
   item.outcome.reason = std::move(reason);
   take_next();

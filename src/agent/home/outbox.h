@@ -71,6 +71,8 @@ class Outbox {
   void survey(Item& item);
   void split(Item& item);
   void deliver(Item& item);
+  void settle(Item& item, const std::string& first_node, Receipt receipt);
+  void take_here(Item& item, const std::string& first_node, Outcome::Kind kind, Receipt receipt);
   void ship(Item& item, const FirstNode& to, const std::string& gone_node = "");
   void conclude(Item& item, Outcome::Kind kind, Receipt receipt, const Result<Summary>& summary);
   void add_lost_files(const Item& item);

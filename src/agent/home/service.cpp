@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "agent/home/real_path_users.h"
 #include "agent/home/store_notes.h"
 #include "base/random.h"
 #include "base/timeouts/home.h"
@@ -122,6 +123,7 @@ void Service::note_ranks_gone(JobId id) {
 void Service::end_job(JobId id) {
   note_ranks_gone(id);
   jobs_.at(id).use_check.cancel();
+  jobs_.at(id).real_paths_mark = Fd();
   jobs_.at(id).has_ended = true;
   jobs_.at(id).expiry.after(timeouts::home_linger, [this, id] {
     if (!callers_.empty() || outbox_.is_busy()) return end_job(id);
@@ -149,6 +151,9 @@ bool Service::has_news(JobId job) const {
 void Service::note_real_paths(JobId id, bool are_in_use) {
   Duration& left = jobs_.at(id).ranks_left;
   left = are_in_use ? Duration::max() : std::min(left, unix_time());
+  Fd& mark = jobs_.at(id).real_paths_mark;
+  if (!are_in_use) mark = Fd();
+  if (are_in_use && !mark) mark = mark_use_of_real_paths(id);
 }
 
 image::home::Tenure Service::tenure_of(JobId job) const {

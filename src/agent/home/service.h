@@ -57,6 +57,7 @@ class Service {
     bool is_borrowed = false;  // in a second allocation, which ends with the job
     bool is_at_risk = false;
     Duration ranks_left{};
+    Fd real_paths_mark;
     std::vector<std::string> directories;
     // Until then no files are taken. Its ranks may still write here, and its stores would pass new
     // files on to theirs.

@@ -24,5 +24,7 @@ constexpr Duration home_record_write = 2s;
 // How long a node keeps its receipts for a command that has another $FERRY_HOME. Longer than a
 // holiday.
 constexpr Duration home_log_expiry = 2160h;
+// How long cleaners that go by age are kept from a store that waits for `ferry recover`.
+constexpr Duration home_store_wait = 720h;
 
 }  // namespace ferry::timeouts

@@ -73,7 +73,7 @@ std::vector<NodeId> Gathering::first_nodes_of(const HolderReport& report) const 
   const std::vector<protocol::NodeSpec>& nodes = setting_.spec.nodes;
   std::vector<NodeId> found;
   for (const Outcome& outcome : report.outcomes) {
-    const auto node = protocol::find_node_or_successor(nodes, outcome.first_node);
+    const auto node = find_home(nodes, outcome);
     if (!outcome.is_done() && node) found.push_back(*node);
   }
   return found;

@@ -32,7 +32,8 @@ Result<std::vector<JobOnRecord>> read_jobs() {
 // A record of ferry 0.2 names no first nodes, so any node but the holder may be one.
 bool waits_for(const StoreEntry& store, const Record& record, NodeId node) {
   if (store.first_node.empty()) return record.nodes[node].name != store.holder;
-  return protocol::find_node_or_successor(record.nodes, store.first_node) == node;
+  return protocol::find_node_or_successor(std::span(&record.nodes[node], 1), store.first_node)
+      .has_value();
 }
 
 // Where the ranks of the new job begin.

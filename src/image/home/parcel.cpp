@@ -84,10 +84,10 @@ Result<Versions> receive_versions(Stream& stream) {
 }
 
 // Returns one of them. It is an error if the first node has an older version of one.
-Result<std::string> find_lost_files(const local::StoredRoot& stored,
+Result<std::string> find_lost_files(const local::StoredRoot& stored, const FileStates& inventory,
                                     const local::Comparison& found) {
   std::string lost;
-  for (const auto& [path, state] : read_inventory(stored)) {
+  for (const auto& [path, state] : inventory) {
     if (found.now.contains(path)) continue;
     lost = local::joined(stored.tree(), path);
     const auto original = found.origin.find(path);
@@ -99,10 +99,13 @@ Result<std::string> find_lost_files(const local::StoredRoot& stored,
 
 // A copy that has lost files removes none at home, where the old name may be the last of a file.
 Result<SurveyedRoot> survey_root(const local::StoredRoot& stored) {
+  const FileStates inventory = read_inventory(stored);
+  if (!inventory.empty() && !has_mark(stored, StoreMark::settled))
+    set_access_times(stored, inventory, unix_time());  // they were in the future while it waited
   local::Comparison found = FERRY_TRY(local::compare_with_origin(stored));
   SurveyedRoot root{stored};
   root.is_settled = has_mark(stored, StoreMark::settled);
-  root.lost_file = FERRY_TRY(find_lost_files(stored, found));
+  root.lost_file = FERRY_TRY(find_lost_files(stored, inventory, found));
   const bool is_whole = root.lost_file.empty();
   std::erase_if(found.origin,
                 [&](const auto& file) { return !is_whole && !found.now.contains(file.first); });

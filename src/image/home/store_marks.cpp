@@ -4,6 +4,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <filesystem>
+
 namespace ferry::image::home {
 namespace {
 
@@ -35,6 +37,20 @@ Result<> write_inventory(const local::StoredRoot& root, const local::FileStates&
 
 local::FileStates read_inventory(const local::StoredRoot& root) {
   return local::read_states(root.file("inventory")).value_or(local::FileStates());
+}
+
+void set_access_times(const local::StoredRoot& root, const local::FileStates& files,
+                      Duration time) {
+  const auto set = [time](const std::string& path) {
+    const std::array<timespec, 2> times{{{time / 1s, 0}, {0, UTIME_OMIT}}};
+    utimensat(AT_FDCWD, path.c_str(), times.data(), AT_SYMLINK_NOFOLLOW);
+  };
+  for (const auto& [path, state] : files) set(root.tree() + '/' + path);
+  std::error_code unreadable;
+  chmod(root.directory.c_str(), S_IRWXU);
+  for (const auto& entry : std::filesystem::directory_iterator(root.directory, unreadable))
+    set(entry.path());
+  chmod(root.directory.c_str(), S_IWUSR | S_IXUSR);
 }
 
 }  // namespace ferry::image::home

@@ -17,4 +17,7 @@ bool has_mark(const local::StoredRoot& root, StoreMark mark);
 Result<> write_inventory(const local::StoredRoot& root, const local::FileStates& files);  // once
 local::FileStates read_inventory(const local::StoredRoot& root);  // empty if there is none
 
+// Of these files of the copy and of the store's own, as far as the user may.
+void set_access_times(const local::StoredRoot& root, const local::FileStates& files, Duration time);
+
 }  // namespace ferry::image::home

@@ -76,10 +76,28 @@ struct Outcome {
   Summary summary;
   bool keeps_store = false;  // although it is settled, since the first node is only silent
   std::string successor;     // the machine that has replaced the first node, and has got its files
-  std::string refuge;  // where its files have their names, if it is settled and not on the holder
+  std::string refuge;    // where its files have their names, if it is settled and not on the holder
+  Duration left_home{};  // the Unix time at which its files left the first node
+  bool is_deferred = false;  // it counts as settled, but a running job has its files' names
 
   bool is_done() const { return kind == Kind::returned || kind == Kind::settled; }
 };
+
+// The node whose place the first node had when the files left it. That machine may have been
+// replaced since, and have taken another place.
+template <class Nodes>
+std::optional<NodeId> find_home(const Nodes& nodes, const Outcome& outcome) {
+  std::optional<NodeId> home = find_node_or_successor(nodes, outcome.first_node);
+  Duration first_end = Duration::max();
+  for (NodeId node = 0; node < nodes.size(); ++node) {
+    for (const auto& [name, until] : nodes[node].former) {
+      if (name != outcome.first_node || until < outcome.left_home || until >= first_end) continue;
+      home = node;
+      first_end = until;
+    }
+  }
+  return home;
+}
 
 struct FirstNode {
   enum class State : std::uint8_t {

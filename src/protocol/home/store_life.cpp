@@ -36,7 +36,7 @@ StoreStage stage_when_lost(const StoreEntry& entry) {
 }
 
 StoreStage stage_after(Receipt receipt) {
-  if (receipt == Receipt::interim) return StoreStage::settled;
+  if (receipt == Receipt::interim || receipt == Receipt::deferred) return StoreStage::settled;
   return receipt == Receipt::at_risk ? StoreStage::kept : StoreStage::obsolete;
 }
 

@@ -43,9 +43,10 @@ StoreStage stage_when_lost(const StoreEntry& entry);
 
 // Where a store's files have been given their names and synced.
 enum class Receipt : std::uint8_t {
-  lasting,  // on the first node, or on the holder for a first node that needs nothing any more
-  at_risk,  // on a first node that may soon lose them
-  interim,  // on the holder, for a silent first node
+  lasting,   // on the first node, or on the holder for a first node that needs nothing any more
+  at_risk,   // on a first node that may soon lose them
+  interim,   // on the holder, for a silent first node
+  deferred,  // nowhere yet, since another job uses those names on the holder
 };
 StoreStage stage_after(Receipt receipt);
 

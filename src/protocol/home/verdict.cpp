@@ -122,6 +122,13 @@ void add(const Outcome& outcome, std::string holder, Detail detail, Verdict& ver
     verdict.is_complete = false;
     return verdict.lines.push_back(describe_trouble(outcome, holder));
   }
+  if (outcome.is_deferred) {
+    return verdict.lines.push_back(fmt::format(
+        "{0} is gone, and another job on {1} uses the names of its local files, so those stay in "
+        "{2}; "
+        "run `ferry recover` if {0} answers again, or with --gone {0} once that job has ended",
+        outcome.first_node, holder, fmt::join(outcome.copies, " and ")));
+  }
   const bool is_settled = outcome.kind == Outcome::Kind::settled;
   if (!outcome.refuge.empty()) holder = outcome.refuge;
   if (is_settled) verdict.heirs[outcome.first_node] = holder;

@@ -1,0 +1,47 @@
+#include "agent/home/receipts.h"
+
+#include "agent/hold_point.h"
+#include "agent/home/store_notes.h"
+#include "base/timeouts/home.h"
+#include "image/home/store_marks.h"
+
+namespace ferry::agent::home {
+
+namespace local = image::local;
+using image::home::Parcel;
+using protocol::home::Receipt;
+
+// A root that has never had a file goes in any case.
+Result<> act_on_receipt(StoreLog& log, const local::Store& store,
+                        std::vector<local::StoredRoot> roots, const Parcel& parcel,
+                        Receipt receipt) {
+  using enum image::home::StoreMark;
+  const StoreStage stage = stage_after(receipt);
+  if (stage == StoreStage::obsolete) HoldPoint::block("home.durable");
+  Result<> marked;
+  for (const image::home::SurveyedRoot& root : parcel) {
+    if (stage == StoreStage::obsolete) break;
+    StoreEntry entry = entry_of(root.stored, log.writer(), stage);
+    entry.was_used = true;
+    entry.outdates_nothing = !root.outdates_files;
+    log.note({entry});
+    std::erase_if(roots, [&](const auto& each) { return each.directory == entry.path; });
+    if (marked) marked = image::home::write_inventory(root.stored, root.versions.after);
+    if (marked && receipt != Receipt::deferred)
+      marked = set_mark(root.stored, stage == StoreStage::kept ? kept : settled);
+  }
+  FERRY_TRY(discard(log, store, roots));
+  return marked;
+}
+
+// A cleaner that goes by age spares a file whose time of access has not come yet.
+void prepare_to_wait(const Parcel& parcel, bool is_left_alone) {
+  for (const image::home::SurveyedRoot& root : parcel) {
+    std::ignore = image::home::write_inventory(root.stored, root.versions.after);
+    if (is_left_alone && !root.is_settled)
+      image::home::set_access_times(root.stored, root.versions.after,
+                                    unix_time() + timeouts::home_store_wait);
+  }
+}
+
+}  // namespace ferry::agent::home

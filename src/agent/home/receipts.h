@@ -1,0 +1,18 @@
+// What a holder does with a store once a try to deliver it has ended. These calls block.
+#pragma once
+
+#include "agent/home/store_log.h"
+#include "image/home/parcel.h"
+#include "protocol/home/store_life.h"
+
+namespace ferry::agent::home {
+
+// Logs the stage that follows, and then removes the roots or marks them.
+Result<> act_on_receipt(StoreLog& log, const image::local::Store& store,
+                        std::vector<image::local::StoredRoot> roots,
+                        const image::home::Parcel& parcel, protocol::home::Receipt receipt);
+
+// After a try that has failed. If `is_left_alone`, no lock will keep cleaners out.
+void prepare_to_wait(const image::home::Parcel& parcel, bool is_left_alone);
+
+}  // namespace ferry::agent::home
