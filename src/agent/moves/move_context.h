@@ -80,6 +80,21 @@ struct MoveContext {
   std::weak_ptr<Lifetime> discarding;
   Instant discard_deadline;
 
+  void set_cordon(protocol::Cordon next) {
+    cordon = next;
+    show_duty();
+  }
+
+  void show_duty() {
+    const std::string& job = context.spec.name;
+    if (cordon != protocol::Cordon::drained || !stays_closed) {
+      return duty.set(fmt::format("job {0} has its node {1} there; drain that with --job {0} too",
+                                  job, name_of(context.self)));
+    }
+    const std::string need = context.spec.nodes[context.self].why_it_must_stay_on();
+    duty.set(need.empty() ? "" : fmt::format("job {} needs it: {}", job, need));
+  }
+
   bool is_discarding() const { return !discarding.expired() && Clock::now() < discard_deadline; }
 
   std::shared_ptr<void> begin_discard() {

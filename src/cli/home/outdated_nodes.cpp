@@ -3,10 +3,12 @@
 #include <algorithm>
 
 #include "agent/home/returns_directory.h"
+#include "base/timeouts/home.h"
 #include "cli/launch/own_host.h"
 #include "cli/reach.h"
 #include "image/local/in_time.h"
 #include "net/name_cache.h"
+#include "net/socket.h"
 #include "protocol/home/store_life.h"
 
 namespace ferry::cli {
@@ -93,6 +95,30 @@ Result<> check_against(const JobOnRecord& job, const FirstHosts& first) {
   return {};
 }
 
+// Its kernel takes the call, and it does not answer.
+bool is_stopped(const Contact& contact, NodeId node) {
+  net::Loop loop;
+  const Result<Fd> socket = await<Fd>(loop, [&](auto done) {
+    return net::connect_to(loop, contact.nodes[node].address, timeouts::home_dial, done);
+  });
+  if (!socket) return false;
+  const auto reached =
+      await<Reached>(loop, [&](auto done) { return reach_agent(loop, contact, {node}, done); });
+  return !reached && reached.error().error_number == ETIMEDOUT;
+}
+
+bool is_suspended(const StoreEntry& store) {
+  return std::ranges::any_of(agent::read_contacts(), [&](const Contact& contact) {
+    const std::optional<NodeId> holder = contact.find_node(store.holder);
+    return contact.credentials.job == store.job && holder && is_stopped(contact, *holder);
+  });
+}
+
+bool has_ended(const JobOnRecord& job) {
+  return has_stranded_store(job.stores) ||
+         !(is_suspended(job.stores.owed().front()) || still_runs(job.record.job));
+}
+
 }  // namespace
 
 bool still_runs(JobId job) {
@@ -116,7 +142,7 @@ Result<> check_up_to_date(const protocol::JobSpec& spec) {
   const FirstHosts first = find_first_hosts(spec);
   for (const JobOnRecord& job : *jobs) {
     Result<> checked = check_against(job, first);
-    if (!checked && (has_stranded_store(job.stores) || !still_runs(job.record.job))) return checked;
+    if (!checked && has_ended(job)) return checked;
   }
   return {};
 }

@@ -62,6 +62,7 @@ class NameMerger {
 
   Result<> leave_in_store() {
     planning_.plan.unsaved.push_back(path_);
+    planning_.plan.has_unapplied_change |= is_touched();
     return {};
   }
 
