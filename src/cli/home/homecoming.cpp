@@ -3,6 +3,7 @@
 #include "agent/home/returns_directory.h"
 #include "base/log.h"
 #include "base/timeouts/home.h"
+#include "cli/launch/places.h"
 #include "image/local/in_time.h"
 
 namespace ferry::cli {
