@@ -34,6 +34,7 @@ None of these was built.
 - A store was logged before it knew that it was empty. The audit's `last_gasp` then got status 1 for an empty `/dev/shm`. `returns/reboot-clears-shared-memory` now covers that.
 - A tester found that the bar took a suspended job for an ended one (`returns/paused-job-bars-another`). A holder whose port takes calls, and whose agent does not answer, now counts as suspended.
 - The same tester found that a change which the user may not make at home left its store "kept", with status 0, so that nothing would ever deliver it. That is no receipt any more.
+- An agent that got SIGTERM within a removal left a directory with no lock, which counted as busy. `test_under_slurm` met that once; `returns/removal-cut-short` always does.
 
 ## What is left
 

@@ -34,7 +34,11 @@ SightedStore sight_absent(const StoreEntry& entry) {
   return {entry, Sighting::disk_absent, "the disk of " + entry.path + " is not mounted"};
 }
 
+// A removal that was cut short may have taken the lock, and then looks like a store being made.
 SightedStore sight(StoreEntry entry) {
+  if (entry.stage == StoreStage::obsolete && local::is_absent(entry.path + "/lock") &&
+      local::is_absent(entry.tree()) && !local::is_absent(entry.path))
+    std::ignore = local::remove_stored_root({entry.path});
   const auto store = local::take_store(entry.path);
   if (!store) {
     const bool is_busy = store.error().error_number == EWOULDBLOCK;
