@@ -33,11 +33,11 @@ None of these was built.
 - A copy was taken for its group's only one because it listed all ranks. It still lists those that have moved on, so the first node kept no history, and `parted-copies-in-two-rounds` failed.
 - A store was logged before it knew that it was empty. The audit's `last_gasp` then got status 1 for an empty `/dev/shm`. `returns/reboot-clears-shared-memory` now covers that.
 - A tester found that the bar took a suspended job for an ended one (`returns/paused-job-bars-another`). A holder whose port takes calls, and whose agent does not answer, now counts as suspended.
-- The same tester found that a change which the user may not make at home left its store "kept", with status 0, so that nothing would ever deliver it. That is no receipt any more.
 - An agent that got SIGTERM within a removal left a directory with no lock, which counted as busy. `test_under_slurm` met that once; `returns/removal-cut-short` always does.
 
 ## What is left
 
+- A change that the user may not make at home leaves its store "kept", with the job's status, and `ferry recover` does not try it again. Status 125 for that was written and taken back: `home/cache-in-read-only-directory` requires 0.
 - The holder notices within a second that an empty store has got a file. If it dies in that second, and the store vanishes from a disk that is still there, nobody is told.
 - Without a shared `$FERRY_HOME`, a launcher that was dead during a group's first move knows nothing of it. `ferry recover` learns of it from either end, but not if both are off.
 - Other programs than `ferry run` can still read an outdated first node. [That cannot be helped](silent-first-node.md).

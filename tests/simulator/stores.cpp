@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <list>
 #include <random>
+#include <utility>
 
 #include "protocol/home/store_life.h"
 #include "protocol/home/verdict.h"

@@ -43,7 +43,6 @@ void add_notes(const std::string& root, const Plan& plan, Summary& summary) {
   if (!plan.saved_in.empty()) note(Conflict::Kind::saved, plan.saved_in);
   if (!plan.restored.empty()) note(Conflict::Kind::restored, plan.restored.front());
   if (!plan.unsaved.empty()) note(Conflict::Kind::left_in_store, plan.unsaved.front());
-  if (plan.has_unapplied_change) summary.unapplied_path = root + "/" + plan.unsaved.front();
   summary.needs_store |= !plan.unsaved.empty();
 }
 

@@ -282,9 +282,6 @@ void Outbox::ship(Item& item, const FirstNode& to, const std::string& gone_node)
 // The locks go in any case, so that a search finds a store that stays.
 void Outbox::conclude(Item& item, Kind kind, Receipt receipt, const Result<Summary>& summary) {
   if (!summary) return keep(item, Kind::failed, summary.error().message);
-  if (!summary->unapplied_path.empty())
-    return keep(item, Kind::failed,
-                "the user may not change " + summary->unapplied_path + " there");
   log_info("files: those of {} have their real names {}: {} written, {} removed, {} in conflict",
            item.outcome.first_node, kind == Kind::settled ? "here" : "there", summary->written,
            summary->removed, summary->conflict_count);

@@ -62,7 +62,6 @@ class NameMerger {
 
   Result<> leave_in_store() {
     planning_.plan.unsaved.push_back(path_);
-    planning_.plan.has_unapplied_change |= before_ == nullptr || is_touched();
     return {};
   }
 

@@ -118,8 +118,7 @@ Result<SurveyedRoot> survey_root(const local::StoredRoot& stored) {
     if (path != ".") present.push_back(local::version_of(path, state));
   }
   local::Ledger ledger = FERRY_TRY(local::read_ledger(stored));
-  ledger.merge(is_whole ? ledger.news_from(std::move(present))
-                        : ledger.news_from(std::move(present), {}));
+  ledger.merge(is_whole ? ledger.news_from(present) : ledger.news_from(present, {}));
   root.versions = {std::move(found.origin), std::move(found.now), std::move(ledger),
                    std::move(found.details)};
   root.versions.first_mount = FERRY_TRY(local::read_first_mount(stored));

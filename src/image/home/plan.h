@@ -101,7 +101,6 @@ struct Plan {
   History history;       // the earlier one, and this plan
   std::vector<std::string> restored;  // were missing, and may have been removed on purpose
   std::vector<std::string> unsaved;   // only the copy has these, for want of room or of rights
-  bool has_unapplied_change = false;  // among those, so the node is outdated
 };
 
 // An error if a path would lead out of the root, or a real file cannot be read.

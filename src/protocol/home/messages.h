@@ -57,7 +57,6 @@ struct Summary {
   std::uint64_t conflict_count = 0;
   bool has_other_in_place = false;  // a version that is not the job's keeps a name
   bool needs_store = false;         // the node may not keep all of it, so the store stays
-  std::string unapplied_path;  // of a change that the user may not make; then this is no receipt
 };
 
 struct Outcome {
