@@ -27,6 +27,7 @@ struct Planning {
   const RealFiles& real;
   Site site = given.site;  // `regained` too if the disk under an agent has changed or gone back
   bool has_gone_back = false;
+  bool has_new_root = false;
   FileStates before = versions.before;  // without what is outdated; slots point to these
   FileStates after = versions.after;    // likewise
   PlannedTree tree{real};
@@ -55,6 +56,7 @@ Result<> drop_outdated_versions(Planning& planning);
 Result<> plan_names(Planning& planning);
 
 // removals.cpp
+Result<> set_old_names_aside(Planning& planning);  // that a disk which has gone back has again
 Result<> plan_removals(Planning& planning);
 
 // merge.cpp: the contents and properties of each of the group's names.

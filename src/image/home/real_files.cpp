@@ -9,6 +9,7 @@
 #include "image/home/open_way.h"
 #include "image/local/paths.h"
 #include "image/local/tree_sender.h"
+#include "image/proc.h"
 
 namespace ferry::image::home {
 namespace {
@@ -119,8 +120,15 @@ bool RealFiles::may_write(const std::string& path) const {
          errno != EACCES || status_of(path).owner == user_;
 }
 
-bool RealFiles::is_in_memory() const {
-  return local::is_in_memory(top());
+bool RealFiles::is_worked_in(const std::string& directory) const {
+  const auto processes = list_directory("/proc");
+  return processes && std::ranges::any_of(*processes, [&](const auto& process) {
+           return is_within(read_link(process / "cwd").value_or(""), joined(root_, directory));
+         });
+}
+
+bool RealFiles::has_true_times() const {
+  return local::has_true_times(top());
 }
 
 std::multimap<std::uint64_t, std::string> RealFiles::find(
