@@ -3,10 +3,10 @@
 #include <algorithm>
 #include <ranges>
 
-#include "agent/hold_point.h"
+#include "agent/home/real_path_users.h"
+#include "agent/home/receipts.h"
 #include "agent/home/store_notes.h"
 #include "base/log.h"
-#include "image/home/store_marks.h"
 
 namespace ferry::agent::home {
 namespace {
@@ -15,27 +15,6 @@ namespace local = image::local;
 using image::home::Parcel;
 using image::home::Site;
 using Kind = Outcome::Kind;
-
-// A root that has never had a file goes in any case.
-Result<> act_on_receipt(StoreLog& log, const local::Store& store,
-                        std::vector<local::StoredRoot> roots, const Parcel& parcel,
-                        Receipt receipt) {
-  using enum image::home::StoreMark;
-  const StoreStage stage = stage_after(receipt);
-  if (stage == StoreStage::obsolete) HoldPoint::block("home.durable");
-  Result<> marked;
-  for (const image::home::SurveyedRoot& root : parcel) {
-    if (stage == StoreStage::obsolete) break;
-    StoreEntry entry = entry_of(root.stored, log.writer(), stage);
-    entry.was_used = true;
-    entry.outdates_nothing = !root.outdates_files;
-    log.note({entry});
-    std::erase_if(roots, [&](const auto& each) { return each.directory == entry.path; });
-    if (marked) marked = set_mark(root.stored, stage == StoreStage::kept ? kept : settled);
-  }
-  FERRY_TRY(discard(log, store, roots));
-  return marked;
-}
 
 // A root whose disk at home has failed waits as for a silent node. It gets no mark, since its files
 // have no names here.
@@ -76,6 +55,7 @@ void Outbox::add(const std::shared_ptr<local::Store>& store, const std::string& 
     Item& item = by_first_node[root.record.home_node];
     item.outcome.job = root.record.job;
     item.outcome.first_node = root.record.home_node;
+    item.outcome.left_home = root.record.left_home;
     item.outcome.reason = "its first node is not among those that were named";
     item.outcome.copies.push_back(root.tree());
     item.roots.push_back(root);
@@ -129,7 +109,9 @@ void Outbox::run(Round round) {
 void Outbox::begin_round() {
   const Round& round = rounds_.front();
   if (!round.looks_up) return queue_items();
-  items_.remove_if([](const Item& item) { return !item.store && !item.outcome.is_done(); });
+  items_.remove_if([](const Item& item) {
+    return !item.store && !item.outcome.is_done() && item.outcome.kind != Kind::lost;
+  });
   Search search{round.self, round.gather, {}, round.searches};
   std::ranges::move(entries(round.gather.job), std::back_inserter(search.gather.stores));
   for (const Item& item : items_) {
@@ -149,17 +131,20 @@ void Outbox::take_in(const SightedStore& sighted) {
   const auto& [entry, sighting, trouble, store] = sighted;
   const std::string& self = rounds_.front().self;
   const StoreStep step = step_for(entry, sighting);
+  const bool is_lost = step == StoreStep::close_as_lost;
   // The agent that holds a store may be of a release that gives no receipt.
   if (entry.job != 0 && sighting != Sighting::busy) {
     log_of(entry.job, self)
-        ->note({step == StoreStep::close ? at_stage(entry, stage_when_lost(entry)) : entry});
+        ->note({step == StoreStep::close || is_lost ? at_stage(entry, stage_when_lost(entry))
+                                                    : entry});
   }
   if (step == StoreStep::deliver || step == StoreStep::remove) {
     add(store, self, false);
     items_.back().was_left = true;
-  } else if (step == StoreStep::complain) {
+  } else if (step == StoreStep::complain || is_lost) {
     const Kind kind = sighting >= Sighting::absent ? Kind::missing : Kind::failed;
-    items_.push_back({{kind, entry.job, entry.first_node, trouble, {entry.tree()}}});
+    items_.push_back(
+        {{is_lost ? Kind::lost : kind, entry.job, entry.first_node, trouble, {entry.tree()}}});
   }
 }
 
@@ -186,7 +171,7 @@ void Outbox::queue_items() {
 
 FirstNode* Outbox::first_node_of(const Item& item) {
   std::vector<FirstNode>& nodes = rounds_.front().gather.first_nodes;
-  const auto node = protocol::find_node_or_successor(nodes, item.outcome.first_node);
+  const auto node = find_home(nodes, item.outcome);
   return node ? &nodes[*node] : nullptr;
 }
 
@@ -256,34 +241,55 @@ void Outbox::deliver(Item& item) {
   if (item.parcel->empty()) return conclude(item, Kind::returned, Receipt::lasting, Summary{});
   FirstNode& to = *first_node_of(item);
   if (to.name != item.outcome.first_node) item.outcome.successor = to.name;
+  if (const auto& refuge = rounds_.front().gather.refuge;
+      refuge && to.state == FirstNode::State::gone)
+    return ship(item, *refuge, to.name);
   const bool is_here = to.name == rounds_.front().self;
   if (!is_here && to.state == FirstNode::State::serving) return ship(item, to);
   const bool has_changes =
       std::ranges::any_of(*item.parcel, &image::home::SurveyedRoot::has_changes);
   if (!is_here && to.state == FirstNode::State::no_agent && has_changes)
     return keep(item, Kind::waiting, "the node is up, but has no agent: " + to.reason);
-  const JobId job = item.outcome.job;
-  const bool is_interim = !is_here && to.state == FirstNode::State::silent && has_changes;
-  inbox_.take({job, to.name, is_here ? tenure_of_(job) : image::home::Tenure{Site::foreign},
-               history_prefix({job, item.is_only_copy}, rounds_.front().self)},
-              item.parcel,
-              std::bind_front(&Outbox::conclude, this, std::ref(item),
-                              is_here ? Kind::returned : Kind::settled,
-                              is_interim ? Receipt::interim : Receipt::lasting));
+  if (is_here) return take_here(item, to.name, Kind::returned, Receipt::lasting);
+  const bool is_interim = to.state == FirstNode::State::silent && has_changes;
+  settle(item, to.name, is_interim ? Receipt::interim : Receipt::lasting);
 }
 
-void Outbox::ship(Item& item, FirstNode& to) {
+void Outbox::settle(Item& item, const std::string& first_node, Receipt receipt) {
+  worker().run(
+      [parcel = item.parcel, job = item.outcome.job]() -> Result<bool> {
+        return !parcel->front().is_settled && clashes_with_running_job(*parcel, job);
+      },
+      [this, &item, first_node, receipt](const Result<bool>& clashes) {
+        if (!clashes) return keep(item, Kind::failed, clashes.error().message);
+        item.outcome.is_deferred = *clashes;
+        if (*clashes) return conclude(item, Kind::settled, Receipt::deferred, Summary{});
+        take_here(item, first_node, Kind::settled, receipt);
+      });
+}
+
+void Outbox::take_here(Item& item, const std::string& first_node, Kind kind, Receipt receipt) {
+  const JobId job = item.outcome.job;
+  inbox_.take({job, first_node,
+               kind == Kind::returned ? tenure_of_(job) : image::home::Tenure{Site::foreign},
+               history_prefix({job, item.is_only_copy}, rounds_.front().self)},
+              item.parcel, std::bind_front(&Outbox::conclude, this, std::ref(item), kind, receipt));
+}
+
+void Outbox::ship(Item& item, const FirstNode& to, const std::string& gone_node) {
+  const Kind kind = gone_node.empty() ? Kind::returned : Kind::settled;
+  item.outcome.refuge = gone_node.empty() ? "" : to.name;
   if (unreached_.contains(to.name)) return keep(item, Kind::waiting, unreached_[to.name]);
   log_info("files: bringing {} back to {}", item.roots.front().directory, to.name);
   // An earlier try, of this agent or of the one that has left the store, may have failed on a path
   // that drops large packets.
   const bool is_retry = item.outcome.kind == Kind::failed || item.was_left;
   shipment_.emplace(loop_, worker(), rounds_.front().authority, to,
-                    Bring{item.outcome.job, item.is_only_copy}, item.parcel,
+                    Bring{item.outcome.job, item.is_only_copy, gone_node}, item.parcel,
                     is_retry ? net::Packets::small : net::Packets::usual,
-                    [this, &item](const Result<Summary>& summary) {
+                    [this, &item, kind](const Result<Summary>& summary) {
                       if (summary || shipment_->has_reached_agent())
-                        return conclude(item, Kind::returned, Receipt::lasting, summary);
+                        return conclude(item, kind, Receipt::lasting, summary);
                       unreached_[item.outcome.first_node] = summary.error().message;
                       keep(item, Kind::waiting, summary.error().message);
                     });
@@ -303,12 +309,24 @@ void Outbox::conclude(Item& item, Kind kind, Receipt receipt, const Result<Summa
                 receipt] { return act_on_receipt(*log, *store, roots, *parcel, receipt); },
                [this, &item, kind, receipt, summary = *summary](const Result<>& done) {
                  if (!done) log_warning("files: a store is left: {}", done.error().message);
+                 const bool stays_owed = stage_after(receipt) == StoreStage::settled;
+                 if (!stays_owed) add_lost_files(item);
                  item = {item.outcome, item.roots};
                  item.outcome.kind = kind;
                  item.outcome.summary = summary;
-                 item.outcome.keeps_store = receipt == Receipt::interim;
+                 item.outcome.keeps_store = stays_owed;
                  take_next();
                });
+}
+
+void Outbox::add_lost_files(const Item& item) {
+  for (const image::home::SurveyedRoot& root : *item.parcel) {
+    if (root.lost_file.empty()) continue;
+    items_.push_back({{Kind::lost, item.outcome.job, item.outcome.first_node,
+                       "files such as " + root.lost_file +
+                           " have been removed since the job ended. The rest is back, but not the "
+                           "job's removals"}});
+  }
 }
 
 void Outbox::remove(Item& item) {
@@ -329,6 +347,11 @@ void Outbox::drop(const Item& item) {
 void Outbox::keep(Item& item, Kind kind, std::string reason) {
   log_warning("files: those of {} stay in their store: {}", item.outcome.first_node, reason);
   note_roots(*item.log, item.roots, StoreStage::stranded);
+  // A command's round is the last before the agent, and so its lock, may go.
+  const bool is_last_try = rounds_.front().looks_up;
+  if (item.parcel)
+    worker().run([parcel = item.parcel, is_last_try] { prepare_to_wait(*parcel, is_last_try); });
+  if (is_last_try) item.parcel.reset();
   item.outcome.kind = kind;
   item.outcome.reason = std::move(reason);
   take_next();

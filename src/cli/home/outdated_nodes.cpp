@@ -3,8 +3,12 @@
 #include <algorithm>
 
 #include "agent/home/returns_directory.h"
+#include "base/timeouts/home.h"
+#include "cli/launch/own_host.h"
 #include "cli/reach.h"
 #include "image/local/in_time.h"
+#include "net/name_cache.h"
+#include "net/socket.h"
 #include "protocol/home/store_life.h"
 
 namespace ferry::cli {
@@ -30,25 +34,89 @@ Result<std::vector<JobOnRecord>> read_jobs() {
 // A record of ferry 0.2 names no first nodes, so any node but the holder may be one.
 bool waits_for(const StoreEntry& store, const Record& record, NodeId node) {
   if (store.first_node.empty()) return record.nodes[node].name != store.holder;
-  return protocol::find_node_or_successor(record.nodes, store.first_node) == node;
+  return protocol::find_node_or_successor(std::span(&record.nodes[node], 1), store.first_node)
+      .has_value();
 }
 
-Result<> check_against(const JobOnRecord& job, const std::set<std::string>& first_nodes) {
-  const Record& record = job.record;
-  for (const StoreEntry& store : job.stores.owed()) {
-    if (!outdates_first_node(store)) continue;
-    for (NodeId node = 0; node < record.nodes.size(); ++node) {
-      if (!first_nodes.contains(record.nodes[node].name) || !waits_for(store, record, node))
-        continue;
-      return fail(
-          "the local files of {0} may be outdated, since job {1} has left its copy of them on {2}; "
-          "`ferry recover --job {3}` brings them up to date, also on an empty disk. If that copy "
-          "is "
-          "lost, add --gone {2}",
-          record.nodes[node].name, record.name, store.holder, agent::format_job_id(record.job));
+// Where the ranks of the new job begin.
+struct FirstHosts {
+  std::set<std::string> names;
+  std::set<std::string> ips;
+  bool has_this_host = false;
+};
+
+FirstHosts find_first_hosts(const protocol::JobSpec& spec) {
+  FirstHosts first{.has_this_host = spec.agents.launcher == protocol::Launcher::stand_in};
+  std::set<std::string> hosts;
+  for (const NodeId node : spec.first_nodes) {
+    first.names.insert(spec.nodes[node].name);
+    hosts.insert(spec.nodes[node].address.host);
+  }
+  first.ips = image::local::in_time([hosts]() -> Result<std::set<std::string>> {
+                std::set<std::string> ips;
+                for (const std::string& host : hosts)
+                  ips.insert(net::look_up_now(host).value_or(host));
+                return ips;
+              }).value_or(hosts);
+  // A standing agent at a loopback address stands for a node of its own.
+  if (std::erase_if(first.ips, is_loopback_ip) > 0)
+    first.has_this_host |= spec.agents.launcher != protocol::Launcher::none;
+  return first;
+}
+
+std::vector<NodeId> nodes_among(const FirstHosts& first, const Record& record) {
+  std::vector<NodeId> nodes =
+      first.has_this_host ? nodes_on_this_host(record.nodes) : std::vector<NodeId>();
+  for (NodeId node = 0; node < record.nodes.size(); ++node) {
+    const protocol::NodeSpec& known = record.nodes[node];
+    if (first.names.contains(known.name) || first.ips.contains(known.address.ip_at_launch))
+      nodes.push_back(node);
+  }
+  return nodes;
+}
+
+Result<> refuse(const std::string& node, const Record& record, const StoreEntry& store) {
+  return fail(
+      "{0} {4} when job {1} ended, so its local files may be outdated; `ferry recover --job {3}` "
+      "brings them up to date from {2}, also on an empty disk. If that copy is lost, add --gone "
+      "{2}",
+      node, record.name, store.holder, agent::format_job_id(record.job),
+      store.stage == StoreStage::settled ? "did not answer" : "did not get its files back");
+}
+
+Result<> check_against(const JobOnRecord& job, const FirstHosts& first) {
+  const StoreEntries owed = job.stores.owed();
+  for (const NodeId node : nodes_among(first, job.record)) {
+    for (const StoreEntry& store : owed) {
+      if (outdates_first_node(store) && waits_for(store, job.record, node))
+        return refuse(job.record.nodes[node].name, job.record, store);
     }
   }
   return {};
+}
+
+// Its kernel takes the call, and it does not answer.
+bool is_stopped(const Contact& contact, NodeId node) {
+  net::Loop loop;
+  const Result<Fd> socket = await<Fd>(loop, [&](auto done) {
+    return net::connect_to(loop, contact.nodes[node].address, timeouts::home_dial, done);
+  });
+  if (!socket) return false;
+  const auto reached =
+      await<Reached>(loop, [&](auto done) { return reach_agent(loop, contact, {node}, done); });
+  return !reached && reached.error().error_number == ETIMEDOUT;
+}
+
+bool is_suspended(const StoreEntry& store) {
+  return std::ranges::any_of(agent::read_contacts(), [&](const Contact& contact) {
+    const std::optional<NodeId> holder = contact.find_node(store.holder);
+    return contact.credentials.job == store.job && holder && is_stopped(contact, *holder);
+  });
+}
+
+bool has_ended(const JobOnRecord& job) {
+  return has_stranded_store(job.stores) ||
+         !(is_suspended(job.stores.owed().front()) || still_runs(job.record.job));
 }
 
 }  // namespace
@@ -71,11 +139,10 @@ bool has_stranded_store(const StoreTable& stores) {
 Result<> check_up_to_date(const protocol::JobSpec& spec) {
   const auto jobs = image::local::in_time([] { return read_jobs(); });
   if (!jobs || jobs->empty()) return {};
-  std::set<std::string> first_nodes;
-  for (const NodeId node : spec.first_nodes) first_nodes.insert(spec.nodes[node].name);
+  const FirstHosts first = find_first_hosts(spec);
   for (const JobOnRecord& job : *jobs) {
-    Result<> checked = check_against(job, first_nodes);
-    if (!checked && (has_stranded_store(job.stores) || !still_runs(job.record.job))) return checked;
+    Result<> checked = check_against(job, first);
+    if (!checked && has_ended(job)) return checked;
   }
   return {};
 }

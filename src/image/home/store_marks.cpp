@@ -4,6 +4,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include <filesystem>
+
 namespace ferry::image::home {
 namespace {
 
@@ -22,6 +24,33 @@ Result<> set_mark(const local::StoredRoot& root, StoreMark mark) {
 
 bool has_mark(const local::StoredRoot& root, StoreMark mark) {
   return access(path_of(root, mark).c_str(), F_OK) == 0;
+}
+
+Result<> write_inventory(const local::StoredRoot& root, const local::FileStates& files) {
+  const std::string path = root.file("inventory");
+  if (access(path.c_str(), F_OK) == 0) return {};
+  const Fd file = FERRY_TRY(open_file(path + ".new", O_WRONLY | O_CREAT | O_TRUNC));
+  FERRY_TRY(local::append_states(file.get(), local::as_changes(files)));
+  if (fsync(file.get()) == 0 && rename((path + ".new").c_str(), path.c_str()) == 0) return {};
+  return fail_errno("cannot write out {}", path);
+}
+
+local::FileStates read_inventory(const local::StoredRoot& root) {
+  return local::read_states(root.file("inventory")).value_or(local::FileStates());
+}
+
+void set_access_times(const local::StoredRoot& root, const local::FileStates& files,
+                      Duration time) {
+  const auto set = [time](const std::string& path) {
+    const std::array<timespec, 2> times{{{time / 1s, 0}, {0, UTIME_OMIT}}};
+    utimensat(AT_FDCWD, path.c_str(), times.data(), AT_SYMLINK_NOFOLLOW);
+  };
+  for (const auto& [path, state] : files) set(root.tree() + '/' + path);
+  std::error_code unreadable;
+  chmod(root.directory.c_str(), S_IRWXU);
+  for (const auto& entry : std::filesystem::directory_iterator(root.directory, unreadable))
+    set(entry.path());
+  chmod(root.directory.c_str(), S_IWUSR | S_IXUSR);
 }
 
 }  // namespace ferry::image::home

@@ -13,4 +13,11 @@ enum class StoreMark : std::uint8_t {
 Result<> set_mark(const local::StoredRoot& root, StoreMark mark);
 bool has_mark(const local::StoredRoot& root, StoreMark mark);
 
+// What the copy held when its ranks had ended. Whatever is missing later, the job has not removed.
+Result<> write_inventory(const local::StoredRoot& root, const local::FileStates& files);  // once
+local::FileStates read_inventory(const local::StoredRoot& root);  // empty if there is none
+
+// Of these files of the copy and of the store's own, as far as the user may.
+void set_access_times(const local::StoredRoot& root, const local::FileStates& files, Duration time);
+
 }  // namespace ferry::image::home

@@ -66,6 +66,7 @@ struct Outcome {
     waiting,   // the store has not been offered, or its first node's agent was not reached
     failed,    // the store stays
     missing,   // the store is on record, and not on the disk
+    lost,      // likewise, and it is taken off the record
     returned,  // its changes are on the first node
     settled,   // its files have their real names at the holder
   };
@@ -77,9 +78,28 @@ struct Outcome {
   Summary summary;
   bool keeps_store = false;  // although it is settled, since the first node is only silent
   std::string successor;     // the machine that has replaced the first node, and has got its files
+  std::string refuge;    // where its files have their names, if it is settled and not on the holder
+  Duration left_home{};  // the Unix time at which its files left the first node
+  bool is_deferred = false;  // it counts as settled, but a running job has its files' names
 
   bool is_done() const { return kind == Kind::returned || kind == Kind::settled; }
 };
+
+// The node whose place the first node had when the files left it. That machine may have been
+// replaced since, and have taken another place.
+template <class Nodes>
+std::optional<NodeId> find_home(const Nodes& nodes, const Outcome& outcome) {
+  std::optional<NodeId> home = find_node_or_successor(nodes, outcome.first_node);
+  Duration first_end = Duration::max();
+  for (NodeId node = 0; node < nodes.size(); ++node) {
+    for (const auto& [name, until] : nodes[node].former) {
+      if (name != outcome.first_node || until < outcome.left_home || until >= first_end) continue;
+      home = node;
+      first_end = until;
+    }
+  }
+  return home;
+}
 
 struct FirstNode {
   enum class State : std::uint8_t {
@@ -112,6 +132,8 @@ struct Gather {
   std::vector<JobId> running_jobs;      // whose stores are left alone
   std::vector<std::string> gone_nodes;  // as the user has said
   bool drops_copies = false;
+  // For a holder that the job's script cannot reach: the node that takes a gone node's files.
+  std::optional<FirstNode> refuge;
 
   bool covers(JobId other) const {
     return job ? other == *job : std::ranges::count(running_jobs, other) == 0;
@@ -127,6 +149,7 @@ struct Gathered {
 struct Bring {
   JobId job = 0;
   bool is_only_copy = false;  // of its group, so the first node need not remember it for another
+  std::string gone_node;      // whose files these are, if the callee is only their refuge
 };
 struct Ticket {
   std::uint64_t number = 0;  // of the stream

@@ -32,9 +32,10 @@ struct Waivers {
 enum class StoreStep : std::uint8_t {
   deliver,
   remove,
-  leave,     // nobody waits for it
-  complain,  // a first node waits for it in vain
-  close,     // its entry goes to stage_when_lost()
+  leave,          // nobody waits for it
+  complain,       // a first node waits for it in vain
+  close,          // its entry goes to stage_when_lost()
+  close_as_lost,  // likewise, and the user is told, once: its first node has nothing outdated
 };
 StoreStep next_step(const StoreEntry& entry, Sighting sighting, const Waivers& waivers);
 
@@ -42,9 +43,10 @@ StoreStage stage_when_lost(const StoreEntry& entry);
 
 // Where a store's files have been given their names and synced.
 enum class Receipt : std::uint8_t {
-  lasting,  // on the first node, or on the holder for a first node that needs nothing any more
-  at_risk,  // on a first node that may soon lose them
-  interim,  // on the holder, for a silent first node
+  lasting,   // on the first node, or on the holder for a first node that needs nothing any more
+  at_risk,   // on a first node that may soon lose them
+  interim,   // on the holder, for a silent first node
+  deferred,  // nowhere yet, since another job uses those names on the holder
 };
 StoreStage stage_after(Receipt receipt);
 

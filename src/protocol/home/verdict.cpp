@@ -71,6 +71,10 @@ std::string first_node_or_any(const std::string& name) {
 }
 
 std::string describe_trouble(const Outcome& outcome, const std::string& holder) {
+  if (outcome.kind == Outcome::Kind::lost) {
+    return fmt::format("{} has lost files that the ranks of {} had left there: {}", holder,
+                       outcome.first_node, outcome.reason);
+  }
   if (outcome.kind == Outcome::Kind::missing) {
     return fmt::format(
         "the local files of {0} may be outdated: {1} had the job's copy of them, and {2}. Once its "
@@ -117,13 +121,22 @@ void add_kept(const StoreTable& stores, Verdict& verdict) {
   }
 }
 
-void add(const Outcome& outcome, const std::string& holder, Detail detail, Verdict& verdict) {
+void add(const Outcome& outcome, std::string holder, Detail detail, Verdict& verdict) {
   const Summary& summary = outcome.summary;
   if (!outcome.is_done()) {
     verdict.is_complete = false;
     return verdict.lines.push_back(describe_trouble(outcome, holder));
   }
+  if (outcome.is_deferred) {
+    return verdict.lines.push_back(fmt::format(
+        "{0} is gone, and another job on {1} uses the names of its local files, so those stay in "
+        "{2}; "
+        "run `ferry recover` if {0} answers again, or with --gone {0} once that job has ended",
+        outcome.first_node, holder, fmt::join(outcome.copies, " and ")));
+  }
   const bool is_settled = outcome.kind == Outcome::Kind::settled;
+  if (!outcome.refuge.empty()) holder = outcome.refuge;
+  if (is_settled) verdict.heirs[outcome.first_node] = holder;
   const std::string& home = outcome.successor.empty() ? outcome.first_node : outcome.successor;
   if (is_settled && summary.path_count > 0) {
     verdict.lines.push_back(
