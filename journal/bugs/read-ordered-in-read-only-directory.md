@@ -4,7 +4,7 @@
 
 **Cause.** ferry turns off the component that keeps the pointer in the session directory. The other one needs a lock file beside the data.
 
-**Fix.** If a rank cannot lock there and all are of one group, the lock file lies in `/dev/shm`, which moves with the group. Across nodes the call fails, as under `mpirun`, and so it does with `--independent-ranks`.
+**Fix.** If a rank cannot lock there and all are of one group, the lock file lies in `/dev/shm`, which moves with the group. The ranks first check that they see one file there; without that, a parted group hung (`mpi/open-after-parting`). Across nodes the call fails, as under `mpirun`, and so it does with `--independent-ranks`.
 
 **Cost.** One small allgather in each `MPI_File_open`.
 

@@ -74,7 +74,8 @@ Result<> settle_dialect(Spelling spelling, LaunchLine& line) {
   line.job.emulates = is_srun || !line.emulated.empty();
   if (line.job.dialect == Dialect::open_mpi_5) follow_open_mpi_5(line.job);
   if (!is_srun && follows_intel_mpi(line)) follow_intel(line.job);
-  for (const auto entry : split(line.export_list, line.export_delimiter))
+  for (const auto entry :
+       split(line.export_list, line.export_delimiter.empty() ? ";" : line.export_delimiter))
     line.job.exports.emplace_back(entry);
   read_remote_shell_variable(line);
   note_unread_variables(line);

@@ -22,7 +22,7 @@ struct LaunchLine {
   std::string part_file;            // of --app
   bool has_slash_comments = false;  // in that file
   std::string export_list;          // of mca_base_env_list
-  std::string export_delimiter = ";";
+  std::string export_delimiter;
   bool shows_map = false;
   std::deque<std::string> unread;
   PartOptions new_part;  // what each later part begins as

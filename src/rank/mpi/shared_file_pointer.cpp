@@ -106,6 +106,17 @@ bool leaves_room_for_lock_file(std::string_view name) {
   return name.size() <= letters_max;
 }
 
+// Collective. A move may have parted the group.
+bool do_all_see(const std::string& name, one_sided::Handle communicator) {
+  const bool is_first = one_sided::rank_in(communicator) == 0;
+  if (is_first) mknod(name.c_str(), S_IFREG | S_IRUSR | S_IWUSR, 0);
+  FERRY_MPI(_Barrier, communicator);
+  const auto sees =
+      one_sided::gather_from_all<char>(access(name.c_str(), F_OK) == 0 ? 1 : 0, communicator);
+  if (is_first) unlink(name.c_str());
+  return std::ranges::count(sees, 0) == 0;
+}
+
 // Collective. Each rank derives the lock file's name from its own name for the file, so all must
 // have one name in one directory. Ranks of one group share /dev/shm wherever they move.
 std::string choose_name_for_lock_file(const OpenFile& file, bool can_lock_beside) {
@@ -129,7 +140,8 @@ std::string choose_name_for_lock_file(const OpenFile& file, bool can_lock_beside
   if (!all_share(&Opener::group) ||
       (own.directory != 0 && all_share(&Opener::directory) && all_share(&Opener::last_name)))
     return "";
-  return fmt::format("/dev/shm/mpi-file-pointer-{:x}", all.front().number);
+  const std::string name = fmt::format("/dev/shm/mpi-file-pointer-{:x}", all.front().number);
+  return do_all_see(name, file.communicator) ? name : "";
 }
 
 void replace(const char* name, auto* wrapper) {

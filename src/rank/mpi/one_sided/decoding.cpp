@@ -63,7 +63,7 @@ bool has_large_counts() {
 // The plain call writes ints, which fill the low halves.
 Envelope envelope_of(Handle type) {
   Envelope found;
-  int combiner = 0;
+  int combiner = library.first_combiner;  // the call fails for a named type that the library lacks
   if (has_large_counts()) {
     FERRY_MPI(_Type_get_envelope_c, type, &found.integers, &found.addresses, &found.large_counts,
               &found.types, &combiner);
