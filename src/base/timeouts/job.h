@@ -46,6 +46,8 @@ constexpr Duration held_signal_pause = 250ms;
 constexpr Duration held_signal = 3s;
 // Between repeats of a batch system's signal to a node of another allocation.
 constexpr Duration relayed_signal_retry = 250ms;
+// How long after a rank Slurm may take to kill its agent too. The rank is then not to blame.
+constexpr Duration step_kill = 500ms;
 // The delay before SIGTERM when the job ends. If all ranks fail in the same way, the first must not
 // cut short the rank that prints the reason.
 constexpr Duration rank_sigterm = 500ms;
@@ -53,6 +55,9 @@ constexpr Duration rank_sigterm = 500ms;
 constexpr Duration rank_sigkill = 2s;
 // The interval between looks at a rank whose first process has ended while others run on.
 constexpr Duration rank_end_poll_interval = 50ms;
+// The interval between checks of whether a process has executed another program after MPI_Finalize.
+// A move that begins in between has to be repeated.
+constexpr Duration exec_check_interval = 100ms;
 // How long such processes may run once none of them has the rank's output open. A filter with an
 // output of its own needs a moment, and a daemon would never end.
 constexpr Duration last_processes = 5s;

@@ -38,6 +38,10 @@ OwnerReply or_errno(ssize_t result) {
   return result < 0 ? -errno : result;
 }
 
+OwnerReply or_errno(const Result<>& result) {
+  return result ? 0 : -result.error().error_number;
+}
+
 // The caller has just asked the file's server.
 OwnerReply get_group(int file) {
   struct statx status{};
@@ -70,11 +74,10 @@ OwnerReply execute(const OwnerRequest& request, int file, Bytes& data,
     }
     case OwnerCall::set_acl:
       return or_errno(setxattr(path.c_str(), acl, given.data(), given.size(), request.flags));
-    case OwnerCall::send_signal: {
-      const Result<> sent =
-          processes.send_signal(static_cast<int>(request.argument), request.flags);
-      return sent ? 0 : -sent.error().error_number;
-    }
+    case OwnerCall::send_signal:
+      return or_errno(processes.send_signal(static_cast<int>(request.argument), request.flags));
+    case OwnerCall::connect:
+      return or_errno(processes.connect(file, std::string(as_text(given))));
     case OwnerCall::read_process: {
       const auto text = processes.read(static_cast<int>(request.argument), as_text(given));
       if (!text) return -text.error().error_number;
@@ -129,10 +132,10 @@ void serve(int keeper, const NodeProcesses& processes) {
   }
 }
 
-[[noreturn]] void become_service(int keeper, const std::string& host_name) {
+[[noreturn]] void become_service(int keeper, const Identity& identity) {
   dup2(keeper, STDIN_FILENO);
   closefrom(STDERR_FILENO + 1);
-  if (chdir("/") == 0) serve(STDIN_FILENO, NodeProcesses(host_name));
+  if (chdir("/") == 0) serve(STDIN_FILENO, NodeProcesses(identity));
   _exit(0);
 }
 
@@ -142,7 +145,7 @@ bool needs_user_namespace = false;
 
 }  // namespace
 
-Result<Fd> start_owner_service(const std::string& host_name) {
+Result<Fd> start_owner_service(const Identity& identity) {
   needs_user_namespace = !may_make_namespaces();
   has_unmapped_groups = needs_user_namespace && std::ranges::any_of(list_groups(), [](gid_t group) {
                           return group != getegid();
@@ -150,7 +153,7 @@ Result<Fd> start_owner_service(const std::string& host_name) {
   auto [ours, theirs] = FERRY_TRY(make_socket_pair(SOCK_SEQPACKET));
   const pid_t pid = fork();
   if (pid < 0) return fail_errno("cannot start the service for groups and ACLs");
-  if (pid == 0) become_service(theirs.get(), host_name);
+  if (pid == 0) become_service(theirs.get(), identity);
   return std::move(ours);
 }
 
