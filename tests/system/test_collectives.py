@@ -54,7 +54,7 @@ def test_large_collectives_give_the_librarys_bits(ferry: Ferry, build: Build, ra
 
 
 @pytest.mark.parametrize("ranks, nodes", [(3, 3), (4, 1)])
-def test_a_collective_may_send_records_and_receive_their_parts(ferry: Ferry, build: Build, ranks: int, nodes: int) -> None:
+def test_a_collective_may_send_records_and_receive_their_parts(ferry, build, ranks, nodes):
     assert ferry.run("--local", nodes, "-n", ranks, build("collectives/unequal_counts")).ok().stdout == "done\n"
 
 

@@ -99,14 +99,16 @@ def test_psutil_knows_a_rank_its_parent_and_its_child_while_they_move(ferry):
         threading.Thread(target=watch, daemon=True).start()""")
     for node in ["local1", "local0"] * 3:
         ranks.job.move([0], node)
-        assert ranks.run(0, "result = doubts, me.children() == [child], parent.pid == os.getppid() > 1 and psutil.pid_exists(parent.pid)") == "([], True, True)"
+        assert ranks.run(0, "result = doubts, me.children() == [child], parent.pid == os.getppid() > 1 "
+                            "and psutil.pid_exists(parent.pid)") == "([], True, True)"
     assert ranks.run(0, "child.kill(); result = int(child.wait())") == "-9"
     ranks.finish()
 
 
 def test_a_later_process_with_the_pid_of_one_that_has_moved_has_its_own_start_time(ferry):
     ranks = scripted(ferry, ferry.start, "--local", 2, "-n", 1, "--spares", 1)
-    ranks.must(0, "import psutil; os.system('true'); child = psutil.Popen(['sleep', '600']); first = child.create_time()")
+    ranks.must(0, "import psutil; os.system('true'); child = psutil.Popen(['sleep', '600']); "
+                  "first = child.create_time()")
     ranks.job.move([0], "local1")
     found = ranks.run(0, """if True:
         import threading

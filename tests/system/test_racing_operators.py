@@ -56,7 +56,8 @@ class Site:
 
     def maintain(self, rng: Random, _job: str, host: str) -> None:
         with self.owners[host]:
-            verdicts = [self.give(job, "drain", host, "--timeout", 8) for job in rng.sample(JOBS, rng.choice([1, 2, 2]))]
+            verdicts = [self.give(job, "drain", host, "--timeout", 8)
+                        for job in rng.sample(JOBS, rng.choice([1, 2, 2]))]
             if "may lose power" in verdicts[-1]:
                 for _ in range(rng.randrange(8)):
                     self.meddle(rng, rng.choice(JOBS), host)

@@ -30,7 +30,8 @@ bool is_in_store(std::string_view path) {
   const std::size_t place = path.rfind(local::store_prefix);
   if (place == path.npos || place == 0 || path[place - 1] != '/') return false;
   path.remove_prefix(place);
-  return local::is_store_name({path.data(), std::min(path.find('/'), path.size())});
+  path.remove_suffix(path.size() - std::min(path.find('/'), path.size()));
+  return local::is_store_name(path);
 }
 
 template <class Entry>

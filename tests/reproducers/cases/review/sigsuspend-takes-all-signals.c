@@ -32,7 +32,8 @@ int main(void) {
   pthread_create(&worker, NULL, work, NULL);
   ready();
   idle();
-  for (int value = 1; value <= 100; value *= 10) sigqueue(getpid(), SIGRTMIN, (union sigval){value});
+  for (int value = 1; value <= 100; value *= 10)
+    sigqueue(getpid(), SIGRTMIN, (union sigval){value});
   sleep(1);
   printf("rank %d: sum %d\n", rank, sum);
   return MPI_Finalize();

@@ -11,7 +11,8 @@ int main(void) {
   begin();
   for (int due = 3; due >= 1; due--) {
     timer_t timer;
-    struct sigevent event = {.sigev_notify = SIGEV_SIGNAL, .sigev_signo = SIGRTMIN, .sigev_value.sival_int = due};
+    struct sigevent event = {
+        .sigev_notify = SIGEV_SIGNAL, .sigev_signo = SIGRTMIN, .sigev_value.sival_int = due};
     if (timer_create(CLOCK_MONOTONIC, &event, &timer) != 0) abort();
     timer_settime(timer, 0, &(struct itimerspec){.it_value.tv_nsec = due * 100000000}, NULL);
   }

@@ -26,7 +26,8 @@ int main(void) {
   ready();
   idle();
   struct Rights rights = {{CMSG_LEN(sizeof(int)), SOL_SOCKET, SCM_RIGHTS}, 2};
-  sendmsg(ends[0], &(struct msghdr){NULL, 0, &(struct iovec){"b", 1}, 1, &rights, sizeof rights}, 0);
+  sendmsg(ends[0], &(struct msghdr){NULL, 0, &(struct iovec){"b", 1}, 1, &rights, sizeof rights},
+          0);
   pthread_join(thread, NULL);
   return MPI_Finalize();
 }
