@@ -37,7 +37,7 @@ The first plan was to hand out a copy at `open`. But a program that keeps the fi
 So `read` and its kin know the line by its form, and then ask the kernel whether it came from `/proc`.
 
 **The parent.** A process between keeper and rank would be one more to move. The keeper has a second thread with the id 2 on every host, so `getppid` gives that.
-A tester found the price: a thread is no process to `psutil.pid_exists`, `pidfd_open` or `ps -p`, all of which had found process 1. The library now answers the first two. `ps -p $PPID` still fails, which is rarer than the test for 1.
+A tester found the price: a thread is no process to `psutil.pid_exists`, `pidfd_open` or `ps -p`, all of which had found process 1. The library [now answers all three](bugs/parent-is-no-process.md).
 
 ## What the real programs showed
 

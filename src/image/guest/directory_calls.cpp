@@ -3,7 +3,9 @@
 // listing only if both hosts see the directory.
 #include <dirent.h>
 #include <fts.h>
+#include <linux/magic.h>
 #include <sys/syscall.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include <cstring>
@@ -14,6 +16,7 @@
 #include "image/guest/ordered_listing.h"
 #include "image/guest/state.h"
 #include "image/keeper/owner_requests.h"
+#include "image/keeper/process_stat.h"
 #include "image/local/store_name.h"
 
 using namespace ferry::image;
@@ -47,11 +50,31 @@ Entry* translated(int directory, Entry* entry) {
   return entry;
 }
 
+// The parent of the rank's first process is a thread of the keeper, and /proc lists no threads.
+static_assert(keeper::shown_parent == 2);
+constinit dirent64 parent_entry{
+    .d_ino = 2, .d_reclen = offsetof(dirent64, d_name) + 2, .d_type = DT_DIR, .d_name = "2"};
+[[gnu::tls_model("initial-exec")]] constinit thread_local const DIR* listing_at_keeper = nullptr;
+
+bool is_ranks_proc(DIR* listing) {
+  const KeptErrno kept;
+  struct statfs disk{};
+  syscall(SYS_fstatfs, dirfd(listing), &disk);
+  return disk.f_type == PROC_SUPER_MAGIC &&
+         syscall(SYS_faccessat, dirfd(listing), "1/task/2", F_OK) == 0;
+}
+
 // On x86-64 the two kinds of entry are one type under two names.
 dirent64* read_entry(DIR* listing) {
   static_assert(sizeof(dirent) == sizeof(dirent64));
+  if (listing == listing_at_keeper) {
+    listing_at_keeper = nullptr;
+    if (is_ranks_proc(listing)) return &parent_entry;
+  }
   dirent64* entry = FERRY_NEXT(readdir64)(listing);
   while (is_store(entry)) entry = FERRY_NEXT(readdir64)(listing);
+  if (entry != nullptr && std::strcmp(entry->d_name, "1") == 0 && is_ranks_proc(listing))
+    listing_at_keeper = listing;
   return entry != nullptr ? translated(dirfd(listing), entry) : nullptr;
 }
 
@@ -68,6 +91,7 @@ Entry* copy_entry(const dirent64* entry, Entry* room) {
 }
 
 void end_listing(DIR* listing) {
+  if (listing == listing_at_keeper) listing_at_keeper = nullptr;
   DIR* const volatile unknown = listing;  // or the compiler trusts the header's `nonnull`
   if (unknown != nullptr) OrderedListing::end(listing);
 }
