@@ -142,3 +142,12 @@ def test_nobody_can_take_the_name_of_a_ranks_scratch_directory_on_the_next_host(
     assert squatter.returncode == 1
     job.wait_running().drain("host0")
     finish(ferry, job)
+
+
+def test_the_scratch_directories_on_disk_are_closed_to_others_whatever_the_umask(ferry):
+    for directory in (ferry.root, ferry.temporary):
+        directory.chmod(0o1777)
+    job = ferry.start("--native", "-n", 4, "--local", 2, "sh", "-c", f"touch $FERRY_SCRATCH/mine; exec {ENDS} never", umask=0)
+    wait_until(lambda: len([*ferry.temporary.glob("ferry-scratch-*/mine")]) == 4, "each rank's file")
+    assert intrude(rf"find {ferry.temporary} -mindepth 1 \( -readable -o -writable -o -executable \)").stdout == ""
+    finish(ferry, job)

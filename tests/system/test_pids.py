@@ -142,3 +142,47 @@ def test_a_semaphore_that_was_opened_on_two_nodes_lasts_until_its_second_close(f
     assert ranks.run(0, f"result = {calls}") == "(True, 0, 0, 0)"
     assert ranks.run(0, "result = open_it() == first.value, c.sem_close(first), c.sem_close(first)") == "(False, 0, -1)"
     ranks.finish()
+
+
+def test_proc_lists_the_parent_once_before_and_after_a_move(ferry):
+    ranks = scripted(ferry, ferry.start, "--local", 2, "-n", 1, "--spares", 1)
+    parent = ranks.run(0, "result = os.getppid()")
+    for node in None, "local1":
+        if node:
+            ranks.job.move([0], node)
+        assert ranks.run(0, SHELL.format(f"ps -o pid= -p 1,{parent}")) == str(["1", parent])
+        assert ranks.run(0, f"result = [os.listdir(path).count('{parent}') for path in ('/proc', '/proc/1/task')]") == "[1, 1]"
+    assert ranks.run(0, "os.makedirs('like/1/task/2'); result = os.listdir('like')") == "['1']"
+    ranks.finish()
+
+
+# clone3 with set_tid, which needs root. It leaves a sleeping child with the pid.
+SPAWN_WITH_PID = """if True:
+    import ctypes, signal
+    wanted = ctypes.c_int({})
+    arguments = struct.pack('11Q', 0, 0, 0, 0, signal.SIGCHLD, 0, 0, 0, ctypes.addressof(wanted), 1, 0)
+    result = ctypes.PyDLL(None).syscall(435, arguments, len(arguments))
+    if result == 0:
+        os.execvp('sleep', ['sleep', '600'])"""
+
+
+@pytest.mark.privileged
+@pytest.mark.parametrize("user", ["root"])
+@pytest.mark.parametrize("size", ["small", "large"])
+def test_a_ranks_kill_does_not_reach_another_jobs_rank_with_the_same_pid(ferry, user, size):
+    def start(name, *words):
+        job = ferry.start("--job", name, "--local", 1, *words)
+        job.ferry = lambda *command: ferry.command(*command, "--job", name)
+        return job
+
+    own = scripted(ferry, start, "own", "-n", 2)
+    other = ScriptedRanks(ferry.make_directory(ferry.root / "other"), lambda *words: start("other", "-n", 1, *words))
+    pid = 32000 if size == "small" else int(own.run(0, "result = int(open('/proc/sys/kernel/pid_max').read())")) - 9
+    for ranks in other, own:
+        assert ranks.run(0, SPAWN_WITH_PID.format(pid)) == str(pid)
+        own.must(1, f"os.kill({pid}, 0)")
+    own.must(1, f"os.kill({pid}, 15)")
+    other.must(0, f"os.kill({pid}, 9)")
+    assert [ranks.run(0, f"result = os.waitpid({pid}, 0)[1]") for ranks in (own, other)] == ["15", "9"]
+    own.finish()
+    other.finish()

@@ -1,11 +1,14 @@
 """Files that travel between real disks, which fail or lose what only the page cache has."""
 
+import ctypes
+import os
 import hashlib
 
 import pytest
 
 from faults.moments import VOTE
 from harness import FERRY, HoldPoints, wait_until
+from harness.processes import family_of
 from harness.scripted_ranks import ScriptedRanks
 
 WRITE = """
@@ -211,4 +214,25 @@ def test_a_node_stays_on_while_the_tmpdir_of_an_exited_rank_hangs(ferry, cluster
                "a drain to find the file")
     nodes.network.hosts["host1"].shell(f"rm {ferry.temporary}/result")
     ranks.job.ferry("drain", "host1").ok()
+    ranks.finish()
+
+
+@pytest.mark.privileged
+def test_a_node_stays_on_while_the_last_processes_of_an_exited_rank_do_not_end(ferry, cluster):
+    ranks = ScriptedRanks(ferry.make_directory(ferry.root / "orders"),
+                          lambda *words: cluster(3).start("-n", 2, "--spares", 1, *words))
+    ranks.must(1, "child = subprocess.Popen(['sleep', '600'], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)")
+    parent = ranks.job.rank(1)["pid"]
+    (child,) = set(family_of(parent)) - {parent}
+    ranks.begin(1, "MPI.Finalize()")
+    ranks.must(0, "MPI.Finalize()")
+    ranks.must(1, "pass")
+    ptrace_seize = 0x4206  # a traced process lasts until its tracer has waited for it
+    assert ctypes.CDLL(None).ptrace(ptrace_seize, child, None, None) == 0
+    ranks.begin(1, "os._exit(0)")
+    ranks.job.wait_for(lambda: ranks.job.rank(1)["state"] == "exited", "rank 1 to exit")
+    drain = ranks.job.ferry("drain", "host1")
+    os.waitpid(child, 0)
+    assert drain.status == 1 and "its last processes do not end" in drain.stderr
+    wait_until(lambda: ranks.job.ferry("drain", "host1").status == 0, "a drain to succeed")
     ranks.finish()

@@ -1,6 +1,9 @@
 """TMPDIR is a directory like any other. A job without one has its node's, or none."""
 
+import os
+import re
 import signal
+import subprocess
 
 import pytest
 
@@ -140,3 +143,56 @@ def test_an_agent_that_restarts_removes_only_the_scratch_directories_that_nobody
     assert ranks_with_directories() == ["0"]
     send_signal(ferry.processes(), signal.SIGKILL)  # the job would wait for its lost node
     job.wait()
+
+
+def start_with_restart_file(hosts, directory, *options):
+    script = f"head -c 30M /dev/urandom >{directory}/restart; md5sum {directory}/restart >sum; {ENDS} never && md5sum -c sum"
+    job = hosts.start("-n", 1, "--spares", 1, *options, "sh", "-c", script)
+    job.wait_for_output("ready")
+    return job.wait_running()
+
+
+def begin_slow_move(ferry, job):
+    return ferry.spawn(ferry.program, "move", "--json", 0, "--to", "host1", "--bandwidth", "10MB/s", inside=job.inside)
+
+
+@pytest.mark.privileged
+def test_the_scratch_directory_fills_up_at_the_destination_in_the_middle_of_a_file(ferry, hosts):
+    job = start_with_restart_file(hosts, "$FERRY_SCRATCH")
+    old_keepers, scratch = set(keepers_in(ferry.root)), "/var/local/ferry-tmp/0"
+
+    def receivers():
+        return [pid for pid in set(keepers_in(ferry.root)) - old_keepers if os.path.exists(f"/proc/{pid}/root{scratch}/restart")]
+
+    move = begin_slow_move(ferry, job)
+    wait_until(receivers, "the file to begin arriving")
+    subprocess.run(["nsenter", "--mount", f"--target={receivers()[0]}", "mount", "--options-mode=ignore", "-o", "remount,size=28m",
+                    scratch], check=True)
+    (attempt,) = move.wait().json()["moves"]
+    assert attempt["outcome"] == "aborted" and re.search("restart( at the destination)?: No space left", attempt["reason"])
+    wait_until(lambda: not receivers(), "the part that arrived to be removed")
+    assert job.rank(0)["node"] == "host0"
+    job.move([0], "host1")
+    (ferry.directory / "stop").touch()
+    assert "restart: OK" in job.wait().ok().stdout
+
+
+def test_an_agent_that_rejoins_removes_the_temporary_files_that_had_half_arrived(ferry, hosts):
+    job = start_with_restart_file(hosts, "$TMPDIR", "--node-timeout", 600)
+
+    def files_on(name):
+        return hosts.network.hosts[name].shell(f"find {ferry.temporary} -mindepth 1")
+
+    used = files_on("host0")
+    move = begin_slow_move(ferry, job)
+    wait_until(lambda: "restart" in files_on("host1"), "the file to begin arriving")
+    hosts.pause("host1")  # or its keeper might yet clean up
+    hosts.power_off("host1")
+    assert move.wait().status == 1 and "restart" in files_on("host1")
+    hosts.network.reconnect("host1")
+    hosts.start_agent("host1")
+    job.wait_for(lambda: job.node("host1")["pid"] == hosts.agents["host1"].pid, "host1 to rejoin")
+    wait_until(lambda: not files_on("host1"), "the part that arrived to be removed")
+    assert files_on("host0") == used
+    (ferry.directory / "stop").touch()
+    assert "restart: OK" in job.wait().ok().stdout

@@ -18,7 +18,7 @@ MAKE_FILES = """
 import struct
 ANYONE = 0xffffffff
 ACL = struct.pack("I" + "HHI" * 5, 2, 1, 7, ANYONE, 2, 4, os.getuid(), 4, 0, ANYONE, 16, 4, ANYONE, 32, 0, ANYONE)
-for top in "out", os.environ["TMPDIR"] + "/out":
+for top in "out", os.environ["TMPDIR"] + "/out", os.environ["FERRY_SCRATCH"] + "/out":
     os.makedirs(top + "/sealed")
     with open(top + "/sparse", "wb") as file:
         for offset in 0, 3 << 12, 1 << 20:
@@ -51,7 +51,7 @@ def test_files_directories_and_links_keep_their_modes_acls_times_and_holes(ferry
 
     def describe_all():
         root = f"/proc/{job.rank(0)['pid']}/root"
-        return [describe(f"{root}{top}/{name}") for top in (ferry.directory, ferry.temporary)
+        return [describe(f"{root}{top}/{name}") for top in (ferry.directory, ferry.temporary, "/var/local/ferry-tmp/0")
                 for name in NAMES]
 
     before = describe_all()
