@@ -10,10 +10,14 @@
 
 **Cause.** The group has a private copy. Paths that stay behind are mounts in it.
 
-**Fix.** None was built. These were only reasoned about:
+**Fix.** None. Two ways to keep the spare's input were tried:
+
+- **A read-only mount** was built, in `prepare_binds`. The spare kept its input, but `rm -rf` failed with `EROFS`, and so did a moved rank that writes a cache beside its input, which the manual allows. It was taken out.
+- **An overlay** on the spare's input was tried by hand, in a user namespace. The input stayed, and `rm -rf` still failed with `EBUSY`. Renaming a directory in it now failed with `EXDEV`. Its upper layer would also be an only copy that no move carries.
+
+Neither removes the first node's input, as `mpirun` would have. These were only reasoned about:
 
 - Hard links to the destination's input, in place of the mount, would mend the first two. But the ranks would no longer see a file that is renewed or added there, as the manual promises, and a removal would have to delete files at home that ferry has never read.
-- A read-only mount keeps the spare's input, but fails every job that writes a cache there.
 - A store that can be listed lets `tar` pass, but opens the only copy to the user's cleaners.
 - The last two need the first node and the copy to be one file while they are on two machines, one of which may be off.
 
