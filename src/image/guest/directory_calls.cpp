@@ -8,6 +8,7 @@
 #include <sys/vfs.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <cstring>
 
 #include "image/guest/kept_errno.h"
@@ -33,7 +34,7 @@ bool is_in_store(std::string_view path) {
   const std::size_t place = path.rfind(local::store_prefix);
   if (place == path.npos || place == 0 || path[place - 1] != '/') return false;
   path.remove_prefix(place);
-  return local::is_store_name({path.data(), std::min(path.find('/'), path.size())});
+  return local::is_store_name({path.begin(), std::ranges::find(path, '/')});
 }
 
 template <class Entry>
