@@ -33,7 +33,7 @@ None of these was built.
 - A copy was taken for its group's only one because it listed all ranks. It still lists those that have moved on, so the first node kept no history, and `parted-copies-in-two-rounds` failed.
 - A store was logged before it knew that it was empty. The audit's `last_gasp` then got status 1 for an empty `/dev/shm`. `returns/reboot-clears-shared-memory` now covers that.
 - A tester found that the bar took a suspended job for an ended one (`returns/paused-job-bars-another`). A holder whose port takes calls, and whose agent does not answer, now counts as suspended.
-- An agent that got SIGTERM within a removal left a directory with no lock, which counted as busy. `test_under_slurm` met that once; `returns/removal-cut-short` always does.
+- `test_under_slurm` left a store now and then. The first guess was a removal that had lost its lock and counted as busy. That hole was closed (`returns/removal-cut-short`), but was not the cause: the time limit's SIGTERM made the first node count as at risk, so the copy was kept.
 
 ## What is left
 

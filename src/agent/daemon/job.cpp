@@ -325,12 +325,18 @@ struct Job::Parts {
     });
   }
 
+  // Slurm's SIGTERM, as at a time limit, says nothing about this node's disks.
+  void note_risk() {
+    if (!drain_on_sigterm || spec.agents.launcher != protocol::Launcher::slurm)
+      home_service.note_risk(spec.id, moves.is_at_risk());
+  }
+
   void end() {
     ending = true;
     check_contact_later();
     invitations.clear();
     if (drain_on_sigterm) finish_soon();
-    home_service.note_risk(spec.id, moves.is_at_risk());
+    note_risk();
     moves.end();
     ranks.end_all();
     if (drain_on_sigterm) moves.rescue_output();
@@ -372,6 +378,7 @@ struct Job::Parts {
 
   void start_drain_on_sigterm() {
     if (drain_on_sigterm) return;
+    note_risk();
     drain_on_sigterm.emplace(context, ranks, tree, moves, [this] {
       if (!ending) on_over();
     });
