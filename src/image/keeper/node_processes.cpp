@@ -1,21 +1,33 @@
 #include "image/keeper/node_processes.h"
 
 #include <fcntl.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/un.h>
 #include <sys/utsname.h>
 #include <unistd.h>
 
 #include <csignal>
 #include <filesystem>
+#include <functional>
+#include <map>
+#include <ranges>
 
 #include "base/fd.h"
 #include "image/keeper/pid_behind.h"
+#include "image/keeper/process_stat.h"
 #include "image/keeper/start_times.h"
 
 namespace ferry::image::keeper {
 namespace {
 
 constexpr const char* host_name_path = "/var/local/ferry-guest/host-name";
+constexpr const char* job_path = "/var/local/ferry-guest/job";
+
+std::string job_of(const Identity& identity) {
+  return fmt::format("{} {}", identity.job_pids.first, identity.job_pids.count);
+}
 
 // What every user may read of a process.
 constexpr std::array public_files{"stat", "statm", "status", "cmdline", "comm"};
@@ -44,6 +56,19 @@ Result<> signal_through(const std::string& directory, int number) {
   return with_errno(errno);
 }
 
+// A rank that moves within this host is here twice. Only while the new process is built but not yet
+// released is it open which will run. Both get the signal then, and the move delivers it once.
+void drop_idle_copy(std::vector<std::string>& roots, int pid) {
+  if (roots.size() < 2) return;
+  const std::string status =
+      read_file(fmt::format("{}/proc/{}/status", roots[0], pid)).value_or("");
+  if (numbers_in_link(roots[0], start_time_prefix, pid)[1] == 0) {
+    roots.erase(roots.begin());
+  } else if (status.find("\nState:\tt") == std::string::npos) {
+    roots.resize(1);
+  }
+}
+
 // With hidepid, /proc lacks other users' processes.
 Result<> signal_hosts_own(int pid, int number) {
   if (own_pid_in("/proc") != getpid()) return signal_through(fmt::format("/proc/{}", pid), number);
@@ -62,15 +87,24 @@ std::vector<int> list_pids() {
   return pids;
 }
 
-Result<> publish_host_name(const std::string& host_name) {
-  if (symlink(('@' + host_name).c_str(), host_name_path) == 0) return {};
+NodeProcesses::NodeProcesses(const Identity& identity)
+    : host_name_(identity.host_name), job_(job_of(identity)) {}
+
+Result<> publish_host_name(const Identity& identity) {
+  if (symlink(job_of(identity).c_str(), job_path) == 0 &&
+      symlink(('@' + identity.host_name).c_str(), host_name_path) == 0)
+    return {};
   return fail_errno("cannot make {}", host_name_path);
 }
 
-// A rank that moves within this host is here twice. Its move delivers such a signal once.
 Result<> NodeProcesses::send_signal(int pid, int number) const {
   if (pid <= 0 || number < 0 || number >= NSIG) return with_errno(EINVAL);
-  const std::vector<std::string> roots = roots_of_ranks_with(pid);
+  std::vector<std::string> roots = roots_of_ranks_with(fmt::format("/proc/{}", pid));
+  // Nobody books the small pids, so the caller may mean another process than another job's.
+  const auto is_own = std::bind_front(&NodeProcesses::is_of_own_job, this);
+  if ((number != 0 && pid < small_pid_max) || std::ranges::any_of(roots, is_own))
+    std::erase_if(roots, std::not_fn(is_own));
+  drop_idle_copy(roots, pid);
   if (roots.empty() && is_at_home()) return signal_hosts_own(pid, number);
   Result<> outcome = with_errno(ESRCH);
   for (const std::string& root : roots) {
@@ -83,24 +117,42 @@ Result<> NodeProcesses::send_signal(int pid, int number) const {
 Result<std::string> NodeProcesses::read(int pid, std::string_view name) const {
   if (std::ranges::count(public_files, name) == 0) return with_errno(EACCES);
   const std::string path = fmt::format("/proc/{}/{}", pid, name);
-  for (const std::string& root : roots_of_ranks_with(pid)) {
+  for (const std::string& root : roots_of_ranks_with(path)) {
     if (const auto text = read_file(root + path))
       return name == "stat" ? translated_stat(*text, root) : *text;
   }
   return is_at_home() ? read_file(path) : with_errno(ENOENT);
 }
 
-std::vector<std::string> NodeProcesses::roots_of_ranks_with(int pid) const {
-  std::vector<std::string> roots;
+// After a move within this host, the rank's old processes may still be there.
+Result<> NodeProcesses::connect(int socket, const std::string& path) const {
+  const std::vector<std::string> roots = roots_of_ranks_with(path);
+  if (roots.empty()) return with_errno(ENOENT);
+  sockaddr_un address{.sun_family = AF_UNIX};
+  (roots.front() + path).copy(address.sun_path, sizeof address.sun_path - 1);
+  if (::connect(socket, reinterpret_cast<sockaddr*>(&address), sizeof address) == 0) return {};
+  return with_errno(errno);
+}
+
+std::vector<std::string> NodeProcesses::roots_of_ranks_with(const std::string& path) const {
+  std::multimap<std::pair<time_t, long>, std::string> by_age;
   for (const int keeper : list_pids()) {
     const std::string root = fmt::format("/proc/{}/root", keeper);
     std::error_code gone;
+    struct stat link{};
     if (is_own_keeper(keeper) &&
         std::filesystem::read_symlink(root + host_name_path, gone) == '@' + host_name_ &&
-        std::filesystem::exists(fmt::format("{}/proc/{}", root, pid), gone))
-      roots.push_back(root);
+        std::filesystem::exists(root + path, gone) &&
+        lstat((root + host_name_path).c_str(), &link) == 0)
+      by_age.emplace(std::pair(-link.st_mtim.tv_sec, -link.st_mtim.tv_nsec), root);
   }
-  return roots;
+  const auto roots = std::views::values(by_age);
+  return {roots.begin(), roots.end()};
+}
+
+bool NodeProcesses::is_of_own_job(const std::string& root) const {
+  std::error_code gone;
+  return std::filesystem::read_symlink(root + job_path, gone) == job_;
 }
 
 bool NodeProcesses::is_at_home() const {

@@ -5,12 +5,16 @@
 
 #include "base/hang_watch.h"
 #include "base/log.h"
+#include "image/files/nameless.h"
 #include "image/local/canary.h"
+#include "image/local/credentials.h"
 #include "image/local/outside_roots.h"
 #include "image/local/paths.h"
 #include "image/local/plan.h"
+#include "image/local/root_links.h"
 #include "image/local/tree_sender.h"
 #include "image/local/unused_disks.h"
+#include "image/local/view.h"
 #include "image/proc.h"
 #include "image/wire.h"
 
@@ -269,12 +273,44 @@ struct Departure::State {
            std::ranges::none_of(all.roots.work_directories, is_in_root);
   }
 
+  std::vector<std::string> first_credentials_in(const Source& source) const {
+    if (source.stored != nullptr) return read_first_credentials(*source.stored);
+    std::vector<std::string> paths = credentials_of(scope);
+    std::erase_if(paths, [&](const std::string& path) {
+      return sources->source_of(path) != &source || !is_within(path, source.path) ||
+             !source.rules.excluded.contains(relative_to(path, source.path)) ||
+             !status_at(AT_FDCWD, path);
+    });
+    return paths;
+  }
+
+  // A link within a root travels with that.
+  std::vector<RootLink> links_to(const Source& source) const {
+    if (source.stored != nullptr) return source.stored->links;
+    std::vector<RootLink> links = find_links_to(source.path, scope, sources->mounts);
+    std::erase_if(links,
+                  [&](const RootLink& link) { return sources->source_of(link.path) != nullptr; });
+    return links;
+  }
+
+  // The ranks would get a private copy of what all other nodes share.
+  Result<> check_not_served(const std::vector<std::string>& new_stores) const {
+    for (const std::string& path : new_stores) {
+      const Source* const source = sources->source_of(path);
+      if (source != nullptr && source->stored == nullptr && status_at(AT_FDCWD, path))
+        return fail("its node serves {0} to the destination; give --same-everywhere {0}",
+                    source->path);
+    }
+    return {};
+  }
+
   RootPlan plan_for(const Source& source, const Tree& tree) const {
     RootPlan plan{source.path, scope.node, began, 1, scope.started};
     if (source.stored != nullptr) {
       const Record& record = source.stored->record;
       plan = {source.path, record.home_node, record.left_home, record.generation + 1,
               record.started};
+      plan.renamed = find_renamed(*source.stored, tree);
     }
     for (const Directory& directory : tree) {
       if (!directory.is_shared) continue;
@@ -282,7 +318,13 @@ struct Departure::State {
       if (may_remove_any_name(source.top.get(), directory))
         plan.known_names.push_back(known_names_in(source.top.get(), directory.path));
     }
-    for_each_file(tree, [&](const Directory&, const Entry& entry) {
+    plan.links = links_to(source);
+    plan.credentials = first_credentials_in(source);
+    const bool may_execute = nameless_needs_at(path_to(source.top.get())).executable;
+    for_each_file(tree, [&](const Directory& directory, const Entry& entry) {
+      if (may_execute && plan.program.empty() && S_ISREG(entry.status.mode) &&
+          (entry.status.mode & S_IXUSR) != 0)
+        plan.program = joined(source.path, joined(directory.path, entry.name));
       plan.bytes += room_for(entry.status);
       ++plan.files;
     });
@@ -305,6 +347,10 @@ struct Departure::State {
     }
     plan.left_out.assign(sources->left_out.begin(), sources->left_out.end());
     plan.credential_directories = credential_directories(scope, sources->mounts);
+    for (const std::string& path : scope.declared.same_everywhere) {
+      if (is_on_local_disk(path, sources->mounts) && status_at(AT_FDCWD, path))
+        plan.same_everywhere.push_back(path);
+    }
     const std::set<std::string> working = working_directories_of(pids, sources->roots);
     plan.working_directories.assign(working.begin(), working.end());
     return plan;
@@ -382,8 +428,8 @@ struct Departure::State {
     FERRY_TRY(send_message(stream, plan));
     for (std::size_t index = 0; index < trees.size(); ++index)
       FERRY_TRY(send_root(stream, sources->all[index], std::move(trees[index]), writers, is_last));
-    if (!is_last && !trees.empty()) FERRY_TRY(receive_message<bool>(stream));
-    return {};
+    if (is_last || trees.empty()) return {};
+    return check_not_served(FERRY_TRY(receive_message<std::vector<std::string>>(stream)));
   }
 
   // A disk that has been left out stays unused only as long as the earlier watches say so.

@@ -3,7 +3,7 @@
 // Before the first plan, the Arrival sends its Disks. After a plan come, for each root, the files
 // "origin" and "baseline" if it is the first pass from a store, then the steps, and then what is
 // new in the ledger. The Arrival answers a pass that has roots and is not the last, when it has
-// synced it.
+// synced it, with the directories of its store.
 #pragma once
 
 #include "image/local/canary.h"
@@ -16,6 +16,14 @@ namespace ferry::image::local {
 struct KnownNames {
   std::string directory;
   std::vector<std::string> names;
+};
+
+// The job has renamed a directory above a path that is left out, and sees it at another path now.
+struct RenamedPath {
+  std::string seen;
+  std::string real;
+
+  auto operator<=>(const RenamedPath&) const = default;
 };
 
 using LedgerBatch = std::vector<Ledger::Line>;  // an empty one is the last
@@ -31,6 +39,10 @@ struct RootPlan {
   std::uint64_t files = 0;
   OldestTimes oldest;
   std::vector<KnownNames> known_names;
+  std::vector<RenamedPath> renamed;  // sorted
+  std::vector<RootLink> links;
+  std::vector<std::string> credentials;  // see read_first_credentials()
+  std::string program;     // the path of one that the job can execute there, if there is any
   bool is_unused = false;  // so a destination that cannot store it may show its own instead
   std::vector<StateChange> passed;  // see read_passed()
   std::string first_mount;          // see read_first_mount()
@@ -42,6 +54,7 @@ struct Plan {
   std::vector<Alias> aliases;
   std::vector<std::string> left_out;                // for which the ranks get the destination's own
   std::vector<std::string> credential_directories;  // those of them that the source has
+  std::vector<std::string> same_everywhere;         // likewise
   std::vector<std::string> working_directories;     // the job's, and those of its processes
   AcceptedLosses accepted;
   std::vector<KnownNames> beside_new_caches;  // see check_no_name_returns()

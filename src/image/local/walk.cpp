@@ -100,6 +100,10 @@ class Walker {
     if (!status && (has_vanished(errno) || (directory.is_shared && errno == EACCES))) return {};
     if (!status)
       return refuse_unreadable(joined(rules_.root, joined(directory.path, name)), rules_.accepted);
+    if (rules_.placeholders.contains({status->id.inode, status->times.born})) {
+      directory.placeholders.push_back({name, *status});
+      return {};
+    }
     if (!can_travel(*status) || !is_taken(opened, name, *status, directory)) return {};
     Entry entry{name, *status};
     if (S_ISLNK(status->mode)) {
@@ -114,7 +118,7 @@ class Walker {
 
   bool is_taken(int opened, const std::string& name, const Status& status,
                 const Directory& directory) const {
-    if (rules_.is_store) return !rules_.placeholders.contains({status.id.inode, status.times.born});
+    if (rules_.is_store) return true;
     if (status.owner == user_) return !directory.is_shared || !is_ticket_name(name);
     const bool is_directory = S_ISDIR(status.mode);
     if (is_directory && rules_.entered.contains(joined(directory.path, name))) return true;
@@ -152,12 +156,11 @@ class Walker {
 
 WalkRules rules_for(const StoredRoot& root) {
   const Record& record = root.record;
-  std::set<std::string> tickets;  // that the job has got on this host, as by kinit
-  for (const std::string& path : record.left_out) {
-    if (is_ticket_name(last_name_of(path))) tickets.insert(relative_to(path, record.root));
-  }
+  std::set<std::string> credentials;
+  for (const std::string& path : read_first_credentials(root))
+    credentials.insert(relative_to(path, record.root));
   return {.root = record.root,
-          .excluded = std::move(tickets),
+          .excluded = std::move(credentials),
           .placeholders = {record.placeholders.begin(), record.placeholders.end()},
           .entered = {record.shared_directories.begin(), record.shared_directories.end()},
           .is_store = true};

@@ -18,7 +18,8 @@ struct PosixTimer {
   std::uint64_t value = 0;
   std::int32_t thread = 0;  // in the process's own ids
   Countdown countdown;
-  Duration read_at{};  // on its clock
+  Duration read_at{};                // on its clock
+  std::uint32_t place = UINT32_MAX;  // as in FirstExpiry, if its signal is pending
 };
 
 struct Timers {
@@ -41,10 +42,18 @@ class TimerQuery {
   Address now_;
 };
 
-// For timers whose signal is pending, by id: when that was raised, on the timer's clock.
-using FirstExpiries = std::map<std::int32_t, Duration>;
+// Of a timer whose signal is pending.
+struct FirstExpiry {
+  Duration time{};          // on the timer's clock
+  std::uint32_t place = 0;  // in the order in which the signals were raised
+};
+using FirstExpiries = std::map<std::int32_t, FirstExpiry>;  // by the timer's id
 
 Result<Timers> capture_timers(Tracee& tracee, const FirstExpiries& expired);
+
+// /proc does not tell whose CLOCK_THREAD_CPUTIME_ID a timer counts. This finds out, and gives it
+// that thread's clock. `with_signals` has the timers whose signal is pending.
+Result<> name_counted_threads(Tracee& tracee, Timers& timers, const std::set<int>& with_signals);
 
 // A time in the past raises the signal at once, with the overruns since then.
 void set_timer_at(Calls& calls, int id, Duration time, Duration interval);

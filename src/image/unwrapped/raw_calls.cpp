@@ -10,6 +10,7 @@
 #include <cstdarg>
 
 #include "image/guest/affinity_calls.h"
+#include "image/guest/before_child.h"
 #include "image/guest/kept_errno.h"
 #include "image/guest/next.h"
 #include "image/guest/note_text.h"
@@ -17,6 +18,7 @@
 #include "image/guest/owner_calls.h"
 #include "image/guest/search_path.h"
 #include "image/guest/state.h"
+#include "image/keeper/process_stat.h"
 #include "image/keeper/static_programs.h"
 
 // The linker's names for the bounds of this library's code.
@@ -103,6 +105,14 @@ bool follows_link(long number) {
 Location location_at(const Arguments& arguments, int flags_index) {
   return {static_cast<int>(arguments[0]), reinterpret_cast<const char*>(arguments[1]),
           (arguments[flags_index] & AT_SYMLINK_NOFOLLOW) == 0};
+}
+
+// The first process is shown a thread's id for its parent, and pidfd_open takes none.
+Arguments with_true_parent(long number, Arguments arguments) {
+  const auto pid = static_cast<int>(arguments[0]);
+  if (number == SYS_pidfd_open && pid == keeper::shown_parent && is_beyond_range(pid))
+    arguments[0] = 1;
+  return arguments;
 }
 
 long call_for_program(long number, const Arguments& arguments) {
@@ -205,7 +215,7 @@ using namespace ferry::image;
   const bool is_own = caller >= reinterpret_cast<Address>(&own_code_start) &&
                       caller < reinterpret_cast<Address>(&own_code_end);
   if (is_own) return enter_kernel(number, arguments);
-  const long result = call_for_program(number, arguments);
+  const long result = call_for_program(number, with_true_parent(number, arguments));
   if (number != SYS_sched_setaffinity) return result;
   return after_setaffinity(result, static_cast<pid_t>(arguments[0]), arguments[1],
                            reinterpret_cast<const cpu_set_t*>(arguments[2]));

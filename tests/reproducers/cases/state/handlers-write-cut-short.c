@@ -25,7 +25,8 @@ int main(void) {
   begin();
   pthread_t thread;
   if (pipe(ends) != 0) abort();
-  sigaction(SIGUSR1, &(struct sigaction){.sa_sigaction = write_checkpoint, .sa_flags = SA_SIGINFO}, NULL);
+  sigaction(SIGUSR1, &(struct sigaction){.sa_sigaction = write_checkpoint, .sa_flags = SA_SIGINFO},
+            NULL);
   pthread_create(&thread, NULL, read_the_clock, NULL);
   while (!began) pthread_kill(thread, SIGUSR1), usleep(1000);
   ready();
