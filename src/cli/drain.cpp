@@ -1,16 +1,11 @@
 // ferry drain: empties nodes, and succeeds only when they may lose power.
-#include <set>
-#include <thread>
-
-#include "base/refusal.h"
-#include "base/timeouts/commands.h"
-#include "base/timeouts/rejoin.h"
+#include "cli/drain/absent_node.h"
+#include "cli/drain/other_jobs.h"
+#include "cli/drain/verdict.h"
 #include "cli/moves/interrupt_notice.h"
 #include "cli/moves/options.h"
-#include "cli/moves/other_jobs.h"
 #include "cli/moves/summary.h"
 #include "cli/moves/this_host.h"
-#include "cli/rejoin/agent_restart.h"
 #include "cli/seconds.h"
 #include "cli/subcommands.h"
 #include "protocol/drain/deadline.h"
@@ -23,66 +18,6 @@ struct DrainOptions : MoveArguments {
   bool stay_on = false;
   std::optional<double> deadline_seconds;
 };
-
-// A node that is out of touch may have been given a rank since it last reported.
-bool all_ranks_are_elsewhere(const move::ClusterView& known, NodeId node) {
-  std::set<Rank> found;
-  for (const auto& [report, in_touch] : known.nodes) {
-    for (const protocol::RankSpan& span : report.ranks) {
-      if (span.exited || (in_touch && report.node != node))
-        std::ranges::copy(span.ranks(), std::inserter(found, found.end()));
-    }
-    if (!in_touch) continue;
-    for (const protocol::MoveReport& move : report.moves) {
-      if (move.destination == node) return false;
-      if (move.phase == protocol::MovePhase::resume) found.insert(move.rank);
-    }
-  }
-  return found.size() == known.rank_count;
-}
-
-// A node that was drained may well have lost power already. Any other has not heard the order.
-bool is_drained_already(const Contact& contact, NodeId node, Instant limit, Error& silence) {
-  const auto known = fetch_cluster_view(contact, limit);
-  if (!known || !all_ranks_are_elsewhere(*known, node)) return false;
-  const protocol::NodeSummary& report = known->nodes.at(node).report;
-  if (report.cordon == protocol::Cordon::open && report.ranks.empty())
-    silence.message += "; it has no ranks, but takes some if it comes back: drain it again then";
-  return report.cordon == protocol::Cordon::drained;
-}
-
-// A new agent is invited within seconds, and joins as an open spare.
-Result<> drain_once_joined(const Contact& contact, NodeId node, const move::DrainOrder& order,
-                           Instant limit, Result<move::Completion>& completion) {
-  const Instant until = std::min(limit, Clock::now() + timeouts::agent_rejoin);
-  for (;; std::this_thread::sleep_for(timeouts::rejoin_poll_interval)) {
-    completion = dispatch(contact, {{node, order}}, limit).at(node);
-    if (completion || completion.error().error_number == ECONNREFUSED) return {};
-    if (!failed_as(completion, ErrorKind::job_not_served) || Clock::now() > until) break;
-  }
-  return fail("{}; it may be returning to the job, so drain it again", completion.error().message);
-}
-
-// A drained node that has rebooted would soon be brought back, and would then take ranks. So it is
-// brought back now, and drained.
-Result<> forestall_return(const Contact& contact, NodeId node, const move::DrainOrder& order,
-                          Instant limit, Result<move::Completion>& completion) {
-  if (order.move_options.dry_run) return {};
-  if (failed_as(completion, ErrorKind::job_not_served))
-    return drain_once_joined(contact, node, order, limit, completion);
-  if (completion.error().error_number != ECONNREFUSED) return {};
-  const protocol::JobSpec spec = FERRY_TRY(fetch_spec(contact));
-  if (spec.agents.launcher != protocol::Launcher::ssh || !spec.rejoin_config.automatic) return {};
-  const std::uint64_t boot =
-      FERRY_TRY(fetch_cluster_view(contact, limit)).nodes.at(node).report.boot;
-  net::Loop loop;
-  net::Timer deadline(loop);
-  (void)await<pid_t>(loop, [&](auto done) {
-    if (limit != never) deadline.at(limit, [done] { done(fail("timed out")); });
-    return restart_agent(loop, spec, contact.credentials, restart_command(spec, node, boot), done);
-  });
-  return drain_once_joined(contact, node, order, limit, completion);
-}
 
 void add_state(const protocol::NodeSpec& node, const move::DrainOrder& order,
                const std::string& need_of_other_job, Summary& summary) {
@@ -97,59 +32,77 @@ void add_state(const protocol::NodeSpec& node, const move::DrainOrder& order,
   summary.add_remark(is_drained ? state + ", and may lose power" : state);
 }
 
-void drain(const Contact& contact, std::span<const NodeId> nodes, move::DrainOrder order,
-           Instant limit, Summary& summary) {
-  // All nodes are cordoned first, so that none of them sends its ranks to another of them.
-  if (nodes.size() > 1 && !order.move_options.dry_run) {
-    const Instant began = Clock::now();
-    Duration wait = timeouts::cordon;
-    if (const auto deadline = order.move_options.deadline)
-      wait = std::min(wait, protocol::drain::patience_within(*deadline));
-    dispatch(contact, to_each(nodes, move::CordonOrder{}), began + wait);
-    order.move_options.deadline_doubt = Clock::now() - began;
-  }
-  Completions completions = order.move_options.dry_run
-                                ? dispatch_dry_run(contact, nodes, order, limit)
-                                : dispatch(contact, to_each(nodes, order), limit);
-  auto needs_of_other_jobs = find_needs_of_other_jobs(contact, nodes, limit);
+// Returns the nodes that count as drained without an answer.
+std::vector<NodeId> hold_absent_nodes(const Contact& contact, const move::HoldOrder& hold,
+                                      Instant limit, Completions& completions, Summary& summary) {
+  std::vector<NodeId> silent;
   for (auto& [node, completion] : completions) {
-    if (!completion && is_drained_already(contact, node, limit, completion.error())) {
-      if (const Result<> kept_away = forestall_return(contact, node, order, limit, completion);
-          !kept_away) {
-        completion = tl::unexpected(kept_away.error());
-      } else if (!completion) {
-        summary.add_if_unanswered(contact.nodes[node].name, completion.error());
-        completion = move::Completion{};
-      }
+    if (completion || !is_drained_already(contact, node, limit, completion.error())) continue;
+    if (const Result<> held = hold_absent_node(contact, node, hold, limit, completion); !held) {
+      completion = tl::unexpected(held.error());
+    } else if (!completion) {
+      summary.add_if_unanswered(contact.nodes[node].name, completion.error());
+      completion = move::Completion{};
+      silent.push_back(node);
     }
+  }
+  return silent;
+}
+
+// All nodes are cordoned first, so that none of them sends its ranks to another of them.
+Completions give_order(const Contact& contact, std::span<const NodeId> nodes, move::HoldOrder hold,
+                       Instant limit) {
+  move::MoveOptions& options = hold.drain.move_options;
+  if (options.dry_run) return dispatch_dry_run(contact, nodes, hold.drain, limit);
+  if (nodes.size() > 1) {
+    const Instant began = Clock::now();
+    dispatch(contact, to_each(nodes, move::CordonOrder{hold.party, options}),
+             began + protocol::drain::wait_for_cordons(options.deadline));
+    options.note_delay(Clock::now() - began);
+  }
+  return dispatch(contact, to_each(nodes, hold), limit);
+}
+
+void drain(const Contact& contact, std::span<const NodeId> nodes, const move::HoldOrder& hold,
+           Instant limit, Summary& summary) {
+  Completions completions = give_order(contact, nodes, hold, limit);
+  const std::vector<NodeId> silent = hold_absent_nodes(contact, hold, limit, completions, summary);
+  std::map<NodeId, std::string> needs = find_needs_of_other_jobs(contact, nodes, limit);
+  if (hold.drain.wait && !hold.drain.move_options.dry_run)
+    needs.merge(give_verdicts(contact, hold.party.holder, silent, limit, completions));
+  for (const auto& [node, completion] : completions) {
     if (summary.add(contact, node, completion))
-      add_state(contact.nodes[node], order, needs_of_other_jobs[node], summary);
+      add_state(contact.nodes[node], hold.drain, needs[node], summary);
   }
 }
 
 Result<> check_usage(const DrainOptions& options) {
   if (!options.here && options.operands.empty())
     return fail("name a NODE to drain, or give --here");
+  FERRY_TRY(options.party());
   return options.check_here();
 }
 
 Result<int> run(const DrainOptions& options) {
+  const Instant began = Clock::now();
   Summary summary(options.json, options.stay_on);
   if (const Result<> usage = check_usage(options); !usage)
     return give_up(exit_bad_usage, usage.error());
   auto move_options = options.move_options(options.here ? "ferry drain --here" : "ferry drain");
   if (!move_options) return give_up(exit_bad_usage, move_options.error());
   if (options.deadline_seconds) {
-    const auto deadline = checked_seconds("--deadline", *options.deadline_seconds);
-    if (!deadline) return give_up(exit_bad_usage, deadline.error());
-    move_options->deadline = *deadline;
+    const auto seconds = checked_seconds("--deadline", *options.deadline_seconds);
+    if (!seconds) return give_up(exit_bad_usage, seconds.error());
+    move_options->deadline = *seconds;
   }
   if (options.here) {
     if (!options.dry_run) explain_interrupts("each job's drain", "NAME");
     drain_this_host({*move_options, !options.no_wait}, options.limit(), summary);
     return summary.print();
   }
-  const auto contact = find_job(options.job);
+  const auto deadline = move_options->deadline;
+  const auto contact = find_job(
+      options.job, never, deadline ? began + protocol::drain::patience_within(*deadline) : never);
   if (!contact) return summary.print_failure(contact.error());
   const auto nodes = find_nodes(*contact, options.operands);
   const auto only = find_nodes(*contact, options.to);
@@ -158,8 +111,10 @@ Result<int> run(const DrainOptions& options) {
     return give_up(exit_bad_usage, {"--to names a node that is to be drained"});
   }
   move_options->only = *only;
+  move_options->note_delay(Clock::now() - began);
   if (!options.dry_run) explain_interrupts("the drain", options.job);
-  drain(*contact, *nodes, {*move_options, !options.no_wait}, options.limit(), summary);
+  drain(*contact, *nodes, {*options.party(), {*move_options, !options.no_wait}}, options.limit(),
+        summary);
   return summary.print();
 }
 
@@ -186,6 +141,7 @@ Action declare_drain(Syntax& syntax) {
   // journal/slurm-needed-nodes.md.
   syntax.flag("--stay-on", options->stay_on,
               "The nodes will keep their power, so succeed even if the job needs them");
+  options->declare_holder(syntax);
   options->declare_basics(syntax);
   return [options] { return run(*options); };
 }

@@ -8,8 +8,7 @@
 namespace ferry::agent {
 
 // Slurm sends a job's signals to all its processes. The empty line starts the clock, because the
-// working directory's server is no part of this node. The outer shell keeps the pipe open until the
-// command ends, even if the command closes its output.
+// working directory's server is no part of this node.
 constexpr const char* script = R"(trap "" HUP INT QUIT USR1 USR2 ALRM XCPU VTALRM PROF IO PWR
 cd "$1"; echo
 export PATH="$PATH:$3" FERRY_JOB="$4" FERRY_NODE="$5"; (eval "set --; $2"); exit $?)";
@@ -65,33 +64,30 @@ move::MoveOptions HealthCommand::plan_drain(std::optional<Duration> announced) c
           .deadline_doubt = std::min(config.health_period, config.notice / 2)};
 }
 
-// A deadline that has come nearer goes to the drain under way, or starts one without delay.
+// A deadline that has come nearer goes to the drain under way, or starts one without delay. So
+// does an announced one, if somebody has opened the node.
 void HealthCommand::drain(std::string_view reason, std::optional<Duration> announced) {
   move::MoveOptions options = plan_drain(announced);
   const Instant now = Clock::now();
   const Instant power_off = options.deadline ? now + *options.deadline : never;
   const bool is_nearer = power_off < power_off_ - timeouts::announced_deadline_jitter;
-  if (moves_.is_drained() || (now < next_drain_ && !is_nearer)) return;
+  if (!moves_.is_open() && !moves_.holds().has(Holder::health)) moves_.cordon({Holder::health});
+  const bool is_urgent = is_nearer || (announced && options.deadline && moves_.is_open());
+  if (moves_.is_drained() || (now < next_drain_ && !is_urgent)) return;
   next_drain_ = never;
-  const auto before = node_state();
   power_off_ = power_off;
   options.cause = fmt::format("health command: {}", reason);
-  moves_.drain_unasked(options, [this](const std::string&) {
+  moves_.drain_unasked({Holder::health}, options, [this](const std::string&) {
     next_drain_ = Clock::now() + timeouts::health_drain_retry;
   });
-  recovery_.on_drain(before, node_state());
 }
 
 void HealthCommand::note_success() {
-  const auto healthy = recovery_.on_success(node_state(), Clock::now());
+  const auto healthy = recovery_.on_success(moves_.holds().has(Holder::health), Clock::now());
   if (!healthy) return;
   power_off_ = never;
-  moves_.reopen_unasked(
-      fmt::format("its health command has passed for {:g} s", to_seconds(*healthy)));
-}
-
-protocol::health::Recovery::Node HealthCommand::node_state() const {
-  return {moves_.is_open(), moves_.cordon_count()};
+  moves_.release_unasked({Holder::health}, fmt::format("its health command has passed for {:g} s",
+                                                       to_seconds(*healthy)));
 }
 
 }  // namespace ferry::agent

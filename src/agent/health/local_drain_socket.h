@@ -18,10 +18,8 @@ constexpr std::string_view standing_socket_prefix = "ferry-standing-";
 struct DrainSocketAddress {
   using Token = std::array<char, 32>;
 
-  // Parses the target of a link in /proc/PID/fd. Returns nothing if the link is not such an
-  // address.
-  static std::optional<DrainSocketAddress> from_link(std::string_view target,
-                                                     std::string_view prefix);
+  // Nothing if the name of that ProcessMark is not such an address.
+  static std::optional<DrainSocketAddress> from_mark(std::string_view mark);
 
   std::string name;  // of the socket
   Token token{};
@@ -32,7 +30,7 @@ struct DrainSocketAnswer {
   std::string job;
   std::string node;
   std::string failure;
-  std::string why_it_must_stay_on;
+  std::string caveat;  // why the node must stay on; for an UndrainOrder, why it stays closed
 };
 
 // The answer to a StatusOrder.
@@ -90,6 +88,7 @@ class LocalDrainSocket {
   void execute(const move::CancelOrder& order, const std::shared_ptr<Fd>& answer_socket);
   void execute(const StatusOrder& order, const std::shared_ptr<Fd>& answer_socket);
   void answer(const Fd& socket, const std::string& failure) const;
+  void answer(const Fd& socket, const std::string& failure, const std::string& caveat) const;
 
   Context& context_;
   Tree& tree_;
