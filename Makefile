@@ -151,6 +151,13 @@ generated-files: everything
 	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest tests/system/test_generated_files.py --file-jobs 5000 \
 		-n $$(nproc) $(GENERATED_FILES)
 
+# As root. Each seed has 50 sequences. GENERATED_RETURNS takes the first seed and the last. A commit's run resumes.
+GENERATED_RETURNS ?= 0 101
+.PHONY: generated-returns
+generated-returns: everything
+	FERRY=$(BUILD)/bin/ferry JOBS=$$(($$(nproc) / 3 + 1)) tests/reproducers/run-generated \
+		$(BUILD)/generated-returns/$$(git describe --always) $(GENERATED_RETURNS)
+
 # STRESS_NG takes stressors and options: make stress-ng STRESS_NG="vm hdd --drains 100"
 stress-ng: everything
 	@scripts/install-packages stress
