@@ -39,9 +39,9 @@ constexpr auto network_types = std::to_array<std::string_view>({"9p",
                                                                 "fuse.sshfs"});
 
 // As in is_local_file_system().
-constexpr std::array<std::string_view, 13> local_types = {
-    "bcachefs", "btrfs", "erofs",    "ext2",  "ext3", "ext4", "f2fs",
-    "overlay",  "ramfs", "squashfs", "tmpfs", "xfs",  "zfs"};
+constexpr std::array<std::string_view, 14> local_types = {
+    "bcachefs", "btrfs", "erofs",  "ext2",     "ext3",  "ext4", "f2fs",
+    "overlay",  "ramfs", "rootfs", "squashfs", "tmpfs", "xfs",  "zfs"};
 
 // The kernel writes spaces and backslashes as a backslash and three octal digits.
 std::string unescape(std::string_view text) {
@@ -60,6 +60,15 @@ bool is_network(const Mount& mount) {
 bool is_made_by_keeper(const Mount& mount) {
   return mount.point == "/proc" ||
          is_within(mount.point, std::filesystem::path(scratch_mount).parent_path().native());
+}
+
+// A mount follows when a directory above it is renamed.
+bool has_followed_rename(const Mount& mount, const Mounts& before, const Mounts& now) {
+  return std::ranges::any_of(before, [&](const Mount& old) {
+    return old.device == mount.device && old.root == mount.root &&
+           last_name_of(old.point) == last_name_of(mount.point) &&
+           std::ranges::count(now, old) == 0;
+  });
 }
 
 // The automounter, or a server that exports several file systems, may mount the point at its first
@@ -112,7 +121,8 @@ Result<> check_no_own_mounts(int pid, const Mounts& first_mounts, const Accepted
   const Mounts hosts = FERRY_TRY(read_mounts(getpid()));
   for (const Mount& mount : seen) {
     if (is_made_by_keeper(mount) || std::ranges::count(hosts, mount) > 0 ||
-        std::ranges::count(first_mounts, mount) > 0)
+        std::ranges::count(first_mounts, mount) > 0 ||
+        has_followed_rename(mount, first_mounts, seen))
       continue;
     FERRY_TRY(
         accepted.check(Loss::mounts, "it has mounted {}, which a move cannot keep", mount.point));

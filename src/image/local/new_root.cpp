@@ -7,6 +7,7 @@
 #include "base/hang_watch.h"
 #include "base/log.h"
 #include "base/random.h"
+#include "image/local/decoys.h"
 #include "image/local/paths.h"
 #include "image/wire.h"
 
@@ -53,6 +54,8 @@ NewRoot::NewRoot(const Scope& scope, const RootPlan& plan) : first_mount_(plan.f
   held_.stored = {joined(plan.path, name),
                   {scope.job, scope.job_name, scope.group, plan.path, plan.home_node,
                    plan.left_home, plan.generation, plan.started}};
+  held_.stored.is_on_first_node = plan.home_node == scope.node;
+  held_.stored.links = plan.links;
 }
 
 NewRoot::~NewRoot() {
@@ -125,6 +128,7 @@ Result<> NewRoot::receive(Stream& stream, const RootPlan& plan, const MetadataPo
     FERRY_TRY(append_ledger(ledger_.get(), Ledger(news)));
   FERRY_TRY(append_states((is_first_store ? origin_ : ids_).get(), changes.at_source));
   FERRY_TRY(append_states(arrived_.get(), changes.of_copies));
+  FERRY_TRY(add_decoys(stored(), changes.of_copies));
   FileStates passed;
   for (const auto& [path, state] : plan.passed) passed[path] = state.value_or(FileState());
   if (passed != FERRY_TRY(read_passed(stored()))) FERRY_TRY(write_passed(stored(), passed));

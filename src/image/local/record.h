@@ -11,6 +11,7 @@
 //                          mount     the mount point of the root's disk on the first node
 //                          passed    the state of each stop file in the copy, if there has been one
 //                          canary    as old as the oldest file, so a cleaner takes it too
+//                          decoys    the files that have a NAME.decoy.ENDING; see decoys.h
 #pragma once
 
 #include <array>
@@ -70,6 +71,12 @@ struct Alias {
   bool is_read_only = false;
 };
 
+// See root_links.h.
+struct RootLink {
+  std::string path;
+  std::string target;  // without links
+};
+
 std::string original_of(const std::string& path, const std::vector<Alias>& aliases);
 
 struct Record {
@@ -96,6 +103,10 @@ struct StoredRoot {
   std::string directory;  // ROOT/.ferry-store-ID
   Record record;
   std::shared_ptr<Ledgers> departures = std::make_shared<Ledgers>();  // from this copy
+  // These are known only to the agent that has made the store.
+  bool is_on_first_node = false;
+  std::vector<RootLink> links;
+  std::map<Placeholder, std::string> shown_paths;  // the real path that each of these shows
 
   std::string file(const char* name) const { return directory + '/' + name; }
   std::string tree() const { return file("tree"); }
