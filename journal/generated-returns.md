@@ -32,18 +32,18 @@ Three differences from plain shells are allowed. The first two are promised, and
 
 ## Results
 
-Seeds 0 to 16 on d5b70119, and 0 to 33 on 1bd5bf52, with `SEQUENCES=60`. Each sequence counts once, by its first job.
+Seeds 0 to 16 on d5b70119, and 0 to 33 on 1bd5bf52 and febc279b, with `SEQUENCES=60`. Each sequence counts once, by its first job.
 
-| Outcome | d5b70119 | 1bd5bf52 |
-|---|---|---|
-| Sequences | 1,020 | 2,040 |
-| **A version is lost** | **144** | **0** |
-| **Wrong tree** | **471** | **327** |
-| Equal to the plain shells | 279 | 1,204 |
-| Equal in another order, or but for owners | 20 | 124 |
-| A change outlasts a removal | 13 | 47 |
-| A removed file is restored | 1 | 44 |
-| ferry fails, and names the sequence | 92 | 294 |
+| Outcome | d5b70119 | 1bd5bf52 | febc279b |
+|---|---|---|---|
+| Sequences | 1,020 | 2,040 | 2,040 |
+| **A version is lost** | **144** | **0** | **0** |
+| **Wrong tree** | **471** | **327** | **126** |
+| Equal to the plain shells | 279 | 1,204 | 1,435 |
+| Equal in another order, or but for owners | 20 | 124 | 129 |
+| A change outlasts a removal | 13 | 47 | 49 |
+| A removed file is restored | 1 | 44 | 44 |
+| ferry fails, and names the sequence | 92 | 294 | 257 |
 
 **In d5b70119** it finds these bugs that testers had found by hand:
 
@@ -56,12 +56,22 @@ Seeds 0 to 16 on d5b70119, and 0 to 33 on 1bd5bf52, with `SEQUENCES=60`. Each se
 
 | Sequences | Bug | Cases | State |
 |---|---|---|---|
-| 235 | Removals, renames and rights from before a move stay undone if the first node's disk loses them | `returns/names-lost-with-power` | [Fixed](bugs/names-lost-with-power.md) |
+| 235 | Removals, renames and rights from before a move stay undone if the first node's disk loses them | `returns/names-lost-with-power` | That case is [fixed](bugs/names-lost-with-power.md) |
 | 83 | An ordinary user's moved rank has other rights to others' files than at home | `home/colleagues-file-overwritten`, `home/attribute-of-colleagues-file` | The first is [fixed](bugs/colleagues-file-replaced.md) |
 | 7 | The rank's hard link becomes a copy if the script changes the file | `home/linked-while-home-writes`, `home/linked-while-home-rotates` | The first is fixed |
 | 2 | The script renames what the rank has changed, and uses the old name again | `home/rights-set-while-home-rotates`, `home/directory-renamed-on-both-sides` | [Open](bugs/properties-dropped-on-return.md) |
 
-The sequences have not been run again since those fixes. `make generated-returns` fails as long as any of these bugs is open.
+**febc279b** has those fixes. Its 126 wrong trees were all seen with status 0, so the aim of none is missed.
+
+| Sequences | Kind | Open cases |
+|---|---|---|
+| 82 | The first node has lost unsynced changes | [Three](bugs/unsynced-names-stay-undone.md) |
+| 40 | An ordinary user and others' files | `home/attribute-of-colleagues-file`, `home/link-to-colleagues-file` |
+| 4 | Both sides change one file or directory | The three above that are open |
+
+Of the 40, 17 had an empty first disk, on which the user's forbidden writes come home. They have no case. Nor have a few in which both sides rename, such as `SEED=5 ONLY=s016` and `SEED=11 ONLY=s011`.
+
+`make generated-returns` fails as long as any of these bugs is open.
 `make test` runs seeds 10, 16, 20 and 22, all as root. They were chosen among those that pass, so they only guard against new bugs.
 
 ## Not covered
