@@ -35,6 +35,10 @@ void HostDuty::set(const std::string& reason) {
   mark_ = std::move(mark);
 }
 
+std::string duty_of_node(const std::string& job, const std::string& node) {
+  return fmt::format("job {0} has its node {1} there; drain that with --job {0} too", job, node);
+}
+
 Result<std::vector<FoundDuty>> find_host_duties() {
   const std::string prefix = prefix_of_marks();
   std::vector<FoundDuty> duties;

@@ -22,6 +22,9 @@ class HostDuty {
   Fd mark_;
 };
 
+// The reason of an agent whose node is open, or may open by itself.
+std::string duty_of_node(const std::string& job, const std::string& node);
+
 struct FoundDuty {
   uid_t user = 0;
   std::string reason;  // any user can make one up

@@ -13,7 +13,8 @@ std::vector<NodeId> find_sources(const protocol::tree::Overview& overview) {
   for (const auto& [report, in_touch] : overview.nodes) {
     const bool sends =
         std::ranges::count(report.moves, report.node, &protocol::MoveReport::source) > 0;
-    if (in_touch && (sends || report.drain_under_way)) nodes.push_back(report.node);
+    if (in_touch && (sends || report.cordon == protocol::Cordon::draining))
+      nodes.push_back(report.node);
   }
   return nodes;
 }

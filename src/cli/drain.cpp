@@ -85,8 +85,11 @@ void drain(const Contact& contact, std::span<const NodeId> nodes, const move::Ho
       summary.add_remark(std::move(line));
   }
   std::map<NodeId, std::string> needs = find_needs_of_other_jobs(contact, nodes, limit, is_dry_run);
-  if (hold.drain.wait && !is_dry_run)
-    needs.merge(give_verdicts(contact, hold.party.holder, silent, limit, completions));
+  const move::VerdictOrder verdict =
+      hold.drain.wait && !is_dry_run
+          ? move::VerdictOrder{hold.party.holder}
+          : move::VerdictOrder{std::nullopt, list_duties_by_address(contact, nodes)};
+  needs.merge(give_verdicts(contact, verdict, silent, limit, completions));
   for (const auto& [node, completion] : completions) {
     if (summary.add(contact, node, completion))
       add_state(contact.nodes[node], hold.drain, needs[node], summary);

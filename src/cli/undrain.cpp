@@ -6,6 +6,7 @@
 #include "cli/moves/this_host.h"
 #include "cli/rejoin/agent_restart.h"
 #include "cli/rejoin/obstacles.h"
+#include "cli/status/inquiry.h"
 #include "cli/subcommands.h"
 
 namespace ferry::cli {
@@ -58,6 +59,15 @@ void restart_unreached(const Contact& contact, const move::Order& order, Complet
   }
 }
 
+std::map<NodeId, move::Order> orders_to_open(const Contact& contact,
+                                             std::span<const NodeId> nodes) {
+  protocol::ledger::Ledger ledger;
+  if (const auto overview = inquire(contact)) ledger.merge(overview->ledger_entries);
+  std::map<NodeId, move::Order> orders;
+  for (const NodeId node : nodes) orders.emplace(node, move::OpenOrder{ledger.entries_about(node)});
+  return orders;
+}
+
 Result<int> run(const MoveArguments& options) {
   Summary summary(options.json);
   if (const Result<> usage = options.check_here(); !usage)
@@ -75,8 +85,10 @@ Result<int> run(const MoveArguments& options) {
   const auto nodes = find_nodes(*contact, options.operands);
   if (!nodes) return give_up(exit_bad_usage, nodes.error());
   const move::Order order =
-      options.holder.empty() ? move::Order(move::UndrainOrder{}) : move::ReleaseOrder{{*party}};
-  Completions completions = dispatch(*contact, to_each(*nodes, order), options.limit());
+      options.holder.empty() ? move::Order(move::OpenOrder{}) : move::ReleaseOrder{{*party}};
+  Completions completions = dispatch(
+      *contact, options.holder.empty() ? orders_to_open(*contact, *nodes) : to_each(*nodes, order),
+      options.limit());
   restart_unreached(*contact, order, completions);
   for (const auto& [node, completion] : completions) {
     if (!summary.add(*contact, node, completion)) continue;

@@ -62,7 +62,8 @@ void Moves::release_unasked(std::initializer_list<Holder> holders, const std::st
   reopen_if_free("called off, as " + cause, cause, true);
 }
 
-void Moves::execute(Caller caller, const move::UndrainOrder&) {
+void Moves::execute(Caller caller, const move::OpenOrder& order) {
+  holds_.hear(order.seen);
   holds_.lift_all();
   reopen_if_free("called off by `ferry undrain`", "ferry undrain");
   answer_when_in_tree(caller);
@@ -102,6 +103,8 @@ void Moves::cancel(DrainDriver::OnEnd done) {
       running != nullptr && running->is_before_deadline() && !is_drained() &&
       (parties_of_drain_.contains(Holder::health) || parties_of_drain_.contains(Holder::sigterm));
   const bool spares_drain = is_drained() || has_notice;
+  if (const auto party = std::exchange(awaited_drain_, std::nullopt); party && !spares_drain)
+    holds_.lift(*party);
   if (running != nullptr && !spares_drain) {
     for (const auto& [holder, party] : parties_of_drain_) holds_.lift(party);
   }

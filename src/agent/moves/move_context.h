@@ -87,10 +87,8 @@ struct MoveContext {
 
   void show_duty() {
     const std::string& job = context.spec.name;
-    if (cordon != protocol::Cordon::drained || !stays_closed) {
-      return duty.set(fmt::format("job {0} has its node {1} there; drain that with --job {0} too",
-                                  job, name_of(context.self)));
-    }
+    if (cordon != protocol::Cordon::drained || !stays_closed)
+      return duty.set(duty_of_node(job, name_of(context.self)));
     const std::string need = context.spec.nodes[context.self].why_it_must_stay_on();
     duty.set(need.empty() ? "" : fmt::format("job {} needs it: {}", job, need));
   }

@@ -75,11 +75,11 @@ class Moves {
   void execute(Caller caller, const move::ClusterViewOrder&);
   void execute(Caller caller, const move::CordonOrder& order);
   void execute(Caller caller, const move::ReleaseOrder& order);
-  void execute(Caller caller, const move::UndrainOrder&);
+  void execute(Caller caller, const move::OpenOrder& order);
   void execute(Caller caller, const move::HoldOrder& hold);
   void execute(Caller caller, const move::MoveOrder& order);
   void execute(Caller caller, const move::CancelOrder&);
-  void execute(Caller caller, move::VerdictOrder order);
+  void execute(Caller caller, const move::VerdictOrder& order);
   std::string find_objection(const move::Order& order) const;
   std::shared_ptr<Client> find_client(move::OrderId id) const;
   std::shared_ptr<Client> add_client(move::OrderId id, const Caller& caller);
@@ -116,6 +116,7 @@ class Moves {
   std::map<Holder, Party> parties_of_drain_;  // whose orders the latest drain carries out
   Instant power_off_ =
       never;  // the earliest deadline that is ahead, or else the last; until it opens
+  std::optional<Party> awaited_drain_;  // from a CordonOrder until its drain begins
   net::Timer drain_after_cordon_{move_context_.context.loop};
   net::Worker duty_search_{move_context_.context.loop, net::ThreadStart::with_first_work};
   Instant started_at_ = Clock::now();

@@ -50,8 +50,10 @@ void Moves::execute(Caller caller, const move::CordonOrder& order) {
   move::MoveOptions options = order.move_options;
   const Duration wait = 2 * drain::wait_for_cordons(options.deadline);
   options.note_delay(wait);
-  drain_after_cordon_.after(wait, [this, party = order.party, options] {
-    if (holds_.has(party.holder)) drain_unasked(party, options, [](const auto&) {});
+  awaited_drain_ = order.party;
+  drain_after_cordon_.after(wait, [this, options] {
+    const std::optional<Party> party = std::exchange(awaited_drain_, std::nullopt);
+    if (party && holds_.has(party->holder)) drain_unasked(*party, options, [](const auto&) {});
   });
 }
 
@@ -77,7 +79,7 @@ void Moves::execute(Caller caller, const move::HoldOrder& hold) {
   }
   const auto known = find_client(order.id);
   if (!known) {
-    drain_after_cordon_.cancel();
+    awaited_drain_.reset();
     cordon(hold.party);
     if (!holds_.has(hold.party.holder))
       return answer(caller, move::Completion{"a later `ferry roll` has finished with it"});

@@ -11,9 +11,9 @@ namespace ferry::agent {
 namespace {
 
 // Another user could make a duty up, and so fail every drain.
-Result<std::string> find_duty_of_own_user() {
+Result<std::string> find_duty_of_own_user(const std::vector<std::string>& ignored) {
   for (const FoundDuty& duty : FERRY_TRY(find_host_duties())) {
-    if (duty.user == getuid()) return duty.reason;
+    if (duty.user == getuid() && std::ranges::count(ignored, duty.reason) == 0) return duty.reason;
   }
   return "";
 }
@@ -27,15 +27,15 @@ bool stands_in_for_a_machine(const Context& context) {
 
 }  // namespace
 
-void Moves::execute(Caller caller, move::VerdictOrder order) {
+void Moves::execute(Caller caller, const move::VerdictOrder& order) {
   const auto conclude = [=, this](const Result<std::string>& duty) {
-    if (!is_drained() || !holds_.has(order.holder))
+    if (order.holder && (!is_drained() || !holds_.has(*order.holder)))
       return answer(caller, move::Completion{move::was_reopened});
     answer(caller,
            duty ? move::Completion{.duty_of_host = *duty} : move::Completion{duty.error().message});
   };
   if (stands_in_for_a_machine(move_context_.context)) return conclude("");
-  duty_search_.run(find_duty_of_own_user, conclude);
+  duty_search_.run(std::bind_front(find_duty_of_own_user, order.ignored_duties), conclude);
 }
 
 }  // namespace ferry::agent

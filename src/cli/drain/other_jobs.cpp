@@ -238,4 +238,16 @@ std::map<NodeId, std::string> find_needs_of_other_jobs(const Contact& own,
   return needs;
 }
 
+std::vector<std::string> list_duties_by_address(const Contact& own, std::span<const NodeId> nodes) {
+  std::vector<std::string> duties;
+  for (const Contact& job : agent::read_contacts()) {
+    for (const protocol::NodeSpec& theirs : job.nodes) {
+      if (std::ranges::any_of(nodes,
+                              [&](NodeId node) { return is_same_node(own.nodes[node], theirs); }))
+        duties.push_back(agent::duty_of_node(job.name, theirs.name));
+    }
+  }
+  return duties;
+}
+
 }  // namespace ferry::cli

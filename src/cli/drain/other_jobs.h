@@ -18,4 +18,7 @@ std::map<NodeId, std::string> find_needs_of_other_jobs(const Contact& own,
                                                        std::span<const NodeId> nodes, Instant limit,
                                                        bool is_dry_run);
 
+// The duties of the nodes, of any job, that are known to be at these nodes' addresses.
+std::vector<std::string> list_duties_by_address(const Contact& own, std::span<const NodeId> nodes);
+
 }  // namespace ferry::cli

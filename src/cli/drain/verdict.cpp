@@ -25,7 +25,7 @@ void judge_by_reports(const Contact& contact, std::span<const NodeId> nodes, Ins
 
 }  // namespace
 
-std::map<NodeId, std::string> give_verdicts(const Contact& contact, protocol::ledger::Holder holder,
+std::map<NodeId, std::string> give_verdicts(const Contact& contact, const move::VerdictOrder& order,
                                             std::vector<NodeId> silent, Instant limit,
                                             Completions& completions) {
   // The drain may have used up the time.
@@ -38,14 +38,13 @@ std::map<NodeId, std::string> give_verdicts(const Contact& contact, protocol::le
       drained.push_back(node);
   }
   std::map<NodeId, std::string> duties;
-  for (const auto& [node, verdict] :
-       dispatch(contact, to_each(drained, move::VerdictOrder{holder}), soon())) {
+  for (const auto& [node, verdict] : dispatch(contact, to_each(drained, order), soon())) {
     if (!verdict) silent.push_back(node);
     if (!verdict || verdict->failure == move::job_is_ending) continue;
     completions.at(node)->failure = verdict->failure;
     duties[node] = verdict->duty_of_host;
   }
-  if (!silent.empty()) judge_by_reports(contact, silent, soon(), completions);
+  if (order.holder && !silent.empty()) judge_by_reports(contact, silent, soon(), completions);
   return duties;
 }
 

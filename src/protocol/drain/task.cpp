@@ -65,22 +65,32 @@ void DrainTask::amend(const move::MoveOptions& options, Instant now) {
   if (options.deadline) power_off_.tighten(now + *options.deadline, options.deadline_doubt, now);
 }
 
-// The limits are --to, --bandwidth and --timeout. An order with a deadline drops those that it does
-// not have, and until that deadline later orders can only change what is left.
+// The limits are --to, --bandwidth and --timeout. An order with a deadline has only its own.
 void DrainTask::amend_limits(const move::MoveOptions& options, Instant now) {
-  const bool may_add = !is_before_deadline(now);
-  const auto takes = [&](bool is_given, bool is_set) {
-    return is_given ? may_add || is_set : options.deadline.has_value();
-  };
-  if (takes(!options.only.empty(), !options_.only.empty())) {
+  if (is_before_deadline(now)) return options.deadline ? loosen_limits(options, now) : void();
+  if (options.deadline || !options.only.empty()) {
     options_.only = options.only;
     options_.pins = options.pins || (options_.pins && !options.only.empty());
   }
-  if (takes(options.bytes_per_second > 0, options_.bytes_per_second > 0))
+  if (options.deadline || options.bytes_per_second > 0)
     options_.bytes_per_second = options.bytes_per_second;
-  if (!takes(options.timeout.has_value(), options_.timeout.has_value())) return;
+  if (!options.deadline && !options.timeout) return;
   options_.timeout = options.timeout;
   due_ = options.timeout ? now + *options.timeout : never;
+}
+
+// Of two orders with deadlines, neither may hold the other up.
+void DrainTask::loosen_limits(const move::MoveOptions& options, Instant now) {
+  if (options.only != options_.only) {
+    options_.only.clear();
+    options_.pins = false;
+  }
+  const auto [low, high] = std::minmax({options.bytes_per_second, options_.bytes_per_second});
+  options_.bytes_per_second = low == 0 ? 0 : high;
+  const Instant due = options.timeout ? now + *options.timeout : never;
+  if (due <= due_) return;
+  options_.timeout = options.timeout;
+  due_ = due;
 }
 
 void DrainTask::cancel(const std::string& reason) {

@@ -206,6 +206,7 @@ class DrainTask {
   };
 
   // task.cpp
+  void loosen_limits(const move::MoveOptions& options, Instant now);
   void amend_limits(const move::MoveOptions& options, Instant now);
   std::vector<Rank> wanted(const NodeState& node) const;     // the order's ranks that run here
   std::vector<Rank> remaining(const NodeState& node) const;  // wanted, and not closed

@@ -57,8 +57,11 @@ struct CordonOrder {
   ledger::Party party;
   MoveOptions move_options;
 };
+struct UndrainOrder {};  // of `ferry undrain --here`
 // These two are answered once the root knows the node's agent, and their effect.
-struct UndrainOrder {};  // lifts every hold
+struct OpenOrder {       // lifts every hold
+  ledger::Entries seen;  // at the root; an agent that was cut off may lack them
+};
 struct ReleaseOrder {
   std::vector<ledger::Party> parties;
 };
@@ -82,7 +85,8 @@ struct HoldOrder {
 
 // The last word of a drain: fails unless the node is still drained for this party.
 struct VerdictOrder {
-  ledger::Holder holder = ledger::Holder::user;
+  std::optional<ledger::Holder> holder;     // none for a drain that is not over, or only tried
+  std::vector<std::string> ignored_duties;  // which that drain would end
 };
 
 struct MoveOrder {
@@ -92,7 +96,7 @@ struct MoveOrder {
   OrderId id = 0;
 };
 
-using Order = std::variant<ClusterViewOrder, CordonOrder, UndrainOrder, HoldOrder, MoveOrder,
+using Order = std::variant<ClusterViewOrder, CordonOrder, OpenOrder, HoldOrder, MoveOrder,
                            CancelOrder, ReleaseOrder, VerdictOrder>;
 
 struct RankProgress {

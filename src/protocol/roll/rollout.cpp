@@ -99,10 +99,13 @@ bool Rollout::take_lead(const View& view) {
   return confirmations_ == views_to_confirm;
 }
 
-// Only what was drained before this run counts, and only before the node's turn.
+// Only what was drained before this run counts, and only if the node's command is still to come.
 void Rollout::plan_adoptions() {
   for (const NodeId node : settings_.nodes) {
-    if (is_done(node) || known_.is_held(node, Holder::roll)) continue;
+    const RollStep step = known_.roll_step(node);
+    const bool is_in_turn =
+        known_.is_held(node, Holder::roll) && step.is_unfinished() && step.phase != Phase::failed;
+    if (is_done(node) || is_in_turn) continue;
     for (const Holder holder : {Holder::user, Holder::slowness}) {
       if (!known_.is_held(node, holder)) continue;
       const ledger::Hold hold = known_.hold(node, holder);
