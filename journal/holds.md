@@ -40,3 +40,4 @@ The search reads the descriptors of the user's processes once for each drain, on
 
 Orders were merged into one task for good, so a notice inherited the limits of whatever came first. Restarting the drain when the other order ends would have been simple, but loses the copy so far, which a notice has no time for.
 So an order with a deadline drops the limits that it does not have itself. Other moves are called off, and not hurried: each task reserves time only for its own ranks, so two would both freeze too late.
+That was wrong for a move that is nearly done, which [now freezes at once](bugs/more-faults-of-holds.md).

@@ -70,7 +70,7 @@ Result<net::AgentKey> read_agent_key(const Options& options) {
   const auto last_boot = parse_number<std::uint64_t>(options.unless_boot, 16);
   if ((last_boot == agent::boot_number() && !options.was_open) ||
       (last_boot && agent::is_boot_drained()))
-    return fail("it was drained, and has not rebooted since; `ferry undrain` brings it back");
+    return fail("{}; `ferry undrain` brings it back", agent::refusal_without_reboot);
   return key;
 }
 

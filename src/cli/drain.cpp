@@ -89,7 +89,7 @@ void drain(const Contact& contact, std::span<const NodeId> nodes, const move::Ho
       hold.drain.wait && !is_dry_run
           ? move::VerdictOrder{hold.party.holder}
           : move::VerdictOrder{std::nullopt, list_duties_by_address(contact, nodes)};
-  needs.merge(give_verdicts(contact, verdict, silent, limit, completions));
+  needs.merge(give_verdicts(contact, hold, verdict, silent, limit, completions));
   for (const auto& [node, completion] : completions) {
     if (summary.add(contact, node, completion))
       add_state(contact.nodes[node], hold.drain, needs[node], summary);

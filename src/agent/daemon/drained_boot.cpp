@@ -11,9 +11,14 @@
 namespace ferry::agent {
 namespace {
 
+// The jobs of ferry 0.2.0 look for this one.
+std::string path_of_older_note(bool on_disk, uid_t user) {
+  return fmt::format("{}/ferry-drained-{:x}-{}", on_disk ? "/tmp" : "/run/lock", boot_number(),
+                     user);
+}
+
 std::string path_of_note(bool on_disk, uid_t user) {
-  return fmt::format("{}/ferry-drained-{:x}-{}-{}", on_disk ? "/tmp" : "/run/lock", boot_number(),
-                     user, network_namespace_cookie());
+  return fmt::format("{}-{}", path_of_older_note(on_disk, user), network_namespace_cookie());
 }
 
 std::optional<uid_t> owner_of(const std::string& path) {
@@ -34,7 +39,10 @@ Result<> note_drained_boot(bool may_use_disk) {
     const std::string path = path_of_note(on_disk, geteuid());
     std::ignore = open_file(path, O_WRONLY | O_CREAT | O_EXCL);
     const std::optional<uid_t> owner = owner_of(path);
-    if (owner == geteuid()) return {};
+    if (owner == geteuid()) {
+      std::ignore = link(path.c_str(), path_of_older_note(on_disk, geteuid()).c_str());
+      return {};
+    }
     if (owner) {
       outcome = fail(
           "a job that has left this host could return, since {} belongs to user {}; have that file "
@@ -46,7 +54,10 @@ Result<> note_drained_boot(bool may_use_disk) {
 }
 
 void forget_drained_boot() {
-  for (const bool on_disk : {false, true}) unlink(path_of_note(on_disk, geteuid()).c_str());
+  for (const bool on_disk : {false, true}) {
+    unlink(path_of_note(on_disk, geteuid()).c_str());
+    unlink(path_of_older_note(on_disk, geteuid()).c_str());
+  }
 }
 
 bool is_boot_drained() {

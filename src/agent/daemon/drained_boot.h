@@ -15,6 +15,8 @@ namespace ferry::agent {
 Result<> note_drained_boot(bool may_use_disk);
 void forget_drained_boot();
 
+constexpr std::string_view refusal_without_reboot = "it was drained, and has not rebooted since";
+
 bool is_boot_drained();  // by root or by this user
 
 // A container may hide the file from an agent, and ferry need not run outside it. These words run

@@ -65,14 +65,15 @@ move::MoveOptions HealthCommand::plan_drain(std::optional<Duration> announced) c
 }
 
 // A deadline that has come nearer goes to the drain under way, or starts one without delay. So
-// does an announced one, if somebody has opened the node.
+// does an announced one, if somebody has opened the node, or the last deadline has passed.
 void HealthCommand::drain(std::string_view reason, std::optional<Duration> announced) {
   move::MoveOptions options = plan_drain(announced);
   const Instant now = Clock::now();
   const Instant power_off = options.deadline ? now + *options.deadline : never;
   const bool is_nearer = power_off < power_off_ - timeouts::announced_deadline_jitter;
   if (!moves_.is_open() && !moves_.holds().has(Holder::health)) moves_.cordon({Holder::health});
-  const bool is_urgent = is_nearer || (announced && options.deadline && moves_.is_open());
+  const bool is_news = moves_.is_open() || (power_off_ < now && power_off > now);
+  const bool is_urgent = is_nearer || (announced && options.deadline && is_news);
   if (moves_.is_drained() || (now < next_drain_ && !is_urgent)) return;
   next_drain_ = never;
   power_off_ = power_off;

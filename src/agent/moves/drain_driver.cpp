@@ -32,6 +32,18 @@ void DrainDriver::cancel(const std::string& reason) {
   move_context_.on_change();
 }
 
+bool DrainDriver::has_got_far() const {
+  std::uint64_t sent_bytes = 0;
+  std::uint64_t memory_bytes = 0;
+  for (const OutgoingTransfer& transfer : transfers_) {
+    for (const auto& [rank, leaving] : transfer.ranks()) {
+      sent_bytes += leaving.progress().bytes_sent;
+      memory_bytes += leaving.memory_bytes();
+    }
+  }
+  return sent_bytes > memory_bytes / 8;
+}
+
 void DrainDriver::on_cluster_view(const move::ClusterView& cluster_view) {
   machine_.on_cluster_view(cluster_view, sample(), Clock::now());
   run();

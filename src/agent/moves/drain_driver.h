@@ -30,6 +30,7 @@ class DrainDriver final : public Driver<drain::DrainTask> {
 
   bool is_drain() const { return machine_.is_drain(); }
   bool is_move() const { return !is_drain() && !is_dry_run_; }
+  bool has_got_far() const;  // whether a new start would waste much of a copy
   bool is_before_deadline() const { return machine_.is_before_deadline(Clock::now()); }
   std::uint32_t stalls_ready() const { return machine_.stalls_ready(); }
   bool cancelled() const { return machine_.cancelled(); }

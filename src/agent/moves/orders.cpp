@@ -118,12 +118,20 @@ void Moves::move_unasked(const std::vector<Rank>& ranks, const move::MoveOptions
   move_context_.on_change();
 }
 
-// The drain takes over the ranks of every other move, whose pace nobody has chosen for a deadline.
+// Nobody has chosen the pace of the other moves for a deadline. So the drain takes over their
+// ranks, and a move that has got far freezes at once. A drain that is only repeated calls off
+// nothing.
 void Moves::note_deadline(Duration deadline) {
   const Instant now = Clock::now();
+  const bool is_first = power_off_ == never;
   power_off_ = std::min(power_off_ > now ? power_off_ : never, now + deadline);
   for (DrainDriver& task : tasks_) {
-    if (task.is_move()) task.cancel("called off, as the node's drain has a deadline");
+    if (!task.is_move()) continue;
+    if (is_first && !task.has_got_far()) {
+      task.cancel("called off, as the node's drain has a deadline");
+    } else if (is_first || deadline > 0s) {
+      task.amend({.deadline = is_first ? 0s : deadline});
+    }
   }
 }
 

@@ -3,6 +3,7 @@
 #include <set>
 #include <thread>
 
+#include "agent/daemon/drained_boot.h"
 #include "base/refusal.h"
 #include "base/timeouts/commands.h"
 #include "base/timeouts/rejoin.h"
@@ -45,6 +46,31 @@ Result<> drain_once_joined(const Contact& contact, NodeId node, const move::Hold
   return fail("{}; it may be returning to the job, so drain it again", completion.error().message);
 }
 
+// It is confirmed as a roll's entries are. An agent that has read it may have renewed it since.
+Result<> write_hold(Contact contact, NodeId node, ledger::Party party,
+                    bool is_in_last_boot = false) {
+  const Instant limit = Clock::now() + timeouts::status_any;
+  std::optional<ledger::Hold> hold;
+  for (int confirmations = 0; confirmations < protocol::roll::views_to_confirm;) {
+    if (Clock::now() > limit)
+      return fail("it does not answer, and the job has not confirmed the order; drain it again");
+    const auto overview = FERRY_TRY(inquire_and_update(contact, {.awaits_everyone = true}));
+    ledger::Ledger known;
+    known.merge(overview.ledger_entries);
+    if (!hold) hold = set_from_outside(known, node, contact.nodes[node].generation(), party);
+    if (const protocol::NodeReport& last = overview.nodes[node].report;
+        is_in_last_boot && hold->agent == 0)
+      std::tie(hold->agent, hold->boot, hold->allocation) =
+          std::tie(last.incarnation, last.boot, last.allocation);
+    const bool is_written = !hold->supersedes(known.hold(node, party.holder));
+    confirmations = is_written && overview.is_settled ? confirmations + 1 : 0;
+    if (is_written) continue;
+    const protocol::LaunchRequest request = protocol::WriteLedger{*hold};
+    std::ignore = ask_in_touch(contact, overview, net::Topic::launch, encode(request));
+  }
+  return {};
+}
+
 // A hold ends with the boot in which an agent first reads it. So a node that has rebooted is
 // brought back now, and its next reboot opens it as usual.
 Result<> forestall_return(const Contact& contact, NodeId node, const move::HoldOrder& order,
@@ -58,31 +84,13 @@ Result<> forestall_return(const Contact& contact, NodeId node, const move::HoldO
       FERRY_TRY(fetch_cluster_view(contact, limit)).nodes.at(node).report.boot;
   net::Loop loop;
   net::Timer deadline(loop);
-  (void)await<pid_t>(loop, [&](auto done) {
+  const Result<pid_t> started = await<pid_t>(loop, [&](auto done) {
     if (limit != never) deadline.at(limit, [done] { done(fail("timed out")); });
     return restart_agent(loop, spec, contact.credentials, restart_command(spec, node, boot), done);
   });
+  if (!started && started.error().message.find(agent::refusal_without_reboot) != std::string::npos)
+    return write_hold(contact, node, order.party, true);
   return drain_once_joined(contact, node, order, limit, completion);
-}
-
-// It is confirmed as a roll's entries are. An agent that has read it may have renewed it since.
-Result<> write_hold(Contact contact, NodeId node, ledger::Party party) {
-  const Instant limit = Clock::now() + timeouts::status_any;
-  std::optional<ledger::Hold> hold;
-  for (int confirmations = 0; confirmations < protocol::roll::views_to_confirm;) {
-    if (Clock::now() > limit)
-      return fail("it does not answer, and the job has not confirmed the order; drain it again");
-    const auto overview = FERRY_TRY(inquire_and_update(contact, {.awaits_everyone = true}));
-    ledger::Ledger known;
-    known.merge(overview.ledger_entries);
-    if (!hold) hold = set_from_outside(known, node, contact.nodes[node].generation(), party);
-    const bool is_written = !hold->supersedes(known.hold(node, party.holder));
-    confirmations = is_written && overview.is_settled ? confirmations + 1 : 0;
-    if (is_written) continue;
-    const protocol::LaunchRequest request = protocol::WriteLedger{*hold};
-    std::ignore = ask_in_touch(contact, overview, net::Topic::launch, encode(request));
-  }
-  return {};
 }
 
 }  // namespace

@@ -3,12 +3,15 @@
 #include <algorithm>
 
 #include "base/timeouts/commands.h"
+#include "cli/drain/absent_node.h"
 
 namespace ferry::cli {
 namespace {
 
-// An agent may exit as soon as its node is drained.
-void judge_by_reports(const Contact& contact, std::span<const NodeId> nodes, Instant limit,
+// `missed` has the nodes that have gone since they were drained. They may be booting, unless the
+// agent has only exited.
+void judge_by_reports(const Contact& contact, const move::HoldOrder& hold,
+                      std::span<const NodeId> nodes, Completions& missed, Instant limit,
                       Completions& completions) {
   const Result<move::ClusterView> view = fetch_cluster_view(contact, limit);
   if (!view && (view.error().message == move::job_is_ending || is_over(contact, limit))) return;
@@ -19,13 +22,19 @@ void judge_by_reports(const Contact& contact, std::span<const NodeId> nodes, Ins
           "it was drained, but the job does not confirm that it still is: " + view.error().message;
     } else if (view->nodes[node].report.cordon != protocol::Cordon::drained) {
       failure = move::was_reopened;
+    } else if (const auto call = missed.find(node); call != missed.end()) {
+      if (view->nodes[node].report.quitting && call->second.error().error_number == ECONNREFUSED)
+        continue;
+      if (const Result<> held = hold_absent_node(contact, node, hold, limit, call->second); !held)
+        failure = held.error().message;
     }
   }
 }
 
 }  // namespace
 
-std::map<NodeId, std::string> give_verdicts(const Contact& contact, const move::VerdictOrder& order,
+std::map<NodeId, std::string> give_verdicts(const Contact& contact, const move::HoldOrder& hold,
+                                            const move::VerdictOrder& order,
                                             std::vector<NodeId> silent, Instant limit,
                                             Completions& completions) {
   // The drain may have used up the time.
@@ -38,13 +47,15 @@ std::map<NodeId, std::string> give_verdicts(const Contact& contact, const move::
       drained.push_back(node);
   }
   std::map<NodeId, std::string> duties;
+  Completions missed;
   for (const auto& [node, verdict] : dispatch(contact, to_each(drained, order), soon())) {
-    if (!verdict) silent.push_back(node);
+    if (!verdict) silent.push_back(missed.emplace(node, verdict).first->first);
     if (!verdict || verdict->failure == move::job_is_ending) continue;
     completions.at(node)->failure = verdict->failure;
     duties[node] = verdict->duty_of_host;
   }
-  if (order.holder && !silent.empty()) judge_by_reports(contact, silent, soon(), completions);
+  if (order.holder && !silent.empty())
+    judge_by_reports(contact, hold, silent, missed, soon(), completions);
   return duties;
 }
 

@@ -4,6 +4,7 @@
 #include "cli/rejoin/agent_restart.h"
 #include "cli/rejoin/obstacles.h"
 #include "cli/rejoin/second_allocation.h"
+#include "protocol/ledger/holds.h"
 #include "scheduler/cluster.h"
 
 namespace ferry::cli {
@@ -82,6 +83,8 @@ Result<std::string> bring_back(const Contact& contact,
   const move::ReleaseOrder release{{{scheduler}, {roll, order.term}}};
   const move::Completion released = FERRY_TRY(dispatch(current, {{node, release}}, never).at(node));
   if (!released.failure.empty()) return fail("{}", released.failure);
+  // That hold ends by itself, and the next turn may need the room.
+  if (released.why_closed == reason_of(health)) return fail("{}", released.why_closed);
   return released.why_closed;
 }
 

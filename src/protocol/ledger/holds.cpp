@@ -31,6 +31,10 @@ Hold set_from_outside(const Ledger& ledger, NodeId node, Generation machine, Par
   return hold;
 }
 
+std::string_view reason_of(Holder holder) {
+  return reasons.at(static_cast<std::size_t>(holder));
+}
+
 Hold lifted(Hold hold) {
   hold.is_held = false;
   ++hold.changes;
@@ -141,7 +145,7 @@ std::string Holds::describe() const {
   std::string text;
   for (const Party party : parties()) {
     text += text.empty() ? "" : "; ";
-    text += reasons.at(static_cast<std::size_t>(party.holder));
+    text += reason_of(party.holder);
   }
   return text;
 }

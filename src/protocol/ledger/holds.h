@@ -22,6 +22,8 @@ inline constexpr std::array lasting_holders = {Holder::user, Holder::host, Holde
 // Whether the node stays closed in that boot of its machine, unless a person opens it.
 bool stays_closed(const Ledger& ledger, NodeId node, std::uint64_t boot);
 
+std::string_view reason_of(Holder holder);  // for the user
+
 class Holds {
  public:
   struct Agent {

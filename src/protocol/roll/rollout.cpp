@@ -107,24 +107,23 @@ void Rollout::plan_adoptions() {
         known_.is_held(node, Holder::roll) && step.is_unfinished() && step.phase != Phase::failed;
     if (is_done(node) || is_in_turn) continue;
     for (const Holder holder : {Holder::user, Holder::slowness}) {
-      if (!known_.is_held(node, holder)) continue;
-      const ledger::Hold hold = known_.hold(node, holder);
-      adoptions_.push_back(
-          set_from_outside(known_, node, hold.machine, {Holder::roll, lead_->term}));
-      adoptions_.push_back(lifted(hold));
+      if (known_.is_held(node, holder)) to_adopt_.push_back(known_.hold(node, holder));
     }
   }
 }
 
-// One at a time for each node, so that it is never without a hold. True once all are written.
+// A hold is lifted only once the roll's own has closed the node. True once all that is written.
 bool Rollout::write_adoptions(const View& view) {
+  std::erase_if(to_adopt_, [this](const ledger::Hold& hold) {
+    if (!nodes_.at(hold.node).has_had_turn || !known_.is_held(hold.node, Holder::roll))
+      return false;
+    adoptions_.push_back(lifted(known_.hold(hold.node, hold.party.holder)));
+    return true;
+  });
   std::erase_if(adoptions_, [&](const ledger::Hold& hold) {
     return !hold.supersedes(view.ledger.hold(hold.node, hold.party.holder));
   });
-  std::set<NodeId> busy;
-  for (const ledger::Hold& hold : adoptions_) {
-    if (busy.insert(hold.node).second) actions_.emplace_back(Write{hold});
-  }
+  for (const ledger::Hold& hold : adoptions_) actions_.emplace_back(Write{hold});
   return adoptions_.empty();
 }
 
@@ -234,6 +233,10 @@ Rollout::Standing Rollout::give_up(Node& node, Notice::Kind why) {
 // A node whose command has failed is drained already, so it goes before any other.
 void Rollout::start_drains(std::vector<NodeId> waiting, std::size_t away) {
   if (away >= lead_->at_once) return;
+  std::erase_if(to_adopt_, [this](const ledger::Hold& hold) {  // it was drained anew meanwhile
+    return nodes_.at(hold.node).activity == Activity::none &&
+           known_.hold(hold.node, hold.party.holder).supersedes(hold);
+  });
   std::ranges::stable_partition(waiting,
                                 [this](NodeId id) { return nodes_.at(id).step.is_unfinished(); });
   waiting.resize(std::min(waiting.size(), lead_->at_once - away));

@@ -115,7 +115,8 @@ class Rollout {
   int confirmations_ = 0;                 // views that have had lead_; stops at views_to_confirm
   ledger::Ledger known_;                  // all that any view has had, and all that was written
   std::map<NodeId, Node> nodes_;          // those of the settings
-  std::vector<ledger::Hold> adoptions_;   // that no view has had yet; written in this order
+  std::vector<ledger::Hold> to_adopt_;    // as of the first view, until the node's turn
+  std::vector<ledger::Hold> adoptions_;   // those, lifted, until a view has them
   Duration clock_{};                      // stands still while there is no view
   Instant last_view_ = never;
   bool is_stopping_ = false;  // no further node is drained; never cleared

@@ -4,7 +4,7 @@
 as_ordinary_user
 mount -t tmpfs run /run; mkdir -m 1777 /run/lock
 order drain --here || fail "set-up: $(last_words)"
-note=$(ls /run/lock)
+note=$(ls /run/lock | tail -1) # the other name is for older releases
 order undrain --here
 control || touch {/run/lock,/tmp}/"$note"
 order drain --here
