@@ -125,11 +125,11 @@ class Namer {
 
   // A file that was overwritten here is no longer the one that the group has renamed.
   // Nor is a directory whose name the group has used again, if others have worked here by that
-  // name.
+  // name. A process within it may have made the changes, but that guess must not cost a file.
   Result<bool> is_intact(Slot& slot) const {
     if (slot.holds_original() && slot.is_directory()) {
       return !is_directory(find(planning_.after, slot.path())) || FERRY_TRY(is_undisturbed(slot)) ||
-             planning_.real.is_worked_in(slot.real_path);
+             (FERRY_TRY(has_lost_nothing(slot)) && planning_.real.is_worked_in(slot.real_path));
     }
     const FileState* here = slot.holds_original() ? FERRY_TRY(tree_.read(slot)) : nullptr;
     return here != nullptr && (have_equal_contents(*here, *slot.before) ||
@@ -143,6 +143,16 @@ class Namer {
     FERRY_TRY(entries_of(planning_, slot));
     for (const auto& [name, entry] : slot.children) {
       if (!FERRY_TRY(is_undisturbed(*entry))) return false;
+    }
+    return true;
+  }
+
+  Result<bool> has_lost_nothing(Slot& slot) const {
+    if (slot.before == nullptr || slot.renamed_to != nullptr) return true;
+    if (!slot.holds_original()) return false;
+    if (!slot.is_directory()) return slot.before->size == 0 || FERRY_TRY(is_intact(slot));
+    for (const auto& [name, entry] : slot.children) {
+      if (!FERRY_TRY(has_lost_nothing(*entry))) return false;
     }
     return true;
   }
