@@ -16,6 +16,14 @@ using image::home::Parcel;
 using image::home::Site;
 using Kind = Outcome::Kind;
 
+// Whether a file was written during the job, before the group left. A failed disk may have an older
+// version of it.
+bool left_with_output(const image::home::SurveyedRoot& root) {
+  return std::ranges::any_of(root.versions.before, [&](const auto& entry) {
+    return !S_ISDIR(entry.second.mode) && entry.second.changed >= root.stored.record.started;
+  });
+}
+
 // A root whose disk at home has failed waits as for a silent node. It gets no mark, since its files
 // have no names here.
 void hold_back(const std::string& root, StoreLog& log, std::vector<local::StoredRoot>& roots,
@@ -24,7 +32,10 @@ void hold_back(const std::string& root, StoreLog& log, std::vector<local::Stored
       std::ranges::find_if(roots, [&](const auto& each) { return each.record.root == root; });
   if (held == roots.end()) return;
   StoreEntry entry = entry_of(*held, log.writer(), StoreStage::settled);
-  entry.was_used = entry.outdates_nothing = true;
+  entry.was_used = true;
+  entry.outdates_nothing = std::ranges::none_of(*parcel, [&](const auto& each) {
+    return each.stored.record.root == root && left_with_output(each);
+  });
   log.note({entry});
   roots.erase(held);
   Parcel rest = *parcel;

@@ -146,6 +146,8 @@ void add(const Outcome& outcome, std::string holder, Detail detail, Verdict& ver
     verdict.lines.push_back(fmt::format("{} was replaced, so its local files are now on {}: {}",
                                         outcome.first_node, outcome.successor,
                                         list_paths(summary)));
+  } else if (detail == Detail::all && !summary.unproven_roots.empty()) {
+    verdict.is_complete = false;
   } else if (detail == Detail::all && !outcome.keeps_store) {
     verdict.lines.push_back(fmt::format(
         "the local files of {} are up to date on {}: {} written, {} removed", outcome.first_node,
