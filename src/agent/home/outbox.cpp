@@ -43,6 +43,16 @@ void hold_back(const std::string& root, StoreLog& log, std::vector<local::Stored
   parcel = std::make_shared<Parcel>(std::move(rest));
 }
 
+// The roots whose files may have a name on no node.
+Parcel still_nameless(const Parcel& parcel, Receipt receipt, const Summary& summary) {
+  Parcel nameless;
+  std::ranges::copy_if(parcel, std::back_inserter(nameless), [&](const auto& root) {
+    return receipt == Receipt::deferred ||
+           std::ranges::count(summary.unproven_roots, root.stored.record.root) > 0;
+  });
+  return nameless;
+}
+
 }  // namespace
 
 Outbox::Outbox(net::Loop& loop, Inbox& inbox, std::function<image::home::Tenure(JobId)> tenure_of)
@@ -313,6 +323,9 @@ void Outbox::conclude(Item& item, Kind kind, Receipt receipt, const Result<Summa
            item.outcome.first_node, kind == Kind::settled ? "here" : "there", summary->written,
            summary->removed, summary->conflict_count);
   if (summary->needs_store && receipt == Receipt::lasting) receipt = Receipt::at_risk;
+  worker().run([nameless = still_nameless(*item.parcel, receipt, *summary)] {
+    prepare_to_wait(nameless, true);
+  });
   std::vector<local::StoredRoot> roots = item.roots;
   for (const std::string& root : summary->unproven_roots)
     hold_back(root, *item.log, roots, item.parcel);
