@@ -128,6 +128,8 @@ void add(const Outcome& outcome, std::string holder, Detail detail, Verdict& ver
     return verdict.lines.push_back(describe_trouble(outcome, holder));
   }
   if (outcome.is_deferred) {
+    // The job keeps its status, but `ferry recover` has not done its work.
+    if (detail == Detail::all) verdict.is_complete = false;
     return verdict.lines.push_back(fmt::format(
         "{0} is gone, and another job on {1} uses the names of its local files, so those stay in "
         "{2}; "
