@@ -78,7 +78,8 @@ std::optional<std::size_t> steps_that_make_room(const Plan& plan, const Versions
   std::uint64_t free_bytes = (real.user() == 0 ? disk.f_bfree : disk.f_bavail) * disk.f_frsize;
   std::uint64_t free_inodes = disk.f_files == 0 ? UINT32_MAX : disk.f_favail;
   constexpr std::uint64_t staging_inodes = 16;
-  std::uint64_t needed_bytes = staging_inodes * disk.f_frsize;
+  const std::uint64_t margin_bytes = staging_inodes * disk.f_frsize;
+  std::uint64_t needed_bytes = 0;
   std::set<std::uint64_t> counted;
   for (const Step& step : plan.steps) {
     if (needs_file(step) && counted.insert(versions.after.at(step.source).inode).second)
@@ -86,8 +87,11 @@ std::optional<std::size_t> steps_that_make_room(const Plan& plan, const Versions
   }
   std::map<std::uint64_t, std::uint32_t> removed_links;
   for (std::size_t count = 0; const Step& step : plan.steps) {
-    if (needed_bytes <= free_bytes && counted.size() + staging_inodes <= free_inodes) return count;
-    if (needs_file(step)) return std::nullopt;
+    const bool fits = needed_bytes <= free_bytes && counted.size() + staging_inodes <= free_inodes;
+    if (fits && needed_bytes + margin_bytes <= free_bytes) return count;
+    // If nothing more can be freed or left out, it is tried without the margin.
+    if (needs_file(step))
+      return fits && plan.saved_in.empty() ? std::optional(count) : std::nullopt;
     ++count;
     const local::Status status =
         real.status_of(step.kind == Kind::remove ? step.source : step.path);
