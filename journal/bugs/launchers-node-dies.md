@@ -4,7 +4,7 @@
 
 **Cause.** A part of the job that had lost the launcher together with a host took itself for cut off from a launcher that lived on. It cannot tell that from their death.
 
-**Fix.** Such a part now leaves early only if it has no output, and fewer hosts than it misses. So output is always kept, and the greater part, or an equal one, keeps the status.
+**Fix.** Such a part now leaves early only if it has no output, and fewer hosts than it misses. With as many, all nodes count, spares too: without that, `returns/recover-after-cut` failed, since the cut-off holder of a copy stayed. So output is always kept, and the greater part, or an equal one, keeps the status.
 
 A part that never leaves early would be simpler. But a host that is cut off would then block its standing agent for a day, which `AHostThatIsCutOffStopsItsOwnRanksAndGoes` forbids. What remains: if the launcher dies with most hosts and the rest have no output, only their logs have the status, which is 125.
 

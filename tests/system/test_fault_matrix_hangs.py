@@ -108,7 +108,7 @@ def test_the_hung_file_system_of_another_job_costs_nothing(ferry, hosts):
     results.symlink_to(server.directory)
     job = start(ferry, hosts, "echo ready > prepared.$FERRY_RANK")
     with server.hung_at("host0"), server.hung_at("host1"):
-        job.drain("host0", "--to", "host1")
+        job.drain("host0", "--to", "host1", "--stay-on")  # the other job is still there
     finish(ferry, job)
 
 

@@ -204,7 +204,8 @@ def test_two_jobs_from_a_node_that_is_gone_each_leave_their_own_output(ferry, si
 
     second = ScriptedRanks(ferry.make_directory(ferry.root / "second-orders"), start_second)
     second.must(0, "open('output', 'w').write('day 1')")
-    drain(site)
+    site.launch("-n", 1, "--spares", 2)
+    site.job.drain("host0", "--to", "host1", "--stay-on")  # the second job is still there
     site.ranks.must(0, "os.remove('scrap')")
     second.job.drain("host0")
     site.nodes.power_off("host0")

@@ -219,7 +219,11 @@ bool RootRole::is_left_behind() const {
       !job_monitor_->awaits_anyone(*state_.facts.ending)) {
     return true;
   }
-  if (!state_.launcher_lost_at || job_monitor_->lead_in_hosts(*state_.facts.ending) >= 0)
+  if (!state_.launcher_lost_at) return false;
+  const std::ptrdiff_t lead = job_monitor_->lead_in_hosts(*state_.facts.ending);
+  const std::ptrdiff_t in_touch = std::ranges::count_if(
+      state_.table.rows(), [](const auto& entry) { return entry.second.record.in_touch; });
+  if (lead > 0 || (lead == 0 && 2 * in_touch >= std::ptrdiff_t{state_.spec.node_count()}))
     return false;
 
   // The launcher was lost together with hosts of ranks, and the job ended at about that time. It
