@@ -11,3 +11,5 @@
 **Test.** `control/exec-after-finalize`.
 
 **Found by.** An independent tester (a model).
+
+**The fix was taken back, and the bug is open.** It read `/proc/PID/mem` on the event loop. That read can wait for a rank that waits for a hung file system, which `test_fault_matrix_hangs.py` forbids. The read belongs on a worker.

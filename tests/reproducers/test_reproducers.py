@@ -19,10 +19,14 @@ class BugShown(Exception):
     """The case got to its question, and ferry gave the wrong answer."""
 
 
+class SetUpFailed(Exception):
+    """The case did not get to its question."""
+
+
 def read_open_bugs():
-    """Maps each case that still fails to whether it is a race, which may also pass."""
+    """Maps each case that still fails to the words after its name."""
     lines = (line.split() for line in (HERE / "open-bugs").read_text().splitlines())
-    return {words[0]: "race" in words[1:] for words in lines if words and words[0] != "#"}
+    return {words[0]: words[1:] for words in lines if words and words[0] != "#"}
 
 
 OPEN_BUGS = read_open_bugs()
@@ -32,7 +36,8 @@ def marked(case):
     if case not in OPEN_BUGS:
         return case
     return pytest.param(case, marks=pytest.mark.xfail(
-        reason="an open bug", raises=BugShown, strict=not OPEN_BUGS[case]))
+        reason="an open bug", raises=SetUpFailed if "set-up" in OPEN_BUGS[case] else BugShown,
+        strict="race" not in OPEN_BUGS[case]))
 
 
 @pytest.fixture(scope="session", autouse=True)
@@ -56,7 +61,9 @@ def test_case(case):
     verdict = run.stdout.partition("\n")[0]
     if verdict.startswith("skip "):
         pytest.skip(verdict)
-    assert "set-up:" not in verdict and "the case itself broke" not in verdict, verdict
+    if "set-up:" in verdict:
+        raise SetUpFailed(verdict)
+    assert "the case itself broke" not in verdict, verdict
     if verdict.startswith("FAIL "):
         raise BugShown(verdict)
     assert verdict.startswith("ok "), run.stderr

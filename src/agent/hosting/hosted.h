@@ -22,12 +22,10 @@ struct Ranks::Hosted {
   std::optional<net::Watch> exit_watch;  // of the first process
   Fd mpi_exit_notice;
   std::optional<net::Watch> mpi_exit_watch;
-  Fd mpi_memory;                         // its /proc/PID/mem, which stays bound to the MPI program
-  std::optional<net::Timer> exec_check;  // while the stage is `finalized`
-  bool has_mpi_process_ended = false;    // whatever the stage
-  std::optional<net::Timer> next_look;   // at the processes that outlive the first
-  Instant waits_until = never;           // for those, once the rank's output has no writer
-  Instant failed_at = never;             // if the first process has failed by itself
+  bool has_mpi_process_ended = false;   // whatever the stage
+  std::optional<net::Timer> next_look;  // at the processes that outlive the first
+  Instant waits_until = never;          // for those, once the rank's output has no writer
+  Instant failed_at = never;            // if the first process has failed by itself
   bool terminated = false;
   bool killed = false;
 

@@ -1,9 +1,7 @@
 // The end of a rank. Its first process gives the exit status. As under mpirun, the rank lasts while
 // any of its processes has its output open: a filter, or a command in the background.
-#include <fcntl.h>
 #include <poll.h>
 #include <sys/wait.h>
-#include <unistd.h>
 
 #include "agent/hosting/endings.h"
 #include "agent/hosting/hosted.h"
@@ -15,7 +13,6 @@
 #include "image/files/written_file_systems.h"
 #include "image/keeper/pid_range.h"
 #include "image/parts/raw_listings.h"
-#include "image/proc.h"
 
 namespace ferry::agent {
 
@@ -26,12 +23,6 @@ namespace {
 bool ends_alone(const protocol::MpiProgram& program, int wait_status) {
   if (wait_status == image::keeper::wait_status_of_pid_overrun) return false;
   return WIFEXITED(wait_status) ? program.may_fail_alone : program.may_die_alone;
-}
-
-// While the address space exists, the read fails or gets a byte.
-bool is_gone(const Fd& memory) {
-  char byte = 0;
-  return pread(memory.get(), &byte, 1, 0) == 0;
 }
 
 }  // namespace
@@ -50,20 +41,6 @@ void Ranks::watch_mpi_process(Rank rank) {
     alive(rank)->has_mpi_process_ended = true;
     note_end_of_mpi(rank);
   });
-  auto memory = open_file(image::proc_path(hosted.process->pid(), "mem"), O_RDONLY);
-  hosted.mpi_memory = memory ? std::move(*memory) : Fd();
-  watch_for_exec(rank);
-}
-
-// An exec ends the MPI program too, and no descriptor signals that.
-void Ranks::watch_for_exec(Rank rank) {
-  Hosted* hosted = alive(rank);
-  if (hosted == nullptr || hosted->report.stage != RankStage::finalized) return;
-  if (!hosted->exec_check) hosted->exec_check.emplace(context_.loop);
-  hosted->exec_check->after(timeouts::exec_check_interval, [this, rank] {
-    end_last_program(rank);
-    watch_for_exec(rank);
-  });
 }
 
 // The loop may not have seen yet that the last program's process is gone.
@@ -71,7 +48,7 @@ void Ranks::end_last_program(Rank rank) {
   Hosted* hosted = alive(rank);
   if (hosted == nullptr || hosted->report.stage != RankStage::finalized) return;
   pollfd notice{hosted->mpi_exit_notice.get(), POLLIN};
-  hosted->has_mpi_process_ended |= poll(&notice, 1, 0) == 1 || is_gone(hosted->mpi_memory);
+  hosted->has_mpi_process_ended |= poll(&notice, 1, 0) == 1;
   note_end_of_mpi(rank);
 }
 

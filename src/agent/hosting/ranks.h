@@ -102,7 +102,6 @@ class Ranks {
   void hear(Rank rank, const protocol::FromRank& message);
   void end_last_program(Rank rank);
   void watch_mpi_process(Rank rank);
-  void watch_for_exec(Rank rank);
   void note_end_of_mpi(Rank rank);
   void on_first_exit(Rank rank);
   bool must_wait(Rank rank, Hosted& hosted) const;

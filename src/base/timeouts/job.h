@@ -57,9 +57,6 @@ constexpr Duration rank_sigterm = 500ms;
 constexpr Duration rank_sigkill = 2s;
 // The interval between looks at a rank whose first process has ended while others run on.
 constexpr Duration rank_end_poll_interval = 50ms;
-// The interval between checks of whether a process has executed another program after MPI_Finalize.
-// A move that begins in between has to be repeated.
-constexpr Duration exec_check_interval = 100ms;
 // How long such processes may run once none of them has the rank's output open. A filter with an
 // output of its own needs a moment, and a daemon would never end.
 constexpr Duration last_processes = 5s;

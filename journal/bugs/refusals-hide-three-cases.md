@@ -1,0 +1,13 @@
+# Two new refusals stop three older cases in their set-up
+
+**Symptom.** `control/mount-hangs-in-freeze`, `memory/destination-disk-hangs-in-freeze` and `returns/clean-up-takes-other-jobs-result` passed at d5b70119. Now the move that each needs is refused.
+
+**Cause.** In the first two, the destination mounts a directory that is local on the source, and `check_not_served` refuses to give the ranks a private copy of it. In the third, one job's drain closes the other job's spare on that machine, since the machine may lose power.
+
+**Fix.** None yet. The cases are unchanged, and listed as expected failures of their set-up.
+
+**Cost.** What these cases guard is not checked by them meanwhile.
+
+**Test.** The three cases.
+
+**Found by.** The test suite.
