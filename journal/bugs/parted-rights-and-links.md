@@ -6,7 +6,9 @@
 
 **Fix.** A copy says which entries have been replaced or given new rights since its last move, and those go before a duplicate. Such a change before a further move is still not seen.
 
-**Cost.** None.
+That missed the copy that had made the name itself, so the case failed whenever that copy came home last. Its file now goes first if it is younger than the duplicate and has fewer links. This needs times of birth, and compares two nodes' clocks: a link that is broken within their difference after the parting may still survive.
+
+**Cost.** One more flag for each file in a parcel.
 
 **Test.** `merge/mode-after-parting` and `link-broken-after-parting`.
 

@@ -50,6 +50,14 @@ class NameMerger {
     return is_version(here, find(given_.earlier.named, path_));
   }
 
+  // The copy that has made a name has no earlier inode to compare with. It has broken a link if its
+  // file is younger than the duplicate, and has fewer names.
+  bool has_replaced_duplicate() const {
+    return detail_.was_replaced ||
+           (detail_.is_new && after_.born > given_.earlier.named.at(path_).born &&
+            detail_.links < planning_.real.status_of(slot_.real_path).links);
+  }
+
   // An earlier copy has given the name up, and did not know of this version.
   bool is_revived() const {
     const local::Version version = version_of(path_, after_);
@@ -112,8 +120,8 @@ class NameMerger {
       if (given_.half_written.contains(identity_of(*here))) FERRY_TRY(set_aside(planning_, slot_));
     }
     if (!may_change_name()) return leave_in_store();
-    if (here == nullptr || !detail_.was_replaced || slot_.real_path.empty() ||
-        !is_duplicate(*here) || !have_equal_contents(*here, after_))
+    if (here == nullptr || slot_.real_path.empty() || !is_duplicate(*here) ||
+        !has_replaced_duplicate() || !have_equal_contents(*here, after_))
       return bring(planning_, path_);
     put(planning_, path_, slot_);
     return {};

@@ -45,7 +45,8 @@ Result<std::vector<PresentFile>> read_present_files(const StoredRoot& root) {
     if (!is_as_arrived) state = FERRY_TRY(read_state_at(place.get(), status, name));
     detail.metadata = FERRY_TRY(metadata_at(place.get()));
     detail.was_replaced = S_ISDIR(state.mode);  // a new one counts
-    if (old == arrived.end()) return {};
+    detail.is_new = old == arrived.end();
+    if (detail.is_new) return {};
     detail.was_replaced = identity_of(old->second) != identity_of(state);
     detail.has_new_rights = !have_equal_rights(old->second, state);
     return {};

@@ -15,6 +15,7 @@ struct FileDetail {
   // Since the last move. The ledger shows neither, so these tell a parted copy from its duplicates.
   bool was_replaced = false;
   bool has_new_rights = false;
+  bool is_new = false;  // the name did not arrive with the last move
 };
 using FileDetails = std::map<std::string, FileDetail>;
 
