@@ -153,7 +153,8 @@ def test_proc_lists_the_parent_once_before_and_after_a_move(ferry):
         if node:
             ranks.job.move([0], node)
         assert ranks.run(0, SHELL.format(f"ps -o pid= -p 1,{parent}")) == str(["1", parent])
-        assert ranks.run(0, f"result = [os.listdir(path).count('{parent}') for path in ('/proc', '/proc/1/task')]") == "[1, 1]"
+        counts = f"result = [os.listdir(path).count('{parent}') for path in ('/proc', '/proc/1/task')]"
+        assert ranks.run(0, counts) == "[1, 1]"
     assert ranks.run(0, "os.makedirs('like/1/task/2'); result = os.listdir('like')") == "['1']"
     ranks.finish()
 
