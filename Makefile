@@ -100,9 +100,7 @@ verify: everything
 	ls spec/*.pml | xargs -n 1 -P $$(nproc) spec/check
 	$(simulate) seeds 0 12000
 	$(simulate) transfers 0 50000
-	$(simulate) rolls 0 939
-	$(simulate) rolls 939 1 2>&1 | grep "the roll is never complete" # an expected failure: docs/known-issues.md
-	$(simulate) rolls 940 60
+	$(simulate) rolls 0 1000
 	$(simulate) stores 0 50000
 	$(simulate) cuts 0 400
 	$(simulate) regressions 0 50

@@ -182,10 +182,11 @@ Rollout::Standing Rollout::advance(NodeId id, Node& node) {
 Rollout::Standing Rollout::follow_command(NodeId id, Node& node) {
   if (!node.has_had_turn && clock_ - node.changed_at < timeouts::roll_pulse_silence)
     return Standing::away;
-  if (!node.has_had_turn && (settings_.to_repeat.contains(id) || is_abandoned(node)))
-    return Standing::waiting;
-  if (!node.has_had_turn && settings_.succeeded.contains(id)) {
-    known_.merge(with_phase(node.step, Phase::succeeded));
+  if (!node.has_had_turn && is_abandoned(node)) return Standing::waiting;
+  // The user's answer goes on record, since this run may stop before it can act on it.
+  if (const bool repeats = settings_.to_repeat.contains(id);
+      !node.has_had_turn && (repeats || settings_.succeeded.contains(id))) {
+    known_.merge(with_phase(node.step, repeats ? Phase::failed : Phase::succeeded));
     return Standing::away;
   }
   if (node.step.runs_on_node && !node.has_same_agent) return await_return(node, true);
