@@ -5,6 +5,8 @@
 #include <sys/resource.h>
 #include <sys/stat.h>
 
+#include <filesystem>
+
 #include "image/borrow.h"
 #include "image/proc.h"
 #include "image/socket_option.h"
@@ -20,14 +22,25 @@ DescriptorKind kind_of_device(unsigned major, unsigned minor) {
   return is_terminal ? DescriptorKind::pipe_or_terminal : DescriptorKind::other;
 }
 
-// To close a duplicate of a file could write that file out.
-DescriptorKind kind_of_file(int pid, const std::string& link) {
+std::uint64_t flags_in(std::string_view info) {
+  return leading_number(value_after(info, "flags"), 8);
+}
+
+// To close a duplicate of a file could write that file out, and some file systems ask their server
+// even for cached attributes. So /proc decides where it can: only a file on a disk has a position,
+// and only a device's read is ever continued.
+DescriptorKind kind_of_file(int pid, const std::string& link, std::string_view name,
+                            std::string_view info) {
+  if ((flags_in(info) & O_ACCMODE) == O_RDONLY && name.find("/dev/") == name.npos)
+    return DescriptorKind::other;
+  rlimit limit{};
+  prlimit(pid, RLIMIT_FSIZE, nullptr, &limit);
+  if (leading_number(value_after(info, "pos")) > 0 && limit.rlim_cur == RLIM_INFINITY)
+    return DescriptorKind::regular_file;
   struct statx status{};
   statx(AT_FDCWD, link.c_str(), AT_STATX_DONT_SYNC, STATX_TYPE | STATX_SIZE, &status);
   if (S_ISFIFO(status.stx_mode)) return DescriptorKind::pipe_or_terminal;
   if (S_ISCHR(status.stx_mode)) return kind_of_device(status.stx_rdev_major, status.stx_rdev_minor);
-  rlimit limit{};
-  prlimit(pid, RLIMIT_FSIZE, nullptr, &limit);
   const bool may_grow = S_ISREG(status.stx_mode) && status.stx_size < limit.rlim_cur;
   return may_grow ? DescriptorKind::regular_file : DescriptorKind::other;
 }
@@ -36,12 +49,12 @@ DescriptorKind kind_of_file(int pid, const std::string& link) {
 
 CallsDescriptor look_at_descriptor(int pid, int pidfd, int number) {
   const std::string link = proc_path(pid, fmt::format("fd/{}", number));
-  const std::string name = read_link(link).value_or("");
+  std::error_code closed;
+  const std::string name = std::filesystem::read_symlink(link, closed);
   const std::string info = read_proc(pid, fmt::format("fdinfo/{}", number)).value_or("");
-  CallsDescriptor found{.blocks =
-                            (leading_number(value_after(info, "flags"), 8) & O_NONBLOCK) == 0};
+  CallsDescriptor found{.blocks = (flags_in(info) & O_NONBLOCK) == 0};
   if (name.starts_with("pipe:")) found.kind = DescriptorKind::pipe_or_terminal;
-  if (name.starts_with('/')) found.kind = kind_of_file(pid, link);
+  if (name.starts_with('/')) found.kind = kind_of_file(pid, link, name, info);
   if (name.starts_with("socket:")) found.socket = borrow(pidfd, number).value_or(Fd());
   if (found.socket) {
     const bool is_stream = option_of(found.socket.get(), SO_TYPE) == SOCK_STREAM;
