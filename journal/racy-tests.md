@@ -64,3 +64,10 @@ and the test of a parted group waits for its status. `ShareTheRanksEvenly` hashe
 
 `test_by_default_a_job_outlasts_an_outage_of_the_switch_and_says_so` failed once, since the launcher never said that the wait was over. Its logs show that the job ended 0.8 s after the launcher had found its root again.
 The notice needed a view with every rank, and none counted once the job was ending. A good end now counts as that view. The test is unchanged, and no other forces this order.
+
+## A failure that the kernel cannot give
+
+`test_no_failing_call_harms_the_rank[tree-0-4]` once lost the destination's agent, when it failed a worker's last `munmap`. Two workers end after each move, usually just after the test has stopped counting.
+The C library then frees a cached stack of 8,392,704 bytes, and calls `abort` if that fails. A program of eight detached threads under `strace -e inject=munmap:error=ENOMEM` dies in the same way.
+The kernel fails `munmap` only if it must cut one mapping in two, and a stack with its guard page is two mappings. So that size has joined the test's list of calls that cannot fail. Every other `munmap` still fails in turn.
+That this was the call of that run is inferred: its log did not have the size.

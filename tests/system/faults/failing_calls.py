@@ -29,10 +29,13 @@ INFALLIBLE = """alarm clock_gettime clock_nanosleep close close_range epoll_wait
 
 # Nor these, with that value for the argument of that index. The ptrace requests fail only if the
 # process has been killed. F_SETFL can fail for O_DIRECT and O_NOATIME, which the comparison of
-# descriptors would show.
+# descriptors would show. munmap fails only if it would cut one mapping in two, and a thread's stack
+# with its guard page is two. The C library aborts if that call fails.
+STACK_AND_GUARD_BYTES = 8 * 2**20 + 4096
 PTRACE_DETACH, PTRACE_INTERRUPT = 17, 0x4207
 INFALLIBLE_WITH_ARGUMENT = [
     ("ptrace", 0, PTRACE_DETACH), ("ptrace", 0, PTRACE_INTERRUPT), ("prlimit64", 0, 0),
+    ("munmap", 1, STACK_AND_GUARD_BYTES),
     ("fcntl", 1, fcntl.F_GETFL), ("fcntl", 1, fcntl.F_SETFL), ("fcntl", 1, fcntl.F_SETFD)]
 
 STUB = range(0x2000_0000_0000, 0x2000_0000_1000)  # src/image/trace/stub.h
