@@ -6,7 +6,7 @@
 
 **Fix.** The preloaded library takes the same offset off absolute timers and sleeps. Each process carries the offsets of all that moved with it, and each thread's whole usage. A relative sleep goes on from its remainder; one that was given no place for that starts again, once.
 
-A soft `RLIMIT_CPU` becomes a timer on the process's clock, which `setrlimit` sets anew. It raises only the first `SIGXCPU`, and only in a process that handles it. A first version repeated it, which doubled the kernel's (`review/cpu-limit-signals-doubled`), and killed a rank whose limit another process had lifted (`review/raised-cpu-limit-still-kills`). A rank with a handler still gets that one signal. To lower the limit was rejected: it has whole seconds, and children would inherit it. The hard limit still counts from the move. A timer for it would kill a rank whose limit an admin has since raised.
+[The keeper has since replaced](cpu-limit-signals-come-late.md) the following. A soft `RLIMIT_CPU` becomes a timer on the process's clock, which `setrlimit` sets anew. It raises only the first `SIGXCPU`, and only in a process that handles it. A first version repeated it, which doubled the kernel's (`review/cpu-limit-signals-doubled`), and killed a rank whose limit another process had lifted (`review/raised-cpu-limit-still-kills`). A rank with a handler still gets that one signal. To lower the limit was rejected: it has whole seconds, and children would inherit it. The hard limit still counts from the move. A timer for it would kill a rank whose limit an admin has since raised.
 
 **Cost.** Eight more wrappers, and 76 KiB more in each process's image.
 

@@ -155,6 +155,11 @@ constexpr Duration pid_counter_reset = 10s;
 constexpr Duration time_for_each_pid = 50us;
 constexpr Duration pid_counter_look_min = 100ms;
 
+// How often a keeper looks at the soft limit on CPU time of a process that has moved: when that is
+// nearly reached, and when it is far away or there is none yet.
+constexpr Duration cpu_limit_look_min = 20ms;
+constexpr Duration cpu_limit_look_max = 500ms;
+
 // The keeper of a rank of root's hears of each name that anyone changes on the system's disks. It
 // lets the events gather for this long, so that a busy disk wakes it only a few times a second.
 constexpr Duration change_events_rest = 250ms;

@@ -1,14 +1,11 @@
 // Preloaded into the program: the C library's ways to give the kernel a reading of a CPU clock.
 // What cpu_time.cpp has added to that reading is taken off again.
-#include <sys/resource.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <csignal>
 #include <new>
 
 #include "image/guest/carried_times.h"
-#include "image/guest/kept_errno.h"
 #include "image/guest/next.h"
 #include "image/threads/clocks.h"
 
@@ -52,36 +49,6 @@ void forget_timer(timer_t id) {
 bool is_cpu_deadline(const timespec& time) {
   return time.tv_sec >= 0 && time.tv_sec <= INT32_MAX && time.tv_nsec >= 0 &&
          time.tv_nsec < std::nano::den && to_duration(time) > Duration::zero();
-}
-
-void make_limit_timer(CpuTimes& carried) {
-  sigevent event{.sigev_signo = SIGXCPU, .sigev_notify = SIGEV_SIGNAL};
-  std::int32_t id = 0;
-  std::int32_t none = CpuTimes::no_timer;
-  if (syscall(SYS_timer_create, CLOCK_PROCESS_CPUTIME_ID, &event, &id) == 0 &&
-      !std::atomic_ref(carried.limit_timer).compare_exchange_strong(none, id))
-    syscall(SYS_timer_delete, id);
-}
-
-int set_limit_timer(CpuTimes& carried) {
-  rlimit limit{};
-  const bool has_moved = carried.threads.front().id == syscall(SYS_getpid);  // no child of vfork
-  if (!has_moved || getrlimit(RLIMIT_CPU, &limit) != 0) return 0;
-  struct sigaction action{};
-  sigaction(SIGXCPU, nullptr, &action);
-  const std::optional<Duration> due =
-      soft_cpu_limit(limit, carried.total, action.sa_handler != SIG_DFL);
-  if (due && carried.limit_timer == CpuTimes::no_timer) make_limit_timer(carried);
-  itimerspec setting{};
-  if (due) setting.it_value = to_timespec(at_least_an_instant(*due - carried.total));
-  return static_cast<int>(
-      syscall(SYS_timer_settime, carried.limit_timer, TIMER_ABSTIME, &setting, nullptr));
-}
-
-int after_new_limit(int resource, int result) {
-  const KeptErrno kept;
-  if (resource == RLIMIT_CPU && result == 0) with_carried_times(set_limit_timer);
-  return result;
 }
 
 }  // namespace
@@ -129,25 +96,6 @@ int clock_nanosleep(clockid_t clock, int flags, const timespec* time, timespec* 
   if (to_duration(*time) <= to_duration(span)) return sleep(clock, flags, &(span = {}), nullptr);
   span = to_timespec(to_duration(*time) - to_duration(span));
   return sleep(clock, 0, &span, &span);
-}
-
-int setrlimit(__rlimit_resource_t resource, const rlimit* limit) noexcept {
-  return after_new_limit(resource, FERRY_NEXT(setrlimit)(resource, limit));
-}
-
-int setrlimit64(__rlimit_resource_t resource, const rlimit64* limit) noexcept {
-  return after_new_limit(resource, FERRY_NEXT(setrlimit64)(resource, limit));
-}
-
-int prlimit(pid_t pid, __rlimit_resource resource, const rlimit* limit, rlimit* earlier) noexcept {
-  const int result = FERRY_NEXT(prlimit)(pid, resource, limit, earlier);
-  return limit == nullptr ? result : after_new_limit(resource, result);
-}
-
-int prlimit64(pid_t pid, __rlimit_resource resource, const rlimit64* limit,
-              rlimit64* earlier) noexcept {
-  const int result = FERRY_NEXT(prlimit64)(pid, resource, limit, earlier);
-  return limit == nullptr ? result : after_new_limit(resource, result);
 }
 
 #pragma GCC visibility pop

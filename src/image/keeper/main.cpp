@@ -24,6 +24,7 @@
 #include "base/timeouts/image.h"
 #include "image/keeper/change_watch.h"
 #include "image/keeper/child.h"
+#include "image/keeper/cpu_limits.h"
 #include "image/keeper/mount_use.h"
 #include "image/keeper/namespaces.h"
 #include "image/keeper/node_processes.h"
@@ -230,7 +231,10 @@ class Keeper {
                                     {deaths.get(), POLLIN},
                                     {pid_requests_.get(), POLLIN},
                                     {mount_use_.notice(), POLLPRI}}};
-      const int wait_ms = overrun_watch_ ? static_cast<int>(overrun_watch_->interval() / 1ms) : -1;
+      std::optional<Duration> wait = cpu_limits_.enforce();
+      if (overrun_watch_)
+        wait = std::min(overrun_watch_->interval(), wait.value_or(Duration::max()));
+      const int wait_ms = wait ? static_cast<int>(*wait / 1ms) : -1;
       if (poll(events.data(), events.size(), wait_ms) < 0) continue;
       const auto& [order, death, pid_request, new_mounts] = events;
       if (order.revents != 0 && !execute()) return;
@@ -253,6 +257,7 @@ class Keeper {
                             access(request, packet.descriptors.at(0));
                           },
                           [&](const AccessStartTimes& request) {
+                            cpu_limits_.watch(request.restored);
                             answer(access_start_times(request), packet.descriptors.at(0));
                           },
                           [&](const Signal& signal) { signal_child(signal.number); },
@@ -312,6 +317,7 @@ class Keeper {
   Fd owner_service_;
   Fd lease_;
   MountUse mount_use_;
+  CpuLimits cpu_limits_;
 };
 
 // The host checks the layout that results.

@@ -78,6 +78,7 @@ using PidCounterReply = std::variant<PidCounter, Error>;
 struct StartTime {
   std::int32_t pid = 0;
   std::uint64_t ticks = 0;  // as the rank has first seen them in /proc/PID/stat
+  Duration cpu_time{};      // used on earlier hosts; only in `restored`
 };
 
 // Comes with the write end of a pipe, which gets a StartTimesReply about all processes. The times

@@ -7,10 +7,6 @@
 namespace ferry::image::keeper {
 namespace {
 
-std::string read_stat(int pid) {
-  return read_file(fmt::format("/proc/{}/stat", pid)).value_or("");
-}
-
 // A first process that has ended is in the tree only while that is built.
 Result<> restore(const StartTime& first) {
   const std::optional<StatLine> here = parse_stat_line(read_stat(first.pid));
@@ -22,6 +18,10 @@ Result<> restore(const StartTime& first) {
 }
 
 }  // namespace
+
+std::string read_stat(int pid) {
+  return read_file(fmt::format("/proc/{}/stat", pid)).value_or("");
+}
 
 Result<std::vector<StartTime>> access_start_times(const AccessStartTimes& request) {
   for (const StartTime& first : request.restored) FERRY_TRY(restore(first));

@@ -6,6 +6,9 @@
 
 namespace ferry::image::keeper {
 
+// Empty if it cannot be read.
+std::string read_stat(int pid);
+
 Result<std::vector<StartTime>> access_start_times(const AccessStartTimes& request);
 
 // The text of a /proc/PID/stat, as the rank with that root directory is shown it.

@@ -28,7 +28,7 @@ Result<UsageHere> capture_cpu_times(Tracee& tracee, Image& image) {
                  ResourceUsage::from(calls.fetch<rusage>(usage))};
   const ResourceUsage by_children = ResourceUsage::from(calls.fetch<rusage>(children));
   CpuTimes& times = image.cpu_times = FERRY_TRY(tracee.memory().load<CpuTimes>(stub::cpu_times));
-  if (times.moves++ == 0) times.limit_timer = CpuTimes::no_timer;
+  ++times.moves;
   times.mark = CpuTimes::valid;
   times.total += here.own_time;
   times.own += here.with_children;
@@ -36,24 +36,6 @@ Result<UsageHere> capture_cpu_times(Tracee& tracee, Image& image) {
   here.with_children += by_children;
   renew_threads(times, image.threads);
   return here;
-}
-
-void add_limit_timer(Image& image) {
-  const auto [soft, hard] = image.attributes.limits[RLIMIT_CPU];
-  const bool has_handler = image.signal_actions[SIGXCPU - 1][0] != 0;
-  const std::optional<Duration> due =
-      soft_cpu_limit({soft, hard}, image.cpu_times.total, has_handler);
-  std::vector<PosixTimer>& timers = image.timers.posix_timers;
-  std::erase_if(timers,
-                [&](const PosixTimer& timer) { return timer.id == image.cpu_times.limit_timer; });
-  image.cpu_times.limit_timer = CpuTimes::no_timer;
-  if (!due) return;
-  image.cpu_times.limit_timer = timers.empty() ? 0 : timers.back().id + 1;
-  timers.push_back({.id = image.cpu_times.limit_timer,
-                    .clock = CLOCK_PROCESS_CPUTIME_ID,
-                    .notification = SIGEV_SIGNAL,
-                    .signal = SIGXCPU,
-                    .countdown = {at_least_an_instant(*due - image.cpu_times.total)}});
 }
 
 void renew_process_clocks(CpuTimes& times, const std::map<std::int32_t, Duration>& used_here) {

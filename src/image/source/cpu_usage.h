@@ -14,10 +14,6 @@ struct UsageHere {
 // Fills in the image's CPU times. It must have its threads.
 Result<UsageHere> capture_cpu_times(Tracee& tracee, Image& image);
 
-// The next kernel counts towards RLIMIT_CPU from zero, and children would inherit a lower limit. So
-// a timer raises SIGXCPU in its place. The image must have its timers, limits and CPU times.
-void add_limit_timer(Image& image);
-
 // `used_here` has each process of the tree.
 void renew_process_clocks(CpuTimes& times, const std::map<std::int32_t, Duration>& used_here);
 

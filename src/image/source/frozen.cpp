@@ -6,7 +6,6 @@
 #include <algorithm>
 
 #include "image/borrow.h"
-#include "image/file_ids/guest_memory.h"
 #include "image/memory/file_ends.h"
 #include "image/memory/future_locking.h"
 #include "image/memory/joint_probe.h"
@@ -169,7 +168,6 @@ Result<Image> Frozen::capture(const FileTable& files) {
   used_here_ = FERRY_TRY(capture_cpu_times(tracee_, image));
   image.pid = image.threads.front().id;
   FERRY_TRY(capture_timers_and_signals(image));
-  if (GuestMemory::find(memory())) add_limit_timer(image);  // nothing else would follow a new limit
   return image;
 }
 

@@ -7,7 +7,6 @@
 
 #include <algorithm>
 #include <array>
-#include <optional>
 
 #include "base/kernel_time.h"
 #include "image/trace/stub.h"
@@ -45,19 +44,6 @@ struct ResourceUsage {
   }
 };
 
-// Not a timeout: the kernel repeats SIGXCPU after this much CPU time.
-constexpr Duration cpu_limit_interval = 1s;
-
-// The CPU time at which ferry raises the first SIGXCPU of RLIMIT_CPU, if the kernel would be late
-// by an interval or more. Not if that would kill the process, since a timer cannot know that
-// another process has raised the limit.
-inline std::optional<Duration> soft_cpu_limit(rlimit limit, Duration carried, bool has_handler) {
-  if (!has_handler || carried < cpu_limit_interval || limit.rlim_cur >= limit.rlim_max ||
-      limit.rlim_cur > INT32_MAX)
-    return std::nullopt;
-  return std::chrono::seconds(limit.rlim_cur);
-}
-
 struct CpuTimes {
   struct OfThread {
     std::int64_t id = 0;  // zero ends the list
@@ -81,7 +67,6 @@ struct CpuTimes {
   };
 
   static constexpr std::uint64_t valid = 0x6665'7272'7920'6370;
-  static constexpr std::int32_t no_timer = -1;
 
   std::uint64_t mark = 0;
   std::uint64_t moves = 0;  // a reader that sees this change must read again
@@ -91,7 +76,6 @@ struct CpuTimes {
   std::array<OfChild, 256> moved_children{};
   std::array<OfThread, 1022> threads{};
   std::array<OfProcess, 256> processes{};  // all that have moved with it
-  std::int32_t limit_timer = 0;            // raises SIGXCPU; set in a process that has moved
 
   OfThread of_thread(std::int64_t id) const { return find(threads, id); }
   OfProcess of_process(std::int64_t id) const { return find(processes, id); }

@@ -1,0 +1,16 @@
+# MUST MOVE: a rank with a soft limit of 3 s of CPU time has used 1.9 s when it moves, and goes on to 5.8 s.
+# Rule: SIGXCPU comes at 3, 4 and 5 s.
+start -n 2 python3 -c '
+import os, signal, time
+warnings = []
+signal.signal(signal.SIGXCPU, lambda *_: warnings.append(1))
+import resource
+resource.setrlimit(resource.RLIMIT_CPU, (3, 100))
+while time.process_time() < 1.9: pass
+if os.environ["FERRY_RANK"] == "1": open("ready", "w").close()
+while not os.path.exists("stop"): time.sleep(0.05)
+while time.process_time() < 5.8: pass
+print(len(warnings), "warnings")'
+drain 1
+finish
+must_move "3 warnings" "3 warnings"
