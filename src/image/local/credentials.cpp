@@ -62,6 +62,12 @@ bool holds_work(const std::string& path, const Scope& scope) {
          std::ranges::any_of(scope.other_directories, is_held);
 }
 
+void make_private_directories(const std::string& path) {
+  if (mkdir(path.c_str(), S_IRWXU) == 0 || errno != ENOENT) return;
+  make_private_directories(directory_of(path));
+  mkdir(path.c_str(), S_IRWXU);
+}
+
 }  // namespace
 
 std::vector<std::string> credentials_of(const Scope& scope) {
@@ -115,6 +121,8 @@ void leave_credentials(const StoredRoot& root) {
     const Fd top = open_file(root.tree(), O_PATH | O_DIRECTORY).value_or(Fd());
     const Fd directory = open_below(top.get(), directory_of(relative_to(path, root.record.root)),
                                     O_PATH | O_DIRECTORY);
+    if (!status_at(directory.get(), last_name_of(path))) continue;
+    make_private_directories(directory_of(path));
     renameat2(directory.get(), last_name_of(path).c_str(), AT_FDCWD, path.c_str(),
               RENAME_NOREPLACE);
   }

@@ -15,8 +15,8 @@ std::vector<std::string> credentials_named_in(const std::vector<std::string>& en
 // Of a Kerberos cache or a grid proxy of this user's. sshd and PAM append a random suffix.
 bool is_ticket_name(std::string_view name);
 
-// The paths of the credentials that the root's first node has in it. What the job makes there in a
-// copy is that host's own, as it would be if the host had had one. Empty for a store of release
+// The paths in the root at which its first node would have credentials. What the job makes there in
+// a copy is that host's own, as it would be if the host had had one. Empty for a store of release
 // 0.2.
 std::vector<std::string> read_first_credentials(const StoredRoot& root);
 Result<> write_first_credentials(const StoredRoot& root, const std::vector<std::string>& paths);

@@ -278,8 +278,7 @@ struct Departure::State {
     std::vector<std::string> paths = credentials_of(scope);
     std::erase_if(paths, [&](const std::string& path) {
       return sources->source_of(path) != &source || !is_within(path, source.path) ||
-             !source.rules.excluded.contains(relative_to(path, source.path)) ||
-             !status_at(AT_FDCWD, path);
+             !source.rules.excluded.contains(relative_to(path, source.path));
     });
     return paths;
   }
