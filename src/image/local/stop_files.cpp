@@ -25,6 +25,9 @@ struct Place {
   std::optional<Status> status() const {
     return directory ? status_at(directory.get(), name) : std::nullopt;
   }
+  bool is_open() const {
+    return local::is_open(open_below(directory.get(), name, O_PATH).get(), OpenFor::anything);
+  }
   void remove() const { unlinkat(directory.get(), name.c_str(), 0); }
 
   bool rename_from(const std::string& draft) const {
@@ -164,8 +167,9 @@ bool StopFiles::review(const std::string& path, const FileState& passed) {
   const Place real = place_below(root_.record.root, path);
   const std::optional<Status> original = real.status();
   if (original && is_same_version(*original, originals_.at(path))) {
-    // On any other node it may be another program's. It is passed on again at its next write.
-    if (!now && root_.is_on_first_node) real.remove();
+    // On any other node it may hold another program's data. It is passed on again at its next
+    // write.
+    if (!now && (root_.is_on_first_node || (original->size == 0 && !real.is_open()))) real.remove();
     if (!now) watched_.at(directory_of(path)).unclosed.insert(real.name);
     return now.has_value();
   }

@@ -1,6 +1,6 @@
 // Passes on to the ranks the small files that the user makes in their working directories, at the
 // real paths. Such a file stays the user's until the group changes it: the copy follows the
-// original, the original goes when the group removes the copy, and the copy does not go home.
+// original, an empty original goes when the group removes the copy, and the copy does not go home.
 #pragma once
 
 #include <set>
