@@ -37,10 +37,30 @@ Result<Fd> open_nearest(const std::string& path) {
 }
 
 // The name is one that the next arrival removes.
+std::string trial_store_in(const std::string& root) {
+  return fmt::format("{}/{}{:016x}", root, store_prefix, random_number());
+}
+
 bool can_store_in(const std::string& root) {
-  const std::string trial = fmt::format("{}/{}{:016x}", root, store_prefix, random_number());
+  const std::string trial = trial_store_in(root);
   if (mkdir(trial.c_str(), 0) == 0) return rmdir(trial.c_str()) == 0;
   return errno == ENOENT && geteuid() == 0;
+}
+
+// The source has looked for the trial stores once its next plan comes.
+Result<Plan> receive_plan(Stream& stream) {
+  Result<Plan> plan = receive_message<Plan>(stream);
+  if (!plan || plan->may_be_served.empty()) return plan;
+  std::vector<std::string> trials;
+  for (const std::string& root : plan->may_be_served) {
+    const std::string trial = trial_store_in(root);
+    if (works_in_time([trial] { return mkdir(trial.c_str(), S_IRWXU) == 0; }))
+      trials.push_back(trial);
+  }
+  plan = send_message(stream, trials).and_then([&] { return receive_message<Plan>(stream); });
+  for (const std::string& trial : trials)
+    works_in_time([trial] { return rmdir(trial.c_str()) == 0; });
+  return plan;
 }
 
 Result<> check_roots_suit(const Plan& plan) {
@@ -284,7 +304,7 @@ Result<> Arrival::receive(Stream& stream, const OnNewStore& on_new_store) {
     const Disks here = FERRY_TRY(describe_disks());
     FERRY_TRY(send_message(stream, here));
   }
-  const auto all = FERRY_TRY(receive_message<Plan>(stream));
+  const Plan all = FERRY_TRY(receive_plan(stream));
   FERRY_TRY(check_no_name_returns(all));
   if (!state.plan) state.look_at_roots(all);
   Plan plan = state.without_passed_over(all);

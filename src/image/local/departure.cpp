@@ -292,14 +292,37 @@ struct Departure::State {
     return links;
   }
 
-  // The ranks would get a private copy of what all other nodes share.
-  Result<> check_not_served(const std::vector<std::string>& new_stores) const {
-    for (const std::string& path : new_stores) {
+  // Those in which this host sees a store that the destination has just made.
+  Result<std::vector<std::string>> receive_served_roots(Stream& stream) const {
+    std::vector<std::string> served;
+    for (const std::string& path : FERRY_TRY(receive_message<std::vector<std::string>>(stream))) {
       const Source* const source = sources->source_of(path);
       if (source != nullptr && source->stored == nullptr && status_at(AT_FDCWD, path))
-        return fail("its node serves {0} to the destination; give --same-everywhere {0}",
-                    source->path);
+        served.push_back(source->path);
     }
+    return served;
+  }
+
+  // A root that this host serves to the destination stays, or the ranks would get a private copy of
+  // what all other nodes share.
+  Result<> choose_sources(Stream& stream) {
+    const auto destination = FERRY_TRY(receive_message<Disks>(stream));
+    sources = FERRY_TRY(open_sources(scope, store.get(), destination, arrived()));
+    Plan question{.may_be_served = sources->roots.paths};
+    std::erase_if(question.may_be_served, [&](const std::string& path) {
+      return is_on_local_disk(path, destination.mounts);
+    });
+    if (question.may_be_served.empty()) return {};
+    FERRY_TRY(send_message(stream, question));
+    const std::vector<std::string> served = FERRY_TRY(receive_served_roots(stream));
+    if (served.empty()) return {};
+    Scope without_served = scope;
+    std::ranges::copy(served, std::back_inserter(without_served.declared.same_everywhere));
+    std::erase_if(without_served.declared.local, [&](const std::string& path) {
+      const Source* const source = sources->source_of(path);
+      return source != nullptr && std::ranges::count(served, source->path) > 0;
+    });
+    sources = FERRY_TRY(open_sources(without_served, store.get(), destination, arrived()));
     return {};
   }
 
@@ -406,10 +429,7 @@ struct Departure::State {
 
   Result<> send_pass(Stream& stream, std::span<const int> pids, bool is_last) {
     TableRoom room(scope.free_memory, sources ? TableRoom::Pass::later : TableRoom::Pass::first);
-    if (!sources) {
-      const auto destination = FERRY_TRY(receive_message<Disks>(stream));
-      sources = FERRY_TRY(open_sources(scope, store.get(), destination, arrived()));
-    }
+    if (!sources) FERRY_TRY(choose_sources(stream));
     FERRY_TRY(check_unchanged(sources->roots.writable_outside, sources->mounts, arrived(),
                               scope.accepted));
     FERRY_TRY(sources->outside->check());
@@ -428,7 +448,11 @@ struct Departure::State {
     for (std::size_t index = 0; index < trees.size(); ++index)
       FERRY_TRY(send_root(stream, sources->all[index], std::move(trees[index]), writers, is_last));
     if (is_last || trees.empty()) return {};
-    return check_not_served(FERRY_TRY(receive_message<std::vector<std::string>>(stream)));
+    // The destination's mount may have been silent at first, or lie behind a symbolic link.
+    const std::vector<std::string> served = FERRY_TRY(receive_served_roots(stream));
+    if (served.empty()) return {};
+    return fail("its node serves {0} to the destination; give --same-everywhere {0}",
+                served.front());
   }
 
   // A disk that has been left out stays unused only as long as the earlier watches say so.

@@ -3,7 +3,8 @@
 // Before the first plan, the Arrival sends its Disks. After a plan come, for each root, the files
 // "origin" and "baseline" if it is the first pass from a store, then the steps, and then what is
 // new in the ledger. The Arrival answers a pass that has roots and is not the last, when it has
-// synced it, with the directories of its store.
+// synced it, with the directories of its store. A plan with `may_be_served` is no pass: the Arrival
+// makes a trial store in each of those roots, and answers with their directories.
 #pragma once
 
 #include "image/local/canary.h"
@@ -58,6 +59,7 @@ struct Plan {
   std::vector<std::string> working_directories;     // the job's, and those of its processes
   AcceptedLosses accepted;
   std::vector<KnownNames> beside_new_caches;  // see check_no_name_returns()
+  std::vector<std::string> may_be_served;
 };
 
 }  // namespace ferry::image::local
