@@ -128,7 +128,10 @@ class Namer {
   // name. A process within it may have made the changes, but that guess must not cost a file.
   Result<bool> is_intact(Slot& slot) const {
     if (slot.holds_original() && slot.is_directory()) {
-      return !is_directory(find(planning_.after, slot.path())) || FERRY_TRY(is_undisturbed(slot)) ||
+      const FileState* anew = find(planning_.after, slot.path());
+      // A later move gives it another time of birth.
+      return !is_directory(anew) ||
+             FERRY_TRY(is_undisturbed(slot, std::min(anew->born, anew->modified))) ||
              (FERRY_TRY(has_lost_nothing(slot)) && planning_.real.is_worked_in(slot.real_path));
     }
     const FileState* here = slot.holds_original() ? FERRY_TRY(tree_.read(slot)) : nullptr;
@@ -137,12 +140,26 @@ class Namer {
                                 (slot.before->size > 0 || planning_.has_writer(slot))));
   }
 
-  Result<bool> is_undisturbed(Slot& slot) const {
-    if (!slot.holds_original()) return !slot.file && slot.before == nullptr;
-    if (!slot.is_directory()) return is_intact(slot);
+  // A name that is newer than the departure would have set both times of change.
+  bool has_stayed_behind(const Slot& slot) const {
+    const Slot& directory = *slot.parent;
+    return std::ranges::count(planning_.given.left_out, slot.real_path) > 0 ||
+           (slot.file && directory.file &&
+            std::min(slot.file->changed, directory.file->changed) <= directory.before->changed &&
+            !would_have_travelled(planning_, slot));
+  }
+
+  // What was written to an empty file before the group used the name again was meant for that file.
+  Result<bool> is_undisturbed(Slot& slot, Duration name_reused) const {
+    if (!slot.file) return slot.before == nullptr;
+    if (!slot.holds_original()) return slot.before == nullptr && has_stayed_behind(slot);
+    if (!slot.is_directory()) {
+      const bool is_earlier = slot.file->changed < name_reused;
+      return FERRY_TRY(is_intact(slot)) || (is_earlier && planning_.has_only_grown(slot));
+    }
     FERRY_TRY(entries_of(planning_, slot));
     for (const auto& [name, entry] : slot.children) {
-      if (!FERRY_TRY(is_undisturbed(*entry))) return false;
+      if (!FERRY_TRY(is_undisturbed(*entry, name_reused))) return false;
     }
     return true;
   }

@@ -56,6 +56,7 @@ Result<> drop_outdated_versions(Planning& planning);
 Result<> plan_names(Planning& planning);
 
 // removals.cpp
+bool would_have_travelled(const Planning& planning, const Slot& slot);
 Result<> set_old_names_aside(Planning& planning);  // that a disk which has gone back has again
 Result<> plan_removals(Planning& planning);
 

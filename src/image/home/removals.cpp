@@ -38,20 +38,11 @@ Result<> remove_file(Planning& planning, const std::string& path, Slot& slot) {
   return {};
 }
 
-bool would_have_travelled(const Planning& planning, const Slot& slot, const FileState& file) {
-  const auto is_in_slot = [&](const std::string& path) { return is_within(path, slot.real_path); };
-  return file.owner == planning.real.user() && (file.mode & S_IRUSR) != 0 &&
-         (S_ISREG(file.mode) || S_ISDIR(file.mode) || S_ISLNK(file.mode) || S_ISFIFO(file.mode)) &&
-         !local::is_own_name(slot.name) && !local::is_ticket_name(slot.name) &&
-         std::ranges::none_of(planning.given.left_out, is_in_slot);
-}
-
 // A new name would have set the file's time of change.
 bool was_gone_at_departure(const Planning& planning, const Slot& slot, Duration directory_changed) {
   if (!slot.file || slot.real_path.empty() || slot.file->changed > directory_changed) return false;
   if (slot.before != nullptr) return slot.is_directory() != is_directory(slot.before);
-  return !planning.versions.before.contains(slot.real_path) &&
-         would_have_travelled(planning, slot, *slot.file);
+  return !planning.versions.before.contains(slot.real_path) && would_have_travelled(planning, slot);
 }
 
 Result<> set_old_names_aside(Planning& planning, Slot& slot) {
@@ -68,6 +59,16 @@ Result<> set_old_names_aside(Planning& planning, Slot& slot) {
 }
 
 }  // namespace
+
+bool would_have_travelled(const Planning& planning, const Slot& slot) {
+  if (!slot.file) return false;
+  const FileState& file = *slot.file;
+  const auto is_in_slot = [&](const std::string& path) { return is_within(path, slot.real_path); };
+  return file.owner == planning.real.user() && (file.mode & S_IRUSR) != 0 &&
+         (S_ISREG(file.mode) || S_ISDIR(file.mode) || S_ISLNK(file.mode) || S_ISFIFO(file.mode)) &&
+         !local::is_own_name(slot.name) && !local::is_ticket_name(slot.name) &&
+         std::ranges::none_of(planning.given.left_out, is_in_slot);
+}
 
 Result<> set_old_names_aside(Planning& planning) {
   return set_old_names_aside(planning, *FERRY_TRY(planning.tree.slot(".")));
