@@ -348,8 +348,8 @@ void Outbox::add_lost_files(const Item& item) {
     if (root.lost_file.empty()) continue;
     items_.push_back({{Kind::lost, item.outcome.job, item.outcome.first_node,
                        "files such as " + root.lost_file +
-                           " have been removed since the job ended. The rest is back, but not the "
-                           "job's removals"}});
+                           " have been removed since the job ended. The rest is back, and what the "
+                           "job has removed is kept under other names"}});
   }
 }
 

@@ -71,6 +71,7 @@ Result<> send_versions(Stream& stream, const Versions& versions) {
   FERRY_TRY(send_long(stream, versions.ledger.lines()));
   FERRY_TRY(send_map(stream, versions.details));
   FERRY_TRY(send_long(stream, versions.has_changes));
+  FERRY_TRY(send_long(stream, versions.is_whole));
   return send_long(stream, versions.first_mount);
 }
 
@@ -81,6 +82,7 @@ Result<Versions> receive_versions(Stream& stream) {
       local::Ledger(FERRY_TRY(receive_long<std::vector<local::Ledger::Line>>(stream)));
   versions.details = FERRY_TRY(receive_map<local::FileDetail>(stream));
   versions.has_changes = FERRY_TRY(receive_long<bool>(stream));
+  versions.is_whole = FERRY_TRY(receive_long<bool>(stream));
   versions.first_mount = FERRY_TRY(receive_long<std::string>(stream));
   return versions;
 }
@@ -99,7 +101,7 @@ Result<std::string> find_lost_files(const local::StoredRoot& stored, const FileS
   return lost;
 }
 
-// A copy that has lost files removes none at home, where the old name may be the last of a file.
+// What the copy has lost since its inventory, the group has not removed.
 Result<SurveyedRoot> survey_root(const local::StoredRoot& stored) {
   const FileStates inventory = read_inventory(stored);
   if (!inventory.empty() && !has_mark(stored, StoreMark::settled))
@@ -108,22 +110,25 @@ Result<SurveyedRoot> survey_root(const local::StoredRoot& stored) {
   SurveyedRoot root{stored};
   root.is_settled = has_mark(stored, StoreMark::settled);
   root.lost_file = FERRY_TRY(find_lost_files(stored, inventory, found));
-  const bool is_whole = root.lost_file.empty();
-  std::erase_if(found.origin,
-                [&](const auto& file) { return !is_whole && !found.now.contains(file.first); });
+  std::vector<local::Version> present;
+  for (const auto& [path, state] : inventory) {
+    if (found.now.contains(path)) continue;
+    found.origin.erase(path);
+    present.push_back(local::version_of(path, state));
+  }
   for (const std::string& path : found.changed_paths()) {
     root.has_changes = true;
     root.outdates_files |= found.origin.contains(path);
   }
-  std::vector<local::Version> present;
   for (const auto& [path, state] : found.now) {
     if (path != ".") present.push_back(local::version_of(path, state));
   }
   local::Ledger ledger = FERRY_TRY(local::read_ledger(stored));
-  ledger.merge(is_whole ? ledger.news_from(present) : ledger.news_from(present, {}));
+  ledger.merge(ledger.news_from(present));
   root.versions = {std::move(found.origin), std::move(found.now), std::move(ledger),
                    std::move(found.details)};
   root.versions.has_changes = root.has_changes;
+  root.versions.is_whole = root.lost_file.empty();
   root.versions.first_mount = FERRY_TRY(local::read_first_mount(stored));
   return root;
 }

@@ -29,6 +29,7 @@ Result<> remove_file(Planning& planning, const std::string& path, Slot& slot) {
     return {};
   const bool is_replaced = planning.after.contains(path);
   if (may_replace(planning, slot) && (is_replaced || !planning.has_writer(slot))) {
+    if (!planning.versions.is_whole && here->size > 0) return set_aside(planning, slot);
     planning.tree.remove(slot);
   } else if (is_stale(planning, slot, *slot.before)) {
     FERRY_TRY(set_aside(planning, slot));
