@@ -178,6 +178,7 @@ Result<> set_aside(Planning& planning, Slot& slot) {
       FERRY_TRY(planning.tree.second_name(slot.path(), "before-" + planning.given.tag));
   planning.plan.clashes.push_back({slot.path(), aside, true});
   slot.before = nullptr;
+  slot.is_set_aside = true;
   planning.tree.rename(slot, *FERRY_TRY(planning.tree.slot(aside)));
   return {};
 }

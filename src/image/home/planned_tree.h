@@ -15,7 +15,8 @@ struct Slot {
   std::string real_path;  // of its file before any step; empty if a step makes it
   std::optional<FileState> file;
   bool has_digests = false;
-  bool had_file = false;              // before any step
+  bool had_file = false;  // before any step
+  bool is_set_aside = false;
   const FileState* before = nullptr;  // what left the first node from this place
   const Slot* renamed_to = nullptr;   // where somebody on the node has put that
   std::map<std::string, Slot*> children;

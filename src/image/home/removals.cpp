@@ -9,6 +9,16 @@
 namespace ferry::image::home {
 namespace {
 
+// The directory gives up its name in place of its entries.
+Result<> set_aside_if_entries_are(Planning& planning, Slot& directory,
+                                  const std::vector<Slot*>& entries) {
+  if (!std::ranges::all_of(entries, &Slot::is_set_aside)) return {};
+  const std::string path = directory.path();
+  std::erase_if(planning.plan.clashes,
+                [&](const Clash& clash) { return is_within(clash.path, path); });
+  return set_aside(planning, directory);
+}
+
 // A socket does not travel, so the group has removed the directory without meeting it.
 Result<> remove_directory(Planning& planning, Slot& slot) {
   if (planning.site == Site::foreign || !slot.is_directory() || slot.real_path.empty()) return {};
@@ -17,7 +27,8 @@ Result<> remove_directory(Planning& planning, Slot& slot) {
     return entry->file && S_ISSOCK(entry->file->mode) &&
            entry->file->born <= slot.before->changed && planning.may_change_names_in(slot);
   };
-  if (!std::ranges::all_of(entries, is_old_socket)) return {};
+  if (!std::ranges::all_of(entries, is_old_socket))
+    return set_aside_if_entries_are(planning, slot, entries);
   for (Slot* const socket : entries) planning.tree.remove(*socket);
   planning.tree.remove(slot);
   return {};
