@@ -54,6 +54,7 @@ struct Circumstances {
   FileStates own_output;  // what has come home to this node from the ranks that began here
   std::vector<std::string> work_directories;  // the Tenure's that are in the root, relative to it
   std::vector<std::string> left_out;          // what did not travel, likewise
+  std::set<std::string> shared_directories;   // see Directory::is_shared; likewise
   std::set<Identity> half_written;            // perhaps, by a return that was cut short
   bool can_move_files = true;                 // by a rename or a link, anywhere in the root
   bool has_room_to_save = true;               // in Plan::saved_in

@@ -114,6 +114,11 @@ bool RealFiles::is_restricted(const std::string& path) const {
   return metadata && metadata->restrictions != 0;
 }
 
+bool RealFiles::may_read(const std::string& path) const {
+  const OpenWay way(top(), local::directory_of(path), X_OK);
+  return faccessat(top(), path.c_str(), R_OK, AT_EACCESS | AT_SYMLINK_NOFOLLOW) == 0;
+}
+
 bool RealFiles::may_write(const std::string& path) const {
   const OpenWay way(top(), local::directory_of(path), X_OK);
   return faccessat(top(), path.c_str(), W_OK, AT_EACCESS | AT_SYMLINK_NOFOLLOW) == 0 ||

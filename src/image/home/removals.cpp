@@ -57,12 +57,20 @@ bool was_gone_at_departure(const Planning& planning, const Slot& slot, Duration 
   return !planning.versions.before.contains(slot.real_path) && would_have_travelled(planning, slot);
 }
 
+bool may_rename(const Planning& planning, const Slot& slot) {
+  const Slot& directory = *slot.parent;
+  return slot.file && directory.file && planning.real.may_write(directory.real_path) &&
+         ((directory.file->mode & S_ISVTX) == 0 || planning.owns(*directory.file) ||
+          planning.owns(*slot.file));
+}
+
 Result<> set_old_names_aside(Planning& planning, Slot& slot) {
   slot.renamed_to = nullptr;  // that name may be the earlier one
   if (slot.file && slot.is_directory() && is_directory(slot.before) &&
       slot.file->changed < slot.before->changed) {
     for (Slot* const entry : FERRY_TRY(entries_of(planning, slot))) {
-      if (was_gone_at_departure(planning, *entry, slot.before->changed))
+      if (was_gone_at_departure(planning, *entry, slot.before->changed) &&
+          may_rename(planning, *entry))
         FERRY_TRY(set_aside(planning, *entry));
     }
   }
@@ -76,7 +84,11 @@ bool would_have_travelled(const Planning& planning, const Slot& slot) {
   if (!slot.file) return false;
   const FileState& file = *slot.file;
   const auto is_in_slot = [&](const std::string& path) { return is_within(path, slot.real_path); };
-  return file.owner == planning.real.user() && (file.mode & S_IRUSR) != 0 &&
+  const bool is_taken = file.owner == planning.real.user()
+                            ? (file.mode & S_IRUSR) != 0
+                            : !planning.given.shared_directories.contains(slot.parent->real_path) &&
+                                  planning.real.may_read(slot.real_path);
+  return is_taken &&
          (S_ISREG(file.mode) || S_ISDIR(file.mode) || S_ISLNK(file.mode) || S_ISFIFO(file.mode)) &&
          !local::is_own_name(slot.name) && !local::is_ticket_name(slot.name) &&
          std::ranges::none_of(planning.given.left_out, is_in_slot);
