@@ -25,6 +25,7 @@ class NameMerger {
   Result<> run() {
     if (!needs_a_look()) return {};
     const FileState* here = FERRY_TRY(planning_.tree.read(slot_));
+    FERRY_TRY(adjust_renamed_original());
     if (is_directory(&after_)) return merge_directory(here);
     if (before_ == nullptr || !have_equal_contents(after_, *before_) ||
         (here == nullptr && is_revived()))
@@ -70,6 +71,17 @@ class NameMerger {
     return planning_.site != Site::foreign && has_kept_inode() && slot_.holds_original() &&
            std::set{before_->attributes_digest, after_.attributes_digest, here.attributes_digest}
                    .size() == 3;
+  }
+
+  // Rights belong to the file, whatever name the node has given it.
+  Result<> adjust_renamed_original() {
+    if (before_ == nullptr || !has_kept_inode() || !have_equal_contents(after_, *before_) ||
+        have_equal_rights(after_, *before_) || !FERRY_TRY(is_under_another_name()))
+      return {};
+    Slot renamed = *slot_.renamed_to;
+    renamed.before = before_;
+    adjust(planning_, path_, renamed);
+    return {};
   }
 
   Result<> leave_in_store() {

@@ -89,6 +89,15 @@ class Namer {
 
   Result<Slot*> follow(Identity original, Slot* old_slot) {
     const std::vector<Slot*> others = FERRY_TRY(other_names_of(original));
+    // If the group has the old name too, its new one is a link, and the node has done the rename.
+    const auto rotated = std::ranges::find_if(others, [&](const Slot* other) {
+      return !has_new_name(*other) && other->name.find(interim_tag()) == std::string::npos;
+    });
+    if (old_slot != nullptr && rotated != others.end() &&
+        original_of(old_slot->path()) == original) {
+      old_slot->renamed_to = *rotated;
+      return old_slot;
+    }
     for (Slot* const other : others) {
       if (has_new_name(*other) || other->name.find(interim_tag()) != std::string::npos)
         return other;
@@ -225,13 +234,32 @@ class Namer {
          ++each) {
       if (may_link(*each->second)) source = each->second;
     }
+    if (source == nullptr) source = FERRY_TRY(find_rotated(original, after));
     if (source == nullptr || !FERRY_TRY(has_clear_way(path, *source))) return {};
     Slot& occupant = *FERRY_TRY(tree_.slot(path));
     if (!FERRY_TRY(make_way(occupant, after))) return {};
     FERRY_TRY(provide_directory(planning_, directory_of(path)));
     Slot& target = *FERRY_TRY(tree_.slot(path));
     is_rename ? tree_.rename(*source, target) : tree_.link(*source, target);
+    if (source->before == nullptr) target.before = &originals_.at(original)->second;
     return {};
+  }
+
+  // The file that the node has renamed, if the group has it under its old name and with equal
+  // contents.
+  Result<Slot*> find_rotated(Identity original, const FileState& after) {
+    const auto& [old_path, before] = *originals_.at(original);
+    const Slot* const old = places_.at(old_path);
+    if (is_directory(&after) || old == nullptr || old->renamed_to == nullptr ||
+        old->renamed_to->path().empty() || original_of(old_path) != original ||
+        !have_equal_contents(after, before))
+      return nullptr;
+    Slot* const slot = FERRY_TRY(tree_.slot(old->renamed_to->path()));
+    const FileState* here = FERRY_TRY(tree_.read(*slot));
+    return here != nullptr && slot->holds(original) && have_equal_contents(*here, after) &&
+                   planning_.real.may_write(slot->real_path)
+               ? slot
+               : nullptr;
   }
 
   // The group must have the file under both names, so a write here would have reached the new one
