@@ -294,6 +294,24 @@ class NameMerger {
       before_;  // null if the name is new, or has gone from a directory to a file or back
 };
 
+// Without a move, only one of the two renames of a directory would have worked.
+void note_double_renames(Planning& planning) {
+  std::map<Identity, std::string> names;
+  for (const auto& [path, after] : planning.after) {
+    if (is_directory(&after)) names[planning.detail_of(path).original] = path;
+  }
+  for (const Slot& slot : planning.tree.slots()) {
+    if (!is_directory(slot.before) || slot.renamed_to == nullptr || slot.parent == nullptr ||
+        slot.parent->renamed_to != nullptr || planning.given.earlier.changed.contains(slot.path()))
+      continue;
+    const auto name = names.find(identity_of(*slot.before));
+    const std::string other = slot.renamed_to->path();
+    if (name != names.end() && name->second != slot.path() && name->second != other)
+      planning.plan.clashes.push_back(
+          {.path = name->second, .other_path = other, .is_renamed = true});
+  }
+}
+
 // One file after another, a disk would give only a small part of what it can.
 Result<> read_ahead(Planning& planning) {
   std::vector<Slot*> slots;
@@ -309,6 +327,7 @@ Result<> read_ahead(Planning& planning) {
 }  // namespace
 
 Result<> plan_merge(Planning& planning) {
+  note_double_renames(planning);
   FERRY_TRY(read_ahead(planning));
   for (const auto& [path, after] : planning.after) {
     Slot& slot = *FERRY_TRY(planning.tree.slot(path));
