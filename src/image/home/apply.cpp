@@ -1,8 +1,10 @@
 #include "image/home/apply.h"
 
 #include <fcntl.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
+#include <cstring>
 #include <ranges>
 
 #include "base/hang_watch.h"
@@ -48,6 +50,24 @@ Result<> set_rights(int place, const Properties& properties, const std::string& 
   std::set<std::string> warnings;
   FERRY_TRY(apply_metadata({path_to(place), name}, wanted, {none, warnings}));
   for (const std::string& warning : warnings) log_warning("files: {}", warning);
+  return {};
+}
+
+// Whoever may write a file may set these.
+Result<> set_user_attributes(int place, const Metadata& wanted, const std::string& shown) {
+  const Metadata present = FERRY_TRY(local::metadata_at(place));
+  const std::string path = path_to(place);
+  for (const auto& [name, value] : present.attributes) {
+    if (name.starts_with("user.") &&
+        std::ranges::count(wanted.attributes, name, &ExtendedAttribute::name) == 0 &&
+        removexattr(path.c_str(), name.c_str()) != 0)
+      return fail_errno("cannot remove the attribute {} from {}", name, shown);
+  }
+  for (const auto& [name, value] : wanted.attributes) {
+    if (name.starts_with("user.") &&
+        setxattr(path.c_str(), name.c_str(), value.data(), value.size(), 0) != 0)
+      log_warning("files: cannot give {} its attribute {}: {}", shown, name, std::strerror(errno));
+  }
   return {};
 }
 
@@ -241,6 +261,9 @@ Result<> Applier::set_properties(const std::string& path, const Properties& prop
                            properties.group.value_or(-1), AT_EMPTY_PATH);
   } else if (properties.mode) {
     FERRY_TRY(set_rights(place.get(), properties, local::joined(real_.root(), path)));
+  } else if (properties.attributes) {
+    FERRY_TRY(set_user_attributes(place.get(), *properties.attributes,
+                                  local::joined(real_.root(), path)));
   }
   if (properties.modified) {
     const std::array times{timespec{.tv_nsec = UTIME_OMIT}, to_timespec(*properties.modified)};

@@ -60,7 +60,7 @@ struct Circumstances {
   bool has_room_to_save = true;               // in Plan::saved_in
 };
 
-// What a step sets. It has a mode whenever it has an owner, a group or attributes.
+// What a step sets. Without a mode it has no owner or group, and only `user.*` attributes count.
 struct Properties {
   std::optional<std::uint32_t> mode;
   std::optional<Duration> modified;

@@ -35,13 +35,18 @@ Duration merge_times(const FileState& left, const FileState& after, const FileSt
                                           : std::max(here.modified, after.modified);
 }
 
+// Only the owner sets the others, so at home the group's call would have failed.
+Properties open_to_writers(const Planning& planning, const Slot& slot, const Properties& merged) {
+  if (!merged.attributes || !slot.file || (slot.file->mode & S_ISVTX) != 0 ||
+      !planning.real.may_write(slot.real_path))
+    return {};
+  return {.attributes = merged.attributes};
+}
+
 }  // namespace
 
-// Only the owner sets these, so at home the group's call would have failed.
 void adjust(Planning& planning, const std::string& path, Slot& slot) {
-  if (planning.site == Site::foreign || !slot.file || slot.real_path.empty() ||
-      !planning.owns(*slot.file))
-    return;
+  if (planning.site == Site::foreign || !slot.file || slot.real_path.empty()) return;
   const FileState here = *slot.file;
   const FileState& after = planning.after.at(path);
   Properties merged = merge_rights(*slot.before, after, here, planning.detail_of(path).metadata);
@@ -49,7 +54,8 @@ void adjust(Planning& planning, const std::string& path, Slot& slot) {
     merged.restrictions = 0;
   const Duration time = merge_times(*slot.before, after, here);
   if (!slot.is_directory() && time != here.modified) merged.modified = time;
-  if (merged == Properties{here.mode}) return;
+  if (!planning.owns(here)) merged = open_to_writers(planning, slot, merged);
+  if (merged == Properties{here.mode} || merged == Properties()) return;
   planning.tree.update(slot, {.kind = Kind::adjust, .properties = merged}, here);
   if (!slot.is_directory()) planning.plan.history.named[path] = after;
 }
@@ -59,9 +65,10 @@ void rewrite(Planning& planning, const std::string& path, Slot& slot, const File
   FileState result = slot.file.value_or(before);
   Step step{.kind = Kind::rewrite, .source = path};
   // Nobody can set the time or the mode of an append-only file.
-  if (planning.owns(result) && !planning.real.is_restricted(slot.real_path)) {
+  if (!planning.real.is_restricted(slot.real_path)) {
     step.properties = merge_rights(before, after, result, planning.detail_of(path).metadata);
     step.properties.modified = after.modified;
+    if (!planning.owns(result)) step.properties = open_to_writers(planning, slot, step.properties);
   }
   result.size = after.size;
   result.contents_digest = after.contents_digest;
