@@ -258,6 +258,7 @@ struct Departure::State {
   Scope scope;
   std::shared_ptr<const Store> store;
   Duration began = unix_time();
+  Scope without_served;            // `sources` may refer to it
   std::optional<Sources> sources;  // from the first pass on
   std::stop_source cut;
 
@@ -316,7 +317,7 @@ struct Departure::State {
     FERRY_TRY(send_message(stream, question));
     const std::vector<std::string> served = FERRY_TRY(receive_served_roots(stream));
     if (served.empty()) return {};
-    Scope without_served = scope;
+    without_served = scope;
     std::ranges::copy(served, std::back_inserter(without_served.declared.same_everywhere));
     std::erase_if(without_served.declared.local, [&](const std::string& path) {
       const Source* const source = sources->source_of(path);
