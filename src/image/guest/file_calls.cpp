@@ -18,6 +18,7 @@
 #include "image/guest/coordination.h"
 #include "image/guest/descriptors_of_file.h"
 #include "image/guest/kept_errno.h"
+#include "image/guest/lent_input.h"
 #include "image/guest/next.h"
 #include "image/guest/notes.h"
 #include "image/guest/process_calls.h"
@@ -125,6 +126,14 @@ int removing(int directory, const char* name, Remove remove) {
   const int result = remove();
   if (result == 0) forget_name(directory, name);
   return result;
+}
+
+template <class Remove>
+int unlinking(int directory, const char* name, std::optional<int> flags, Remove remove) {
+  return removing(directory, name, [&] {
+    const std::optional<int> result = remove_lent_input(directory, name, flags);
+    return result ? *result : remove();
+  });
 }
 
 template <class Rename>
@@ -238,19 +247,20 @@ int renameat2(int old_directory, const char* old_name, int directory, const char
 }
 
 int unlink(const char* name) noexcept {
-  return removing(AT_FDCWD, name, [&] { return FERRY_NEXT(unlink)(name); });
+  return unlinking(AT_FDCWD, name, 0, [&] { return FERRY_NEXT(unlink)(name); });
 }
 
 int unlinkat(int directory, const char* name, int flags) noexcept {
-  return removing(directory, name, [&] { return FERRY_NEXT(unlinkat)(directory, name, flags); });
+  return unlinking(directory, name, flags,
+                   [&] { return FERRY_NEXT(unlinkat)(directory, name, flags); });
 }
 
 int remove(const char* name) noexcept {
-  return removing(AT_FDCWD, name, [&] { return FERRY_NEXT(remove)(name); });
+  return unlinking(AT_FDCWD, name, {}, [&] { return FERRY_NEXT(remove)(name); });
 }
 
 int rmdir(const char* name) noexcept {
-  return removing(AT_FDCWD, name, [&] { return FERRY_NEXT(rmdir)(name); });
+  return unlinking(AT_FDCWD, name, AT_REMOVEDIR, [&] { return FERRY_NEXT(rmdir)(name); });
 }
 }
 #pragma GCC visibility pop

@@ -15,6 +15,7 @@
 #include <cstring>
 
 #include "base/packet.h"
+#include "image/keeper/input_removal.h"
 #include "image/keeper/node_processes.h"
 #include "image/keeper/owner_requests.h"
 
@@ -61,6 +62,10 @@ OwnerReply execute(const OwnerRequest& request, int file, Bytes& data,
       const std::vector<gid_t> groups = list_groups();
       std::ranges::copy(std::as_bytes(std::span(groups)), std::back_inserter(data));
       return std::ssize(groups);
+    }
+    case OwnerCall::remove_input: {
+      const Result<bool> removed = remove_input(file, std::string(as_text(given)), request.flags);
+      return removed ? OwnerReply{*removed} : -removed.error().error_number;
     }
     case OwnerCall::get_group:
       return get_group(file);

@@ -14,6 +14,7 @@
 #include "image/local/disk_room.h"
 #include "image/local/empty_copies.h"
 #include "image/local/left_stores.h"
+#include "image/local/loans.h"
 #include "image/local/new_root.h"
 #include "image/local/outside_roots.h"
 #include "image/local/paths.h"
@@ -103,6 +104,7 @@ struct Arrival::State {
   std::list<NewRoot> roots;           // one for each of the plan's, but for those in `passed_over`
   std::set<std::string> passed_over;  // unused roots that this host cannot store
   std::optional<std::vector<Bind>> binds;
+  std::vector<Loan> loans;
   std::set<std::string> warnings;
   std::uint64_t memory_bytes = 0;
   std::shared_ptr<EmptyCopies> empty = std::make_shared<EmptyCopies>();
@@ -275,6 +277,21 @@ struct Arrival::State {
     binds.emplace();
     for (NewRoot& root : roots) FERRY_TRY(follow_own_links(root.stored(), mounts));
     for (const auto& [path, view] : views) binds->insert(binds->end(), view.begin(), view.end());
+    return lend_inputs(mounts);
+  }
+
+  Result<> lend_inputs(const Mounts& mounts) {
+    std::set<std::string> inputs;
+    for (const auto* paths : {&plan->same_everywhere, &scope.declared.same_everywhere}) {
+      for (const std::string& path : *paths) {
+        if (is_on_local_disk(path, mounts)) inputs.insert({path, real_path_of(path)});
+      }
+    }
+    for (NewRoot& root : roots) {
+      const WorkingAt working(root.stored().record.root);
+      std::ranges::move(FERRY_TRY(prepare_loans(root.stored(), *binds, inputs, mounts)),
+                        std::back_inserter(loans));
+    }
     return {};
   }
 
@@ -340,7 +357,8 @@ Result<> Arrival::sync() {
 }
 
 Result<> Arrival::mount_for(int pid) {
-  return state_->binds ? bind_for(pid, *state_->binds) : Result<>();
+  if (state_->binds) FERRY_TRY(bind_for(pid, *state_->binds));
+  return note_loans(pid, state_->loans);
 }
 
 std::vector<std::string> Arrival::roots() const {

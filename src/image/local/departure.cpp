@@ -1,6 +1,7 @@
 #include "image/local/departure.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include "base/hang_watch.h"
@@ -8,6 +9,7 @@
 #include "image/files/nameless.h"
 #include "image/local/canary.h"
 #include "image/local/credentials.h"
+#include "image/local/loans.h"
 #include "image/local/outside_roots.h"
 #include "image/local/paths.h"
 #include "image/local/plan.h"
@@ -242,8 +244,13 @@ void sample_listings(const std::string& root, const Tree& tree,
   }
 }
 
-Result<> send_file_of_store(Stream& stream, const std::string& path) {
-  const std::string text = FERRY_TRY(read_file(path));
+Result<> send_states(Stream& stream, const std::string& path, const FileStates& more = {}) {
+  std::string text = FERRY_TRY(read_file(path));
+  if (!more.empty()) {
+    const Fd pieces(memfd_create("states", MFD_CLOEXEC));
+    FERRY_TRY(append_states(pieces.get(), as_changes(more)));
+    text += FERRY_TRY(read_file(path_to(pieces.get())));
+  }
   for (ByteView rest = as_bytes(text);;) {
     const ByteView piece = rest.first(std::min(rest.size(), block_bytes_max));
     FERRY_TRY(send_block(stream, piece));
@@ -334,6 +341,7 @@ struct Departure::State {
       plan = {source.path, record.home_node, record.left_home, record.generation + 1,
               record.started};
       plan.renamed = find_renamed(*source.stored, tree);
+      plan.cleared = cleared_paths(*source.stored);
     }
     for (const Directory& directory : tree) {
       if (!directory.is_shared) continue;
@@ -417,9 +425,9 @@ struct Departure::State {
       if (source.stored != nullptr)
         options.originals = FERRY_TRY(Originals::read(*source.stored)).value_or(Originals());
       source.sender.emplace(source.top.get(), std::move(options));
-      for (const char* name : {"/origin", "/baseline"}) {
-        if (source.stored != nullptr)
-          FERRY_TRY(send_file_of_store(stream, source.stored->directory + name));
+      if (const StoredRoot* const stored = source.stored) {
+        FERRY_TRY(send_states(stream, stored->file("origin"), cleared_states(*stored)));
+        FERRY_TRY(send_states(stream, stored->file("baseline")));
       }
     }
     FERRY_TRY(source.sender->send(stream, std::move(tree), writers,

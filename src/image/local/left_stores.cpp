@@ -11,6 +11,7 @@
 #include "image/files/sync.h"
 #include "image/local/credentials.h"
 #include "image/local/decoys.h"
+#include "image/local/loans.h"
 #include "image/local/paths.h"
 #include "image/local/roots.h"
 #include "image/local/status.h"
@@ -145,6 +146,7 @@ Result<> check_intact(const StoredRoot& root) {
 Result<> remove_stored_root(const StoredRoot& root) {
   const WorkingAt working(root.directory);
   chmod(root.directory.c_str(), S_IRWXU);
+  FERRY_TRY(give_back(root));
   if (rename(root.file("record").c_str(), root.file(unfinished_mark).c_str()) == 0)
     FERRY_TRY(sync_file(root.directory, root.directory));
   leave_credentials(root);

@@ -56,6 +56,7 @@ NewRoot::NewRoot(const Scope& scope, const RootPlan& plan) : first_mount_(plan.f
                    plan.left_home, plan.generation, plan.started}};
   held_.stored.is_on_first_node = plan.home_node == scope.node;
   held_.stored.links = plan.links;
+  held_.stored.cleared_earlier = plan.cleared;
 }
 
 NewRoot::~NewRoot() {

@@ -41,6 +41,7 @@ struct RootPlan {
   OldestTimes oldest;
   std::vector<KnownNames> known_names;
   std::vector<RenamedPath> renamed;  // sorted
+  std::vector<std::string> cleared;  // see loans.h
   std::vector<RootLink> links;
   std::vector<std::string> credentials;  // see read_first_credentials()
   std::string program;     // the path of one that the job can execute there, if there is any

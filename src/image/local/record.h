@@ -12,6 +12,7 @@
 //                          passed    the state of each stop file in the copy, if there has been one
 //                          canary    as old as the oldest file, so a cleaner takes it too
 //                          decoys    the files that have a NAME.decoy.ENDING; see decoys.h
+//                          lent      this host's input that the ranks have removed; see loans.h
 #pragma once
 
 #include <array>
@@ -106,6 +107,7 @@ struct StoredRoot {
   // These are known only to the agent that has made the store.
   bool is_on_first_node = false;
   std::vector<RootLink> links;
+  std::vector<std::string> cleared_earlier;        // see loans.h
   std::map<Placeholder, std::string> shown_paths;  // the real path that each of these shows
 
   std::string file(const char* name) const { return directory + '/' + name; }

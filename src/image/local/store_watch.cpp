@@ -11,6 +11,7 @@
 #include "image/local/canary.h"
 #include "image/local/decoys.h"
 #include "image/local/empty_copies.h"
+#include "image/local/loans.h"
 #include "image/local/stop_files.h"
 
 namespace ferry::image::local {
@@ -34,7 +35,8 @@ class StoreWatch::Watcher {
     }
     Instant renewal = Clock::now() + timeouts::canary_renewal_interval;
     while (!is_ending_ && is_intact()) {
-      take_events();
+      give_back_cleared();
+      take_events();  // with those of this thread's own reads, which would end its wait
       for (StopFiles& each : stop_files_) each.update();
       if (Clock::now() >= renewal) {
         for (const StoredRoot& root : roots_) {
@@ -45,7 +47,9 @@ class StoreWatch::Watcher {
       }
       wait();
     }
-    if (!must_review_ || !is_intact()) return;
+    if (!must_review_) return;
+    for (const StoredRoot& root : roots_) std::ignore = give_back(root);  // the store may be kept
+    if (!is_intact()) return;
     for (StopFiles& each : stop_files_) each.review_passed();
   }
 
@@ -72,6 +76,14 @@ class StoreWatch::Watcher {
     for (DecoyWatch& each : decoys_) each.update();
   }
 
+  void give_back_cleared() {
+    for (const StoredRoot& root : roots_) {
+      for (const std::string& path : cleared_paths(root)) {
+        if (!given_back_.contains(path) && give_back(root, path)) given_back_.insert(path);
+      }
+    }
+  }
+
   bool is_intact() {
     for (const StoredRoot& root : roots_) {
       if (check_intact(root)) continue;
@@ -94,6 +106,7 @@ class StoreWatch::Watcher {
   Fd wake_{eventfd(0, EFD_CLOEXEC)};
   std::list<StopFiles> stop_files_;
   std::list<DecoyWatch> decoys_;
+  std::set<std::string> given_back_;
   std::atomic<bool> is_ending_ = false;
   std::atomic<bool> must_review_ = false;
 };

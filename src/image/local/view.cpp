@@ -155,7 +155,8 @@ Result<std::vector<Bind>> prepare_view(StoredRoot& root, const RootPlan& plan,
   }
   for (const std::string& path : left_out) {
     if (path == top || !is_within(path, top) ||
-        std::ranges::count(plan.renamed, path, &RenamedPath::real) > 0)
+        std::ranges::count(plan.renamed, path, &RenamedPath::real) > 0 ||
+        is_within_any(path, plan.cleared))
       continue;
     if (inner_roots.contains(path)) FERRY_TRY(maker.show_way_to(path));
     FERRY_TRY(maker.show_own(path));
@@ -180,6 +181,8 @@ std::vector<RenamedPath> find_renamed(const StoredRoot& root, const Tree& tree) 
 Result<> check_view(const StoredRoot& root, const RootPlan& earlier_plan, const RootPlan& plan) {
   if (plan.renamed != earlier_plan.renamed)
     return fail_transient("a directory in {} was renamed during the move", root.record.root);
+  if (plan.cleared != earlier_plan.cleared)
+    return fail_transient("input in {} was removed during the move", root.record.root);
   const std::vector<KnownNames>& before = earlier_plan.known_names;
   for (const auto& [directory, names] : plan.known_names) {
     const auto earlier = std::ranges::find(before, directory, &KnownNames::directory);

@@ -1,0 +1,63 @@
+#include "image/guest/lent_input.h"
+
+#include <sys/stat.h>
+#include <sys/syscall.h>
+#include <unistd.h>
+
+#include "image/guest/kept_errno.h"
+#include "image/guest/note_text.h"
+#include "image/guest/owner_calls.h"
+#include "image/guest/path_buffer.h"
+#include "image/local/loan_names.h"
+
+namespace ferry::image {
+namespace {
+
+keeper::OwnerReply ask_for_removal(int directory, const char* name, std::optional<int> flags) {
+  const KeptErrno kept;
+  struct statx status{};
+  if (syscall(SYS_statx, directory, name,
+              AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | AT_STATX_DONT_SYNC, STATX_TYPE | STATX_MNT_ID,
+              &status) != 0)
+    return 0;
+  const PathBuffer request;
+  const long note_size = syscall(
+      SYS_readlink, ShortPath().append("{}{}", local::loan_note_prefix, status.stx_mnt_id).c_str(),
+      request.data(), PATH_MAX);
+  std::string_view path(name);
+  if (S_ISDIR(status.stx_mode)) path = path.substr(0, path.find_last_not_of('/') + 1);
+  const std::string_view last = path.substr(path.rfind('/') + 1);
+  const std::size_t size = note_size + 1 + last.size();
+  if (note_size < 0 || size > PathBuffer::bytes || last == "." || last == "..") return 0;
+  request[note_size] = '/';
+  last.copy(&request[note_size + 1], last.size());
+  const PathBuffer above;
+  std::memcpy(&above[path.copy(above.data(), path.size() - last.size())], ".", 2);
+  const long opened = syscall(SYS_openat, directory, above.data(), O_PATH | O_CLOEXEC);
+  if (opened < 0) return -errno;
+  const keeper::OwnerReply reply =
+      ask_about_process({keeper::OwnerCall::remove_input, 0,
+                         flags.value_or(S_ISDIR(status.stx_mode) ? AT_REMOVEDIR : 0)},
+                        {request.data(), size}, {}, static_cast<int>(opened));
+  syscall(SYS_close, opened);
+  return reply;
+}
+
+bool sees_input() {
+  const KeptErrno kept;
+  return syscall(SYS_access, local::loan_note_prefix, F_OK) == 0;
+}
+
+}  // namespace
+
+std::optional<int> remove_lent_input(int directory, const char* name, std::optional<int> flags) {
+  const keeper::OwnerReply reply = sees_input() ? ask_for_removal(directory, name, flags) : 0;
+  // A twin may make no socket, and its own call only seems to succeed. A rank's gets the same
+  // error.
+  if (reply == 0 || reply == -EPERM) return std::nullopt;
+  if (reply > 0) return 0;
+  errno = static_cast<int>(-reply);
+  return -1;
+}
+
+}  // namespace ferry::image

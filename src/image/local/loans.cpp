@@ -1,0 +1,113 @@
+#include "image/local/loans.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cstdio>
+#include <filesystem>
+
+#include "image/local/changes.h"
+#include "image/local/loan_names.h"
+#include "image/local/paths.h"
+#include "image/proc.h"
+
+namespace ferry::image::local {
+namespace {
+
+// The places in the store, by their real paths. So a directory comes before its entries.
+Result<std::map<std::string, std::string>> read_links(const StoredRoot& root, const char* ending) {
+  std::map<std::string, std::string> places;
+  const std::string directory = root.file(loans_directory);
+  if (!status_at(AT_FDCWD, directory) && (has_vanished(errno) || errno == EACCES)) return places;
+  for (std::filesystem::path link : FERRY_TRY(list_directory(directory))) {
+    if (link.extension() != ending) continue;
+    const std::string real = FERRY_TRY(read_link(link));
+    places[real] = link.replace_extension();
+  }
+  return places;
+}
+
+// By a link if it can, so that the store still tells what the group has removed. A newer file keeps
+// the name, and a directory that somebody else has removed stays removed.
+Result<> give_name_back(const std::string& place, const std::string& real) {
+  const std::string receipt = place + ".back";
+  if (status_at(AT_FDCWD, receipt)) return {};
+  if (link(place.c_str(), real.c_str()) != 0 &&
+      renameat2(AT_FDCWD, place.c_str(), AT_FDCWD, real.c_str(), RENAME_NOREPLACE) != 0 &&
+      errno != EEXIST && !has_vanished(errno))
+    return fail_errno("cannot give {} its name {} back", place, real);
+  mknod(receipt.c_str(), S_IFREG, 0);
+  return {};
+}
+
+}  // namespace
+
+// No rename leads from another mount into the store.
+Result<std::vector<Loan>> prepare_loans(const StoredRoot& root, const std::vector<Bind>& view,
+                                        const std::set<std::string>& inputs, const Mounts& mounts) {
+  std::vector<Loan> loans;
+  for (const Bind& bind : view) {
+    if (inputs.contains(bind.from) && is_within(bind.from, root.record.root) &&
+        mount_at(bind.from, mounts) == mount_at(root.record.root, mounts)) {
+      loans.push_back({bind.to, fmt::format("{}{}{}", root.directory, loan_note_divider,
+                                            relative_to(bind.from, root.record.root))});
+    }
+  }
+  if (loans.empty()) return loans;
+  if (mkdir(root.file(loans_directory).c_str(), S_IRWXU) != 0 && errno != EEXIST)
+    return fail_errno("cannot make {}", root.file(loans_directory));
+  if (!root.is_on_first_node) FERRY_TRY(open_file(root.file(loans_epoch), O_WRONLY | O_CREAT));
+  return loans;
+}
+
+Result<> note_loans(int pid, const std::vector<Loan>& loans) {
+  const std::string prefix = seen_by(pid, loan_note_prefix);
+  for (const auto& [seen, note] : loans) {
+    struct statx shown{};
+    if (statx(AT_FDCWD, seen_by(pid, seen).c_str(), AT_SYMLINK_NOFOLLOW, STATX_MNT_ID, &shown) !=
+        0) {
+      if (has_vanished(errno) || errno == EACCES) continue;
+      return fail_errno("cannot look at {} at the destination", seen);
+    }
+    if (symlink(note.c_str(), (prefix + std::to_string(shown.stx_mnt_id)).c_str()) != 0 &&
+        errno != EEXIST)
+      return fail_errno("cannot tell the rank that {} is the destination's own", seen);
+  }
+  if (!loans.empty()) FERRY_TRY(open_file(prefix, O_WRONLY | O_CREAT));
+  return {};
+}
+
+std::vector<std::string> cleared_paths(const StoredRoot& root) {
+  std::vector<std::string> paths = root.cleared_earlier;
+  if (const auto cleared = read_links(root, cleared_ending)) {
+    for (const auto& [real, place] : *cleared) paths.push_back(real);
+  }
+  std::ranges::sort(paths);
+  return paths;
+}
+
+// What cannot be read is not removed on the first node.
+FileStates cleared_states(const StoredRoot& root) {
+  FileStates states;
+  const std::vector<std::string> cleared = cleared_paths(root);
+  for (const char* ending : {cleared_ending, loan_ending}) {
+    const auto places = read_links(root, ending);
+    if (!places) continue;
+    for (const auto& [real, place] : *places) {
+      if (!is_within_any(real, cleared)) continue;
+      if (const auto state =
+              read_state(status_at(AT_FDCWD, place) ? place : real).value_or(std::nullopt))
+        states[relative_to(real, root.record.root)] = *state;
+    }
+  }
+  return states;
+}
+
+Result<> give_back(const StoredRoot& root, const std::string& directory) {
+  for (const auto& [real, place] : FERRY_TRY(read_links(root, loan_ending))) {
+    if (is_within(real, directory)) FERRY_TRY(give_name_back(place, real));
+  }
+  return {};
+}
+
+}  // namespace ferry::image::local
