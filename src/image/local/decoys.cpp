@@ -103,8 +103,10 @@ std::optional<std::string> find_taken_decoy(const StoredRoot& root) {
 
 DecoyWatch::DecoyWatch(const StoredRoot& root, int events) : root_(root), events_(events) {
   for (const auto& [path, state] : read_decoys(root)) files_.try_emplace(path);
-  if (!files_.empty())
-    store_watch_ = inotify_add_watch(events, root.directory.c_str(), IN_ACCESS | IN_DELETE);
+  if (files_.empty()) return;
+  chmod(root.directory.c_str(), S_IRWXU);  // a new watch needs the right to list it
+  store_watch_ = inotify_add_watch(events, root.directory.c_str(), IN_ACCESS | IN_DELETE);
+  chmod(root.directory.c_str(), S_IWUSR | S_IXUSR);
 }
 
 // No event tells that a directory above a file is renamed, or that one of several links is removed.
