@@ -8,7 +8,9 @@
 #include "agent/hosting/scratch_directories.h"
 #include "base/agent_socket.h"
 #include "base/installation.h"
+#include "base/scratch_variable.h"
 #include "base/text.h"
+#include "image/path_text.h"
 #include "protocol/group.h"
 #include "protocol/mpi_variables.h"
 #include "protocol/rank_messages.h"
@@ -45,6 +47,16 @@ void add_search_paths_of_agent(const protocol::Part& part, Values& values) {
   }
 }
 
+void add_pointer_directory(const DeclaredDirectories& declared, Values& values) {
+  const auto stays = [&](const char* path) {
+    return image::is_within_any(path, declared.same_everywhere);
+  };
+  if (!stays("/dev/shm")) return;
+  for (const char* path : {"/tmp", "/var/tmp"}) {
+    if (!stays(path)) return set(values, {pointer_directory_variable}, path);
+  }
+}
+
 Values values_for(const protocol::JobSpec& spec, Rank rank, const protocol::Seat& seat) {
   const NodeId node = spec.first_nodes[rank];
   const protocol::Part& part = spec.part_of(rank);
@@ -53,6 +65,7 @@ Values values_for(const protocol::JobSpec& spec, Rank rank, const protocol::Seat
   // Ranks inherit it from mpirun's daemon too. A site may have set it because /tmp is small.
   if (find_value(part, "TMPDIR").value_or("").empty() && !tmpdir_of_node().empty())
     set(values, {"TMPDIR"}, tmpdir_of_node());
+  add_pointer_directory(spec.declared, values);
   set(values, {protocol::application_variable}, spec.program_of(rank).application);
   set(values, {protocol::agent_socket_variable}, agent_socket_number);
   set(values, {wire_version_variable}, protocol::wire_version);

@@ -20,6 +20,7 @@
 #include <utility>
 
 #include "base/random.h"
+#include "base/scratch_variable.h"
 #include "base/timeouts/mpi_io.h"
 #include "rank/endpoint.h"
 #include "rank/export.h"
@@ -140,7 +141,9 @@ std::string choose_name_for_lock_file(const OpenFile& file, bool can_lock_beside
   if (!all_share(&Opener::group) ||
       (own.directory != 0 && all_share(&Opener::directory) && all_share(&Opener::last_name)))
     return "";
-  const std::string name = fmt::format("/dev/shm/mpi-file-pointer-{:x}", all.front().number);
+  const char* const other = std::getenv(pointer_directory_variable);
+  const std::string name = fmt::format("{}/mpi-file-pointer-{:x}",
+                                       other != nullptr ? other : "/dev/shm", all.front().number);
   return do_all_see(name, file.communicator) ? name : "";
 }
 
