@@ -118,8 +118,7 @@ class Namer {
     const Identity original = original_of(path);
     if (!original && !is_directory(&after)) return {};
     Slot& target = *FERRY_TRY(tree_.slot(path));
-    if (target.before != nullptr && identity_of(*target.before) == original)
-      return target.file ? Result<>() : renew_lost_link(path, original);
+    if (target.before != nullptr && identity_of(*target.before) == original) return {};
     if (original.born != Duration() && target.holds(original)) {
       target.before = &originals_.at(original)->second;
       return {};
@@ -131,21 +130,6 @@ class Namer {
                                  FERRY_TRY(is_anothers_directory(target, after))))
       FERRY_TRY(make_way(target, after));
     return original ? move_here(path, after, original) : Result<>();
-  }
-
-  // To remove a link sets the file's time of change, so an older time shows that the disk has lost
-  // it.
-  Result<> renew_lost_link(const std::string& path, Identity original) {
-    const auto holder = holders_.find(original);
-    if (holder == holders_.end() || !planning_.given.can_move_files) return {};
-    Slot& source = *holder->second;
-    const FileState* here = FERRY_TRY(tree_.read(source));
-    if (here == nullptr || here->changed >= source.before->changed || !may_link(source) ||
-        !have_equal_contents(*here, *source.before) || !FERRY_TRY(has_clear_way(path, source)))
-      return {};
-    FERRY_TRY(provide_directory(planning_, directory_of(path)));
-    tree_.link(source, *FERRY_TRY(tree_.slot(path)));
-    return {};
   }
 
   // A file that was overwritten here is no longer the one that the group has renamed.

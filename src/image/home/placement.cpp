@@ -62,6 +62,26 @@ void make_directory(Planning& planning, const std::string& path, Slot& target) {
   planning.tree.make(target, step, like != nullptr ? *like : FileState{.mode = S_IFDIR});
 }
 
+// The node lacks a link of a file that is rewritten in place, as after a loss of power.
+Result<> link_to_rewritten_files(Planning& planning) {
+  std::map<std::uint64_t, const Slot*> rewritten;  // by the group's inode
+  std::vector<std::pair<std::uint64_t, Slot*>> new_files;
+  for (const auto& [path, after] : planning.after) {
+    if (!S_ISREG(after.mode) || planning.detail_of(path).links < 2 ||
+        !planning.brought.contains(path))
+      continue;
+    Slot* const slot = FERRY_TRY(planning.tree.slot(path));
+    if (slot->is_rewritten) rewritten.emplace(after.inode, slot);
+    if (slot->real_path.empty() && slot->file == after) new_files.emplace_back(after.inode, slot);
+  }
+  std::vector<std::pair<const Slot*, Slot*>> links;
+  for (const auto& [inode, slot] : new_files) {
+    if (rewritten.contains(inode)) links.emplace_back(rewritten[inode], slot);
+  }
+  planning.tree.link_instead(links);
+  return {};
+}
+
 }  // namespace
 
 bool may_replace(const Planning& planning, const Slot& slot) {
@@ -194,7 +214,7 @@ Result<> keep_hard_links(Planning& planning) {
         planning.owns(*here) && planning.may_change_names_in(*slot.parent))
       put(planning, path, slot);
   }
-  return {};
+  return planning.given.can_move_files ? link_to_rewritten_files(planning) : Result<>();
 }
 
 }  // namespace ferry::image::home

@@ -80,6 +80,7 @@ void PlannedTree::link(const Slot& source, Slot& target) {
 void PlannedTree::make(Slot& target, Step step, const FileState& result) {
   step.path = target.path();
   step.seen = std::exchange(target.file, result);
+  target.made_by = steps_.size();
   steps_.push_back(std::move(step));
   target.real_path.clear();
   target.has_digests = true;
@@ -88,8 +89,19 @@ void PlannedTree::make(Slot& target, Step step, const FileState& result) {
 void PlannedTree::update(Slot& target, Step step, const FileState& result) {
   step.path = target.path();
   step.seen = std::exchange(target.file, result);
+  target.is_rewritten |= step.kind == Kind::rewrite;
   if (S_ISDIR(result.mode) || updated_.insert(identity_of(result)).second)
     updates_.push_back(std::move(step));
+}
+
+// The links come last, when each source has its name.
+void PlannedTree::link_instead(
+    const std::vector<std::pair<const Slot*, Slot*>>& sources_and_targets) {
+  for (const auto& [source, target] : sources_and_targets) {
+    target->file = std::exchange(steps_[target->made_by], {}).seen;
+    link(*source, *target);
+  }
+  std::erase_if(steps_, [](const Step& step) { return step.path.empty(); });
 }
 
 std::vector<Step> PlannedTree::take_steps() {

@@ -17,6 +17,8 @@ struct Slot {
   bool has_digests = false;
   bool had_file = false;  // before any step
   bool is_set_aside = false;
+  bool is_rewritten = false;
+  std::size_t made_by = 0;            // the index of the step, if one makes it
   const FileState* before = nullptr;  // what left the first node from this place
   const Slot* renamed_to = nullptr;   // where somebody on the node has put that
   std::map<std::string, Slot*> children;
@@ -47,6 +49,9 @@ class PlannedTree {
   void link(const Slot& source, Slot& target);
   void make(Slot& target, Step step, const FileState& result);
   void update(Slot& target, Step step, const FileState& result);  // keeps the inode
+
+  // The targets, whose files a step was to put, become links of their sources instead.
+  void link_instead(const std::vector<std::pair<const Slot*, Slot*>>& sources_and_targets);
 
   // Updates come last, so that they reach a file only under the names that it keeps.
   std::vector<Step> take_steps();
