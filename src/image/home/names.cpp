@@ -76,7 +76,7 @@ class Namer {
     }
     if (slot == nullptr || !slot->holds(identity_of(before))) {
       if (slot != nullptr && has_new_name(*slot)) slot = nullptr;
-      slot = FERRY_TRY(follow(identity_of(before), slot));
+      slot = FERRY_TRY(follow(before, slot));
     }
     places_[path] = slot;
     if (slot == nullptr || slot->holds_original()) return {};
@@ -87,8 +87,22 @@ class Namer {
     return {};
   }
 
-  Result<Slot*> follow(Identity original, Slot* old_slot) {
+  // A rename sets the file's time of change, so an older time shows that the disk has lost one.
+  bool has_earlier_name(const Slot& slot, const FileState& before) const {
+    const auto is_around = [&](const std::string& path) { return is_within(slot.real_path, path); };
+    return slot.file && slot.file->changed < before.changed &&
+           would_have_travelled(planning_, slot) &&
+           std::ranges::none_of(planning_.given.left_out, is_around);
+  }
+
+  Result<Slot*> follow(const FileState& before, Slot* old_slot) {
+    const Identity original = identity_of(before);
     const std::vector<Slot*> others = FERRY_TRY(other_names_of(original));
+    // A copy of another user's file could not have its owner, and a directory may hold such files.
+    for (Slot* const other : others) {
+      if ((is_directory(&before) || !planning_.owns(before)) && has_earlier_name(*other, before))
+        return other;
+    }
     // If the group has the old name too, its new one is a link, and the node has done the rename.
     const auto rotated = std::ranges::find_if(others, [&](const Slot* other) {
       return !has_new_name(*other) && other->name.find(interim_tag()) == std::string::npos;
@@ -137,6 +151,9 @@ class Namer {
   // name. A process within it may have made the changes, but that guess must not cost a file.
   Result<bool> is_intact(Slot& slot) const {
     if (slot.holds_original() && slot.is_directory()) {
+      if (has_earlier_name(slot, *slot.before) &&
+          !had_name(identity_of(*slot.before), slot.real_path))
+        return true;
       const FileState* anew = find(planning_.after, slot.path());
       // A later move gives it another time of birth.
       return !is_directory(anew) ||
