@@ -87,7 +87,7 @@ void Applier::take(const Step& step) {
     if (outcome_) outcome_ = taken;
   }
   failed_.insert(step.path);
-  if (step.kind == Kind::rename) failed_.insert(step.source);
+  if (step.kind == Kind::rename || step.kind == Kind::copy) failed_.insert(step.source);
 }
 
 bool Applier::is_barred(const std::string& path) const {
@@ -108,6 +108,8 @@ Result<> Applier::try_step(const Step& step) {
       return rename(step);
     case Kind::link:
       return link(step);
+    case Kind::copy:
+      return copy(step);
     case Kind::put:
       FERRY_TRY(put(step));
       break;
@@ -202,6 +204,16 @@ Result<> Applier::link(const Step& step) const {
   FERRY_TRY(check_source(step));
   return give_name(open_below(real_.top(), step.source, O_PATH).get(), step,
                    spare_beside(step.path));
+}
+
+Result<> Applier::copy(const Step& step) const {
+  const Fd source = open_below(real_.top(), step.source, O_PATH);
+  const Fd target =
+      open_below(real_.top(), step.path, O_RDONLY | O_CREAT | O_EXCL, S_IRUSR | S_IWUSR);
+  FERRY_TRY(check(source && target, "make", step.path));
+  FERRY_TRY(rewrite_file(source.get(), target.get(), Source::must_stay,
+                         local::joined(real_.root(), step.path)));
+  return check(fsync(target.get()) == 0, "write out", step.path);
 }
 
 // By links, so that a store which is the source stays whole until all is durable. finish() gives

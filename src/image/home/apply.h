@@ -26,6 +26,7 @@ class Applier {
   Result<> check_source(const Step& step) const;
   Result<> remove(const Step& step) const;
   Result<> rename(const Step& step) const;
+  Result<> copy(const Step& step) const;
   Result<> link(const Step& step) const;
   Result<> give_name(int file, const Step& step, const std::string& spare) const;
   Result<> copy_to(int source, const Step& step, const std::string& path) const;

@@ -62,6 +62,30 @@ void make_directory(Planning& planning, const std::string& path, Slot& target) {
   planning.tree.make(target, step, like != nullptr ? *like : FileState{.mode = S_IFDIR});
 }
 
+Result<Slot*> place_for_older_version(Planning& planning, const Slot& slot) {
+  const std::string aside =
+      FERRY_TRY(planning.tree.second_name(slot.path(), "before-" + planning.given.tag));
+  planning.plan.clashes.push_back({slot.path(), aside, true});
+  return planning.tree.slot(aside);
+}
+
+// A new file would be the user's own.
+bool must_keep_owner(const Planning& planning, const std::string& path, const Slot& slot,
+                     const FileState& here) {
+  return planning.site != Site::foreign && S_ISREG(here.mode) && !planning.owns(here) &&
+         slot.holds_original() && slot.holds(planning.detail_of(path).original) &&
+         planning.given.can_move_files && planning.real.may_read(slot.real_path) &&
+         planning.real.may_write(slot.real_path);
+}
+
+Result<> rewrite_beside_copy(Planning& planning, const std::string& path, Slot& slot,
+                             const FileState& here) {
+  planning.tree.make(*FERRY_TRY(place_for_older_version(planning, slot)),
+                     {.kind = Kind::copy, .source = slot.path()}, here);
+  rewrite(planning, path, slot, *slot.before);
+  return {};
+}
+
 // The node lacks a link of a file that is rewritten in place, as after a loss of power.
 Result<> link_to_rewritten_files(Planning& planning) {
   std::map<std::uint64_t, const Slot*> rewritten;  // by the group's inode
@@ -149,6 +173,8 @@ Result<> bring(Planning& planning, const std::string& path) {
       return {};
     }
     if (!takes_name(planning, path, *slot, *here)) return put_beside(planning, path, *slot);
+    if (must_keep_owner(planning, path, *slot, *here))
+      return rewrite_beside_copy(planning, path, *slot, *here);
     FERRY_TRY(set_aside(planning, *slot));
     slot = FERRY_TRY(planning.tree.slot(target));
   }
@@ -194,12 +220,9 @@ Result<> put_beside(Planning& planning, const std::string& path, const Slot& tak
 }
 
 Result<> set_aside(Planning& planning, Slot& slot) {
-  const std::string aside =
-      FERRY_TRY(planning.tree.second_name(slot.path(), "before-" + planning.given.tag));
-  planning.plan.clashes.push_back({slot.path(), aside, true});
   slot.before = nullptr;
   slot.is_set_aside = true;
-  planning.tree.rename(slot, *FERRY_TRY(planning.tree.slot(aside)));
+  planning.tree.rename(slot, *FERRY_TRY(place_for_older_version(planning, slot)));
   return {};
 }
 

@@ -80,6 +80,7 @@ struct Step {
     rewrite,  // the node's file gets the contents of the group's file `source`
     rename,   // the node's file `source` gets the name `path`
     link,     // likewise, and keeps its name
+    copy,     // a new file `path` gets the contents of the node's file `source`
     adjust,
   };
   Kind kind = Kind::put;
