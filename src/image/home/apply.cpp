@@ -1,8 +1,10 @@
 #include "image/home/apply.h"
 
 #include <fcntl.h>
+#include <sys/xattr.h>
 #include <unistd.h>
 
+#include <cstring>
 #include <ranges>
 
 #include "base/hang_watch.h"
@@ -51,6 +53,24 @@ Result<> set_rights(int place, const Properties& properties, const std::string& 
   return {};
 }
 
+// Whoever may write a file may set these.
+Result<> set_user_attributes(int place, const Metadata& wanted, const std::string& shown) {
+  const Metadata present = FERRY_TRY(local::metadata_at(place));
+  const std::string path = path_to(place);
+  for (const auto& [name, value] : present.attributes) {
+    if (name.starts_with("user.") &&
+        std::ranges::count(wanted.attributes, name, &ExtendedAttribute::name) == 0 &&
+        removexattr(path.c_str(), name.c_str()) != 0)
+      return fail_errno("cannot remove the attribute {} from {}", name, shown);
+  }
+  for (const auto& [name, value] : wanted.attributes) {
+    if (name.starts_with("user.") &&
+        setxattr(path.c_str(), name.c_str(), value.data(), value.size(), 0) != 0)
+      log_warning("files: cannot give {} its attribute {}: {}", shown, name, std::strerror(errno));
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<> Applier::use_files_in(const std::string& directory, const Staging& staging) {
@@ -67,7 +87,7 @@ void Applier::take(const Step& step) {
     if (outcome_) outcome_ = taken;
   }
   failed_.insert(step.path);
-  if (step.kind == Kind::rename) failed_.insert(step.source);
+  if (step.kind == Kind::rename || step.kind == Kind::copy) failed_.insert(step.source);
 }
 
 bool Applier::is_barred(const std::string& path) const {
@@ -88,6 +108,8 @@ Result<> Applier::try_step(const Step& step) {
       return rename(step);
     case Kind::link:
       return link(step);
+    case Kind::copy:
+      return copy(step);
     case Kind::put:
       FERRY_TRY(put(step));
       break;
@@ -184,6 +206,16 @@ Result<> Applier::link(const Step& step) const {
                    spare_beside(step.path));
 }
 
+Result<> Applier::copy(const Step& step) const {
+  const Fd source = open_below(real_.top(), step.source, O_PATH);
+  const Fd target =
+      open_below(real_.top(), step.path, O_RDONLY | O_CREAT | O_EXCL, S_IRUSR | S_IWUSR);
+  FERRY_TRY(check(source && target, "make", step.path));
+  FERRY_TRY(rewrite_file(source.get(), target.get(), Source::must_stay,
+                         local::joined(real_.root(), step.path)));
+  return check(fsync(target.get()) == 0, "write out", step.path);
+}
+
 // By links, so that a store which is the source stays whole until all is durable. finish() gives
 // the file its restrictions back.
 Result<> Applier::put(const Step& step) {
@@ -241,6 +273,9 @@ Result<> Applier::set_properties(const std::string& path, const Properties& prop
                            properties.group.value_or(-1), AT_EMPTY_PATH);
   } else if (properties.mode) {
     FERRY_TRY(set_rights(place.get(), properties, local::joined(real_.root(), path)));
+  } else if (properties.attributes) {
+    FERRY_TRY(set_user_attributes(place.get(), *properties.attributes,
+                                  local::joined(real_.root(), path)));
   }
   if (properties.modified) {
     const std::array times{timespec{.tv_nsec = UTIME_OMIT}, to_timespec(*properties.modified)};

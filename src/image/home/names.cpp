@@ -76,7 +76,7 @@ class Namer {
     }
     if (slot == nullptr || !slot->holds(identity_of(before))) {
       if (slot != nullptr && has_new_name(*slot)) slot = nullptr;
-      slot = FERRY_TRY(follow(identity_of(before), slot));
+      slot = FERRY_TRY(follow(before, slot));
     }
     places_[path] = slot;
     if (slot == nullptr || slot->holds_original()) return {};
@@ -87,8 +87,31 @@ class Namer {
     return {};
   }
 
-  Result<Slot*> follow(Identity original, Slot* old_slot) {
+  // A rename sets the file's time of change, so an older time shows that the disk has lost one.
+  bool has_earlier_name(const Slot& slot, const FileState& before) const {
+    const auto is_around = [&](const std::string& path) { return is_within(slot.real_path, path); };
+    return slot.file && slot.file->changed < before.changed &&
+           would_have_travelled(planning_, slot) &&
+           std::ranges::none_of(planning_.given.left_out, is_around);
+  }
+
+  Result<Slot*> follow(const FileState& before, Slot* old_slot) {
+    const Identity original = identity_of(before);
     const std::vector<Slot*> others = FERRY_TRY(other_names_of(original));
+    // A copy of another user's file could not have its owner, and a directory may hold such files.
+    for (Slot* const other : others) {
+      if ((is_directory(&before) || !planning_.owns(before)) && has_earlier_name(*other, before))
+        return other;
+    }
+    // If the group has the old name too, its new one is a link, and the node has done the rename.
+    const auto rotated = std::ranges::find_if(others, [&](const Slot* other) {
+      return !has_new_name(*other) && other->name.find(interim_tag()) == std::string::npos;
+    });
+    if (old_slot != nullptr && rotated != others.end() &&
+        original_of(old_slot->path()) == original) {
+      old_slot->renamed_to = *rotated;
+      return old_slot;
+    }
     for (Slot* const other : others) {
       if (has_new_name(*other) || other->name.find(interim_tag()) != std::string::npos)
         return other;
@@ -128,7 +151,13 @@ class Namer {
   // name. A process within it may have made the changes, but that guess must not cost a file.
   Result<bool> is_intact(Slot& slot) const {
     if (slot.holds_original() && slot.is_directory()) {
-      return !is_directory(find(planning_.after, slot.path())) || FERRY_TRY(is_undisturbed(slot)) ||
+      if (has_earlier_name(slot, *slot.before) &&
+          !had_name(identity_of(*slot.before), slot.real_path))
+        return true;
+      const FileState* anew = find(planning_.after, slot.path());
+      // A later move gives it another time of birth.
+      return !is_directory(anew) ||
+             FERRY_TRY(is_undisturbed(slot, std::min(anew->born, anew->modified))) ||
              (FERRY_TRY(has_lost_nothing(slot)) && planning_.real.is_worked_in(slot.real_path));
     }
     const FileState* here = slot.holds_original() ? FERRY_TRY(tree_.read(slot)) : nullptr;
@@ -137,12 +166,26 @@ class Namer {
                                 (slot.before->size > 0 || planning_.has_writer(slot))));
   }
 
-  Result<bool> is_undisturbed(Slot& slot) const {
-    if (!slot.holds_original()) return !slot.file && slot.before == nullptr;
-    if (!slot.is_directory()) return is_intact(slot);
+  // A name that is newer than the departure would have set both times of change.
+  bool has_stayed_behind(const Slot& slot) const {
+    const Slot& directory = *slot.parent;
+    return std::ranges::count(planning_.given.left_out, slot.real_path) > 0 ||
+           (slot.file && directory.file &&
+            std::min(slot.file->changed, directory.file->changed) <= directory.before->changed &&
+            !would_have_travelled(planning_, slot));
+  }
+
+  // What was written to an empty file before the group used the name again was meant for that file.
+  Result<bool> is_undisturbed(Slot& slot, Duration name_reused) const {
+    if (!slot.file) return slot.before == nullptr;
+    if (!slot.holds_original()) return slot.before == nullptr && has_stayed_behind(slot);
+    if (!slot.is_directory()) {
+      const bool is_earlier = slot.file->changed < name_reused;
+      return FERRY_TRY(is_intact(slot)) || (is_earlier && planning_.has_only_grown(slot));
+    }
     FERRY_TRY(entries_of(planning_, slot));
     for (const auto& [name, entry] : slot.children) {
-      if (!FERRY_TRY(is_undisturbed(*entry))) return false;
+      if (!FERRY_TRY(is_undisturbed(*entry, name_reused))) return false;
     }
     return true;
   }
@@ -192,13 +235,32 @@ class Namer {
          ++each) {
       if (may_link(*each->second)) source = each->second;
     }
+    if (source == nullptr) source = FERRY_TRY(find_rotated(original, after));
     if (source == nullptr || !FERRY_TRY(has_clear_way(path, *source))) return {};
     Slot& occupant = *FERRY_TRY(tree_.slot(path));
     if (!FERRY_TRY(make_way(occupant, after))) return {};
     FERRY_TRY(provide_directory(planning_, directory_of(path)));
     Slot& target = *FERRY_TRY(tree_.slot(path));
     is_rename ? tree_.rename(*source, target) : tree_.link(*source, target);
+    if (source->before == nullptr) target.before = &originals_.at(original)->second;
     return {};
+  }
+
+  // The file that the node has renamed, if the group has it under its old name and with equal
+  // contents.
+  Result<Slot*> find_rotated(Identity original, const FileState& after) {
+    const auto& [old_path, before] = *originals_.at(original);
+    const Slot* const old = places_.at(old_path);
+    if (is_directory(&after) || old == nullptr || old->renamed_to == nullptr ||
+        old->renamed_to->path().empty() || original_of(old_path) != original ||
+        !have_equal_contents(after, before))
+      return nullptr;
+    Slot* const slot = FERRY_TRY(tree_.slot(old->renamed_to->path()));
+    const FileState* here = FERRY_TRY(tree_.read(*slot));
+    return here != nullptr && slot->holds(original) && have_equal_contents(*here, after) &&
+                   planning_.real.may_write(slot->real_path)
+               ? slot
+               : nullptr;
   }
 
   // The group must have the file under both names, so a write here would have reached the new one

@@ -62,6 +62,50 @@ void make_directory(Planning& planning, const std::string& path, Slot& target) {
   planning.tree.make(target, step, like != nullptr ? *like : FileState{.mode = S_IFDIR});
 }
 
+Result<Slot*> place_for_older_version(Planning& planning, const Slot& slot) {
+  const std::string aside =
+      FERRY_TRY(planning.tree.second_name(slot.path(), "before-" + planning.given.tag));
+  planning.plan.clashes.push_back({slot.path(), aside, true});
+  return planning.tree.slot(aside);
+}
+
+// A new file would be the user's own.
+bool must_keep_owner(const Planning& planning, const std::string& path, const Slot& slot,
+                     const FileState& here) {
+  return planning.site != Site::foreign && S_ISREG(here.mode) && !planning.owns(here) &&
+         slot.holds_original() && slot.holds(planning.detail_of(path).original) &&
+         planning.given.can_move_files && planning.real.may_read(slot.real_path) &&
+         planning.real.may_write(slot.real_path);
+}
+
+Result<> rewrite_beside_copy(Planning& planning, const std::string& path, Slot& slot,
+                             const FileState& here) {
+  planning.tree.make(*FERRY_TRY(place_for_older_version(planning, slot)),
+                     {.kind = Kind::copy, .source = slot.path()}, here);
+  rewrite(planning, path, slot, *slot.before);
+  return {};
+}
+
+// The node lacks a link of a file that is rewritten in place, as after a loss of power.
+Result<> link_to_rewritten_files(Planning& planning) {
+  std::map<std::uint64_t, const Slot*> rewritten;  // by the group's inode
+  std::vector<std::pair<std::uint64_t, Slot*>> new_files;
+  for (const auto& [path, after] : planning.after) {
+    if (!S_ISREG(after.mode) || planning.detail_of(path).links < 2 ||
+        !planning.brought.contains(path))
+      continue;
+    Slot* const slot = FERRY_TRY(planning.tree.slot(path));
+    if (slot->is_rewritten) rewritten.emplace(after.inode, slot);
+    if (slot->real_path.empty() && slot->file == after) new_files.emplace_back(after.inode, slot);
+  }
+  std::vector<std::pair<const Slot*, Slot*>> links;
+  for (const auto& [inode, slot] : new_files) {
+    if (rewritten.contains(inode)) links.emplace_back(rewritten[inode], slot);
+  }
+  planning.tree.link_instead(links);
+  return {};
+}
+
 }  // namespace
 
 bool may_replace(const Planning& planning, const Slot& slot) {
@@ -129,6 +173,8 @@ Result<> bring(Planning& planning, const std::string& path) {
       return {};
     }
     if (!takes_name(planning, path, *slot, *here)) return put_beside(planning, path, *slot);
+    if (must_keep_owner(planning, path, *slot, *here))
+      return rewrite_beside_copy(planning, path, *slot, *here);
     FERRY_TRY(set_aside(planning, *slot));
     slot = FERRY_TRY(planning.tree.slot(target));
   }
@@ -174,11 +220,9 @@ Result<> put_beside(Planning& planning, const std::string& path, const Slot& tak
 }
 
 Result<> set_aside(Planning& planning, Slot& slot) {
-  const std::string aside =
-      FERRY_TRY(planning.tree.second_name(slot.path(), "before-" + planning.given.tag));
-  planning.plan.clashes.push_back({slot.path(), aside, true});
   slot.before = nullptr;
-  planning.tree.rename(slot, *FERRY_TRY(planning.tree.slot(aside)));
+  slot.is_set_aside = true;
+  planning.tree.rename(slot, *FERRY_TRY(place_for_older_version(planning, slot)));
   return {};
 }
 
@@ -193,7 +237,7 @@ Result<> keep_hard_links(Planning& planning) {
         planning.owns(*here) && planning.may_change_names_in(*slot.parent))
       put(planning, path, slot);
   }
-  return {};
+  return planning.given.can_move_files ? link_to_rewritten_files(planning) : Result<>();
 }
 
 }  // namespace ferry::image::home

@@ -19,6 +19,7 @@ struct Versions {
   local::FileDetails details;  // of `after`
   std::string first_mount;     // see read_first_mount()
   bool has_changes = true;
+  bool is_whole = true;  // or else a file that the group has removed may be the last of a lost one
 };
 
 enum class Site : std::uint8_t {
@@ -53,12 +54,13 @@ struct Circumstances {
   FileStates own_output;  // what has come home to this node from the ranks that began here
   std::vector<std::string> work_directories;  // the Tenure's that are in the root, relative to it
   std::vector<std::string> left_out;          // what did not travel, likewise
+  std::set<std::string> shared_directories;   // see Directory::is_shared; likewise
   std::set<Identity> half_written;            // perhaps, by a return that was cut short
   bool can_move_files = true;                 // by a rename or a link, anywhere in the root
   bool has_room_to_save = true;               // in Plan::saved_in
 };
 
-// What a step sets. It has a mode whenever it has an owner, a group or attributes.
+// What a step sets. Without a mode it has no owner or group, and only `user.*` attributes count.
 struct Properties {
   std::optional<std::uint32_t> mode;
   std::optional<Duration> modified;
@@ -78,6 +80,7 @@ struct Step {
     rewrite,  // the node's file gets the contents of the group's file `source`
     rename,   // the node's file `source` gets the name `path`
     link,     // likewise, and keeps its name
+    copy,     // a new file `path` gets the contents of the node's file `source`
     adjust,
   };
   Kind kind = Kind::put;

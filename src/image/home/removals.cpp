@@ -9,6 +9,16 @@
 namespace ferry::image::home {
 namespace {
 
+// The directory gives up its name in place of its entries.
+Result<> set_aside_if_entries_are(Planning& planning, Slot& directory,
+                                  const std::vector<Slot*>& entries) {
+  if (!std::ranges::all_of(entries, &Slot::is_set_aside)) return {};
+  const std::string path = directory.path();
+  std::erase_if(planning.plan.clashes,
+                [&](const Clash& clash) { return is_within(clash.path, path); });
+  return set_aside(planning, directory);
+}
+
 // A socket does not travel, so the group has removed the directory without meeting it.
 Result<> remove_directory(Planning& planning, Slot& slot) {
   if (planning.site == Site::foreign || !slot.is_directory() || slot.real_path.empty()) return {};
@@ -17,7 +27,8 @@ Result<> remove_directory(Planning& planning, Slot& slot) {
     return entry->file && S_ISSOCK(entry->file->mode) &&
            entry->file->born <= slot.before->changed && planning.may_change_names_in(slot);
   };
-  if (!std::ranges::all_of(entries, is_old_socket)) return {};
+  if (!std::ranges::all_of(entries, is_old_socket))
+    return set_aside_if_entries_are(planning, slot, entries);
   for (Slot* const socket : entries) planning.tree.remove(*socket);
   planning.tree.remove(slot);
   return {};
@@ -29,6 +40,7 @@ Result<> remove_file(Planning& planning, const std::string& path, Slot& slot) {
     return {};
   const bool is_replaced = planning.after.contains(path);
   if (may_replace(planning, slot) && (is_replaced || !planning.has_writer(slot))) {
+    if (!planning.versions.is_whole && here->size > 0) return set_aside(planning, slot);
     planning.tree.remove(slot);
   } else if (is_stale(planning, slot, *slot.before)) {
     FERRY_TRY(set_aside(planning, slot));
@@ -38,20 +50,18 @@ Result<> remove_file(Planning& planning, const std::string& path, Slot& slot) {
   return {};
 }
 
-bool would_have_travelled(const Planning& planning, const Slot& slot, const FileState& file) {
-  const auto is_in_slot = [&](const std::string& path) { return is_within(path, slot.real_path); };
-  return file.owner == planning.real.user() && (file.mode & S_IRUSR) != 0 &&
-         (S_ISREG(file.mode) || S_ISDIR(file.mode) || S_ISLNK(file.mode) || S_ISFIFO(file.mode)) &&
-         !local::is_own_name(slot.name) && !local::is_ticket_name(slot.name) &&
-         std::ranges::none_of(planning.given.left_out, is_in_slot);
-}
-
 // A new name would have set the file's time of change.
 bool was_gone_at_departure(const Planning& planning, const Slot& slot, Duration directory_changed) {
   if (!slot.file || slot.real_path.empty() || slot.file->changed > directory_changed) return false;
   if (slot.before != nullptr) return slot.is_directory() != is_directory(slot.before);
-  return !planning.versions.before.contains(slot.real_path) &&
-         would_have_travelled(planning, slot, *slot.file);
+  return !planning.versions.before.contains(slot.real_path) && would_have_travelled(planning, slot);
+}
+
+bool may_rename(const Planning& planning, const Slot& slot) {
+  const Slot& directory = *slot.parent;
+  return slot.file && directory.file && planning.real.may_write(directory.real_path) &&
+         ((directory.file->mode & S_ISVTX) == 0 || planning.owns(*directory.file) ||
+          planning.owns(*slot.file));
 }
 
 Result<> set_old_names_aside(Planning& planning, Slot& slot) {
@@ -59,7 +69,8 @@ Result<> set_old_names_aside(Planning& planning, Slot& slot) {
   if (slot.file && slot.is_directory() && is_directory(slot.before) &&
       slot.file->changed < slot.before->changed) {
     for (Slot* const entry : FERRY_TRY(entries_of(planning, slot))) {
-      if (was_gone_at_departure(planning, *entry, slot.before->changed))
+      if (was_gone_at_departure(planning, *entry, slot.before->changed) &&
+          may_rename(planning, *entry))
         FERRY_TRY(set_aside(planning, *entry));
     }
   }
@@ -68,6 +79,20 @@ Result<> set_old_names_aside(Planning& planning, Slot& slot) {
 }
 
 }  // namespace
+
+bool would_have_travelled(const Planning& planning, const Slot& slot) {
+  if (!slot.file) return false;
+  const FileState& file = *slot.file;
+  const auto is_in_slot = [&](const std::string& path) { return is_within(path, slot.real_path); };
+  const bool is_taken = file.owner == planning.real.user()
+                            ? (file.mode & S_IRUSR) != 0
+                            : !planning.given.shared_directories.contains(slot.parent->real_path) &&
+                                  planning.real.may_read(slot.real_path);
+  return is_taken &&
+         (S_ISREG(file.mode) || S_ISDIR(file.mode) || S_ISLNK(file.mode) || S_ISFIFO(file.mode)) &&
+         !local::is_own_name(slot.name) && !local::is_ticket_name(slot.name) &&
+         std::ranges::none_of(planning.given.left_out, is_in_slot);
+}
 
 Result<> set_old_names_aside(Planning& planning) {
   return set_old_names_aside(planning, *FERRY_TRY(planning.tree.slot(".")));

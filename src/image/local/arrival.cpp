@@ -14,6 +14,7 @@
 #include "image/local/disk_room.h"
 #include "image/local/empty_copies.h"
 #include "image/local/left_stores.h"
+#include "image/local/loans.h"
 #include "image/local/new_root.h"
 #include "image/local/outside_roots.h"
 #include "image/local/paths.h"
@@ -37,10 +38,30 @@ Result<Fd> open_nearest(const std::string& path) {
 }
 
 // The name is one that the next arrival removes.
+std::string trial_store_in(const std::string& root) {
+  return fmt::format("{}/{}{:016x}", root, store_prefix, random_number());
+}
+
 bool can_store_in(const std::string& root) {
-  const std::string trial = fmt::format("{}/{}{:016x}", root, store_prefix, random_number());
+  const std::string trial = trial_store_in(root);
   if (mkdir(trial.c_str(), 0) == 0) return rmdir(trial.c_str()) == 0;
   return errno == ENOENT && geteuid() == 0;
+}
+
+// The source has looked for the trial stores once its next plan comes.
+Result<Plan> receive_plan(Stream& stream) {
+  Result<Plan> plan = receive_message<Plan>(stream);
+  if (!plan || plan->may_be_served.empty()) return plan;
+  std::vector<std::string> trials;
+  for (const std::string& root : plan->may_be_served) {
+    const std::string trial = trial_store_in(root);
+    if (works_in_time([trial] { return mkdir(trial.c_str(), S_IRWXU) == 0; }))
+      trials.push_back(trial);
+  }
+  plan = send_message(stream, trials).and_then([&] { return receive_message<Plan>(stream); });
+  for (const std::string& trial : trials)
+    works_in_time([trial] { return rmdir(trial.c_str()) == 0; });
+  return plan;
 }
 
 Result<> check_roots_suit(const Plan& plan) {
@@ -83,6 +104,7 @@ struct Arrival::State {
   std::list<NewRoot> roots;           // one for each of the plan's, but for those in `passed_over`
   std::set<std::string> passed_over;  // unused roots that this host cannot store
   std::optional<std::vector<Bind>> binds;
+  std::vector<Loan> loans;
   std::set<std::string> warnings;
   std::uint64_t memory_bytes = 0;
   std::shared_ptr<EmptyCopies> empty = std::make_shared<EmptyCopies>();
@@ -255,6 +277,21 @@ struct Arrival::State {
     binds.emplace();
     for (NewRoot& root : roots) FERRY_TRY(follow_own_links(root.stored(), mounts));
     for (const auto& [path, view] : views) binds->insert(binds->end(), view.begin(), view.end());
+    return lend_inputs(mounts);
+  }
+
+  Result<> lend_inputs(const Mounts& mounts) {
+    std::set<std::string> inputs;
+    for (const auto* paths : {&plan->same_everywhere, &scope.declared.same_everywhere}) {
+      for (const std::string& path : *paths) {
+        if (is_on_local_disk(path, mounts)) inputs.insert({path, real_path_of(path)});
+      }
+    }
+    for (NewRoot& root : roots) {
+      const WorkingAt working(root.stored().record.root);
+      std::ranges::move(FERRY_TRY(prepare_loans(root.stored(), *binds, inputs, mounts)),
+                        std::back_inserter(loans));
+    }
     return {};
   }
 
@@ -284,7 +321,7 @@ Result<> Arrival::receive(Stream& stream, const OnNewStore& on_new_store) {
     const Disks here = FERRY_TRY(describe_disks());
     FERRY_TRY(send_message(stream, here));
   }
-  const auto all = FERRY_TRY(receive_message<Plan>(stream));
+  const Plan all = FERRY_TRY(receive_plan(stream));
   FERRY_TRY(check_no_name_returns(all));
   if (!state.plan) state.look_at_roots(all);
   Plan plan = state.without_passed_over(all);
@@ -320,7 +357,8 @@ Result<> Arrival::sync() {
 }
 
 Result<> Arrival::mount_for(int pid) {
-  return state_->binds ? bind_for(pid, *state_->binds) : Result<>();
+  if (state_->binds) FERRY_TRY(bind_for(pid, *state_->binds));
+  return note_loans(pid, state_->loans);
 }
 
 std::vector<std::string> Arrival::roots() const {

@@ -1,6 +1,7 @@
 #include "image/local/departure.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
 #include <unistd.h>
 
 #include "base/hang_watch.h"
@@ -8,6 +9,7 @@
 #include "image/files/nameless.h"
 #include "image/local/canary.h"
 #include "image/local/credentials.h"
+#include "image/local/loans.h"
 #include "image/local/outside_roots.h"
 #include "image/local/paths.h"
 #include "image/local/plan.h"
@@ -242,8 +244,13 @@ void sample_listings(const std::string& root, const Tree& tree,
   }
 }
 
-Result<> send_file_of_store(Stream& stream, const std::string& path) {
-  const std::string text = FERRY_TRY(read_file(path));
+Result<> send_states(Stream& stream, const std::string& path, const FileStates& more = {}) {
+  std::string text = FERRY_TRY(read_file(path));
+  if (!more.empty()) {
+    const Fd pieces(memfd_create("states", MFD_CLOEXEC));
+    FERRY_TRY(append_states(pieces.get(), as_changes(more)));
+    text += FERRY_TRY(read_file(path_to(pieces.get())));
+  }
   for (ByteView rest = as_bytes(text);;) {
     const ByteView piece = rest.first(std::min(rest.size(), block_bytes_max));
     FERRY_TRY(send_block(stream, piece));
@@ -258,6 +265,7 @@ struct Departure::State {
   Scope scope;
   std::shared_ptr<const Store> store;
   Duration began = unix_time();
+  Scope without_served;            // `sources` may refer to it
   std::optional<Sources> sources;  // from the first pass on
   std::stop_source cut;
 
@@ -278,8 +286,7 @@ struct Departure::State {
     std::vector<std::string> paths = credentials_of(scope);
     std::erase_if(paths, [&](const std::string& path) {
       return sources->source_of(path) != &source || !is_within(path, source.path) ||
-             !source.rules.excluded.contains(relative_to(path, source.path)) ||
-             !status_at(AT_FDCWD, path);
+             !source.rules.excluded.contains(relative_to(path, source.path));
     });
     return paths;
   }
@@ -293,14 +300,37 @@ struct Departure::State {
     return links;
   }
 
-  // The ranks would get a private copy of what all other nodes share.
-  Result<> check_not_served(const std::vector<std::string>& new_stores) const {
-    for (const std::string& path : new_stores) {
+  // Those in which this host sees a store that the destination has just made.
+  Result<std::vector<std::string>> receive_served_roots(Stream& stream) const {
+    std::vector<std::string> served;
+    for (const std::string& path : FERRY_TRY(receive_message<std::vector<std::string>>(stream))) {
       const Source* const source = sources->source_of(path);
       if (source != nullptr && source->stored == nullptr && status_at(AT_FDCWD, path))
-        return fail("its node serves {0} to the destination; give --same-everywhere {0}",
-                    source->path);
+        served.push_back(source->path);
     }
+    return served;
+  }
+
+  // A root that this host serves to the destination stays, or the ranks would get a private copy of
+  // what all other nodes share.
+  Result<> choose_sources(Stream& stream) {
+    const auto destination = FERRY_TRY(receive_message<Disks>(stream));
+    sources = FERRY_TRY(open_sources(scope, store.get(), destination, arrived()));
+    Plan question{.may_be_served = sources->roots.paths};
+    std::erase_if(question.may_be_served, [&](const std::string& path) {
+      return is_on_local_disk(path, destination.mounts);
+    });
+    if (question.may_be_served.empty()) return {};
+    FERRY_TRY(send_message(stream, question));
+    const std::vector<std::string> served = FERRY_TRY(receive_served_roots(stream));
+    if (served.empty()) return {};
+    without_served = scope;
+    std::ranges::copy(served, std::back_inserter(without_served.declared.same_everywhere));
+    std::erase_if(without_served.declared.local, [&](const std::string& path) {
+      const Source* const source = sources->source_of(path);
+      return source != nullptr && std::ranges::count(served, source->path) > 0;
+    });
+    sources = FERRY_TRY(open_sources(without_served, store.get(), destination, arrived()));
     return {};
   }
 
@@ -311,6 +341,7 @@ struct Departure::State {
       plan = {source.path, record.home_node, record.left_home, record.generation + 1,
               record.started};
       plan.renamed = find_renamed(*source.stored, tree);
+      plan.cleared = cleared_paths(*source.stored);
     }
     for (const Directory& directory : tree) {
       if (!directory.is_shared) continue;
@@ -394,9 +425,9 @@ struct Departure::State {
       if (source.stored != nullptr)
         options.originals = FERRY_TRY(Originals::read(*source.stored)).value_or(Originals());
       source.sender.emplace(source.top.get(), std::move(options));
-      for (const char* name : {"/origin", "/baseline"}) {
-        if (source.stored != nullptr)
-          FERRY_TRY(send_file_of_store(stream, source.stored->directory + name));
+      if (const StoredRoot* const stored = source.stored) {
+        FERRY_TRY(send_states(stream, stored->file("origin"), cleared_states(*stored)));
+        FERRY_TRY(send_states(stream, stored->file("baseline")));
       }
     }
     FERRY_TRY(source.sender->send(stream, std::move(tree), writers,
@@ -407,10 +438,7 @@ struct Departure::State {
 
   Result<> send_pass(Stream& stream, std::span<const int> pids, bool is_last) {
     TableRoom room(scope.free_memory, sources ? TableRoom::Pass::later : TableRoom::Pass::first);
-    if (!sources) {
-      const auto destination = FERRY_TRY(receive_message<Disks>(stream));
-      sources = FERRY_TRY(open_sources(scope, store.get(), destination, arrived()));
-    }
+    if (!sources) FERRY_TRY(choose_sources(stream));
     FERRY_TRY(check_unchanged(sources->roots.writable_outside, sources->mounts, arrived(),
                               scope.accepted));
     FERRY_TRY(sources->outside->check());
@@ -429,7 +457,11 @@ struct Departure::State {
     for (std::size_t index = 0; index < trees.size(); ++index)
       FERRY_TRY(send_root(stream, sources->all[index], std::move(trees[index]), writers, is_last));
     if (is_last || trees.empty()) return {};
-    return check_not_served(FERRY_TRY(receive_message<std::vector<std::string>>(stream)));
+    // The destination's mount may have been silent at first, or lie behind a symbolic link.
+    const std::vector<std::string> served = FERRY_TRY(receive_served_roots(stream));
+    if (served.empty()) return {};
+    return fail("its node serves {0} to the destination; give --same-everywhere {0}",
+                served.front());
   }
 
   // A disk that has been left out stays unused only as long as the earlier watches say so.
