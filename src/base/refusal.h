@@ -18,6 +18,8 @@ enum class ErrorKind : std::uint8_t {
   job_not_served,   // a node has an agent, which is not in the job that was asked about
   unanswered,       // an order was sent, and may be carried out, but no answer has come
   bad_usage,        // the command line names something that does not exist
+  port_closed,      // a call was refused with a TCP reset; see net/callee_state.h
+  wrong_key,        // the other end of a call has another key
 };
 
 template <class... Args>

@@ -11,6 +11,7 @@
 #include "base/log.h"
 #include "base/refusal.h"
 #include "base/timeouts/commands.h"
+#include "net/callee_state.h"
 #include "net/key_delivery.h"
 #include "protocol/release.h"
 
@@ -70,12 +71,10 @@ class Search {
     // The port of an agent that is just dying takes a call and then resets it.
     if ((number == ECONNRESET || number == EPIPE) && called_again_.insert(node).second)
       return call(node);
-    // Another key means that another job's agent has the port now.
-    is_unserved_ = error.kind == ErrorKind::job_not_served;
-    if (number == ECONNREFUSED || is_unserved_ || number == EACCES) ++gone_;
-    const bool tells_why =
-        number == ECONNREFUSED || number == ETIMEDOUT || number == EPROTONOSUPPORT;
-    absence_ = tells_why ? number : 0;
+    kind_ = error.kind;
+    if (kind_ == ErrorKind::job_not_served || net::judge_callee(error) != net::CalleeState::unknown)
+      ++gone_;
+    absence_ = number == ETIMEDOUT || number == EPROTONOSUPPORT ? number : 0;
     if (first_error_.empty()) {
       first_error_ = fmt::format("{}: {}", contact_.nodes[node].name, error.message);
     }
@@ -89,10 +88,8 @@ class Search {
       return fail_as(ErrorKind::job_not_running, "job {} is not running", contact_.name);
     }
     if (candidates_.size() == 1) {
-      return tl::unexpected(
-          Error{.message = "cannot reach " + first_error_,
-                .error_number = absence_,
-                .kind = is_unserved_ ? ErrorKind::job_not_served : ErrorKind::other});
+      return tl::unexpected(Error{
+          .message = "cannot reach " + first_error_, .error_number = absence_, .kind = kind_});
     }
     return fail("cannot reach any node of job {}; {}", contact_.name, first_error_);
   }
@@ -114,9 +111,9 @@ class Search {
   std::set<NodeId> called_again_;
   std::size_t called_ = 0;
   std::size_t gone_ = 0;
-  bool is_unserved_ = false;  // by the last node that was given up
-  int absence_ = 0;           // the error number of a search for one node
-  std::string first_error_;   // the error of the first node that failed
+  ErrorKind kind_{};         // of the last node that was given up
+  int absence_ = 0;          // the error number of a search for one node
+  std::string first_error_;  // the error of the first node that failed
 };
 
 std::string list(const std::vector<Contact>& contacts) {

@@ -61,7 +61,7 @@ using OnReached = std::function<void(Result<Reached>)>;
 // Connects to the first candidate that answers. Earlier candidates get a head start. If every node
 // of the job says that the job is over, the contact file is removed and the error is of the kind
 // job_not_running. Otherwise, for one candidate, it is job_not_served if its agent has not joined
-// the job. Its number is ECONNREFUSED if there is no agent, and EPROTONOSUPPORT for an agent of
+// the job, and port_closed if there is no agent. Its number is EPROTONOSUPPORT for an agent of
 // another version.
 [[nodiscard]] net::Pending reach_agent(net::Loop& loop, const Contact& contact,
                                        std::vector<NodeId> candidates, OnReached done,

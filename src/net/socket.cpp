@@ -7,6 +7,7 @@
 #include <optional>
 
 #include "base/check.h"
+#include "base/refusal.h"
 #include "base/text.h"
 #include "net/interfaces.h"
 #include "net/loop_state.h"
@@ -109,6 +110,7 @@ class Connecting {
     if (packets_ == Packets::small)
       set_option(socket_.get(), IPPROTO_TCP, TCP_MAXSEG, small_segment_bytes);
     if (packets_ == Packets::unpaced) avoid_pacing(socket_.get());
+    set_option(socket_.get(), IPPROTO_IPV6, IPV6_RECVERR, 1);  // for has_icmp_error()
     if (connect(socket_.get(), endpoint.data(), endpoint.size()) != 0 && errno != EINPROGRESS) {
       return failure(errno);
     }
@@ -125,6 +127,7 @@ class Connecting {
     // The node may have returned with another address, which a slow name server has yet to give.
     if (error == EHOSTUNREACH && lookup_) return watch_.reset();
     if (error != 0) return finish(failure(error));
+    set_option(socket_.get(), IPPROTO_IPV6, IPV6_RECVERR, 0);  // or any ICMP error would break it
     finish(std::move(socket_));
   }
 
@@ -137,7 +140,9 @@ class Connecting {
 
   tl::unexpected<Error> failure(int error_number) const {
     errno = error_number;
-    return fail_errno("cannot connect to {}", to_string(address_));
+    auto failed = fail_errno("cannot connect to {}", to_string(address_));
+    if (error_number == ECONNREFUSED) failed.value().kind = ErrorKind::port_closed;
+    return failed;
   }
 
   void finish(Result<Fd> outcome) {

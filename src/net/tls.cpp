@@ -4,6 +4,7 @@
 #include <openssl/ssl.h>
 
 #include "base/check.h"
+#include "base/refusal.h"
 #include "base/text.h"
 
 namespace ferry::net {
@@ -70,7 +71,9 @@ SSL_CTX* make_context() {
 }
 
 tl::unexpected<Error> wrong_key() {
-  return tl::unexpected(Error{"the two ends do not have the same key", EACCES});
+  return tl::unexpected(Error{.message = "the two ends do not have the same key",
+                              .error_number = EACCES,
+                              .kind = ErrorKind::wrong_key});
 }
 
 }  // namespace

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/timeouts/job.h"
+#include "net/callee_state.h"
 
 namespace ferry::agent {
 namespace {
@@ -17,8 +18,9 @@ Duration timeout_for(protocol::NodeRange nodes) {
 }
 
 std::string advice_for(const Error& error) {
-  if (error.error_number == EACCES) return "; give ferry run and every agent the same --key file";
-  if (error.error_number == ECONNREFUSED) return "; no ferry agent listens there";
+  if (error.kind == ErrorKind::wrong_key)
+    return "; give ferry run and every agent the same --key file";
+  if (net::is_refusal(error)) return "; no ferry agent listens there";
   return "";
 }
 

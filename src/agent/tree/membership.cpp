@@ -1,6 +1,7 @@
 #include "agent/tree/membership.h"
 
 #include "agent/request.h"
+#include "net/callee_state.h"
 
 namespace ferry::agent {
 
@@ -8,10 +9,9 @@ namespace tree = protocol::tree;
 
 namespace {
 
-// Another key means that the agent of another job has the port.
 tree::Finding finding_of(const Error& error) {
-  const bool is_refusal = error.error_number == ECONNREFUSED || error.error_number == EACCES;
-  return is_refusal ? tree::Finding::refused : tree::Finding::unknown;
+  const bool may_live = net::judge_callee(error) == net::CalleeState::unknown;
+  return may_live ? tree::Finding::unknown : tree::Finding::refused;
 }
 
 }  // namespace

@@ -9,6 +9,7 @@
 #include "base/timeouts/rejoin.h"
 #include "cli/rejoin/agent_restart.h"
 #include "cli/status/inquiry.h"
+#include "net/callee_state.h"
 #include "protocol/ledger/holds.h"
 #include "protocol/roll/view.h"
 
@@ -40,7 +41,7 @@ Result<> drain_once_joined(const Contact& contact, NodeId node, const move::Hold
   const Instant until = std::min(limit, Clock::now() + timeouts::agent_rejoin);
   for (;; std::this_thread::sleep_for(timeouts::rejoin_poll_interval)) {
     completion = dispatch(contact, {{node, order}}, limit).at(node);
-    if (completion || completion.error().error_number == ECONNREFUSED) return {};
+    if (completion || net::is_refusal(completion.error())) return {};
     if (!failed_as(completion, ErrorKind::job_not_served) || Clock::now() > until) break;
   }
   return fail("{}; it may be returning to the job, so drain it again", completion.error().message);
@@ -77,7 +78,7 @@ Result<> forestall_return(const Contact& contact, NodeId node, const move::HoldO
                           Instant limit, Result<move::Completion>& completion) {
   if (failed_as(completion, ErrorKind::job_not_served))
     return drain_once_joined(contact, node, order, limit, completion);
-  if (completion.error().error_number != ECONNREFUSED) return {};
+  if (!net::is_refusal(completion.error())) return {};
   const protocol::JobSpec spec = FERRY_TRY(fetch_spec(contact));
   if (spec.agents.launcher != protocol::Launcher::ssh || !spec.rejoin_config.automatic) return {};
   const std::uint64_t boot =

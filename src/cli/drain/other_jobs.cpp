@@ -41,7 +41,8 @@ std::vector<SharedNode> find_shared_nodes(const Contact& own, std::span<const No
     const auto hear = [&, shared](const Result<Reached>& reached) {
       const int absence = reached ? 0 : reached.error().error_number;
       const bool has_agent = reached || absence == ETIMEDOUT || absence == EPROTONOSUPPORT;
-      if (has_agent || absence == ECONNREFUSED || failed_as(reached, ErrorKind::job_not_served))
+      if (has_agent || failed_as(reached, ErrorKind::port_closed) ||
+          failed_as(reached, ErrorKind::job_not_served))
         served.push_back({shared.own, shared.job, shared.theirs, !reached, has_agent});
       if (++answers == calls.size()) loop.stop();
     };

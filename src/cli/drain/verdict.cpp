@@ -4,6 +4,7 @@
 
 #include "base/timeouts/commands.h"
 #include "cli/drain/absent_node.h"
+#include "net/callee_state.h"
 
 namespace ferry::cli {
 namespace {
@@ -23,8 +24,7 @@ void judge_by_reports(const Contact& contact, const move::HoldOrder& hold,
     } else if (view->nodes[node].report.cordon != protocol::Cordon::drained) {
       failure = move::was_reopened;
     } else if (const auto call = missed.find(node); call != missed.end()) {
-      if (view->nodes[node].report.quitting && call->second.error().error_number == ECONNREFUSED)
-        continue;
+      if (view->nodes[node].report.quitting && net::is_refusal(call->second.error())) continue;
       if (const Result<> held = hold_absent_node(contact, node, hold, limit, call->second); !held)
         failure = held.error().message;
     }

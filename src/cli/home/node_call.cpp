@@ -9,6 +9,7 @@
 #include "base/timeouts/home.h"
 #include "cli/launch/own_host.h"
 #include "cli/rejoin/agent_restart.h"
+#include "net/callee_state.h"
 #include "scheduler/steps.h"
 
 namespace ferry::cli {
@@ -62,7 +63,7 @@ void NodeCall::probe(const Error& why_no_agent) {
   const auto go_on = [this, why_no_agent](const Result<Fd>& socket) {
     const protocol::Address& address = node_.address;
     const bool stands_in = is_loopback_ip(address.ip_at_launch) || is_loopback_ip(address.host);
-    const bool is_refused = !socket && socket.error().error_number == ECONNREFUSED;
+    const bool is_refused = !socket && net::is_refusal(socket.error());
     const bool is_this_host = std::ranges::count(nodes_on_this_host(setting_.spec.nodes), id_) > 0;
     is_up_ = socket || ((is_refused || is_this_host) && !stands_in);
     // ssh may get through a firewall that drops the probe. srun would wait for minutes.

@@ -6,15 +6,13 @@
 #include "agent/request.h"
 #include "base/timeouts/job.h"
 #include "cli/launch/launchers.h"
+#include "net/callee_state.h"
 
 namespace ferry::cli {
 namespace {
 
-// Another key means that another job's agent has the port now.
 bool has_left(const Result<agent::Response>& answer) {
-  if (!answer) {
-    return answer.error().error_number == ECONNREFUSED || answer.error().error_number == EACCES;
-  }
+  if (!answer) return net::judge_callee(answer.error()) != net::CalleeState::unknown;
   const auto* serving = std::get_if<protocol::Serving>(&answer->reply);
   return serving != nullptr && !serving->this_job;
 }
