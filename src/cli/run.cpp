@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "agent/tree/time_limit.h"
 #include "base/loss.h"
 #include "base/text.h"
 #include "base/timeouts/rejoin.h"
@@ -33,7 +34,6 @@
 namespace ferry::cli {
 namespace {
 
-constexpr int exit_timed_out = 110;  // as mpirun's
 constexpr off_t detached_input_bytes_max = mebibyte;
 
 struct Options : LaunchLine {
@@ -248,6 +248,7 @@ Result<Plan> plan_job(const Options& options) {
   if (options.job.native && options.link != "auto") {
     return fail("with --native, MPI chooses its own transports; drop it, or --link");
   }
+  if (options.timeout_seconds) plan.spec.time_limit = {from_seconds(*options.timeout_seconds)};
   plan.spec.link = options.link;
   plan.spec.independent_ranks = options.independent_ranks;
   plan.spec.declared = FERRY_TRY(checked_directories(options.directories));
@@ -259,11 +260,8 @@ int follow(net::Loop& loop, const Options& options, Launch& launch, Foreground& 
   Console& console = foreground.console();
   launch.agents().on_death([&](NodeId node) { console.agent_died(node); });
   net::Timer time_limit(loop);
-  if (const auto seconds = options.timeout_seconds) {
-    time_limit.after(from_seconds(*seconds), [&console, seconds] {
-      console.stop_job({exit_timed_out, fmt::format("the job ran out of its {:g} s", *seconds)});
-    });
-  }
+  if (const auto& limit = launch.spec().time_limit)  // the agents keep it too, but they may hang
+    time_limit.after(limit->length, [&] { console.stop_job(agent::job_exit_at(*limit)); });
   const int exit_status = foreground.follow();
   // `ferry watch` and the agents serve a job that may go on. Nothing cuts a
   // launcher off from stand-in nodes.

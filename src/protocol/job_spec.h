@@ -134,6 +134,11 @@ struct InputSource {
   std::optional<std::int64_t> origin;
 };
 
+struct TimeLimit {
+  Duration length{};
+  Duration used{};  // when the spec was sent
+};
+
 struct JobSpec {
   JobId id = 0;
   std::string name;
@@ -152,6 +157,7 @@ struct JobSpec {
   std::optional<InputSource> input_source;  // the first launcher's
   Duration node_timeout = timeouts::default_node_timeout;
   Duration unattended_timeout = timeouts::default_unattended;
+  std::optional<TimeLimit> time_limit;
   AutoDrainConfig auto_drain_config;
   RejoinConfig rejoin_config;
   std::vector<std::string> interfaces;  // names or subnets; empty to take the fastest network

@@ -23,6 +23,7 @@
 #include "agent/moves/spreading.h"
 #include "agent/request.h"
 #include "agent/tree/suspension_watch.h"
+#include "agent/tree/time_limit.h"
 #include "agent/tree/tree.h"
 #include "base/log.h"
 #include "base/overloaded.h"
@@ -92,6 +93,14 @@ struct Job::Parts {
     serve_commands();
     home_service.begin_job(spec, context.self, {credentials, permit}, !rejoins);
     check_contact_later();
+    keep_time_limit();
+  }
+
+  void keep_time_limit() {
+    if (!spec.time_limit) return;
+    time_limit.after(spec.time_limit->length - spec.time_limit->used, [this] {
+      if (!ending) tree.order_stop(job_exit_at(*spec.time_limit));
+    });
   }
 
   void serve_commands() {
@@ -300,15 +309,16 @@ struct Job::Parts {
   void invite(const protocol::tree::Absent& absent) {
     const NodeId node = absent.node;
     if (ending || invitations.contains(node)) return;
-    const protocol::Offer offer{FERRY_VERSION,
-                                spec,
-                                {node, node + 1},
-                                permit,
-                                true,
-                                absent.predecessors,
-                                absent.replaced,
-                                context.on_tunnel,
-                                absent.holds};
+    protocol::Offer offer{FERRY_VERSION,
+                          spec,
+                          {node, node + 1},
+                          permit,
+                          true,
+                          absent.predecessors,
+                          absent.replaced,
+                          context.on_tunnel,
+                          absent.holds};
+    if (spec.time_limit) offer.spec.time_limit->used += Clock::now() - joined_at;
     invitations[node] = request(context.loop, spec.nodes.at(node).address, context.credentials,
                                 offer, timeouts::rejoin_offer,
                                 [this, node](const Result<Response>&) { invitations.erase(node); });
@@ -452,6 +462,8 @@ struct Job::Parts {
   net::Timer contact_check;
   net::Timer quit_deadline;
   net::Timer quit_question;
+  net::Timer time_limit{context.loop};
+  const Instant joined_at = Clock::now();
 };
 
 Job::Job(net::Loop& loop, protocol::Offer offer, const net::Credentials& credentials,
