@@ -72,6 +72,12 @@ constexpr Duration slurm_drain_retry = 60s;
 
 // The time that Ctrl-Z gets to reach the ranks, before the launcher stops itself.
 constexpr Duration suspend_delay = 200ms;
+// How long the launcher waits before that for the root to confirm the signal. A silent root has a
+// successor by then.
+constexpr Duration suspend_confirmation = 10s;
+// How long other hosts must have refused commands before their job's contact file is removed. The
+// refusals may be a firewall's.
+constexpr Duration refused_contact = 24h;
 // Interrupts within this time count as one, because timeout(1) and batch systems signal both a
 // process and its group.
 constexpr Duration repeated_interrupt = 1s;
