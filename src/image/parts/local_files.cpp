@@ -17,7 +17,7 @@ Result<SpaceBooking> book_local_files(std::span<const local::RootUsage> roots,
   SpaceNeeds needs;
   for (const auto& [root, usage, is_unused] : roots) {
     std::string path = root;
-    while (is_missing(tree.open(path))) path = parent_of(path);
+    while (path != "/" && is_missing(tree.open(path))) path = parent_of(path);
     needs.add(FERRY_TRY(tree.open(path)), usage);
   }
   SpaceBooking booking = FERRY_TRY(needs.book());
