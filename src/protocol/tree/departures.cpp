@@ -13,6 +13,8 @@ bool Departures::take_turn(NodeId node, Instant now) {
 void Departures::note(NodeId node, Finding finding, Instant now) {
   Node& known = nodes_[node];
   if (known.proof == Finding::down) return;
+  known.first_sign =
+      finding == Finding::unknown ? std::nullopt : std::optional(known.first_sign.value_or(now));
   if (finding != Finding::refused) {
     known.refusing_since.reset();
     known.proof = finding;
@@ -26,6 +28,11 @@ void Departures::note(NodeId node, Finding finding, Instant now) {
 Finding Departures::proof_for(NodeId node) const {
   const auto known = nodes_.find(node);
   return known != nodes_.end() ? known->second.proof : Finding::unknown;
+}
+
+std::optional<Instant> Departures::first_sign_for(NodeId node) const {
+  const auto known = nodes_.find(node);
+  return known != nodes_.end() ? known->second.first_sign : std::nullopt;
 }
 
 bool Departures::rests_on_refusals() const {

@@ -30,12 +30,14 @@ class Departures {
   }
 
   Finding proof_for(NodeId node) const;  // `unknown` unless the node's agent is gone
+  std::optional<Instant> first_sign_for(NodeId node) const;
   bool rests_on_refusals() const;
 
  private:
   struct Node {
     Instant next_question{};
     std::optional<Instant> refusing_since;  // set while every finding since has been `refused`
+    std::optional<Instant> first_sign;      // set while no finding since has been `unknown`
     Finding proof = Finding::unknown;
   };
 

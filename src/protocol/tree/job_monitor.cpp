@@ -61,7 +61,9 @@ std::optional<Duration> JobMonitor::time_with_ranks() const {
 
 void JobMonitor::note_deaths(const std::vector<Identity>& dead) {
   for (const auto [node, incarnation] : dead) {
-    if (node < spec_.node_count()) deaths_[node] = incarnation;
+    if (node >= spec_.node_count()) continue;
+    deaths_[node] = incarnation;
+    deaths_reported_at_.try_emplace(node, now_);
   }
 }
 
@@ -113,8 +115,30 @@ bool JobMonitor::has_lost_rank_to_death() const {
     if (destination && !is_dead(*destination) && !table_.in_touch(*destination)) return false;
     const NodeTable::Row* row = table_.find({node, *host});
     const auto known_at = row != nullptr ? table_.last_known(*row) : std::nullopt;
-    return known_at && *known_at + timing_.brief_loss > since;
+    if (!known_at || *known_at + timing_.brief_loss <= since) return false;
+    return died_in_sight(node, since) || !any_node(spec_, [&](NodeId other) {
+             return may_have_taken_ranks(other, counted.first.since);
+           });
   });
+}
+
+// A node that was silent before it was found dead may have been drained in that time.
+bool JobMonitor::died_in_sight(NodeId node, Instant missed_at) const {
+  const Duration margin = timing_.silence + 2 * timing_.heartbeat;
+  const auto is_close = [&](Instant sign) { return std::chrono::abs(sign - missed_at) < margin; };
+  if (table_.in_touch(node)) return is_close(table_.latest_incarnation(node)->lost_at);
+  const auto report = deaths_reported_at_.find(node);
+  if (report != deaths_reported_at_.end() && is_close(report->second)) return true;
+  const std::optional<Instant> sign = departures_.first_sign_for(node);
+  return sign && is_close(*sign);
+}
+
+bool JobMonitor::may_have_taken_ranks(NodeId node, Instant missed_at) const {
+  if (table_.in_touch(node) || is_dead(node)) return false;
+  const NodeTable::Row* row = table_.latest_incarnation(node);
+  if (row == nullptr) return true;
+  return row->record.report.cordon != Cordon::drained &&
+         table_.last_known(*row).value_or(row->lost_at) + timing_.brief_loss > missed_at;
 }
 
 bool JobMonitor::rest_is_gone() const {

@@ -32,7 +32,7 @@ class JobMonitor {
   // rank without the root knowing. The answer is only as recent as the table.
   bool loss_is_certain() const;
   // Whether some rank has been missing for a brief timeout, and was last seen on a node that is
-  // known to be dead. No silent node is then worth the rest of the wait.
+  // known to be dead, and that cannot have given it to a silent node.
   bool has_lost_rank_to_death() const;
   JobExit job_exit_on_loss() const;
 
@@ -62,6 +62,8 @@ class JobMonitor {
   bool is_dead(Identity identity) const;
   bool is_dead(NodeId node) const;
   bool is_host_dead(NodeId node, std::optional<Incarnation> host) const;
+  bool died_in_sight(NodeId node, Instant missed_at) const;
+  bool may_have_taken_ranks(NodeId node, Instant missed_at) const;
   bool is_expected(NodeId node) const;
   const NodeTable::Row* host_of(const RankTable::Entry& entry) const;
   bool is_output_missing(Rank rank, const Ending& ending) const;
@@ -79,8 +81,9 @@ class JobMonitor {
   RankTable rank_table_;  // matches table_ as of the last update()
   Instant since_;         // the start of the term; no silence counts from earlier
   Instant now_;           // of the last update()
-  std::optional<Instant> ranks_seen_since_;  // set exactly while table_.hosts_ranks()
-  std::map<NodeId, Incarnation> deaths_;     // the agents whose death the launcher has reported
+  std::optional<Instant> ranks_seen_since_;       // set exactly while table_.hosts_ranks()
+  std::map<NodeId, Instant> deaths_reported_at_;  // has the keys of deaths_
+  std::map<NodeId, Incarnation> deaths_;  // the agents whose death the launcher has reported
 };
 
 }  // namespace ferry::protocol::tree

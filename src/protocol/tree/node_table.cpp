@@ -39,8 +39,11 @@ bool NodeTable::withdraw(NodeId voucher, Instant now) {
 
 void NodeTable::take_history(const Changes& history, Instant now) {
   if (history.through > 0) copied_at_ = now;
-  for (const Record& record : history.records)
-    learn(record, now).in_touch_with_root = record.in_touch;
+  for (const Record& record : history.records) {
+    Row& row = learn(record, now);
+    if (row.in_touch_with_root && !record.in_touch && !row.record.in_touch) row.lost_at = now;
+    row.in_touch_with_root = record.in_touch;
+  }
 }
 
 NodeTable::Row& NodeTable::learn(const Record& record, Instant now) {

@@ -15,8 +15,8 @@ class NodeTable {
   struct Row {
     Record record;            // its version never falls; in_touch exactly if there is a voucher
     std::uint64_t stamp = 0;  // the sequence number of its last change
-    std::vector<NodeId> vouchers;     // the children, or this member, that report it as in touch
-    Instant lost_at;                  // when in_touch last changed, or else when the row was added
+    std::vector<NodeId> vouchers;  // the children, or this member, that report it as in touch
+    Instant lost_at;               // when in_touch last changed, the root lost it, or it was added
     bool in_touch_with_root = false;  // the root's last copy of its table had it in touch
     bool was_in_touch = false;        // it has had a voucher
     NodeSummary summary;              // of record.report

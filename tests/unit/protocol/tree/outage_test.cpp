@@ -113,6 +113,22 @@ TEST(TreeOutage, ASpareThatWasCutOffDoesNotStopTheJobForANodeThatDiedEmpty) {
   expect_success(world);
 }
 
+TEST(TreeOutage, HostsThatAreCutOffDoNotStopTheJobForANodeThatWasDrainedMeanwhile) {
+  for (const NodeId exile : {0, 1}) {
+    World world({.hosts = {0, 1, 2}, .node_timeout = by_default});
+    world.separate({exile});
+    world.run_for(20s);
+    world.drain(2, 3);
+    world.kill(2);
+    world.heal();
+    world.separate({exile, 2});
+    world.run_for(5min);
+    EXPECT_FALSE(world.anyone_ended()) << exile;
+    world.heal();
+    expect_success(world);
+  }
+}
+
 TEST(TreeOutage, BriefRefusalsAreNoProof) {
   World world({.node_timeout = by_default});
   world.pause(2);
