@@ -91,11 +91,21 @@ Duration JobMonitor::longest_missing(bool launched) const {
   return longest;
 }
 
-bool JobMonitor::loss_is_certain() const {
+bool JobMonitor::misses_ranks_of(NodeId node) const {
+  return std::ranges::any_of(rank_table_.absences(), [node](const auto& counted) {
+    return counted.first.node == node && counted.first.host && !counted.first.destination;
+  });
+}
+
+bool JobMonitor::loss_is_certain(bool launched) const {
   Instant first_missed = never;
   for (const auto& [absence, count] : rank_table_.absences()) {
     if (absence.in_doubt) continue;
-    if (!is_host_dead(absence.node, absence.host) || absence.claimed) return false;
+    // The rank was never reported there, so the agent that had it has gone with all its reports.
+    const bool is_not_there =
+        launched && !absence.host && !absence.destination && table_.in_touch(absence.node);
+    if (!(is_not_there || is_host_dead(absence.node, absence.host)) || absence.claimed)
+      return false;
     first_missed = std::min(first_missed, absence.since);
   }
   if (first_missed == never) return false;
@@ -188,6 +198,7 @@ std::string JobMonitor::describe_fate(const RankTable::Entry& entry) const {
   if (departures_.proof_for(entry.view.location.node) == Finding::down)
     return "Slurm has set it down";
   if (is_host_dead(entry.view.location.node, entry.host)) return "its agent died";
+  if (table_.in_touch(entry.view.location.node)) return "its agent died";
   const bool has_waited = longest_missing(true) >= timing_.loss;
   return has_waited ? fmt::format("silent for over {:g} s", to_seconds(timing_.timeout)) : "silent";
 }

@@ -28,9 +28,10 @@ class JobMonitor {
   // whose node has never reported gets extra time.
   Duration longest_missing(bool launched) const;
 
-  // Whether the node of every missing rank is known to be dead, and no other node could have the
-  // rank without the root knowing. The answer is only as recent as the table.
-  bool loss_is_certain() const;
+  // Whether the node of every missing rank is known to be dead or to lack it, and no other node
+  // could have the rank without the root knowing. The answer is only as recent as the table.
+  bool loss_is_certain(bool launched) const;
+  bool misses_ranks_of(NodeId node) const;
   // Whether some rank has been missing for a brief timeout, and was last seen on a node that is
   // known to be dead, and that cannot have given it to a silent node.
   bool has_lost_rank_to_death() const;

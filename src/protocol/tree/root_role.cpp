@@ -163,7 +163,7 @@ bool RootRole::is_close_to_job_exit() const {
 // The dead node may have moved its ranks away just before it died. So the loss is proved only if
 // all other nodes have reported after a short grace period, and none of them has the ranks.
 bool RootRole::death_is_proved() {
-  if (!job_monitor_->loss_is_certain()) {
+  if (!job_monitor_->loss_is_certain(state_.facts.launched)) {
     death_suspected_at_.reset();
     return false;
   }
@@ -239,6 +239,9 @@ void RootRole::name_absentees() {
   const std::size_t enough = state_.actions.size() + absent_nodes_per_heartbeat;
   for (NodeId step = 0; step < state_.spec.node_count() && state_.actions.size() < enough; ++step) {
     absentee_cursor_ = (absentee_cursor_ + 1) % state_.spec.node_count();
+    // A new agent might become the root, and would not know which ranks its node had.
+    if (absentee_cursor_ < state_.self.node && job_monitor_->misses_ranks_of(absentee_cursor_))
+      continue;
     if (job_monitor_->silence_of(absentee_cursor_) >= state_.patience.silence()) {
       state_.actions.emplace_back(describe_absence(absentee_cursor_));
     }
