@@ -151,6 +151,12 @@ bool JobMonitor::may_have_taken_ranks(NodeId node, Instant missed_at) const {
          table_.last_known(*row).value_or(row->lost_at) + timing_.brief_loss > missed_at;
 }
 
+bool JobMonitor::saw_a_host_die() const {
+  return std::ranges::any_of(rank_table_.absences(), [this](const auto& counted) {
+    return died_in_sight(counted.first.node, counted.first.since);
+  });
+}
+
 bool JobMonitor::rest_is_gone() const {
   return !rank_table_.complete() &&
          !any_node(spec_, [this](NodeId node) { return !table_.in_touch(node) && !is_dead(node); });

@@ -35,6 +35,7 @@ class JobMonitor {
   // Whether some rank has been missing for a brief timeout, and was last seen on a node that is
   // known to be dead, and that cannot have given it to a silent node.
   bool has_lost_rank_to_death() const;
+  bool saw_a_host_die() const;
   JobExit job_exit_on_loss() const;
 
   // Whether ranks are missing, and every node that is out of touch is known to be dead.

@@ -193,11 +193,21 @@ bool RootRole::has_kept_output_long_enough() const {
   return state_.now - std::max(state_.ended_at, lost_for_good) >= state_.spec.unattended_timeout;
 }
 
+// Whether the hosts died in this member's sight while the job had no launcher. They cannot then
+// have left with the job's end.
+bool RootRole::has_the_only_status() const {
+  const bool had_launcher =
+      state_.facts.ending->told_launcher ||
+      state_.launcher_lost_at >= state_.now - job_monitor_->term() - state_.timing.silence;
+  return !had_launcher && !state_.retired && !state_.woke_at && job_monitor_->saw_a_host_die();
+}
+
 // Whether all other agents have gone, and this part of the job has slept through that or has
 // nothing to tell. A launcher that still runs has found it by then. A part with nothing to tell
 // waits for silent agents only as long as it searches for them.
 bool RootRole::has_outlived_the_job() const {
   const bool is_empty = job_monitor_->rank_table().accounted() == 0;
+  if (is_empty && has_the_only_status()) return false;
   if (is_empty && state_.now - state_.ended_at >= state_.timing.rejoin_timeout) return true;
   if (state_.now - state_.ended_at < state_.timing.silence || !job_monitor_->rest_is_gone())
     return false;

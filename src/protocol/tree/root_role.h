@@ -50,6 +50,7 @@ class RootRole {
   bool may_dismiss() const;
   bool is_left_behind() const;
   bool has_kept_output_long_enough() const;
+  bool has_the_only_status() const;
   bool has_outlived_the_job() const;
   std::optional<Answer::Content> try_to_answer(const Held& held);
 
