@@ -181,6 +181,12 @@ void Console::State::conclude() {
         "the job may have ended while this launcher was suspended, and then `ferry stop` or `ferry "
         "attach` has had its status; or else ");
   }
+  // Nothing cuts a launcher off from stand-in nodes.
+  if (membership->may_have_missed_stop() && spec.agents.launcher != protocol::Launcher::stand_in) {
+    ending.binding = false;
+    ending.job_exit.reason =
+        "the job has not confirmed the order to stop, so it may go on; `ferry stop` ends it";
+  }
   if (on_end && ending.binding && membership->facts().launched && !ending.missing_output.empty())
     say("the last output of {} may be missing", ending.missing_output);
   const DetachOutcome detach_outcome =

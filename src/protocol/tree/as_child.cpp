@@ -109,6 +109,7 @@ void Member::take_reply(const Reply& reply) {
   state_.merge(reply.facts);
   if (reply.facts.ending) {
     state_.end(*reply.facts.ending);
+    state_.is_stop_unconfirmed = false;
     state_.news_for_parent |= state_.is_launcher() && reply.facts.ending->is_final;
     const bool is_ordered = state_.facts.ending->is_ordered;
     state_.facts.ending = reply.facts.ending;  // if there are several endings, the root's counts

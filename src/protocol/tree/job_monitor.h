@@ -40,6 +40,7 @@ class JobMonitor {
 
   // Whether ranks are missing, and every node that is out of touch is known to be dead.
   bool rest_is_gone() const;
+  bool rest_is_surely_gone() const { return rest_is_gone() && !departures_.rests_on_refusals(); }
 
   // Whether some node is out of touch for so short a time that it may only be changing its parent.
   bool expects_anyone() const;

@@ -152,9 +152,13 @@ void Member::stop_job(const JobExit& job_exit, Instant now) {
 
 void Member::order_stop(const JobExit& job_exit, Instant now) {
   advance(now);
-  state_.end({.job_exit = job_exit});
-  state_.facts.ending->is_ordered = state_.news_for_parent = true;
+  state_.order_stop(job_exit);
   settle();
+}
+
+bool Member::may_have_missed_stop() const {
+  return state_.is_stop_unconfirmed &&
+         (state_.parent || !root_.job_monitor().rest_is_surely_gone());
 }
 
 void Member::report_now(Instant now) {

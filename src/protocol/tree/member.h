@@ -69,6 +69,8 @@ class Member {
 
   // For the launcher.
   void signal(int number, Instant now);
+  // Whether the job may not have heard of the stop that this launcher has ordered.
+  bool may_have_missed_stop() const;
   void agent_died(NodeId node, Instant now);
   // While this is set, the launcher never gives up on a job that it cannot reach.
   void keep_waiting(bool waits) { state_.keeps_waiting = waits; }

@@ -145,6 +145,12 @@ void MemberState::end(const Ending& ending) {
   actions.emplace_back(Ended{ending.job_exit});
 }
 
+void MemberState::order_stop(const JobExit& job_exit) {
+  is_stop_unconfirmed |= is_launcher() && !facts.ending;
+  end({.job_exit = job_exit});
+  facts.ending->is_ordered = news_for_parent = true;
+}
+
 void MemberState::adopt(RootBroadcast next) {
   next.dismissed |= root_broadcast.dismissed;
   rerouted |= next.path != root_broadcast.path || next.attended != root_broadcast.attended;

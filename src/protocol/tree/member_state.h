@@ -54,6 +54,7 @@ struct MemberState {
   void merge(const ledger::News& news, ledger::Neighbour& neighbour);
   void merge(const ledger::Entry& entry);
   void end(const Ending& ending);
+  void order_stop(const JobExit& job_exit);
   void adopt(RootBroadcast next);
 
   const JobSpec& spec;
@@ -76,9 +77,10 @@ struct MemberState {
   // The path leads from the root to this member, and is this member alone if it has no parent.
   RootBroadcast root_broadcast;
   std::optional<Parent> parent;
-  bool retired = false;        // from retire() to rejoin(); all its children are leaving
-  bool finished = false;       // never cleared
-  bool keeps_waiting = false;  // only a launcher; see Member::keep_waiting()
+  bool retired = false;              // from retire() to rejoin(); all its children are leaving
+  bool finished = false;             // never cleared
+  bool is_stop_unconfirmed = false;  // a launcher has made the ending, and no reply has shown one
+  bool keeps_waiting = false;        // only a launcher; see Member::keep_waiting()
 
   // What the current event has to pass on. Only news_for_parent can stay set after the event.
   bool news_for_parent = false;

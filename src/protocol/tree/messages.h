@@ -144,11 +144,15 @@ struct Replaced {
 // Looks for a parent. If the receiver's root is higher than the sender's, the receiver probes back.
 struct Probe {
   NodeId root = 0;
+  // From a launcher that cannot reach the root: the stop that it has ordered.
+  std::optional<JobExit> stop;
+  Incarnation launcher = 0;
 };
 
 struct Offer {
   std::vector<NodeId> path;
   std::uint32_t ranks_accounted = 0;
+  bool has_ended = false;
 };
 
 // ---- Questions to the root.

@@ -59,7 +59,10 @@ bool ParentSearch::probe(NodeId node) {
   if (node >= state_.spec.node_count() || node == state_.self.node || node == state_.parent_node())
     return false;
   if (state_.table.in_touch(node)) return false;
-  state_.send(node, Probe{state_.is_leaf() ? launcher_node : state_.root()});
+  Probe probe{.root = state_.is_leaf() ? launcher_node : state_.root(),
+              .launcher = state_.facts.launcher};
+  if (state_.is_stop_unconfirmed) probe.stop = state_.facts.ending->job_exit;
+  state_.send(node, std::move(probe));
   return true;
 }
 
@@ -95,8 +98,10 @@ void ParentSearch::sweep() {
 
 void ParentSearch::answer(NodeId from, const Probe& probe) {
   if (state_.is_launcher() || state_.has_given_up()) return;
+  if (probe.stop && probe.launcher >= state_.facts.launcher) state_.order_stop(*probe.stop);
   if (!state_.retired)
-    state_.send(from, Offer{state_.root_broadcast.path, state_.root_broadcast.ranks_accounted});
+    state_.send(from, Offer{state_.root_broadcast.path, state_.root_broadcast.ranks_accounted,
+                            state_.facts.ending.has_value()});
   if (probe.root < state_.root() && from != state_.parent_node())
     state_.send(from, Probe{state_.retired ? launcher_node : state_.root()});
 }
@@ -122,8 +127,10 @@ bool ParentSearch::consider_as_launcher(const Offer& offer) {
   if (offer.path.size() == 1) return true;
   probe(offer.path.front());
   // Some tree has every rank. Its root can decide better than a launcher that cannot reach it, so
-  // the launcher restarts its timeouts.
-  if (!state_.parent && offer.ranks_accounted == state_.spec.rank_count()) root_.begin_term();
+  // the launcher restarts its timeouts while the job runs.
+  const bool runs = !offer.has_ended && !state_.facts.ending;
+  if (!state_.parent && runs && offer.ranks_accounted == state_.spec.rank_count())
+    root_.begin_term();
   return false;
 }
 
