@@ -67,8 +67,18 @@ void Foreground::take_signal(int number) {
   if (number == SIGINT || number == SIGTERM) return interrupt(number);
   // The kernel ignores SIGTSTP for a process in an orphaned process group, such as a rank.
   console_.signal(number == SIGTSTP ? SIGSTOP : number);
-  if (number == SIGTSTP) suspension_.after(timeouts::suspend_delay, [] { raise(SIGSTOP); });
+  if (number == SIGTSTP) suspend_after_ranks(Clock::now() + timeouts::suspend_confirmation);
   if (number == SIGCONT) suspension_.cancel();
+}
+
+// A stopped launcher could not repeat the signal.
+void Foreground::suspend_after_ranks(Instant limit) {
+  suspension_.after(timeouts::suspend_delay, [this, limit] {
+    if (!console_.owes_signals()) return (void)raise(SIGSTOP);
+    if (Clock::now() < limit) return suspend_after_ranks(limit);
+    say("the job has not confirmed SIGTSTP, so its ranks may run on");
+    suspension_.after(timeouts::suspend_delay, [] { raise(SIGSTOP); });
+  });
 }
 
 void Foreground::leave(protocol::JobExit job_exit) {

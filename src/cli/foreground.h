@@ -32,6 +32,7 @@ class Foreground {
 
  private:
   void interrupt(int number);
+  void suspend_after_ranks(Instant limit);
 
   net::Loop& loop_;
   JobId job_;

@@ -219,6 +219,10 @@ void Console::signal(int number) {
   state_->membership.apply([&](tree::Member& member, Instant now) { member.signal(number, now); });
 }
 
+bool Console::owes_signals() const {
+  return !state_->membership->facts().ending && state_->membership->owes_signals();
+}
+
 void Console::stop_job(JobExit job_exit) {
   state_->membership.apply(
       [&](tree::Member& member, Instant now) { member.order_stop(job_exit, now); });

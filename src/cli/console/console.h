@@ -31,6 +31,7 @@ class Console {
 
   // The signal reaches every rank once.
   void signal(int number);
+  bool owes_signals() const;  // the job runs, and has not confirmed them all
 
   // For Ctrl-C or a failed launch. The first JobExit counts, and is passed to `on_end`.
   void stop_job(protocol::JobExit job_exit);

@@ -107,6 +107,7 @@ void Member::take_reply(const Reply& reply) {
   state_.merge(reply.ledger_news, parent.ledger_copy);
   state_.merge(reply.gossip, parent.event_history);
   state_.merge(reply.facts);
+  launcher_.note_confirmed(reply.facts.signals);
   if (reply.facts.ending) {
     state_.end(*reply.facts.ending);
     state_.is_stop_unconfirmed = false;

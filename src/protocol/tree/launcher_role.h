@@ -24,6 +24,11 @@ class LauncherRole {
     }
   }
 
+  void note_confirmed(const SignalLog& log) { signals_confirmed_ = log.count; }
+  bool owes_signals() const {
+    return !unsent_signals_.empty() || signals_confirmed_ < state_.facts.signals.count;
+  }
+
   void note_death(NodeId node) {
     FERRY_CHECK(state_.is_launcher());
     if (std::ranges::count(dead_, node, &Identity::node) == 0) dead_.push_back({node, 0});
@@ -43,9 +48,10 @@ class LauncherRole {
 
  private:
   MemberState& state_;
-  std::vector<int> unsent_signals_;  // at most SignalLog::kept_max
-  std::vector<Identity> dead_;       // each node once; incarnation 0 until the table knows it
-  Instant last_complete_;            // when its root last accounted for every rank
+  std::vector<int> unsent_signals_;      // at most SignalLog::kept_max
+  std::uint64_t signals_confirmed_ = 0;  // the count in the last reply
+  std::vector<Identity> dead_;           // each node once; incarnation 0 until the table knows it
+  Instant last_complete_;                // when its root last accounted for every rank
 };
 
 }  // namespace ferry::protocol::tree

@@ -69,6 +69,7 @@ class Member {
 
   // For the launcher.
   void signal(int number, Instant now);
+  bool owes_signals() const { return launcher_.owes_signals(); }  // to its root
   // Whether the job may not have heard of the stop that this launcher has ordered.
   bool may_have_missed_stop() const;
   void agent_died(NodeId node, Instant now);
