@@ -55,6 +55,7 @@ int Foreground::follow() {
   if (detach_outcome_ == Console::DetachOutcome::lost_touch) {
     say("if it is this host that is cut off, the job goes on and `ferry attach` takes it up");
   }
+  notices_.flush();
   return job_exit_->exit_status;
 }
 
@@ -85,6 +86,7 @@ void Foreground::leave(protocol::JobExit job_exit) {
   if (job_exit_) return;
   job_exit_ = std::move(job_exit);
   detach_outcome_ = Console::DetachOutcome::job_goes_on;
+  notices_.hurry();
   loop_.stop();
 }
 
@@ -95,6 +97,7 @@ void Foreground::interrupt(int number) {
   } else if (Clock::now() > *interrupted_ + timeouts::repeated_interrupt) {
     if (!job_exit_) job_exit_ = {128 + number, "stopped waiting for the job to end"};
     homecoming_.interrupt();
+    notices_.hurry();
     loop_.stop();
   }
 }

@@ -3,6 +3,7 @@
 
 #include "agent/moves/witness_post.h"
 #include "cli/console/console.h"
+#include "cli/console/notices.h"
 #include "cli/history/event_log.h"
 #include "cli/home/homecoming.h"
 #include "cli/step_poll.h"
@@ -35,6 +36,7 @@ class Foreground {
   void suspend_after_ranks(Instant limit);
 
   net::Loop& loop_;
+  Notices notices_{loop_};
   JobId job_;
   EventLog log_;
   net::Mesh mesh_;
