@@ -9,6 +9,7 @@
 #include "cli/status/inquiry.h"
 #include "cli/status/status_format.h"
 #include "cli/subcommands.h"
+#include "cli/watch/view_poll.h"
 
 namespace ferry::cli {
 namespace {
@@ -22,24 +23,26 @@ struct Options {
   bool here = false;
 };
 
-Result<std::string> format_status(Contact& contact, const Options& options) {
-  const protocol::tree::Overview overview = FERRY_TRY(inquire_and_update(contact));
+std::string format_status(const Contact& contact, const protocol::tree::Overview& overview,
+                          const Options& options) {
   return (options.json ? status_json : status_table)(contact, overview);
 }
 
 // A job that is out of reach may come back, so only one that is over ends the watch.
-Result<int> watch(Contact& contact, const Options& options, std::string text) {
+Result<int> watch(Contact& contact, const Options& options, protocol::tree::Overview overview) {
   const bool redraws = !options.json && isatty(STDOUT_FILENO) == 1;
   for (std::string shown;;) {
+    const std::string text = format_status(contact, overview, options);
     if (std::exchange(shown, text) != text) {
       const std::string frame = fmt::format("{}{}", redraws ? clear_screen : "", text);
       FERRY_TRY(write_all(STDOUT_FILENO, as_bytes(frame)));
     }
     std::this_thread::sleep_for(timeouts::status_watch_interval);
-    const Result<std::string> next = format_status(contact, options);
-    if (!next && is_over(contact)) return 0;
+    Result<protocol::tree::Overview> next = inquire_and_update(contact);
+    const bool has_ended = overview.facts.ending && overview.facts.ending->binding;
+    if (!next && (has_ended || has_no_contact_file(contact) || is_over(contact))) return 0;
     if (!next) say("{}", next.error().message);
-    text = next.value_or(text);
+    if (next) overview = std::move(*next);
   }
 }
 
@@ -48,9 +51,9 @@ Result<int> show_status(const Options& options) {
     return give_up(exit_bad_usage, {"--here takes no --job or --watch"});
   if (options.here) return show_host_status(options.json);
   Contact contact = FERRY_TRY(find_job(options.job));
-  const std::string text = FERRY_TRY(format_status(contact, options));
-  if (options.watch) return watch(contact, options, text);
-  FERRY_TRY(write_all(STDOUT_FILENO, as_bytes(text)));
+  const protocol::tree::Overview overview = FERRY_TRY(inquire_and_update(contact));
+  if (options.watch) return watch(contact, options, overview);
+  FERRY_TRY(write_all(STDOUT_FILENO, as_bytes(format_status(contact, overview, options))));
   return 0;
 }
 
