@@ -18,6 +18,7 @@
 #include "base/log.h"
 #include "base/random.h"
 #include "base/text.h"
+#include "net/loopback.h"
 #include "protocol/ledger/entries.h"
 #include "protocol/release.h"
 
@@ -38,11 +39,18 @@ std::string to_text(const Contact& contact) {
     if (node.under_other_scheduler) nodes.back()["under_other_scheduler"] = true;
     if (!node.former.empty()) nodes.back()["former"] = node.former;
   }
-  const Json json = {{"job", contact.name},
-                     {"id", format_job_id(contact.credentials.job)},
-                     {"ticket", contact.credentials.key.ticket().to_hex()},
-                     {"release", protocol::release_name()},
-                     {"nodes", nodes}};
+  Json json = {{"job", contact.name},
+               {"id", format_job_id(contact.credentials.job)},
+               {"ticket", contact.credentials.key.ticket().to_hex()},
+               {"release", protocol::release_name()},
+               {"nodes", nodes}};
+  const auto is_at_loopback = [](const protocol::NodeSpec& node) {
+    return net::is_loopback_ip(node.address.host) || node.address.host == "localhost";
+  };
+  if (std::ranges::all_of(contact.nodes, is_at_loopback)) {
+    const auto [name, boot, network] = LoopbackHost::own();
+    json["loopback_host"] = {{"name", name}, {"boot", boot}, {"network", network}};
+  }
   return to_line(json);
 }
 
@@ -112,6 +120,8 @@ Result<Contact> parse_contact(std::string_view text) try {
     contact.nodes.back().under_other_scheduler = node.value("under_other_scheduler", false);
     if (node.contains("former")) node.at("former").get_to(contact.nodes.back().former);
   }
+  if (const auto host = json.find("loopback_host"); host != json.end())
+    contact.loopback_host = LoopbackHost{host->at("name"), host->at("boot"), host->at("network")};
   return contact;
 } catch (const Json::exception& error) {
   return fail("{}", error.what());

@@ -7,6 +7,7 @@
 
 #include <optional>
 
+#include "agent/loopback_host.h"
 #include "net/key.h"
 #include "protocol/job_spec.h"
 
@@ -17,6 +18,7 @@ struct Contact {
   net::Credentials credentials;
   std::vector<protocol::NodeSpec> nodes;
   std::string release;  // of the ferry that wrote the file; empty unless this was read from one
+  std::optional<LoopbackHost> loopback_host;  // from the file of a job with only such addresses
 
   std::vector<NodeId> all_nodes() const;
   std::optional<NodeId> find_node(std::string_view node_name) const;

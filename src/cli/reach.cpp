@@ -83,6 +83,10 @@ class Search {
   }
 
   tl::unexpected<Error> failure() const {
+    if (contact_.loopback_host && !contact_.loopback_host->is_own()) {
+      return fail("job {} listens only within {}; give the command where the job was started",
+                  contact_.name, contact_.loopback_host->name);
+    }
     if (gone_ == contact_.nodes.size()) {
       agent::remove_contact(contact_.credentials.job);
       return fail_as(ErrorKind::job_not_running, "job {} is not running", contact_.name);
