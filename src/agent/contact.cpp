@@ -18,6 +18,7 @@
 #include "base/log.h"
 #include "base/random.h"
 #include "base/text.h"
+#include "base/timeouts/commands.h"
 #include "net/loopback.h"
 #include "protocol/ledger/entries.h"
 #include "protocol/release.h"
@@ -63,6 +64,10 @@ Result<Contact> read_contact(const std::string& path) {
     return fail("{} belongs to another user", path);
   }
   return parse_contact(FERRY_TRY(read_to_end(file.get())));
+}
+
+std::string refusal_path(JobId job) {
+  return fmt::format("{}/{}.refused", jobs_directory(), format_job_id(job));
 }
 
 }  // namespace
@@ -175,6 +180,21 @@ void remove_contact(JobId job) {
   remove_key(job);
   unlink(launcher_addresses_path(job).c_str());
   unlink(contact_path(job).c_str());
+  forget_refusal(job);
+}
+
+void note_refusal(JobId job) {
+  struct stat first{};
+  if (stat(refusal_path(job).c_str(), &first) == 0) {
+    if (unix_time() - std::chrono::seconds(first.st_mtime) > timeouts::refused_contact)
+      remove_contact(job);
+  } else if (access(contact_path(job).c_str(), F_OK) == 0) {
+    std::ignore = open_file(refusal_path(job), O_WRONLY | O_CREAT);
+  }
+}
+
+void forget_refusal(JobId job) {
+  unlink(refusal_path(job).c_str());
 }
 
 std::vector<Contact> read_contacts() {

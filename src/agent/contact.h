@@ -44,6 +44,10 @@ Result<> replace_file(const std::string& path, std::string_view text);  // at on
 Result<bool> write_contact(const Contact& contact);
 void update_contact(const Contact& contact);  // likewise, but makes no file that is missing
 void remove_contact(JobId job);
+// Refusals by other hosts may be a firewall's, so they remove the contact only once they have
+// lasted.
+void note_refusal(JobId job);
+void forget_refusal(JobId job);
 
 // This user's contacts, including stale ones. Each has a ticket if this host lacks its key.
 std::vector<Contact> read_contacts();

@@ -13,6 +13,7 @@
 #include "base/timeouts/commands.h"
 #include "net/callee_state.h"
 #include "net/key_delivery.h"
+#include "net/loopback.h"
 #include "protocol/release.h"
 
 namespace ferry::cli {
@@ -42,7 +43,8 @@ class Search {
   // Doubles the calls under way, so that a rack of silent nodes costs little time.
   void widen() {
     // A command that runs for long may have seen every machine of the job replaced.
-    if (gone_ == contact_.nodes.size() && contact_.learn_from_file()) called_ = gone_ = 0;
+    if (gone_ == contact_.nodes.size() && contact_.learn_from_file())
+      called_ = gone_ = refused_afar_ = 0;
     const std::size_t wanted = std::clamp<std::size_t>(2 * calls_.size(), 1, calls_max);
     while (calls_.size() < wanted && called_ < candidates_.size()) call(candidates_[called_++]);
     if (calls_.empty()) return finish(failure());
@@ -62,6 +64,7 @@ class Search {
     const auto* serving = std::get_if<protocol::Serving>(&answer->reply);
     if (serving == nullptr || serving->this_job)
       return finish(Reached{node, answer->connection, answer->reply});
+    has_ended_ |= serving->ending.has_value();
     give_up(node,
             {.message = "its agent does not serve the job", .kind = ErrorKind::job_not_served});
   }
@@ -74,6 +77,7 @@ class Search {
     kind_ = error.kind;
     if (kind_ == ErrorKind::job_not_served || net::judge_callee(error) != net::CalleeState::unknown)
       ++gone_;
+    if (net::is_refusal(error) && !is_on_this_host(node)) ++refused_afar_;
     absence_ = number == ETIMEDOUT || number == EPROTONOSUPPORT ? number : 0;
     if (first_error_.empty()) {
       first_error_ = fmt::format("{}: {}", contact_.nodes[node].name, error.message);
@@ -82,13 +86,18 @@ class Search {
     next_call_.after(0s, [this] { widen(); });
   }
 
+  bool is_on_this_host(NodeId node) const {
+    const std::string ip = net::last_found_ip(loop_, contact_.nodes[node].address);
+    return net::is_loopback_ip(ip) || (!ip.empty() && net::own_ip_towards(ip) == ip);
+  }
+
   tl::unexpected<Error> failure() const {
     if (contact_.loopback_host && !contact_.loopback_host->is_own()) {
       return fail("job {} listens only within {}; give the command where the job was started",
                   contact_.name, contact_.loopback_host->name);
     }
     if (gone_ == contact_.nodes.size()) {
-      agent::remove_contact(contact_.credentials.job);
+      if (refused_afar_ == 0 || has_ended_) agent::remove_contact(contact_.credentials.job);
       return fail_as(ErrorKind::job_not_running, "job {} is not running", contact_.name);
     }
     if (candidates_.size() == 1) {
@@ -115,9 +124,11 @@ class Search {
   std::set<NodeId> called_again_;
   std::size_t called_ = 0;
   std::size_t gone_ = 0;
-  ErrorKind kind_{};         // of the last node that was given up
-  int absence_ = 0;          // the error number of a search for one node
-  std::string first_error_;  // the error of the first node that failed
+  std::size_t refused_afar_ = 0;  // those of gone_ for which a firewall may have answered
+  bool has_ended_ = false;        // as an agent remembers
+  ErrorKind kind_{};              // of the last node that was given up
+  int absence_ = 0;               // the error number of a search for one node
+  std::string first_error_;       // the error of the first node that failed
 };
 
 std::string list(const std::vector<Contact>& contacts) {
@@ -138,7 +149,7 @@ std::vector<Contact> contacts_named(const std::string& name) {
   return contacts;
 }
 
-// A job that is known to be over is in neither list, and its contact file is cleared.
+// A job that every node denies is in neither list.
 struct Liveness {
   std::vector<Contact> answering;
   std::vector<Contact> unreachable;
@@ -148,12 +159,14 @@ Liveness probe(const std::vector<Contact>& contacts, Instant limit = never, Inst
   net::Loop loop;
   net::Timer end_of_patience(loop);
   Liveness found;
+  std::vector<JobId> denied;
   std::size_t waiting = contacts.size();
   std::vector<net::Pending> searches;
   searches.reserve(contacts.size());
   for (const Contact& contact : contacts) {
     const auto hear = [&](const Result<Reached>& reached) {
       if (reached) found.answering.push_back(contact);
+      if (failed_as(reached, ErrorKind::job_not_running)) denied.push_back(contact.credentials.job);
       if (reached && hurry != never) end_of_patience.at(hurry, [&] { loop.stop(); });
       if (!reached && reached.error().kind != ErrorKind::job_not_running)
         found.unreachable.push_back(contact);
@@ -162,6 +175,9 @@ Liveness probe(const std::vector<Contact>& contacts, Instant limit = never, Inst
     searches.push_back(reach_agent(loop, contact, contact.all_nodes(), hear, limit));
   }
   if (waiting > 0) loop.run();
+  if (contacts.size() == 1) return found;  // its file is in no other job's way
+  std::ranges::for_each(denied, agent::note_refusal);
+  for (const Contact& contact : found.answering) agent::forget_refusal(contact.credentials.job);
   return found;
 }
 

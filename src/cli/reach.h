@@ -59,10 +59,10 @@ struct Reached {
 using OnReached = std::function<void(Result<Reached>)>;
 
 // Connects to the first candidate that answers. Earlier candidates get a head start. If every node
-// of the job says that the job is over, the contact file is removed and the error is of the kind
-// job_not_running. Otherwise, for one candidate, it is job_not_served if its agent has not joined
-// the job, and port_closed if there is no agent. Its number is EPROTONOSUPPORT for an agent of
-// another version.
+// of the job says that the job is over, the error is of the kind
+// job_not_running, and the contact file is removed unless a firewall may have said so. Otherwise,
+// for one candidate, it is job_not_served if its agent has not joined the job, and port_closed if
+// there is no agent. Its number is EPROTONOSUPPORT for an agent of another version.
 [[nodiscard]] net::Pending reach_agent(net::Loop& loop, const Contact& contact,
                                        std::vector<NodeId> candidates, OnReached done,
                                        Instant limit = never);

@@ -3,6 +3,7 @@
 #include <csignal>
 #include <thread>
 
+#include "base/refusal.h"
 #include "base/timeouts/rejoin.h"
 #include "cli/job_signals.h"
 #include "cli/logging/logging.h"
@@ -20,7 +21,9 @@ Result<protocol::JobSpec> await_spec(const Contact& contact) {
   const Instant limit = Clock::now() + timeouts::watch_unreachable;
   for (;; std::this_thread::sleep_for(timeouts::watch_poll_interval)) {
     Result<protocol::JobSpec> spec = fetch_spec(contact);
-    if (spec || has_no_contact_file(contact) || Clock::now() > limit) return spec;
+    if (spec || failed_as(spec, ErrorKind::job_not_running) || has_no_contact_file(contact) ||
+        Clock::now() > limit)
+      return spec;
   }
 }
 

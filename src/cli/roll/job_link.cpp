@@ -2,6 +2,7 @@
 
 #include <thread>
 
+#include "base/refusal.h"
 #include "base/timeouts/rejoin.h"
 #include "cli/status/inquiry.h"
 #include "cli/watch/view_poll.h"
@@ -11,7 +12,8 @@ namespace ferry::cli {
 Result<std::optional<protocol::roll::View>> JobLink::view() {
   Result<protocol::tree::Overview> overview =
       inquire_and_update(contact_, {.awaits_everyone = true});
-  if (overview ? overview->facts.ending.has_value() : has_no_contact_file(contact_))
+  if (overview ? overview->facts.ending.has_value()
+               : failed_as(overview, ErrorKind::job_not_running) || has_no_contact_file(contact_))
     return fail("job {} has ended", contact_.name);
   if (!overview || !overview->is_settled) {
     if (Clock::now() < viewed_at_ + timeouts::roll_unreachable) return std::nullopt;

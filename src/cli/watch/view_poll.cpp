@@ -2,6 +2,7 @@
 
 #include <unistd.h>
 
+#include "base/refusal.h"
 #include "base/timeouts/rejoin.h"
 #include "protocol/move/orders.h"
 
@@ -24,9 +25,10 @@ void ViewPoll::poll() {
 
 void ViewPoll::ask(Result<Reached> reached) {
   if (!reached) {
-    const bool has_waited = Clock::now() > reached_at_ + timeouts::watch_unreachable;
+    const bool seems_over = failed_as(reached, ErrorKind::job_not_running) ||
+                            Clock::now() > reached_at_ + timeouts::watch_unreachable;
     const bool is_over =
-        has_no_contact_file(contact_) || (has_waited && !handlers_.is_known_to_run());
+        has_no_contact_file(contact_) || (seems_over && !handlers_.is_known_to_run());
     return is_over ? handlers_.on_job_over() : end_poll();
   }
   if (const auto* serving = std::get_if<protocol::Serving>(&reached->reply))
