@@ -3,10 +3,13 @@
 #include "cli/attach.h"
 
 #include <fcntl.h>
+#include <unistd.h>
 
 #include <algorithm>
 #include <csignal>
 
+#include "agent/output/saved_output.h"
+#include "base/refusal.h"
 #include "base/spawn.h"
 #include "cli/foreground.h"
 #include "cli/launch/launchers.h"
@@ -73,6 +76,35 @@ Result<int> follow(const Contact& contact, const AttachOptions& options, net::Ta
   return exit_status;
 }
 
+// Prints what nodes have saved of the last job with that name or id, and returns its status.
+Result<std::optional<int>> take_saved_output(const std::string& job) {
+  std::optional<agent::SavedOutput> first;
+  for (const agent::SavedOutput& saved : agent::SavedOutput::find_all()) {
+    const bool is_named = job.empty() || job == saved.job_name || job == saved.job_id;
+    if (first ? saved.job_id != first->job_id : !is_named) continue;
+    if (!first) first = saved;
+    say("job {} ended while node {} was cut off; its last output follows", saved.job_name,
+        saved.node);
+    for (const auto& [suffix, fd] : {std::pair(".out", STDOUT_FILENO), {".err", STDERR_FILENO}}) {
+      const std::string text = FERRY_TRY(read_file(saved.stem + suffix));
+      FERRY_TRY(write_all(fd, as_bytes(text)));
+    }
+    saved.remove();
+  }
+  if (!first) return std::nullopt;
+  if (!first->job_exit.reason.empty()) say("{}", first->job_exit.reason);
+  return first->job_exit.exit_status;
+}
+
+Result<int> attach_by_name(const Options& options) {
+  const Result<Contact> contact = find_job(options.job);
+  Result<int> outcome = contact.and_then([&](const Contact& job) { return attach(job, options); });
+  if (!outcome && outcome.error().kind != ErrorKind::job_not_running) return outcome;
+  const std::optional<int> saved_status = FERRY_TRY(
+      take_saved_output(outcome ? agent::format_job_id(contact->credentials.job) : options.job));
+  return outcome || !saved_status ? outcome : *saved_status;
+}
+
 }  // namespace
 
 Result<int> attach(const Contact& contact, const AttachOptions& options) {
@@ -99,9 +131,7 @@ Action declare_attach(Syntax& syntax) {
   syntax.option("--event-log", "FILE", options->event_log,
                 "Append the job's events to this file, from the first that it remembers");
   return [options]() -> Result<int> {
-    const Result<int> outcome = find_job(options->job).and_then([&](const Contact& contact) {
-      return attach(contact, *options);
-    });
+    const Result<int> outcome = attach_by_name(*options);
     return outcome ? *outcome : give_up(protocol::exit_stopped_by_ferry, outcome.error());
   };
 }

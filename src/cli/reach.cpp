@@ -206,8 +206,8 @@ Result<Contact> choose_job(const std::string& name, Instant limit, Instant hurry
   if (!unreachable.empty()) return fail("cannot reach any node of the jobs {}", list(unreachable));
   for (const auto& [path, text] : read_older_contact_files())
     say("{} is of a job that an older ferry started; use that version's commands", path);
-  return fail("no job {}is running (looked in {})", name.empty() ? "" : "named " + name + " ",
-              agent::ferry_home());
+  return fail_as(ErrorKind::job_not_running, "no job {}is running (looked in {})",
+                 name.empty() ? "" : "named " + name + " ", agent::ferry_home());
 }
 
 // Whoever has read the ticket could answer too, but not with a key that fits it.

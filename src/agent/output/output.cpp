@@ -1,5 +1,6 @@
 #include "agent/output/output.h"
 
+#include "agent/output/saved_output.h"
 #include "base/log.h"
 #include "base/overloaded.h"
 #include "base/timeouts/job.h"
@@ -247,6 +248,7 @@ void Output::ask_for_input() {
 }
 
 void Output::tick() {
+  save_if_abandoned();
   for (const auto& [rank, streams] : ranks_) tell_next_node(rank, streams);
   if (!tree_.toward_launcher()) return pump_all();  // the limit may have risen
   if (++ticks_ % input_request_ticks == 0) ask_for_input();
@@ -267,6 +269,33 @@ void Output::reroute() {
   }
   pump_all();
   ask_for_input();
+}
+
+// Output that cannot be saved stays here, and so does the agent.
+void Output::save_if_abandoned() {
+  if (saver_ || !tree_.ending() || !tree_.ending()->is_abandoned) return;
+  if (std::ranges::any_of(ranks_, [](const auto& entry) { return !entry.second.finished; })) return;
+  std::vector<output::Chunk> chunks;
+  for (const auto& [rank, streams] : ranks_) {
+    for (const bool is_error : {false, true})
+      chunks.push_back(
+          {.stream = {rank, is_error}, .bytes = streams.outputs[is_error]->freeze().bytes});
+  }
+  const auto saved = SavedOutput::of(context_.spec, context_.self, tree_.ending()->job_exit);
+  saver_.emplace(context_.loop)
+      .run(
+          [saved, chunks = std::move(chunks), label = context_.spec.label,
+           count = context_.spec.rank_count()] {
+            const auto texts = print_to_texts(chunks, label, count);
+            return saved.write(texts[0], texts[1]);
+          },
+          [this, saved](const Result<>& written) {
+            if (!written)
+              return log_warning("output: stays in memory: {}", written.error().message);
+            log_warning("output: saved for `ferry attach` in {}.out and .err", saved.stem);
+            ranks_.clear();
+            check_settled();
+          });
 }
 
 void Output::give_up() {

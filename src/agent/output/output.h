@@ -6,6 +6,7 @@
 #include "agent/output/output_pipe.h"
 #include "agent/output/spool_limit.h"
 #include "agent/tree/tree.h"
+#include "net/worker.h"
 
 namespace ferry::agent {
 
@@ -81,6 +82,7 @@ class Output {
   void ask_for_input();
   void tick();
   void reroute();
+  void save_if_abandoned();
   void give_up();
   void check_settled();
 
@@ -96,6 +98,7 @@ class Output {
   std::function<bool(Rank)> is_stopped_ = [](Rank) { return false; };
   net::Timer tick_;
   net::Timer notice_;
+  std::optional<net::Worker> saver_;  // from the one attempt to save the output on
   std::uint64_t ticks_ = 0;
   bool was_settled_ = true;
   bool given_up_ = false;

@@ -157,6 +157,12 @@ bool JobMonitor::saw_a_host_die() const {
   });
 }
 
+bool JobMonitor::knows_a_dead_host() const {
+  return std::ranges::any_of(rank_table_.absences(), [this](const auto& counted) {
+    return is_host_dead(counted.first.node, counted.first.host);
+  });
+}
+
 bool JobMonitor::rest_is_gone() const {
   return !rank_table_.complete() &&
          !any_node(spec_, [this](NodeId node) { return !table_.in_touch(node) && !is_dead(node); });

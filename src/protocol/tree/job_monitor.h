@@ -36,6 +36,7 @@ class JobMonitor {
   // known to be dead, and that cannot have given it to a silent node.
   bool has_lost_rank_to_death() const;
   bool saw_a_host_die() const;
+  bool knows_a_dead_host() const;
   JobExit job_exit_on_loss() const;
 
   // Whether ranks are missing, and every node that is out of touch is known to be dead.

@@ -95,7 +95,8 @@ void RootRole::publish() {
   if (!state_.facts.ending->is_final)
     state_.facts.ending->missing_output =
         job_monitor_->describe_missing_output(*state_.facts.ending);
-  if (!may_dismiss()) return;
+  if (!state_.facts.ending->is_abandoned) unabandoned_at_ = state_.now;
+  if (!may_dismiss()) return void(state_.facts.ending->is_abandoned = is_abandoned());
 
   if (!state_.facts.ending->is_final) make_final(*state_.facts.ending);
   // Nobody could give the status to a launcher that missed it and found the agents gone.
@@ -183,7 +184,9 @@ bool RootRole::may_dismiss() const {
   if (state_.root_broadcast.attended || state_.is_launcher())
     return state_.facts.ending->is_final || !job_monitor_->awaits_anyone(*state_.facts.ending);
   if (state_.has_given_up() || has_kept_output_long_enough()) return true;
-  return heard_of_dismissal_ || has_outlived_the_job() || is_left_behind();
+  const bool has_saved_all =
+      !job_monitor_->has_output() && state_.now - unabandoned_at_ >= state_.timing.silence;
+  return has_saved_all || heard_of_dismissal_ || has_outlived_the_job() || is_left_behind();
 }
 
 // An orphan has lost its launcher too, and needs time to find it again.
@@ -233,11 +236,24 @@ bool RootRole::is_left_behind() const {
   const std::ptrdiff_t lead = job_monitor_->lead_in_hosts(*state_.facts.ending);
   const std::ptrdiff_t in_touch = std::ranges::count_if(
       state_.table.rows(), [](const auto& entry) { return entry.second.record.in_touch; });
+  // The launcher may have died with the hosts, and then the greater part keeps the status.
   if (lead > 0 || (lead == 0 && 2 * in_touch >= std::ptrdiff_t{state_.spec.node_count()}))
     return false;
+  return lost_launcher_with_a_host();
+}
 
-  // The launcher was lost together with hosts of ranks, and the job ended at about that time. It
-  // may have died with them, and then the greater part keeps the status.
+// Whether this part was cut off from the launcher and from other hosts, and finds those gone.
+bool RootRole::is_abandoned() const {
+  if (state_.root_broadcast.attended || state_.is_launcher() || !state_.launcher_lost_at)
+    return false;
+  if (state_.now - state_.ended_at < 2 * state_.timing.silence) return false;
+  if (!job_monitor_->knows_a_dead_host() || job_monitor_->saw_a_host_die()) return false;
+  return lost_launcher_with_a_host() &&
+         (job_monitor_->rest_is_gone() || job_monitor_->lead_in_hosts(*state_.facts.ending) < 0);
+}
+
+// And the job ended at about that time.
+bool RootRole::lost_launcher_with_a_host() const {
   const Duration margin = state_.timing.loss + 2 * state_.timing.silence;
   return job_monitor_->lost_host_between(
       std::max(*state_.launcher_lost_at, state_.ended_at) - margin,

@@ -49,6 +49,8 @@ class RootRole {
   void make_final(Ending& ending);
   bool may_dismiss() const;
   bool is_left_behind() const;
+  bool is_abandoned() const;
+  bool lost_launcher_with_a_host() const;
   bool has_kept_output_long_enough() const;
   bool has_the_only_status() const;
   bool has_outlived_the_job() const;
@@ -61,6 +63,7 @@ class RootRole {
   bool death_roll_called_ = false;             // a roll call has begun since death_suspected_at_
   std::deque<Held> held_;                      // only during a term; each until it is overdue
   bool heard_of_dismissal_ = false;            // from an agent that has left; implies an ending
+  Instant unabandoned_at_;  // the last time at which the ending was not is_abandoned
   placement::Placer placer_;
   NodeId absentee_cursor_ = 0;  // the last node checked for absence; below the node count
 };
