@@ -15,6 +15,7 @@
 #include "image/local/disks.h"
 #include "link/rdma/loopback.h"
 #include "link/rdma/verbs.h"
+#include "net/echo.h"
 #include "net/interfaces.h"
 #include "net/port_owner.h"
 
@@ -99,6 +100,7 @@ Daemon::Daemon(net::Loop& loop, Fd socket, const net::AgentKey& key, Lifetime li
       name_(std::move(name)),
       home_(loop, [this] { stop_if_done(); }),
       idle_after_(loop),
+      echo_(net::serve_echo(loop, socket.get())),
       listener_(loop, std::move(socket), key, listener_handlers()) {
   if (lifetime == Lifetime::standing) drain_socket_.emplace(loop_);
   // These open what outlasts every job.

@@ -95,6 +95,7 @@ class Daemon {
   std::optional<StandingDrainSocket> drain_socket_;
   HostDuty return_duty_;
   net::Timer idle_after_;
+  net::Pending echo_;
   net::Listener listener_;
 };
 

@@ -2,12 +2,15 @@
 
 #include "agent/request.h"
 #include "net/callee_state.h"
+#include "net/echo.h"
 
 namespace ferry::agent {
 
 namespace tree = protocol::tree;
 
 namespace {
+
+constexpr std::size_t echoes_max = 64;  // each has a socket
 
 tree::Finding finding_of(const Error& error) {
   const bool may_live = net::judge_callee(error) == net::CalleeState::unknown;
@@ -58,10 +61,22 @@ void Membership::inquire(NodeId node) {
       if (has_left) return member.hear_of(node, tree::Finding::left, serving->ending, now);
       member.hear_of(node, answer ? tree::Finding::unknown : finding_of(answer.error()), {}, now);
     });
+    if (!answer && net::is_refusal(answer.error())) check_refusal(node);
     inquiries_.erase(node);
   };
   inquiries_[node] = request(loop_, mesh_.address_of(node), mesh_.credentials(), protocol::Ping{},
                              timeouts::absent_node_answer, hear);
+}
+
+// Each echo starts anew the time for which refusals must last.
+void Membership::check_refusal(NodeId node) {
+  if (echoes_.size() == echoes_max) echoes_.pop_front();
+  echoes_.push_back(net::request_echo(loop_, mesh_.address_of(node), [this, node] {
+    apply([node](Member& member, Instant now) {
+      member.hear_of(node, tree::Finding::unknown, {}, now);
+    });
+  }));
+  echo_limit_.after(timeouts::absent_node_answer, [this] { echoes_.clear(); });
 }
 
 void Membership::dispatch_later() {

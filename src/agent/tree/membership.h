@@ -26,6 +26,7 @@ class Membership final : public Driver<protocol::tree::Member> {
  private:
   void perform(Action& action) override;
   void inquire(NodeId node);
+  void check_refusal(NodeId node);
   void dispatch_later();
 
   net::Loop& loop_;
@@ -33,6 +34,8 @@ class Membership final : public Driver<protocol::tree::Member> {
   std::map<NodeId, net::Pending> inquiries_;
   std::function<void(const Action&)> handle_;
   std::deque<Action> undelivered_;
+  std::deque<net::Pending> echoes_;
+  net::Timer echo_limit_{loop_};
   net::Timer dispatch_;
   bool dispatch_due_ = false;
   // The mesh's callbacks outlive this object.
