@@ -2,6 +2,7 @@
 // it was cut off. Each node leaves NAME.out and NAME.err, and then NAME.json.
 #pragma once
 
+#include "base/result.h"
 #include "protocol/output/messages.h"
 
 namespace ferry::agent {
