@@ -9,6 +9,7 @@
 #include "base/refusal.h"
 #include "base/timeouts/commands.h"
 #include "scheduler/allocation.h"
+#include "scheduler/left_over_step.h"
 
 namespace ferry::cli {
 namespace {
@@ -16,6 +17,11 @@ namespace {
 // A host that is cut off from the nodes may be cut off from the controller too.
 bool may_have_agents(const Result<scheduler::Steps>& steps, const protocol::JobSpec& spec) {
   return steps ? steps->has(spec.agents.step_name) : !scheduler::lacks_commands(steps.error());
+}
+
+// Each check may use up one of the allocation's steps, so they get rarer.
+Instant time_of_next_check(Instant in_touch_at) {
+  return Clock::now() + (Clock::now() - in_touch_at) / 4;
 }
 
 }  // namespace
@@ -44,7 +50,8 @@ void StepPoll::poll() {
 }
 
 void StepPoll::hear(const Result<scheduler::Steps>& steps) {
-  const bool is_listed = may_have_agents(steps, spec_);
+  const bool is_listed = !is_left_over_ && may_have_agents(steps, spec_);
+  if (steps && is_listed && !console_.is_attached() && Clock::now() >= next_check_) check_listing();
   // A list that is in doubt counts once every node has said that it has no agent.
   const bool waits =
       is_listed || (steps && steps->is_in_doubt && !has_found_none_ && !console_.knows_the_end());
@@ -54,6 +61,18 @@ void StepPoll::hear(const Result<scheduler::Steps>& steps) {
     say("the job's ranks are out of reach; waiting for as long as Slurm may still run them");
   if (!is_listed && !search_ && !has_found_none_ && !console_.knows_the_end()) look_for_agents();
   question_.reset();
+}
+
+void StepPoll::check_listing() {
+  next_check_ = never;
+  checker_.run(std::bind_front(scheduler::is_step_left_over, console_.spec()),
+               [this](const Result<bool>& is_left_over) {
+                 next_check_ = time_of_next_check(in_touch_at_);
+                 if (!is_left_over.value_or(false) || console_.is_attached()) return;
+                 is_left_over_ = has_found_none_ = true;
+                 console_.keep_waiting(false);
+                 for (const NodeId node : contact_.all_nodes()) console_.agent_died(node);
+               });
 }
 
 // The job may go on in other allocations, so each node must say that it has no agent.
@@ -75,15 +94,24 @@ void hold_allocation(const protocol::JobSpec& spec, const net::Credentials& cred
   if (spec.agents.launcher != protocol::Launcher::slurm || !is_inside) return;
   std::signal(SIGPIPE, SIG_IGN);
   say("this command stays until the job is over, since its exit could end the allocation");
-  const Contact contact{spec.name, credentials, spec.nodes};
+  Contact contact{spec.name, credentials, spec.nodes};
   net::Loop loop;
   const auto reach = [&](auto done) { return reach_any_agent(loop, contact, done); };
+  Instant in_touch_at = Clock::now();
+  Instant next_check;
   const auto is_left_over = [&] {
-    return access(agent::contact_path(spec.id).c_str(), F_OK) != 0 && errno == ENOENT &&
-           scheduler::has_rebooted_node(spec).value_or(false);
+    if (access(agent::contact_path(spec.id).c_str(), F_OK) != 0 && errno == ENOENT)
+      return scheduler::has_rebooted_node(spec).value_or(false);
+    if (Clock::now() < next_check) return false;
+    next_check = time_of_next_check(in_touch_at);
+    contact.learn_from_file();
+    protocol::JobSpec current = spec;
+    current.nodes = contact.nodes;
+    return scheduler::is_step_left_over(current).value_or(false);
   };
   const auto may_run = [&] {
     const Result<Reached> reached = await<Reached>(loop, reach);
+    if (reached) in_touch_at = Clock::now();
     if (reached) return true;
     const auto steps = scheduler::ask(scheduler::steps_of(spec.agents.allocation));
     if (steps && steps->is_in_doubt) return !failed_as(reached, ErrorKind::job_not_running);

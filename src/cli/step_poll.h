@@ -4,6 +4,7 @@
 
 #include "cli/console/console.h"
 #include "cli/reach.h"
+#include "net/worker.h"
 #include "scheduler/steps.h"
 
 namespace ferry::cli {
@@ -17,6 +18,7 @@ class StepPoll {
   void poll();
   void hear(const Result<scheduler::Steps>& steps);
   void look_for_agents();
+  void check_listing();
 
   net::Loop& loop_;
   protocol::JobSpec spec_;
@@ -28,6 +30,9 @@ class StepPoll {
   net::Pending question_;
   net::Pending search_;
   net::Timer timer_;
+  Instant next_check_;         // never while one is under way
+  bool is_left_over_ = false;  // the step is listed, but has no agents
+  net::Worker checker_{loop_, net::ThreadStart::with_first_work};
 };
 
 // For a launcher that has stepped down. Within the job's allocation, returns only once the job's

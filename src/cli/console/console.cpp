@@ -244,6 +244,10 @@ void Console::keep_waiting(bool waits) {
   state_->membership.apply([=](tree::Member& member, Instant) { member.keep_waiting(waits); });
 }
 
+bool Console::is_attached() const {
+  return state_->membership->parent().has_value();
+}
+
 bool Console::sees_every_rank() const {
   return state_->membership->sees_every_rank();
 }

@@ -49,6 +49,7 @@ class Console {
 
   // While this is set, a launcher that cannot reach the job does not give up.
   void keep_waiting(bool waits);
+  bool is_attached() const;  // to some agent
   bool sees_every_rank() const;
   bool knows_the_end() const;
 
