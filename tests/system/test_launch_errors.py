@@ -256,7 +256,6 @@ def test_a_launch_with_too_few_processes_ends_with_an_error(ferry):
     assert limit > 5 and "digest" in finished.stdout
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no descriptor is left for the pipe of errors")
 def test_a_very_low_limit_of_descriptors_is_named(ferry: Ferry) -> None:
     finished = ferry.execute("prlimit", "--nofile=100", FERRY, "run", "--local", 1, "-n", 1, "true")
     assert finished.status == 0 or "ulimit -n" in finished.stderr, finished

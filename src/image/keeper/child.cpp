@@ -75,9 +75,14 @@ void bind_to(const std::vector<std::int32_t>& cpus) {
 Result<> place_external_fds(const Orders& orders, std::vector<Fd>& external_fds, Fd& error_pipe) {
   const auto& numbers = orders.external_fd_numbers;
   const int above = 1 + (numbers.empty() ? 2 : std::max(2, std::ranges::max(numbers)));
-  for (Fd& external_fd : external_fds)
-    external_fd.reset(fcntl(external_fd.get(), F_DUPFD_CLOEXEC, above));
-  error_pipe.reset(fcntl(error_pipe.get(), F_DUPFD_CLOEXEC, above));
+  const auto move_up = [&](Fd& fd) -> Result<> {
+    Fd moved(fcntl(fd.get(), F_DUPFD_CLOEXEC, above));
+    if (!moved) return fail_errno("it needs a `ulimit -n` above {}", above + external_fds.size());
+    fd = std::move(moved);
+    return {};
+  };
+  for (Fd& external_fd : external_fds) FERRY_TRY(move_up(external_fd));
+  FERRY_TRY(move_up(error_pipe));
   for (std::size_t i = 0; i < external_fds.size(); ++i) {
     if (dup2(external_fds[i].get(), numbers[i]) < 0)
       return fail_errno("cannot pass on a descriptor");
