@@ -17,11 +17,14 @@ class SuspensionWatch {
 
  private:
   void poll();
+  void look_for_stopped_agent();
 
   Context& context_;
   Tree& tree_;
   bool missed_ranks_ = false;  // at the last poll
   bool has_told_ = false;
+  bool has_found_stopped_agent_ = false;  // since ranks went missing
+  net::Pending call_;
   net::Pending question_;
   net::Timer timer_;
 };
