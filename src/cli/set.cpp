@@ -1,7 +1,9 @@
 // ferry set: changes a setting of a running job.
 #include <charconv>
 
+#include "agent/request.h"
 #include "agent/tree/wait_notice.h"
+#include "base/timeouts/commands.h"
 #include "cli/moves/summary.h"
 #include "cli/seconds.h"
 #include "cli/status/inquiry.h"
@@ -29,7 +31,34 @@ Result<Duration> parse_setting(const std::vector<std::string>& words) {
   return checked_seconds("node-timeout", seconds);
 }
 
-void warn_of_silent_hosts(const Contact& contact, const tree::Overview& overview) {
+// This host may reach nodes that the root cannot. Returns those that have taken the request.
+std::set<NodeId> tell_nodes_out_of_touch(const Contact& contact, const tree::Overview& overview,
+                                         const protocol::LaunchRequest& request) {
+  net::Loop loop;
+  std::set<NodeId> told;
+  std::vector<net::Pending> calls;
+  std::size_t answers = 0;
+  std::set<NodeId> hosts;
+  for (const tree::RankView& rank : overview.ranks) {
+    if (!rank.accounted) hosts.insert(rank.location.node);
+  }
+  calls.reserve(hosts.size());
+  for (const NodeId node : hosts) {
+    calls.push_back(
+        agent::request(loop, contact.nodes[node].address, contact.credentials, request,
+                       timeouts::agent_ping, [&, node](const Result<agent::Response>& answer) {
+                         if (answer && std::holds_alternative<protocol::Accepted>(answer->reply))
+                           told.insert(node);
+                         if (++answers == hosts.size()) loop.stop();
+                       }));
+  }
+  if (!hosts.empty()) loop.run();
+  return told;
+}
+
+void warn_of_silent_hosts(const Contact& contact, tree::Overview overview,
+                          const std::set<NodeId>& told) {
+  for (tree::RankView& rank : overview.ranks) rank.accounted |= told.contains(rank.location.node);
   const std::string hosts = agent::name_missing_hosts(contact.nodes, overview);
   if (hosts.empty()) return;
   say("no word reaches {} now; a node that is cut off keeps the old timeout until it is back",
@@ -51,7 +80,7 @@ Result<> set_node_timeout(const Contact& contact, Duration length) {
     return fail("job {} has a node timeout of {:g} s, not {:g}; repeat the command", contact.name,
                 to_seconds(after->facts.node_timeout.length), to_seconds(length));
   }
-  warn_of_silent_hosts(contact, *after);
+  warn_of_silent_hosts(contact, *after, tell_nodes_out_of_touch(contact, *after, request));
   return {};
 }
 
