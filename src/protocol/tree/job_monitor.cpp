@@ -151,6 +151,23 @@ bool JobMonitor::may_have_taken_ranks(NodeId node, Instant missed_at) const {
          table_.last_known(*row).value_or(row->lost_at) + timing_.brief_loss > missed_at;
 }
 
+bool JobMonitor::has_lost_rank_in_vote(std::optional<Instant> launcher_lost_at) const {
+  return std::ranges::any_of(rank_table_.absences(), [&](const auto& counted) {
+    const auto& absence = counted.first;
+    if (!absence.in_doubt || absence.claimed || now_ - absence.since < timing_.doubt) return false;
+    const Instant vote_began = absence.since - timing_.brief_loss;  // at the earliest
+    const NodeTable::Row* taker = table_.latest_incarnation(*absence.destination);
+    const bool is_replaced = taker != nullptr && taker->record.in_touch &&
+                             !taker->record.predecessors.empty() && taker->lost_at > vote_began;
+    if (!(is_replaced || is_dead(*absence.destination)) || launcher_lost_at > vote_began)
+      return false;
+    return !any_node(spec_, [&](NodeId node) {
+      if (!table_.in_touch(node)) return may_have_taken_ranks(node, absence.since);
+      return now_ - table_.latest_incarnation(node)->lost_at < timing_.doubt;
+    });
+  });
+}
+
 bool JobMonitor::saw_a_host_die() const {
   return std::ranges::any_of(rank_table_.absences(), [this](const auto& counted) {
     return died_in_sight(counted.first.node, counted.first.since);

@@ -35,6 +35,8 @@ class JobMonitor {
   // Whether some rank has been missing for a brief timeout, and was last seen on a node that is
   // known to be dead, and that cannot have given it to a silent node.
   bool has_lost_rank_to_death() const;
+  // Whether the destination of a rank in doubt is dead, and no witness of the vote can be silent.
+  bool has_lost_rank_in_vote(std::optional<Instant> launcher_lost_at) const;
   bool saw_a_host_die() const;
   bool knows_a_dead_host() const;
   JobExit job_exit_on_loss() const;

@@ -135,6 +135,8 @@ std::optional<Ending> RootRole::check_for_loss() {
         state_.is_launcher() && job_monitor_->departures().rests_on_refusals();
     return Ending{job_monitor_->job_exit_on_loss(), !may_be_shut_out};
   }
+  if (!state_.is_leaf() && job_monitor_->has_lost_rank_in_vote(state_.launcher_lost_at))
+    return Ending{job_monitor_->job_exit_on_loss()};
   const Duration missing = job_monitor_->longest_missing(state_.facts.launched);
   if (missing < state_.timing.loss) return std::nullopt;
   if (state_.excused_at && state_.now - *state_.excused_at < state_.timing.loss)

@@ -37,6 +37,9 @@ struct Timing {
   Duration rejoin_timeout =
       std::max<Duration>(timeout + 2 * brief_timeout, timeouts::rejoin_wait_min);
 
+  // How long a source in doubt gets to hear from its witness, once all nodes are in touch or dead.
+  Duration doubt = timeouts::brief_node_timeout_max / 2;
+
   Duration hurry = timeouts::hurried_tree_tick;
   Duration answer = timeouts::root_answer;
   Duration death_grace = timeouts::dead_source_grace;

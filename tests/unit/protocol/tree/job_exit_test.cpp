@@ -251,6 +251,21 @@ TEST(TreeJobExit, ADoubtInPlainSightStopsTheJobAfterAWholeTimeoutOfItsOwn) {
   expect_loss(world, "node n3 was lost in the commit phase of moving rank 1 from n2");
 }
 
+TEST(TreeJobExit, ADoubtAboutADeadDestinationEndsSoonAfterTheWitnessIsBack) {
+  World world({.hosts = {0, 2}, .ranks_per_host = 1, .node_timeout = 15min});
+  world[2].report.node = 2;
+  world[2].report = in_doubt(world[2].report, 3);
+  world.pause(1);
+  world.kill(3);
+  world.run_for(5min);
+  world.resume(1);
+  world.run_for(20s);
+  EXPECT_FALSE(world[0].job_exit);
+  world.run_for(1min);
+  EXPECT_TRUE(world[0].job_exit);
+  expect_loss(world, "node n3 was lost in the commit phase of moving rank 1 from n2");
+}
+
 TEST(TreeJobExit, AHostThatSleptThroughTheVerdictGoesToo) {
   World world({});
   world.pause(2);
