@@ -52,7 +52,7 @@ void SuspensionWatch::look_for_stopped_agent() {
   const auto first = parse_number<std::uint32_t>(context_.spec.agents.allocation).value_or(0);
   std::optional<NodeId> host;
   for (const protocol::tree::RankView& rank : overview.ranks) {
-    if (rank.accounted) continue;
+    if (rank.exited || tree_.is_in_touch(rank.location.node)) continue;
     const std::uint32_t reported = overview.nodes[rank.location.node].report.allocation;
     if ((reported != 0 ? reported : first) != own_allocation()) host = rank.location.node;
   }
