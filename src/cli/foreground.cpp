@@ -32,7 +32,7 @@ Foreground::Foreground(net::Loop& loop, const protocol::JobSpec& spec,
       homecoming_(loop, console_.spec(), credentials, console_, predecessor != 0),
       witness_(loop, mesh_, random_number()),
       suspension_(loop) {
-  log_.begin(console_.spec());
+  log_.begin(loop, console_.spec());
   if (spec.agents.launcher == protocol::Launcher::slurm)
     step_poll_.emplace(loop, console_.spec(), credentials, console_);
   console_.on_new_machine([this, credentials] {
@@ -55,6 +55,7 @@ int Foreground::follow() {
   if (detach_outcome_ == Console::DetachOutcome::lost_touch) {
     say("if it is this host that is cut off, the job goes on and `ferry attach` takes it up");
   }
+  log_.flush(loop_);
   notices_.flush();
   return job_exit_->exit_status;
 }
@@ -86,18 +87,24 @@ void Foreground::leave(protocol::JobExit job_exit) {
   if (job_exit_) return;
   job_exit_ = std::move(job_exit);
   detach_outcome_ = Console::DetachOutcome::job_goes_on;
-  notices_.hurry();
+  hurry();
   loop_.stop();
 }
 
+void Foreground::hurry() {
+  log_.hurry();
+  notices_.hurry();
+}
+
 void Foreground::interrupt(int number) {
+  if (job_exit_) hurry();
   if (!interrupted_) {
     interrupted_ = Clock::now();
     console_.stop_job(job_exit_of_signal(number));
   } else if (Clock::now() > *interrupted_ + timeouts::repeated_interrupt) {
     if (!job_exit_) job_exit_ = {128 + number, "stopped waiting for the job to end"};
     homecoming_.interrupt();
-    notices_.hurry();
+    hurry();
     loop_.stop();
   }
 }

@@ -32,6 +32,7 @@ class Foreground {
   Console& console() { return console_; }
 
  private:
+  void hurry();
   void interrupt(int number);
   void suspend_after_ranks(Instant limit);
 

@@ -235,7 +235,7 @@ Result<Plan> plan_job(const Options& options) {
   }
   if (options.timeout_seconds) FERRY_TRY(checked_seconds("--timeout", *options.timeout_seconds));
   if (options.timeout_seconds && options.detach) {
-    return fail("--timeout is kept by the launcher, so it cannot go with --detach");
+    return fail("--timeout cannot go with --detach; drop one of them");
   }
   Plan plan = with_agents_in_container(options.job, FERRY_TRY(make_plan(options.job)));
   plan.spec.rejoin_config = FERRY_TRY(plan_rejoin_config(options, plan.launcher));

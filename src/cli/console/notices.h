@@ -1,34 +1,32 @@
-// While this lives, a thread writes what the loop's thread says. A reader that has paused would
-// otherwise keep the launcher from its signals.
+// While this lives, another thread writes what the loop's thread says.
 #pragma once
 
+#include <unistd.h>
+
 #include "base/user_lines.h"
-#include "net/worker.h"
+#include "cli/console/queued_writer.h"
 
 namespace ferry::cli {
 
 class Notices final : UserLineTaker {
  public:
-  explicit Notices(net::Loop& loop);
+  explicit Notices(net::Loop& loop)
+      : writer_(loop, std::bind_front(write_all, STDERR_FILENO), [](const Error&) {}) {
+    divert_user_lines(this);
+  }
   Notices(const Notices&) = delete;
-  ~Notices();
+  ~Notices() { divert_user_lines(nullptr); }
 
   // Runs the loop until all is written. The thread then writes its messages itself again.
-  void flush();
-  void hurry();  // from now on, flush() waits only for a moment
+  void flush() {
+    if (writer_.flush()) divert_user_lines(nullptr);
+  }
+  void hurry() { writer_.hurry(); }
 
  private:
-  void take(std::string text) override;
-  void on_written();
-  void end_flush();
+  void take(std::string text) override { writer_.write(std::move(text)); }
 
-  net::Loop& loop_;
-  net::Worker writer_;
-  net::Timer limit_;
-  std::size_t unwritten_ = 0;
-  std::size_t omitted_ = 0;  // the messages beyond the limit, since the last that was taken
-  bool is_flushing_ = false;
-  bool is_hurried_ = false;
+  QueuedWriter writer_;
 };
 
 }  // namespace ferry::cli

@@ -4,6 +4,7 @@
 
 #include "base/log.h"
 #include "base/text.h"
+#include "base/timeouts/job.h"
 #include "base/timeouts/network.h"
 #include "cli/history/entry.h"
 
@@ -17,7 +18,17 @@ Result<EventLog> EventLog::open(const std::string& path) {
   return log;
 }
 
-void EventLog::begin(const protocol::JobSpec& spec) {
+void EventLog::begin(net::Loop& loop, const protocol::JobSpec& spec) {
+  if (file_) {
+    const auto append = [file = std::make_shared<Fd>(std::move(file_))](ByteView line) {
+      Result<> written = *file ? write_all(file->get(), line) : Result<>();
+      if (!written) file->reset();
+      return written;
+    };
+    writer_ = std::make_unique<QueuedWriter>(loop, append, [](const Error& error) {
+      say("the event log ends here, and the job goes on: {}", error.message);
+    });
+  }
   job_ = spec.name;
   nodes_ = spec.nodes;
   write(to_line(make_entry(job_, unix_time(), "attached")));
@@ -57,11 +68,17 @@ void EventLog::end(const protocol::JobExit& job_exit) {
 }
 
 void EventLog::write(std::string_view line) {
-  if (!file_) return;
-  const Result<> written = write_all(file_.get(), as_bytes(line));
-  if (written) return;
-  say("the event log ends here, and the job goes on: {}", written.error().message);
-  file_.reset();
+  if (writer_) writer_->write(std::string(line));
+}
+
+void EventLog::flush(net::Loop& loop) {
+  net::Timer notice(loop);
+  notice.after(timeouts::first_wait_notice, [] { say("waiting to write the event log"); });
+  if (writer_ && !writer_->flush()) say("the event log lacks its last lines");
+}
+
+void EventLog::hurry() {
+  if (writer_) writer_->hurry();
 }
 
 }  // namespace ferry::cli

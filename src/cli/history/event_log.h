@@ -6,6 +6,7 @@
 #include <span>
 
 #include "base/fd.h"
+#include "cli/console/queued_writer.h"
 #include "protocol/history/event.h"
 #include "protocol/job_spec.h"
 #include "protocol/report.h"
@@ -17,13 +18,17 @@ class EventLog {
   // With an empty path, events are only printed.
   static Result<EventLog> open(const std::string& path);
 
-  void begin(const protocol::JobSpec& spec);  // which must last until the last add()
+  void begin(net::Loop& loop,
+             const protocol::JobSpec& spec);  // which must last until the last add()
   void add(const protocol::history::Event& event);
   void end(const protocol::JobExit& job_exit);
+  void flush(net::Loop& loop);  // these two are as in QueuedWriter
+  void hurry();
 
  private:
   void write(std::string_view line);
 
+  std::unique_ptr<QueuedWriter> writer_;  // has the file from begin() on
   Fd file_;
   std::string job_;
   std::span<const protocol::NodeSpec> nodes_;

@@ -1,0 +1,3 @@
+# For 30 s one node has a firewall that answers all TCP with resets, and drops UDP.
+# Rule: its agent lives, so the job goes on.
+. "$CASES/ipv6_firewall.bash" "reject with tcp reset; add rule inet wall in iifname eth0 meta l4proto udp drop"
