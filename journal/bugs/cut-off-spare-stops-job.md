@@ -6,7 +6,7 @@
 
 **Fix.** That rule needs a root that has had ranks in sight, or the launcher, for the whole brief timeout. All 1,500 seeds pass.
 
-**Cost.** A job with no launcher that has lost all its hosts, and has a silent node, ends after the whole node timeout. By the code, a part that has ranks and stays cut off for over a minute can still make this mistake.
+**Cost.** A job with no launcher that has lost all its hosts, and has a silent node, ends after the whole node timeout. A part with ranks or the launcher [made the same mistake](drained-during-a-cut.md).
 
 **Test.** `TreeOutage.ASpareThatWasCutOffDoesNotStopTheJobForANodeThatDiedEmpty`, `TreeInAStorm.StopsNoHealthyJobAndDeliversEachSignalOnce`.
 

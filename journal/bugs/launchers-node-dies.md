@@ -8,7 +8,7 @@
 
 A part that never leaves early would be simpler. But a host that is cut off would then block its standing agent for a day, which `AHostThatIsCutOffStopsItsOwnRanksAndGoes` forbids. What remains: if the launcher dies with most hosts and the rest have no output, only their logs have the status, which is 125.
 
-**Cost.** A cut-off node with output keeps it until `ferry attach`, `ferry stop` or `--keep-output`, unless a standing agent tells it that a launcher has had the end.
+**Cost.** A cut-off node with output keeps it until `ferry attach`, `ferry stop` or `--keep-output`, unless a standing agent tells it that a launcher has had the end. [A later fix](agent-stays-after-cut.md) frees its agent.
 
 **Test.** `control/launchers-node-dies`, `TreeJobExit.TheStatusOutlastsALauncherThatDiesWithAHost`.
 

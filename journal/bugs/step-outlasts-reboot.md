@@ -8,12 +8,15 @@ allocation lasts, even after `scancel`. The launcher took a step that was listed
 
 **Fix.** For a launcher that has stepped down, a listed step no longer counts if Slurm shows that a node of the job has booted since the allocation began, no agent answers, and the contact file is gone.
 
-**Still open.** The same rule was tried for a launcher that still prints the output, with a refusal from every node as the sign. A firewall can send those, and a tester of the fix ended a healthy job so.
-That is worse than waiting for a dead one, so that part was undone. If the last agent loses power, its silence cannot be told from a cut. And a later job cannot tell such a step from that
+The same rule was tried for a launcher that still prints the output, with a refusal from every node as the sign. A firewall can send those, and a tester of the fix ended a healthy job so.
+That is worse than waiting for a dead one, so that part was undone.
+That launcher now asks Slurm which of the job's nodes are still allocated, and runs a step there that lists their listening ports. It ends only if each of them answers without the agent's port. A firewall can only make that step fail.
+
+**Still open.** A later job cannot tell such a step from that
 of a running job with another `FERRY_HOME`, so it hands no node back, and says why.
 
-**Cost.** After a reboot, a firewall that refuses every call to the nodes, but not to Slurm's controller, ends a launcher that has stepped down. That needs three rare events, and the bug only two.
+**Cost.** After a reboot, a launcher that is out of touch runs such steps at growing intervals. It still waits while another allocation of the user has one of the job's nodes.
 
-**Test.** `control/batch-job-after-reboot` and `control/firewall-after-reboot`. `control/launcher-after-reboot`, `control/last-agent-lost-after-reboot` and `control/hand-back-after-reboot` are expected to fail.
+**Test.** `control/batch-job-after-reboot`, `control/firewall-after-reboot`, `control/launcher-after-reboot`, `control/last-agent-lost-after-reboot`. `control/hand-back-after-reboot` is expected to fail.
 
 **Found by.** A tester of the operator's commands.

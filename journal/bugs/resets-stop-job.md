@@ -1,0 +1,17 @@
+# A firewall's resets ended a healthy job
+
+**Symptom.** A node's firewall answered TCP with resets for over 5 s, and the job stopped.
+
+**Cause.** A socket cannot tell such a reset from that of a closed port.
+
+**Fix.** An agent answers a datagram of 16 bytes at the UDP port with its TCP port's number. A root sends one after each refusal, and an answer starts the 5 s anew. No answer changes nothing, so a true death is noticed as soon as before.
+
+Two other designs were not built. Never believing refusals would make each crash cost the node timeout. Asking for a FIN before the refusals fails for an agent that is killed with unread data.
+
+**Still open.** A firewall that also blocks that datagram, or a paused agent behind one, gives every sign of a host without an agent.
+
+**Cost.** An agent that is not at a loopback address has a UDP port. Anybody can learn from it that an agent runs, as from the TCP port. A forged answer can only delay a job's stop until the node timeout.
+
+**Test.** `control/resets-stop-job`. `control/resets-without-udp-stop-job` is expected to fail.
+
+**Found by.** The author of the rule on refusals, by reading.

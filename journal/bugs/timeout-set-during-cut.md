@@ -1,0 +1,15 @@
+# A node that was cut off missed `ferry set node-timeout`
+
+**Symptom.** It stopped its ranks at the old timeout.
+
+**Cause.** The setting spread only through the tree.
+
+**Fix.** The command also gives it to each missing host itself.
+
+**Still open.** No word can reach a node that is cut off from all hosts. It would have to keep its ranks for ever, and then a standing agent would never be free.
+
+**Cost.** The command waits for a call to each silent host.
+
+**Test.** `control/timeout-set-during-cut`. `control/timeout-set-during-whole-cut` is expected to fail.
+
+**Found by.** The author of `ferry set`, by reading.
