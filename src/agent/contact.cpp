@@ -18,6 +18,8 @@
 #include "base/log.h"
 #include "base/random.h"
 #include "base/text.h"
+#include "base/timeouts/commands.h"
+#include "net/loopback.h"
 #include "protocol/ledger/entries.h"
 #include "protocol/release.h"
 
@@ -38,11 +40,18 @@ std::string to_text(const Contact& contact) {
     if (node.under_other_scheduler) nodes.back()["under_other_scheduler"] = true;
     if (!node.former.empty()) nodes.back()["former"] = node.former;
   }
-  const Json json = {{"job", contact.name},
-                     {"id", format_job_id(contact.credentials.job)},
-                     {"ticket", contact.credentials.key.ticket().to_hex()},
-                     {"release", protocol::release_name()},
-                     {"nodes", nodes}};
+  Json json = {{"job", contact.name},
+               {"id", format_job_id(contact.credentials.job)},
+               {"ticket", contact.credentials.key.ticket().to_hex()},
+               {"release", protocol::release_name()},
+               {"nodes", nodes}};
+  const auto is_at_loopback = [](const protocol::NodeSpec& node) {
+    return net::is_loopback_ip(node.address.host) || node.address.host == "localhost";
+  };
+  if (std::ranges::all_of(contact.nodes, is_at_loopback)) {
+    const auto [name, boot, network] = LoopbackHost::own();
+    json["loopback_host"] = {{"name", name}, {"boot", boot}, {"network", network}};
+  }
   return to_line(json);
 }
 
@@ -55,6 +64,10 @@ Result<Contact> read_contact(const std::string& path) {
     return fail("{} belongs to another user", path);
   }
   return parse_contact(FERRY_TRY(read_to_end(file.get())));
+}
+
+std::string refusal_path(JobId job) {
+  return fmt::format("{}/{}.refused", jobs_directory(), format_job_id(job));
 }
 
 }  // namespace
@@ -112,6 +125,8 @@ Result<Contact> parse_contact(std::string_view text) try {
     contact.nodes.back().under_other_scheduler = node.value("under_other_scheduler", false);
     if (node.contains("former")) node.at("former").get_to(contact.nodes.back().former);
   }
+  if (const auto host = json.find("loopback_host"); host != json.end())
+    contact.loopback_host = LoopbackHost{host->at("name"), host->at("boot"), host->at("network")};
   return contact;
 } catch (const Json::exception& error) {
   return fail("{}", error.what());
@@ -165,6 +180,21 @@ void remove_contact(JobId job) {
   remove_key(job);
   unlink(launcher_addresses_path(job).c_str());
   unlink(contact_path(job).c_str());
+  forget_refusal(job);
+}
+
+void note_refusal(JobId job) {
+  struct stat first{};
+  if (stat(refusal_path(job).c_str(), &first) == 0) {
+    if (unix_time() - std::chrono::seconds(first.st_mtime) > timeouts::refused_contact)
+      remove_contact(job);
+  } else if (access(contact_path(job).c_str(), F_OK) == 0) {
+    std::ignore = open_file(refusal_path(job), O_WRONLY | O_CREAT);
+  }
+}
+
+void forget_refusal(JobId job) {
+  unlink(refusal_path(job).c_str());
 }
 
 std::vector<Contact> read_contacts() {

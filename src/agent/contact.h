@@ -7,6 +7,7 @@
 
 #include <optional>
 
+#include "agent/loopback_host.h"
 #include "net/key.h"
 #include "protocol/job_spec.h"
 
@@ -17,6 +18,7 @@ struct Contact {
   net::Credentials credentials;
   std::vector<protocol::NodeSpec> nodes;
   std::string release;  // of the ferry that wrote the file; empty unless this was read from one
+  std::optional<LoopbackHost> loopback_host;  // from the file of a job with only such addresses
 
   std::vector<NodeId> all_nodes() const;
   std::optional<NodeId> find_node(std::string_view node_name) const;
@@ -42,6 +44,10 @@ Result<> replace_file(const std::string& path, std::string_view text);  // at on
 Result<bool> write_contact(const Contact& contact);
 void update_contact(const Contact& contact);  // likewise, but makes no file that is missing
 void remove_contact(JobId job);
+// Refusals by other hosts may be a firewall's, so they remove the contact only once they have
+// lasted.
+void note_refusal(JobId job);
+void forget_refusal(JobId job);
 
 // This user's contacts, including stale ones. Each has a ticket if this host lacks its key.
 std::vector<Contact> read_contacts();

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "agent/tree/time_limit.h"
 #include "base/loss.h"
 #include "base/text.h"
 #include "base/timeouts/rejoin.h"
@@ -33,7 +34,6 @@
 namespace ferry::cli {
 namespace {
 
-constexpr int exit_timed_out = 110;  // as mpirun's
 constexpr off_t detached_input_bytes_max = mebibyte;
 
 struct Options : LaunchLine {
@@ -204,9 +204,7 @@ Result<std::vector<std::string>> plan_interfaces(const Options& options) {
 // A regular file is sent with the job. Any other input has to wait for a launcher.
 Result<std::optional<std::string>> input_of_detached_job() {
   struct stat input{};
-  if (fstat(STDIN_FILENO, &input) != 0 || !S_ISREG(input.st_mode) || input.st_size == 0) {
-    return std::nullopt;
-  }
+  if (fstat(STDIN_FILENO, &input) != 0 || !S_ISREG(input.st_mode)) return std::nullopt;
   if (input.st_size > detached_input_bytes_max) {
     return fail(
         "--detach takes along {} bytes of standard input, not {}; give it to `ferry attach`",
@@ -237,7 +235,7 @@ Result<Plan> plan_job(const Options& options) {
   }
   if (options.timeout_seconds) FERRY_TRY(checked_seconds("--timeout", *options.timeout_seconds));
   if (options.timeout_seconds && options.detach) {
-    return fail("--timeout is kept by the launcher, so it cannot go with --detach");
+    return fail("--timeout cannot go with --detach; drop one of them");
   }
   Plan plan = with_agents_in_container(options.job, FERRY_TRY(make_plan(options.job)));
   plan.spec.rejoin_config = FERRY_TRY(plan_rejoin_config(options, plan.launcher));
@@ -248,6 +246,7 @@ Result<Plan> plan_job(const Options& options) {
   if (options.job.native && options.link != "auto") {
     return fail("with --native, MPI chooses its own transports; drop it, or --link");
   }
+  if (options.timeout_seconds) plan.spec.time_limit = {from_seconds(*options.timeout_seconds)};
   plan.spec.link = options.link;
   plan.spec.independent_ranks = options.independent_ranks;
   plan.spec.declared = FERRY_TRY(checked_directories(options.directories));
@@ -259,11 +258,8 @@ int follow(net::Loop& loop, const Options& options, Launch& launch, Foreground& 
   Console& console = foreground.console();
   launch.agents().on_death([&](NodeId node) { console.agent_died(node); });
   net::Timer time_limit(loop);
-  if (const auto seconds = options.timeout_seconds) {
-    time_limit.after(from_seconds(*seconds), [&console, seconds] {
-      console.stop_job({exit_timed_out, fmt::format("the job ran out of its {:g} s", *seconds)});
-    });
-  }
+  if (const auto& limit = launch.spec().time_limit)  // the agents keep it too, but they may hang
+    time_limit.after(limit->length, [&] { console.stop_job(agent::job_exit_at(*limit)); });
   const int exit_status = foreground.follow();
   // `ferry watch` and the agents serve a job that may go on. Nothing cuts a
   // launcher off from stand-in nodes.

@@ -1,6 +1,8 @@
 #include "agent/tree/membership.h"
 
 #include "agent/request.h"
+#include "net/callee_state.h"
+#include "net/echo.h"
 
 namespace ferry::agent {
 
@@ -8,10 +10,11 @@ namespace tree = protocol::tree;
 
 namespace {
 
-// Another key means that the agent of another job has the port.
+constexpr std::size_t echoes_max = 64;  // each has a socket
+
 tree::Finding finding_of(const Error& error) {
-  const bool is_refusal = error.error_number == ECONNREFUSED || error.error_number == EACCES;
-  return is_refusal ? tree::Finding::refused : tree::Finding::unknown;
+  const bool may_live = net::judge_callee(error) == net::CalleeState::unknown;
+  return may_live ? tree::Finding::unknown : tree::Finding::refused;
 }
 
 }  // namespace
@@ -58,10 +61,22 @@ void Membership::inquire(NodeId node) {
       if (has_left) return member.hear_of(node, tree::Finding::left, serving->ending, now);
       member.hear_of(node, answer ? tree::Finding::unknown : finding_of(answer.error()), {}, now);
     });
+    if (!answer && net::is_refusal(answer.error())) check_refusal(node);
     inquiries_.erase(node);
   };
   inquiries_[node] = request(loop_, mesh_.address_of(node), mesh_.credentials(), protocol::Ping{},
                              timeouts::absent_node_answer, hear);
+}
+
+// Each echo starts anew the time for which refusals must last.
+void Membership::check_refusal(NodeId node) {
+  if (echoes_.size() == echoes_max) echoes_.pop_front();
+  echoes_.push_back(net::request_echo(loop_, mesh_.address_of(node), [this, node] {
+    apply([node](Member& member, Instant now) {
+      member.hear_of(node, tree::Finding::unknown, {}, now);
+    });
+  }));
+  echo_limit_.after(timeouts::absent_node_answer, [this] { echoes_.clear(); });
 }
 
 void Membership::dispatch_later() {

@@ -181,6 +181,12 @@ void Console::State::conclude() {
         "the job may have ended while this launcher was suspended, and then `ferry stop` or `ferry "
         "attach` has had its status; or else ");
   }
+  // Nothing cuts a launcher off from stand-in nodes.
+  if (membership->may_have_missed_stop() && spec.agents.launcher != protocol::Launcher::stand_in) {
+    ending.binding = false;
+    ending.job_exit.reason =
+        "the job has not confirmed the order to stop, so it may go on; `ferry stop` ends it";
+  }
   if (on_end && ending.binding && membership->facts().launched && !ending.missing_output.empty())
     say("the last output of {} may be missing", ending.missing_output);
   const DetachOutcome detach_outcome =
@@ -213,6 +219,10 @@ void Console::signal(int number) {
   state_->membership.apply([&](tree::Member& member, Instant now) { member.signal(number, now); });
 }
 
+bool Console::owes_signals() const {
+  return !state_->membership->facts().ending && state_->membership->owes_signals();
+}
+
 void Console::stop_job(JobExit job_exit) {
   state_->membership.apply(
       [&](tree::Member& member, Instant now) { member.order_stop(job_exit, now); });
@@ -232,6 +242,10 @@ void Console::on_new_machine(net::Task handle) {
 
 void Console::keep_waiting(bool waits) {
   state_->membership.apply([=](tree::Member& member, Instant) { member.keep_waiting(waits); });
+}
+
+bool Console::is_attached() const {
+  return state_->membership->parent().has_value();
 }
 
 bool Console::sees_every_rank() const {

@@ -31,6 +31,7 @@ class Console {
 
   // The signal reaches every rank once.
   void signal(int number);
+  bool owes_signals() const;  // the job runs, and has not confirmed them all
 
   // For Ctrl-C or a failed launch. The first JobExit counts, and is passed to `on_end`.
   void stop_job(protocol::JobExit job_exit);
@@ -48,6 +49,7 @@ class Console {
 
   // While this is set, a launcher that cannot reach the job does not give up.
   void keep_waiting(bool waits);
+  bool is_attached() const;  // to some agent
   bool sees_every_rank() const;
   bool knows_the_end() const;
 

@@ -61,7 +61,9 @@ std::optional<Duration> JobMonitor::time_with_ranks() const {
 
 void JobMonitor::note_deaths(const std::vector<Identity>& dead) {
   for (const auto [node, incarnation] : dead) {
-    if (node < spec_.node_count()) deaths_[node] = incarnation;
+    if (node >= spec_.node_count()) continue;
+    deaths_[node] = incarnation;
+    deaths_reported_at_.try_emplace(node, now_);
   }
 }
 
@@ -89,11 +91,21 @@ Duration JobMonitor::longest_missing(bool launched) const {
   return longest;
 }
 
-bool JobMonitor::loss_is_certain() const {
+bool JobMonitor::misses_ranks_of(NodeId node) const {
+  return std::ranges::any_of(rank_table_.absences(), [node](const auto& counted) {
+    return counted.first.node == node && counted.first.host && !counted.first.destination;
+  });
+}
+
+bool JobMonitor::loss_is_certain(bool launched) const {
   Instant first_missed = never;
   for (const auto& [absence, count] : rank_table_.absences()) {
     if (absence.in_doubt) continue;
-    if (!is_host_dead(absence.node, absence.host) || absence.claimed) return false;
+    // The rank was never reported there, so the agent that had it has gone with all its reports.
+    const bool is_not_there =
+        launched && !absence.host && !absence.destination && table_.in_touch(absence.node);
+    if (!(is_not_there || is_host_dead(absence.node, absence.host)) || absence.claimed)
+      return false;
     first_missed = std::min(first_missed, absence.since);
   }
   if (first_missed == never) return false;
@@ -113,7 +125,58 @@ bool JobMonitor::has_lost_rank_to_death() const {
     if (destination && !is_dead(*destination) && !table_.in_touch(*destination)) return false;
     const NodeTable::Row* row = table_.find({node, *host});
     const auto known_at = row != nullptr ? table_.last_known(*row) : std::nullopt;
-    return known_at && *known_at + timing_.brief_loss > since;
+    if (!known_at || *known_at + timing_.brief_loss <= since) return false;
+    return died_in_sight(node, since) || !any_node(spec_, [&](NodeId other) {
+             return may_have_taken_ranks(other, counted.first.since);
+           });
+  });
+}
+
+// A node that was silent before it was found dead may have been drained in that time.
+bool JobMonitor::died_in_sight(NodeId node, Instant missed_at) const {
+  const Duration margin = timing_.silence + 2 * timing_.heartbeat;
+  const auto is_close = [&](Instant sign) { return std::chrono::abs(sign - missed_at) < margin; };
+  if (table_.in_touch(node)) return is_close(table_.latest_incarnation(node)->lost_at);
+  const auto report = deaths_reported_at_.find(node);
+  if (report != deaths_reported_at_.end() && is_close(report->second)) return true;
+  const std::optional<Instant> sign = departures_.first_sign_for(node);
+  return sign && is_close(*sign);
+}
+
+bool JobMonitor::may_have_taken_ranks(NodeId node, Instant missed_at) const {
+  if (table_.in_touch(node) || is_dead(node)) return false;
+  const NodeTable::Row* row = table_.latest_incarnation(node);
+  if (row == nullptr) return true;
+  return row->record.report.cordon != Cordon::drained &&
+         table_.last_known(*row).value_or(row->lost_at) + timing_.brief_loss > missed_at;
+}
+
+bool JobMonitor::has_lost_rank_in_vote(std::optional<Instant> launcher_lost_at) const {
+  return std::ranges::any_of(rank_table_.absences(), [&](const auto& counted) {
+    const auto& absence = counted.first;
+    if (!absence.in_doubt || absence.claimed || now_ - absence.since < timing_.doubt) return false;
+    const Instant vote_began = absence.since - timing_.brief_loss;  // at the earliest
+    const NodeTable::Row* taker = table_.latest_incarnation(*absence.destination);
+    const bool is_replaced = taker != nullptr && taker->record.in_touch &&
+                             !taker->record.predecessors.empty() && taker->lost_at > vote_began;
+    if (!(is_replaced || is_dead(*absence.destination)) || launcher_lost_at > vote_began)
+      return false;
+    return !any_node(spec_, [&](NodeId node) {
+      if (!table_.in_touch(node)) return may_have_taken_ranks(node, absence.since);
+      return now_ - table_.latest_incarnation(node)->lost_at < timing_.doubt;
+    });
+  });
+}
+
+bool JobMonitor::saw_a_host_die() const {
+  return std::ranges::any_of(rank_table_.absences(), [this](const auto& counted) {
+    return died_in_sight(counted.first.node, counted.first.since);
+  });
+}
+
+bool JobMonitor::knows_a_dead_host() const {
+  return std::ranges::any_of(rank_table_.absences(), [this](const auto& counted) {
+    return is_host_dead(counted.first.node, counted.first.host);
   });
 }
 
@@ -164,6 +227,7 @@ std::string JobMonitor::describe_fate(const RankTable::Entry& entry) const {
   if (departures_.proof_for(entry.view.location.node) == Finding::down)
     return "Slurm has set it down";
   if (is_host_dead(entry.view.location.node, entry.host)) return "its agent died";
+  if (table_.in_touch(entry.view.location.node)) return "its agent died";
   const bool has_waited = longest_missing(true) >= timing_.loss;
   return has_waited ? fmt::format("silent for over {:g} s", to_seconds(timing_.timeout)) : "silent";
 }

@@ -95,7 +95,8 @@ void RootRole::publish() {
   if (!state_.facts.ending->is_final)
     state_.facts.ending->missing_output =
         job_monitor_->describe_missing_output(*state_.facts.ending);
-  if (!may_dismiss()) return;
+  if (!state_.facts.ending->is_abandoned) unabandoned_at_ = state_.now;
+  if (!may_dismiss()) return void(state_.facts.ending->is_abandoned = is_abandoned());
 
   if (!state_.facts.ending->is_final) make_final(*state_.facts.ending);
   // Nobody could give the status to a launcher that missed it and found the agents gone.
@@ -134,6 +135,8 @@ std::optional<Ending> RootRole::check_for_loss() {
         state_.is_launcher() && job_monitor_->departures().rests_on_refusals();
     return Ending{job_monitor_->job_exit_on_loss(), !may_be_shut_out};
   }
+  if (!state_.is_leaf() && job_monitor_->has_lost_rank_in_vote(state_.launcher_lost_at))
+    return Ending{job_monitor_->job_exit_on_loss()};
   const Duration missing = job_monitor_->longest_missing(state_.facts.launched);
   if (missing < state_.timing.loss) return std::nullopt;
   if (state_.excused_at && state_.now - *state_.excused_at < state_.timing.loss)
@@ -163,7 +166,7 @@ bool RootRole::is_close_to_job_exit() const {
 // The dead node may have moved its ranks away just before it died. So the loss is proved only if
 // all other nodes have reported after a short grace period, and none of them has the ranks.
 bool RootRole::death_is_proved() {
-  if (!job_monitor_->loss_is_certain()) {
+  if (!job_monitor_->loss_is_certain(state_.facts.launched)) {
     death_suspected_at_.reset();
     return false;
   }
@@ -183,7 +186,9 @@ bool RootRole::may_dismiss() const {
   if (state_.root_broadcast.attended || state_.is_launcher())
     return state_.facts.ending->is_final || !job_monitor_->awaits_anyone(*state_.facts.ending);
   if (state_.has_given_up() || has_kept_output_long_enough()) return true;
-  return heard_of_dismissal_ || has_outlived_the_job() || is_left_behind();
+  const bool has_saved_all =
+      !job_monitor_->has_output() && state_.now - unabandoned_at_ >= state_.timing.silence;
+  return has_saved_all || heard_of_dismissal_ || has_outlived_the_job() || is_left_behind();
 }
 
 // An orphan has lost its launcher too, and needs time to find it again.
@@ -193,11 +198,21 @@ bool RootRole::has_kept_output_long_enough() const {
   return state_.now - std::max(state_.ended_at, lost_for_good) >= state_.spec.unattended_timeout;
 }
 
+// Whether the hosts died in this member's sight while the job had no launcher. They cannot then
+// have left with the job's end.
+bool RootRole::has_the_only_status() const {
+  const bool had_launcher =
+      state_.facts.ending->told_launcher ||
+      state_.launcher_lost_at >= state_.now - job_monitor_->term() - state_.timing.silence;
+  return !had_launcher && !state_.retired && !state_.woke_at && job_monitor_->saw_a_host_die();
+}
+
 // Whether all other agents have gone, and this part of the job has slept through that or has
 // nothing to tell. A launcher that still runs has found it by then. A part with nothing to tell
 // waits for silent agents only as long as it searches for them.
 bool RootRole::has_outlived_the_job() const {
   const bool is_empty = job_monitor_->rank_table().accounted() == 0;
+  if (is_empty && has_the_only_status()) return false;
   if (is_empty && state_.now - state_.ended_at >= state_.timing.rejoin_timeout) return true;
   if (state_.now - state_.ended_at < state_.timing.silence || !job_monitor_->rest_is_gone())
     return false;
@@ -223,11 +238,24 @@ bool RootRole::is_left_behind() const {
   const std::ptrdiff_t lead = job_monitor_->lead_in_hosts(*state_.facts.ending);
   const std::ptrdiff_t in_touch = std::ranges::count_if(
       state_.table.rows(), [](const auto& entry) { return entry.second.record.in_touch; });
+  // The launcher may have died with the hosts, and then the greater part keeps the status.
   if (lead > 0 || (lead == 0 && 2 * in_touch >= std::ptrdiff_t{state_.spec.node_count()}))
     return false;
+  return lost_launcher_with_a_host();
+}
 
-  // The launcher was lost together with hosts of ranks, and the job ended at about that time. It
-  // may have died with them, and then the greater part keeps the status.
+// Whether this part was cut off from the launcher and from other hosts, and finds those gone.
+bool RootRole::is_abandoned() const {
+  if (state_.root_broadcast.attended || state_.is_launcher() || !state_.launcher_lost_at)
+    return false;
+  if (state_.now - state_.ended_at < 2 * state_.timing.silence) return false;
+  if (!job_monitor_->knows_a_dead_host() || job_monitor_->saw_a_host_die()) return false;
+  return lost_launcher_with_a_host() &&
+         (job_monitor_->rest_is_gone() || job_monitor_->lead_in_hosts(*state_.facts.ending) < 0);
+}
+
+// And the job ended at about that time.
+bool RootRole::lost_launcher_with_a_host() const {
   const Duration margin = state_.timing.loss + 2 * state_.timing.silence;
   return job_monitor_->lost_host_between(
       std::max(*state_.launcher_lost_at, state_.ended_at) - margin,
@@ -239,6 +267,9 @@ void RootRole::name_absentees() {
   const std::size_t enough = state_.actions.size() + absent_nodes_per_heartbeat;
   for (NodeId step = 0; step < state_.spec.node_count() && state_.actions.size() < enough; ++step) {
     absentee_cursor_ = (absentee_cursor_ + 1) % state_.spec.node_count();
+    // A new agent might become the root, and would not know which ranks its node had.
+    if (absentee_cursor_ < state_.self.node && job_monitor_->misses_ranks_of(absentee_cursor_))
+      continue;
     if (job_monitor_->silence_of(absentee_cursor_) >= state_.patience.silence()) {
       state_.actions.emplace_back(describe_absence(absentee_cursor_));
     }
