@@ -5,6 +5,7 @@
 #include <sys/msg.h>
 #include <sys/sem.h>
 #include <sys/shm.h>
+#include <sys/stat.h>
 
 #include <cstdarg>
 
@@ -67,6 +68,14 @@ mqd_t noting_queue(const char* name, mqd_t queue) {
 
 #pragma GCC visibility push(default)
 extern "C" {
+
+// The C library's own would not see the numbers that the file had before a move.
+key_t ftok(const char* path, int project) noexcept {
+  struct stat status{};
+  if (stat(path, &status) != 0) return -1;
+  return static_cast<key_t>((project & 0xffU) << 24 | (status.st_dev & 0xff) << 16 |
+                            (status.st_ino & 0xffff));
+}
 
 int semget(key_t key, int count, int flags) noexcept {
   return noting(SystemVKind::semaphores, FERRY_NEXT(semget)(key, count, flags));
