@@ -1,9 +1,12 @@
 // Preloaded into the program: the calls by which it reads /proc/PID/stat. The line is known by its
 // form and not by its descriptor, which may have been opened before a move, or by another process.
 #undef _FORTIFY_SOURCE  // whose headers define some of these
+#include <fcntl.h>
 #include <linux/magic.h>
+#include <sys/stat.h>
 #include <sys/vfs.h>
 
+#include <cstdarg>
 #include <cstdio>
 #include <cstring>
 
@@ -12,6 +15,12 @@
 #include "image/keeper/process_stat.h"
 
 using namespace ferry::image;
+
+extern "C" {
+int __underflow(FILE* stream);
+int __isoc99_vfscanf(FILE* stream, const char* format, va_list arguments);
+int __isoc23_vfscanf(FILE* stream, const char* format, va_list arguments);
+}
 
 namespace {
 
@@ -32,6 +41,13 @@ void show_parent_as_process(std::span<char> status) {
   if (ids != text.npos && text.find("\nPid:\t2\n") != text.npos) status[text.find('1', ids)] = '2';
 }
 
+bool is_in_proc(auto source) {
+  const KeptErrno kept;
+  struct statfs disk{};
+  syscall(SYS_fstatfs, descriptor_of(source), &disk);
+  return disk.f_type == PROC_SUPER_MAGIC;
+}
+
 // Returns the new size of what has been read.
 template <class Size>
 Size translated(auto source, void* buffer, Size size) {
@@ -39,11 +55,7 @@ Size translated(auto source, void* buffer, Size size) {
   const std::span text(static_cast<char*>(buffer), size);
   show_parent_as_process(text);
   const auto line = keeper::parse_stat_line({text.data(), text.size()});
-  if (!line) return size;
-  const KeptErrno kept;
-  struct statfs disk{};
-  syscall(SYS_fstatfs, descriptor_of(source), &disk);
-  return disk.f_type == PROC_SUPER_MAGIC ? keeper::translate_stat_line(text, *line) : size;
+  return line && is_in_proc(source) ? keeper::translate_stat_line(text, *line) : size;
 }
 
 char* translated_line(FILE* stream, char* line) {
@@ -55,7 +67,50 @@ size_t translated_items(FILE* stream, void* buffer, size_t item_bytes, size_t co
   return item_bytes == 1 ? translated(stream, buffer, count) : count;
 }
 
+bool is_empty(const FILE* stream) {
+  return stream->_IO_read_ptr >= stream->_IO_read_end;
+}
+
+void translate_buffer(FILE* stream) {
+  char* const start = stream->_IO_read_base;
+  stream->_IO_read_end = start + translated(stream, start, stream->_IO_read_end - start);
+}
+
+// Calls that take a line in pieces get it from the stream's buffer.
+int take_character(FILE* stream, int (*take)(FILE*)) {
+  if (!is_empty(stream)) return take(stream);
+  const int character = take(stream);
+  flockfile(stream);
+  if (character != EOF) translate_buffer(stream);
+  funlockfile(stream);
+  return character;
+}
+
+// This call would use the buffer at once, so it is filled first. Nothing may wait for a file
+// server.
+void fill_buffer_from_proc(FILE* stream) {
+  constexpr unsigned proc_block_bytes = 1024;
+  if (!is_empty(stream)) return;
+  const KeptErrno kept;
+  struct statx status{};
+  syscall(SYS_statx, descriptor_of(stream), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &status);
+  if (status.stx_blksize != proc_block_bytes || !is_in_proc(stream)) return;
+  flockfile(stream);
+  if (__underflow(stream) != EOF) translate_buffer(stream);
+  funlockfile(stream);
+}
+
 }  // namespace
+
+#define FERRY_FSCANF(standard)                                                       \
+  int __##standard##_fscanf(FILE* stream, const char* format, ...) {                 \
+    fill_buffer_from_proc(stream);                                                   \
+    va_list arguments;                                                               \
+    va_start(arguments, format);                                                     \
+    const int count = FERRY_NEXT(__##standard##_vfscanf)(stream, format, arguments); \
+    va_end(arguments);                                                               \
+    return count;                                                                    \
+  }
 
 #define FERRY_PREAD_CALLS(size)                                                                  \
   ssize_t pread##size(int file, void* buffer, size_t room, off_t offset) {                       \
@@ -71,6 +126,8 @@ extern "C" {
 
 FERRY_PREAD_CALLS()
 FERRY_PREAD_CALLS(64)
+FERRY_FSCANF(isoc99)
+FERRY_FSCANF(isoc23)
 
 ssize_t read(int file, void* buffer, size_t room) {
   return translated(file, buffer, FERRY_NEXT(read)(file, buffer, room));
@@ -98,6 +155,29 @@ char* __fgets_chk(char* line, size_t bound, int room, FILE* stream) {
   return translated_line(stream, FERRY_NEXT(__fgets_chk)(line, bound, room, stream));
 }
 
+int __uflow(FILE* stream) {
+  const int character = FERRY_NEXT(__uflow)(stream);
+  if (character != EOF) translate_buffer(stream);
+  return character;
+}
+
+int fgetc(FILE* stream) {
+  return take_character(stream, FERRY_NEXT(fgetc));
+}
+
+int getc(FILE* stream) {
+  return take_character(stream, FERRY_NEXT(getc));
+}
+
+size_t fread_unlocked(void* buffer, size_t item_bytes, size_t count, FILE* stream) {
+  return translated_items(stream, buffer, item_bytes,
+                          FERRY_NEXT(fread_unlocked)(buffer, item_bytes, count, stream));
+}
+
+char* fgets_unlocked(char* line, int room, FILE* stream) {
+  return translated_line(stream, FERRY_NEXT(fgets_unlocked)(line, room, stream));
+}
+
 ssize_t __getdelim(char** line, size_t* room, int end, FILE* stream) {
   const ssize_t size = FERRY_NEXT(__getdelim)(line, room, end, stream);
   if (size <= 0) return size;
@@ -108,6 +188,12 @@ ssize_t __getdelim(char** line, size_t* room, int end, FILE* stream) {
 
 ssize_t getdelim(char** line, size_t* room, int end, FILE* stream) {
   return __getdelim(line, room, end, stream);
+}
+
+// The C library's header defines this name inline.
+ssize_t ferry_getline(char** line, size_t* room, FILE* stream) asm("getline");
+ssize_t ferry_getline(char** line, size_t* room, FILE* stream) {
+  return __getdelim(line, room, '\n', stream);
 }
 }
 #pragma GCC visibility pop
