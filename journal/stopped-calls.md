@@ -38,6 +38,6 @@ It runs under a move, a pre-copy, an aborted move and a dry run, and with stops 
 
 ## What is left
 
-- The kernel overwrites `msg_controllen` when `recvmsg` returns. So the rest of one with `MSG_WAITALL` takes no control messages, and loses a descriptor that is sent in the middle of the awaited bytes.
+- The kernel overwrites `msg_controllen` when `recvmsg` returns. The tracer [reads it before the stop](bugs/descriptor-within-awaited-bytes.md), but misses a call that begins after that look.
 - `splice` and `vmsplice` can return early, as they do whenever their pipe is short.
 - The timeout of a socket starts again for a send and for a plain `read`.

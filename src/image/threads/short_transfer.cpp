@@ -178,14 +178,22 @@ class EndedTransfer {
     return {};
   }
 
-  // The address and the control messages went with the first byte. A send that has begun raises no
-  // SIGPIPE.
+  // A send's address and control messages went with the first byte. One that has begun raises no
+  // SIGPIPE. A receive may still get descriptors.
   Result<> continue_as_message(const Buffers& rest) {
-    auto* const list = reinterpret_cast<iovec*>(FERRY_TRY(restart(rest)));
+    msghdr message{.msg_iovlen = rest.size()};
+    if (transfer_.number == SYS_recvmsg) {
+      const auto own = FERRY_TRY(call_.memory.load<msghdr>(registers_.rsi));
+      message.msg_controllen = FERRY_TRY(call_.trampolines.control_room(registers_, own));
+      if (message.msg_controllen > 0) message.msg_control = own.msg_control;
+    }
+    message.msg_iov = reinterpret_cast<iovec*>(FERRY_TRY(restart(rest)));
+    FERRY_TRY(call_.memory.store(registers_.rbx + offsetof(Trampoline, control_room),
+                                 message.msg_controllen));
     registers_.orig_rax = reads() ? SYS_recvmsg : SYS_sendmsg;
     registers_.rsi = registers_.rbx + offsetof(Trampoline, arguments);
     registers_.rdx = reads() ? flags_ : (flags_ & ~MSG_FASTOPEN) | MSG_NOSIGNAL;
-    return call_.memory.store(registers_.rsi, msghdr{.msg_iov = list, .msg_iovlen = rest.size()});
+    return call_.memory.store(registers_.rsi, message);
   }
 
   // Some kernels leave the interruption of recvmmsg as the socket's error. This clears it.

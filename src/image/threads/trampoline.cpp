@@ -21,6 +21,7 @@ Result<> push_pointers(const RemoteMemory& memory, Registers& registers) {
 }  // namespace
 
 static_assert(offsetof(Trampoline, rip) == 64 && offsetof(Trampoline, message_bytes) == 104);
+static_assert(offsetof(Trampoline, arguments) == 136 && offsetof(Trampoline, control_room) == 192);
 
 // In the preloaded library if the process has it, and otherwise in the stub.
 Address after_trampoline_call(const RemoteMemory& memory) {
@@ -60,6 +61,16 @@ Result<Trampoline> Trampolines::make_record(Registers& registers, std::size_t si
   registers.rbx = place.start;
   registers.rip = registers.rcx = code;
   return record;
+}
+
+Result<std::uint64_t> Trampolines::control_room(const Registers& registers,
+                                                const msghdr& message) const {
+  if (on_trampoline(tracee_.memory(), registers)) {
+    const auto record = FERRY_TRY(tracee_.memory().load<Trampoline>(registers.rbx));
+    if (record.rsi != registers.rsi) return record.control_room;
+  }
+  const msghdr before = tracee_.awaited_message(registers.rsi);
+  return before.msg_control == message.msg_control ? before.msg_controllen : 0;
 }
 
 Result<Range> Trampolines::allocate(std::size_t size_bytes) {

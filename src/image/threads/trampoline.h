@@ -19,7 +19,7 @@ inline std::int64_t result_of(const Registers& registers) {
   return static_cast<std::int64_t>(registers.rax);
 }
 
-// trace/trampoline_code.h depends on the offsets of the fields before `deadline`.
+// trace/trampoline_code.h depends on the offsets of the fields.
 struct Trampoline {
   std::uint64_t is_in_use = 0;   // stays set if the program jumps out of the call
   std::uint64_t size_bytes = 0;  // with the list of buffers that follows; zero ends the records
@@ -32,6 +32,9 @@ struct Trampoline {
   Duration deadline = Duration::max();
   timespec time_left{};
   msghdr arguments{};  // or another struct that the call takes
+  // Of the program's recvmsg. If it is not zero, the last two fields of `arguments` are copied to
+  // the program's own after the call.
+  std::uint64_t control_room = 0;
 };
 
 // Where the trampoline's system call returns to.
@@ -52,6 +55,9 @@ class Trampolines {
     change(record);
     return tracee_.memory().store(registers.rbx, record);
   }
+
+  // For a recvmsg that has returned with this message, its msg_controllen before. Zero if unknown.
+  Result<std::uint64_t> control_room(const Registers& registers, const msghdr& message) const;
 
  private:
   Result<Trampoline> make_record(Registers& registers, std::size_t size_bytes);

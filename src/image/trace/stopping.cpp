@@ -1,4 +1,5 @@
 // Stopping every thread of a running process, and letting them go again.
+#include <sys/socket.h>
 #include <sys/syscall.h>
 #include <sys/wait.h>
 
@@ -153,8 +154,16 @@ Result<> Tracee::stop(const BeforeRunning& before_running) {
   return {};
 }
 
+void Tracee::note_awaited_message(int thread) {
+  const std::string call = read_proc(thread, "syscall").value_or("");
+  const auto words = words_of(call);
+  if (words.size() < 4 || leading_number(words[0]) != SYS_recvmsg) return;
+  const Address address = leading_number(words[2], 16);
+  awaited_messages_[address] = memory_.load<msghdr>(address).value_or(msghdr{});
+}
+
 // The main thread comes last, since its signals go to the others once it has stopped.
-Result<std::vector<int>> Tracee::seize_new_threads(Instant began) const {
+Result<std::vector<int>> Tracee::seize_new_threads(Instant began) {
   std::vector<int> seized;
   std::vector<int> listed = FERRY_TRY(list_threads(pid_));
   std::ranges::stable_partition(listed, [this](int thread) { return thread != pid_; });
@@ -164,6 +173,7 @@ Result<std::vector<int>> Tracee::seize_new_threads(Instant began) const {
     if (seized.empty()) FERRY_TRY(await_breakable_moment(thread, began));
     if (!seized.empty() && unbreakable_wait(thread)) continue;
     if (const auto attached = trace(PTRACE_SEIZE, thread, 0L, options_)) {
+      note_awaited_message(thread);
       std::ignore = trace(PTRACE_INTERRUPT, thread);  // if it has just ended, waitpid says so
       seized.push_back(thread);
       // Otherwise retry in the next round, once the seized threads stop.

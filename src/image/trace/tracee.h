@@ -3,6 +3,7 @@
 #pragma once
 
 #include <sys/ptrace.h>
+#include <sys/socket.h>
 #include <sys/user.h>
 
 #include <array>
@@ -59,6 +60,12 @@ class Tracee {
   int pid() const { return pid_; }
   const RemoteMemory& memory() const { return memory_; }
 
+  // The argument of a recvmsg in which stop() has found a thread asleep, as it was then. The kernel
+  // overwrites msg_controllen when the call returns. All zero for any other address.
+  msghdr awaited_message(Address address) const {
+    return awaited_messages_.contains(address) ? awaited_messages_.at(address) : msghdr{};
+  }
+
   // By the host's thread ids.
   std::map<int, Context>& threads() { return threads_; }
 
@@ -94,7 +101,8 @@ class Tracee {
   Result<> end_with(int wait_status);
 
  private:
-  Result<std::vector<int>> seize_new_threads(Instant began) const;
+  Result<std::vector<int>> seize_new_threads(Instant began);
+  void note_awaited_message(int thread);
   Result<> await_stops(std::vector<int> interrupted, Instant began, int reporters = -1);
   Result<> leave_vdso(int thread, Range vdso, Instant began, const BeforeRunning& before_running);
   Result<bool> keep_stopped(int thread);
@@ -118,6 +126,7 @@ class Tracee {
   std::set<int> restored_;  // threads whose registers and mask are those in threads_
   std::vector<int> new_threads_;
   std::vector<int> late_threads_;
+  std::map<Address, msghdr> awaited_messages_;
   long options_ = PTRACE_O_TRACESYSGOOD;
   std::optional<std::uint64_t> inherited_filters_;
   std::set<int> unfiltered_;  // threads that have no filter of their own, or a suspended one

@@ -4,8 +4,9 @@
 #pragma once
 
 // The rules say that the caller's %rbx is at 56(%rbx), and its %rip at 64(%rbx).
-// The last part follows the rest of one message of sendmmsg or recvmmsg. It stores that message's
-// length, and goes on with the others if the message is whole.
+// The part at 0x70 follows the rest of one message of sendmmsg or recvmmsg. It stores that
+// message's length, and goes on with the others if the message is whole. The last part tells the
+// program which control messages the rest of its recvmsg has got.
 #define FERRY_TRAMPOLINE_CODE                \
   ".cfi_startproc\n"                         \
   ".cfi_def_cfa %rsp, 152\n"                 \
@@ -15,7 +16,7 @@
   "7:mov 72(%rbx), %rcx\n"                   \
   "  jrcxz 5f\n"                             \
   "  test %rax, %rax\n"                      \
-  "  jns 4f\n"                               \
+  "  jns 9f\n"                               \
   "  xor %eax, %eax\n"                       \
   "4:add %rcx, %rax\n"                       \
   "5:mov 80(%rbx), %rcx\n"                   \
@@ -51,4 +52,12 @@
   "  je 6b\n"                                \
   "  xor %eax, %eax\n"                       \
   "  jmp 7b\n"                               \
+  "9:cmpq $0, 192(%rbx)\n"                   \
+  "  je 4b\n"                                \
+  "  mov 24(%rbx), %rsi\n"                   \
+  "  mov 176(%rbx), %rdi\n"                  \
+  "  mov %rdi, 40(%rsi)\n"                   \
+  "  mov 184(%rbx), %edi\n"                  \
+  "  or %edi, 48(%rsi)\n"                    \
+  "  jmp 4b\n"                               \
   ".cfi_endproc\n"
