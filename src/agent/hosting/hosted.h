@@ -1,6 +1,7 @@
 // What Ranks keeps for one rank. Only for its own source files.
 #pragma once
 
+#include "agent/hosting/exec_watch.h"
 #include "agent/hosting/rank_socket.h"
 #include "agent/hosting/ranks.h"
 #include "agent/hosting/signal_queue.h"
@@ -22,6 +23,7 @@ struct Ranks::Hosted {
   std::optional<net::Watch> exit_watch;  // of the first process
   Fd mpi_exit_notice;
   std::optional<net::Watch> mpi_exit_watch;
+  std::optional<ExecWatch> mpi_exec_watch;
   bool has_mpi_process_ended = false;   // whatever the stage
   std::optional<net::Timer> next_look;  // at the processes that outlive the first
   Instant waits_until = never;          // for those, once the rank's output has no writer

@@ -30,6 +30,7 @@ bool ends_alone(const protocol::MpiProgram& program, int wait_status) {
 void Ranks::watch_mpi_process(Rank rank) {
   Hosted& hosted = *alive(rank);
   hosted.mpi_exit_watch.reset();
+  hosted.mpi_exec_watch.reset();
   hosted.has_mpi_process_ended = false;
   Result<Fd> notice = hosted.process->main_exit_notice();
   if (!notice) return log_warning("rank {}: {}", rank, notice.error().message);
@@ -41,6 +42,19 @@ void Ranks::watch_mpi_process(Rank rank) {
     alive(rank)->has_mpi_process_ended = true;
     note_end_of_mpi(rank);
   });
+  hosted.mpi_exec_watch.emplace(context_.loop, exec_worker_, hosted.process->pid());
+  watch_for_exec(rank);
+}
+
+// An exec ends the MPI program too.
+void Ranks::watch_for_exec(Rank rank) {
+  Hosted* hosted = alive(rank);
+  if (hosted == nullptr || hosted->report.stage != RankStage::finalized || !hosted->mpi_exec_watch)
+    return;
+  hosted->mpi_exec_watch->when_executed([this, rank] {
+    alive(rank)->has_mpi_process_ended = true;
+    note_end_of_mpi(rank);
+  });
 }
 
 // The loop may not have seen yet that the last program's process is gone.
@@ -48,7 +62,9 @@ void Ranks::end_last_program(Rank rank) {
   Hosted* hosted = alive(rank);
   if (hosted == nullptr || hosted->report.stage != RankStage::finalized) return;
   pollfd notice{hosted->mpi_exit_notice.get(), POLLIN};
-  hosted->has_mpi_process_ended |= poll(&notice, 1, 0) == 1;
+  hosted->has_mpi_process_ended |=
+      poll(&notice, 1, 0) == 1 ||
+      (hosted->mpi_exec_watch && hosted->mpi_exec_watch->has_executed());
   note_end_of_mpi(rank);
 }
 

@@ -205,6 +205,7 @@ void Ranks::hear(Rank rank, const protocol::FromRank& message) {
     hosted_.at(rank)->report.stage = initialized ? Stage::initialized : Stage::finalized;
     handlers_.on_change(rank);
     if (!initialized) note_end_of_mpi(rank);
+    watch_for_exec(rank);
   } else if (const auto* abort = std::get_if<protocol::Abort>(&message)) {
     end_job(job_exit_for_abort(describe(rank), *abort));
   } else if (const auto* rdma = std::get_if<protocol::RdmaState>(&message)) {

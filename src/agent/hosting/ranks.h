@@ -10,6 +10,7 @@
 #include "agent/hosting/preload_check.h"
 #include "agent/output/output.h"
 #include "image/process.h"
+#include "net/worker.h"
 #include "protocol/rank_messages.h"
 #include "protocol/report.h"
 
@@ -102,6 +103,7 @@ class Ranks {
   void hear(Rank rank, const protocol::FromRank& message);
   void end_last_program(Rank rank);
   void watch_mpi_process(Rank rank);
+  void watch_for_exec(Rank rank);
   void note_end_of_mpi(Rank rank);
   void on_first_exit(Rank rank);
   bool must_wait(Rank rank, Hosted& hosted) const;
@@ -116,6 +118,7 @@ class Ranks {
   Context& context_;
   Output& output_;
   Handlers handlers_;
+  net::Worker exec_worker_{context_.loop, net::ThreadStart::with_first_work};
   std::map<Rank, std::unique_ptr<Hosted>> hosted_;
   std::map<Rank, std::shared_ptr<const Fd>> notes_of_exited_;
   std::map<Rank, std::unique_ptr<Cleanup>> cleanups_;

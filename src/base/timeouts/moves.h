@@ -66,6 +66,9 @@ constexpr Duration hang_up_delay = 1s;
 constexpr Duration discard_poll_interval = 2ms;
 // Between repeats of signals that reached a rank's old node. The move ends only once they arrive.
 constexpr Duration late_signal_retry = 50ms;
+// Between checks of whether a process has executed another program after MPI_Finalize. A move that
+// begins in between has to be repeated.
+constexpr Duration exec_check_interval = 100ms;
 // The interval between checks of the file with which a test holds a move, so that tests lose little
 // time.
 constexpr Duration hold_point_poll_interval = 5ms;
