@@ -4,11 +4,13 @@
 
 **Cause.** The [new lookup](../pids-of-a-node.md) signalled both copies of a moving rank. And a move between the library's two looks at its pid namespace made it take the namespace for the program's own, so that it did not ask.
 
-**Fix.** Only the copy that will run gets the signal, except while the new one is built and not yet released. The looks are repeated after a move.
-That is not all of it: in 20 runs, so 400 moves, no `kill` failed, but one signal still came twice. In that last window the service cannot know whether the move will commit, and to choose one copy could lose the signal.
+**Fix.** One copy gets each signal: the old one until the new one is released. The source hides its copy from the neighbours before it reads that copy's signals for the last time,
+and waits for senders that have already found it. If only an unreleased copy is left, the sender waits for the release, for up to 2 s. The library repeats its looks after a move.
 
-**Cost.** None.
+A first fix still signalled both copies while the new one was built but not released, and let the move drop the repeat. One signal in 400 moves came twice.
 
-**Test.** `apps/neighbours-signal-comes-twice`, which may fail.
+**Cost.** A `kill` can wait for a release.
+
+**Test.** `apps/neighbours-signal-comes-twice`.
 
 **Found by.** An independent tester (a model).

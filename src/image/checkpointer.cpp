@@ -6,6 +6,7 @@
 #include "base/check.h"
 #include "base/refusal.h"
 #include "base/timeouts/image.h"
+#include "image/copy_marks.h"
 #include "image/files/nameless_sharing.h"
 #include "image/leaving_rank.h"
 #include "image/parts/memory_source.h"
@@ -237,6 +238,7 @@ bool Checkpointer::unlock(const std::function<void()>& await_sharing) {
 
 Bytes Checkpointer::late_signals() {
   FERRY_CHECK(state_->image);
+  mark_retired(state_->process.kept->keeper_pid());
   const auto read = [this]() -> Result<Bytes> {
     const auto late = state_->freezer.tree().late_signals(*state_->image);
     return late.empty() ? Bytes() : encode(late);

@@ -10,6 +10,7 @@
 #include "base/kernel_time.h"
 #include "base/refusal.h"
 #include "image/borrow.h"
+#include "image/copy_marks.h"
 #include "image/files/nfs_writers.h"
 #include "image/files/notes.h"
 #include "image/files/sharers.h"
@@ -96,6 +97,7 @@ Result<std::unique_ptr<Process>> Process::start(const Launch& launch,
   if (state->identity) {
     state->identity->pid = state->kept->started().pid;
     state->identity->range_choice = state->kept->started().range_choice;
+    mark_released(state->kept->keeper_pid());
   }
   return std::make_unique<Process>(std::move(state));
 }

@@ -196,4 +196,10 @@ constexpr Duration fence_silence = 8s;
 // The delay before a node first asks whether a fence is lifted, in case that message was lost.
 constexpr Duration fence_query = 500ms;
 
+// How long a neighbour's signal waits for a rank's release, and how long the end of its old copy
+// waits for such a signal. Each takes microseconds, unless a process is stopped or waits for a
+// lock.
+constexpr Duration neighbours_signal = 2s;
+constexpr Duration neighbours_signal_poll_interval = 1ms;
+
 }  // namespace ferry::timeouts

@@ -5,6 +5,8 @@
 #include <sys/resource.h>
 #include <sys/wait.h>
 
+#include "image/copy_marks.h"
+
 namespace ferry::image {
 namespace {
 
@@ -274,6 +276,7 @@ Result<> TargetTree::let_go() {
     rank_.signals_before_arrival[pid] = restore_target.signals_from_outside();
   for (auto& [pid, restore_target] : processes_)
     FERRY_TRY(restore_target.tracee().restore_contexts());
+  mark_released(rank_.kept->keeper_pid());
   for (auto& [pid, restore_target] : processes_) FERRY_TRY(restore_target.tracee().let_go());
   return {};
 }

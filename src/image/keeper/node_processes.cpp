@@ -1,6 +1,7 @@
 #include "image/keeper/node_processes.h"
 
 #include <fcntl.h>
+#include <sys/file.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -13,8 +14,12 @@
 #include <functional>
 #include <map>
 #include <ranges>
+#include <thread>
 
 #include "base/fd.h"
+#include "base/timeouts/moves.h"
+#include "image/files/notes.h"
+#include "image/keeper/copy_marks.h"
 #include "image/keeper/pid_behind.h"
 #include "image/keeper/process_stat.h"
 #include "image/keeper/start_times.h"
@@ -22,7 +27,6 @@
 namespace ferry::image::keeper {
 namespace {
 
-constexpr const char* host_name_path = "/var/local/ferry-guest/host-name";
 constexpr const char* job_path = "/var/local/ferry-guest/job";
 
 std::string job_of(const Identity& identity) {
@@ -56,17 +60,21 @@ Result<> signal_through(const std::string& directory, int number) {
   return with_errno(errno);
 }
 
-// A rank that moves within this host is here twice. Only while the new process is built but not yet
-// released is it open which will run. Both get the signal then, and the move delivers it once.
-void drop_idle_copy(std::vector<std::string>& roots, int pid) {
-  if (roots.size() < 2) return;
-  const std::string status =
-      read_file(fmt::format("{}/proc/{}/status", roots[0], pid)).value_or("");
-  if (numbers_in_link(roots[0], start_time_prefix, pid)[1] == 0) {
-    roots.erase(roots.begin());
-  } else if (status.find("\nState:\tt") == std::string::npos) {
-    roots.resize(1);
-  }
+bool has_link(const std::string& root, const char* path) {
+  struct stat link{};
+  return lstat((root + path).c_str(), &link) == 0;
+}
+
+bool is_released(const std::string& root) {
+  return !has_link(root, unreleased_path);
+}
+
+// Nothing if that copy has been retired meanwhile.
+std::optional<Result<>> signal_copy(const std::string& root, int pid, int number) {
+  const Result<Fd> senders = open_file(root + guest_mount, O_RDONLY | O_DIRECTORY);
+  if (senders) flock(senders->get(), LOCK_SH | LOCK_NB);
+  if (!has_link(root, host_name_path)) return std::nullopt;
+  return signal_through(fmt::format("{}/proc/{}", root, pid), number);
 }
 
 // With hidepid, /proc lacks other users' processes.
@@ -91,27 +99,35 @@ NodeProcesses::NodeProcesses(const Identity& identity)
     : host_name_(identity.host_name), job_(job_of(identity)) {}
 
 Result<> publish_host_name(const Identity& identity) {
-  if (symlink(job_of(identity).c_str(), job_path) == 0 &&
+  if (symlink(job_of(identity).c_str(), job_path) == 0 && symlink(".", unreleased_path) == 0 &&
       symlink(('@' + identity.host_name).c_str(), host_name_path) == 0)
     return {};
   return fail_errno("cannot make {}", host_name_path);
 }
 
+// A rank that moves within this host is here twice. Its old copy gets the signal until the new one
+// runs, and the move passes it on. A new copy that does not run yet takes a signal from outside for
+// one that has gone to both.
 Result<> NodeProcesses::send_signal(int pid, int number) const {
   if (pid <= 0 || number < 0 || number >= NSIG) return with_errno(EINVAL);
+  const Instant limit = Clock::now() + timeouts::neighbours_signal;
+  for (;; std::this_thread::sleep_for(timeouts::neighbours_signal_poll_interval)) {
+    const std::vector<std::string> roots = roots_to_signal(pid, number);
+    if (roots.empty()) return is_at_home() ? signal_hosts_own(pid, number) : with_errno(ESRCH);
+    auto root = std::ranges::find_if(roots, is_released);
+    if (root == roots.end() && (number == 0 || Clock::now() > limit)) root = roots.begin();
+    if (root == roots.end()) continue;
+    if (const auto outcome = signal_copy(*root, pid, number)) return *outcome;
+  }
+}
+
+std::vector<std::string> NodeProcesses::roots_to_signal(int pid, int number) const {
   std::vector<std::string> roots = roots_of_ranks_with(fmt::format("/proc/{}", pid));
   // Nobody books the small pids, so the caller may mean another process than another job's.
   const auto is_own = std::bind_front(&NodeProcesses::is_of_own_job, this);
   if ((number != 0 && pid < small_pid_max) || std::ranges::any_of(roots, is_own))
     std::erase_if(roots, std::not_fn(is_own));
-  drop_idle_copy(roots, pid);
-  if (roots.empty() && is_at_home()) return signal_hosts_own(pid, number);
-  Result<> outcome = with_errno(ESRCH);
-  for (const std::string& root : roots) {
-    Result<> sent = signal_through(fmt::format("{}/proc/{}", root, pid), number);
-    if (!outcome) outcome = std::move(sent);
-  }
-  return outcome;
+  return roots;
 }
 
 Result<std::string> NodeProcesses::read(int pid, std::string_view name) const {

@@ -25,6 +25,7 @@ class NodeProcesses {
 
  private:
   std::vector<std::string> roots_of_ranks_with(const std::string& path) const;  // newest first
+  std::vector<std::string> roots_to_signal(int pid, int number) const;
   bool is_of_own_job(const std::string& root) const;
   bool is_at_home() const;
 
