@@ -199,19 +199,22 @@ Result<> Process::check_start() const {
   return {};
 }
 
-// A process that has ended since it arrived needs no signal.
+// A process that has ended since it arrived needs no signal. After an error none has been sent.
 Result<> Process::deliver(ByteView late_signals) {
   const auto all = FERRY_TRY(decode<std::vector<LateSignals>>(late_signals));
   const PendingSignals since_arrival = as_signals_from_outside(
       pending_signal_set(state_->kept->keeper_pid()) & ~state_->keepers_signals_at_arrival);
+  std::vector<std::pair<Fd, PendingSignals>> due;
   for (const TreeMember& member : FERRY_TRY(state_->list_tree())) {
     const auto late = std::ranges::find(all, member.node.pid, &LateSignals::pid);
     if (late == all.end()) continue;
-    const Fd pidfd = FERRY_TRY(open_pidfd(member.host_pid));
+    Result<Fd> pidfd = open_pidfd(member.host_pid);
+    if (!pidfd && pidfd.error().error_number == ESRCH) continue;
     const PendingSignals left =
         without_repeats(late->signals, state_->signals_before_arrival[late->pid]);
-    FERRY_TRY(send_signals(pidfd.get(), without_repeats(left, since_arrival)));
+    due.emplace_back(FERRY_TRY(std::move(pidfd)), without_repeats(left, since_arrival));
   }
+  for (const auto& [pidfd, signals] : due) std::ignore = send_signals(pidfd.get(), signals);
   return {};
 }
 

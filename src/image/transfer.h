@@ -162,7 +162,7 @@ class Checkpointer {
   Result<> send(Streams streams);
 
   // Call this just before the frozen process is dropped. Returns the signals that its image lacks,
-  // for Process::deliver() on the new host. Empty if there are none.
+  // for Process::deliver() on the new host. Empty if there are none. The copy loses its memory.
   Bytes late_signals();
 
   // After an abort at any point: the process continues as if nothing had happened. After a commit

@@ -1,6 +1,9 @@
 // Forwards signals that were sent to a rank's old pid after its image was taken. The source repeats
-// them until the destination answers, and the destination delivers them once.
+// them until the destination answers, and the destination delivers them once. If the rank has left
+// that node too, the source sends them to where it is now.
 #pragma once
+
+#include <deque>
 
 #include "agent/moves/move_context.h"
 #include "protocol/move/late_signals.h"
@@ -17,7 +20,13 @@ class LateSignalSender {
   bool failed() const { return delivered_ == false; }
 
  private:
+  void send();
+  void follow_rank();
+
   MoveContext& move_context_;
+  NodeId host_;
+  move::LateSignals late_;
+  Lifetime lifetime_;
   std::optional<bool> delivered_;  // set by the receipt, or at the node timeout
   net::Timer repeat_;
 };
@@ -26,13 +35,13 @@ class LateSignalReceiver {
  public:
   explicit LateSignalReceiver(MoveContext& move_context) : move_context_(move_context) {}
 
-  // Call this only after the rank has arrived. Returns true if the rank has got the signals, now or
-  // from an earlier call.
+  // Do not call this while the rank is arriving. Returns true if the rank has got the signals, now
+  // or from an earlier call.
   bool deliver(const move::LateSignals& late);
 
  private:
   MoveContext& move_context_;
-  std::map<Rank, Epoch> delivered_;  // the latest arrival of each rank that had late signals
+  std::map<Rank, std::deque<move::MoveId>> delivered_;  // the latest moves that had late signals
 };
 
 }  // namespace ferry::agent

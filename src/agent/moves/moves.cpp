@@ -139,10 +139,13 @@ void Moves::close_stray(NodeId from, move::MoveId id, const move::ToSource& mess
 }
 
 void Moves::receive(NodeId from, const move::LateSignals& late) {
-  const IncomingTransfer* incoming = find_incoming(late.move);
-  if (incoming != nullptr && !incoming->has_adopted(late.rank)) return;  // the source repeats them
+  for (const auto& [id, incoming] : incoming_) {
+    const bool is_arriving =
+        std::ranges::count(incoming.reports(), late.rank, &protocol::MoveReport::rank) > 0;
+    if (is_arriving) return;  // the source repeats them
+  }
   const move::SignalMessage receipt =
-      move::SignalReceipt{late.move, late.rank, late_signals_.deliver(late)};
+      move::SignalReceipt{late.move, late.rank, late.epoch, late_signals_.deliver(late)};
   move_context_.context.mesh.send(from, net::Topic::late_signals, receipt);
 }
 

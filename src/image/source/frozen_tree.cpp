@@ -1,5 +1,7 @@
 #include "image/source/frozen_tree.h"
 
+#include <sys/mman.h>
+
 #include <ranges>
 #include <thread>
 
@@ -23,6 +25,17 @@ void renew_moved_children(CpuTimes& times, UsageByPid children) {
   std::ranges::transform(children, times.moved_children.begin(), [](const auto& child) {
     return CpuTimes::OfChild{.pid = child.first, .used = child.second};
   });
+}
+
+// The kernel confirms a signal to a process that is ending, and drops it. Most of that time goes
+// into freeing the memory.
+void free_private_memory(Tracee& tracee, const Layout& layout) {
+  Calls calls(tracee);
+  for (const Mapping& mapping : layout.mappings) {
+    if ((mapping.flags & MAP_PRIVATE) != 0 && mapping.used_bytes >= mebibyte)
+      calls.attempt(SYS_madvise, mapping.range.start, mapping.range.size, MADV_DONTNEED);
+  }
+  std::ignore = calls.run();
 }
 
 }  // namespace
@@ -157,6 +170,8 @@ Result<Image> FrozenTree::capture_process(const InspectedProcess& process,
 }
 
 std::vector<LateSignals> FrozenTree::late_signals(const TreeImage& image) {
+  for (const Image& each : image.processes)
+    free_private_memory(process(each).tracee(), each.resources.layout);
   std::vector<LateSignals> all;
   for (const Image& each : image.processes) {
     Result<PendingSignals> late = process(each).late_signals(each);

@@ -10,13 +10,14 @@ namespace ferry::protocol::move {
 struct LateSignals {
   MoveId move;
   Rank rank = 0;
-  Epoch epoch = 0;  // the rank's epoch at the destination
+  Epoch epoch = 0;  // the rank's epoch at the receiver
   Bytes signals;
 };
 
 struct SignalReceipt {
   MoveId move;
   Rank rank = 0;
+  Epoch epoch = 0;
   bool delivered = false;  // false if the rank has exited or moved on
 };
 

@@ -198,6 +198,17 @@ TEST(Trees, ASignalToAFrozenChildFollowsIt) {
   EXPECT_EQ(finish(hosted), "-10\n");
 }
 
+TEST(Trees, ACopyFreesItsMemoryBeforeItsLastSignalsAreRead) {
+  Hosted hosted = python(helpers + "state = b'x' * (64 << 20); go(); print(state.count(b'x'))");
+  Move attempt(hosted);
+  must(attempt.copy(Route()));
+  EXPECT_TRUE(attempt.checkpointer.late_signals().empty());
+  const std::string status = must(read_proc(hosted.process->pid(), "status"));
+  EXPECT_LT(leading_number(value_after(status, "RssAnon")) * kibibyte, 32 * mebibyte);
+  must(attempt.commit());
+  EXPECT_EQ(finish(hosted), "67108864\n");
+}
+
 TEST(Trees, TheRestRunsOnIfAFrozenChildIsKilled) {
   Hosted hosted = python(helpers + "pid = child(signal.pause); go(); print(status(pid))");
   Move attempt(hosted);
