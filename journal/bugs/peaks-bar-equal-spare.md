@@ -9,10 +9,9 @@ of files. The check of present sizes also subtracted the peaks of earlier bookin
 **Fix.** An order notes how much room its ranks have at the source. A destination that is empty and has as much, to within 1/64, takes the ranks
 of that order at their present sizes, for as long as it has no others. Their peaks still travel, and still rule out twins.
 
-**Cost.** `Prepare` has changed. A job that comes within 1/64 of its limit can be killed on a spare that is smaller by that much. A smaller or
+**Cost.** `Prepare` has changed. The tolerance [can cost the job](peak-on-slightly-smaller-spare.md). A smaller or
 occupied destination, or a second order onto the same one, is still judged by the sum of the peaks.
 
 **Test.** `memory/first-peak-bars-equal-spare`, `memory/mapped-file-bars-equal-spare`, and for the other side `memory/peaks-bar-smaller-spare`.
-`memory/peak-on-slightly-smaller-spare` is expected to fail.
 
 **Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -94,7 +94,7 @@ Bookings::Refusals Bookings::book(move::MoveId transfer, std::span<const Request
   const move::MemoryNeeds& first = requests.front().needs;
   Room room = room_in(measured, first.minds_peaks());
   if (move_context_.running_ranks() == 0 && bookings_.empty())
-    compare_with_source(first.source_room, measured.beside_other_jobs);
+    compare_with_source(requests, measured.beside_other_jobs);
   Refusals refusals;
   for (const Request& request : requests) {
     const move::MemoryNeeds& needs = request.needs;
@@ -175,10 +175,24 @@ std::optional<move::Failure> Bookings::find_refusal(const Request& request,
   return std::nullopt;
 }
 
-// Equal nodes never have quite the same amount free.
-void Bookings::compare_with_source(const move::SourceRoom& source, std::uint64_t available_bytes) {
+// Equal nodes never have quite the same amount free. But peaks that fit into the source all at once
+// may well come at once, so the little that this node lacks can then decide.
+void Bookings::compare_with_source(std::span<const Request> requests,
+                                   std::uint64_t available_bytes) {
   constexpr std::uint64_t parts_of_tolerance = 64;
-  const std::uint64_t room = available_bytes + source.bytes / parts_of_tolerance;
+  const move::SourceRoom& source = requests.front().needs.source_room;
+  const std::uint64_t tolerance = source.bytes / parts_of_tolerance;
+  std::uint64_t peaks_bytes = 0;
+  std::uint64_t needed_bytes = 0;
+  const auto may_have_needed = [&](std::uint64_t bytes) {
+    if (bytes <= source.bytes + tolerance) needed_bytes = std::max(needed_bytes, bytes);
+  };
+  for (const Request& request : requests) {
+    may_have_needed(request.needs.peak_bytes);
+    peaks_bytes += request.needs.peak_bytes;
+  }
+  may_have_needed(peaks_bytes);
+  const std::uint64_t room = available_bytes + (needed_bytes <= available_bytes ? tolerance : 0);
   replacement_.reset();
   if (source.order != 0 && room >= source.bytes) replacement_ = {source.order, room - source.bytes};
 }

@@ -97,7 +97,7 @@ class Bookings {
   void measure_with_claim(std::uint64_t bytes, std::uint64_t growth_bytes, OnMeasured done);
   void measure(OnMeasured done);
   std::function<Measurement()> gauge_of_use() const;  // for any thread; it fills in only the use
-  void compare_with_source(const move::SourceRoom& source, std::uint64_t available_bytes);
+  void compare_with_source(std::span<const Request> requests, std::uint64_t available_bytes);
   bool fits_as_at_source(const move::MemoryNeeds& needs, std::uint64_t bytes) const;
   void take_from_surplus(const move::MemoryNeeds& needs, std::uint64_t bytes);
   Room unused_bookings(const Measurement& measured) const;
