@@ -6,11 +6,11 @@
 
 **Fix.** As a program of 16 MiB or more exits, the preloaded library leaves a note of its own mark. The agent adds that to the processes that ran beside it.
 
-Other children get [a note from their parent](peak-in-brief-fork.md). Brief helpers that run at once count as the largest of them.
+Other children get [a note from their parent](peak-in-brief-fork.md). At first, brief helpers that ran at once counted as the largest of them, and the job was killed after a drain. So a program's note has its start and its end,
+and the agent adds up those that overlap. That counts too much if their peaks came at different times.
 
 **Cost.** One read in `/proc` at each program's exit, and a listing of a small directory with each sample.
 
-**Test.** `memory/peak-in-brief-child`.
-`memory/peak-of-several-brief-children` is expected to fail.
+**Test.** `memory/peak-in-brief-child` and `memory/peak-of-several-brief-children`.
 
 **Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -1,14 +1,8 @@
 #include "agent/memory/rank_peak.h"
 
-#include <unistd.h>
-
-#include <filesystem>
-#include <map>
 #include <utility>
 
 #include "agent/memory/memory.h"
-#include "image/files/notes.h"
-#include "image/peak_notes.h"
 #include "image/proc.h"
 
 namespace ferry::agent {
@@ -16,22 +10,6 @@ namespace {
 
 // By this much a false mark can rise without a new peak, as a wrapper's children come and go.
 constexpr std::uint64_t mark_noise_bytes = 16 * mebibyte;
-
-// The peaks of the programs that have ended since the last call, by the pids that the rank saw.
-std::map<std::uint64_t, std::uint64_t> take_peak_notes(int keeper_pid) {
-  std::map<std::uint64_t, std::uint64_t> peaks;
-  std::error_code error;
-  std::filesystem::directory_iterator note(image::seen_by(keeper_pid, image::guest_mount), error);
-  for (; !error && note != decltype(note)(); note.increment(error)) {
-    const std::string name = note->path().filename();
-    if (!name.starts_with(image::peak_note_prefix)) continue;
-    std::uint64_t& peak = peaks[image::leading_number(name.substr(image::peak_note_prefix.size()))];
-    peak = std::max(peak,
-                    image::leading_number(image::read_link(note->path()).value_or("")) * kibibyte);
-    unlink(note->path().c_str());
-  }
-  return peaks;
-}
 
 bool is_known_as(int pid, std::uint64_t own_pid) {
   const std::string status = image::read_proc(pid, "status").value_or("");
@@ -88,7 +66,7 @@ void RankPeak::discount_mark(std::uint64_t peak_bytes) {
 // may be too young for that. It may itself still be exiting.
 void RankPeak::add_ended_programs(const std::vector<int>& sampled_pids) {
   if (is_replaying_) return;
-  for (const auto& note : take_peak_notes(keeper_pid_)) {
+  for (const auto& note : ended_.take_peaks(keeper_pid_)) {
     std::vector<int> others = sampled_pids;
     if (std::ranges::count(others, pid_) == 0) others.push_back(pid_);
     std::erase_if(others, [&](int pid) { return is_known_as(pid, note.first); });

@@ -8,6 +8,7 @@
 #include <mutex>
 #include <vector>
 
+#include "agent/memory/ended_programs.h"
 #include "image/group_memory/group_memory.h"
 
 namespace ferry::agent {
@@ -71,6 +72,7 @@ class RankPeak {
   bool is_replaying_ = false;
   std::uint64_t false_mark_bytes_ = 0;  // a raw mark up to this is ferry's own
   std::vector<int> sampled_pids_;       // the processes at the last sample
+  EndedPrograms ended_;
 };
 
 }  // namespace ferry::agent

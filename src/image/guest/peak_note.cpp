@@ -45,9 +45,17 @@ OwnMark read_own_mark() {
   return {kibibytes_in(status.data(), "\nVmHWM:"), kibibytes_in(status.data(), "\nRssFile:")};
 }
 
-void write_peak_note(pid_t pid, long kibibytes) {
+long now_ns() {
+  timespec time{};
+  syscall(SYS_clock_gettime, CLOCK_MONOTONIC, &time);
+  return time.tv_sec * 1'000'000'000 + time.tv_nsec;
+}
+
+const long program_start_ns = now_ns();
+
+void write_peak_note(pid_t pid, long kibibytes, long start_ns = 0, long end_ns = 0) {
   if (kibibytes < noted_kibibytes_min) return;
-  syscall(SYS_symlink, ShortPath().append("{}", kibibytes).c_str(),
+  syscall(SYS_symlink, ShortPath().append("{} {} {}", kibibytes, start_ns, end_ns).c_str(),
           ShortPath().append("{}/{}{}-{}", guest_mount, peak_note_prefix, pid, kibibytes).c_str());
 }
 
@@ -98,7 +106,7 @@ long take_repeat_note(long child_faults) {
   if (getpid() != program_pid) return;
   const KeptErrno kept;
   const OwnMark own = read_own_mark();
-  write_peak_note(program_pid, own.kibibytes - own.file_kibibytes);
+  write_peak_note(program_pid, own.kibibytes - own.file_kibibytes, program_start_ns, now_ns());
   if (own.kibibytes == 0) return;
   const long repeats = own_faults() - faults_before_exec - own.kibibytes / page_kibibytes;
   write_repeat_note(add_repeats(std::max(0L, repeats)));
