@@ -4,23 +4,16 @@
 #include <unistd.h>
 
 #include "agent/memory/memory.h"
+#include "agent/memory/step_memory.h"
 #include "agent/rounds.h"
 #include "base/random.h"
 #include "base/timeouts/memory.h"
-#include "image/proc.h"
 
 namespace ferry::agent {
 namespace {
 
 // The job's script, its launcher and srun count against the same limit.
 constexpr std::uint64_t script_bytes = 64 * mebibyte;
-
-std::uint64_t resident_bytes_of_step() {
-  std::uint64_t bytes = 0;
-  for (const int pid : image::with_descendants(getpid()))
-    bytes += size_of_process(pid).resident_bytes;
-  return bytes;
-}
 
 std::optional<std::uint64_t> polled_limit_of(const Context& context) {
   const auto limit = context.spec.slurm_polls_memory ? slurm_memory_limit_bytes() : std::nullopt;
@@ -31,7 +24,8 @@ std::optional<std::uint64_t> polled_limit_of(const Context& context) {
 std::function<std::uint64_t()> gauge_under(std::optional<std::uint64_t> polled_limit) {
   return [polled_limit] {
     const std::uint64_t left = available_memory_bytes();
-    return polled_limit ? std::min(left, less(*polled_limit, resident_bytes_of_step())) : left;
+    return polled_limit ? std::min(left, less(*polled_limit, resident_bytes_of_task(getpid())))
+                        : left;
   };
 }
 
@@ -53,6 +47,11 @@ NodeMemory::NodeMemory(const Context& context, Ranks& ranks)
 
 std::function<std::uint64_t()> NodeMemory::gauge() const {
   return gauge_under(polled_limit_);
+}
+
+MemoryMeter NodeMemory::beside_other_steps(MemoryMeter meter, std::optional<std::uint64_t> limit) {
+  if (limit) meter.available_bytes = gauge_under(less(*limit, resident_bytes_of_other_steps()));
+  return meter;
 }
 
 void NodeMemory::claim_for_arrivals(std::uint64_t present_bytes, std::uint64_t growth_bytes) {

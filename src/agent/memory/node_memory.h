@@ -32,8 +32,11 @@ class NodeMemory {
   MemoryMeter meter() { return {live_peaks(), gauge(), claim_}; }
   // Calls `work` with a meter on a worker, and then `done` with the Result. Calls end in order.
   void measure(auto work, auto done) {
-    worker_.run([work, own = meter()] { return Result<decltype(work(own))>(work(own)); },
-                std::move(done));
+    worker_.run(
+        [work, own = meter(), limit = polled_limit_] {
+          return Result<decltype(work(own))>(work(beside_other_steps(own, limit)));
+        },
+        std::move(done));
   }
 
   // Notes the room that the ranks have here, before any move of the order takes some of it.
@@ -58,6 +61,7 @@ class NodeMemory {
  private:
   using Peaks = MemoryMeter::Peaks;
 
+  static MemoryMeter beside_other_steps(MemoryMeter meter, std::optional<std::uint64_t> limit);
   Peaks live_peaks();
   void schedule_sample(Duration last_cpu_time);
   void sample();
