@@ -11,6 +11,7 @@
 
 #include "base/refusal.h"
 #include "image/proc.h"
+#include "image/threads/thread.h"
 
 namespace ferry::image {
 namespace {
@@ -181,6 +182,16 @@ Result<TreeNodes> read_mmap_bases(const TreeMembers& members) {
     if (!node.wait_status) node.mmap_base = FERRY_TRY(read_mmap_base(member.host_pid));
   }
   return nodes;
+}
+
+std::int32_t other_thread_with_child(int parent, int child) {
+  for (const int thread : list_threads(parent).value_or(std::vector<int>())) {
+    const std::string children =
+        read_proc(parent, fmt::format("task/{}/children", thread)).value_or("");
+    if (thread != parent && std::ranges::count(words_of(children), std::to_string(child)) > 0)
+      return own_thread_id(thread).value_or(0);
+  }
+  return 0;
 }
 
 bool has_own_program(int pid) {

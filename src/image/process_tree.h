@@ -31,7 +31,8 @@ struct TreeNode {
   std::optional<std::int32_t> wait_status;  // of a zombie
   std::string name;
   MmapBase mmap_base;  // once read_mmap_bases() has filled it in
-  // These two are known only in the freeze.
+  // These two are known in the freeze. The main process and its wrappers are started before that,
+  // and then have their parent thread whether it signals them or not.
   std::int32_t parent_thread = 0;  // if that is not the main one, and its end signals this process
   bool has_continued = false;  // after a stop, and its parent can still learn that with WCONTINUED
 
@@ -78,6 +79,9 @@ Result<> check_shape(const TreeMembers& members);
 Result<> check_separate(const TreeMembers& members);
 
 Result<TreeNodes> read_mmap_bases(const TreeMembers& members);
+
+// The own id of the thread that is this child's parent, or zero for the main thread.
+std::int32_t other_thread_with_child(int parent, int child);
 
 // False once it is ending.
 bool has_own_program(int pid);

@@ -60,6 +60,15 @@ Result<> end_as_zombie(Tracee& restore_target, const TreeNode& node) {
   return restore_target.end_with(status);
 }
 
+// The thread that has started the process early must not have ended at the source.
+bool has_parent_thread_of(const TreeNode& early, const TreeNode& node, const TreeImage& image) {
+  if (node.parent_thread != 0 || early.parent_thread == 0)
+    return node.parent_thread == early.parent_thread;
+  const auto parent = std::ranges::find(image.processes, early.parent, &Image::pid);
+  return parent != image.processes.end() &&
+         std::ranges::count(parent->threads, early.parent_thread, &Thread::id) > 0;
+}
+
 auto malformed() {
   return fail("the image's tree of processes is malformed");
 }
@@ -106,16 +115,9 @@ Result<> TargetTree::check_outline(const TreeImage& image) const {
   const auto is_unchanged = [&](const TreeNode& early) {
     const TreeNode* node = find_node(image.nodes, early.pid);
     return node != nullptr && node->parent == early.parent && node->session == early.session &&
-           node->wait_status == early.wait_status &&
+           node->wait_status == early.wait_status && has_parent_thread_of(early, *node, image) &&
            (node->wait_status || node->mmap_base == early.mmap_base);
   };
-  // These were started before any thread was.
-  for (const TreeNode& node : image.nodes) {
-    if (node.parent_thread == 0 || find_node(lineage_, node.pid) == nullptr) continue;
-    FERRY_TRY(rank_.accepted.check(
-        Loss::attributes, "its process {} has PR_SET_PDEATHSIG for a thread of its wrapper",
-        node.name));
-  }
   if (image.processes.front().pid == lineage_.back().pid &&
       std::ranges::all_of(lineage_, is_unchanged))
     return {};

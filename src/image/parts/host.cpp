@@ -22,6 +22,11 @@ Result<TreeNodes> lineage_of(const Inspection& found, std::int32_t first_pid) {
   }
   lineage.push_back(found.processes.front().member);
   TreeNodes nodes = FERRY_TRY(read_mmap_bases(lineage));
+  for (std::size_t i = 1; i < nodes.size(); ++i) {
+    if (nodes[i].parent == nodes[i - 1].pid)
+      nodes[i].parent_thread =
+          other_thread_with_child(lineage[i - 1].host_pid, lineage[i].host_pid);
+  }
   if (nodes.front().pid != first_pid) {
     nodes.insert(nodes.begin(),
                  {.pid = first_pid, .wait_status = 0, .mmap_base = nodes.front().mmap_base});
