@@ -58,3 +58,21 @@ def test_a_rank_waits_for_a_mutex_with_priority_inheritance(ferry: Ferry) -> Non
         node.Barrier()"""
     expected = ferry.mpirun("-n", 2, PYTHON, "-c", script).stdout
     assert ferry.run("--local", 1, "-n", 2, PYTHON, "-c", script).stdout == expected
+
+
+def test_a_window_without_the_lowest_rank_needs_no_room_on_its_node(ferry: Ferry) -> None:
+    script = NODE + """
+        import socket
+        obstacle = node.rank == 0 and socket.create_server(("127.0.0.1", 0))
+        others = node.Split(node.rank > 0)
+        while not os.path.exists("share"):
+            time.sleep(0.01)
+        MPI.Win.Allocate_shared(8, comm=others).Free()
+        node.Barrier()
+        print(others.size)"""
+    job = ferry.start("--local", 3, "--spares", 2, "-n", 3, "--node-timeout", 30, PYTHON, "-c", script)
+    job.wait_running().move([1], "local1")
+    job.move([2], "local2")
+    assert job.ferry("drain", "local0", "--oversubscribe").status == 1  # which leaves it closed
+    (ferry.directory / "share").touch()
+    assert sorted(job.wait().ok().lines()) == ["1", "2", "2"]

@@ -19,14 +19,24 @@ void Reunions::check() {
 }
 
 void Reunions::reunite(const Separation& separation) {
+  constexpr int turns = 4;
   const protocol::JobSpec& spec = context_.spec;
   const Duration waited = Clock::now() - separation.since;
   if (moves_.has_orders() || moves_.is_busy()) return;
-  if (!last_failure_.empty() && waited > spec.node_timeout + 2 * timeouts::reunion_turn)
+  if (!last_failure_.empty() && waited > spec.node_timeout + turns * timeouts::reunion_turn)
     return tree_.stop_job({protocol::exit_stopped_by_ferry, describe(separation)});
+  const auto turn = waited / timeouts::reunion_turn % turns;
+  // The lowest rank may be on a closed node, and have no part in this window. So in the last two
+  // turns the members move to each other: first to the lower node, and then to the higher.
+  if (turn >= 2) {
+    return tree_.locate(separation.absent, [=, this](const Tree::RankPosition& found) {
+      if (found.accounted && (found.location.node < context_.self) == (turn == 2))
+        send_group(separation, found.location.node);
+    });
+  }
   const Rank lowest = spec.first_ranks_on(spec.first_nodes[separation.waiting]).front();
   const bool has_lowest = ranks_.find(lowest).has_value();
-  if (has_lowest != (waited / timeouts::reunion_turn % 2 == 1)) return;
+  if (has_lowest != (turn == 1)) return;
   tree_.locate(has_lowest ? separation.absent : lowest,
                [this, separation](const Tree::RankPosition& found) {
                  if (found.accounted) send_group(separation, found.location.node);
