@@ -8,13 +8,23 @@ signals the running rank took, so it could not leave out the repeat.
 **Fix.** The rank's keeper blocks all signals, so it keeps each that goes to every process. The destination leaves out those that the keeper has
 got since the rank began to run there.
 
-One gap is open: Slurm does not signal all nodes at one instant. If it reaches the source before the move is over and the destination
-afterwards, the rank gets two. A signal has no identity, so no fix can tell that from two signals. The keeper also notes each number
+Slurm does not signal all nodes at one instant. So a signal that the source's keeper has got too waits up to 10 s for the destination's keeper to get it.
+
+One gap is open: the rank gets two if the signal reaches the source before the freeze, and the destination after it. The keeper also notes each number
 only once, so the second of two such signals in one move can come twice.
 
-**Cost.** Two reads of the keeper's status, one of them in the freeze.
+Each agent could count its signals, and the destination would then know that a repeat may be due. That does not stop the repeat, which Slurm sends to the process itself.
+These ways were only reasoned about:
 
-**Test.** `control/warning-signal-after-arrival` and `control/signal-to-old-pid-after-arrival`. `control/warning-signal-late-at-destination` is
+| Option | Why not |
+|---|---|
+| Keep the move from committing until the counts agree | A signal to one node never gets its repeat, and is often the reason for the drain. Each such drain would lose the whole wait |
+| Trace the rank, and take the repeat away | A traced process is interrupted by signals that it ignores, and `sigwait` bypasses the tracer |
+| Replace the handler until the repeat has come | After a signal to the source alone, this swallows the next true warning. The destination sees the same in both cases |
+
+**Cost.** Two reads of the keeper's status, one of them in the freeze. A move ends up to 10 s later if a signal in its freeze goes to all processes of the source only.
+
+**Test.** `control/warning-signal-after-arrival`, `control/warning-signal-after-old-copy` and `control/signal-to-old-pid-after-arrival`. `control/warning-signal-late-at-destination` is
 expected to fail.
 
 **Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

@@ -134,7 +134,7 @@ Result<> FrozenTree::capture_ties_to_parents(TreeImage& image) {
     Frozen& parent = processes_.at(host_pids_.at(node.parent));
     node.has_continued = FERRY_TRY(parent.has_unreported_continuation(node.pid));
     if (std::ranges::any_of(child.threads, ends_with_parent))
-      node.parent_thread = FERRY_TRY(parent.other_thread_with_child(host_pids_.at(node.pid)));
+      node.parent_thread = other_thread_with_child(parent.tracee().pid(), host_pids_.at(node.pid));
   }
   return {};
 }
@@ -175,7 +175,8 @@ std::vector<LateSignals> FrozenTree::late_signals(const TreeImage& image) {
   std::vector<LateSignals> all;
   for (const Image& each : image.processes) {
     Result<PendingSignals> late = process(each).late_signals(each);
-    if (late && !late->empty()) all.push_back({each.pid, std::move(*late)});
+    if (late && !late->empty())
+      all.push_back({each.pid, std::move(*late), pending_signal_set(rank_.kept->keeper_pid())});
   }
   return all;
 }
