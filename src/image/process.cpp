@@ -10,6 +10,7 @@
 #include "base/kernel_time.h"
 #include "base/refusal.h"
 #include "image/borrow.h"
+#include "image/copy_marks.h"
 #include "image/files/nfs_writers.h"
 #include "image/files/notes.h"
 #include "image/files/sharers.h"
@@ -96,6 +97,7 @@ Result<std::unique_ptr<Process>> Process::start(const Launch& launch,
   if (state->identity) {
     state->identity->pid = state->kept->started().pid;
     state->identity->range_choice = state->kept->started().range_choice;
+    mark_released(state->kept->keeper_pid());
   }
   return std::make_unique<Process>(std::move(state));
 }
@@ -197,19 +199,31 @@ Result<> Process::check_start() const {
   return {};
 }
 
-// A process that has ended since it arrived needs no signal.
+bool Process::awaits_repeat_of(ByteView late_signals) const {
+  const auto all = decode<std::vector<LateSignals>>(late_signals);
+  return all && std::ranges::any_of(*all, [&](const LateSignals& late) {
+           const PendingSignals due =
+               as_signals_from_outside(late.keepers_set & ~pending_signal_set(keeper_pid()));
+           return without_repeats(late.signals, due).size() < late.signals.size();
+         });
+}
+
+// A process that has ended since it arrived needs no signal. After an error none has been sent.
 Result<> Process::deliver(ByteView late_signals) {
   const auto all = FERRY_TRY(decode<std::vector<LateSignals>>(late_signals));
   const PendingSignals since_arrival = as_signals_from_outside(
       pending_signal_set(state_->kept->keeper_pid()) & ~state_->keepers_signals_at_arrival);
+  std::vector<std::pair<Fd, PendingSignals>> due;
   for (const TreeMember& member : FERRY_TRY(state_->list_tree())) {
     const auto late = std::ranges::find(all, member.node.pid, &LateSignals::pid);
     if (late == all.end()) continue;
-    const Fd pidfd = FERRY_TRY(open_pidfd(member.host_pid));
+    Result<Fd> pidfd = open_pidfd(member.host_pid);
+    if (!pidfd && pidfd.error().error_number == ESRCH) continue;
     const PendingSignals left =
         without_repeats(late->signals, state_->signals_before_arrival[late->pid]);
-    FERRY_TRY(send_signals(pidfd.get(), without_repeats(left, since_arrival)));
+    due.emplace_back(FERRY_TRY(std::move(pidfd)), without_repeats(left, since_arrival));
   }
+  for (const auto& [pidfd, signals] : due) std::ignore = send_signals(pidfd.get(), signals);
   return {};
 }
 

@@ -66,6 +66,11 @@ constexpr Duration hang_up_delay = 1s;
 constexpr Duration discard_poll_interval = 2ms;
 // Between repeats of signals that reached a rank's old node. The move ends only once they arrive.
 constexpr Duration late_signal_retry = 50ms;
+// By how much a scheduler's signal may reach one node later than another: Slurm's MessageTimeout.
+constexpr Duration signal_spread = 10s;
+// Between checks of whether a process has executed another program after MPI_Finalize. A move that
+// begins in between has to be repeated.
+constexpr Duration exec_check_interval = 100ms;
 // The interval between checks of the file with which a test holds a move, so that tests lose little
 // time.
 constexpr Duration hold_point_poll_interval = 5ms;
@@ -192,5 +197,11 @@ constexpr Duration fence_lock_call = 1s;
 constexpr Duration fence_silence = 8s;
 // The delay before a node first asks whether a fence is lifted, in case that message was lost.
 constexpr Duration fence_query = 500ms;
+
+// How long a neighbour's signal waits for a rank's release, and how long the end of its old copy
+// waits for such a signal. Each takes microseconds, unless a process is stopped or waits for a
+// lock.
+constexpr Duration neighbours_signal = 2s;
+constexpr Duration neighbours_signal_poll_interval = 1ms;
 
 }  // namespace ferry::timeouts

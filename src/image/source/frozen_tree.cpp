@@ -1,5 +1,7 @@
 #include "image/source/frozen_tree.h"
 
+#include <sys/mman.h>
+
 #include <ranges>
 #include <thread>
 
@@ -23,6 +25,17 @@ void renew_moved_children(CpuTimes& times, UsageByPid children) {
   std::ranges::transform(children, times.moved_children.begin(), [](const auto& child) {
     return CpuTimes::OfChild{.pid = child.first, .used = child.second};
   });
+}
+
+// The kernel confirms a signal to a process that is ending, and drops it. Most of that time goes
+// into freeing the memory.
+void free_private_memory(Tracee& tracee, const Layout& layout) {
+  Calls calls(tracee);
+  for (const Mapping& mapping : layout.mappings) {
+    if ((mapping.flags & MAP_PRIVATE) != 0 && mapping.used_bytes >= mebibyte)
+      calls.attempt(SYS_madvise, mapping.range.start, mapping.range.size, MADV_DONTNEED);
+  }
+  std::ignore = calls.run();
 }
 
 }  // namespace
@@ -121,7 +134,7 @@ Result<> FrozenTree::capture_ties_to_parents(TreeImage& image) {
     Frozen& parent = processes_.at(host_pids_.at(node.parent));
     node.has_continued = FERRY_TRY(parent.has_unreported_continuation(node.pid));
     if (std::ranges::any_of(child.threads, ends_with_parent))
-      node.parent_thread = FERRY_TRY(parent.other_thread_with_child(host_pids_.at(node.pid)));
+      node.parent_thread = other_thread_with_child(parent.tracee().pid(), host_pids_.at(node.pid));
   }
   return {};
 }
@@ -157,10 +170,13 @@ Result<Image> FrozenTree::capture_process(const InspectedProcess& process,
 }
 
 std::vector<LateSignals> FrozenTree::late_signals(const TreeImage& image) {
+  for (const Image& each : image.processes)
+    free_private_memory(process(each).tracee(), each.resources.layout);
   std::vector<LateSignals> all;
   for (const Image& each : image.processes) {
     Result<PendingSignals> late = process(each).late_signals(each);
-    if (late && !late->empty()) all.push_back({each.pid, std::move(*late)});
+    if (late && !late->empty())
+      all.push_back({each.pid, std::move(*late), pending_signal_set(rank_.kept->keeper_pid())});
   }
   return all;
 }
