@@ -1,5 +1,6 @@
 # Job b has lost its launcher, and the user runs `ferry attach` for it on a node of job a. That node is drained and shut down, which sends SIGTERM to its processes.
 # Rule (draining.md): a drain exits 0 only if the shutdown stops none of the user's jobs. In a control run `ferry attach` runs on the login host.
+AS_USER=0
 . "$CASES/site.bash"
 make_site 4
 for node in $N0 $N2; do on $node 'mkdir run'; done

@@ -1,4 +1,5 @@
 # A job writes "day 18" on N1, and ends while a health command has closed its first node, N0. So N1 keeps a copy.
+AS_USER=0
 . "$CASES/store.bash"
 make_site 2
 on $N0 'mkdir run; echo "day 0" >run/restart; sync -f .'

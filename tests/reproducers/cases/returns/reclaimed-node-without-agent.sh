@@ -1,5 +1,6 @@
 # A health command announces a node's reclaim, and then its agent gets SIGTERM and exits. The job ends before the notice is up, and the node goes with its disk.
 # Rule (files-go-home.md): the group's copy stays while its first node is closed by its health command or a deadline. In a control run the agent gets no SIGTERM.
+AS_USER=0
 . "$CASES/site.bash"
 make_site 2
 on $N0 'mkdir run'

@@ -1,5 +1,6 @@
 # Two jobs on one node write a restart file each, in directories of their own. Both are drained, and the node reboots with its disk intact.
 # Rule: MUST NOT HARM; both jobs end with 0, and no outdated version is called the job's. In a control run the node does not reboot.
+AS_USER=0
 . "$CASES/site.bash"
 make_site 2
 declare -A launchers

@@ -1,5 +1,6 @@
 # ferry 0.2.0 is installed, and `upgrade` puts this build in its place. OLD_FERRY names the program in a build of commit d5b70119.
 [[ -x ${OLD_FERRY:-} ]] || skip "needs OLD_FERRY, a build of ferry 0.2.0"
+AS_USER=0
 . "$CASES/store.bash"
 NEW_FERRY=$FERRY FERRY=$TOP/opt/bin/ferry
 install_ferry() {
