@@ -4,6 +4,7 @@
 #include <sys/socket.h>
 
 #include <algorithm>
+#include <unordered_map>
 
 #include "base/timeouts/network.h"
 #include "net/bulk_stream.h"
@@ -24,6 +25,12 @@ std::size_t unauthenticated_max() {
   return std::min<std::size_t>(limit.rlim_cur / 4, 512);
 }
 
+// Any user can call from any address of 127.0.0.0/8, so those count as one.
+std::string calling_host(int socket) {
+  const std::string endpoint = remote_endpoint(socket);
+  return endpoint.starts_with("127.") ? "" : endpoint.substr(0, endpoint.rfind(':'));
+}
+
 }  // namespace
 
 // A connection that has not authenticated yet.
@@ -33,6 +40,7 @@ class Listener::Unauthenticated {
       : listener_(listener),
         number_(number),
         socket_(std::move(socket)),
+        host_(calling_host(socket_.get())),
         watch_(std::in_place, listener.loop_, socket_.get()),
         tls_acceptor_{listener.key_},
         timer_(listener.loop_) {
@@ -41,6 +49,7 @@ class Listener::Unauthenticated {
   }
 
   bool has_sent() const { return !watch_ || hello_bytes_ > 0; }
+  const std::string& host() const { return host_; }
 
  private:
   void sort() {
@@ -99,6 +108,7 @@ class Listener::Unauthenticated {
   Listener& listener_;
   std::uint64_t number_;
   Fd socket_;
+  std::string host_;
   std::optional<Watch> watch_;
   TlsSocket::TlsAcceptor tls_acceptor_;
   std::optional<Handshake> handshake_;
@@ -135,14 +145,20 @@ void Listener::accept_connections() {
 
 // The job's own callers send at once, and finish within a few round trips. So this closes the
 // oldest silent connection. It searches only the older half, because newer connections may not have
-// had time to send.
+// had time to send. If none is silent, a host that holds most of the places loses its oldest.
 void Listener::make_room() {
   if (unauthenticated_.size() < unauthenticated_max()) return;
   const auto middle =
       std::next(unauthenticated_.begin(), static_cast<long>(unauthenticated_.size() / 2));
   const auto silent = std::find_if(unauthenticated_.begin(), middle,
                                    [](const auto& entry) { return !entry.second->has_sent(); });
-  unauthenticated_.erase(silent != middle ? silent : unauthenticated_.begin());
+  if (silent != middle) return (void)unauthenticated_.erase(silent);
+  std::unordered_map<std::string_view, std::size_t> places;
+  for (const auto& [number, caller] : unauthenticated_) ++places[caller->host()];
+  const auto flooding = std::ranges::find_if(unauthenticated_, [&](const auto& entry) {
+    return places[entry.second->host()] > unauthenticated_.size() / 2;
+  });
+  unauthenticated_.erase(flooding != unauthenticated_.end() ? flooding : unauthenticated_.begin());
 }
 
 }  // namespace ferry::net
