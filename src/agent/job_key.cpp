@@ -70,6 +70,10 @@ void remove_key(JobId job) {
   unlink(path_on_disk(job).c_str());
 }
 
+void remove_own_key(JobId job) {
+  is_home_local() ? remove_key(job) : remove_key_from_memory(job);
+}
+
 void remove_key_from_memory(JobId job) {
   unlink(path_in_memory(job).c_str());
   unlink(link_in_memory(job).c_str());

@@ -13,6 +13,7 @@ namespace ferry::agent {
 Result<> store_key(const net::Credentials& credentials);
 Result<net::Key> load_key(JobId job);
 void remove_key(JobId job);
+void remove_own_key(JobId job);          // leaves a file server's copy
 void remove_key_from_memory(JobId job);  // waits for no disk
 
 // A job's end may be taken on another host, which cannot remove the key from this one's memory.

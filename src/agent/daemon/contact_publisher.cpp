@@ -6,6 +6,7 @@
 
 #include "agent/job_key.h"
 #include "agent/kept_release.h"
+#include "agent/launcher_addresses.h"
 #include "base/log.h"
 #include "base/timeouts/job.h"
 #include "net/key_delivery.h"
@@ -73,8 +74,12 @@ void ContactPublisher::remove(Removal removal, net::Task done) {
   });
   worker_.run(
       [state = state_, removal] {
-        if (removal == Removal::always || state->restored)
-          remove_contact(state->contact.credentials.job);
+        const JobId job = state->contact.credentials.job;
+        if (removal == Removal::only_key) {
+          if (access(launcher_addresses_path(job).c_str(), F_OK) != 0) remove_own_key(job);
+        } else if (removal == Removal::always || state->restored) {
+          remove_contact(job);
+        }
         return Result<>();
       },
       [this](const Result<>&) {

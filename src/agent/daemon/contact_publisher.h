@@ -21,7 +21,9 @@ class ContactPublisher {
   void restore();
 
   // `done` follows once, also if the file system does not answer. Later calls do nothing.
-  enum class Removal : bool { if_restored, always };
+  // `only_key` is for a machine that has been replaced. The launcher's host keeps the key even
+  // then.
+  enum class Removal : std::uint8_t { if_restored, always, only_key };
   void remove(Removal removal, net::Task done);
 
  private:
