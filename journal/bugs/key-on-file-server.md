@@ -10,7 +10,7 @@ The key has a file of its own even on a local disk, since that disk may be expor
 
 A root key that the user has put on a file server is still read from there. It crossed the network when it was written. A refusal of a key file that is not on a local
 file system was tried and dropped. The case passed, but a standing agent then did not start with the default key in a shared home directory. The kind of a file system does not tell whether it
-encrypts, and no refusal can call back a key that has been written. `security/root-key-on-file-server` is expected to fail.
+encrypts, and no refusal can call back a key that has been written. It is [now refused](root-key-on-file-server.md).
 
 **Cost.** A command on another host takes one more call. It must be able to make an empty file in `$FERRY_HOME`, and some agent must see that directory. An agent that is
 killed can leave 64 bytes in `/dev/shm`. The contact file has changed, and there are two new messages.

@@ -12,6 +12,7 @@
 #include "agent/hosting/scratch_directories.h"
 #include "agent/kept_release.h"
 #include "agent/local_scope.h"
+#include "agent/root_key.h"
 #include "cli/job_signals.h"
 #include "cli/launch/key_request.h"
 #include "cli/launch/launchers.h"
@@ -52,7 +53,7 @@ Result<net::Key> read_key(const Options& options) {
   if (!options.munged_secret.empty())
     secret = FERRY_TRY(scheduler::unmunge(options.munged_secret, options.munge_socket));
   if (options.asks_key) return request_key(node_name(options), secret);
-  if (options.key_file != "-") return agent::load_root_key(options.key_file);
+  if (options.key_file != "-") return agent::read_root_key(options.key_file);
   Bytes digits(net::Key().to_hex().size());
   if (!read_exactly(STDIN_FILENO, digits)) {
     return fail("expected a key of {} hex digits on standard input", digits.size());

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "agent/home/returns_directory.h"
+#include "agent/root_key.h"
 #include "base/hostlist.h"
 #include "base/random.h"
 #include "cli/home/gathering.h"
@@ -106,7 +107,7 @@ Result<CallSetting> plan_calls(const Options& options, const Record& record) {
   if (agents.launcher == Launcher::slurm) use_present_allocation(setting);
   setting.has_agents = agents.launcher == Launcher::none;
   const net::Key root =
-      setting.has_agents ? FERRY_TRY(agent::load_root_key(agents.key_file)) : net::Key::random();
+      setting.has_agents ? FERRY_TRY(agent::read_root_key(agents.key_file)) : net::Key::random();
   setting.credentials = {setting.spec.id, root.for_job(setting.spec.id)};
   setting.permit = root.permit_for(setting.spec.id);
   setting.question = FERRY_TRY(plan_question(options, record));

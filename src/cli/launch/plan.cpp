@@ -6,6 +6,7 @@
 
 #include "agent/contact.h"
 #include "agent/hosting/cpu_places.h"
+#include "agent/root_key.h"
 #include "base/fd.h"
 #include "base/hostlist.h"
 #include "base/random.h"
@@ -41,9 +42,8 @@ std::vector<AgentCommand> agent_commands(const AgentOptions& agents, Nodes& node
 }
 
 Result<net::Key> choose_root_key(const RunOptions& options, Launcher launcher) {
-  if (launcher == Launcher::none) return agent::load_root_key(options.key_file);
-  if (options.key_file.empty()) return net::Key::random();
-  return net::Key::load(options.key_file);
+  if (launcher != Launcher::none && options.key_file.empty()) return net::Key::random();
+  return agent::read_root_key(options.key_file);
 }
 
 // Hydra and rank files may put more ranks on a node than it has slots.
