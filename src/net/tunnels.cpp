@@ -1,6 +1,8 @@
 #include "net/tunnels.h"
 
 #include <ifaddrs.h>
+#include <linux/ethtool.h>
+#include <linux/sockios.h>
 #include <net/if.h>
 #include <net/if_arp.h>
 #include <netdb.h>
@@ -21,8 +23,15 @@ bool is_tunnel(std::string_view name) {
   const Fd any_socket(socket(AF_INET, SOCK_DGRAM | SOCK_CLOEXEC, 0));
   ifreq request{};
   name.copy(request.ifr_name, IFNAMSIZ - 1);
-  return ioctl(any_socket.get(), SIOCGIFHWADDR, &request) == 0 &&
-         std::ranges::count(tunnels, request.ifr_hwaddr.sa_family) > 0;
+  if (ioctl(any_socket.get(), SIOCGIFHWADDR, &request) == 0 &&
+      std::ranges::count(tunnels, request.ifr_hwaddr.sa_family) > 0)
+    return true;
+  // A tap or MACsec device has the type of Ethernet.
+  ethtool_drvinfo details{.cmd = ETHTOOL_GDRVINFO};
+  request.ifr_data = reinterpret_cast<char*>(&details);
+  ioctl(any_socket.get(), SIOCETHTOOL, &request);
+  const std::string_view driver = details.driver;
+  return driver == "tun" || driver == "macsec";
 }
 
 std::set<std::string> ips_in_tunnels() {

@@ -1,5 +1,5 @@
-// Whether a job has been put on a tunnel. That is a device of the kinds that WireGuard, routed VPNs
-// and IPsec make. A tap or MACsec device looks like Ethernet, and an IPsec policy has no device.
+// Whether a job has been put on a tunnel. That is a device of the kinds that WireGuard, VPNs,
+// MACsec and IPsec make. An IPsec policy has no device.
 #pragma once
 
 #include "net/interfaces.h"
