@@ -99,6 +99,13 @@ def test_a_user_who_poses_as_an_agent_is_named_and_not_waited_for(cluster, start
     assert answer.status == third_user.status == 1 and "cannot reach 1 of" in third_user.stderr
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="false-agent-fails-drain: it looks like a stopped agent")
+def test_a_false_agent_does_not_fail_roots_drain(cluster, start, attack):
+    inside = cluster(1).network.inside("host0")
+    attack("mute_agent", inside=inside)
+    assert start(*inside, FERRY, "drain", "--here", "--no-wait").wait().status == 0
+
+
 def test_false_agents_do_not_use_up_roots_descriptors(ferry, cluster, start, attack):
     nodes = cluster(2)
     inside = nodes.network.inside("host0")
