@@ -11,10 +11,18 @@ namespace ferry::protocol {
 // The kinds of object in a node's topology.
 enum class CpuLevel : std::uint8_t { thread, core, l2_cache, l3_cache, numa, socket, node };
 
+struct CoresOfSocket {
+  std::vector<std::uint32_t> numbers;  // none means all
+  std::uint32_t socket = 0;
+
+  bool operator==(const CoresOfSocket&) const = default;
+};
+
 // With neither numbers nor a socket, it leaves its rank unbound.
 struct CpuList {
   std::vector<std::uint32_t> numbers;
   std::optional<std::uint32_t> socket;  // cores are counted within it; no numbers means all of it
+  std::vector<CoresOfSocket> more;      // of a rank that spans sockets
 
   bool operator==(const CpuList&) const = default;
 };

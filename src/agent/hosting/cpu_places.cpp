@@ -125,10 +125,22 @@ std::vector<Cpu> listed_cpus(Binding::Kind kind, const protocol::CpuList& list, 
   return cpus;
 }
 
+std::vector<Cpu> all_listed_cpus(Binding::Kind kind, const protocol::CpuList& list, Cpus within) {
+  std::vector<Cpu> cpus = listed_cpus(kind, list, within);
+  for (const auto& [numbers, socket] : list.more) {
+    const std::vector<Cpu> more = listed_cpus(kind, {numbers, socket}, within);
+    if (cpus.empty() || more.empty()) return {};
+    for (const Cpu& cpu : more) {
+      if (std::ranges::count(cpus, cpu.number(), &Cpu::number) == 0) cpus.push_back(cpu);
+    }
+  }
+  return cpus;
+}
+
 std::vector<CpuPlace> places_by_list(const Binding& binding, const CpuTopology& topology) {
   std::vector<CpuPlace> places;
   for (const protocol::CpuList& list : binding.lists) {
-    CpuPlace& place = places.emplace_back(listed_cpus(binding.kind, list, topology));
+    CpuPlace& place = places.emplace_back(all_listed_cpus(binding.kind, list, topology));
     for (const Cpu& cpu : place.own) place.bound.push_back(cpu.number());
     std::ranges::sort(place.bound);
   }

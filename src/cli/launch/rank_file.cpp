@@ -1,6 +1,7 @@
 #include "cli/launch/rank_file.h"
 
 #include <map>
+#include <span>
 
 #include "base/hostlist.h"
 #include "base/text.h"
@@ -8,16 +9,37 @@
 namespace ferry::cli {
 namespace {
 
-// CORES, SOCKET:CORES or SOCKET:*
-Result<protocol::CpuList> parse_slot(std::string_view text) {
+std::string_view without_letter(std::string_view text, std::string_view letters) {
+  return text.substr(!text.empty() && letters.find(text.front()) != letters.npos ? 1 : 0);
+}
+
+// CORES, SOCKET:CORES or SOCKET:*. The numbers may follow an S and a C.
+Result<protocol::CpuList> parse_part(std::string_view text) {
   protocol::CpuList list;
   if (const std::size_t colon = text.find(':'); colon != text.npos) {
-    list.socket = parse_number<std::uint32_t>(text.substr(0, colon));
+    list.socket = parse_number<std::uint32_t>(without_letter(text.substr(0, colon), "Ss"));
     if (!list.socket) return fail("'{}' is no socket's number", text.substr(0, colon));
-    text.remove_prefix(colon + 1);
+    text = without_letter(text.substr(colon + 1), "Cc");
     if (text == "*") return list;
   }
   list.numbers = FERRY_TRY(expand_ranges(text));
+  return list;
+}
+
+// A comma or a semicolon begins a new part if a socket's number follows it.
+Result<protocol::CpuList> parse_slot(std::string_view text) {
+  if (text == "*") return protocol::CpuList{};
+  std::vector<std::string> parts(1);
+  for (const std::string_view piece : split(text, ",;")) {
+    if (!parts.back().empty() && piece.find(':') != piece.npos) parts.emplace_back();
+    parts.back().append(parts.back().empty() ? "" : ",").append(piece);
+  }
+  if (parts.front().empty()) return fail("'{}' names no core", text);
+  protocol::CpuList list = FERRY_TRY(parse_part(parts.front()));
+  for (const std::string& text_of_part : std::span(parts).subspan(1)) {
+    const protocol::CpuList part = FERRY_TRY(parse_part(text_of_part));
+    list.more.push_back({part.numbers, part.socket.value_or(0)});
+  }
   return list;
 }
 
