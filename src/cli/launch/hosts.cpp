@@ -63,7 +63,7 @@ Result<Host> parse_entry(std::string_view entry, Ports ports) {
 
 Result<> apply_setting(Host& host, std::string_view key, std::string_view value, Ports ports) {
   if (key == "slots" || key == "cpu" || key == "count") {
-    host.slots = FERRY_TRY(parse_slots(value));
+    host.slots = value == "0" ? 0 : FERRY_TRY(parse_slots(value));
   } else if (key == "max_slots" || key == "max-slots") {
     host.slots = host.slots.value_or(FERRY_TRY(parse_slots(value)));
   } else if (key == "port") {
@@ -90,7 +90,7 @@ Result<> parse_line(std::string_view line, Ports ports, std::vector<Host>& hosts
       FERRY_TRY(
           apply_setting(host, words[key], key + 1 < words.size() ? words[key + 1] : "", ports));
     }
-    hosts.push_back(std::move(host));
+    if (host.slots != 0U) hosts.push_back(std::move(host));
   }
   return {};
 }

@@ -4,7 +4,10 @@
 #include <map>
 
 #include "base/text.h"
+#include "base/text_file.h"
+#include "cli/launch/host_names.h"
 #include "cli/launch/launchers.h"
+#include "cli/launch/multi_prog.h"
 #include "scheduler/allocation.h"
 #include "scheduler/variables.h"
 
@@ -26,6 +29,15 @@ Result<std::uint32_t> stated_ranks(const RunOptions& options, const PartOptions&
   if (options.dialect == Dialect::hydra) return 1;
   return fail("{} needs a number of ranks, as the job has several programs; write -n N before it",
               part.command.front());
+}
+
+// srun takes it from the file of --multi-prog, if nothing else gives a number.
+std::optional<std::uint32_t> wanted_ranks(const PartOptions& part) {
+  if (part.ranks || !part.is_multi_prog || part.mapping.ranks_per_node ||
+      scheduler::has_task_count() || !scheduler::variable("SLURM_NTASKS_PER_NODE").empty())
+    return part.ranks;
+  const std::uint32_t named = count_named_ranks(read_text_file(part.command.front()).value_or(""));
+  return named > 0 ? std::optional(named) : std::nullopt;
 }
 
 class Mapper {
@@ -109,7 +121,7 @@ class Mapper {
 
   Result<LayoutOptions> wishes_of(const PartOptions& part, std::span<const Host> own) const {
     const MappingOptions& mapping = part.mapping;
-    LayoutOptions wishes{part.ranks, mapping.ranks_per_node, options_.oversubscribe,
+    LayoutOptions wishes{wanted_ranks(part), mapping.ranks_per_node, options_.oversubscribe,
                          mapping.distribution,
                          mapping.ranks_cyclically.value_or(mapping.maps_cyclically)};
     if (const auto each = mapping.binding.ranks_per_object) {
@@ -136,7 +148,7 @@ class Mapper {
                                             std::span<const Host> own) const {
     std::vector<Host> hosts;
     for (const Host& named : own.empty() ? nodes_.hosts : own) {
-      const auto node = index_.find(named.name);
+      const auto node = find_host(index_, named.name);
       if (node == index_.end()) return fail("{} is not one of the job's nodes", named.name);
       if (node->second >= used_.size()) continue;
       const std::uint32_t used = used_[node->second];
@@ -222,7 +234,7 @@ Result<Mapping> map_by_rank_file(const RunOptions& options, const Nodes& nodes,
   std::map<std::string, NodeId> index = index_by_name(nodes);
   for (NodeId node = 0; node < nodes.hosts.size(); ++node) index[fmt::format("+n{}", node)] = node;
   for (const RankFileEntry& entry : rank_file.first(ranks)) {
-    const auto node = index.find(entry.host);
+    const auto node = find_host(index, entry.host);
     if (node == index.end() || node->second >= nodes.hosts.size() - nodes.spares) {
       return fail("{} names {}, which is a spare or none of the job's nodes", options.rank_file,
                   entry.host);

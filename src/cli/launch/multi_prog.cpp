@@ -48,6 +48,15 @@ Result<> read_line(std::string_view line, std::uint32_t number, std::vector<Mult
 
 }  // namespace
 
+std::uint32_t count_named_ranks(std::string_view text) {
+  std::uint32_t count = 0;
+  for (const std::string& line : meaningful_lines(text)) {
+    const auto ranks = expand_ranges(split(line, " \t").front());
+    if (ranks && !ranks->empty()) count = std::max(count, std::ranges::max(*ranks) + 1);
+  }
+  return count;
+}
+
 Result<std::vector<MultiProgTask>> parse_multi_prog(std::string_view text, std::uint32_t ranks) {
   std::vector<MultiProgTask> tasks(ranks);
   std::uint32_t number = 0;

@@ -15,6 +15,9 @@ struct MultiProgTask {
   bool operator==(const MultiProgTask&) const = default;
 };
 
+// One more than the highest rank that the file names.
+std::uint32_t count_named_ranks(std::string_view text);
+
 // One for each rank.
 Result<std::vector<MultiProgTask>> parse_multi_prog(std::string_view text, std::uint32_t ranks);
 

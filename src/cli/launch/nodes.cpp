@@ -9,6 +9,7 @@
 #include "base/hostlist.h"
 #include "base/text.h"
 #include "base/text_file.h"
+#include "cli/launch/host_names.h"
 #include "cli/launch/launchers.h"
 #include "cli/launch/places.h"
 #include "scheduler/allocation.h"
@@ -46,7 +47,7 @@ void add_hosts(std::vector<Host>& hosts, const std::vector<Host>& more) {
   std::map<std::string, std::size_t> places;
   for (const Host& host : hosts) places.emplace(host.name, places.size());
   for (const Host& host : more) {
-    if (!places.contains(host.name)) {
+    if (places.emplace(host.name, hosts.size()).second) {
       hosts.push_back(host);
       continue;
     }
@@ -143,6 +144,24 @@ Result<Launcher> choose_launcher(const RunOptions& options, bool has_hosts) {
   return fail("ferry srun makes no allocation; run it under sbatch or salloc, or give --local K");
 }
 
+// srun knows a node only by the name that the allocation has for it.
+void use_allocations_names(Nodes& nodes) {
+  const auto allocated = scheduler::own_nodes(std::nullopt);
+  if (!allocated) return;
+  HostIndex index;
+  for (const scheduler::AllocatedNode& node : *allocated) index.emplace(node.name, index.size());
+  const auto rename = [&](std::vector<Host>& hosts) {
+    for (Host& host : hosts) {
+      const auto node = find_host(index, host.name);
+      if (node != index.end() && node->first != host.name)
+        host.name = host.address.host = node->first;
+    }
+    add_hosts(hosts, std::exchange(hosts, {}));
+  };
+  rename(nodes.hosts);
+  std::ranges::for_each(nodes.of_parts, rename);
+}
+
 void keep_places(std::vector<Host>& hosts) {
   const std::vector<std::string> places = read_places(scheduler::own_allocation());
   if (!std::ranges::is_permutation(hosts, places, {}, &Host::name)) return;
@@ -231,6 +250,7 @@ Result<Nodes> find_nodes_of_job(const RunOptions& options,
     }
     nodes.hosts = stand_in_hosts(count);
   }
+  if (nodes.launcher == Launcher::slurm) use_allocations_names(nodes);
   const std::uint32_t all_tasks = count_tasks(nodes.hosts);
   FERRY_TRY(exclude(options.excluded_hosts, nodes));
   for (Host& host : nodes.hosts) host.slots = host.slots ? host.slots : options.slots;

@@ -84,6 +84,12 @@ Result<> read_map_by(const Given& given) {
     line.job.rank_file = given.value.substr(prefix.size());
     return {};
   }
+  if (value.starts_with(':')) {  // the usual mapping, with modifiers
+    line.origins.insert(Origin::open_mpi);
+    for (const std::string_view field : split(value, ":,"))
+      FERRY_TRY(read_map_modifier(field, line));
+    return {};
+  }
   const std::vector<std::string_view> all_fields = fields_of(value);
   Fields fields = all_fields;
   const std::optional<std::uint32_t> each = FERRY_TRY(read_ranks_per_object(fields));

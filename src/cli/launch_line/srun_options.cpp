@@ -118,12 +118,15 @@ Result<> read_cpu_bind(const Given& given) {
 
 Result<> read_hint(const Given& given) {
   BindingOptions& binding = given.line.binding();
-  if (given.value == "nomultithread" || given.value == "multithread") {
-    binding.unit = given.value == "multithread" ? CpuLevel::thread : CpuLevel::core;
-  } else if (given.value != "compute_bound") {
-    return fail("write nomultithread, multithread or compute_bound");
-  } else if (!binding.bind_to) {
-    binding.bind_to = CpuLevel::core;
+  const std::string hints = lower_case(given.value);
+  for (const std::string_view hint : split(hints, ",")) {
+    if (hint == "nomultithread" || hint == "multithread") {
+      binding.unit = hint == "multithread" ? CpuLevel::thread : CpuLevel::core;
+    } else if (hint != "compute_bound" && hint != "memory_bound") {
+      return fail("write nomultithread, multithread, compute_bound or memory_bound");
+    } else if (!binding.bind_to) {
+      binding.bind_to = CpuLevel::core;
+    }
   }
   return {};
 }
@@ -169,6 +172,8 @@ Result<> read_export(const Given& given) {
 
 // MINUTES[:SECONDS], HOURS:MINUTES:SECONDS or DAYS-HOURS[:MINUTES[:SECONDS]]
 Result<> read_time(const Given& given) {
+  const std::string word = lower_case(given.value);
+  if (word == "unlimited" || word == "infinite" || word == "-1") return {};
   constexpr std::array<std::uint64_t, 4> units{86'400, 3600, 60, 1};
   const std::vector<std::string_view> fields = split(given.value, "-:");
   const bool has_days = given.value.find('-') != std::string::npos;
