@@ -19,6 +19,13 @@ bool is_loopback(std::string_view host) {
   return host == "localhost" || host == "127.0.0.1";
 }
 
+// A site's wrapper, as site-ssh, counts too, and so does a command such as `sshpass -e ssh`.
+bool is_ssh(std::string_view remote_shell) {
+  return std::ranges::any_of(split(remote_shell, " "), [](std::string_view word) {
+    return word.substr(word.rfind('/') + 1).find("ssh") != word.npos;
+  });
+}
+
 // The agent goes into the background and ssh ends, so a running job hangs on no ssh connection.
 std::vector<std::string> ssh_arguments(const std::string& user, const std::string& host,
                                        const AgentOptions& agents,
@@ -26,7 +33,8 @@ std::vector<std::string> ssh_arguments(const std::string& user, const std::strin
   std::vector<std::string> arguments;
   for (const std::string_view word : split(agents.ssh, " ")) arguments.emplace_back(word);
   // These come after the user's options, because ssh uses the first value that it is given.
-  arguments.insert(arguments.end(), {"-xT", "-oBatchMode=yes", "-oConnectTimeout=20"});
+  if (is_ssh(agents.ssh))
+    arguments.insert(arguments.end(), {"-xT", "-oBatchMode=yes", "-oConnectTimeout=20"});
   arguments.push_back(user.empty() ? host : user + "@" + host);
   std::string remote = "exec env";
   if (std::getenv("FERRY_HOME") != nullptr) {

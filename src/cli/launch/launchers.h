@@ -43,6 +43,9 @@ std::vector<std::string> ssh_arguments(const std::string& user, const std::strin
                                        const AgentOptions& agents,
                                        std::span<const std::string> agent);
 
+// Any other remote shell is given only a host and a command.
+bool is_ssh(std::string_view remote_shell);
+
 bool is_loopback(std::string_view host);
 
 // The arguments of `ferry agent`, which follow those of ssh or srun. Without a name, the agent uses

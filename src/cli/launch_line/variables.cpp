@@ -4,10 +4,12 @@
 #include <unistd.h>
 
 #include <algorithm>
+#include <filesystem>
 #include <numeric>
 
 #include "base/hostlist.h"
 #include "base/text.h"
+#include "cli/launch/launchers.h"
 #include "cli/launch_line/tables.h"
 
 namespace ferry::cli {
@@ -51,9 +53,21 @@ void note_unread_parameters(LaunchLine& line) {
   }
 }
 
+bool can_run(std::string_view command) {
+  const std::vector<std::string_view> words = split(command, " ");
+  if (words.empty()) return false;
+  const std::string directories = words[0].find('/') == command.npos ? variable("PATH") : ".";
+  return std::ranges::any_of(split(directories, ":"), [&](const std::filesystem::path& directory) {
+    return access((directory / words[0]).c_str(), X_OK) == 0;
+  });
+}
+
 }  // namespace
 
 std::string first_remote_shell(std::string_view list) {
+  for (const std::string_view shell : split(list, ":")) {
+    if (can_run(shell)) return std::string(shell);
+  }
   return std::string(list.substr(0, list.find(':')));
 }
 
@@ -64,11 +78,10 @@ void read_remote_shell_variable(LaunchLine& line) {
         "OMPI_MCA_plm_rsh_agent", "OMPI_MCA_orte_rsh_agent"}) {
     const std::string shell = first_remote_shell(variable(name));
     if (shell.empty() || !line.job.ssh.empty()) continue;
-    if (shell.find("ssh") != std::string::npos) {
+    if (is_ssh(shell) || can_run(shell)) {
       line.job.ssh = shell;
     } else {
-      line.ignored["ferry's remote shell must take ssh's options; name one with --ssh"].insert(
-          name);
+      line.ignored["there is no such remote shell"].insert(name);
     }
   }
 }
