@@ -34,7 +34,7 @@ Result<> Launch::start() {
 }
 
 Result<> Launch::start_agents_and_ranks() {
-  const NodeAddresses addresses(loop_, spec_.nodes, on_step_done());
+  const NodeAddresses addresses(loop_, spec_.nodes, spec_.agents, on_step_done());
   FERRY_TRY(await_step());
   mark_launchers_host(spec_.nodes);
   const Reminders reminders(loop_, spec_.nodes, credentials_);

@@ -3,9 +3,12 @@
 #include <algorithm>
 
 #include "base/timeouts/network.h"
+#include "cli/launch/ssh_alias.h"
 
 namespace ferry::cli {
 namespace {
+
+constexpr std::size_t lookups_max = 64;  // each may start an ssh
 
 bool is_loopback_ip(std::string_view ip) {
   return ip.starts_with("127.") || ip == "::1";
@@ -26,16 +29,23 @@ void replace_loopback(std::vector<protocol::NodeSpec>& nodes) {
 }  // namespace
 
 NodeAddresses::NodeAddresses(net::Loop& loop, std::vector<protocol::NodeSpec>& nodes,
+                             const protocol::AgentOptions& agents,
                              std::function<void(Result<>)> done)
-    : nodes_(nodes), done_(std::move(done)), limit_(loop) {
-  for (NodeId node = 0; node < nodes.size(); ++node) {
-    lookups_[node] = net::find_ip(loop, nodes[node].address, [this, node](const auto& ip) {
+    : loop_(loop), agents_(agents), nodes_(nodes), done_(std::move(done)), limit_(loop) {
+  look_up_more();
+  limit_.after(timeouts::launch_name_lookups, [this] { finish(); });
+}
+
+void NodeAddresses::look_up_more() {
+  for (; next_ < nodes_.size() && lookups_.size() < lookups_max; ++next_) {
+    const auto note = [this, node = next_](const Result<std::string>& ip) {
       nodes_[node].address.ip_at_launch = ip.value_or("");
       lookups_.erase(node);
+      look_up_more();
       if (lookups_.empty()) finish();
-    });
+    };
+    lookups_[next_] = find_ip_as_ssh_does(loop_, nodes_[next_].address, agents_, note);
   }
-  limit_.after(timeouts::launch_name_lookups, [this] { finish(); });
 }
 
 void NodeAddresses::finish() {

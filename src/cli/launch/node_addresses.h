@@ -11,11 +11,15 @@ class NodeAddresses {
  public:
   // A name that cannot be found is no failure here: the dial to that node reports it.
   NodeAddresses(net::Loop& loop, std::vector<protocol::NodeSpec>& nodes,
-                std::function<void(Result<>)> done);
+                const protocol::AgentOptions& agents, std::function<void(Result<>)> done);
 
  private:
+  void look_up_more();
   void finish();
 
+  net::Loop& loop_;
+  const protocol::AgentOptions& agents_;
+  NodeId next_ = 0;
   std::vector<protocol::NodeSpec>& nodes_;
   std::function<void(Result<>)> done_;
   std::map<NodeId, net::Pending> lookups_;

@@ -4,8 +4,8 @@
 
 #include "cli/launch/launchers.h"
 #include "cli/launch/own_host.h"
+#include "cli/launch/ssh_alias.h"
 #include "cli/status/inquiry.h"
-#include "net/name_cache.h"
 #include "protocol/tree/vacancy.h"
 #include "scheduler/cluster.h"
 
@@ -25,7 +25,11 @@ Result<protocol::Address> find_address(const protocol::JobSpec& spec, const Host
     if (!addresses.contains(host.name)) return fail("Slurm has no node {}", host.name);
     address.host = addresses.at(host.name);
   }
-  address.ip_at_launch = FERRY_TRY(net::look_up_now(address.host));
+  net::Loop loop;
+  const auto look_up = [&](auto done) {
+    return find_ip_as_ssh_does(loop, address, spec.agents, done);
+  };
+  address.ip_at_launch = FERRY_TRY(await<std::string>(loop, look_up));
   const std::string& other_ip = spec.nodes.front().address.ip_at_launch;
   if (is_loopback_ip(address.ip_at_launch) == is_loopback_ip(other_ip)) return address;
   if (is_loopback_ip(other_ip))
