@@ -18,6 +18,7 @@ scheduler::Request request_for(const protocol::JobSpec& spec, NodeId node,
   scheduler::Request request{
       .name = name_of_request(spec, node),
       .machine = machine,
+      .first_allocation = spec.agents.allocation,
       .cpus = place.allocated_cpus,
       .ends_at = ends_at,
       .options = spec.rejoin_config.sbatch_options,

@@ -6,6 +6,7 @@
 #include "base/hostlist.h"
 #include "base/text.h"
 #include "scheduler/queue.h"
+#include "scheduler/slurm/commands.h"
 #include "scheduler/variables.h"
 
 namespace ferry::scheduler {
@@ -42,6 +43,14 @@ std::vector<std::string> options_of_this_allocation() {
   for (const auto& [name, option] : inherited) {
     if (!variable(name).empty()) options.push_back(option + variable(name));
   }
+  // No variable shows these two.
+  const std::string job =
+      ask(slurm::command({"scontrol", "show", "job", slurm::job_argument(own_allocation())}))
+          .value_or("");
+  if (std::ranges::count(slurm::values_in(job, "MinMemoryNode"), "0") > 0)
+    options.emplace_back("--mem=0");
+  if (std::ranges::count(slurm::values_in(job, "TimeLimit"), "UNLIMITED") > 0)
+    options.emplace_back("--time=UNLIMITED");
   return options;
 }
 

@@ -46,6 +46,14 @@ Question<std::string> squeue_about(const std::string& allocation,
   });
 }
 
+Question<std::string> description_of(const std::string& allocation) {
+  return follow_up(squeue_about(allocation, {"--states=RUNNING,SUSPENDED", "--format=%A"}),
+                   [allocation](const Result<std::string>& row) {
+                     if (!row || rows_of_jobs(*row).empty()) return Question<std::string>();
+                     return command({"scontrol", "show", "job", job_argument(allocation)});
+                   });
+}
+
 std::string job_argument(const std::string& allocation) {
   const bool names_array =
       allocation == variable("SLURM_JOB_ID") && allocation == variable("SLURM_ARRAY_JOB_ID");

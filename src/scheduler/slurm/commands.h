@@ -30,4 +30,7 @@ std::set<std::string> parse_nodes(std::string_view list);
 // Whether, by `scontrol show job`, the job's batch host keeps its steps in place of the controller.
 bool has_step_manager(std::string_view job);
 
+// The text of `scontrol show job`. Empty once the allocation has ended.
+Question<std::string> description_of(const std::string& allocation);
+
 }  // namespace ferry::scheduler::slurm
