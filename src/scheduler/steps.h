@@ -45,7 +45,8 @@ Question<Steps> steps_of(const std::string& allocation);
 // long as the allocation lasts.
 Result<bool> has_rebooted_node(const protocol::JobSpec& spec);
 
-// After the job: waits for the agents' steps to end, and cancels those that linger.
-Result<> await_steps(const protocol::JobSpec& spec);
+// After the job: waits for the agents' steps to end, and cancels those that linger. Returns
+// whether any did.
+Result<bool> await_steps(const protocol::JobSpec& spec);
 
 }  // namespace ferry::scheduler

@@ -5,6 +5,7 @@
 #include "agent/daemon/offering.h"
 #include "agent/kept_release.h"
 #include "base/log.h"
+#include "cli/launch/ended_steps.h"
 #include "cli/launch/node_addresses.h"
 #include "cli/launch/own_host.h"
 #include "cli/launch/reminders.h"
@@ -76,7 +77,8 @@ void Launch::start_watch() {
 void Launch::await_agents() {
   agents_.await_exit([this] { on_step_done()({}); });
   (void)await_step();
-  if (spec_.agents.launcher == Launcher::slurm) std::ignore = scheduler::await_steps(spec_);
+  if (spec_.agents.launcher == Launcher::slurm && scheduler::await_steps(spec_).value_or(false))
+    note_ended_step(spec_.agents.allocation, spec_.agents.step_name);
 }
 
 std::function<void(Result<>)> Launch::on_step_done() {

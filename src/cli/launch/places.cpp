@@ -5,23 +5,11 @@
 #include <algorithm>
 #include <deque>
 
-#include "agent/contact.h"
-#include "agent/home/store_log.h"
-#include "base/directories.h"
 #include "base/log.h"
 #include "base/text.h"
-#include "image/local/in_time.h"
+#include "cli/launch/allocation_notes.h"
 
 namespace ferry::cli {
-namespace {
-
-// It expires with the commands' logs.
-std::string path_of(const std::string& allocation) {
-  return fmt::format("{}/allocation-{}.{}.places", agent::home::records_directory(), allocation,
-                     agent::home::command_writer);
-}
-
-}  // namespace
 
 std::vector<std::string> places_after(const protocol::JobSpec& spec,
                                       const std::map<std::string, std::string>& heirs) {
@@ -47,17 +35,13 @@ std::vector<std::string> places_after(const protocol::JobSpec& spec,
 }
 
 void note_places(const std::string& allocation, const std::vector<std::string>& nodes) {
-  const Result<> noted = image::local::in_time([=]() -> Result<> {
-    FERRY_TRY(make_private_directories(agent::home::records_directory()));
-    return agent::replace_file(path_of(allocation), fmt::format("{}\n", fmt::join(nodes, "\n")));
-  });
+  const Result<> noted =
+      write_allocation_note(allocation, "places", fmt::format("{}\n", fmt::join(nodes, "\n")));
   if (!noted) say("the ranks of a later job may not keep their places: {}", noted.error().message);
 }
 
 std::vector<std::string> read_places(const std::string& allocation) {
-  const std::string text = image::local::in_time([=] {
-                             return agent::home::read_own_file(path_of(allocation));
-                           }).value_or("");
+  const std::string text = read_allocation_note(allocation, "places");
   const auto names = split(text, "\n");
   return {names.begin(), names.end()};
 }

@@ -22,16 +22,6 @@ Steps parse_steps(std::string_view output) {
   return steps;
 }
 
-// The text of `scontrol show job`. Empty once the allocation has ended.
-Question<std::string> description_of(const std::string& allocation) {
-  return follow_up(
-      slurm::squeue_about(allocation, {"--states=RUNNING,SUSPENDED", "--format=%A"}),
-      [allocation](const Result<std::string>& row) {
-        if (!row || slurm::rows_of_jobs(*row).empty()) return Question<std::string>();
-        return slurm::command({"scontrol", "show", "job", slurm::job_argument(allocation)});
-      });
-}
-
 Question<std::optional<std::int64_t>> latest_time(const char* kind, const std::string& which,
                                                   const char* field) {
   return read_as<std::optional<std::int64_t>>(
@@ -55,7 +45,7 @@ Question<Steps> steps_of(const std::string& allocation) {
     // The controller lists the shell of salloc by itself.
     const auto is_shell = [](const Step& step) { return step.id.ends_with(".interactive"); };
     if (!steps || !std::ranges::all_of(steps->listed, is_shell)) return Question<Steps>();
-    return read_as<Steps>(description_of(allocation),
+    return read_as<Steps>(slurm::description_of(allocation),
                           [listed = steps->listed](std::string_view job) {
                             return Steps{listed, slurm::has_step_manager(job)};
                           });
@@ -78,17 +68,18 @@ void leave_step(pid_t srun) {
   kill(-srun, SIGKILL);
 }
 
-Result<> await_steps(const protocol::JobSpec& spec) {
+Result<bool> await_steps(const protocol::JobSpec& spec) {
   const Instant limit = Clock::now() + timeouts::agent_sigkill;
   for (;; std::this_thread::sleep_for(timeouts::step_end_poll_interval)) {
     const Steps steps = FERRY_TRY(ask(steps_of(spec.agents.allocation)));
-    if (!steps.has(spec.agents.step_name)) return {};
+    if (!steps.has(spec.agents.step_name)) return false;
     if (Clock::now() <= limit) continue;
     std::vector<std::string> cancel = {"scancel", "--quiet", "--signal=KILL"};
     for (const Step& step : steps.listed) {
       if (step.name == spec.agents.step_name) cancel.push_back(step.id);
     }
-    return ask(slurm::order(cancel));
+    FERRY_TRY(ask(slurm::order(cancel)));
+    return true;
   }
 }
 

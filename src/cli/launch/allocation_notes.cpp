@@ -1,0 +1,31 @@
+#include "cli/launch/allocation_notes.h"
+
+#include "agent/contact.h"
+#include "agent/home/store_log.h"
+#include "base/directories.h"
+#include "image/local/in_time.h"
+
+namespace ferry::cli {
+namespace {
+
+std::string path_of(const std::string& allocation, const std::string& subject) {
+  return fmt::format("{}/allocation-{}.{}.{}", agent::home::records_directory(), allocation,
+                     agent::home::command_writer, subject);
+}
+
+}  // namespace
+
+Result<> write_allocation_note(const std::string& allocation, const std::string& subject,
+                               const std::string& text) {
+  return image::local::in_time([=]() -> Result<> {
+    FERRY_TRY(make_private_directories(agent::home::records_directory()));
+    return agent::replace_file(path_of(allocation, subject), text);
+  });
+}
+
+std::string read_allocation_note(const std::string& allocation, const std::string& subject) {
+  const auto read = [=] { return agent::home::read_own_file(path_of(allocation, subject)); };
+  return image::local::in_time(read).value_or("");
+}
+
+}  // namespace ferry::cli

@@ -1,0 +1,17 @@
+// What a job leaves in $FERRY_HOME for the later jobs of its allocation. A note expires with the
+// commands' logs.
+#pragma once
+
+#include <string>
+
+#include "base/result.h"
+
+namespace ferry::cli {
+
+Result<> write_allocation_note(const std::string& allocation, const std::string& subject,
+                               const std::string& text);
+
+// Empty if there is none.
+std::string read_allocation_note(const std::string& allocation, const std::string& subject);
+
+}  // namespace ferry::cli

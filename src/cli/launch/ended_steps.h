@@ -1,0 +1,12 @@
+// The steps of jobs that have ended, but which the scheduler goes on listing because a node has
+// rebooted. A later job of the allocation must not take them for running ones.
+#pragma once
+
+#include <string>
+
+namespace ferry::cli {
+
+void note_ended_step(const std::string& allocation, const std::string& step_name);
+bool has_step_ended(const std::string& allocation, const std::string& step_name);
+
+}  // namespace ferry::cli
