@@ -19,6 +19,7 @@
 #include "base/time.h"
 #include "base/timeouts/job.h"
 #include "cli/logging/log_file.h"
+#include "image/proc.h"
 
 namespace ferry::cli {
 namespace {
@@ -85,7 +86,12 @@ void unshare_descriptors() {
   if (unshare(CLONE_FILES) != 0) return;
   dup2(STDERR_FILENO, STDIN_FILENO);
   dup2(STDERR_FILENO, STDOUT_FILENO);
-  closefrom(STDERR_FILENO + 1);
+  // Without close_range, closefrom() would list the main thread's table for ever.
+  for (const auto& path :
+       image::list_directory("/proc/thread-self/fd").value_or(image::FilePaths())) {
+    const auto number = static_cast<int>(image::leading_number(path.filename().native()));
+    if (number > STDERR_FILENO) close(number);
+  }
 #endif
 }
 
