@@ -11,6 +11,7 @@
 #include <filesystem>
 
 #include "base/random.h"
+#include "image/borrow.h"
 #include "image/keeper/owner_requests.h"
 #include "image/local_route.h"
 #include "image/proc.h"
@@ -49,6 +50,7 @@ class Trial {
   Result<> track_dirty_pages() { return Checkpointer(*process_).try_dirty_tracking(); }
 
   Result<> move() {
+    FERRY_TRY(try_further_calls());
     Checkpointer checkpointer(*process_);
     const Manifest manifest = FERRY_TRY(checkpointer.inspect());
     const Fd old_socket = std::move(socket_);
@@ -64,6 +66,17 @@ class Trial {
   }
 
  private:
+  // A rank has descriptors and files of its own, and `cat` has none that would need these
+  // calls.
+  Result<> try_further_calls() const {
+    const int pid = process_->pid();
+    const Fd pidfd = FERRY_TRY(open_pidfd(pid));
+    if (const Result<Fd> input = borrow(pidfd.get(), STDIN_FILENO); !input)
+      return fail("a move needs the system call pidfd_getfd: {}", input.error().message);
+    if (syncfs(socket_.get()) != 0) return fail_errno("a move needs the system call syncfs");
+    return {};
+  }
+
   Result<HostResources> make_host_resources() {
     auto [ours, theirs] = FERRY_TRY(make_socket_pair(SOCK_STREAM));
     socket_ = std::move(ours);
