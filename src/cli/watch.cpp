@@ -16,6 +16,20 @@
 namespace ferry::cli {
 namespace {
 
+// A job whose agents are slow to hand out its key has not ended.
+Result<Contact> await_job(const std::string& name) {
+  const Instant limit = Clock::now() + timeouts::watch_unreachable;
+  for (;; std::this_thread::sleep_for(timeouts::watch_poll_interval)) {
+    Result<Contact> contact = find_job(name);
+    const bool has_file = std::ranges::any_of(agent::read_contacts(), [&](const Contact& job) {
+      return name == agent::format_job_id(job.credentials.job);
+    });
+    if (contact || failed_as(contact, ErrorKind::job_not_running) || !has_file ||
+        Clock::now() > limit)
+      return contact;
+  }
+}
+
 // Agents are silent for as long as the program's file server keeps them from starting the ranks.
 Result<protocol::JobSpec> await_spec(const Contact& contact) {
   const Instant limit = Clock::now() + timeouts::watch_unreachable;
@@ -49,7 +63,7 @@ struct Options {
 
 Result<int> watch(const Options& options) {
   ignore_signals_meant_for_job();
-  Result<Contact> contact = find_job(options.job);
+  Result<Contact> contact = await_job(options.job);
   Result<protocol::JobSpec> spec = contact.and_then(await_spec);
   if (!spec) return 0;  // the job has already ended
   const LogOptions log_options = FERRY_TRY(read_log_options(spec->agents.log_directory));
