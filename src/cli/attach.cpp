@@ -56,6 +56,10 @@ Result<int> follow(const Contact& contact, const AttachOptions& options, net::Ta
   if (options.tag_output) spec.label = protocol::LineLabel::open_mpi;
   if (options.prepend_rank) spec.label = protocol::LineLabel::hydra;
 
+  agent::HostDuty duty;  // on a node of this job, may_be_shut_down() decides
+  if (nodes_on_this_host(contact.nodes).empty())
+    duty.set(fmt::format("`ferry attach` of job {} runs there, and a shutdown would stop that job",
+                         spec.name));
   net::Loop loop;
   Foreground foreground(loop, spec, contact.credentials, std::move(log), facts.launcher);
   if (is_suspended(facts)) foreground.console().signal(SIGCONT);
