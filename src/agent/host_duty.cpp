@@ -4,10 +4,15 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include <algorithm>
+#include <set>
+
 #include "agent/boot.h"
 #include "agent/process_marks.h"
 #include "base/log.h"
+#include "base/random.h"
 #include "image/descriptors/socket_state.h"
+#include "net/unix_socket_owner.h"
 
 namespace ferry::agent {
 namespace {
@@ -16,6 +21,25 @@ constexpr std::size_t memfd_name_bytes_max = 249;
 
 std::string prefix_of_marks() {
   return fmt::format("ferry-duty-{:x}-{} ", boot_number(), network_namespace_cookie());
+}
+
+constexpr std::string_view socket_prefix = "ferry-duty-";
+
+std::string prefix_of_socket(const std::string& reason) {
+  const std::string in_mark = reason.substr(0, memfd_name_bytes_max - prefix_of_marks().size());
+  return fmt::format("{}{:x}-", socket_prefix, std::hash<std::string>()(in_mark));
+}
+
+void add_unreadable_duties(const std::vector<std::string>& known, std::vector<FoundDuty>& duties) {
+  std::set<std::string> explained;
+  for (const std::string& reason : known) explained.insert(prefix_of_socket(reason));
+  for (const auto& [inode, name] : net::list_abstract_sockets(socket_prefix)) {
+    if (explained.contains(name.substr(0, name.rfind('-') + 1))) continue;
+    const std::optional<uid_t> user = net::find_unix_socket_owner(inode, name);
+    if (user == getuid())
+      duties.push_back(
+          {*user, "a job of yours runs there under another group, or in another container"});
+  }
 }
 
 }  // namespace
@@ -28,6 +52,9 @@ std::uint64_t network_namespace_cookie() {
 
 void HostDuty::set(const std::string& reason) {
   if (std::exchange(reason_, reason) == reason) return;
+  socket_ = reason.empty() ? Fd()
+                           : net::bind_abstract_name(
+                                 fmt::format("{}{:x}", prefix_of_socket(reason), random_number()));
   if (reason.empty()) return mark_.reset();
   const std::string name = (prefix_of_marks() + reason).substr(0, memfd_name_bytes_max);
   Fd mark(memfd_create(name.c_str(), MFD_CLOEXEC));
@@ -39,12 +66,16 @@ std::string duty_of_node(const std::string& job, const std::string& node) {
   return fmt::format("job {0} has its node {1} there; drain that with --job {0} too", job, node);
 }
 
-Result<std::vector<FoundDuty>> find_host_duties() {
+Result<std::vector<FoundDuty>> find_host_duties(const std::vector<std::string>& ignored) {
   const std::string prefix = prefix_of_marks();
   std::vector<FoundDuty> duties;
+  std::vector<std::string> known = ignored;
   for (const ProcessMark& mark : FERRY_TRY(find_process_marks(prefix))) {
-    if (mark.pid != getpid()) duties.push_back({mark.user, mark.name.substr(prefix.size())});
+    const std::string& reason = known.emplace_back(mark.name.substr(prefix.size()));
+    if (mark.pid != getpid() && std::ranges::count(ignored, reason) == 0)
+      duties.push_back({mark.user, reason});
   }
+  add_unreadable_duties(known, duties);
   return duties;
 }
 

@@ -2,6 +2,9 @@
 // is an empty memfd with the reason in its name. So it ends with the process, can be read while
 // that is stopped, and does not depend on any name or address of the host. A host is one network
 // namespace of one boot, as for `ferry drain --here`.
+//
+// A process under another primary group, or in another container, cannot read that mark. So there
+// is also a Unix socket, whose abstract name has a digest of the reason.
 #pragma once
 
 #include <sys/types.h>
@@ -20,6 +23,7 @@ class HostDuty {
  private:
   std::string reason_;
   Fd mark_;
+  Fd socket_;
 };
 
 // The reason of an agent whose node is open, or may open by itself.
@@ -31,7 +35,7 @@ struct FoundDuty {
 };
 
 // Those of this user's other processes, and for root of all. It reads all of /proc.
-Result<std::vector<FoundDuty>> find_host_duties();
+Result<std::vector<FoundDuty>> find_host_duties(const std::vector<std::string>& ignored = {});
 
 std::uint64_t network_namespace_cookie();
 

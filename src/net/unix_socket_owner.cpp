@@ -4,12 +4,38 @@
 #include <linux/sock_diag.h>
 #include <linux/unix_diag.h>
 #include <sys/socket.h>
+#include <sys/un.h>
 
 #include <array>
 
-#include "base/fd.h"
+#include "base/text.h"
 
 namespace ferry::net {
+
+Fd bind_abstract_name(std::string_view name) {
+  auto pair = make_socket_pair(SOCK_STREAM);
+  sockaddr_un address{.sun_family = AF_UNIX};
+  const std::size_t size = offsetof(sockaddr_un, sun_path) + 1 +
+                           name.copy(address.sun_path + 1, sizeof address.sun_path - 1);
+  if (!pair || bind(pair->first.get(), reinterpret_cast<const sockaddr*>(&address), size) != 0)
+    return {};
+  return std::move(pair->first);
+}
+
+std::vector<AbstractSocket> list_abstract_sockets(std::string_view prefix) {
+  constexpr std::size_t inode_column = 6;
+  const std::string table = read_file("/proc/net/unix").value_or("");
+  std::vector<AbstractSocket> sockets;
+  for (const std::string_view line : split(table, "\n")) {
+    const std::vector<std::string_view> words = split(line, " ");
+    if (words.size() != inode_column + 2 || !words.back().starts_with('@') ||
+        !words.back().substr(1).starts_with(prefix))
+      continue;
+    sockets.push_back({parse_number<std::uint32_t>(words[inode_column]).value_or(0),
+                       std::string(words.back().substr(1))});
+  }
+  return sockets;
+}
 
 std::optional<uid_t> find_unix_socket_owner(std::uint32_t inode, std::string_view abstract_name) {
   const struct {

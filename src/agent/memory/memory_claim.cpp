@@ -1,8 +1,6 @@
 #include "agent/memory/memory_claim.h"
 
-#include <sys/socket.h>
 #include <sys/stat.h>
-#include <sys/un.h>
 #include <unistd.h>
 
 #include <map>
@@ -128,13 +126,9 @@ void MemoryClaim::publish(std::uint64_t peak_bytes, std::uint64_t growth_bytes,
                                  pid_namespace_, getpid(), peak_bytes / mebibyte,
                                  growth_bytes / mebibyte, arriving_bytes / mebibyte, outer_groups);
   if (name == name_) return;
-  auto pair = make_socket_pair(SOCK_STREAM);
-  sockaddr_un address{.sun_family = AF_UNIX};
-  const std::size_t size = offsetof(sockaddr_un, sun_path) + 1 +
-                           name.copy(address.sun_path + 1, sizeof address.sun_path - 1, 1);
-  if (!pair || bind(pair->first.get(), reinterpret_cast<const sockaddr*>(&address), size) != 0)
-    return;
-  socket_ = std::move(pair->first);
+  Fd socket = net::bind_abstract_name(std::string_view(name).substr(1));
+  if (!socket) return;
+  socket_ = std::move(socket);
   name_ = std::move(name);
 }
 

@@ -12,8 +12,8 @@ namespace {
 
 // Another user could make a duty up, and so fail every drain.
 Result<std::string> find_duty_of_own_user(const std::vector<std::string>& ignored) {
-  for (const FoundDuty& duty : FERRY_TRY(find_host_duties())) {
-    if (duty.user == getuid() && std::ranges::count(ignored, duty.reason) == 0) return duty.reason;
+  for (const FoundDuty& duty : FERRY_TRY(find_host_duties(ignored))) {
+    if (duty.user == getuid()) return duty.reason;
   }
   return "";
 }

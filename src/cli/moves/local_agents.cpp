@@ -3,7 +3,7 @@
 #include <set>
 
 #include "agent/process_marks.h"
-#include "base/text.h"
+#include "net/unix_socket_owner.h"
 
 namespace ferry::cli {
 namespace {
@@ -19,14 +19,10 @@ Result<std::vector<LocalAgent>> search_processes(std::string_view prefix) {
   return agents;
 }
 
-// May miss some: the kernel lists sockets by position, which shifts when others close.
 std::set<std::string> listed_drain_sockets() {
-  const std::string table = read_file("/proc/net/unix").value_or("");
-  const std::string prefix = fmt::format("@{}", agent::drain_socket_prefix);
   std::set<std::string> names;
-  for (const std::string_view word : split(table, " \n")) {
-    if (word.starts_with(prefix)) names.emplace(word.substr(1));
-  }
+  for (const auto& [inode, name] : net::list_abstract_sockets(agent::drain_socket_prefix))
+    names.insert(name);
   return names;
 }
 
