@@ -12,6 +12,7 @@ ORDERS=$TOP/orders-b rank 0 true
 HOSTS=$N0,$N2 start_job --job a -n 1 --spares 1
 rank 0 true
 must_drain --job a $N0
+ferry undrain --job b $N0 >>"$DRAINS" 2>&1 || fail "set-up: the spare of job b stays closed"
 control || must_drain --job b $N1
 rank 0 'echo "day 9" >result.a; sync result.a'
 end_job
