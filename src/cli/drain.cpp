@@ -81,7 +81,8 @@ void drain(const Contact& contact, std::span<const NodeId> nodes, const move::Ho
   const bool is_dry_run = hold.drain.move_options.dry_run;
   if (!is_dry_run && !stay_on) {
     for (std::string& line :
-         drain_spares_of_other_jobs(contact, find_candidates(contact, completions), limit))
+         drain_spares_of_other_jobs(contact, find_candidates(contact, completions),
+                                    hold.party.holder == protocol::ledger::Holder::roll, limit))
       summary.add_remark(std::move(line));
   }
   std::map<NodeId, std::string> needs = find_needs_of_other_jobs(contact, nodes, limit, is_dry_run);

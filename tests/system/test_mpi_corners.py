@@ -115,7 +115,7 @@ def test_the_library_shows_only_c_functions_and_needs_only_the_c_library():
     names = subprocess.check_output(["nm", "-D", "--defined-only", "-j", library], text=True).split()
     assert {name for name in names if not re.match("P?MPIX?_|PMIx?_", name)} == set("""
         mca_sharedfp_lockedfile_component_file_query kill getppid sem_open sem_close connect group_member getdelim
-        timer_create timer_delete timer_settime clock_nanosleep setrlimit setrlimit64 prlimit prlimit64
+        timer_create timer_delete timer_settime clock_nanosleep
         sched_setaffinity pthread_setaffinity_np read pread pread64 fread fgets __getdelim
         __read_chk __pread_chk __pread64_chk __fread_chk __fgets_chk
         __fxstat __fxstat64 __fxstatat __fxstatat64 __lxstat __lxstat64 __open64_2 __open_2

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <set>
 
+#include "base/log.h"
 #include "base/refusal.h"
 #include "base/timeouts/commands.h"
 #include "cli/launch/own_host.h"
@@ -12,6 +13,8 @@
 
 namespace ferry::cli {
 namespace {
+
+using protocol::ledger::Holder;
 
 struct SharedNode {
   NodeId own = 0;
@@ -92,15 +95,33 @@ bool is_open_spare(const move::ClusterView& view, NodeId node) {
          !has_exited_rank(view);
 }
 
-// Whether the node was such a spare, and is drained now.
-Result<bool> drain_if_spare(const SharedNode& shared, const Contact& own, Instant limit) {
+// Whether the node was such a spare, and is drained now. A roll also holds one that was drained
+// before, since that hold would end with the first reboot.
+Result<bool> drain_if_spare(const SharedNode& shared, const Contact& own, bool for_roll,
+                            Instant limit) {
   const Contact job = FERRY_TRY(with_key(*shared.job, limit));
-  if (FERRY_TRY(fetch_spec(job, limit)).agents.launcher == protocol::Launcher::stand_in ||
-      !is_open_spare(FERRY_TRY(fetch_cluster_view(job, limit)), shared.theirs))
+  if (FERRY_TRY(fetch_spec(job, limit)).agents.launcher == protocol::Launcher::stand_in)
     return false;
-  const move::HoldOrder order{.drain = {{.cause = "ferry drain of job " + own.name}}};
+  const move::ClusterView view = FERRY_TRY(fetch_cluster_view(job, limit));
+  const bool is_drained = view.nodes[shared.theirs].report.cordon == protocol::Cordon::drained;
+  if (!is_open_spare(view, shared.theirs) && !(for_roll && is_drained)) return false;
+  const move::HoldOrder order{{for_roll ? Holder::other_roll : Holder::user},
+                              {{.cause = "ferry drain of job " + own.name}}};
   return FERRY_TRY(dispatch(job, {{shared.theirs, order}}, limit).at(shared.theirs))
       .failure.empty();
+}
+
+// The node may have no agent of that job yet, so this goes to the ledger.
+Result<> lift_rolls_hold(const Contact& contact, NodeId node) {
+  const Contact job = FERRY_TRY(with_key(contact));
+  const protocol::tree::Overview overview = FERRY_TRY(inquire(job));
+  protocol::ledger::Ledger ledger;
+  ledger.merge(overview.ledger_entries);
+  if (!ledger.is_held(node, Holder::other_roll)) return {};
+  const protocol::LaunchRequest request = protocol::WriteLedger{
+      lifted(set_from_outside(ledger, node, job.nodes[node].generation(), {Holder::other_roll}))};
+  FERRY_TRY(ask_in_touch(job, overview, net::Topic::launch, encode(request)));
+  return {};
 }
 
 // Empty if the job can do without the node.
@@ -184,19 +205,49 @@ std::map<NodeId, std::string> find_needs_of_older_jobs(const Contact& own,
 }  // namespace
 
 std::vector<std::string> drain_spares_of_other_jobs(const Contact& own,
-                                                    std::span<const NodeId> nodes, Instant limit) {
+                                                    std::span<const NodeId> nodes, bool for_roll,
+                                                    Instant limit) {
   const Instant soon = Clock::now() + timeouts::abort_after_timeout / 2;
   limit = std::clamp(limit, soon + timeouts::abort_after_timeout / 2, soon + timeouts::status_any);
   const std::vector<Contact> jobs = agent::read_contacts();
+  std::vector<SharedNode> answering = find_shared_nodes(own, nodes, jobs, soon);
+  std::erase_if(answering, [](const SharedNode& shared) { return shared.is_silent; });
+  // A machine that must stay on anyway is still of use as a spare.
+  std::set<NodeId> needed;
+  for (const SharedNode& shared : answering) {
+    if (!why_it_needs(shared, limit, true).value_or("").empty()) needed.insert(shared.own);
+  }
   std::vector<std::string> lines;
-  for (const SharedNode& shared : find_shared_nodes(own, nodes, jobs, soon)) {
-    if (shared.is_silent || !drain_if_spare(shared, own, limit).value_or(false)) continue;
+  for (const SharedNode& shared : answering) {
+    if (needed.contains(shared.own) ||
+        !drain_if_spare(shared, own, for_roll, limit).value_or(false))
+      continue;
     lines.push_back(
-        fmt::format("{0} was a spare of job {1}, and is drained there too, until its reboot or "
+        fmt::format("{0} was a spare of job {1}, and is drained there too, until {2} or "
                     "`ferry undrain --job {1} {0}`",
-                    shared.job->nodes[shared.theirs].name, shared.job->name));
+                    shared.job->nodes[shared.theirs].name, shared.job->name,
+                    for_roll ? "its turn is over" : "its reboot"));
   }
   return lines;
+}
+
+void reopen_spares_of_other_jobs(const Contact& own, NodeId node) {
+  const std::vector<Contact> jobs = agent::read_contacts();
+  const auto is_here = std::bind_front(is_same_node, own.nodes[node]);
+  std::vector<const Contact*> sharing;
+  for (const Contact& job : jobs) {
+    if (job.credentials.job != own.credentials.job && std::ranges::any_of(job.nodes, is_here))
+      sharing.push_back(&job);
+  }
+  for (const Contact* job : those_that_answer(sharing, Clock::now() + timeouts::status_any)) {
+    for (const NodeId theirs : job->all_nodes()) {
+      if (!is_here(job->nodes[theirs])) continue;
+      if (const Result<> lifted = lift_rolls_hold(*job, theirs); !lifted) {
+        say("{0} needs `ferry undrain --job {1} {0}`: {2}", job->nodes[theirs].name, job->name,
+            lifted.error().message);
+      }
+    }
+  }
 }
 
 std::map<NodeId, std::string> find_needs_of_other_jobs(const Contact& own,

@@ -1,5 +1,6 @@
 #include "cli/roll/bring_back.h"
 
+#include "cli/drain/other_jobs.h"
 #include "cli/moves/dispatch.h"
 #include "cli/rejoin/agent_restart.h"
 #include "cli/rejoin/obstacles.h"
@@ -83,6 +84,7 @@ Result<std::string> bring_back(const Contact& contact,
   const move::ReleaseOrder release{{{scheduler}, {roll, order.term}}};
   const move::Completion released = FERRY_TRY(dispatch(current, {{node, release}}, never).at(node));
   if (!released.failure.empty()) return fail("{}", released.failure);
+  reopen_spares_of_other_jobs(current, node);
   // That hold ends by itself, and the next turn may need the room.
   if (released.why_closed == reason_of(health)) return fail("{}", released.why_closed);
   return released.why_closed;

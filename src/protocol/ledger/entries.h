@@ -66,11 +66,20 @@ struct RollStep {
   bool is_unfinished() const { return phase != Phase::withdrawn && phase != Phase::returned; }
 };
 
-// Who can close a node to ranks.
-enum class Holder : std::uint8_t { user, host, slowness, roll, health, scheduler, sigterm };
-inline constexpr std::array all_holders = {Holder::user,   Holder::host,   Holder::slowness,
-                                           Holder::roll,   Holder::health, Holder::scheduler,
-                                           Holder::sigterm};
+// Who can close a node to ranks. The last is a roll of another job that has the same machine.
+enum class Holder : std::uint8_t {
+  user,
+  host,
+  slowness,
+  roll,
+  health,
+  scheduler,
+  sigterm,
+  other_roll
+};
+inline constexpr std::array all_holders = {Holder::user,    Holder::host,      Holder::slowness,
+                                           Holder::roll,    Holder::health,    Holder::scheduler,
+                                           Holder::sigterm, Holder::other_roll};
 
 struct Party {
   Holder holder = Holder::user;

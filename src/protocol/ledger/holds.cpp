@@ -12,7 +12,8 @@ constexpr std::array<std::string_view, all_holders.size()> reasons = {
     "`ferry roll` has not finished with it",
     "its health command has failed",
     "Slurm wants it back",
-    "its agent has had SIGTERM"};
+    "its agent has had SIGTERM",
+    "another job's `ferry roll` has not finished with its machine"};
 
 Hold renewed(Hold hold, Generation machine, Party party) {
   hold.party.term = hold.is_held ? std::max(hold.party.term, party.term) : party.term;
@@ -88,6 +89,7 @@ bool Holds::has_lapsed(const Hold& hold) const {
     case Holder::host:
       return has_rebooted;
     case Holder::roll:
+    case Holder::other_roll:
       return false;
     default:
       return true;

@@ -17,7 +17,7 @@ Hold lifted(Hold hold);
 
 // These never open a node by themselves before its reboot.
 inline constexpr std::array lasting_holders = {Holder::user, Holder::host, Holder::slowness,
-                                               Holder::sigterm};
+                                               Holder::sigterm, Holder::other_roll};
 
 // Whether the node stays closed in that boot of its machine, unless a person opens it.
 bool stays_closed(const Ledger& ledger, NodeId node, std::uint64_t boot);
