@@ -1,19 +1,10 @@
 # With standing agents, a moved rank's node hangs. The job is stopped, and `ferry recover --gone` gives that node's copy up.
 # The user starts again from the first node's restart file. The hung node wakes while that job runs.
 # Rule: the old job changes no file of the new one. In a control run the node stays hung.
-. "$CASES/store.bash"
+. "$CASES/standing.bash"
 make_site 3
-(umask 077; od -An -N32 -tx1 /dev/urandom | tr -d ' \n' >key; chown $OWNER key)
-for node in $N0 $N1 $N2; do
-  on $node 'mkdir run; echo "day 0" >run/restart'
-  inside $node "${AS[@]}" "$FERRY" agent --key "$TOP/key" &
-  await 10 inside $node sh -c 'ss -Hltn | grep -q :7600' || fail "set-up: the agent of $node did not start"
-done
-start_job() {
-  rm -f "$ORDERS"/*
-  "${AS[@]}" "$FERRY" run --bind-to none --launcher none --key "$TOP/key" --wdir "$DISK/run" "$@" "$TOP/program" "$ORDERS" >>"$OUT" 2>>"$ERR" &
-  JOB=$!
-}
+use_standing_agents
+for node in $N0 $N1; do on $node 'mkdir run; echo "day 0" >run/restart'; done
 start_job --host "$HOSTS" -n 2 --spares 1 --node-timeout 6
 rank 0 true
 must_drain $N0 --to $N2
