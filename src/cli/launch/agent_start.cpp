@@ -34,6 +34,7 @@ Result<pid_t> AgentStart::run(const net::Key& key, int log) {
   watch_.emplace(loop_, output_.get());
   watch_->when_readable([this] { read_output(); });
   deadline_.after(timeouts::agent_start, [this] {
+    watch_.reset();
     give_up(fmt::format("there was no answer in {:g} s", to_seconds(timeouts::agent_start)));
   });
   return pid;
@@ -52,8 +53,9 @@ void AgentStart::read_output() {
       unfinished_line_ += letter;
     }
   }
-  if (silent_nodes().empty()) return std::exchange(done_, nullptr)({});
-  watch_->when_readable([this] { read_output(); });
+  if (!silent_nodes().empty()) return watch_->when_readable([this] { read_output(); });
+  deadline_.cancel();
+  std::exchange(done_, nullptr)({});
 }
 
 void AgentStart::take_line(std::string_view line) {
