@@ -209,17 +209,17 @@ class TestSsh:
     def test_a_watch_waits_for_agents_that_are_silent_at_its_start(self, ferry, hosts):
         job = hosts.start("-n", 1, "--host", "host0", "--rejoin", "manual", CHATTER).wait_running()
         (contact,) = (ferry.home / "jobs").glob("*.json")
-        log, agent = ferry.home / "logs/watch.log", job.node("host0")["pid"]
-        assert not log.exists()
+        agent = job.node("host0")["pid"]
         send_signal([agent], signal.SIGSTOP)
         (ferry.home / "keys" / contact.stem).unlink()  # as on a host whose home is on a file server
-        watch = ferry.spawn([FERRY, "watch", "--job", contact.stem], inside=job.inside)
+        watch = ferry.spawn(FERRY, "watch", "--job", contact.stem, inside=job.inside)
         with contextlib.suppress(subprocess.TimeoutExpired):
             watch.process.wait(12)  # longer than a call waits
         send_signal([agent], signal.SIGCONT)
-        watch.wait_for(log.exists, "the watch to begin")
+        assert watch.is_running()
         (ferry.directory / "stop").touch()
         job.wait().ok()
+        watch.wait().ok()
 
     def test_drain_here_keeps_a_spare_away_that_has_rebooted_without_a_drain(self, ferry, hosts):
         job = hosts.start("-n", 1, "--host", "host[0-1]", "--spares", 1, CHATTER).wait_running()

@@ -71,8 +71,8 @@ void Moves::execute(Caller caller, const move::OpenOrder& order) {
 
 void Moves::execute(Caller caller, const move::ReleaseOrder& order) {
   for (const Party party : order.parties) {
-    const std::string cause =
-        party.holder == Holder::roll ? "ferry roll is done with it" : "Slurm has it in service";
+    const std::string cause = party.holder == Holder::scheduler ? "Slurm has it in service"
+                                                                : "ferry roll is done with it";
     holds_.lift(party);
     reopen_if_free("called off, as " + cause, cause);
   }

@@ -111,13 +111,17 @@ Result<bool> drain_if_spare(const SharedNode& shared, const Contact& own, bool f
       .failure.empty();
 }
 
-// The node may have no agent of that job yet, so this goes to the ledger.
+// It goes to the ledger if the node has no agent of that job yet.
 Result<> lift_rolls_hold(const Contact& contact, NodeId node) {
   const Contact job = FERRY_TRY(with_key(contact));
   const protocol::tree::Overview overview = FERRY_TRY(inquire(job));
   protocol::ledger::Ledger ledger;
   ledger.merge(overview.ledger_entries);
   if (!ledger.is_held(node, Holder::other_roll)) return {};
+  const move::ReleaseOrder release{{{Holder::other_roll}}};
+  const auto answer =
+      dispatch(job, {{node, release}}, Clock::now() + timeouts::status_any).at(node);
+  if (answer && answer->failure.empty()) return {};
   const protocol::LaunchRequest request = protocol::WriteLedger{
       lifted(set_from_outside(ledger, node, job.nodes[node].generation(), {Holder::other_roll}))};
   FERRY_TRY(ask_in_touch(job, overview, net::Topic::launch, encode(request)));
