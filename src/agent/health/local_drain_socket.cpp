@@ -8,7 +8,6 @@
 
 #include <algorithm>
 
-#include "agent/health/host_order_form.h"
 #include "base/log.h"
 #include "base/packet.h"
 #include "base/random.h"
@@ -81,7 +80,7 @@ bool starts_with(ByteView packet, const Token& token) {
 }
 
 Result<HostOrder> order_in(ByteView packet) {
-  return decode_host_order(packet.subspan(sizeof(Token)));
+  return decode<HostOrder>(packet.subspan(sizeof(Token)));
 }
 
 // The socket is bound last, so that it already has its filter and the token can already be read.
@@ -126,7 +125,7 @@ Result<> send_host_order(const DrainSocketAddress& address, const HostOrder& ord
                          std::span<const int> answer_sockets) {
   const Fd socket = FERRY_TRY(make_socket());
   FERRY_TRY(use_name(socket, address.name, connect));
-  Bytes packet = encode_host_order(order);
+  Bytes packet = encode(order);
   const ByteView token = bytes_of(address.token);
   packet.insert(packet.begin(), token.begin(), token.end());
   const bool sent = FERRY_TRY(send_packet(socket.get(), packet, answer_sockets));
