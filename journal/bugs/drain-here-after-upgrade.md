@@ -1,15 +1,17 @@
 # After an upgrade, `drain --here` could miss an older job
 
-**Symptom.** An agent answered that it runs another version, if a release had added any option to moves.
+**Symptom.** None so far. An older agent would refuse the order as soon as a release added any option to moves.
 
-**Cause.** The order was the encoding of all of a move's options.
+**Cause.** The order is the encoding of all of a move's options, and only a comment kept its form.
 
-**Fix.** A drain with no options but `--no-wait`, `--dry-run`, `--timeout`, `--deadline` and `--reason` has a short form of its own, whose bytes a test pins. Any other is sent in full, so that no option is dropped. This serves jobs from 0.3.0 on.
+**An attempt.** The usual drains got a short form of their own (7044b035). But the present form is still that of 0.2.0, whose agents cannot read the short one. So the change caused the very bug, and was undone.
+
+**Fix.** A test pins the bytes of each order, and of the answer to a drain.
 
 **Still open.** A node with an empty `$FERRY_HOME` and a newer ferry cannot join. It would have to [fetch the release](../kept-releases.md) from the job, which was not tried.
 
 **Cost.** None.
 
-**Test.** `HostOrderForm.*`. No later release exists to try it with.
+**Test.** `HostOrderForm.*`.
 
 **Found by.** Not recorded. The manual stated it as a limit.
