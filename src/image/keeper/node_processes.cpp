@@ -123,6 +123,10 @@ Result<> NodeProcesses::send_signal(int pid, int number) const {
 
 std::vector<std::string> NodeProcesses::roots_to_signal(int pid, int number) const {
   std::vector<std::string> roots = roots_of_ranks_with(fmt::format("/proc/{}", pid));
+  std::erase_if(roots, [pid](const std::string& root) {
+    const bool is_built = numbers_in_link(root, start_time_prefix, pid)[1] != 0;
+    return !is_built && !is_released(root);
+  });
   // Nobody books the small pids, so the caller may mean another process than another job's.
   const auto is_own = std::bind_front(&NodeProcesses::is_of_own_job, this);
   if ((number != 0 && pid < small_pid_max) || std::ranges::any_of(roots, is_own))
