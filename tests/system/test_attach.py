@@ -18,7 +18,12 @@ def state(ferry):
 
 
 def detach(ferry, *arguments, **options):
-    assert ferry.run("--detach", *arguments, **options).ok().stdout == ""
+    """Without `input`, the launcher has /dev/null. An empty file would be the job's whole input."""
+    if "input" in options:
+        launcher = ferry.run("--detach", *arguments, **options)
+    else:
+        launcher = ferry.start("--detach", *arguments, **options).wait()
+    assert launcher.ok().stdout == ""
 
 
 def test_a_detached_job_runs_to_its_end_and_keeps_much_output_and_its_exit_status(ferry):
