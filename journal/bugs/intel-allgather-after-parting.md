@@ -6,7 +6,7 @@
 
 **Fix.** Whether there is a roster, and who carries out a call that moves data, follow from the nodes that the ranks began on. A rank that gets no seat is a team of its own.
 
-A reduction can still change hands after a move, since ferry cannot carry out every order across nodes. It takes a sum of reals only after trials have shown the library's bits, and a reduction has one count and datatype.
+Reductions [had the same bug](reduction-changes-hands.md).
 
 **Cost.** Ranks that have been parted keep ferry's algorithms, which may be slower than the library's for them. Ranks that began apart and have come together keep the library's. Neither was measured.
 

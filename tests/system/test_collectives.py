@@ -144,6 +144,18 @@ def test_every_result_is_right_while_ranks_meet_and_part(ferry: Ferry, build: Bu
     finish(ferry, job)
 
 
+@pytest.mark.parametrize("spares, moves", [(2, [([1], "local1"), ([2], "local2")]), (1, [([2, 3], "local0")])],
+                         ids=["parting", "meeting"])
+def test_no_move_changes_who_carries_out_a_reduction(ferry, build, spares, moves):
+    job = ferry.start("--local", 3, "--spares", spares, "--slots", 4, "-n", 4, build("collectives/who_reduces"),
+                      env=preload_counter(ferry))
+    wait_for_rounds(job)
+    for ranks, node in moves:
+        job.wait_running().move(ranks, node)
+        wait_for_rounds(job)
+    finish(ferry, job)
+
+
 def test_a_twin_gets_every_result(ferry: Ferry, build: Build) -> None:
     job = start_mixed(ferry, build("collectives/mixed"), "rewrites")
     for node in "local2", "local1":

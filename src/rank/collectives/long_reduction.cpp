@@ -1,6 +1,8 @@
 // The input is taken in batches. The first few ranks of each team are its workers, and each has one
 // share of a batch. It gets that share of its team's inputs, and computes the team's partial
 // results. The workers that have the same share in all teams make the result together, and post it.
+#include <bit>
+
 #include "rank/collectives/algorithms.h"
 #include "rank/collectives/partials.h"
 
@@ -14,7 +16,8 @@ struct Batch {
     const std::size_t workers_max = roster.smallest_team_size;
     const std::size_t left = call.in.bytes - offset;
     const std::size_t share_bytes_min = is_alone ? 512 : 16 * kibibyte;
-    const std::size_t share_bytes_max = is_alone ? part_of_post(workers_max) : 256 * kibibyte;
+    const std::size_t share_bytes_max =
+        is_alone ? part_of_post(workers_max) : affordable_share(*call.plan);
     share_bytes =
         std::min({std::max(share_of(left, workers_max), share_bytes_min), share_bytes_max, left});
     input = piece_of(call.in[0], offset, workers_max * share_bytes);
@@ -23,6 +26,11 @@ struct Batch {
 
   static std::size_t part_of_post(std::size_t parts) {
     return Board::post_bytes_max / parts / cache_line_bytes * cache_line_bytes;
+  }
+  // A worker may hold its share of each partial result, and ranks that have been parted have many.
+  static std::size_t affordable_share(const Plan& plan) {
+    return std::clamp(std::bit_floor(8 * mebibyte / plan.partial_count()), 4 * kibibyte,
+                      256 * kibibyte);
   }
   ByteView share(int worker) const { return piece_of(input, worker * share_bytes, share_bytes); }
   std::size_t offset_of(int worker) const { return offset + worker * share_bytes; }

@@ -41,6 +41,25 @@ Tree with_places(const Roster& roster, std::span<const int> entries) {
   return tree;
 }
 
+Plan plan_across_teams(const Roster& roster, const Tree& tree, const Arithmetic& arithmetic) {
+  const std::vector<Subtree> subtrees = cut_by_team(roster, tree);
+  Plan plan{&arithmetic, {}, std::vector<int>(roster.team_count() + 1)};
+  for (const Subtree& each : subtrees) ++plan.first_partials[each.team + 1];
+  std::partial_sum(plan.first_partials.begin(), plan.first_partials.end(),
+                   plan.first_partials.begin());
+  std::vector<int> next_numbers = plan.first_partials;
+  std::size_t copied = 0;
+  for (const auto& [begin, end, team] : subtrees) {
+    plan.top.insert(plan.top.end(), begin - std::exchange(copied, end), combine_two);
+    plan.top.push_back(next_numbers[team]++);
+    if (team == roster.team)
+      plan.partials.push_back(
+          {{.tree = with_places(roster, std::span(tree).subspan(begin, end - begin))}});
+  }
+  plan.top.insert(plan.top.end(), tree.size() - copied, combine_two);
+  return plan;
+}
+
 }  // namespace
 
 Order cheapest_order(const Roster& roster) {
@@ -59,23 +78,17 @@ std::optional<Plan> make_plan(const Roster& roster, const Order& order,
                               const Arithmetic& arithmetic) {
   if (roster.team_count() == 1) return Plan{&arithmetic, {order}, {0, 1}, {0}};
   if (order.size() > 1) return std::nullopt;
-  const Tree& tree = order.front().tree;
-  const std::vector<Subtree> subtrees = cut_by_team(roster, tree);
-  Plan plan{&arithmetic, {}, std::vector<int>(roster.team_count() + 1)};
-  for (const Subtree& each : subtrees) ++plan.first_partials[each.team + 1];
-  std::partial_sum(plan.first_partials.begin(), plan.first_partials.end(),
-                   plan.first_partials.begin());
-  std::vector<int> next_numbers = plan.first_partials;
-  std::size_t copied = 0;
-  for (const auto& [begin, end, team] : subtrees) {
-    plan.top.insert(plan.top.end(), begin - std::exchange(copied, end), combine_two);
-    plan.top.push_back(next_numbers[team]++);
-    if (team == roster.team)
-      plan.partials.push_back(
-          {{.tree = with_places(roster, std::span(tree).subspan(begin, end - begin))}});
-  }
-  plan.top.insert(plan.top.end(), tree.size() - copied, combine_two);
-  return plan;
+  return plan_across_teams(roster, order.front().tree, arithmetic);
+}
+
+std::vector<Stage> make_stages(const Roster& roster, const Order& order,
+                               const Arithmetic& arithmetic) {
+  if (std::optional<Plan> whole = make_plan(roster, order, arithmetic))
+    return {{.plan = std::move(*whole)}};
+  std::vector<Stage> stages;
+  for (const auto& [end_offset, tree] : order)
+    stages.push_back({end_offset, plan_across_teams(roster, tree, arithmetic)});
+  return stages;
 }
 
 Notes Plan::compute_partial(int number, std::span<const std::byte*> operands, std::size_t offset,

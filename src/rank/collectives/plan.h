@@ -40,6 +40,16 @@ struct Plan {
 std::optional<Plan> make_plan(const Roster& roster, const Order& order,
                               const Arithmetic& arithmetic);
 
+// The elements from the previous stage's end to this one's, which are reduced in a call of their
+// own.
+struct Stage {
+  std::size_t end_offset = SIZE_MAX;
+  Plan plan;
+};
+// With these, any roster can follow any order.
+std::vector<Stage> make_stages(const Roster& roster, const Order& order,
+                               const Arithmetic& arithmetic);
+
 // Whether the union of all ranks' notes allows the result.
 inline bool is_sure(Notes notes) {
   return (notes & note::for_library) == 0 && !float_modes_differ(notes);

@@ -1,7 +1,7 @@
 // Decides, for each collective on one communicator, whether ferry or the MPI library carries it
 // out. All ranks must decide alike. So the state here follows only from arguments on which MPI
-// makes them agree, and from what they have told each other. Who moves data follows from
-// where the ranks began, so that no move changes it.
+// makes them agree, and from what they have told each other. Who carries out a call follows
+// from where the ranks began, so that no move changes it.
 #pragma once
 
 #include <map>
@@ -35,9 +35,10 @@ struct Signature {
 struct KnownReduction {
   std::uint64_t calls = 0;
   std::uint64_t last_call_for_library = 0;
-  std::optional<collectives::Order> order;  // empty if the library's could not be learnt
-  std::uint64_t planned_roster = 0;
-  std::optional<collectives::Plan> plan;
+  std::optional<collectives::Order> order;      // empty if the call stays with the library
+  std::optional<collectives::Plan> first_plan;  // for the first roster
+  std::uint64_t planned_roster = 0;             // of the stages
+  std::vector<collectives::Stage> stages;
 };
 
 struct KnownReductions {
@@ -61,8 +62,9 @@ class Communicator {
   const Roster* begin_rooted_call();
   void end_broadcast(std::size_t roots_bytes);
 
-  // Whether ferry carries out this call, which only moves data. There must be a roster.
-  bool takes(Call call) const;
+  // These need a roster. A reduction's plan must be for the first one.
+  bool takes(Call call) const;  // whether ferry carries out this call
+  const Roster& first_roster() const { return *first_roster_; }
 
   bool has_rank(int number) const { return number >= 0 && number < size; }
   Outcome run(Call call);

@@ -57,8 +57,10 @@ class PlainFloatMode {
 bool gives_librarys_sums(Communicator& communicator, const Roster& roster,
                          const Reduction& reduction, const Order& order) {
   if (!communicator.do_all_agree(!order.empty())) return false;
-  const std::optional<collectives::Plan> plan = make_plan(roster, order, *reduction.arithmetic);
-  if (!plan || !is_worthwhile(reduction.call_for(roster, nullptr, nullptr, *plan))) return false;
+  if (!reduction.is_taken_by(communicator,
+                             make_plan(communicator.first_roster(), order, *reduction.arithmetic)))
+    return false;
+  const std::vector stages = make_stages(roster, order, *reduction.arithmetic);
   const auto fill = reduction.arithmetic->real_bytes == sizeof(double) ? fill_with_samples<double>
                                                                        : fill_with_samples<float>;
   Bytes own(reduction.bytes());
@@ -69,9 +71,9 @@ bool gives_librarys_sums(Communicator& communicator, const Roster& roster,
     const bool is_in_place = trial % 2 == 1 && !reduction.scatters() && !librarys.empty();
     if (is_in_place) librarys = own;
     call_library(communicator, reduction, is_in_place ? in_place() : own.data(), librarys.data());
-    const Outcome outcome =
-        communicator.run(reduction.call_for(roster, own.data(), own.data(), *plan));
-    is_equal &= outcome.bytes == own.size() && as_text(own).starts_with(as_text(librarys));
+    const std::size_t finished =
+        run_stages(communicator, reduction.call_for(own.data(), own.data()), stages);
+    is_equal &= finished == own.size() && as_text(own).starts_with(as_text(librarys));
   }
   return communicator.do_all_agree(is_equal);
 }

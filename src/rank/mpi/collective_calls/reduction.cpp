@@ -9,6 +9,7 @@ namespace ferry::rank::mpi::collective_calls {
 namespace {
 
 using collectives::Plan;
+using collectives::Stage;
 using Function = Reduction::Function;
 
 // Open MPI compares MPI_OFFSET as unsigned, though C's type is signed.
@@ -82,22 +83,33 @@ bool is_time_to_learn(KnownReductions& known, const KnownReduction& entry,
   return true;
 }
 
-void update_plan(Communicator& communicator, const Roster& roster, const Reduction& reduction,
-                 KnownReduction& entry) {
-  const bool depends_on_order = reduction.arithmetic->depends_on_order;
-  if (depends_on_order && is_time_to_learn(communicator.reductions, entry, reduction))
-    entry.order = learn_order(communicator, roster, reduction);
-  if (entry.planned_roster == roster.id) return;
-  if (!depends_on_order) entry.order = cheapest_order(roster);
-  if (!entry.order) return;
-  entry.plan =
-      entry.order->empty() ? std::nullopt : make_plan(roster, *entry.order, *reduction.arithmetic);
-  // An order that could not be tried under one roster gets another chance under the next.
-  if (entry.order->empty() && entry.planned_roster != 0) {
-    entry = {};
-  } else {
-    entry.planned_roster = roster.id;
+// Only the stages depend on where the ranks are now. The order does not, even if any would give the
+// same result: it decides which operands meet, and so whether the library must repeat the call.
+void update_stages(Communicator& communicator, const Roster& roster, const Reduction& reduction,
+                   KnownReduction& entry) {
+  if (reduction.arithmetic->depends_on_order) {
+    if (is_time_to_learn(communicator.reductions, entry, reduction))
+      entry.order = learn_order(communicator, roster, reduction);
+  } else if (!entry.order) {
+    entry.order = cheapest_order(communicator.first_roster());
   }
+  if (entry.planned_roster == roster.id || !entry.order || entry.order->empty()) return;
+  if (std::exchange(entry.planned_roster, roster.id) == 0)
+    entry.first_plan = make_plan(communicator.first_roster(), *entry.order, *reduction.arithmetic);
+  entry.stages = make_stages(roster, *entry.order, *reduction.arithmetic);
+}
+
+// The call for the input from `begin` to the stage's end.
+Call call_of_stage(Call call, std::size_t begin, const Stage& stage) {
+  const std::size_t end = std::min(stage.end_offset, call.in.bytes);
+  const std::size_t out_end = call.out_offset + call.out.bytes;
+  const std::size_t first = std::clamp(begin, call.out_offset, out_end);
+  const std::size_t last = std::clamp(end, call.out_offset, out_end);
+  call.in = {call.in.start + begin, end - begin, 1};
+  call.out = {call.out.start + (first - call.out_offset), last - first, 1};
+  call.out_offset = first - std::min(first, begin);
+  call.plan = &stage.plan;
+  return call;
 }
 
 // The library's order depends on the count, so it gets the whole input. What has been overwritten
@@ -127,13 +139,14 @@ Status reduce(Communicator& communicator, Reduction reduction, const void* in, v
   if (roster == nullptr) return {};
   KnownReduction& entry = entry_for(communicator.reductions, reduction);
   ++entry.calls;
-  update_plan(communicator, *roster, reduction, entry);
-  if (!entry.plan || entry.calls <= entry.last_call_for_library) return {};
-  Call call = reduction.call_for(*roster, in == in_place() ? out : in, out, *entry.plan);
-  if (!is_worthwhile(call)) return {};
+  update_stages(communicator, *roster, reduction, entry);
+  if (entry.calls <= entry.last_call_for_library ||
+      !reduction.is_taken_by(communicator, entry.first_plan))
+    return {};
+  Call call = reduction.call_for(in == in_place() ? out : in, out);
   // No trial covers this, since it can crash MPICH. The other ranks may not be in place.
   if (reduction.scatters() && in == in_place()) call.notes |= collectives::note::for_library;
-  const std::size_t finished_bytes = communicator.run(call).bytes;
+  const std::size_t finished_bytes = run_stages(communicator, call, entry.stages);
   if (finished_bytes == reduction.bytes()) return 0;
   entry.last_call_for_library = entry.calls + calls_left_to_library;
   return finish_in_library(call, finished_bytes, next);
@@ -176,14 +189,29 @@ Reduction in_uneven_blocks(const Communicator& communicator, Handle type, Handle
 
 }  // namespace
 
-Call Reduction::call_for(const Roster& roster, const void* in, void* out, const Plan& plan) const {
+Call Reduction::call_for(const void* in, void* out) const {
   return {.kind = Call::Kind::reduce,
-          .roster = &roster,
           .in = {static_cast<std::byte*>(const_cast<void*>(in)), bytes(), 1},
           .out = {static_cast<std::byte*>(out), own_count * element_bytes, 1},
           .notes = arithmetic->real_bytes > 0 ? collectives::note_float_mode() : 0,
-          .plan = &plan,
           .out_offset = own_first * element_bytes};
+}
+
+bool Reduction::is_taken_by(const Communicator& communicator,
+                            const std::optional<Plan>& first_plan) const {
+  return first_plan &&
+         communicator.takes(
+             {.kind = Call::Kind::reduce, .in = {.bytes = bytes()}, .plan = &*first_plan});
+}
+
+std::size_t run_stages(Communicator& communicator, const Call& whole,
+                       std::span<const Stage> stages) {
+  std::size_t finished = 0;
+  for (const Stage& stage : stages) {
+    finished += communicator.run(call_of_stage(whole, finished, stage)).bytes;
+    if (finished < stage.end_offset) break;
+  }
+  return finished;
 }
 
 // NOLINTBEGIN(bugprone-macro-parentheses): the lists bring their own, and Count is a type

@@ -15,8 +15,9 @@ struct Reduction {
 
   std::size_t bytes() const { return count * element_bytes; }
   bool scatters() const { return function >= Function::reduce_scatter_block; }
-  Call call_for(const Roster& roster, const void* in, void* out,
-                const collectives::Plan& plan) const;
+  Call call_for(const void* in, void* out) const;
+  bool is_taken_by(const Communicator& communicator,
+                   const std::optional<collectives::Plan>& first_plan) const;
 
   Function function;
   Handle type;
@@ -29,6 +30,10 @@ struct Reduction {
   std::size_t element_bytes = 0;
   const collectives::Arithmetic* arithmetic = nullptr;
 };
+
+// Collective. Returns how many bytes of the input it has finished.
+std::size_t run_stages(Communicator& communicator, const Call& whole,
+                       std::span<const collectives::Stage> stages);
 
 // Collective. The order in which the library adds in such a call, or an empty one if that cannot be
 // learnt. It takes about as long as `calls_to_learn` calls.
