@@ -6,10 +6,11 @@
 
 **Fix.** In a library that takes one of those two from a stub, the other wrapped calls are bound to it too. That is left out if the loader has bound any of the library's calls to a true MPI.
 
-**Still open.** A library that calls neither of the two is not looked at, since that would take the heap and the loader before the constructors of every library that uses MPI.
+At first a library that calls neither of the two was not looked at, since that would have taken the heap and the loader before the constructors of every library that uses MPI.
+Now ferry first reads the loaded objects' own hash tables, and goes on only if one defines the call and has no `PMPI_Init`.
 
 **Cost.** None.
 
-**Test.** `mpi/stub-frees-communicator`. `mpi/stub-without-init` is expected to fail.
+**Test.** `mpi/stub-frees-communicator` and `mpi/stub-without-init`.
 
 **Found by.** A tester of the MPI layer.

@@ -88,7 +88,7 @@ void hide_absent_calls_from_dlsym() {
   const Object own = own_object();
   const auto is_present = [&](const char* name) {
     return find_object(
-               [&](const Object& each) { return each.base != own.base && each.may_define(name); })
+               [&](const Object& each) { return each.base != own.base && each.defines(name); })
         .has_value();
   };
   if (is_present("PMPI_Init")) references_are_left |= hide_wrappers(own, is_present);

@@ -60,13 +60,20 @@ bool reaches_wrapper(const char* name) {
   return object_at(&is_hidden).segment_at(address, PT_LOAD) != nullptr;
 }
 
-// Returns the stub's function, if it has bound the import to one.
-void* bind_to_stub(const Object& library, const Import& import) {
-  void* const stub =
-      reaches_wrapper(import.name) ? find_private_stub(library.path, import.name) : nullptr;
-  if (stub != nullptr) library.set(import.word, reinterpret_cast<Elf64_Addr>(stub));
+// The first two questions need neither the heap nor the loader, which may not be ready.
+void* find_stub(const Object& library, const char* name) {
+  const auto is_stub = [&](const Object& each) {
+    return each.defines(name) && !each.defines("PMPI_Init");
+  };
+  if (!object_at(&is_hidden).defines(name) || !find_object(is_stub)) return nullptr;
+  void* const stub = reaches_wrapper(name) ? find_private_stub(library.path, name) : nullptr;
   dlerror();
   return stub;
+}
+
+void bind_to_stub(const Object& library, const Import& import) {
+  if (const void* const stub = find_stub(library, import.name))
+    library.set(import.word, reinterpret_cast<Elf64_Addr>(stub));
 }
 
 // Unless the loader has bound some to a true MPI, which then comes first in the library's scope.
@@ -87,8 +94,9 @@ void bind_to_private_stub(const Object& library) {
   const void* stub = nullptr;
   for_each_mpi_import(library, [&](const Import& import) {
     const std::string_view name = import.name;
-    if (name != "MPI_Init" && name != "MPI_Init_thread" && name != "MPI_Finalize") return;
-    stub = bind_to_stub(library, import) ?: stub;
+    if (name == "MPI_Init" || name == "MPI_Init_thread" || name == "MPI_Finalize")
+      bind_to_stub(library, import);
+    if (stub == nullptr) stub = find_stub(library, import.name);
   });
   if (stub != nullptr) bind_other_calls(library, object_at(stub));
 }
@@ -100,8 +108,10 @@ FERRY_EXPORT void __gmon_start__() {
   keep_to_release_of_job();
   const Object caller = object_at(__builtin_return_address(0));
   if (!is_hidden && asks_for_mpi(caller)) hide_once();
-  if (!is_hidden && calls_dlsym(caller)) hide_absent_calls_from_dlsym();
-  if (*caller.path != '\0') bind_to_private_stub(caller);
+  if (!is_hidden && calls(caller, "dlsym")) hide_absent_calls_from_dlsym();
+  if (*caller.path == '\0') return hide_job_from_mpirun(caller);
+  bind_to_private_stub(caller);
+  lead_to_launcher(caller);
 }
 
 }  // namespace ferry::rank::mpi

@@ -51,23 +51,45 @@ struct Object {
     return reinterpret_cast<Type*>(address < base ? base + address : address);
   }
 
-  // True for any name if the object has only the older kind of hash table.
-  bool may_define(std::string_view name) const {
-    return entry(DT_GNU_HASH) == 0 || address_of(name) != 0;
+  bool defines(std::string_view name) const { return address_of(name) != 0; }
+
+  // Of its own definition. Zero if there is none.
+  std::uintptr_t address_of(std::string_view name) const {
+    if (entry(DT_GNU_HASH) != 0) return address_by_gnu_hash(name);
+    return entry(DT_HASH) != 0 ? address_by_older_hash(name) : 0;
   }
 
-  // Of its own definition. Zero if there is none, or only the older kind of hash table.
-  std::uintptr_t address_of(std::string_view name) const {
-    if (entry(DT_GNU_HASH) == 0) return 0;
+  std::uintptr_t address_if_named(std::uint32_t index, std::string_view name) const {
+    const Elf64_Sym& symbol = table<const Elf64_Sym>(DT_SYMTAB)[index];
+    const bool is_it =
+        symbol.st_shndx != SHN_UNDEF && name == table<const char>(DT_STRTAB) + symbol.st_name;
+    return is_it ? base + symbol.st_value : 0;
+  }
+
+  std::uintptr_t address_by_older_hash(std::string_view name) const {
+    const auto* const hashes = table<const std::uint32_t>(DT_HASH);
+    const std::span buckets(hashes + 2, hashes[0]);
+    const std::span chains(hashes + 2 + hashes[0], hashes[1]);
+    std::uint32_t hash = 0;
+    for (const unsigned char letter : name) {
+      hash = (hash << 4) + letter;
+      hash = (hash ^ (hash >> 24 & 0xf0)) & 0x0fff'ffff;
+    }
+    if (buckets.empty()) return 0;
+    for (std::uint32_t index = buckets[hash % buckets.size()]; index != 0; index = chains[index]) {
+      if (const std::uintptr_t address = address_if_named(index, name)) return address;
+    }
+    return 0;
+  }
+
+  std::uintptr_t address_by_gnu_hash(std::string_view name) const {
     const auto* const hashes = table<const std::uint32_t>(DT_GNU_HASH);
     const std::span buckets(hashes + 4 + 2 * std::size_t{hashes[2]}, hashes[0]);
     std::uint32_t hash = 5381;
     for (const unsigned char letter : name) hash = hash * 33 + letter;
     if (buckets.empty() || buckets[hash % buckets.size()] == 0) return 0;
     for (std::uint32_t index = buckets[hash % buckets.size()];; ++index) {
-      const Elf64_Sym& symbol = table<const Elf64_Sym>(DT_SYMTAB)[index];
-      if (symbol.st_shndx != SHN_UNDEF && name == table<const char>(DT_STRTAB) + symbol.st_name)
-        return base + symbol.st_value;
+      if (const std::uintptr_t address = address_if_named(index, name)) return address;
       if ((buckets.data()[buckets.size() + index - hashes[1]] & 1) != 0) return 0;
     }
   }
