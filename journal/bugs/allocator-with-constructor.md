@@ -4,11 +4,11 @@
 
 **Cause.** ferry corrects bindings before each library's constructors, and used the heap for that.
 
-**Fix.** At the start it does so only for a library that has a weak reference to MPI, or its own stub of it. One that starts before such an allocator would still crash.
+**Fix.** At first it did so only for a library that has a weak reference to MPI, which could still crash. Now it reads the loaded objects' own hash tables,
+in place of a list of the objects and of calls of `dlsym` that fail. Both took memory.
 
 **Cost.** None.
 
-**Test.** `process/allocator-with-constructor`.
-`process/weak-mpi-before-allocator` is expected to fail.
+**Test.** `process/allocator-with-constructor` and `process/weak-mpi-before-allocator`.
 
 **Found by.** A tester of recent fixes.

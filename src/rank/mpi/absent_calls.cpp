@@ -7,7 +7,6 @@
 #include <span>
 #include <string_view>
 #include <utility>
-#include <vector>
 
 #include "rank/mpi/loaded_objects.h"
 #include "rank/symbols.h"
@@ -44,64 +43,61 @@ bool hide_wrappers(const Object& own, IsPresent is_present) {
   return any;
 }
 
-// `is_absent` gets the name and the address that it is bound to.
-template <class IsAbsent>
-void unbind_weak_references(const Object& object, IsAbsent is_absent) {
-  object.for_each_import(object.data_relocations(), [&](const Import& import) {
-    if (import.is_weak && is_absent(import.name, import.word)) object.set(import.word, 0);
-  });
-}
-
 Object own_object() {
   return object_at(reinterpret_cast<const void*>(&own_object));
 }
 
-// The wrappers stay visible, for an MPI that the program may load later.
-void unbind_without_mpi() {
-  const std::vector<Object> objects = list_objects();
+bool is_defined_elsewhere(const char* name) {
   const Object own = own_object();
-  const auto is_absent = [&](const char* name, Elf64_Addr address) {
-    return own.segment_at(address, PT_LOAD) != nullptr && is_mpi_name(name) &&
-           dlsym(RTLD_NEXT, name) == nullptr;
+  const auto defines = [&](const Object& each) {
+    return each.base != own.base && each.defines(name);
   };
-  for (const Object& object : objects) unbind_weak_references(object, is_absent);
+  return find_object(defines).has_value();
+}
+
+// Unbinds the weak references to those of this library's wrappers that `is_absent` names.
+template <class IsAbsent>
+void unbind_wrappers(const Object& object, IsAbsent is_absent) {
+  const Object own = own_object();
+  object.for_each_import(object.data_relocations(), [&](const Import& import) {
+    if (import.is_weak && own.segment_at(import.word, PT_LOAD) != nullptr && is_absent(import.name))
+      object.set(import.word, 0);
+  });
 }
 
 bool references_are_left = false;  // to wrappers that have been hidden
 
 void hide_absent_from(void* library) {
-  const std::vector<Object> objects = list_objects();
-  const Object own = own_object();
   const auto is_present = [&](const char* name) { return dlsym(library, name) != nullptr; };
-  references_are_left |= hide_wrappers(own, is_present);
+  references_are_left |= hide_wrappers(own_object(), is_present);
   if (!std::exchange(references_are_left, false)) return;
-  const auto is_absent = [&](const char* name, Elf64_Addr address) {
-    return own.segment_at(address, PT_LOAD) != nullptr && is_newer_than_mpi_3(name) &&
-           !is_present(name);
+  const auto is_absent = [&](const char* name) {
+    return is_newer_than_mpi_3(name) && !is_present(name);
   };
-  for (const Object& object : objects) unbind_weak_references(object, is_absent);
+  for (const Object& object : list_objects()) unbind_wrappers(object, is_absent);
 }
 
 }  // namespace
 
+// Without an MPI the wrappers stay visible, for one that the program may load later.
 void hide_absent_calls_from_dlsym() {
-  const Object own = own_object();
-  const auto is_present = [&](const char* name) {
-    return find_object(
-               [&](const Object& each) { return each.base != own.base && each.defines(name); })
-        .has_value();
-  };
-  if (is_present("PMPI_Init")) references_are_left |= hide_wrappers(own, is_present);
+  if (is_defined_elsewhere("PMPI_Init"))
+    references_are_left |= hide_wrappers(own_object(), is_defined_elsewhere);
 }
 
-// It opens no library, since that would run the library's constructors out of their order.
+// It opens no library, since that would run the library's constructors out of their order. Nor does
+// it use the heap, as a dlsym that fails would: the program's allocator may not be ready.
 void hide_absent_calls_at_start() {
-  if (dlsym(RTLD_NEXT, "PMPI_Init") != nullptr) {
-    hide_absent_from(RTLD_NEXT);
-  } else {
-    unbind_without_mpi();
-  }
-  dlerror();
+  hide_absent_calls_from_dlsym();
+  const bool has_mpi = is_defined_elsewhere("PMPI_Init");
+  if (has_mpi && !std::exchange(references_are_left, false)) return;
+  const auto is_absent = [&](const char* name) {
+    return (has_mpi ? is_newer_than_mpi_3(name) : is_mpi_name(name)) && !is_defined_elsewhere(name);
+  };
+  find_object([&](const Object& object) {
+    unbind_wrappers(object, is_absent);
+    return false;
+  });
 }
 
 void hide_absent_calls() {

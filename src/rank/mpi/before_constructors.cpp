@@ -25,7 +25,6 @@ bool is_hidden = false;
   if (!std::exchange(is_hidden, true)) hide_absent_calls_at_start();
 }
 
-// Only for such an object is the heap used this early: a program's allocator may not be ready.
 bool asks_for_mpi(const Object& object) {
   bool asks = false;
   object.for_each_import(object.data_relocations(), [&](const Import& import) {
