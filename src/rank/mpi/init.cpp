@@ -7,7 +7,9 @@
 #include <unwind.h>
 
 #include <algorithm>
+#include <atomic>
 #include <cstdlib>
+#include <mutex>
 #include <optional>
 #include <string>
 #include <utility>
@@ -97,7 +99,9 @@ void prepare_unwinder() {
 // A profiling tool's MPI_Init calls PMPI_Init, so these calls can nest.
 bool wrapped = false;
 // Sessions may continue after MPI_Finalize.
-bool has_sessions = false;
+std::atomic<bool> has_sessions = false;
+// Threads may open sessions at once, and none may reach the library before all is prepared.
+std::recursive_mutex start_mutex;
 
 template <class... Arguments>
 int start_library(const char* name, Arguments... arguments) {
@@ -127,6 +131,7 @@ int start_library(const char* name, Arguments... arguments) {
 
 template <class... Arguments>
 int initialize(const char* name, Arguments... arguments) {
+  const std::scoped_lock lock(start_mutex);
   const int status = start_library(name, arguments...);
   if (status == 0 && !library_version().starts_with("Open MPI")) watch_mpich(has_sessions);
   return status;
