@@ -280,9 +280,6 @@ void end_buffered_sends_at_finalize() {
 FERRY_WRAP_ALL(, int)
 FERRY_WRAP_ALL(_c, std::int64_t)
 
-FERRY_WRAP(Session_finalize, (void* session), (session), await_buffered_sends(nullptr);
-           return next(session))
-
 FERRY_WRAP(Start, (void* request), (request), return start(request))
 FERRY_WRAP(Startall, (int count, void* requests), (count, requests),
            return may_be_persistent(requests) ? start_each(count, requests) : next(count, requests))

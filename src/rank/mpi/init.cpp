@@ -26,6 +26,7 @@
 #include "rank/mpi/own_tmpdir.h"
 #include "rank/mpi/plain_hardware.h"
 #include "rank/mpi/segments.h"
+#include "rank/mpi/sessions.h"
 #include "rank/mpi/small_pipes.h"
 #include "rank/pmi/placement.h"
 #include "rank/pmi/pmix.h"
@@ -157,8 +158,12 @@ int initialize_world(const char* name, Arguments... arguments) {
 int finalize(const char* name) {
   const int status = find_next<int()>(name)();
   collective_calls::give_back();
-  if (!wrapped || has_sessions) return status;
-  pmi::leave_job_together();
+  if (!wrapped) return status;
+  // In the other ranks, any other library has left the job within its MPI_Finalize.
+  if (!has_open_session() || library_version().starts_with("MPICH")) pmi::note_world_finalized();
+  if (!has_open_session()) pmi::await_other_ranks();
+  if (has_sessions) return status;
+  pmi::leave_job();
   Endpoint::keep_descriptors(true, pmi::served_descriptor());
   return status;
 }
@@ -166,7 +171,9 @@ int finalize(const char* name) {
 int open_session(const char* name, std::intptr_t info, std::intptr_t handler, void* session) {
   has_sessions = true;
   Endpoint::keep_descriptors(false);
-  return initialize(name, info, handler, session);
+  const int status = initialize(name, info, handler, session);
+  if (status == 0) note_session_opened(session);
+  return status;
 }
 
 // The tool interface makes the library read its settings and list its components.

@@ -20,6 +20,7 @@ namespace {
 std::atomic<bool> launcher_found = false;
 std::atomic<bool> channels_found = false;
 std::atomic<bool> expects_hydra = false;
+std::atomic<bool> world_is_finalized = false;
 std::atomic<bool> left = false;
 std::array<char, 128> library{};
 void (*library_progress)() = nullptr;
@@ -87,14 +88,19 @@ void end_start_up() {
 
 void leave_job() {
   stop_if_ferry_was_missed();
+  await_other_ranks();
   // Intel's launcher lets the other ranks finish even if a signal kills this one now.
   const bool is_intel = std::string_view(library.data()).starts_with("Intel");
   if (!left.exchange(true)) Endpoint::instance().finalize(expects_hydra, is_intel);
 }
 
-void leave_job_together() {
-  if (!left) Store::instance().barrier();
-  leave_job();
+void note_world_finalized() {
+  world_is_finalized = true;
+}
+
+void await_other_ranks() {
+  static std::atomic<bool> has_waited = false;
+  if (world_is_finalized && !left && !has_waited.exchange(true)) Store::instance().barrier();
 }
 
 void abort_job(int exit_status) {

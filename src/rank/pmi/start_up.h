@@ -27,9 +27,11 @@ void leave_job();
 void note_hydra_expected();
 [[noreturn]] void abort_job(int exit_status);
 
-// Called after MPI_Finalize. MPICH tells its launcher only at exit, and does not wait for other
-// ranks. But another rank may still have to fetch a message from this rank.
-void leave_job_together();
+// MPICH tells its launcher only at exit, and does not wait for other ranks. But another rank may
+// still have to fetch a message from this rank. So each rank that has called MPI_Finalize waits for
+// the others, once: in the second call, or else in leave_job().
+void note_world_finalized();
+void await_other_ranks();
 
 // Open MPI's last barrier is the launcher's barrier. Ranks that have not reached it may still need
 // answers from this rank, so this rank must keep serving messages while it waits.
