@@ -69,13 +69,14 @@ BufferedSends& sends() {
   return all;
 }
 
-int note_attached(int status, const void* buffer, std::int64_t bytes) {
-  if (status == 0 && is_taken_over) sends().copies.attach(buffer, bytes);
+// The owner is a communicator, a session, or 0 for the process.
+int note_attached(int status, Handle owner, const void* buffer, std::int64_t bytes) {
+  if (status == 0 && is_taken_over) sends().copies.attach(sends().handle_at(&owner), buffer, bytes);
   return status;
 }
 
-int note_detached(int status, void* const* buffer) {
-  if (status == 0 && in_use != nullptr) sends().copies.detach(*buffer);
+int note_detached(int status, Handle owner) {
+  if (status == 0 && in_use != nullptr) sends().copies.detach(sends().handle_at(&owner));
   return status;
 }
 
@@ -250,9 +251,9 @@ void end_buffered_sends_at_finalize() {
 #define FERRY_WRAP_BUFFER(Owner, suffix, Count)                                          \
   FERRY_WRAP(Owner##_attach_buffer##suffix, (Handle owner, void* buffer, Count bytes),   \
              (owner, buffer, bytes),                                                     \
-             return note_attached(next(owner, buffer, bytes), buffer, bytes))            \
+             return note_attached(next(owner, buffer, bytes), owner, buffer, bytes))     \
   FERRY_WRAP(Owner##_detach_buffer##suffix, (Handle owner, void** buffer, Count* bytes), \
-             (owner, buffer, bytes), return note_detached(next(owner, buffer, bytes), buffer))
+             (owner, buffer, bytes), return note_detached(next(owner, buffer, bytes), owner))
 
 #define FERRY_MESSAGE buffer, count, type, peer, tag, communicator
 #define FERRY_MESSAGE_WITH(Count) \
@@ -260,9 +261,9 @@ void end_buffered_sends_at_finalize() {
 
 #define FERRY_WRAP_ALL(suffix, Count)                                                              \
   FERRY_WRAP(Buffer_attach##suffix, (void* buffer, Count bytes), (buffer, bytes),                  \
-             return note_attached(next(buffer, bytes), buffer, bytes))                             \
+             return note_attached(next(buffer, bytes), 0, buffer, bytes))                          \
   FERRY_WRAP(Buffer_detach##suffix, (void** buffer, Count* bytes), (buffer, bytes),                \
-             return note_detached(next(buffer, bytes), buffer))                                    \
+             return note_detached(next(buffer, bytes), 0))                                         \
   FERRY_WRAP_BUFFER(Comm, suffix, Count)                                                           \
   FERRY_WRAP_BUFFER(Session, suffix, Count)                                                        \
   FERRY_WRAP(Bsend##suffix, (FERRY_MESSAGE_WITH(Count)), (FERRY_MESSAGE),                          \

@@ -46,14 +46,14 @@ struct Calls {
 
 }  // namespace
 
-void SendCopies::attach(const void* buffer, std::int64_t bytes) {
+void SendCopies::attach(Handle owner, const void* buffer, std::int64_t bytes) {
   const Lock lock(mutex_);
-  attached_[buffer] = bytes;
+  attached_[owner] = {buffer, bytes};
 }
 
-void SendCopies::detach(const void* buffer) {
+void SendCopies::detach(Handle owner) {
   Lock lock(mutex_);
-  attached_.erase(buffer);
+  attached_.erase(owner);
   while (attached_.empty() && !copies_.empty()) wait_a_little(lock);
 }
 
@@ -77,7 +77,8 @@ void SendCopies::await_sends(std::optional<Handle> communicator) {
 std::optional<std::int64_t> SendCopies::memory_bytes_max() const {
   if (attached_.empty()) return std::nullopt;
   std::int64_t sum = 16 * mebibyte;
-  for (const auto& [buffer, bytes] : attached_) {
+  for (const auto& [owner, attached] : attached_) {
+    const auto [buffer, bytes] = attached;
     if (!is_memory(buffer)) return std::nullopt;
     sum += 2 * bytes;
   }

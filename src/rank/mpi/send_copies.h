@@ -30,9 +30,9 @@ class SendCopies {
  public:
   explicit SendCopies(Handle packed_type) : packed_type_(packed_type) {}
 
-  void attach(const void* buffer, std::int64_t bytes);
+  void attach(Handle owner, const void* buffer, std::int64_t bytes);
   // Waits for all sends once no buffer is left.
-  void detach(const void* buffer);
+  void detach(Handle owner);
   void detach_all();
   // Waits for the sends on one communicator, or on all. Their requests keep it alive.
   void await_sends(std::optional<Handle> communicator = {});
@@ -58,9 +58,9 @@ class SendCopies {
 
   const Handle packed_type_;
   std::mutex mutex_;
-  std::map<const void*, std::int64_t> attached_;  // the size of each buffer
-  std::list<Copy> copies_;                        // oldest first
-  std::int64_t memory_bytes_ = 0;                 // of all copies
+  std::map<Handle, std::pair<const void*, std::int64_t>> attached_;  // each owner's buffer and size
+  std::list<Copy> copies_;                                           // oldest first
+  std::int64_t memory_bytes_ = 0;                                    // of all copies
 };
 
 }  // namespace ferry::rank::mpi
