@@ -7,6 +7,7 @@
 #include <cstring>
 #include <utility>
 
+#include "rank/mpi/one_sided/requests.h"
 #include "rank/mpi/one_sided/windows.h"
 #include "rank/mpi/send_copies.h"
 
@@ -285,6 +286,6 @@ FERRY_WRAP(Start, (void* request), (request), return start(request))
 FERRY_WRAP(Startall, (int count, void* requests), (count, requests),
            return may_be_persistent(requests) ? start_each(count, requests) : next(count, requests))
 FERRY_WRAP(Request_free, (void* request), (request), forget_persistent(request);
-           return next(request))
+           one_sided::prepare_to_free_request(request); return next(request))
 
 }  // namespace ferry::rank::mpi

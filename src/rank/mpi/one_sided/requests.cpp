@@ -1,5 +1,9 @@
 #include "rank/mpi/one_sided/requests.h"
 
+#include <unordered_set>
+
+#include "rank/mutex.h"
+
 namespace ferry::rank::mpi::one_sided {
 namespace {
 
@@ -29,12 +33,26 @@ PolledRequest& polled(void* state) {
   return **static_cast<PolledState*>(state);
 }
 
+constinit Mutex mutex;
+constinit std::atomic<bool> has_polled_requests = false;
+
+// Never destroyed: the program may use MPI in an exit handler.
+std::unordered_set<Handle>& incomplete_requests() {
+  static auto& all = *new std::unordered_set<Handle>;
+  return all;
+}
+
+int complete_if_polled(Handle request) {
+  if (const Lock lock(mutex); incomplete_requests().erase(request) == 0) return 0;
+  return FERRY_MPI(_Grequest_complete, request);
+}
+
 // In MPI_Wait, MPICH calls only this and makes no progress itself.
 int poll(void* state, void* /*status*/) {
   PolledRequest& request = polled(state);
   if (!request.has_ended) window::make_progress(window::Poll::never_sleeps);
   if (!request.has_ended || std::exchange(request.is_completed, true)) return 0;
-  return FERRY_MPI(_Grequest_complete, request.handle);
+  return complete_if_polled(request.handle);
 }
 
 int wait(int count, void** states, double /*timeout*/, void* status) {
@@ -55,6 +73,9 @@ window::Ticket start_polled_request(void* place) {
   FERRY_MPI(X_Grequest_start, fill_status, free_polled, ignore_cancel, poll, wait,
             new PolledState(request), &request->handle);
   library.store(request->handle, place);
+  has_polled_requests.store(true, std::memory_order_relaxed);
+  const Lock lock(mutex);
+  incomplete_requests().insert(request->handle);
   return {request.get(), [request](const void*) { request->has_ended = true; }};
 }
 
@@ -72,6 +93,10 @@ window::Ticket start_request(void* place) {
   library.store(request, place);
   if (library.abi == Abi::standard) return std::make_shared<char>();
   return {place, [request](const void*) { FERRY_MPI(_Grequest_complete, request); }};
+}
+
+void prepare_to_free_request(const void* place) {
+  if (has_polled_requests && place != nullptr) complete_if_polled(library.load(place));
 }
 
 void await_if_unpolled(window::Ticket ticket, const void* place) {

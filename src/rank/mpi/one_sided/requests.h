@@ -13,6 +13,9 @@ window::Ticket start_request(void* place);
 // Call this with the first copy of the ticket, once the access has begun.
 void await_if_unpolled(window::Ticket ticket, const void* place);
 
+// For any request. MPICH polls none that is freed, yet keeps it until it is complete.
+void prepare_to_free_request(const void* place);
+
 // One that the caller must complete.
 Handle start_plain_request();
 
