@@ -115,7 +115,8 @@ Status gather(Communicator& communicator, const Data& sent, const Data& received
   return run_rooted(communicator, {.kind = Kind::gather, .root = root}, buffers.own, buffers.all);
 }
 
-Status scatter(Communicator& communicator, const Data& sent, const Data& received, int root) {
+Status scatter(Communicator& communicator, Data sent, const Data& received, int root) {
+  sent.may_be_uncommitted = library.is_open_mpi;  // its MPI_Scatter checks neither datatype
   Rooted buffers(communicator, received, sent, root);
   if (buffers.is_for_library) return {};
   return run_rooted(communicator, {.kind = Kind::scatter, .root = root}, buffers.all, buffers.own);
