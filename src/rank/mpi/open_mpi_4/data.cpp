@@ -1,9 +1,15 @@
 #include "rank/mpi/open_mpi_4/data.h"
 
+#include <sys/mman.h>
+
+#include <atomic>
+
 #include "base/check.h"
 
 namespace ferry::rank::mpi::open_mpi_4 {
 namespace {
+
+constinit std::atomic<std::size_t> all_staging_bytes = 0;
 
 bool has_wide_element(const opal_datatype_t& type) {
   return (type.bdt_used & opal_datatype_long_double_complex.bdt_used) != 0;
@@ -76,8 +82,28 @@ ByteView Staging::outgoing(const Data& data) {
 // Of a message in pieces, only the head lands here. The other pages stay untouched.
 MutableByteView Staging::incoming(const Data& data) {
   if (data.contiguous()) return data.in_place();
-  if (!packed_) packed_ = std::make_unique_for_overwrite<std::byte[]>(data.bytes());
-  return {packed_.get(), data.bytes()};
+  if (!packed_) {
+    bytes_ = data.bytes();
+    packed_ = std::make_unique_for_overwrite<std::byte[]>(bytes_);
+    all_staging_bytes += bytes_;
+  }
+  return {packed_.get(), bytes_};
+}
+
+Staging::~Staging() {
+  if (packed_) all_staging_bytes -= bytes_;
+}
+
+// Freeing the buffer would not do, since malloc keeps the pages of a block that lies below others.
+// A few buffers keep theirs, which saves the faults in each step of a program.
+void Staging::end_use() const {
+  constexpr std::size_t kept_bytes_max = 16 * mebibyte;
+  constexpr std::size_t page_bytes = 4 * kibibyte;
+  if (!packed_ || all_staging_bytes <= kept_bytes_max) return;
+  void* start = packed_.get();
+  std::size_t bytes = bytes_;
+  if (std::align(page_bytes, page_bytes, start, bytes) != nullptr)
+    madvise(start, bytes / page_bytes * page_bytes, MADV_DONTNEED);
 }
 
 void Staging::deliver(const Data& data, std::size_t bytes) const {

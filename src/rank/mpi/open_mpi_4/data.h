@@ -59,12 +59,19 @@ class Convertor : opal_convertor_t {
 // A buffer for packing data. Contiguous data needs none, and is sent or received in place.
 class Staging {
  public:
+  Staging() = default;
+  Staging(const Staging&) = delete;
+  ~Staging();
+
   ByteView outgoing(const Data& data);
   MutableByteView incoming(const Data& data);
   void deliver(const Data& data, std::size_t bytes) const;
+  // The transfer has ended, but its request may last much longer.
+  void end_use() const;
 
  private:
   std::unique_ptr<std::byte[]> packed_;
+  std::size_t bytes_ = 0;
 };
 
 }  // namespace ferry::rank::mpi::open_mpi_4

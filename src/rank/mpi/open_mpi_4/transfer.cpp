@@ -95,7 +95,9 @@ void Send::begin_buffered() {
 }
 
 void Send::handle(const Completion& /*completion*/) {
-  if (awaited_.add(-1) == 0) finish();
+  if (awaited_.add(-1) != 0) return;
+  staging.end_use();
+  finish();
 }
 
 void Receive::begin() {
@@ -114,10 +116,14 @@ void Receive::handle(const Completion& completion) {
     return finish();
   }
   req_status.MPI_ERROR = take_delivery(completion, &req_status);
+  const auto end = [this] {
+    staging.end_use();
+    finish();
+  };
   if (pieces_after(completion.label) > 0) [[unlikely]]
-    return receive_pieces(completion, data, [this] { finish(); });
+    return receive_pieces(completion, data, end);
   staging.deliver(data, std::min(completion.message_bytes, data.bytes()));
-  finish();
+  end();
 }
 
 }  // namespace ferry::rank::mpi::open_mpi_4
