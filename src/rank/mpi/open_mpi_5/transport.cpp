@@ -5,24 +5,17 @@
 #include <utility>
 
 #include "base/check.h"
+#include "rank/mpi/open_mpi_5/reads.h"
 #include "rank/mpi/open_mpi_5/unexpected.h"
 
 namespace ferry::rank::mpi::open_mpi_5 {
 namespace {
 
-// Any other tag is that of a read's answer.
 constexpr std::uint64_t fragment_tag = 0;
-constexpr std::uint8_t question_kind = 0x20;  // the first that Open MPI leaves to a transport
 
 // If all buffers are full, a fragment is copied once more. But a small number of buffers stays in
 // the cache.
 constexpr std::size_t receive_buffers = 8;
-
-struct Question {
-  std::uint64_t address;
-  std::uint64_t bytes;
-  std::uint64_t answer_tag;
-};
 
 Rank rank_of(Peer peer) {
   return static_cast<Rank>(peer) - 1;
@@ -40,7 +33,27 @@ struct alignas(16) Transport::Fragment : Descriptor {
   ByteView contents() const { return {segment.address, segment.bytes}; }
 };
 
+// Frees itself once the question has gone and the answer has come.
+struct Transport::OpenRead final : Listener {
+  OpenRead(Transport& own_transport, const Question& own_question, const Read& own_read)
+      : transport(own_transport), question(own_question), read(own_read) {}
+
+  void handle(const Completion& completion) override {
+    if (completion.kind == Completion::Kind::received) {
+      read.call_back(&transport, peer_of(completion.label.peer), completion.buffer.data(), nullptr,
+                     read.context, read.data, success);
+    }
+    if (--open_messages == 0) transport.free_memory(this, sizeof *this);
+  }
+
+  Transport& transport;
+  const Question question;
+  const Read read;
+  std::atomic<int> open_messages = 2;
+};
+
 Transport::Transport(const Library& library) : library_(library) {
+  answer_reads();
   for (std::size_t count = 0; count < receive_buffers; ++count) {
     receive_into(static_cast<std::byte*>(allocate_memory(fragment_bytes)));
   }
@@ -147,28 +160,12 @@ void Transport::end_send(Fragment& fragment) {
 
 void Transport::begin_read(Peer peer, std::uint64_t remote_address, MutableByteView buffer,
                            const Read& pending) {
-  const Question question{remote_address, buffer.size(), ++reads_begun_};
-  endpoint_.receive(Lane::tagged, {rank_of(peer), question.answer_tag}, buffer,
-                    new (allocate_memory(sizeof pending)) Read(pending));
-  Descriptor* const descriptor = new_fragment(sizeof question, Descriptor::transport_frees);
-  std::memcpy(descriptor->segments->address, &question, sizeof question);
-  send_fragment(peer, descriptor, question_kind);
-}
-
-// The memory stays unchanged until the reader reports that it has all the data. That report also
-// carries the acknowledgement.
-void Transport::answer(Rank peer, ByteView text) {
-  Question question{};
-  std::memcpy(&question, text.data(), sizeof question);
-  const ByteView memory(std::bit_cast<const std::byte*>(question.address), question.bytes);
-  endpoint_.send(Lane::tagged, {peer, question.answer_tag}, memory, nullptr);
-}
-
-void Transport::end_read(const Completion& completion) {
-  const Read ended = *static_cast<Read*>(completion.context);
-  free_memory(completion.context, sizeof ended);
-  ended.call_back(this, peer_of(completion.label.peer), completion.buffer.data(), nullptr,
-                  ended.context, ended.data, success);
+  auto* const open = new (allocate_memory(sizeof(OpenRead)))
+      OpenRead(*this, {remote_address, buffer.size(), question_tag + ++reads_begun_}, pending);
+  Listener* const context = open;
+  endpoint_.receive(Lane::window, {rank_of(peer), open->question.answer_tag}, buffer, context);
+  endpoint_.send(Lane::window, {rank_of(peer), question_tag},
+                 std::as_bytes(std::span(&open->question, 1)), context);
 }
 
 void Transport::call_handler(Rank sender, std::uint8_t kind, MutableByteView fragment) {
@@ -184,11 +181,8 @@ void Transport::hand_over(const Completion& completion) {
   const auto kind = static_cast<std::uint8_t>(completion.label.data);
   const Rank sender = completion.label.peer;
   const MutableByteView fragment(completion.buffer.data(), completion.message_bytes);
-  if (kind == question_kind) {
-    answer(sender, fragment);
-  } else if (kind != named_kind || !early_fragments_.keep_if_early(sender, fragment)) {
+  if (kind != named_kind || !early_fragments_.keep_if_early(sender, fragment))
     call_handler(sender, kind, fragment);
-  }
   receive_into(emptied_buffer_.exchange(completion.buffer.data()));
 }
 
@@ -206,8 +200,6 @@ int Transport::progress() {
   if (endpoint_.poll(Lane::tagged, {&completion, 1}) == 0) return 0;
   if (completion.context == this) {
     hand_over(completion);
-  } else if (completion.kind == Completion::Kind::received) {
-    end_read(completion);
   } else if (completion.context != nullptr) {
     end_send(*static_cast<Fragment*>(completion.context));
   }

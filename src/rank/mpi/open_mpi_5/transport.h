@@ -50,6 +50,7 @@ class Transport : public Module {
 
  private:
   struct Fragment;
+  struct OpenRead;
   static constexpr std::size_t unawaited_bytes_max = 8 * mebibyte;
 
   void* allocate_memory(std::size_t bytes);
@@ -60,11 +61,9 @@ class Transport : public Module {
   void receive_into(std::byte* buffer);
   void post(Fragment& fragment, Peer peer, std::uint8_t kind);
   void end_send(Fragment& fragment);
-  void end_read(const Completion& completion);
   void hand_over(const Completion& completion);
   void call_handler(Rank sender, std::uint8_t kind, MutableByteView fragment);
   int hand_over_due();
-  void answer(Rank peer, ByteView question);
 
   const Library library_;
   EarlyFragments early_fragments_{library_};
