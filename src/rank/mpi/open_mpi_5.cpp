@@ -42,7 +42,9 @@ void prepare_open_mpi_5() {
   setenv("OMPI_MCA_pml_ob1_allocator", protocol::provider_name, 1);
   setenv("OMPI_MCA_pml_ob1_unexpected_limit", "0", 1);  // or short messages would bypass it
   setenv("OMPI_MCA_btl", fmt::format("self,{}", protocol::provider_name).c_str(), 1);
-  setenv("OMPI_MCA_osc", "sm,rdma", 1);
+  std::string windows = "sm,rdma";
+  if (open_mpi_5::add_window_component()) windows += fmt::format(",{}", protocol::provider_name);
+  setenv("OMPI_MCA_osc", windows.c_str(), 1);
 }
 
 }  // namespace ferry::rank::mpi

@@ -8,6 +8,7 @@
 #include "protocol/mpi_variables.h"
 #include "rank/mpi/open_mpi_5/transport.h"
 #include "rank/mpi/open_mpi_5/unexpected.h"
+#include "rank/mpi/open_mpi_5/windows.h"
 #include "rank/pmi/start_up.h"
 #include "rank/symbols.h"
 
@@ -159,6 +160,14 @@ bool add_component() {
   static auto& lists = *new std::array<std::vector<ComponentHeader*>, 2>;
   add_to(*framework, component.header, lists[0]);
   add_to(*allocators, allocator_component.header, lists[1]);
+  return true;
+}
+
+bool add_window_component() {
+  auto* const framework = find_next<Framework>("ompi_osc_base_framework");
+  if (framework == nullptr || !has_size_of<Window>("ompi_win_t_class")) return false;
+  static auto& list = *new std::vector<ComponentHeader*>;
+  add_to(*framework, window_component(), list);
   return true;
 }
 

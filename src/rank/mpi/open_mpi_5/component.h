@@ -5,5 +5,6 @@ namespace ferry::rank::mpi::open_mpi_5 {
 
 // Returns false if Open MPI's structs do not match interface.h.
 bool add_component();
+bool add_window_component();
 
 }  // namespace ferry::rank::mpi::open_mpi_5

@@ -106,6 +106,30 @@ struct AllocatorComponent {
   Allocator* (*start)(bool threads, void* get_segment, void* free_segment, void* context) = nullptr;
 };
 
+// A window's calls. Only the first and the fourth get past ferry's wrappers.
+struct WindowModule {
+  int (*query_shared)(void* window, int rank, std::size_t* bytes) = nullptr;
+  std::array<void*, 2> unused{};
+  int (*free)() = nullptr;
+};
+
+struct Window {
+  std::array<void*, 34> unused;
+  const WindowModule* module;
+  void* unused_by_ferry;
+};
+
+struct WindowComponent {
+  ComponentHeader header;
+  int (*start)() = nullptr;
+  // Negative if it cannot make that window.
+  int (*priority)(Window*, void** base, std::size_t bytes, int unit, Communicator*, void* info,
+                  int flavor) = nullptr;
+  int (*make)(Window*, void** base, std::size_t bytes, int unit, Communicator*, void* info,
+              int flavor, int* model) = nullptr;
+  int (*finalize)() = nullptr;
+};
+
 struct Module {
   static constexpr std::uint32_t can_send = 0x1;
   static constexpr std::uint32_t can_read = 0x4;
