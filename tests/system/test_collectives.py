@@ -114,6 +114,12 @@ def test_lengths_that_have_no_right_answer_stop_the_job(ferry: Ferry, mistake: s
     assert run.status == 125 and "the ranks of a collective disagree" in run.stderr and run.stdout == ""
 
 
+@pytest.mark.parametrize("nodes", [1, 2])
+def test_a_barrier_after_a_wrong_count_of_0_stops_the_job(ferry: Ferry, nodes: int) -> None:
+    run = ferry.run("--local", nodes, "-n", 4, program("collectives/count_of_0"))
+    assert run.status == 125 and "the ranks of a collective disagree" in run.stderr
+
+
 def test_a_profiling_tool_sees_the_programs_calls_and_no_others(ferry: Ferry, build: Build) -> None:
     run = ferry.run("--local", 1, "-n", 3, build("collectives/mixed"), 1, 20, 12, WARM_ROUNDS,
                     env=preload_counter(ferry, "-DAS_TOOL"))

@@ -86,6 +86,9 @@ constexpr Duration seat_answer = 1s;
 // How long a short broadcast, gather or scatter waits for readers that are far behind. It then goes
 // by messages, since a reader may be waiting for something that the writer does later.
 constexpr Duration full_board = 250ms;
+// How long a rank waits in a collective before it checks that its neighbours are in the same one.
+// Few steps and few freezes are longer, so a correct program seldom pays for the messages.
+constexpr Duration long_collective = 5s;
 
 // ---- Other waits.
 

@@ -17,12 +17,15 @@ class Carrier {
   ~Carrier() = default;
 };
 
-// An empty message with this tag only wakes its receiver. Any other tag is a roster's id, and then
-// a stamp: a hash of what all ranks must agree on in the call. Each post has that stamp too.
+// An empty message with this tag only wakes its receiver. Most other tags are a roster's id, and
+// then a stamp: a hash of what all ranks must agree on in the call. Each post has that stamp too.
 constexpr std::uint64_t waking_tag = 0;
 using Stamp = std::uint32_t;
 constexpr int stamp_bits = 24;
 constexpr std::uint64_t stamp_mask = (1 << stamp_bits) - 1;
+// With this bit too, an empty message tells which call its sender has long been waiting in. Its
+// data is the call's number.
+constexpr std::uint64_t notice_bit = std::uint64_t{1} << 63;
 
 // The context of some sends or receives.
 struct OpenMessages {

@@ -19,7 +19,14 @@ Collectives::Progress Collectives::advance(const Call& call, int looks) {
   if (begins) member.begin(call);
   // Ranks that arrive together should not lose time in a poll for other messages.
   const bool goes_on = can_go_on_soon(member, begins ? 16 * looks : looks);
-  if (goes_on) member.go_on();
+  if (goes_on) {
+    member.go_on();
+  } else if (member.has_waited_long(Clock::now())) {
+    take_notices();
+    member.compare_with_neighbours();
+  }
+  if (begins && ++calls_ % 64 == 0)
+    take_notices();    // they would pile up in a rank that is always late
   take_completions();  // those of waking messages would pile up in a rank that never waits
   return {begins || goes_on, member.take_outcome()};
 }
@@ -31,6 +38,15 @@ bool Collectives::take_completions() {
       open->note_completion(completion);
   }
   return any;
+}
+
+void Collectives::take_notices() {
+  constexpr Pattern any_notice{.tag = notice_bit, .ignored_tag_bits = ~notice_bit};
+  while (const std::optional<ProbeResult> notice = carrier_.peek(any_notice)) {
+    carrier_.receive(any_notice, {}, nullptr);
+    const auto found = members_.find((notice->label.tag & ~notice_bit) >> stamp_bits);
+    if (found != members_.end()) found->second.take_notice(notice->label);
+  }
 }
 
 // The question itself may start a receive, which may complete at once.

@@ -31,12 +31,14 @@ class Collectives {
 
  private:
   bool take_completions();
+  void take_notices();
   bool can_go_on(Member& member);
   bool can_go_on_soon(Member& member, int looks);
 
   Carrier& carrier_;
   std::pmr::memory_resource& memory_;
   std::pmr::map<std::uint64_t, Member> members_;  // by roster
+  unsigned calls_ = 0;
 };
 
 }  // namespace ferry::rank::collectives

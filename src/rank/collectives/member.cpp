@@ -1,5 +1,6 @@
 #include "rank/collectives/member.h"
 
+#include "base/timeouts/rank.h"
 #include "rank/collectives/algorithms.h"
 
 namespace ferry::rank::collectives {
@@ -27,6 +28,9 @@ void Member::begin(const Call& new_call) {
   waits_ = 0;
   const Stamp stamp = stamp_of(call, ++calls_);
   receives_ = {.notes = call.notes | (team.has_board() ? 0 : note::out_of_date), .stamp = stamp};
+  history_.note_own(static_cast<std::uint32_t>(calls_), stamp);
+  waits_long_at_ = never;
+  has_told_neighbours_ = false;
   team.begin_call(roster(), stamp);
   task_.emplace(carry_out(*this)).start();
 }
@@ -39,6 +43,26 @@ std::optional<Outcome> Member::take_outcome() {
   outcome.notes = notes();
   outcome.is_truncated |= receives_.is_truncated;
   return outcome;
+}
+
+bool Member::has_waited_long(Instant now) {
+  waits_long_at_ = std::min(waits_long_at_, now + timeouts::long_collective);
+  return now > waits_long_at_;
+}
+
+// Each team is a circle. So are the leaders, along the links that a barrier uses.
+void Member::compare_with_neighbours() {
+  differs_from_neighbour_ = history_.shows_mismatch();
+  if (std::exchange(has_told_neighbours_, true)) return;
+  const Roster& all = roster();
+  const auto tell = [&](int rank) {
+    if (rank == all.rank) return;
+    carrier_.send(
+        {all.seats[rank].rank, notice_bit | team.tag(), static_cast<std::uint32_t>(calls_)}, {},
+        nullptr);
+  };
+  tell(all.mates()[(all.place + 1) % all.mate_count()]);
+  if (all.place == 0) tell(all.ranks_at(-1).front());
 }
 
 Address Member::address(int first, int count, std::size_t bytes, std::size_t stride) const {

@@ -1,6 +1,7 @@
 // One rank's part in the collectives of one roster: what the algorithms work with, and wait for.
 #pragma once
 
+#include "rank/collectives/call_history.h"
 #include "rank/collectives/copying.h"
 #include "rank/collectives/task.h"
 #include "rank/collectives/team.h"
@@ -24,6 +25,13 @@ class Member {
     if (!task_->has_ended() && !is_mismatched()) wait_.coroutine.resume();
   }
   std::optional<Outcome> take_outcome();
+
+  // For a call that cannot go on. Once the first says yes, repeat the second.
+  bool has_waited_long(Instant now);
+  void compare_with_neighbours();
+  void take_notice(const Label& label) {
+    history_.note_told(label.peer, label.data, label.tag & stamp_mask);
+  }
 
   // ---- For the algorithms.
 
@@ -96,7 +104,9 @@ class Member {
     bool (*is_over)(void* condition) = nullptr;
   };
 
-  bool is_mismatched() const { return team.is_mismatched() || receives_.is_mismatched; }
+  bool is_mismatched() const {
+    return team.is_mismatched() || receives_.is_mismatched || differs_from_neighbour_;
+  }
   // A long call that never has to wait still lets go of the engine now and then.
   bool has_time_left() { return ++waits_ % 256 != 0; }
 
@@ -108,6 +118,11 @@ class Member {
   unsigned waits_ = 0;  // in this call
   OpenMessages sends_;
   OpenMessages receives_;
+
+  CallHistory history_{memory_};
+  Instant waits_long_at_ = never;     // in this call
+  bool has_told_neighbours_ = false;  // of this call
+  bool differs_from_neighbour_ = false;
 };
 
 }  // namespace ferry::rank::collectives
