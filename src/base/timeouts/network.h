@@ -144,6 +144,9 @@ constexpr Duration channel_acknowledge = 500ms;
 // The silence after which a link with outstanding work is probed. Only traffic shows that a link is
 // broken.
 constexpr Duration channel_probe = 2s;
+// The interval between a sender's calls for credit, while a one-sided call waits behind its
+// messages. It is a little over relief_interval, so that each call earns a relief.
+constexpr Duration channel_call_for_credit = 270ms;
 // How long a link is probed in vain before a new one is made. That is long, since most such peers
 // are computing, unless the link is known to pass NAT or a proxy.
 constexpr Duration open_link_silence = 10min;

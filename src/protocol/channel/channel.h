@@ -28,6 +28,7 @@ struct LinkState {
   bool acknowledge_now = false;       // set until the next header has been begun
   Instant probe_at = never;  // when to write to a silent peer; never if the link is at rest
   std::uint32_t unanswered_probes = 0;  // since the last frame header
+  Instant call_for_credit_at = never;   // never, unless an order waits for credit
   bool is_translated = false;           // as the agent has said
 
   bool marker_due = false;      // no new frame is begun once this is set

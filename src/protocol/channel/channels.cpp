@@ -83,6 +83,7 @@ void Channels::tend_link(Channel& channel) {
   if (std::exchange(channel.used, false)) channel.last_used = now_;
   if (is_due(channel.link.acknowledge_at)) acknowledge(channel);
   if (channel.is_open()) probe_if_silent(channel);
+  if (channel.is_open()) call_for_credit(channel);
   if (!channel.is_open()) return;
   if (channel.at_rest() && is_due(channel.idle_since() + limits.close_idle_after)) {
     close_link(channel);
@@ -104,6 +105,17 @@ void Channels::probe_if_silent(Channel& channel) {
     return close_link(channel);
   }
   if (channel.is_relayed) shared_.host.probe_by_relay(channel.peer);
+  link.acknowledge_now = true;
+  pump(channel);
+}
+
+// A peer that is not in MPI relieves its senders only when an acknowledgement says that an order
+// waits.
+void Channels::call_for_credit(Channel& channel) {
+  LinkState& link = channel.link;
+  if (!channel.outbox.holds_orders()) return void(link.call_for_credit_at = never);
+  if (link.call_for_credit_at != never && !is_due(link.call_for_credit_at)) return;
+  tick_by(link.call_for_credit_at = now_ + shared_.limits.call_for_credit_after);
   link.acknowledge_now = true;
   pump(channel);
 }

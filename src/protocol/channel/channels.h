@@ -110,6 +110,7 @@ class Channels {
   bool is_due(Instant instant);
   void tend_link(Channel& channel);
   void probe_if_silent(Channel& channel);
+  void call_for_credit(Channel& channel);
   [[gnu::cold]] void stop_job(Channel& channel, std::string_view what);
 
   // sending.cpp

@@ -83,6 +83,7 @@ struct Limits {
 
   Duration acknowledge_within = timeouts::channel_acknowledge;
   Duration probe_after = timeouts::channel_probe;
+  Duration call_for_credit_after = timeouts::channel_call_for_credit;
   Duration flush_within = timeouts::channel_flush;
   Duration active_for = timeouts::channel_active;
   Duration close_idle_after = timeouts::channel_idle;
