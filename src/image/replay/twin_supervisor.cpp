@@ -101,6 +101,10 @@ std::int64_t TwinSupervisor::answer(const seccomp_notif& call) {
       return -ENOTTY;
     case SYS_clone3:
       return -ENOSYS;  // so that the C library uses clone, whose flags the filter sees
+    case SYS_rt_sigqueueinfo:
+      // The C library sends signal 0 at the end of an aio_write, and fails the write if that fails.
+      if (static_cast<int>(arguments[1]) == 0) return 0;
+      break;
     default:
       break;
   }
