@@ -1,13 +1,13 @@
-# An MPI program under ThreadSanitizer exits with 66
+# ThreadSanitizer reported races in ferry's library
 
-**Symptom.** With no move, the sanitizer reports races between the program's thread and ferry's, in libferry.so.
+**Symptom.** An MPI program without threads exited with 66.
 
-**Cause.** It sees that library's calls to the C library, but not its lock.
+**Cause.** The sanitizer sees the library's calls of the C library, but not the atomics of the engine's lock.
 
-**Fix.** None. Having the sanitizer ignore ferry's thread, by `AnnotateIgnoreReadsBegin`, silenced Clang 19's. GCC 12's still reported races on the descriptors of links. To tell it of the lock was not tried: that would order the program's threads at each MPI call, and hide their races.
+**Fix.** The lock tells the sanitizer, if there is one.
 
-**Cost.** None.
+**Cost.** A test of a null pointer at each lock and unlock.
 
-**Test.** `mpi/mpi-under-thread-sanitizer`, which is expected to fail.
+**Test.** `mpi/mpi-under-thread-sanitizer`.
 
-**Found by.** The fixer of memory-sanitizer, by trying the other sanitizers.
+**Found by.** An independent tester (a model).

@@ -6,11 +6,23 @@
 #include <cstdint>
 #include <mutex>
 
+// ThreadSanitizer sees this library's calls of the C library, but not its atomics. These tell it of
+// the lock. They are null in any other program.
+// NOLINTBEGIN(bugprone-reserved-identifier,readability-identifier-naming)
+extern "C" [[gnu::weak, gnu::visibility("default")]] void __tsan_acquire(void* address);
+extern "C" [[gnu::weak, gnu::visibility("default")]] void __tsan_release(void* address);
+// NOLINTEND(bugprone-reserved-identifier,readability-identifier-naming)
+
 namespace ferry::rank {
 
 class Mutex {
  public:
-  bool try_lock() { return !held_.exchange(true, std::memory_order_acquire); }
+  bool try_lock() {
+    if (held_.exchange(true, std::memory_order_acquire)) return false;
+    if (&__tsan_acquire != nullptr) [[unlikely]]
+      __tsan_acquire(this);
+    return true;
+  }
 
   void lock() {
     while (!try_lock()) [[unlikely]] {
@@ -19,6 +31,8 @@ class Mutex {
   }
 
   void unlock() {
+    if (&__tsan_release != nullptr) [[unlikely]]
+      __tsan_release(this);
     held_.store(false, std::memory_order_release);
     std::atomic_signal_fence(std::memory_order_seq_cst);
     if (wanted_.load(std::memory_order_relaxed) != 0) [[unlikely]] {
