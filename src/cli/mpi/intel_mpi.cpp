@@ -9,6 +9,8 @@ void set_up_intel_mpi(const protocol::JobSpec& spec, Variables& variables) {
   if (spec.native) return;
   variables.require("I_MPI_FABRICS", "ofi");
   variables.require("I_MPI_OFI_PROVIDER", protocol::provider_name);
+  // It would open an endpoint for each thread, and the provider has one.
+  variables.require("I_MPI_THREAD_SPLIT", "0");
 }
 
 }  // namespace ferry::cli::mpi
