@@ -6,11 +6,11 @@
 
 **Fix.** The job stops with 125 and an error that names the cause and the manual, once such an MPI turns to its launcher. It cannot go on: the program's other calls would miss their wrappers too.
 
-**Still open.** Under `RTLD_DEEPBIND` the MPI's calls to the C library miss ferry as well. ferry could refuse the `dlopen`, but would then stop programs that never start that MPI.
-Open MPI 5 fails with its own error. A check in ferry's `PMIx_Init` was tried, but the library gives up before that, at the settings that are meant for series 4.
+Under `RTLD_DEEPBIND` the MPI's calls to the C library missed ferry as well. Refusing the `dlopen` would stop programs that never start that MPI. So ferry binds the library's `write` and `PMIx_Init` to its own when it is loaded.
+For Open MPI 5, a check in `PMIx_Init` alone failed: the library gave up before that, at a setting that is meant for series 4. ferry now removes that setting when the library is loaded.
 
 **Cost.** None.
 
-**Test.** `mpi/mpi-by-handle`. `mpi/mpi-behind-deepbind` and `mpi/open-mpi-5-by-handle` are expected to fail.
+**Test.** `mpi/mpi-by-handle`, `mpi/mpi-behind-deepbind` and `mpi/open-mpi-5-by-handle`.
 
 **Found by.** A tester of the MPI layer.

@@ -6,12 +6,15 @@
 
 #include <algorithm>
 #include <array>
+#include <cstdlib>
 #include <string_view>
 #include <utility>
 
+#include "protocol/mpi_variables.h"
 #include "rank/export.h"
 #include "rank/mpi/absent_calls.h"
 #include "rank/mpi/loaded_objects.h"
+#include "rank/mpi/missed_wrappers.h"
 #include "rank/own_release.h"
 #include "rank/symbols.h"
 
@@ -34,14 +37,12 @@ bool asks_for_mpi(const Object& object) {
   return asks;
 }
 
-bool calls_dlsym(const Object& object) {
-  bool calls = false;
-  const auto look = [&](const Import& import) {
-    calls |= std::string_view(import.name) == "dlsym";
-  };
+bool calls(const Object& object, std::string_view name) {
+  bool is_found = false;
+  const auto look = [&](const Import& import) { is_found |= import.name == name; };
   object.for_each_import(object.data_relocations(), look);
   object.for_each_import(object.call_relocations(), look);
-  return calls;
+  return is_found;
 }
 
 template <class Visit>
@@ -108,7 +109,7 @@ FERRY_EXPORT void __gmon_start__() {
   const Object caller = object_at(__builtin_return_address(0));
   if (!is_hidden && asks_for_mpi(caller)) hide_once();
   if (!is_hidden && calls(caller, "dlsym")) hide_absent_calls_from_dlsym();
-  if (*caller.path == '\0') return hide_job_from_mpirun(caller);
+  if (*caller.path == '\0') return;
   bind_to_private_stub(caller);
   lead_to_launcher(caller);
 }

@@ -90,6 +90,12 @@ std::size_t number_for_group(std::string_view name, std::span<const pmix_proc_t>
   return hash(fmt::format("{} {}", group, times_made[group]++));
 }
 
+// A program may also use PMIx by itself, before it starts MPI.
+bool is_open_mpi_5_starting() {
+  const auto* const state = find_next<const std::int32_t>("ompi_mpi_state");
+  return state != nullptr && *state != 0 && find_next_symbol("ompi_mpi_instance_init") != nullptr;
+}
+
 }  // namespace
 
 void take_over_pmix() {
@@ -98,6 +104,7 @@ void take_over_pmix() {
 }
 
 FERRY_EXPORT pmix_status_t PMIx_Init(pmix_proc_t* self, pmix_info_t* info, std::size_t count) {
+  if (!taken_over && is_open_mpi_5_starting()) stop_if_wrappers_were_missed();
   const pmix_status_t status = FERRY_REAL(PMIx_Init)(self, info, count);
   if (!taken_over || (status != PMIX_SUCCESS && status != PMIX_ERR_UNREACH)) return status;
   ++users;
