@@ -45,6 +45,14 @@ bool calls(const Object& object, std::string_view name) {
   return is_found;
 }
 
+// Open MPI 4's mpirun refuses to run within a rank. With these variables it would crash first.
+void hide_job_from_mpirun(const Object& program) {
+  if (!calls(program, "orte_submit_init")) return;
+  unsetenv(protocol::job_number_variable);
+  unsetenv("OMPI_MCA_pmix");
+  unsetenv("OMPI_MCA_orte_create_session_dirs");
+}
+
 template <class Visit>
 void for_each_mpi_import(const Object& library, Visit visit) {
   const auto filter = [&](const Import& import) {
@@ -109,7 +117,7 @@ FERRY_EXPORT void __gmon_start__() {
   const Object caller = object_at(__builtin_return_address(0));
   if (!is_hidden && asks_for_mpi(caller)) hide_once();
   if (!is_hidden && calls(caller, "dlsym")) hide_absent_calls_from_dlsym();
-  if (*caller.path == '\0') return;
+  if (*caller.path == '\0') return hide_job_from_mpirun(caller);
   bind_to_private_stub(caller);
   lead_to_launcher(caller);
 }
