@@ -1,12 +1,17 @@
-# Short messages pile up in a rank that waits for a slow peer
+# A rank that waited for a slow peer took in all that a third would send
 
-**Symptom.** With no move, rank 0 waited for rank 2 and meanwhile took in all 250 MiB that rank 1 sent in messages of 32 KiB. Under `mpirun` on one node it does not.
+**Symptom.** Its memory grew by a quarter every 250 ms.
 
-**Cause.** While a program calls MPI and receives nothing, [its bound rises](../flow-control.md) by a quarter every 250 ms.
+**Cause.** A rank could not tell such a wait from one that only [a relief](../flow-control.md) can end.
 
-**Fix.** None. Rank 2 may be waiting for rank 1, and rank 0 cannot know. With a fixed bound such a program hangs, although it ends under its own
-launcher: `test_a_rank_takes_in_what_it_must_pass_over` is one. Asking rank 2 does not help, since it may poll or watch a file.
+**Fix.** A rank that withholds credit asks those that it waits for: the sources of its receives and probes, the receivers of its open sends, and the rank that it awaits on a board. They ask on.
+One that lacks credit answers, and so does one that cannot tell whom it waits for. A rank that computes stays silent, and then the bound rises by only 1 MiB a second.
 
-**Test.** `mpi/flood-beside-slow-peer`, which is expected to fail.
+**Still open.** That is no fixed bound. With one, a job would hang if the slow rank waits for the sender outside MPI, as for a file.
+The quick rise stays where a wait names no source, and under Open MPI 5, which shows ferry no receive.
 
-**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.
+**Cost.** Two empty messages in each interval along such waits. A program whose slow rank does wait for the sender outside MPI needs a second for each MiB beyond 32.
+
+**Test.** `mpi/flood-beside-slow-peer` and `mpi/flood-beside-distant-slow-rank`.
+
+**Found by.** An independent tester (a model).
