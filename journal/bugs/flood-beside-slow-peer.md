@@ -14,4 +14,4 @@ The quick rise stays where a wait names no source, and under Open MPI 5, which s
 
 **Test.** `mpi/flood-beside-slow-peer` and `mpi/flood-beside-distant-slow-rank`.
 
-**Found by.** An independent tester (a model).
+**Found by.** Not recorded. It turned up while other bugs were being fixed and checked.
