@@ -4,9 +4,16 @@
 
 **Cause.** Since [a drain made such sends fail](bsend-refused-in-freeze.md), they wait for room without a deadline.
 
-**Fix.** None. A deadline was tried first, and ended jobs during long freezes. One that does not run during freezes would still refuse the sends to a
-rank that is only catching up, or is on a paused node. MPI calls an overflow an error of the program, so the wait stays.
+**Fix.** The send fails once its wait is shown to be a deadlock: all receivers of its copies wait for room too, and so do all of theirs. `overflow_watch.h` has the method.
+A rank that is frozen, computes or receives gives no answer, and so keeps the wait alive.
 
-**Test.** `mpi/bsend-overflow-waits`, which is expected to fail.
+A deadline was tried first, and ended jobs during long freezes. One that does not run during freezes would still refuse the sends to a
+rank that is only catching up, or is on a paused node.
+
+**Still open.** The wait stays if a receiver waits in another call, such as a barrier. So it does under Open MPI 4, with `MPI_THREAD_MULTIPLE` or an open session, and if the copies are on several communicators besides the world.
+
+**Cost.** Empty messages between ranks that have waited for room for over 0.5 s.
+
+**Test.** `mpi/bsend-overflow-waits` and `mpi/bsend-chain-ends-at-slow-rank`. `mpi/bsend-overflow-under-open-mpi-4` is expected to fail.
 
 **Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

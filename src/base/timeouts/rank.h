@@ -109,6 +109,9 @@ constexpr Duration wait_chain_pause = 20ms;
 // How long a rank believes that its wait depends on a sender that is held back. The next answer may
 // have to pass several sleeping ranks.
 constexpr Duration wait_chain_answer_holds = 1s;
+// How long a buffered send waits for room before it asks whether its receivers do too. The rounds
+// of questions take at least as long again.
+constexpr Duration full_send_buffer = 500ms;
 // How long a rank believes that another is frozen, if no later answer comes. The tree repairs
 // itself sooner.
 constexpr Duration freeze_answer_holds = 10s;

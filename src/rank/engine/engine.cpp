@@ -181,7 +181,7 @@ void Engine::offered(const Envelope& envelope, std::size_t bytes, std::uint64_t 
 }
 
 [[gnu::flatten]] void Engine::arrived_whole(const Envelope& envelope, ByteView message) {
-  if (Lane{envelope.lane} == Lane::pmi && envelope.tag != 0) [[unlikely]]
+  if (Lane{envelope.lane} == Lane::pmi && WaitChain::has_tag(envelope.tag)) [[unlikely]]
     return wait_chain_.take(label_of(envelope));
   mailbox_.take_whole(Lane{envelope.lane}, label_of(envelope), message);
 }

@@ -20,6 +20,7 @@ class WaitChain {
   // Of empty messages on Lane::pmi, whose own have the tag 0.
   static constexpr std::uint64_t question_tag = 1;
   static constexpr std::uint64_t answer_tag = 2;
+  static bool has_tag(std::uint64_t tag) { return tag == question_tag || tag == answer_tag; }
 
   explicit WaitChain(std::pmr::memory_resource& memory) : askers_(&memory), asked_(&memory) {}
 

@@ -7,6 +7,7 @@
 
 #include "base/bytes.h"
 #include "rank/endpoint.h"
+#include "rank/mpi/sessions.h"
 
 namespace ferry::rank::mpi {
 namespace {
@@ -21,6 +22,29 @@ std::int64_t request_bytes_on(Handle communicator) {
   FERRY_MPI(_Comm_size, communicator, &size);
   if (size == 1) FERRY_MPI(_Comm_test_inter, communicator, &is_between_groups);
   return size == 1 && is_between_groups == 0 ? overhead_min : estimate;
+}
+
+// Another thread may yet receive, and a session's ranks cannot be looked up in the world.
+bool can_judge_waits() {
+  constexpr int thread_multiple_min = 3;
+  int level = 0;
+  return !has_open_session() && one_sided::take_over_windows() &&
+         FERRY_MPI(_Query_thread, &level) == 0 && level < thread_multiple_min;
+}
+
+Rank rank_in_job(int peer, Handle communicator) {
+  int is_between_groups = 0;
+  FERRY_MPI(_Comm_test_inter, communicator, &is_between_groups);
+  Handle own = 0;
+  Handle all = 0;
+  int rank = 0;
+  is_between_groups != 0 ? FERRY_MPI(_Comm_remote_group, communicator, &own)
+                         : FERRY_MPI(_Comm_group, communicator, &own);
+  FERRY_MPI(_Comm_group, one_sided::library.world, &all);
+  FERRY_MPI(_Group_translate_ranks, own, 1, &peer, all, &rank);
+  FERRY_MPI(_Group_free, &own);
+  FERRY_MPI(_Group_free, &all);
+  return rank;
 }
 
 // Neither spelling of MPI_BUFFER_AUTOMATIC.
@@ -89,8 +113,24 @@ bool SendCopies::has_ended(Copy& copy) {
   Status status{};
   int ended = 0;
   FERRY_MPI(_Test, &copy.request, &ended, status.data());
-  if (ended != 0) memory_bytes_ -= copy.memory_bytes;
-  return ended != 0;
+  if (ended == 0) return false;
+  memory_bytes_ -= copy.memory_bytes;
+  overflow_.restart();
+  return true;
+}
+
+// Any communicator but the present call's, and the world, may have been freed.
+bool SendCopies::waits_for_ever(Handle communicator) {
+  using one_sided::library;
+  if (!overflow_.is_due(Clock::now()) || !can_judge_waits()) return false;
+  std::set<std::pair<Handle, int>> peers;
+  for (const Copy& copy : copies_) peers.emplace(library.handle(copy.communicator), copy.peer);
+  std::set<Rank> receivers;
+  for (const auto& [handle, peer] : peers) {
+    if (handle != library.handle(communicator) && handle != library.world) return false;
+    receivers.insert(rank_in_job(peer, handle));
+  }
+  return overflow_.waits_for_ever(receivers);
 }
 
 // There must be a copy. Only the first test may sleep.
@@ -123,14 +163,20 @@ std::optional<int> SendCopies::send_counted(const Message& message, const char* 
   note_test_entered();
   while (!copies_.empty() && has_ended(copies_.front())) copies_.pop_front();
   note_test_returned();
-  for (;; wait_a_little(lock)) {
+  for (overflow_.restart();; wait_a_little(lock)) {
     const std::optional<std::int64_t> bytes_max = memory_bytes_max();
     if (!bytes_max || bytes < 0 || bytes + request_bytes > *bytes_max) return std::nullopt;
     if (memory_bytes_ + bytes + request_bytes <= *bytes_max) break;
+    if (waits_for_ever(communicator)) {
+      constexpr int buffer_error = 1;  // MPI_ERR_BUFFER in every library
+      lock.unlock();
+      FERRY_MPI(_Comm_call_errhandler, communicator, buffer_error);
+      return buffer_error;
+    }
   }
 
-  Copy copy{std::make_unique_for_overwrite<std::byte[]>(bytes), bytes + request_bytes,
-            communicator};
+  Copy copy{std::make_unique_for_overwrite<std::byte[]>(bytes), bytes + request_bytes, communicator,
+            peer};
   Count packed = 0;
   int error = calls.pack(buffer, static_cast<Count>(count), type, copy.data.get(), bytes, &packed,
                          communicator);

@@ -10,6 +10,7 @@
 #include <optional>
 
 #include "rank/mpi/one_sided/library.h"
+#include "rank/mpi/overflow_watch.h"
 
 namespace ferry::rank::mpi {
 
@@ -46,6 +47,7 @@ class SendCopies {
     std::unique_ptr<std::byte[]> data;
     std::int64_t memory_bytes = 0;
     Handle communicator = 0;
+    int peer = 0;
     Handle request = 0;
   };
   using Lock = std::unique_lock<std::mutex>;
@@ -54,10 +56,12 @@ class SendCopies {
   std::optional<int> send_counted(const Message& message, const char* suffix);
   std::optional<std::int64_t> memory_bytes_max() const;
   bool has_ended(Copy& copy);
+  bool waits_for_ever(Handle communicator);
   void wait_a_little(Lock& lock);
 
   const Handle packed_type_;
   std::mutex mutex_;
+  OverflowWatch overflow_;
   std::map<Handle, std::pair<const void*, std::int64_t>> attached_;  // each owner's buffer and size
   std::list<Copy> copies_;                                           // oldest first
   std::int64_t memory_bytes_ = 0;                                    // of all copies
