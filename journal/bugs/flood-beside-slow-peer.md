@@ -12,6 +12,6 @@ The quick rise stays where a wait names no source, and under Open MPI 5, which s
 
 **Cost.** Two empty messages in each interval along such waits. A program whose slow rank does wait for the sender outside MPI needs a second for each MiB beyond 32.
 
-**Test.** `mpi/flood-beside-slow-peer` and `mpi/flood-beside-distant-slow-rank`.
+**Test.** `mpi/flood-beside-slow-peer` and `mpi/flood-beside-distant-slow-rank`. `mpi/flood-under-open-mpi-5` is expected to fail.
 
 **Found by.** Not recorded. It turned up while other bugs were being fixed and checked.
