@@ -114,6 +114,12 @@ def test_lengths_that_have_no_right_answer_stop_the_job(ferry: Ferry, mistake: s
     assert run.status == 125 and "the ranks of a collective disagree" in run.stderr and run.stdout == ""
 
 
+@pytest.mark.parametrize("nodes", [1, 2])
+def test_a_barrier_after_a_wrong_count_of_0_stops_the_job(ferry: Ferry, nodes: int) -> None:
+    run = ferry.run("--local", nodes, "-n", 4, program("collectives/count_of_0"))
+    assert run.status == 125 and "the ranks of a collective disagree" in run.stderr
+
+
 def test_a_profiling_tool_sees_the_programs_calls_and_no_others(ferry: Ferry, build: Build) -> None:
     run = ferry.run("--local", 1, "-n", 3, build("collectives/mixed"), 1, 20, 12, WARM_ROUNDS,
                     env=preload_counter(ferry, "-DAS_TOOL"))
@@ -140,6 +146,18 @@ def test_every_result_is_right_while_ranks_meet_and_part(ferry: Ferry, build: Bu
         job.move(here if turn % 2 else [choices.choice(here)],
                  choices.choice([node for node in NODES if node != source]),
                  "--method", ["pre-copy", "stop-and-copy", "replay"][turn % 3])
+        wait_for_rounds(job)
+    finish(ferry, job)
+
+
+@pytest.mark.parametrize("spares, moves", [(2, [([1], "local1"), ([2], "local2")]), (1, [([2, 3], "local0")])],
+                         ids=["parting", "meeting"])
+def test_no_move_changes_who_carries_out_a_reduction(ferry, build, spares, moves):
+    job = ferry.start("--local", 3, "--spares", spares, "--slots", 4, "-n", 4, build("collectives/who_reduces"),
+                      env=preload_counter(ferry))
+    wait_for_rounds(job)
+    for ranks, node in moves:
+        job.wait_running().move(ranks, node)
         wait_for_rounds(job)
     finish(ferry, job)
 

@@ -86,6 +86,9 @@ constexpr Duration seat_answer = 1s;
 // How long a short broadcast, gather or scatter waits for readers that are far behind. It then goes
 // by messages, since a reader may be waiting for something that the writer does later.
 constexpr Duration full_board = 250ms;
+// How long a rank waits in a collective before it checks that its neighbours are in the same one.
+// Few steps and few freezes are longer, so a correct program seldom pays for the messages.
+constexpr Duration long_collective = 5s;
 
 // ---- Other waits.
 
@@ -101,6 +104,14 @@ constexpr Duration fork_gate_poll_interval = 2ms;
 // The interval between reliefs of the senders that a crowded rank holds back. A sender that waits
 // for a core pauses for less. A program that needs 1 GB buffered waits for 16 of them.
 constexpr Duration relief_interval = 250ms;
+// The least time between a rank's looks at whom it waits for, each of which reads all its receives.
+constexpr Duration wait_chain_pause = 20ms;
+// How long a rank believes that its wait depends on a sender that is held back. The next answer may
+// have to pass several sleeping ranks.
+constexpr Duration wait_chain_answer_holds = 1s;
+// How long a buffered send waits for room before it asks whether its receivers do too. The rounds
+// of questions take at least as long again.
+constexpr Duration full_send_buffer = 500ms;
 // How long a rank believes that another is frozen, if no later answer comes. The tree repairs
 // itself sooner.
 constexpr Duration freeze_answer_holds = 10s;

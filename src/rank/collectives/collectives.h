@@ -26,17 +26,26 @@ class Collectives {
   // Begins the call, or goes on with it. It looks so often for what it awaits on a board.
   Progress advance(const Call& call, int looks);
 
+  // `visit` gets each rank that a call awaits on a board.
+  void for_each_awaited(auto visit) const {
+    for (const auto& [roster, member] : members_) {
+      if (member.is_in_call() && member.team.waits_for_board()) visit(member.team.awaited_rank());
+    }
+  }
+
   // Call this before a thread sleeps. If it returns true, a message comes when a call can go on.
   bool prepare_to_sleep();
 
  private:
   bool take_completions();
+  void take_notices();
   bool can_go_on(Member& member);
   bool can_go_on_soon(Member& member, int looks);
 
   Carrier& carrier_;
   std::pmr::memory_resource& memory_;
   std::pmr::map<std::uint64_t, Member> members_;  // by roster
+  unsigned calls_ = 0;
 };
 
 }  // namespace ferry::rank::collectives

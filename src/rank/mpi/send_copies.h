@@ -10,6 +10,7 @@
 #include <optional>
 
 #include "rank/mpi/one_sided/library.h"
+#include "rank/mpi/overflow_watch.h"
 
 namespace ferry::rank::mpi {
 
@@ -30,9 +31,9 @@ class SendCopies {
  public:
   explicit SendCopies(Handle packed_type) : packed_type_(packed_type) {}
 
-  void attach(const void* buffer, std::int64_t bytes);
+  void attach(Handle owner, const void* buffer, std::int64_t bytes);
   // Waits for all sends once no buffer is left.
-  void detach(const void* buffer);
+  void detach(Handle owner);
   void detach_all();
   // Waits for the sends on one communicator, or on all. Their requests keep it alive.
   void await_sends(std::optional<Handle> communicator = {});
@@ -46,6 +47,7 @@ class SendCopies {
     std::unique_ptr<std::byte[]> data;
     std::int64_t memory_bytes = 0;
     Handle communicator = 0;
+    int peer = 0;
     Handle request = 0;
   };
   using Lock = std::unique_lock<std::mutex>;
@@ -54,13 +56,15 @@ class SendCopies {
   std::optional<int> send_counted(const Message& message, const char* suffix);
   std::optional<std::int64_t> memory_bytes_max() const;
   bool has_ended(Copy& copy);
+  bool waits_for_ever(Handle communicator);
   void wait_a_little(Lock& lock);
 
   const Handle packed_type_;
   std::mutex mutex_;
-  std::map<const void*, std::int64_t> attached_;  // the size of each buffer
-  std::list<Copy> copies_;                        // oldest first
-  std::int64_t memory_bytes_ = 0;                 // of all copies
+  OverflowWatch overflow_;
+  std::map<Handle, std::pair<const void*, std::int64_t>> attached_;  // each owner's buffer and size
+  std::list<Copy> copies_;                                           // oldest first
+  std::int64_t memory_bytes_ = 0;                                    // of all copies
 };
 
 }  // namespace ferry::rank::mpi
