@@ -13,10 +13,10 @@ That is worse than waiting for a dead one, so that part was undone.
 That launcher now asks Slurm which of the job's nodes are still allocated, and runs a step there that lists their listening ports. It ends only if each of them answers without the agent's port. A firewall can only make that step fail.
 
 **Still open.** A later job cannot tell such a step from that
-of a running job with another `FERRY_HOME`, so it hands no node back, and says why.
+of a running job with another `FERRY_HOME`, so it hands no node back unless [the launcher has noted the step's end](hand-back-after-reboot.md).
 
 **Cost.** After a reboot, a launcher that is out of touch runs such steps at growing intervals. It still waits while another allocation of the user has one of the job's nodes.
 
-**Test.** `control/batch-job-after-reboot`, `control/firewall-after-reboot`, `control/launcher-after-reboot`, `control/last-agent-lost-after-reboot`. `control/hand-back-after-reboot` is expected to fail.
+**Test.** `control/batch-job-after-reboot`, `control/firewall-after-reboot`, `control/launcher-after-reboot`, `control/last-agent-lost-after-reboot`.
 
 **Found by.** A tester of the operator's commands.

@@ -92,16 +92,6 @@ std::string ferry_home() {
   return std::string(user != nullptr ? user->pw_dir : "") + "/.ferry";
 }
 
-Result<net::Key> load_root_key(const std::string& path) {
-  const std::string chosen = path.empty() ? ferry_home() + "/key" : path;
-  auto key = net::Key::load(chosen);
-  if (key || key.error().error_number != ENOENT) return key;
-  return fail(
-      "there is no key file {0}; make one with (umask 077; openssl rand -hex 32 > {0}) and "
-      "copy it to every node",
-      chosen);
-}
-
 std::string format_job_id(JobId job) {
   return fmt::format("{:016x}", job);
 }

@@ -28,9 +28,6 @@ struct Contact {
 // $FERRY_HOME, or ~/.ferry.
 std::string ferry_home();
 
-// The key of standing agents. An empty path means $FERRY_HOME/key.
-Result<net::Key> load_root_key(const std::string& path);
-
 std::string format_job_id(JobId job);
 
 Result<Contact> parse_contact(std::string_view text);  // its credentials are a ticket

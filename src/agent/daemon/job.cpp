@@ -137,7 +137,7 @@ struct Job::Parts {
             .on_signal = [this](int number) { ranks.signal_all(number); },
             .on_job_exit = [this](const protocol::JobExit&) { end(); },
             .on_absent = [this](const protocol::tree::Absent& absent) { invite(absent); },
-            .on_replaced = [this] { on_over(); },
+            .on_replaced = [this] { contact.remove(ContactPublisher::Removal::only_key, on_over); },
             .on_node_timeout = [this](Duration timeout) { use_node_timeout(timeout); },
             .on_new_machine = [this](const auto& replacement) { use_machine(replacement); },
             .on_hold_news = [this](const auto& entry) { moves.hear_of_holds({entry}); }};

@@ -5,6 +5,7 @@
 #include "agent/contact.h"
 #include "agent/request.h"
 #include "base/timeouts/job.h"
+#include "cli/launch/ended_steps.h"
 #include "cli/launch/launchers.h"
 #include "net/callee_state.h"
 
@@ -25,12 +26,14 @@ OtherSteps::OtherSteps(net::Loop& loop, const protocol::JobSpec& spec, Names nod
       own_step_(spec.agents.step_name),
       nodes_(std::move(nodes)),
       done_(std::move(done)) {
-  const auto hear = [this](const Result<scheduler::Steps>& steps) {
+  const auto hear = [this, id = spec.agents.allocation](const Result<scheduler::Steps>& steps) {
     if (!steps) return std::exchange(done_, nullptr)(tl::unexpected(steps.error()));
     if (steps->is_in_doubt)
       return std::exchange(
           done_, nullptr)(fail("the node that manages the allocation's steps lists none"));
-    examine(steps->listed);
+    std::vector<scheduler::Step> running = steps->listed;
+    std::erase_if(running, [&](const auto& step) { return has_step_ended(id, step.name); });
+    examine(running);
   };
   calls_.push_back(scheduler::steps_of(spec.agents.allocation)(loop, hear));
 }

@@ -147,17 +147,6 @@ Result<bool> Frozen::has_unreported_continuation(std::int32_t child) {
   return calls.fetch<siginfo_t>(report).si_code == CLD_CONTINUED;
 }
 
-Result<std::int32_t> Frozen::other_thread_with_child(int host_pid) {
-  for (const auto& [thread, context] : tracee_.threads()) {
-    if (thread == tracee_.pid()) continue;
-    const std::string children =
-        FERRY_TRY(read_proc(thread, fmt::format("task/{}/children", thread)));
-    if (std::ranges::count(words_of(children), std::to_string(host_pid)) > 0)
-      return own_thread_id(thread);
-  }
-  return 0;
-}
-
 Result<Image> Frozen::capture(const FileTable& files) {
   Image image;
   image.inherited = FERRY_TRY(read_inherited_properties(process_.kept->keeper_pid()));

@@ -30,8 +30,6 @@ class Frozen {
   Result<PendingSignals> late_signals(const Image& image);
 
   const UsageHere& used_here() const { return used_here_; }  // as of capture()
-  // The own id of the thread that is this child's parent, or zero for the main thread.
-  Result<std::int32_t> other_thread_with_child(int host_pid);
   Result<bool> has_unreported_continuation(std::int32_t child);
   Result<ResourceUsage> read_usage_of_zombie(std::int32_t child);
 
