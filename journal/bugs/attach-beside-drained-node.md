@@ -4,7 +4,7 @@
 
 **Cause.** Only `ferry run` marked its host as needed. `ferry attach` took care only on its own job's nodes.
 
-**Fix.** On any other host it leaves the same mark.
+**Fix.** On any other host it leaves the same mark. On its own job's node it also asked about the wrong machine once that had been replaced (`operator/attach-on-replaced-machine`).
 
 **Cost.** Such a host must stay on until that command has been replaced.
 

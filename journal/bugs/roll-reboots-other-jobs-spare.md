@@ -6,7 +6,9 @@
 
 **Fix.** That hold has a holder of its own, and outlasts reboots. The roll lifts it in the other job's ledger when the node is back. The other job's own `roll` holder would not do: its terms belong to that job's rolls.
 
-**Cost.** If the rolled job ends during a turn, the other job needs `ferry undrain`. If two jobs roll one machine at once, the first to finish lifts a third job's hold. A job that has no agent there at the drain gets no hold.
+A second tester broke the first version twice. Of two jobs that rolled one machine, the first to finish lifted a third job's hold; now the last does (`operator/roll-lifts-other-rolls-hold`). And `ferry undrain`, which gives a turn up, left it (`operator/given-up-roll-holds-other-jobs-spare`).
+
+**Cost.** If the rolled job ends during a turn, the other job needs `ferry undrain`. A job that has no agent there at the drain gets no hold.
 
 **Test.** `operator/roll-reboots-other-jobs-spare-twice` and `operator/roll-reopens-other-jobs-spare`.
 

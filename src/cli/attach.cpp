@@ -32,7 +32,9 @@ bool may_be_shut_down(const Contact& contact) {
   if (nodes.empty()) return false;
   const auto overview = inquire(contact);
   return !overview || std::ranges::any_of(nodes, [&](NodeId node) {
-    return overview->nodes[node].report.cordon == protocol::Cordon::drained;
+    const protocol::NodeReport& report = overview->nodes[node].report;
+    const bool is_replaced = generation_of(report.incarnation) > contact.nodes[node].generation();
+    return is_replaced || report.cordon == protocol::Cordon::drained;
   });
 }
 

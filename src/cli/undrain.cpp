@@ -1,6 +1,7 @@
 // ferry undrain: calls off a drain, and lets the nodes take ranks again. A node whose agent is gone
 // gets a new one.
 #include "base/refusal.h"
+#include "cli/drain/other_jobs.h"
 #include "cli/moves/options.h"
 #include "cli/moves/summary.h"
 #include "cli/moves/this_host.h"
@@ -59,10 +60,8 @@ void restart_unreached(const Contact& contact, const move::Order& order, Complet
   }
 }
 
-std::map<NodeId, move::Order> orders_to_open(const Contact& contact,
+std::map<NodeId, move::Order> orders_to_open(const protocol::ledger::Ledger& ledger,
                                              std::span<const NodeId> nodes) {
-  protocol::ledger::Ledger ledger;
-  if (const auto overview = inquire(contact)) ledger.merge(overview->ledger_entries);
   std::map<NodeId, move::Order> orders;
   for (const NodeId node : nodes) orders.emplace(node, move::OpenOrder{ledger.entries_about(node)});
   return orders;
@@ -86,13 +85,19 @@ Result<int> run(const MoveArguments& options) {
   if (!nodes) return give_up(exit_bad_usage, nodes.error());
   const move::Order order =
       options.holder.empty() ? move::Order(move::OpenOrder{}) : move::ReleaseOrder{{*party}};
+  protocol::ledger::Ledger ledger;
+  if (options.holder.empty()) {
+    if (const auto overview = inquire(*contact)) ledger.merge(overview->ledger_entries);
+  }
   Completions completions = dispatch(
-      *contact, options.holder.empty() ? orders_to_open(*contact, *nodes) : to_each(*nodes, order),
+      *contact, options.holder.empty() ? orders_to_open(ledger, *nodes) : to_each(*nodes, order),
       options.limit());
   restart_unreached(*contact, order, completions);
   for (const auto& [node, completion] : completions) {
     if (!summary.add(*contact, node, completion)) continue;
     summary.add_opening(contact->nodes[node].name, completion->why_closed);
+    if (ledger.is_held(node, protocol::ledger::Holder::roll))
+      reopen_spares_of_other_jobs(*contact, node);
   }
   return summary.print();
 }

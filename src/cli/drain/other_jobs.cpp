@@ -111,12 +111,28 @@ Result<bool> drain_if_spare(const SharedNode& shared, const Contact& own, bool f
       .failure.empty();
 }
 
-// It goes to the ledger if the node has no agent of that job yet.
-Result<> lift_rolls_hold(const Contact& contact, NodeId node) {
-  const Contact job = FERRY_TRY(with_key(contact));
-  const protocol::tree::Overview overview = FERRY_TRY(inquire(job));
+struct HeldNode {
+  Contact job;
+  NodeId node = 0;
+  protocol::tree::Overview overview;
   protocol::ledger::Ledger ledger;
-  ledger.merge(overview.ledger_entries);
+};
+
+Result<HeldNode> read_holds(const Contact& contact, NodeId node) {
+  HeldNode held{FERRY_TRY(with_key(contact)), node, {}, protocol::ledger::Ledger()};
+  held.overview = FERRY_TRY(inquire(held.job));
+  held.ledger.merge(held.overview.ledger_entries);
+  return held;
+}
+
+void say_it_stays_closed(const Contact& job, NodeId node, const Error& error) {
+  say("{0} may need `ferry undrain --job {1} {0}`: {2}", job.nodes[node].name, job.name,
+      error.message);
+}
+
+// It goes to the ledger if the node has no agent of that job yet.
+Result<> lift_rolls_hold(const HeldNode& held) {
+  const auto& [job, node, overview, ledger] = held;
   if (!ledger.is_held(node, Holder::other_roll)) return {};
   const move::ReleaseOrder release{{{Holder::other_roll}}};
   const auto answer =
@@ -243,14 +259,22 @@ void reopen_spares_of_other_jobs(const Contact& own, NodeId node) {
     if (job.credentials.job != own.credentials.job && std::ranges::any_of(job.nodes, is_here))
       sharing.push_back(&job);
   }
+  std::vector<HeldNode> all;
   for (const Contact* job : those_that_answer(sharing, Clock::now() + timeouts::status_any)) {
     for (const NodeId theirs : job->all_nodes()) {
       if (!is_here(job->nodes[theirs])) continue;
-      if (const Result<> lifted = lift_rolls_hold(*job, theirs); !lifted) {
-        say("{0} needs `ferry undrain --job {1} {0}`: {2}", job->nodes[theirs].name, job->name,
-            lifted.error().message);
-      }
+      Result<HeldNode> held = read_holds(*job, theirs);
+      held ? all.push_back(std::move(*held)) : say_it_stays_closed(*job, theirs, held.error());
     }
+  }
+  // The rolls of all other jobs share one hold, which the last of them lifts.
+  const auto rolls = [](const HeldNode& held) {
+    return held.ledger.is_held(held.node, Holder::roll);
+  };
+  for (const HeldNode& held : all) {
+    if (std::ranges::count_if(all, rolls) > (rolls(held) ? 1 : 0)) continue;
+    if (const Result<> lifted = lift_rolls_hold(held); !lifted)
+      say_it_stays_closed(held.job, held.node, lifted.error());
   }
 }
 

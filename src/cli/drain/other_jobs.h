@@ -13,7 +13,7 @@ std::vector<std::string> drain_spares_of_other_jobs(const Contact& own,
                                                     std::span<const NodeId> nodes, bool for_roll,
                                                     Instant limit);
 
-// Once the node is back from its turn in a roll.
+// Once the node is back from its turn in a roll, or has been taken out of that.
 void reopen_spares_of_other_jobs(const Contact& own, NodeId node);
 
 // For each of these nodes of the job that another job needs, the reason. A job that has not
