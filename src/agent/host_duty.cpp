@@ -23,17 +23,19 @@ std::string prefix_of_marks() {
   return fmt::format("ferry-duty-{:x}-{} ", boot_number(), network_namespace_cookie());
 }
 
-constexpr std::string_view socket_prefix = "ferry-duty-";
+std::string prefix_of_sockets() {
+  return fmt::format("ferry-duty-{:x}-", boot_number());
+}
 
 std::string prefix_of_socket(const std::string& reason) {
   const std::string in_mark = reason.substr(0, memfd_name_bytes_max - prefix_of_marks().size());
-  return fmt::format("{}{:x}-", socket_prefix, std::hash<std::string>()(in_mark));
+  return fmt::format("{}{:x}-", prefix_of_sockets(), std::hash<std::string>()(in_mark));
 }
 
 void add_unreadable_duties(const std::vector<std::string>& known, std::vector<FoundDuty>& duties) {
   std::set<std::string> explained;
   for (const std::string& reason : known) explained.insert(prefix_of_socket(reason));
-  for (const auto& [inode, name] : net::list_abstract_sockets(socket_prefix)) {
+  for (const auto& [inode, name] : net::list_abstract_sockets(prefix_of_sockets())) {
     if (explained.contains(name.substr(0, name.rfind('-') + 1))) continue;
     const std::optional<uid_t> user = net::find_unix_socket_owner(inode, name);
     if (user == getuid())
