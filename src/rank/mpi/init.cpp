@@ -52,7 +52,8 @@ std::string name_in(const std::string& version) {
   std::replace(name.begin(), name.end(), '\t', ' ');
   const auto both_spaces = [](char left, char right) { return left == ' ' && right == ' '; };
   name.erase(std::unique(name.begin(), name.end(), both_spaces), name.end());
-  return name.empty() ? "of unknown make" : name;
+  if (!name.empty()) return name;
+  return find_next_symbol("PMPI_Init") == nullptr ? "a stub without PMPI_Init" : "of unknown make";
 }
 
 // Only the first call has an effect.
