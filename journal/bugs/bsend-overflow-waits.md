@@ -10,10 +10,10 @@ A rank that is frozen, computes or receives gives no answer, and so keeps the wa
 A deadline was tried first, and ended jobs during long freezes. One that does not run during freezes would still refuse the sends to a
 rank that is only catching up, or is on a paused node.
 
-**Still open.** The wait stays if a receiver waits in another call, such as a barrier. So it does under Open MPI 4, with `MPI_THREAD_MULTIPLE` or an open session, and if the copies are on several communicators besides the world.
+**Still open.** The wait stays if a receiver waits in another call, such as a barrier. So it does under Open MPI 4, whose own `mpirun` hangs too, with `MPI_THREAD_MULTIPLE` or an open session, and if the copies are on several communicators besides the world.
 
 **Cost.** Empty messages between ranks that have waited for room for over 0.5 s.
 
-**Test.** `mpi/bsend-overflow-waits` and `mpi/bsend-chain-ends-at-slow-rank`. `mpi/bsend-overflow-under-open-mpi-4` is expected to fail.
+**Test.** `mpi/bsend-overflow-waits` and `mpi/bsend-chain-ends-at-slow-rank`. `mpi/bsend-overflow-of-one-rank` is expected to fail.
 
 **Found by.** Not recorded. It turned up while other bugs were being fixed and checked.
