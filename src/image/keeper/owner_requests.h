@@ -32,7 +32,10 @@ enum class OwnerCall : std::uint32_t {
   send_signal,
   connect,  // the file is a socket, and the request has a path in another rank's scratch directory
   read_process,  // the request has the name of a file in /proc/PID, and the reply its contents
-  remove_input,  // the file is a directory; see input_removal.h
+  // In these the file is a directory; see lent_input.h.
+  remove_input,
+  locate_input,
+  link_input,
 };
 
 // Its data follow it in one packet, which carries the file's descriptor.
