@@ -100,7 +100,8 @@ class Namer {
     const std::vector<Slot*> others = FERRY_TRY(other_names_of(original));
     // A copy of another user's file could not have its owner, and a directory may hold such files.
     for (Slot* const other : others) {
-      if ((is_directory(&before) || !planning_.owns(before)) && has_earlier_name(*other, before))
+      if ((old_slot == nullptr || !old_slot->file) &&
+          (is_directory(&before) || !planning_.owns(before)) && has_earlier_name(*other, before))
         return other;
     }
     // If the group has the old name too, its new one is a link, and the node has done the rename.

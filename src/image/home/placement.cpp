@@ -103,21 +103,25 @@ Result<bool> link_to_own_input(Planning& planning, const std::string& path, Slot
   return true;
 }
 
-// The node lacks a link of a file that is rewritten in place, as after a loss of power.
-Result<> link_to_rewritten_files(Planning& planning) {
-  std::map<std::uint64_t, const Slot*> rewritten;  // by the group's inode
+// The node lacks a link of a file that keeps its inode, as after a loss of power.
+Result<> link_to_staying_files(Planning& planning) {
+  std::map<std::uint64_t, const Slot*> staying;  // by the group's inode
   std::vector<std::pair<std::uint64_t, Slot*>> new_files;
   for (const auto& [path, after] : planning.after) {
-    if (!S_ISREG(after.mode) || planning.detail_of(path).links < 2 ||
-        !planning.brought.contains(path))
-      continue;
+    if (!S_ISREG(after.mode) || planning.detail_of(path).links < 2) continue;
     Slot* const slot = FERRY_TRY(planning.tree.slot(path));
-    if (slot->is_rewritten) rewritten.emplace(after.inode, slot);
-    if (slot->real_path.empty() && slot->file == after) new_files.emplace_back(after.inode, slot);
+    const bool is_brought = planning.brought.contains(path);
+    if (slot->is_rewritten ||
+        (!is_brought && planning.named_inodes.contains(after.inode) && slot->file &&
+         slot->holds(planning.detail_of(path).original) &&
+         have_equal_contents(*slot->file, after) && planning.real.may_write(slot->real_path)))
+      staying.emplace(after.inode, slot);
+    if (is_brought && slot->real_path.empty() && slot->file == after)
+      new_files.emplace_back(after.inode, slot);
   }
   std::vector<std::pair<const Slot*, Slot*>> links;
   for (const auto& [inode, slot] : new_files) {
-    if (rewritten.contains(inode)) links.emplace_back(rewritten[inode], slot);
+    if (staying.contains(inode)) links.emplace_back(staying[inode], slot);
   }
   planning.tree.link_instead(links);
   return {};
@@ -133,7 +137,10 @@ bool may_replace(const Planning& planning, const Slot& slot) {
 }
 
 bool is_stale(const Planning& planning, const Slot& slot, const FileState& own) {
-  if (!slot.file || slot.is_directory() || slot.file->owner != own.owner) return false;
+  if (!slot.file || slot.is_directory()) return false;
+  if (slot.file->owner != own.owner &&
+      (planning.site == Site::foreign || !planning.has_gone_back || !planning.owns(*slot.file)))
+    return false;
   return planning.site == Site::foreign ? is_other_jobs_copy(planning, *slot.file, slot.before, own)
                                         : has_gone_back(planning, slot, *slot.file);
 }
@@ -254,7 +261,7 @@ Result<> keep_hard_links(Planning& planning) {
         planning.owns(*here) && planning.may_change_names_in(*slot.parent))
       put(planning, path, slot);
   }
-  return planning.given.can_move_files ? link_to_rewritten_files(planning) : Result<>();
+  return planning.given.can_move_files ? link_to_staying_files(planning) : Result<>();
 }
 
 }  // namespace ferry::image::home
