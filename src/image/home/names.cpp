@@ -100,9 +100,16 @@ class Namer {
     const std::vector<Slot*> others = FERRY_TRY(other_names_of(original));
     // A copy of another user's file could not have its owner, and a directory may hold such files.
     for (Slot* const other : others) {
-      if ((old_slot == nullptr || !old_slot->file) &&
-          (is_directory(&before) || !planning_.owns(before)) && has_earlier_name(*other, before))
-        return other;
+      if ((!is_directory(&before) && planning_.owns(before)) || !has_earlier_name(*other, before))
+        continue;
+      if (old_slot != nullptr && old_slot->file) {
+        // The rename had replaced that file.
+        if (old_slot->is_directory() || old_slot->before != nullptr ||
+            !has_earlier_name(*old_slot, before))
+          break;
+        FERRY_TRY(set_aside(planning_, *old_slot));
+      }
+      return other;
     }
     // If the group has the old name too, its new one is a link, and the node has done the rename.
     const auto rotated = std::ranges::find_if(others, [&](const Slot* other) {
