@@ -59,7 +59,7 @@ Seeds 0 to 16 on d5b70119, and 0 to 33 on 1bd5bf52 and febc279b, with `SEQUENCES
 | 235 | Removals, renames and rights from before a move stay undone if the first node's disk loses them | `returns/names-lost-with-power` | That case is [fixed](bugs/names-lost-with-power.md) |
 | 83 | An ordinary user's moved rank has other rights to others' files than at home | `home/colleagues-file-overwritten`, `home/attribute-of-colleagues-file` | The first is [fixed](bugs/colleagues-file-replaced.md) |
 | 7 | The rank's hard link becomes a copy if the script changes the file | `home/linked-while-home-writes`, `home/linked-while-home-rotates` | The first is fixed |
-| 2 | The script renames what the rank has changed, and uses the old name again | `home/rights-set-while-home-rotates`, `home/directory-renamed-on-both-sides` | [Open](bugs/properties-dropped-on-return.md) |
+| 2 | The script renames what the rank has changed, and uses the old name again | `home/rights-set-while-home-rotates`, `home/directory-renamed-on-both-sides` | [Fixed later](bugs/properties-dropped-on-return.md) |
 
 **febc279b** has those fixes. Its 126 wrong trees were all seen with status 0, so the aim of none is missed.
 
@@ -70,6 +70,12 @@ Seeds 0 to 16 on d5b70119, and 0 to 33 on 1bd5bf52 and febc279b, with `SEQUENCES
 | 4 | Both sides change one file or directory | The three above that are open |
 
 Of the 40, 17 had an empty first disk, on which the user's forbidden writes come home. They have no case. Nor have a few in which both sides rename, such as `SEED=5 ONLY=s016` and `SEED=11 ONLY=s011`.
+
+**8a80e799** has the fixes for [lost changes](bugs/unsynced-names-stay-undone.md) and [dropped properties](bugs/properties-dropped-on-return.md). The same 2,040 sequences lose no version, and give **39 wrong trees**, so the aim is still missed.
+1,562 are equal, 134 equal in another order, 47 and 44 have the two promised differences, and ferry names 214. The first of those fixes, one for each open case, had left 71.
+
+Of the 39, 38 are an ordinary user's, and nearly all involve another user's file. Most are calls that succeed on the user's own copy and would have failed at home; 17 of them had the empty first disk.
+A few are one side's removal or rename of a directory into which the other has moved a file. Root's one is `SEED=8 ONLY=s012`. They were sorted by their first difference, and not each traced.
 
 `make generated-returns` fails as long as any of these bugs is open.
 `make test` runs seeds 10, 16, 20 and 22, all as root. They were chosen among those that pass, so they only guard against new bugs.

@@ -4,9 +4,9 @@
 
 **Cause.** In the first two, the destination mounts a directory that is local on the source, and `check_not_served` refuses to give the ranks a private copy of it. In the third, one job's drain closes the other job's spare on that machine, since the machine may lose power.
 
-**Fix.** None yet. The cases are unchanged, and listed as expected failures of their set-up.
+**Fix.** For the first two, such a directory now [stays behind by itself](served-root-bars-a-move.md). The cases are unchanged.
 
-**Cost.** What these cases guard is not checked by them meanwhile.
+**Cost.** See that entry.
 
 **Test.** The three cases.
 

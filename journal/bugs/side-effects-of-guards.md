@@ -1,6 +1,6 @@
 # Several guards have side effects
 
-**Symptom.** The [known issues](../../docs/known-issues.md) describe each, by the names of the tests below.
+**Symptom.** The first lines of each test below describe one.
 
 **Cause.** Each comes from an earlier fix:
 
@@ -11,7 +11,7 @@
 - A rank removes only its copy of a stop file, and only that store remembers to pass the original on again.
 - A drain closes other jobs' spares before it knows whether it can succeed.
 
-**Fix.** None has been tried yet. To give a decoy up as soon as its file goes would race with a cleaner that takes both, and the inventory does not say which old name a lost file had.
+**Fix.** See the entries on [decoys](decoy-outlives-its-file.md), [removals](lost-file-cancels-removals.md), [archived directories](archived-directory-stays.md), [tickets](new-ticket-travels.md) and [stop files](taken-stop-file-stays.md).
 
 **Test.** `late/cleaner-takes-only-a-decoy`, `late/decoy-bars-recover`, `late/lost-core-file-cancels-removals`, `late/archived-directory-with-staged-input`, `late/archived-directory-with-empty-log`, `late/new-ticket-travels`, `late/taken-stop-file-stops-next-job`, `late/second-jobs-stop-file-is-lost`, `late/refused-drain-closes-other-spare`.
 
