@@ -53,6 +53,14 @@ Parcel still_nameless(const Parcel& parcel, Receipt receipt, const Summary& summ
   return nameless;
 }
 
+std::shared_ptr<const Parcel> without_removals(Parcel parcel) {
+  for (image::home::SurveyedRoot& root : parcel) {
+    std::erase_if(root.versions.before,
+                  [&](const auto& file) { return !root.versions.after.contains(file.first); });
+  }
+  return std::make_shared<Parcel>(std::move(parcel));
+}
+
 }  // namespace
 
 Outbox::Outbox(net::Loop& loop, Inbox& inbox, std::function<image::home::Tenure(JobId)> tenure_of)
@@ -162,6 +170,7 @@ void Outbox::take_in(const SightedStore& sighted) {
   if (step == StoreStep::deliver || step == StoreStep::remove) {
     add(store, self, false);
     items_.back().was_left = true;
+    items_.back().may_remove = entry.stage < StoreStage::given_up;
   } else if (step == StoreStep::complain || is_lost) {
     const Kind kind = sighting >= Sighting::absent ? Kind::missing : Kind::failed;
     items_.push_back(
@@ -176,9 +185,12 @@ StoreStep Outbox::step_for(const StoreEntry& entry, Sighting sighting) const {
       {gather.is_gone(entry.holder), gather.is_gone(entry.first_node), gather.drops_copies});
 }
 
+StoreEntry Outbox::Item::entry() const {
+  return log->latest(entry_of(roots.front(), log->writer(), StoreStage::live));
+}
+
 StoreStep Outbox::step_for(const Item& item, Sighting sighting) const {
-  const StoreEntry first = entry_of(item.roots.front(), item.log->writer(), StoreStage::live);
-  return step_for(item.log->latest(first), sighting);
+  return step_for(item.entry(), sighting);
 }
 
 void Outbox::queue_items() {
@@ -260,6 +272,7 @@ void Outbox::split(Item& item) {
 // may have lost its own copies, so the group's are kept as if it were gone.
 void Outbox::deliver(Item& item) {
   if (item.parcel->empty()) return conclude(item, Kind::returned, Receipt::lasting, Summary{});
+  if (!item.may_remove) item.parcel = without_removals(*item.parcel);
   FirstNode& to = *first_node_of(item);
   if (to.name != item.outcome.first_node) item.outcome.successor = to.name;
   if (const auto& refuge = rounds_.front().gather.refuge;

@@ -56,6 +56,9 @@ class Outbox {
     bool was_left = false;                              // a search has found it
     bool is_only_copy = false;
     std::shared_ptr<StoreLog> log;  // null without a store
+    bool may_remove = true;         // false if later jobs have been free to write those names again
+
+    StoreEntry entry() const;  // of its first root
   };
 
   net::FileWorker& worker();
