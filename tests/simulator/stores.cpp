@@ -193,13 +193,15 @@ class Site {
   }
 
   // The ledgers let the later of two versions win.
-  void deliver(Store& store) {
+  void deliver(Store& store, const Waivers& waivers) {
     Party& holder = *store.holder;
     if (strikes(4)) return holder.note({at_stage(store.entry, stranded)});
     for (Rank rank = 0; rank < rank_count; ++rank)
       home_[rank] = std::max(home_[rank], store.files[rank]);
     step();
-    const StoreStage stage = stage_after(is_home_at_risk_ ? Receipt::at_risk : Receipt::lasting);
+    const bool stays =
+        stays_as_second_copy(holder.memory.latest(store.entry), is_home_at_risk_, waivers);
+    const StoreStage stage = stage_after(stays ? Receipt::at_risk : Receipt::lasting);
     stage == obsolete ? discard(store) : holder.note({at_stage(store.entry, stage)});
   }
 
@@ -218,7 +220,9 @@ class Site {
       Store& store = *std::next(stores_.begin(), static_cast<std::ptrdiff_t>(entry.copy) - 1);
       const StoreStep next = next_step(entry, sight(node, entry, store), waivers);
       require(next != StoreStep::deliver || entry.stage < kept, "an obsolete store is applied");
-      if (next == StoreStep::deliver) deliver(store);
+      if (next == StoreStep::deliver) deliver(store, waivers);
+      if (next == StoreStep::verify && is_needed_again(entry, false, waivers))
+        deliver(store, waivers);
       if (next == StoreStep::remove) discard(store);
       if (next == StoreStep::close) node.note({at_stage(entry, stage_when_lost(entry))});
       node.flush();

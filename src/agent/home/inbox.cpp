@@ -2,6 +2,7 @@
 
 #include "agent/hold_point.h"
 #include "agent/home/record.h"
+#include "agent/home/traces.h"
 #include "image/local/paths.h"
 
 namespace ferry::agent::home {
@@ -75,7 +76,7 @@ template <class Work>
 void Inbox::run(Work work, OnDone done) {
   if (!worker_) worker_.emplace(loop_);
   ++unfinished_;
-  worker_->run([recipient = recipient_, work] { return work(*recipient).map(summarize); },
+  worker_->run([recipient = recipient_, work] { return work(*recipient); },
                [this, done = std::move(done)](Result<Summary> summary) {
                  --unfinished_;
                  done(std::move(summary));
@@ -83,14 +84,20 @@ void Inbox::run(Work work, OnDone done) {
 }
 
 void Inbox::receive(Address address, std::shared_ptr<Stream> stream, OnDone done) {
-  run([address = std::move(address),
-       stream = std::move(stream)](auto& recipient) { return recipient.receive(address, *stream); },
+  run([address = std::move(address), stream = std::move(stream)](
+          auto& recipient) { return recipient.receive(address, *stream).map(summarize); },
       std::move(done));
 }
 
 void Inbox::take(Address address, std::shared_ptr<const image::home::Parcel> parcel, OnDone done) {
-  run([address = std::move(address),
-       parcel = std::move(parcel)](auto& recipient) { return recipient.take(address, *parcel); },
+  run([address = std::move(address), parcel = std::move(parcel)](
+          auto& recipient) { return recipient.take(address, *parcel).map(summarize); },
+      std::move(done));
+}
+
+void Inbox::look_for(Traces traces, OnDone done) {
+  run([traces = std::move(traces)](
+          auto&) -> Result<Summary> { return Summary{.has_lost_files = has_lost(traces)}; },
       std::move(done));
 }
 

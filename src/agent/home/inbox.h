@@ -17,6 +17,7 @@ class Inbox {
   // The caller keeps the stream, and cancels it to give up.
   void receive(Address address, std::shared_ptr<Stream> stream, OnDone done);
   void take(Address address, std::shared_ptr<const image::home::Parcel> parcel, OnDone done);
+  void look_for(protocol::home::Traces traces, OnDone done);
 
   void forget(JobId job);
   bool is_busy() const { return unfinished_ > 0; }

@@ -6,6 +6,7 @@
 #include "agent/home/real_path_users.h"
 #include "agent/home/receipts.h"
 #include "agent/home/store_notes.h"
+#include "agent/home/traces.h"
 #include "base/log.h"
 
 namespace ferry::agent::home {
@@ -51,6 +52,14 @@ Parcel still_nameless(const Parcel& parcel, Receipt receipt, const Summary& summ
            std::ranges::count(summary.unproven_roots, root.stored.record.root) > 0;
   });
   return nameless;
+}
+
+void note_only_versions(StoreLog& log, const Parcel& parcel) {
+  for (const image::home::SurveyedRoot& root : parcel) {
+    StoreEntry entry = entry_of(root.stored, log.writer(), StoreStage::live);
+    entry.has_only_version = true;
+    log.note({entry});
+  }
 }
 
 std::shared_ptr<const Parcel> without_removals(Parcel parcel) {
@@ -167,10 +176,12 @@ void Outbox::take_in(const SightedStore& sighted) {
         ->note({step == StoreStep::close || is_lost ? at_stage(entry, stage_when_lost(entry))
                                                     : entry});
   }
-  if (step == StoreStep::deliver || step == StoreStep::remove) {
+  if (step == StoreStep::deliver || step == StoreStep::verify || step == StoreStep::remove) {
     add(store, self, false);
     items_.back().was_left = true;
     items_.back().may_remove = entry.stage < StoreStage::given_up;
+    items_.back().outcome.is_needed_again =
+        step == StoreStep::verify && is_needed_again(entry, false, waivers_for(entry));
   } else if (step == StoreStep::complain || is_lost) {
     const Kind kind = sighting >= Sighting::absent ? Kind::missing : Kind::failed;
     items_.push_back(
@@ -178,11 +189,13 @@ void Outbox::take_in(const SightedStore& sighted) {
   }
 }
 
-StoreStep Outbox::step_for(const StoreEntry& entry, Sighting sighting) const {
+Waivers Outbox::waivers_for(const StoreEntry& entry) const {
   const Gather& gather = rounds_.front().gather;
-  return next_step(
-      entry, sighting,
-      {gather.is_gone(entry.holder), gather.is_gone(entry.first_node), gather.drops_copies});
+  return {gather.is_gone(entry.holder), gather.is_gone(entry.first_node), gather.drops_copies};
+}
+
+StoreStep Outbox::step_for(const StoreEntry& entry, Sighting sighting) const {
+  return next_step(entry, sighting, waivers_for(entry));
 }
 
 StoreEntry Outbox::Item::entry() const {
@@ -196,7 +209,7 @@ StoreStep Outbox::step_for(const Item& item, Sighting sighting) const {
 void Outbox::queue_items() {
   for (Item& item : items_) {
     if (!item.store || !rounds_.front().gather.covers(item.outcome.job)) continue;
-    if (step_for(item) != StoreStep::deliver || first_node_of(item)) queue_.push_back(&item);
+    if (step_for(item) == StoreStep::remove || first_node_of(item)) queue_.push_back(&item);
   }
   unreached_.clear();
   take_next();
@@ -215,8 +228,7 @@ void Outbox::take_next() {
     Item& item = *queue_.front();
     queue_.pop_front();
     if (step_for(item) == StoreStep::remove) return remove(item);
-    if (step_for(item) == StoreStep::leave) return drop(item);
-    item.parcel ? deliver(item) : survey(item);
+    item.parcel ? verify(item) : survey(item);
   });
 }
 
@@ -252,7 +264,7 @@ void Outbox::survey(Item& item) {
         }
         if (!parcel) return keep(item, Kind::failed, parcel.error().message);
         item.parcel = std::make_shared<Parcel>(std::move(*parcel));
-        deliver(item);
+        verify(item);
       });
 }
 
@@ -266,6 +278,34 @@ void Outbox::split(Item& item) {
     queue_.push_back(&part);
   }
   take_next();
+}
+
+void Outbox::verify(Item& item) {
+  if (step_for(item) != StoreStep::verify) return deliver(item);
+  const FirstNode& to = *first_node_of(item);
+  if (to.state != FirstNode::State::serving) {
+    if (!rounds_.front().gather.drops_copies) return drop(item);
+    return keep(item, Kind::waiting, "it cannot say whether it still has them: " + to.reason);
+  }
+  if (to.name == rounds_.front().self) return deliver_if_needed(item, false);
+  shipment_.emplace(loop_, worker(), rounds_.front().authority, to,
+                    Bring{.job = item.outcome.job, .traces = traces_of(*item.parcel)}, item.parcel,
+                    net::Packets::usual, [this, &item](const Result<Summary>& answer) {
+                      if (!answer) {
+                        item.outcome.is_needed_again = true;
+                        return keep(item, Kind::failed, answer.error().message);
+                      }
+                      next_.after(0s, [this, &item, has_lost_files = answer->has_lost_files] {
+                        deliver_if_needed(item, has_lost_files);
+                      });
+                    });
+}
+
+void Outbox::deliver_if_needed(Item& item, bool has_lost_files) {
+  const StoreEntry entry = item.entry();
+  if (!is_needed_again(entry, has_lost_files, waivers_for(entry))) return drop(item);
+  item.outcome.is_needed_again = true;
+  deliver(item);
 }
 
 // A node that is up but cannot be reached has nothing outdated if the group has changed nothing. It
@@ -335,7 +375,13 @@ void Outbox::conclude(Item& item, Kind kind, Receipt receipt, const Result<Summa
   log_info("files: those of {} have their real names {}: {} written, {} removed, {} in conflict",
            item.outcome.first_node, kind == Kind::settled ? "here" : "there", summary->written,
            summary->removed, summary->conflict_count);
-  if (summary->needs_store && receipt == Receipt::lasting) receipt = Receipt::at_risk;
+  const StoreEntry entry = item.entry();
+  const bool stays =
+      summary->needs_store ||
+      (kind == Kind::returned ? stays_as_second_copy(entry, summary->is_at_risk, waivers_for(entry))
+                              : summary->is_at_risk);
+  if (stays && receipt == Receipt::lasting) receipt = Receipt::at_risk;
+  if (summary->needs_store) note_only_versions(*item.log, *item.parcel);
   worker().run([nameless = still_nameless(*item.parcel, receipt, *summary)] {
     prepare_to_wait(nameless, true);
   });

@@ -64,6 +64,7 @@ class Outbox {
   net::FileWorker& worker();
   void begin_round();
   void take_in(const SightedStore& sighted);
+  Waivers waivers_for(const StoreEntry& entry) const;
   StoreStep step_for(const StoreEntry& entry, Sighting sighting) const;
   StoreStep step_for(const Item& item, Sighting sighting = Sighting::found) const;
   void queue_items();
@@ -73,6 +74,8 @@ class Outbox {
   FirstNode* first_node_of(const Item& item);
   void survey(Item& item);
   void split(Item& item);
+  void verify(Item& item);
+  void deliver_if_needed(Item& item, bool has_lost_files);
   void deliver(Item& item);
   void settle(Item& item, const std::string& first_node, Receipt receipt);
   void take_here(Item& item, const std::string& first_node, Outcome::Kind kind, Receipt receipt);

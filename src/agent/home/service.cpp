@@ -189,6 +189,7 @@ void Service::hear(const CallerPointer& caller, const Message& message) {
   if (knows(bring->job) && jobs_.at(bring->job).is_borrowed)
     return caller->line->send(Refused{"it is in a second allocation, which ends with the job"});
   caller->brought = *bring;
+  if (bring->traces) return inbox_.look_for(*bring->traces, answer_to(caller));
   if (!knows(bring->job) || jobs_.at(bring->job).is_still) return give_ticket(*caller);
   caller->patience.emplace(loop_).after(timeouts::home_ranks_end,
                                         [waiting = caller.get()] { give_ticket(*waiting); });
@@ -212,15 +213,16 @@ void Service::offer_stream(std::uint64_t ticket, std::unique_ptr<Stream>& stream
                          history_prefix(caller.brought, caller.self)};
   if (!caller.brought.gone_node.empty())
     address = {job, caller.brought.gone_node, {Site::foreign}, address.history_prefix};
-  inbox_.receive(address, caller.stream,
-                 [this, job, weak = std::weak_ptr(*found)](Result<Summary> summary) {
-                   if (summary && knows(job)) summary->needs_store |= jobs_.at(job).is_at_risk;
-                   if (const CallerPointer sender = weak.lock()) {
-                     sender->line->send(summary ? Message(Applied{*summary})
-                                                : Refused{summary.error().message});
-                   }
-                   on_change_();
-                 });
+  inbox_.receive(address, caller.stream, answer_to(*found));
+}
+
+Inbox::OnDone Service::answer_to(const CallerPointer& caller) {
+  return [this, job = caller->brought.job, weak = std::weak_ptr(caller)](Result<Summary> summary) {
+    if (summary && knows(job)) summary->is_at_risk = jobs_.at(job).is_at_risk;
+    if (const CallerPointer sender = weak.lock())
+      sender->line->send(summary ? Message(Applied{*summary}) : Refused{summary.error().message});
+    on_change_();
+  };
 }
 
 void Service::gather(const CallerPointer& caller, const Gather& question) {

@@ -85,6 +85,7 @@ class Service {
   void hear(const CallerPointer& caller, const Message& message);
   void gather(const CallerPointer& caller, const Gather& question);
   static void give_ticket(Caller& caller);
+  Inbox::OnDone answer_to(const CallerPointer& caller);
   void drop(const CallerPointer& caller);
   static bool is_only_copy(const KnownJob& job, const image::local::Store& store);
   image::home::Tenure tenure_of(JobId job) const;

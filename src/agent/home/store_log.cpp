@@ -50,7 +50,8 @@ std::string line_of(const StoreEntry& entry) {
                   {"disk", entry.disk},
                   {"was_used", entry.was_used},
                   {"arrived_used", entry.arrived_used},
-                  {"outdates_nothing", entry.outdates_nothing}});
+                  {"outdates_nothing", entry.outdates_nothing},
+                  {"has_only_version", entry.has_only_version}});
 }
 
 // Nothing for a line that a loss of power or a full disk has cut short.
@@ -68,7 +69,8 @@ std::optional<StoreEntry> parse_line(std::string_view line) try {
                     .disk = json.at("disk"),
                     .was_used = json.at("was_used"),
                     .arrived_used = json.at("arrived_used"),
-                    .outdates_nothing = json.at("outdates_nothing")};
+                    .outdates_nothing = json.at("outdates_nothing"),
+                    .has_only_version = json.value("has_only_version", false)};
 } catch (const nlohmann::json::exception&) {
   return std::nullopt;
 }

@@ -57,8 +57,10 @@ struct Summary {
   std::vector<Conflict> conflicts;
   std::uint64_t conflict_count = 0;
   bool has_other_in_place = false;          // a version that is not the job's keeps a name
-  bool needs_store = false;                 // the node may not keep all of it, so the store stays
+  bool needs_store = false;                 // the node has not taken all of it
   std::vector<std::string> unproven_roots;  // for which this is no receipt
+  bool is_at_risk = false;                  // the node may soon lose its disks
+  bool has_lost_files = false;              // the answer to Bring::traces
 };
 
 struct Outcome {
@@ -80,7 +82,8 @@ struct Outcome {
   std::string successor;     // the machine that has replaced the first node, and has got its files
   std::string refuge;    // where its files have their names, if it is settled and not on the holder
   Duration left_home{};  // the Unix time at which its files left the first node
-  bool is_deferred = false;  // it counts as settled, but a running job has its files' names
+  bool is_deferred = false;      // it counts as settled, but a running job has its files' names
+  bool is_needed_again = false;  // it was kept, and must be delivered once more
 
   bool is_done() const { return kind == Kind::returned || kind == Kind::settled; }
 };
@@ -145,11 +148,29 @@ struct Gathered {
   std::vector<StoreEntry> stores;  // what the node has on record now
 };
 
+// What a kept copy has left on its first node. All paths are absolute.
+struct Traces {
+  struct File {
+    std::string path;
+    Duration modified{};
+    std::uint64_t size = 0;
+  };
+  struct Directory {  // as it was when the files left
+    std::string path;
+    std::uint64_t inode = 0;
+    Duration born{};
+    Duration changed{};
+  };
+  std::vector<File> files;
+  std::vector<Directory> directories;
+};
+
 // Answered by Ticket and then Applied, or by Refused.
 struct Bring {
   JobId job = 0;
-  bool is_only_copy = false;  // of its group, so the first node need not remember it for another
-  std::string gone_node;      // whose files these are, if the callee is only their refuge
+  bool is_only_copy = false;     // of its group, so the first node need not remember it for another
+  std::string gone_node;         // whose files these are, if the callee is only their refuge
+  std::optional<Traces> traces;  // makes it a mere question, which gets no Ticket
 };
 struct Ticket {
   std::uint64_t number = 0;  // of the stream

@@ -44,6 +44,7 @@ struct StoreEntry {
   bool was_used = false;         // it has held a file
   bool arrived_used = false;  // also when it came, so its first node may have versions of its files
   bool outdates_nothing = false;  // its group has ended, and has changed no file of the first node
+  bool has_only_version = false;  // it is kept for a change that its first node could not take
 
   bool is_whole_copy() const { return path.empty(); }
   std::string tree() const { return path + "/tree"; }

@@ -11,8 +11,7 @@ bool is_needless(const StoreEntry& entry) {
 
 StoreStep step_if_found(const StoreEntry& entry, const Waivers& waivers) {
   if (entry.stage != StoreStage::kept) return is_needless(entry) ? StoreStep::remove : deliver;
-  if (waivers.first_node_is_gone) return deliver;
-  return waivers.drops_copies ? StoreStep::remove : leave;
+  return waivers.first_node_is_gone ? deliver : verify;
 }
 
 // The keeper removes the store of a move that has not committed, and a boot may clear /tmp.
@@ -29,6 +28,15 @@ StoreStep next_step(const StoreEntry& entry, Sighting sighting, const Waivers& w
   if (entry.stage >= StoreStage::given_up) return leave;
   const bool had_only_new_files = !entry.is_whole_copy() && !entry.arrived_used;
   return sighting == Sighting::absent && had_only_new_files ? close_as_lost : complain;
+}
+
+bool is_needed_again(const StoreEntry& entry, bool has_lost_files, const Waivers& waivers) {
+  return has_lost_files || entry.has_only_version || waivers.drops_copies;
+}
+
+bool stays_as_second_copy(const StoreEntry& entry, bool is_at_risk, const Waivers& waivers) {
+  const bool was_at_risk = entry.stage == StoreStage::kept && !entry.has_only_version;
+  return (is_at_risk || was_at_risk) && !waivers.drops_copies;
 }
 
 StoreStage stage_when_lost(const StoreEntry& entry) {

@@ -3,7 +3,7 @@
 //     arriving --commit--> live --job ends, no receipt--> stranded --silent first node--> settled
 //        | abort            | successor, or receipt          | receipt                       |
 //        +------------------+---------> obsolete <-----------+-------------------------------+
-//                                        |   ^ --drop-copies
+//                                        |   ^ --drop-copies, and a new receipt
 //                                   removed  kept  (a receipt from a node that is at risk)
 //
 // Only an obsolete store is removed, and an obsolete one is never applied.
@@ -31,6 +31,7 @@ struct Waivers {
 
 enum class StoreStep : std::uint8_t {
   deliver,
+  verify,  // its first node is asked whether it still has the files
   remove,
   leave,          // nobody waits for it
   complain,       // a first node waits for it in vain
@@ -38,6 +39,12 @@ enum class StoreStep : std::uint8_t {
   close_as_lost,  // likewise, and the user is told, once: its first node has nothing outdated
 };
 StoreStep next_step(const StoreEntry& entry, Sighting sighting, const Waivers& waivers);
+
+// After `verify`: whether to deliver it. A kept copy goes only upon a new receipt.
+bool is_needed_again(const StoreEntry& entry, bool has_lost_files, const Waivers& waivers);
+
+// After its first node has taken all of it.
+bool stays_as_second_copy(const StoreEntry& entry, bool is_at_risk, const Waivers& waivers);
 
 StoreStage stage_when_lost(const StoreEntry& entry);
 

@@ -34,7 +34,8 @@ std::string describe(const Conflict& conflict, const std::string& node) {
     case Conflict::Kind::left_in_store:
       return fmt::format(
           "some changes stay in the job's copy, such as {}: {} lacks the room for a spare version, "
-          "does not let the user make them, or has changed the same attributes",
+          "does not let the user make them, or has changed the same attributes. `ferry recover` "
+          "tries again until that copy is removed by hand",
           conflict.path, node);
     case Conflict::Kind::disk_fails:
       return fmt::format(
@@ -148,7 +149,7 @@ void add(const Outcome& outcome, std::string holder, Detail detail, Verdict& ver
     verdict.lines.push_back(fmt::format("{} was replaced, so its local files are now on {}: {}",
                                         outcome.first_node, outcome.successor,
                                         list_paths(summary)));
-  } else if (detail == Detail::all && !summary.unproven_roots.empty()) {
+  } else if (detail == Detail::all && (!summary.unproven_roots.empty() || summary.needs_store)) {
     verdict.is_complete = false;
   } else if (detail == Detail::all && !outcome.keeps_store) {
     verdict.lines.push_back(fmt::format(
@@ -193,7 +194,7 @@ std::vector<HolderReport> without_harmless_trouble(std::vector<HolderReport> rep
     if (store.stage >= StoreStage::kept && !store.is_whole_copy()) done.insert(store.tree());
   }
   const auto is_harmless = [&](const Outcome& outcome) {
-    return !outcome.is_done() && outcome.copies.size() == 1 &&
+    return !outcome.is_done() && !outcome.is_needed_again && outcome.copies.size() == 1 &&
            done.contains(outcome.copies.front());
   };
   for (HolderReport& report : reports) {
