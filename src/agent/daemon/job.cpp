@@ -341,6 +341,19 @@ struct Job::Parts {
       home_service.note_risk(spec.id, moves.is_at_risk());
   }
 
+  // The ledger has the holds of nodes whose agents have left, too. A roll may reboot or reinstall.
+  std::set<std::string> nodes_at_risk() const {
+    using protocol::ledger::Holder;
+    protocol::ledger::Ledger ledger;
+    ledger.merge(tree.guess_overview().ledger_entries);
+    std::set<std::string> names;
+    for (NodeId node = 0; node < spec.node_count(); ++node) {
+      if (ledger.is_held(node, Holder::health) || ledger.is_held(node, Holder::roll))
+        names.insert(spec.nodes[node].name);
+    }
+    return names;
+  }
+
   void end() {
     ending = true;
     check_contact_later();
@@ -365,6 +378,7 @@ struct Job::Parts {
   // The first nodes' agents stay meanwhile, since the root dismisses nobody before all have left.
   void bring_files_home() {
     if (homeward) return;
+    home_service.note_first_nodes_at_risk(spec.id, nodes_at_risk());
     homeward = home_service.bring_back(spec.id, moves.stores(), [this] {
       has_tried_home = true;
       leave_if_finished();

@@ -87,7 +87,7 @@ const std::shared_ptr<StoreLog>& Outbox::log_of(JobId job, const std::string& se
 
 // A root that the group first met on a later node has that node as its first.
 void Outbox::add(const std::shared_ptr<local::Store>& store, const std::string& self,
-                 bool is_only_copy) {
+                 bool is_only_copy, const std::set<std::string>& nodes_at_risk) {
   std::map<std::string, Item> by_first_node;
   for (const local::StoredRoot& root : store->roots()) {
     Item& item = by_first_node[root.record.home_node];
@@ -99,6 +99,8 @@ void Outbox::add(const std::shared_ptr<local::Store>& store, const std::string& 
     item.roots.push_back(root);
     item.store = store;
     item.is_only_copy = is_only_copy;
+    item.is_at_risk =
+        root.record.home_node != self && nodes_at_risk.contains(root.record.home_node);
     item.log = log_of(root.record.job, self);
   }
   for (auto& [node, item] : by_first_node) items_.push_back(std::move(item));
@@ -378,8 +380,9 @@ void Outbox::conclude(Item& item, Kind kind, Receipt receipt, const Result<Summa
   const StoreEntry entry = item.entry();
   const bool stays =
       summary->needs_store ||
-      (kind == Kind::returned ? stays_as_second_copy(entry, summary->is_at_risk, waivers_for(entry))
-                              : summary->is_at_risk);
+      (kind == Kind::returned
+           ? stays_as_second_copy(entry, summary->is_at_risk || item.is_at_risk, waivers_for(entry))
+           : summary->is_at_risk);
   if (stays && receipt == Receipt::lasting) receipt = Receipt::at_risk;
   if (summary->needs_store) note_only_versions(*item.log, *item.parcel);
   worker().run([nameless = still_nameless(*item.parcel, receipt, *summary)] {

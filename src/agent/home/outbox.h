@@ -36,7 +36,7 @@ class Outbox {
 
   // No rank of the store may be running. `is_only_copy` is as in Bring.
   void add(const std::shared_ptr<image::local::Store>& store, const std::string& self,
-           bool is_only_copy);
+           bool is_only_copy, const std::set<std::string>& nodes_at_risk = {});
   void stop_watching(const Stores& stores, const net::Task& done);  // before any later round
   void run(Round round);
 
@@ -56,6 +56,7 @@ class Outbox {
     bool was_left = false;                              // a search has found it
     bool is_only_copy = false;
     std::shared_ptr<StoreLog> log;  // null without a store
+    bool is_at_risk = false;        // its first node, when the job ended
     bool may_remove = true;         // false if later jobs have been free to write those names again
 
     StoreEntry entry() const;  // of its first root

@@ -98,7 +98,8 @@ net::Pending Service::bring_back(JobId id, const Outbox::Stores& stores, net::Ta
   KnownJob& job = jobs_.at(id);
   job.is_brought_back = true;
   job.use_check.cancel();
-  for (const auto& store : stores) outbox_.add(store, job.log->writer(), is_only_copy(job, *store));
+  for (const auto& store : stores)
+    outbox_.add(store, job.log->writer(), is_only_copy(job, *store), job.nodes_at_risk);
   outbox_.stop_watching(stores, [this, id] { note_ranks_gone(id); });
   const auto waiter = std::make_shared<net::Task>(std::move(done));
   std::vector<FirstNode> homes = job.nodes;
@@ -163,6 +164,10 @@ image::home::Tenure Service::tenure_of(JobId job) const {
 
 void Service::note_risk(JobId id, bool is_at_risk) {
   jobs_.at(id).is_at_risk = is_at_risk;
+}
+
+void Service::note_first_nodes_at_risk(JobId id, std::set<std::string> nodes) {
+  jobs_.at(id).nodes_at_risk = std::move(nodes);
 }
 
 void Service::adopt(std::shared_ptr<net::Connection> connection,

@@ -23,6 +23,7 @@ class Service {
   void note_stores(JobId id, const Outbox::Stores& stores);  // whenever they may have changed
   void note_real_paths(JobId id, bool are_in_use);  // likewise: by a rank that has no store
   void note_risk(JobId id, bool is_at_risk);        // at its end: this node may soon lose its disks
+  void note_first_nodes_at_risk(JobId id, std::set<std::string> nodes);  // likewise
 
   // When no rank runs here any more, one of these. `done` is called when each store's first node
   // has been tried.
@@ -56,6 +57,7 @@ class Service {
     bool from_launch = false;
     bool is_borrowed = false;  // in a second allocation, which ends with the job
     bool is_at_risk = false;
+    std::set<std::string> nodes_at_risk;
     Duration ranks_left{};
     Fd real_paths_mark;
     std::vector<std::string> directories;
