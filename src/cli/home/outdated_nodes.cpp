@@ -135,6 +135,28 @@ bool has_stranded_store(const StoreTable& stores) {
       stores.owed(), [](const StoreEntry& store) { return store.stage >= StoreStage::stranded; });
 }
 
+std::string find_waiting_store() {
+  using image::local::in_time;
+  const auto jobs = in_time([] { return read_jobs(); });
+  if (!jobs) return "";
+  for (const JobOnRecord& job : *jobs) {
+    std::set<std::string> names;
+    for (const NodeId node : nodes_on_this_host(job.record.nodes))
+      names.insert(job.record.nodes[node].name);
+    for (const StoreEntry& store : job.stores.owed()) {
+      if (!store.was_used || !names.contains(store.holder)) continue;
+      const auto is_absent = [path = store.path] {
+        return Result<bool>(image::local::is_absent(path));
+      };
+      if (in_time(is_absent).value_or(false)) continue;
+      if (!has_ended(job)) break;
+      return fmt::format("{} has files of job {} that are not at home yet; run `ferry recover`",
+                         store.path, job.record.name);
+    }
+  }
+  return "";
+}
+
 // A file server that hangs must not cost the job.
 Result<> check_up_to_date(const protocol::JobSpec& spec) {
   const auto jobs = image::local::in_time([] { return read_jobs(); });

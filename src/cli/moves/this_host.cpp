@@ -8,6 +8,7 @@
 #include "agent/daemon/drained_boot.h"
 #include "agent/host_duty.h"
 #include "base/timeouts/commands.h"
+#include "cli/home/outdated_nodes.h"
 #include "cli/launch/launchers.h"
 #include "cli/moves/host_orders.h"
 
@@ -59,9 +60,13 @@ bool give(const agent::HostOrder& order, std::string_view state, Summary& summar
 
 // A launcher has no drain socket, and a node that has answered early may have been opened since.
 void add_duties(Summary& summary) {
-  const auto duties = agent::find_host_duties();
+  auto duties = agent::find_host_duties();
   if (!duties) return summary.add_failure(duties.error().message);
-  if (duties->empty()) return;
+  if (duties->empty()) {
+    std::string waiting = find_waiting_store();
+    if (waiting.empty()) return;
+    duties->push_back({geteuid(), std::move(waiting)});
+  }
   const auto& [user, reason] = duties->front();
   summary.add_must_stay_on(
       own_host_name(), "this host has been drained",
