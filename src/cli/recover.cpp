@@ -54,14 +54,17 @@ std::vector<Record> find_records(const std::string& job, bool& all_well) {
     if (!record ||
         !(job.empty() || job == record->name || job == agent::format_job_id(record->job)))
       continue;
-    if (!still_runs(record->job)) {
+    const JobState state = state_of_job(record->job);
+    if (state == JobState::over) {
       ended.push_back(*record);
       continue;
     }
     say("job {0} has not ended, or waits for `ferry attach --job {0}`; its files stay",
         record->name);
-    all_well &=
-        job.empty() && agent::home::read_stores(record->job).map(has_stranded_store) == false;
+    const auto is_due = [state](const StoreTable& stores) {
+      return state == JobState::ending ? !stores.owed().empty() : has_stranded_store(stores);
+    };
+    all_well &= job.empty() && agent::home::read_stores(record->job).map(is_due) == false;
   }
   return ended;
 }
@@ -69,7 +72,8 @@ std::vector<Record> find_records(const std::string& job, bool& all_well) {
 std::vector<JobId> running_jobs() {
   std::vector<JobId> jobs;
   for (const Contact& contact : agent::read_contacts()) {
-    if (still_runs(contact.credentials.job)) jobs.push_back(contact.credentials.job);
+    if (state_of_job(contact.credentials.job) != JobState::over)
+      jobs.push_back(contact.credentials.job);
   }
   return jobs;
 }

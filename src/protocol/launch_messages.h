@@ -136,6 +136,7 @@ struct Serving {
   bool this_job = false;
   std::optional<tree::Ending> ending;  // if the agent has served this job to its end
   std::uint64_t replacements = 0;      // as JobSpec::count_replacements()
+  bool has_ended = false;              // it serves the job, whose ranks are being ended or are gone
 };
 
 using LaunchRequest = std::variant<Ping, Offer, Start, Dismiss, AskSpec, AskCpu, Stay,

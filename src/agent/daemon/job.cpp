@@ -239,7 +239,8 @@ struct Job::Parts {
     if (std::holds_alternative<protocol::Dismiss>(request)) return dismiss();
     if (std::holds_alternative<protocol::Stay>(request)) return stay();
     if (std::holds_alternative<protocol::Ping>(request))
-      return protocol::Serving{.this_job = true, .replacements = spec.count_replacements()};
+      return protocol::Serving{
+          .this_job = true, .replacements = spec.count_replacements(), .has_ended = ending};
     if (std::holds_alternative<protocol::AskBoot>(request))
       return protocol::Boot{boot_number(), context.incarnation,
                             drain_on_sigterm || is_shutdown_scheduled(),

@@ -115,19 +115,23 @@ bool is_suspended(const StoreEntry& store) {
 }
 
 bool has_ended(const JobOnRecord& job) {
-  return has_stranded_store(job.stores) ||
-         !(is_suspended(job.stores.owed().front()) || still_runs(job.record.job));
+  return has_stranded_store(job.stores) || !(is_suspended(job.stores.owed().front()) ||
+                                             state_of_job(job.record.job) == JobState::running);
 }
 
 }  // namespace
 
-bool still_runs(JobId job) {
-  return std::ranges::any_of(agent::read_contacts(), [&](const Contact& contact) {
-    if (contact.credentials.job != job) return false;
+JobState state_of_job(JobId job) {
+  for (const Contact& contact : agent::read_contacts()) {
+    if (contact.credentials.job != job) continue;
     net::Loop loop;
-    return await<Reached>(loop, [&](auto done) { return reach_any_agent(loop, contact, done); })
-        .has_value();
-  });
+    const auto reached =
+        await<Reached>(loop, [&](auto done) { return reach_any_agent(loop, contact, done); });
+    if (!reached) continue;
+    const auto* serving = std::get_if<protocol::Serving>(&reached->reply);
+    return serving != nullptr && serving->has_ended ? JobState::ending : JobState::running;
+  }
+  return JobState::over;
 }
 
 bool has_stranded_store(const StoreTable& stores) {

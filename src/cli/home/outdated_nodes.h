@@ -5,8 +5,12 @@
 
 namespace ferry::cli {
 
-// Whether some agent still serves the job.
-bool still_runs(JobId job);
+enum class JobState : std::uint8_t {
+  running,
+  ending,  // its ranks have ended, and some agent still serves it, as until `ferry attach`
+  over,
+};
+JobState state_of_job(JobId job);
 
 // Whether a holder has said that the job's ranks have ended, and its store is not at home.
 bool has_stranded_store(const agent::home::StoreTable& stores);
