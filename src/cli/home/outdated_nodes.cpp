@@ -10,6 +10,7 @@
 #include "net/name_cache.h"
 #include "net/socket.h"
 #include "protocol/home/store_life.h"
+#include "protocol/release.h"
 
 namespace ferry::cli {
 namespace {
@@ -107,6 +108,17 @@ bool is_stopped(const Contact& contact, NodeId node) {
   return !reached && reached.error().error_number == ETIMEDOUT;
 }
 
+// Its agents can only refuse this release's calls.
+bool is_served_by_other_release(const Contact& contact) {
+  if (contact.release == protocol::release_name()) return false;
+  return std::ranges::any_of(contact.all_nodes(), [&](NodeId node) {
+    net::Loop loop;
+    const auto reached =
+        await<Reached>(loop, [&](auto done) { return reach_agent(loop, contact, {node}, done); });
+    return !reached && reached.error().error_number == EPROTONOSUPPORT;
+  });
+}
+
 bool is_suspended(const StoreEntry& store) {
   return std::ranges::any_of(agent::read_contacts(), [&](const Contact& contact) {
     const std::optional<NodeId> holder = contact.find_node(store.holder);
@@ -127,6 +139,7 @@ JobState state_of_job(JobId job) {
     net::Loop loop;
     const auto reached =
         await<Reached>(loop, [&](auto done) { return reach_any_agent(loop, contact, done); });
+    if (!reached && is_served_by_other_release(contact)) return JobState::running;
     if (!reached) continue;
     const auto* serving = std::get_if<protocol::Serving>(&reached->reply);
     return serving != nullptr && serving->has_ended ? JobState::ending : JobState::running;
