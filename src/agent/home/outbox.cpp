@@ -327,7 +327,8 @@ void Outbox::deliver(Item& item) {
   if (!is_here && to.state == FirstNode::State::no_agent && has_changes)
     return keep(item, Kind::waiting, "the node is up, but has no agent: " + to.reason);
   if (is_here) return take_here(item, to.name, Kind::returned, Receipt::lasting);
-  const bool is_interim = to.state == FirstNode::State::silent && has_changes;
+  const bool is_interim = to.state == FirstNode::State::silent &&
+                          (has_changes || std::ranges::any_of(*item.parcel, left_with_output));
   settle(item, to.name, is_interim ? Receipt::interim : Receipt::lasting);
 }
 
