@@ -73,6 +73,7 @@ void Service::note_stores(JobId id, const Outbox::Stores& stores) {
   if (job.is_brought_back || stores.empty()) return job.use_check.cancel();
   const std::vector<std::weak_ptr<image::local::Store>> watched(stores.begin(), stores.end());
   const auto check = [log = job.log, watched] {
+    log->note({});
     for (const auto& weak : watched) {
       if (const auto store = weak.lock()) note_use(*log, *store);
     }

@@ -113,7 +113,7 @@ void StoreLog::note(const StoreEntries& entries) {
   const StoreEntries news = table_.merge(entries);
   for (const StoreEntry& entry : news)
     backlog_.push_back(entry.is_whole_copy() ? entry : table_.latest(entry));
-  if (!news.empty()) start_writing();
+  if (!news.empty() || has_failed_) start_writing();
 }
 
 void StoreLog::learn(const StoreEntries& entries) {
@@ -153,11 +153,13 @@ void StoreLog::write_backlog() {
     if (backlog_.empty() && !record) break;
     const StoreEntries entries = std::exchange(backlog_, {});
     writing_since_ = Clock::now();
+    const bool is_retry = has_failed_;
     lock.unlock();
     outcome = catching([&] { return write(entries, record, !is_needed); });
-    if (!outcome)
+    if (!outcome && !is_retry)
       log_warning("files: `ferry recover` may need --host: {}", outcome.error().message);
     lock.lock();
+    has_failed_ = !outcome;
     if (!outcome) backlog_.insert(backlog_.begin(), entries.begin(), entries.end());
     is_record_written_ &= outcome.has_value();
   }

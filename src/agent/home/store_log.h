@@ -26,7 +26,7 @@ class StoreLog : public std::enable_shared_from_this<StoreLog> {
   const std::string& writer() const { return writer_; }
 
   void describe_job(const protocol::JobSpec& spec);  // again when a machine has been replaced
-  void note(const StoreEntries& entries);
+  void note(const StoreEntries& entries);   // even without any, it repeats a write that has failed
   void learn(const StoreEntries& entries);  // those that are in some log already
 
   // Waits until what has been noted is on the disk, unless that disk fails or hangs.
@@ -56,6 +56,7 @@ class StoreLog : public std::enable_shared_from_this<StoreLog> {
   StoreEntries backlog_;  // a few lines for each store, so no longer than the table in proportion
   std::optional<Record> record_;
   bool is_record_written_ = false;
+  bool has_failed_ = false;  // the last write
   std::optional<Instant> writing_since_;
 };
 
