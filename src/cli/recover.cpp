@@ -115,7 +115,6 @@ Result<CallSetting> plan_calls(const Options& options, const Record& record) {
   setting.credentials = {setting.spec.id, root.for_job(setting.spec.id)};
   setting.permit = root.permit_for(setting.spec.id);
   setting.question = FERRY_TRY(plan_question(options, record));
-  setting.gone = {setting.question.gone_nodes.begin(), setting.question.gone_nodes.end()};
   return setting;
 }
 

@@ -345,6 +345,17 @@ void Outbox::settle(Item& item, const std::string& first_node, Receipt receipt) 
       });
 }
 
+// The user has called that node gone, so its receipt does not count. But it has answered, and later
+// jobs may run there.
+void Outbox::settle_too(Item& item, const std::string& first_node, const Result<Summary>& there) {
+  if (there && there->has_other_in_place) {
+    Outcome& clash = items_.emplace_back(Item{item.outcome}).outcome;
+    clash.kind = Kind::returned;
+    clash.summary = *there;
+  }
+  settle(item, first_node, Receipt::lasting);
+}
+
 void Outbox::take_here(Item& item, const std::string& first_node, Kind kind, Receipt receipt) {
   const JobId job = item.outcome.job;
   inbox_.take({job, first_node,
@@ -364,7 +375,9 @@ void Outbox::ship(Item& item, const FirstNode& to, const std::string& gone_node)
   shipment_.emplace(loop_, worker(), rounds_.front().authority, to,
                     Bring{item.outcome.job, item.is_only_copy, gone_node}, item.parcel,
                     is_retry ? net::Packets::small : net::Packets::usual,
-                    [this, &item, kind](const Result<Summary>& summary) {
+                    [this, &item, kind, name = to.name](const Result<Summary>& summary) {
+                      if (kind == Kind::returned && rounds_.front().gather.is_gone(name))
+                        return settle_too(item, name, summary);
                       if (summary || shipment_->has_reached_agent())
                         return conclude(item, kind, Receipt::lasting, summary);
                       unreached_[item.outcome.first_node] = summary.error().message;

@@ -79,6 +79,7 @@ class Outbox {
   void deliver_if_needed(Item& item, bool has_lost_files);
   void deliver(Item& item);
   void settle(Item& item, const std::string& first_node, Receipt receipt);
+  void settle_too(Item& item, const std::string& first_node, const Result<Summary>& there);
   void take_here(Item& item, const std::string& first_node, Outcome::Kind kind, Receipt receipt);
   void ship(Item& item, const FirstNode& to, const std::string& gone_node = "");
   void conclude(Item& item, Outcome::Kind kind, Receipt receipt, const Result<Summary>& summary);

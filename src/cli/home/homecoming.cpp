@@ -33,7 +33,7 @@ void Homecoming::note_reports() {
 CallSetting Homecoming::setting() const {
   CallSetting setting{spec_, credentials_};
   setting.question = {.job = spec_.id, .directories = directories_of(spec_)};
-  setting.gone = setting.outside = nodes_outside_allocation(spec_);
+  setting.outside = nodes_outside_allocation(spec_);
   return setting;
 }
 

@@ -59,7 +59,7 @@ void NodeCall::open_line(std::shared_ptr<net::Connection> connection) {
 // A refusal shows that the node's kernel runs, and so does this command's running on it. But at a
 // loopback address that is this host's kernel, and the node was no more than its agent.
 void NodeCall::probe(const Error& why_no_agent) {
-  if (setting_.gone.contains(node_.name)) return give_up(why_no_agent);
+  if (setting_.outside.contains(node_.name)) return give_up(why_no_agent);
   const auto go_on = [this, why_no_agent](const Result<Fd>& socket) {
     const protocol::Address& address = node_.address;
     const bool stands_in = is_loopback_ip(address.ip_at_launch) || is_loopback_ip(address.host);
@@ -69,8 +69,8 @@ void NodeCall::probe(const Error& why_no_agent) {
     // ssh may get through a firewall that drops the probe. srun would wait for minutes.
     const Launcher launcher = setting_.spec.agents.launcher;
     is_silent_ = !socket && !is_refused;
-    if (launcher == Launcher::none || (launcher == Launcher::slurm && is_silent_))
-      return give_up(why_no_agent);
+    const bool is_hopeless = launcher == Launcher::slurm || setting_.question.is_gone(node_.name);
+    if (launcher == Launcher::none || (is_hopeless && is_silent_)) return give_up(why_no_agent);
     if (setting_.unstarted.contains(node_.name)) return give_up({"it is not in this allocation"});
     start_agent();
   };
@@ -122,6 +122,7 @@ void NodeCall::give_up(const Error& error) {
   using enum FirstNode::State;
   node_.state = is_silent_ ? silent : gone;
   if (is_up_) node_.state = no_agent;
+  if (setting_.question.is_gone(node_.name)) node_.state = gone;
   node_.reason = error.message;
   done_();
 }

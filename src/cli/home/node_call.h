@@ -14,8 +14,7 @@ struct CallSetting {
   protocol::home::Permit permit{};
   bool has_agents = true;           // some that take these credentials may be at the listed ports
   protocol::home::Gather question;  // what is the same for all nodes
-  std::set<std::string> gone;       // nodes that count as gone unless an agent answers
-  std::set<std::string> outside;    // nodes that take no files even then, but may give some
+  std::set<std::string> outside;    // nodes that count as gone, but whose agents may give files
   std::set<std::string> unstarted;  // nodes on which this command cannot start an agent
 };
 
