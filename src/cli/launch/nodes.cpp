@@ -162,8 +162,9 @@ void use_allocations_names(Nodes& nodes) {
   std::ranges::for_each(nodes.of_parts, rename);
 }
 
-void keep_places(std::vector<Host>& hosts) {
-  const std::vector<std::string> places = read_places(scheduler::own_allocation());
+void keep_places(std::vector<Host>& hosts, const std::vector<std::string>& gone) {
+  std::vector<std::string> places = read_places(scheduler::own_allocation());
+  std::erase_if(places, [&](const auto& name) { return std::ranges::count(gone, name) > 0; });
   if (!std::ranges::is_permutation(hosts, places, {}, &Host::name)) return;
   std::ranges::sort(hosts, {},
                     [&](const Host& host) { return std::ranges::find(places, host.name); });
@@ -175,7 +176,7 @@ std::vector<std::string> drop_gone_nodes(Nodes& nodes) {
   const auto is_gone = [&](const Host& host) { return std::ranges::count(gone, host.name) > 0; };
   if (std::ranges::all_of(nodes.hosts, is_gone)) return {};
   std::erase_if(nodes.hosts, is_gone);
-  if (!gone.empty()) keep_places(nodes.hosts);
+  if (!gone.empty()) keep_places(nodes.hosts, gone);
   for (std::vector<Host>& own : nodes.of_parts) std::erase_if(own, is_gone);
   return gone;
 }
