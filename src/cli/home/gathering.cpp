@@ -49,6 +49,29 @@ void Gathering::choose_refuges() {
         !first_nodes_of(report).empty())
       refuges_.emplace(report.holder, inside[refuges_.size() % inside.size()]);
   }
+  choose_heirs(inside);
+}
+
+// A holder that is a first node has a place of its own. So the files of a node that has left go to
+// a spare that has no others, which takes that node's place in later jobs.
+void Gathering::choose_heirs(std::vector<NodeId> spares) {
+  const protocol::JobSpec& spec = setting_.spec;
+  const auto is_outside = [&](NodeId node) {
+    return setting_.outside.contains(spec.nodes[node].name);
+  };
+  const std::set<NodeId> first_nodes(spec.first_nodes.begin(), spec.first_nodes.end());
+  std::erase_if(spares, [&](NodeId node) { return first_nodes.contains(node); });
+  for (const auto& [holder, refuge] : refuges_) std::erase(spares, refuge);
+  std::vector<std::string> crowded;
+  for (std::size_t index = 0; index < holders_.size(); ++index) {
+    const NodeId holder = holders_[index];
+    if (is_outside(holder) || std::ranges::none_of(first_nodes_of(reports_[index]), is_outside))
+      continue;
+    std::erase(spares, holder);
+    if (first_nodes.contains(holder)) crowded.push_back(reports_[index].holder);
+  }
+  for (std::size_t index = 0; index < std::min(crowded.size(), spares.size()); ++index)
+    refuges_.emplace(crowded[index], spares[index]);
 }
 
 Gather Gathering::question_for(const HolderReport& report) const {
@@ -57,8 +80,10 @@ Gather Gathering::question_for(const HolderReport& report) const {
     FirstNode& first = gather.first_nodes.emplace_back(calls_.at(node).node());
     if (setting_.outside.contains(first.name)) first.state = FirstNode::State::gone;
   }
-  if (refuges_.contains(report.holder))
-    gather.refuge = calls_.at(refuges_.at(report.holder)).node();
+  if (!refuges_.contains(report.holder)) return gather;
+  const FirstNode& refuge = calls_.at(refuges_.at(report.holder)).node();
+  if (refuge.state == FirstNode::State::serving || setting_.outside.contains(report.holder))
+    gather.refuge = refuge;
   return gather;
 }
 

@@ -135,7 +135,7 @@ struct Gather {
   std::vector<JobId> running_jobs;      // whose stores are left alone
   std::vector<std::string> gone_nodes;  // as the user has said
   bool drops_copies = false;
-  // For a holder that the job's script cannot reach: the node that takes a gone node's files.
+  // The node that takes a gone node's files, if later jobs would not find them on the holder.
   std::optional<FirstNode> refuge;
 
   bool covers(JobId other) const {
