@@ -388,6 +388,9 @@ void Outbox::ship(Item& item, const FirstNode& to, const std::string& gone_node)
 // The locks go in any case, so that a search finds a store that stays.
 void Outbox::conclude(Item& item, Kind kind, Receipt receipt, const Result<Summary>& summary) {
   if (!summary) return keep(item, Kind::failed, summary.error().message);
+  const Round& round = rounds_.front();
+  if (summary->has_other_in_place && round.is_abandoned && round.is_abandoned())
+    return keep(item, Kind::failed, "no command has heard of a conflict");
   log_info("files: those of {} have their real names {}: {} written, {} removed, {} in conflict",
            item.outcome.first_node, kind == Kind::settled ? "here" : "there", summary->written,
            summary->removed, summary->conflict_count);

@@ -26,6 +26,7 @@ class Outbox {
     bool looks_up = false;               // the stores that are on record
     bool searches = false;               // the disks, for others that no agent holds
     std::function<void(Result<>)> done;  // an error is the search's
+    std::function<bool()> is_abandoned;  // by the command that has asked for it, if any
   };
 
   // `tenure_of` says what this node is to a job that it was a first node of.

@@ -247,7 +247,8 @@ void Service::gather(const CallerPointer& caller, const Gather& question) {
                                 : Refused{searched.error().message});
                  }
                  on_change_();
-               }});
+               },
+               [weak = std::weak_ptr(caller)] { return weak.expired(); }});
 }
 
 void Service::drop(const CallerPointer& caller) {
