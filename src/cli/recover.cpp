@@ -1,4 +1,6 @@
 // ferry recover: finishes bringing the local files of jobs back, after their end was cut short.
+#include <unistd.h>
+
 #include <algorithm>
 #include <filesystem>
 #include <numeric>
@@ -82,6 +84,10 @@ Result<Gather> plan_question(const Options& options, const Record& record) {
   Gather question{.drops_copies = options.drops_copies};
   if (record.job != 0) question.job = record.job;
   if (record.job == 0) question.running_jobs = running_jobs();
+  const std::string records = agent::home::records_directory();
+  if (record.job != 0 && access(records.c_str(), W_OK) != 0)
+    question.record_trouble =
+        fail_errno("their return cannot be noted in {}", records).value().message;
   std::set directories(record.directories.begin(), record.directories.end());
   for (const std::string& path : options.directories)
     directories.insert(std::filesystem::absolute(path));

@@ -389,6 +389,8 @@ void Outbox::ship(Item& item, const FirstNode& to, const std::string& gone_node)
 void Outbox::conclude(Item& item, Kind kind, Receipt receipt, const Result<Summary>& summary) {
   if (!summary) return keep(item, Kind::failed, summary.error().message);
   const Round& round = rounds_.front();
+  if (!round.gather.record_trouble.empty())
+    return keep(item, Kind::failed, round.gather.record_trouble);
   if (summary->has_other_in_place && round.is_abandoned && round.is_abandoned())
     return keep(item, Kind::failed, "no command has heard of a conflict");
   log_info("files: those of {} have their real names {}: {} written, {} removed, {} in conflict",

@@ -137,6 +137,7 @@ struct Gather {
   bool drops_copies = false;
   // The node that takes a gone node's files, if later jobs would not find them on the holder.
   std::optional<FirstNode> refuge;
+  std::string record_trouble;  // why no receipt can be put on record, so that all stores must stay
 
   bool covers(JobId other) const {
     return job ? other == *job : std::ranges::count(running_jobs, other) == 0;
