@@ -183,7 +183,12 @@ Result<int> run(const Options& options) {
     say("{} has no record of an ended job with files away; to search nodes, name them with --host",
         agent::ferry_home());
   }
-  for (const Record& record : records) all_well &= FERRY_TRY(recover(options, record));
+  for (const Record& record : records) {
+    const Result<bool> recovered = recover(options, record);
+    if (!recovered)
+      say("{}{}", record.job != 0 ? "job " + record.name + ": " : "", recovered.error().message);
+    all_well &= recovered.value_or(false);
+  }
   return all_well ? 0 : exit_failure;
 }
 
