@@ -29,6 +29,7 @@ void note_use(StoreLog& log, const image::local::Store& store) {
 Service::Service(net::Loop& loop, net::Task on_change)
     : loop_(loop),
       on_change_(std::move(on_change)),
+      telling_mark_(mark_as_telling()),
       inbox_(loop),
       outbox_(loop, inbox_, std::bind_front(&Service::tenure_of, this)) {}
 

@@ -94,6 +94,7 @@ class Service {
 
   net::Loop& loop_;
   net::Task on_change_;
+  Fd telling_mark_;
   Inbox inbox_;
   Outbox outbox_;
   std::map<JobId, KnownJob> jobs_;
