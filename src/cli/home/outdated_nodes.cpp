@@ -7,6 +7,7 @@
 #include "cli/launch/own_host.h"
 #include "cli/reach.h"
 #include "image/local/in_time.h"
+#include "image/local/left_stores.h"
 #include "net/name_cache.h"
 #include "net/socket.h"
 #include "protocol/home/store_life.h"
@@ -161,7 +162,7 @@ std::string find_waiting_store() {
     for (const NodeId node : nodes_on_this_host(job.record.nodes))
       names.insert(job.record.nodes[node].name);
     for (const StoreEntry& store : job.stores.owed()) {
-      if (!store.was_used || !names.contains(store.holder)) continue;
+      if (store.is_whole_copy() || !store.was_used || !names.contains(store.holder)) continue;
       const auto is_absent = [path = store.path] {
         return Result<bool>(image::local::is_absent(path));
       };
