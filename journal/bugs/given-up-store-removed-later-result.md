@@ -4,9 +4,9 @@
 
 **Cause.** A removal goes home if the file there has the contents that left. That is sound only while the record keeps later jobs off the node.
 
-**Fix.** A store that no longer bars its first node is delivered without its removals.
+**Fix.** The holder of a store that has not barred its first node asks which of the removed names have been written again, and spares those. A first attempt dropped all removals of a store at the stage "given up". It failed: the record is gone by then, and a store whose record was merely lost must still remove its files.
 
-**Cost.** A file that such a job removed or renamed stays under its old name.
+**Cost.** One more question to the first node.
 
 **Test.** `returns/given-up-store-found-later`.
 

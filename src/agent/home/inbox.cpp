@@ -96,8 +96,7 @@ void Inbox::take(Address address, std::shared_ptr<const image::home::Parcel> par
 }
 
 void Inbox::look_for(Traces traces, OnDone done) {
-  run([traces = std::move(traces)](
-          auto&) -> Result<Summary> { return Summary{.has_lost_files = has_lost(traces)}; },
+  run([traces = std::move(traces)](auto&) { return Result<Summary>(home::look_for(traces)); },
       std::move(done));
 }
 

@@ -62,14 +62,6 @@ void note_only_versions(StoreLog& log, const Parcel& parcel) {
   }
 }
 
-std::shared_ptr<const Parcel> without_removals(Parcel parcel) {
-  for (image::home::SurveyedRoot& root : parcel) {
-    std::erase_if(root.versions.before,
-                  [&](const auto& file) { return !root.versions.after.contains(file.first); });
-  }
-  return std::make_shared<Parcel>(std::move(parcel));
-}
-
 }  // namespace
 
 Outbox::Outbox(net::Loop& loop, Inbox& inbox, std::function<image::home::Tenure(JobId)> tenure_of)
@@ -181,7 +173,7 @@ void Outbox::take_in(const SightedStore& sighted) {
   if (step == StoreStep::deliver || step == StoreStep::verify || step == StoreStep::remove) {
     add(store, self, false);
     items_.back().was_left = true;
-    items_.back().may_remove = entry.stage < StoreStage::given_up;
+    items_.back().was_awaited = entry.copy != 0 && entry.stage < StoreStage::given_up;
     items_.back().outcome.is_needed_again =
         step == StoreStep::verify && is_needed_again(entry, false, waivers_for(entry));
   } else if (step == StoreStep::complain || is_lost) {
@@ -283,30 +275,33 @@ void Outbox::split(Item& item) {
 }
 
 void Outbox::verify(Item& item) {
-  if (step_for(item) != StoreStep::verify) return deliver(item);
+  const bool is_kept = step_for(item) == StoreStep::verify;
+  if (item.was_awaited && !is_kept) return deliver(item);
   const FirstNode& to = *first_node_of(item);
+  const auto go_on = [this, &item](const Result<Summary>& answer) {
+    next_.after(0s, [this, &item, answer] { deliver_if_needed(item, answer); });
+  };
+  if (to.name == rounds_.front().self) return inbox_.look_for(traces_of(*item.parcel), go_on);
   if (to.state != FirstNode::State::serving) {
+    if (!is_kept) return deliver(item);
     if (!rounds_.front().gather.drops_copies) return drop(item);
     return keep(item, Kind::waiting, "it cannot say whether it still has them: " + to.reason);
   }
-  if (to.name == rounds_.front().self) return deliver_if_needed(item, false);
   shipment_.emplace(loop_, worker(), rounds_.front().authority, to,
                     Bring{.job = item.outcome.job, .traces = traces_of(*item.parcel)}, item.parcel,
-                    net::Packets::usual, [this, &item](const Result<Summary>& answer) {
-                      if (!answer) {
-                        item.outcome.is_needed_again = true;
-                        return keep(item, Kind::failed, answer.error().message);
-                      }
-                      next_.after(0s, [this, &item, has_lost_files = answer->has_lost_files] {
-                        deliver_if_needed(item, has_lost_files);
-                      });
-                    });
+                    net::Packets::usual, go_on);
 }
 
-void Outbox::deliver_if_needed(Item& item, bool has_lost_files) {
+void Outbox::deliver_if_needed(Item& item, const Result<Summary>& answer) {
   const StoreEntry entry = item.entry();
-  if (!is_needed_again(entry, has_lost_files, waivers_for(entry))) return drop(item);
-  item.outcome.is_needed_again = true;
+  const Waivers waivers = waivers_for(entry);
+  if (step_for(item) == StoreStep::verify) {
+    if (answer && !is_needed_again(entry, answer->has_lost_files, waivers)) return drop(item);
+    item.outcome.is_needed_again = true;
+  }
+  if (!answer && !waivers.first_node_is_gone)
+    return keep(item, Kind::failed, answer.error().message);
+  if (answer) item.parcel = std::make_shared<Parcel>(sparing(*item.parcel, answer->written_again));
   deliver(item);
 }
 
@@ -314,7 +309,6 @@ void Outbox::deliver_if_needed(Item& item, bool has_lost_files) {
 // may have lost its own copies, so the group's are kept as if it were gone.
 void Outbox::deliver(Item& item) {
   if (item.parcel->empty()) return conclude(item, Kind::returned, Receipt::lasting, Summary{});
-  if (!item.may_remove) item.parcel = without_removals(*item.parcel);
   FirstNode& to = *first_node_of(item);
   if (to.name != item.outcome.first_node) item.outcome.successor = to.name;
   if (const auto& refuge = rounds_.front().gather.refuge;

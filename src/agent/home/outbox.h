@@ -58,7 +58,7 @@ class Outbox {
     bool is_only_copy = false;
     std::shared_ptr<StoreLog> log;  // null without a store
     bool is_at_risk = false;        // its first node, when the job ended
-    bool may_remove = true;         // false if later jobs have been free to write those names again
+    bool was_awaited = true;        // its entry has kept later jobs off its first node
 
     StoreEntry entry() const;  // of its first root
   };
@@ -77,7 +77,7 @@ class Outbox {
   void survey(Item& item);
   void split(Item& item);
   void verify(Item& item);
-  void deliver_if_needed(Item& item, bool has_lost_files);
+  void deliver_if_needed(Item& item, const Result<Summary>& answer);
   void deliver(Item& item);
   void settle(Item& item, const std::string& first_node, Receipt receipt);
   void settle_too(Item& item, const std::string& first_node, const Result<Summary>& there);

@@ -19,12 +19,16 @@ bool is_output(const image::home::SurveyedRoot& root, const std::string& path,
          !local::have_equal_contents(before->second, file);
 }
 
+bool is_same(const local::Status& here, const Traces::Original& original) {
+  return here.id.inode == original.inode && here.times.born == original.born;
+}
+
 // The directories that are the very ones that left, and whether each has changed since.
 std::map<std::string, bool> find_lasting_directories(const Traces& traces) {
   std::map<std::string, bool> found;
-  for (const Traces::Directory& directory : traces.directories) {
+  for (const Traces::Original& directory : traces.directories) {
     const auto here = local::status_at(AT_FDCWD, directory.path);
-    if (here && here->id.inode == directory.inode && here->times.born == directory.born)
+    if (here && is_same(*here, directory))
       found[directory.path] = here->times.changed > directory.changed;
   }
   return found;
@@ -45,9 +49,10 @@ Traces traces_of(const image::home::Parcel& parcel) {
   for (const image::home::SurveyedRoot& root : parcel) {
     const std::string& top = root.stored.record.root;
     for (const auto& [path, state] : root.versions.before) {
-      if (!S_ISDIR(state.mode)) continue;
-      traces.directories.push_back(
-          {path == "." ? top : local::joined(top, path), state.inode, state.born, state.changed});
+      const Traces::Original original{path == "." ? top : local::joined(top, path), state.inode,
+                                      state.born, state.changed, state.modified};
+      if (S_ISDIR(state.mode)) traces.directories.push_back(original);
+      if (!root.versions.after.contains(path)) traces.removed.push_back(original);
     }
     for (const auto& [path, state] : root.versions.after) {
       if (S_ISREG(state.mode) && is_output(root, path, state))
@@ -57,13 +62,31 @@ Traces traces_of(const image::home::Parcel& parcel) {
   return traces;
 }
 
-bool has_lost(const Traces& traces) {
+protocol::home::Summary look_for(const Traces& traces) {
+  protocol::home::Summary found;
   const std::map<std::string, bool> directories = find_lasting_directories(traces);
-  return std::ranges::any_of(traces.files, [&](const Traces::File& file) {
+  found.has_lost_files = std::ranges::any_of(traces.files, [&](const Traces::File& file) {
     const auto here = local::status_at(AT_FDCWD, file.path);
     if (!here) return !was_taken_away(file.path, directories);
     return std::pair(here->times.modified, here->size) < std::pair(file.modified, file.size);
   });
+  for (const Traces::Original& file : traces.removed) {
+    const auto here = local::status_at(AT_FDCWD, file.path);
+    if (!here || here->times.changed <= file.changed) continue;
+    if (!is_same(*here, file) || (!S_ISDIR(here->mode) && here->times.modified > file.modified))
+      found.written_again.push_back(file.path);
+  }
+  return found;
+}
+
+image::home::Parcel sparing(image::home::Parcel parcel, const std::vector<std::string>& paths) {
+  const std::set spared(paths.begin(), paths.end());
+  for (image::home::SurveyedRoot& root : parcel) {
+    std::erase_if(root.versions.before, [&](const auto& file) {
+      return spared.contains(local::joined(root.stored.record.root, file.first));
+    });
+  }
+  return parcel;
 }
 
 }  // namespace ferry::agent::home

@@ -1,5 +1,5 @@
-// Whether a first node still has what it took from a copy that was kept. Its user may have moved or
-// changed those files since, which is no loss.
+// What has happened on a first node while no record kept later jobs off it: it may have lost what
+// it took from a kept copy, or have new files under names that the group has removed.
 #pragma once
 
 #include "image/home/parcel.h"
@@ -9,7 +9,10 @@ namespace ferry::agent::home {
 
 protocol::home::Traces traces_of(const image::home::Parcel& parcel);
 
-// On the first node: whether its disk is another or an older one. It blocks.
-bool has_lost(const protocol::home::Traces& traces);
+// On the first node. A file that somebody has moved or changed is not lost. It blocks.
+protocol::home::Summary look_for(const protocol::home::Traces& traces);
+
+// The parcel without its removals of these absolute paths.
+image::home::Parcel sparing(image::home::Parcel parcel, const std::vector<std::string>& paths);
 
 }  // namespace ferry::agent::home

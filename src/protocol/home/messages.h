@@ -61,6 +61,7 @@ struct Summary {
   std::vector<std::string> unproven_roots;  // for which this is no receipt
   bool is_at_risk = false;                  // the node may soon lose its disks
   bool has_lost_files = false;              // the answer to Bring::traces
+  std::vector<std::string> written_again;   // likewise: those of Traces::removed
 };
 
 struct Outcome {
@@ -149,21 +150,23 @@ struct Gathered {
   std::vector<StoreEntry> stores;  // what the node has on record now
 };
 
-// What a kept copy has left on its first node. All paths are absolute.
+// What to look for on a first node that later jobs have been free to use. All paths are absolute.
 struct Traces {
   struct File {
     std::string path;
     Duration modified{};
     std::uint64_t size = 0;
   };
-  struct Directory {  // as it was when the files left
+  struct Original {  // as it was when the files left
     std::string path;
     std::uint64_t inode = 0;
     Duration born{};
     Duration changed{};
+    Duration modified{};
   };
   std::vector<File> files;
-  std::vector<Directory> directories;
+  std::vector<Original> directories;
+  std::vector<Original> removed;  // by the group
 };
 
 // Answered by Ticket and then Applied, or by Refused.
