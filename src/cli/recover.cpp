@@ -1,4 +1,6 @@
 // ferry recover: finishes bringing the local files of jobs back, after their end was cut short.
+#include <unistd.h>
+
 #include <algorithm>
 #include <filesystem>
 #include <numeric>
@@ -54,14 +56,17 @@ std::vector<Record> find_records(const std::string& job, bool& all_well) {
     if (!record ||
         !(job.empty() || job == record->name || job == agent::format_job_id(record->job)))
       continue;
-    if (!still_runs(record->job)) {
+    const JobState state = state_of_job(record->job);
+    if (state == JobState::over) {
       ended.push_back(*record);
       continue;
     }
     say("job {0} has not ended, or waits for `ferry attach --job {0}`; its files stay",
         record->name);
-    all_well &=
-        job.empty() && agent::home::read_stores(record->job).map(has_stranded_store) == false;
+    const auto is_due = [state](const StoreTable& stores) {
+      return state == JobState::ending ? !stores.owed().empty() : has_stranded_store(stores);
+    };
+    all_well &= job.empty() && agent::home::read_stores(record->job).map(is_due) == false;
   }
   return ended;
 }
@@ -69,7 +74,8 @@ std::vector<Record> find_records(const std::string& job, bool& all_well) {
 std::vector<JobId> running_jobs() {
   std::vector<JobId> jobs;
   for (const Contact& contact : agent::read_contacts()) {
-    if (still_runs(contact.credentials.job)) jobs.push_back(contact.credentials.job);
+    if (state_of_job(contact.credentials.job) != JobState::over)
+      jobs.push_back(contact.credentials.job);
   }
   return jobs;
 }
@@ -78,6 +84,10 @@ Result<Gather> plan_question(const Options& options, const Record& record) {
   Gather question{.drops_copies = options.drops_copies};
   if (record.job != 0) question.job = record.job;
   if (record.job == 0) question.running_jobs = running_jobs();
+  const std::string records = agent::home::records_directory();
+  if (record.job != 0 && access(records.c_str(), W_OK) != 0)
+    question.record_trouble =
+        fail_errno("their return cannot be noted in {}", records).value().message;
   std::set directories(record.directories.begin(), record.directories.end());
   for (const std::string& path : options.directories)
     directories.insert(std::filesystem::absolute(path));
@@ -111,7 +121,6 @@ Result<CallSetting> plan_calls(const Options& options, const Record& record) {
   setting.credentials = {setting.spec.id, root.for_job(setting.spec.id)};
   setting.permit = root.permit_for(setting.spec.id);
   setting.question = FERRY_TRY(plan_question(options, record));
-  setting.gone = {setting.question.gone_nodes.begin(), setting.question.gone_nodes.end()};
   return setting;
 }
 
@@ -174,7 +183,12 @@ Result<int> run(const Options& options) {
     say("{} has no record of an ended job with files away; to search nodes, name them with --host",
         agent::ferry_home());
   }
-  for (const Record& record : records) all_well &= FERRY_TRY(recover(options, record));
+  for (const Record& record : records) {
+    const Result<bool> recovered = recover(options, record);
+    if (!recovered)
+      say("{}{}", record.job != 0 ? "job " + record.name + ": " : "", recovered.error().message);
+    all_well &= recovered.value_or(false);
+  }
   return all_well ? 0 : exit_failure;
 }
 

@@ -6,6 +6,7 @@
 #include "agent/home/real_path_users.h"
 #include "agent/home/receipts.h"
 #include "agent/home/store_notes.h"
+#include "agent/home/traces.h"
 #include "base/log.h"
 
 namespace ferry::agent::home {
@@ -53,6 +54,14 @@ Parcel still_nameless(const Parcel& parcel, Receipt receipt, const Summary& summ
   return nameless;
 }
 
+void note_only_versions(StoreLog& log, const Parcel& parcel) {
+  for (const image::home::SurveyedRoot& root : parcel) {
+    StoreEntry entry = entry_of(root.stored, log.writer(), StoreStage::live);
+    entry.has_only_version = true;
+    log.note({entry});
+  }
+}
+
 }  // namespace
 
 Outbox::Outbox(net::Loop& loop, Inbox& inbox, std::function<image::home::Tenure(JobId)> tenure_of)
@@ -70,7 +79,7 @@ const std::shared_ptr<StoreLog>& Outbox::log_of(JobId job, const std::string& se
 
 // A root that the group first met on a later node has that node as its first.
 void Outbox::add(const std::shared_ptr<local::Store>& store, const std::string& self,
-                 bool is_only_copy) {
+                 bool is_only_copy, const std::set<std::string>& nodes_at_risk) {
   std::map<std::string, Item> by_first_node;
   for (const local::StoredRoot& root : store->roots()) {
     Item& item = by_first_node[root.record.home_node];
@@ -82,6 +91,8 @@ void Outbox::add(const std::shared_ptr<local::Store>& store, const std::string& 
     item.roots.push_back(root);
     item.store = store;
     item.is_only_copy = is_only_copy;
+    item.is_at_risk =
+        root.record.home_node != self && nodes_at_risk.contains(root.record.home_node);
     item.log = log_of(root.record.job, self);
   }
   for (auto& [node, item] : by_first_node) items_.push_back(std::move(item));
@@ -159,9 +170,12 @@ void Outbox::take_in(const SightedStore& sighted) {
         ->note({step == StoreStep::close || is_lost ? at_stage(entry, stage_when_lost(entry))
                                                     : entry});
   }
-  if (step == StoreStep::deliver || step == StoreStep::remove) {
+  if (step == StoreStep::deliver || step == StoreStep::verify || step == StoreStep::remove) {
     add(store, self, false);
     items_.back().was_left = true;
+    items_.back().was_awaited = entry.copy != 0 && entry.stage < StoreStage::given_up;
+    items_.back().outcome.is_needed_again =
+        step == StoreStep::verify && is_needed_again(entry, false, waivers_for(entry));
   } else if (step == StoreStep::complain || is_lost) {
     const Kind kind = sighting >= Sighting::absent ? Kind::missing : Kind::failed;
     items_.push_back(
@@ -169,22 +183,27 @@ void Outbox::take_in(const SightedStore& sighted) {
   }
 }
 
-StoreStep Outbox::step_for(const StoreEntry& entry, Sighting sighting) const {
+Waivers Outbox::waivers_for(const StoreEntry& entry) const {
   const Gather& gather = rounds_.front().gather;
-  return next_step(
-      entry, sighting,
-      {gather.is_gone(entry.holder), gather.is_gone(entry.first_node), gather.drops_copies});
+  return {gather.is_gone(entry.holder), gather.is_gone(entry.first_node), gather.drops_copies};
+}
+
+StoreStep Outbox::step_for(const StoreEntry& entry, Sighting sighting) const {
+  return next_step(entry, sighting, waivers_for(entry));
+}
+
+StoreEntry Outbox::Item::entry() const {
+  return log->latest(entry_of(roots.front(), log->writer(), StoreStage::live));
 }
 
 StoreStep Outbox::step_for(const Item& item, Sighting sighting) const {
-  const StoreEntry first = entry_of(item.roots.front(), item.log->writer(), StoreStage::live);
-  return step_for(item.log->latest(first), sighting);
+  return step_for(item.entry(), sighting);
 }
 
 void Outbox::queue_items() {
   for (Item& item : items_) {
     if (!item.store || !rounds_.front().gather.covers(item.outcome.job)) continue;
-    if (step_for(item) != StoreStep::deliver || first_node_of(item)) queue_.push_back(&item);
+    if (step_for(item) == StoreStep::remove || first_node_of(item)) queue_.push_back(&item);
   }
   unreached_.clear();
   take_next();
@@ -203,8 +222,7 @@ void Outbox::take_next() {
     Item& item = *queue_.front();
     queue_.pop_front();
     if (step_for(item) == StoreStep::remove) return remove(item);
-    if (step_for(item) == StoreStep::leave) return drop(item);
-    item.parcel ? deliver(item) : survey(item);
+    item.parcel ? verify(item) : survey(item);
   });
 }
 
@@ -240,7 +258,7 @@ void Outbox::survey(Item& item) {
         }
         if (!parcel) return keep(item, Kind::failed, parcel.error().message);
         item.parcel = std::make_shared<Parcel>(std::move(*parcel));
-        deliver(item);
+        verify(item);
       });
 }
 
@@ -254,6 +272,37 @@ void Outbox::split(Item& item) {
     queue_.push_back(&part);
   }
   take_next();
+}
+
+void Outbox::verify(Item& item) {
+  const bool is_kept = step_for(item) == StoreStep::verify;
+  if (item.was_awaited && !is_kept) return deliver(item);
+  const FirstNode& to = *first_node_of(item);
+  const auto go_on = [this, &item](const Result<Summary>& answer) {
+    next_.after(0s, [this, &item, answer] { deliver_if_needed(item, answer); });
+  };
+  if (to.name == rounds_.front().self) return inbox_.look_for(traces_of(*item.parcel), go_on);
+  if (to.state != FirstNode::State::serving) {
+    if (!is_kept) return deliver(item);
+    if (!rounds_.front().gather.drops_copies) return drop(item);
+    return keep(item, Kind::waiting, "it cannot say whether it still has them: " + to.reason);
+  }
+  shipment_.emplace(loop_, worker(), rounds_.front().authority, to,
+                    Bring{.job = item.outcome.job, .traces = traces_of(*item.parcel)}, item.parcel,
+                    net::Packets::usual, go_on);
+}
+
+void Outbox::deliver_if_needed(Item& item, const Result<Summary>& answer) {
+  const StoreEntry entry = item.entry();
+  const Waivers waivers = waivers_for(entry);
+  if (step_for(item) == StoreStep::verify) {
+    if (answer && !is_needed_again(entry, answer->has_lost_files, waivers)) return drop(item);
+    item.outcome.is_needed_again = true;
+  }
+  if (!answer && !waivers.first_node_is_gone)
+    return keep(item, Kind::failed, answer.error().message);
+  if (answer) item.parcel = std::make_shared<Parcel>(sparing(*item.parcel, answer->written_again));
+  deliver(item);
 }
 
 // A node that is up but cannot be reached has nothing outdated if the group has changed nothing. It
@@ -272,7 +321,8 @@ void Outbox::deliver(Item& item) {
   if (!is_here && to.state == FirstNode::State::no_agent && has_changes)
     return keep(item, Kind::waiting, "the node is up, but has no agent: " + to.reason);
   if (is_here) return take_here(item, to.name, Kind::returned, Receipt::lasting);
-  const bool is_interim = to.state == FirstNode::State::silent && has_changes;
+  const bool is_interim = to.state == FirstNode::State::silent &&
+                          (has_changes || std::ranges::any_of(*item.parcel, left_with_output));
   settle(item, to.name, is_interim ? Receipt::interim : Receipt::lasting);
 }
 
@@ -287,6 +337,17 @@ void Outbox::settle(Item& item, const std::string& first_node, Receipt receipt) 
         if (*clashes) return conclude(item, Kind::settled, Receipt::deferred, Summary{});
         take_here(item, first_node, Kind::settled, receipt);
       });
+}
+
+// The user has called that node gone, so its receipt does not count. But it has answered, and later
+// jobs may run there.
+void Outbox::settle_too(Item& item, const std::string& first_node, const Result<Summary>& there) {
+  if (there && there->has_other_in_place) {
+    Outcome& clash = items_.emplace_back(Item{item.outcome}).outcome;
+    clash.kind = Kind::returned;
+    clash.summary = *there;
+  }
+  settle(item, first_node, Receipt::lasting);
 }
 
 void Outbox::take_here(Item& item, const std::string& first_node, Kind kind, Receipt receipt) {
@@ -308,7 +369,9 @@ void Outbox::ship(Item& item, const FirstNode& to, const std::string& gone_node)
   shipment_.emplace(loop_, worker(), rounds_.front().authority, to,
                     Bring{item.outcome.job, item.is_only_copy, gone_node}, item.parcel,
                     is_retry ? net::Packets::small : net::Packets::usual,
-                    [this, &item, kind](const Result<Summary>& summary) {
+                    [this, &item, kind, name = to.name](const Result<Summary>& summary) {
+                      if (kind == Kind::returned && rounds_.front().gather.is_gone(name))
+                        return settle_too(item, name, summary);
                       if (summary || shipment_->has_reached_agent())
                         return conclude(item, kind, Receipt::lasting, summary);
                       unreached_[item.outcome.first_node] = summary.error().message;
@@ -319,10 +382,22 @@ void Outbox::ship(Item& item, const FirstNode& to, const std::string& gone_node)
 // The locks go in any case, so that a search finds a store that stays.
 void Outbox::conclude(Item& item, Kind kind, Receipt receipt, const Result<Summary>& summary) {
   if (!summary) return keep(item, Kind::failed, summary.error().message);
+  const Round& round = rounds_.front();
+  if (!round.gather.record_trouble.empty())
+    return keep(item, Kind::failed, round.gather.record_trouble);
+  if (summary->has_other_in_place && round.is_abandoned && round.is_abandoned())
+    return keep(item, Kind::failed, "no command has heard of a conflict");
   log_info("files: those of {} have their real names {}: {} written, {} removed, {} in conflict",
            item.outcome.first_node, kind == Kind::settled ? "here" : "there", summary->written,
            summary->removed, summary->conflict_count);
-  if (summary->needs_store && receipt == Receipt::lasting) receipt = Receipt::at_risk;
+  const StoreEntry entry = item.entry();
+  const bool stays =
+      summary->needs_store ||
+      (kind == Kind::returned
+           ? stays_as_second_copy(entry, summary->is_at_risk || item.is_at_risk, waivers_for(entry))
+           : summary->is_at_risk);
+  if (stays && receipt == Receipt::lasting) receipt = Receipt::at_risk;
+  if (summary->needs_store) note_only_versions(*item.log, *item.parcel);
   worker().run([nameless = still_nameless(*item.parcel, receipt, *summary)] {
     prepare_to_wait(nameless, true);
   });

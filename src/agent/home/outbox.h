@@ -26,6 +26,7 @@ class Outbox {
     bool looks_up = false;               // the stores that are on record
     bool searches = false;               // the disks, for others that no agent holds
     std::function<void(Result<>)> done;  // an error is the search's
+    std::function<bool()> is_abandoned;  // by the command that has asked for it, if any
   };
 
   // `tenure_of` says what this node is to a job that it was a first node of.
@@ -36,7 +37,7 @@ class Outbox {
 
   // No rank of the store may be running. `is_only_copy` is as in Bring.
   void add(const std::shared_ptr<image::local::Store>& store, const std::string& self,
-           bool is_only_copy);
+           bool is_only_copy, const std::set<std::string>& nodes_at_risk = {});
   void stop_watching(const Stores& stores, const net::Task& done);  // before any later round
   void run(Round round);
 
@@ -56,11 +57,16 @@ class Outbox {
     bool was_left = false;                              // a search has found it
     bool is_only_copy = false;
     std::shared_ptr<StoreLog> log;  // null without a store
+    bool is_at_risk = false;        // its first node, when the job ended
+    bool was_awaited = true;        // its entry has kept later jobs off its first node
+
+    StoreEntry entry() const;  // of its first root
   };
 
   net::FileWorker& worker();
   void begin_round();
   void take_in(const SightedStore& sighted);
+  Waivers waivers_for(const StoreEntry& entry) const;
   StoreStep step_for(const StoreEntry& entry, Sighting sighting) const;
   StoreStep step_for(const Item& item, Sighting sighting = Sighting::found) const;
   void queue_items();
@@ -70,8 +76,11 @@ class Outbox {
   FirstNode* first_node_of(const Item& item);
   void survey(Item& item);
   void split(Item& item);
+  void verify(Item& item);
+  void deliver_if_needed(Item& item, const Result<Summary>& answer);
   void deliver(Item& item);
   void settle(Item& item, const std::string& first_node, Receipt receipt);
+  void settle_too(Item& item, const std::string& first_node, const Result<Summary>& there);
   void take_here(Item& item, const std::string& first_node, Outcome::Kind kind, Receipt receipt);
   void ship(Item& item, const FirstNode& to, const std::string& gone_node = "");
   void conclude(Item& item, Outcome::Kind kind, Receipt receipt, const Result<Summary>& summary);

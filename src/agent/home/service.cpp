@@ -29,6 +29,7 @@ void note_use(StoreLog& log, const image::local::Store& store) {
 Service::Service(net::Loop& loop, net::Task on_change)
     : loop_(loop),
       on_change_(std::move(on_change)),
+      telling_mark_(mark_as_telling()),
       inbox_(loop),
       outbox_(loop, inbox_, std::bind_front(&Service::tenure_of, this)) {}
 
@@ -73,6 +74,7 @@ void Service::note_stores(JobId id, const Outbox::Stores& stores) {
   if (job.is_brought_back || stores.empty()) return job.use_check.cancel();
   const std::vector<std::weak_ptr<image::local::Store>> watched(stores.begin(), stores.end());
   const auto check = [log = job.log, watched] {
+    log->note({});
     for (const auto& weak : watched) {
       if (const auto store = weak.lock()) note_use(*log, *store);
     }
@@ -98,7 +100,8 @@ net::Pending Service::bring_back(JobId id, const Outbox::Stores& stores, net::Ta
   KnownJob& job = jobs_.at(id);
   job.is_brought_back = true;
   job.use_check.cancel();
-  for (const auto& store : stores) outbox_.add(store, job.log->writer(), is_only_copy(job, *store));
+  for (const auto& store : stores)
+    outbox_.add(store, job.log->writer(), is_only_copy(job, *store), job.nodes_at_risk);
   outbox_.stop_watching(stores, [this, id] { note_ranks_gone(id); });
   const auto waiter = std::make_shared<net::Task>(std::move(done));
   std::vector<FirstNode> homes = job.nodes;
@@ -165,6 +168,10 @@ void Service::note_risk(JobId id, bool is_at_risk) {
   jobs_.at(id).is_at_risk = is_at_risk;
 }
 
+void Service::note_first_nodes_at_risk(JobId id, std::set<std::string> nodes) {
+  jobs_.at(id).nodes_at_risk = std::move(nodes);
+}
+
 void Service::adopt(std::shared_ptr<net::Connection> connection,
                     const net::Credentials& credentials, const Hello& hello) {
   if (const auto job = jobs_.find(credentials.job); job != jobs_.end()) {
@@ -189,6 +196,7 @@ void Service::hear(const CallerPointer& caller, const Message& message) {
   if (knows(bring->job) && jobs_.at(bring->job).is_borrowed)
     return caller->line->send(Refused{"it is in a second allocation, which ends with the job"});
   caller->brought = *bring;
+  if (bring->traces) return inbox_.look_for(*bring->traces, answer_to(caller));
   if (!knows(bring->job) || jobs_.at(bring->job).is_still) return give_ticket(*caller);
   caller->patience.emplace(loop_).after(timeouts::home_ranks_end,
                                         [waiting = caller.get()] { give_ticket(*waiting); });
@@ -212,15 +220,16 @@ void Service::offer_stream(std::uint64_t ticket, std::unique_ptr<Stream>& stream
                          history_prefix(caller.brought, caller.self)};
   if (!caller.brought.gone_node.empty())
     address = {job, caller.brought.gone_node, {Site::foreign}, address.history_prefix};
-  inbox_.receive(address, caller.stream,
-                 [this, job, weak = std::weak_ptr(*found)](Result<Summary> summary) {
-                   if (summary && knows(job)) summary->needs_store |= jobs_.at(job).is_at_risk;
-                   if (const CallerPointer sender = weak.lock()) {
-                     sender->line->send(summary ? Message(Applied{*summary})
-                                                : Refused{summary.error().message});
-                   }
-                   on_change_();
-                 });
+  inbox_.receive(address, caller.stream, answer_to(*found));
+}
+
+Inbox::OnDone Service::answer_to(const CallerPointer& caller) {
+  return [this, job = caller->brought.job, weak = std::weak_ptr(caller)](Result<Summary> summary) {
+    if (summary && knows(job)) summary->is_at_risk = jobs_.at(job).is_at_risk;
+    if (const CallerPointer sender = weak.lock())
+      sender->line->send(summary ? Message(Applied{*summary}) : Refused{summary.error().message});
+    on_change_();
+  };
 }
 
 void Service::gather(const CallerPointer& caller, const Gather& question) {
@@ -239,7 +248,8 @@ void Service::gather(const CallerPointer& caller, const Gather& question) {
                                 : Refused{searched.error().message});
                  }
                  on_change_();
-               }});
+               },
+               [weak = std::weak_ptr(caller)] { return weak.expired(); }});
 }
 
 void Service::drop(const CallerPointer& caller) {

@@ -50,7 +50,8 @@ std::string line_of(const StoreEntry& entry) {
                   {"disk", entry.disk},
                   {"was_used", entry.was_used},
                   {"arrived_used", entry.arrived_used},
-                  {"outdates_nothing", entry.outdates_nothing}});
+                  {"outdates_nothing", entry.outdates_nothing},
+                  {"has_only_version", entry.has_only_version}});
 }
 
 // Nothing for a line that a loss of power or a full disk has cut short.
@@ -68,7 +69,8 @@ std::optional<StoreEntry> parse_line(std::string_view line) try {
                     .disk = json.at("disk"),
                     .was_used = json.at("was_used"),
                     .arrived_used = json.at("arrived_used"),
-                    .outdates_nothing = json.at("outdates_nothing")};
+                    .outdates_nothing = json.at("outdates_nothing"),
+                    .has_only_version = json.value("has_only_version", false)};
 } catch (const nlohmann::json::exception&) {
   return std::nullopt;
 }
@@ -111,7 +113,7 @@ void StoreLog::note(const StoreEntries& entries) {
   const StoreEntries news = table_.merge(entries);
   for (const StoreEntry& entry : news)
     backlog_.push_back(entry.is_whole_copy() ? entry : table_.latest(entry));
-  if (!news.empty()) start_writing();
+  if (!news.empty() || has_failed_) start_writing();
 }
 
 void StoreLog::learn(const StoreEntries& entries) {
@@ -151,11 +153,13 @@ void StoreLog::write_backlog() {
     if (backlog_.empty() && !record) break;
     const StoreEntries entries = std::exchange(backlog_, {});
     writing_since_ = Clock::now();
+    const bool is_retry = has_failed_;
     lock.unlock();
     outcome = catching([&] { return write(entries, record, !is_needed); });
-    if (!outcome)
+    if (!outcome && !is_retry)
       log_warning("files: `ferry recover` may need --host: {}", outcome.error().message);
     lock.lock();
+    has_failed_ = !outcome;
     if (!outcome) backlog_.insert(backlog_.begin(), entries.begin(), entries.end());
     is_record_written_ &= outcome.has_value();
   }

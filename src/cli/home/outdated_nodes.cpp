@@ -7,9 +7,11 @@
 #include "cli/launch/own_host.h"
 #include "cli/reach.h"
 #include "image/local/in_time.h"
+#include "image/local/left_stores.h"
 #include "net/name_cache.h"
 #include "net/socket.h"
 #include "protocol/home/store_life.h"
+#include "protocol/release.h"
 
 namespace ferry::cli {
 namespace {
@@ -107,6 +109,17 @@ bool is_stopped(const Contact& contact, NodeId node) {
   return !reached && reached.error().error_number == ETIMEDOUT;
 }
 
+// Its agents can only refuse this release's calls.
+bool is_served_by_other_release(const Contact& contact) {
+  if (contact.release == protocol::release_name()) return false;
+  return std::ranges::any_of(contact.all_nodes(), [&](NodeId node) {
+    net::Loop loop;
+    const auto reached =
+        await<Reached>(loop, [&](auto done) { return reach_agent(loop, contact, {node}, done); });
+    return !reached && reached.error().error_number == EPROTONOSUPPORT;
+  });
+}
+
 bool is_suspended(const StoreEntry& store) {
   return std::ranges::any_of(agent::read_contacts(), [&](const Contact& contact) {
     const std::optional<NodeId> holder = contact.find_node(store.holder);
@@ -115,24 +128,51 @@ bool is_suspended(const StoreEntry& store) {
 }
 
 bool has_ended(const JobOnRecord& job) {
-  return has_stranded_store(job.stores) ||
-         !(is_suspended(job.stores.owed().front()) || still_runs(job.record.job));
+  return has_stranded_store(job.stores) || !(is_suspended(job.stores.owed().front()) ||
+                                             state_of_job(job.record.job) == JobState::running);
 }
 
 }  // namespace
 
-bool still_runs(JobId job) {
-  return std::ranges::any_of(agent::read_contacts(), [&](const Contact& contact) {
-    if (contact.credentials.job != job) return false;
+JobState state_of_job(JobId job) {
+  for (const Contact& contact : agent::read_contacts()) {
+    if (contact.credentials.job != job) continue;
     net::Loop loop;
-    return await<Reached>(loop, [&](auto done) { return reach_any_agent(loop, contact, done); })
-        .has_value();
-  });
+    const auto reached =
+        await<Reached>(loop, [&](auto done) { return reach_any_agent(loop, contact, done); });
+    if (!reached && is_served_by_other_release(contact)) return JobState::running;
+    if (!reached) continue;
+    const auto* serving = std::get_if<protocol::Serving>(&reached->reply);
+    return serving != nullptr && serving->has_ended ? JobState::ending : JobState::running;
+  }
+  return JobState::over;
 }
 
 bool has_stranded_store(const StoreTable& stores) {
   return std::ranges::any_of(
       stores.owed(), [](const StoreEntry& store) { return store.stage >= StoreStage::stranded; });
+}
+
+std::string find_waiting_store() {
+  using image::local::in_time;
+  const auto jobs = in_time([] { return read_jobs(); });
+  if (!jobs) return "";
+  for (const JobOnRecord& job : *jobs) {
+    std::set<std::string> names;
+    for (const NodeId node : nodes_on_this_host(job.record.nodes))
+      names.insert(job.record.nodes[node].name);
+    for (const StoreEntry& store : job.stores.owed()) {
+      if (store.is_whole_copy() || !store.was_used || !names.contains(store.holder)) continue;
+      const auto is_absent = [path = store.path] {
+        return Result<bool>(image::local::is_absent(path));
+      };
+      if (in_time(is_absent).value_or(false)) continue;
+      if (!has_ended(job)) break;
+      return fmt::format("{} has files of job {} that are not at home yet; run `ferry recover`",
+                         store.path, job.record.name);
+    }
+  }
+  return "";
 }
 
 // A file server that hangs must not cost the job.

@@ -57,8 +57,11 @@ struct Summary {
   std::vector<Conflict> conflicts;
   std::uint64_t conflict_count = 0;
   bool has_other_in_place = false;          // a version that is not the job's keeps a name
-  bool needs_store = false;                 // the node may not keep all of it, so the store stays
+  bool needs_store = false;                 // the node has not taken all of it
   std::vector<std::string> unproven_roots;  // for which this is no receipt
+  bool is_at_risk = false;                  // the node may soon lose its disks
+  bool has_lost_files = false;              // the answer to Bring::traces
+  std::vector<std::string> written_again;   // likewise: those of Traces::removed
 };
 
 struct Outcome {
@@ -80,7 +83,8 @@ struct Outcome {
   std::string successor;     // the machine that has replaced the first node, and has got its files
   std::string refuge;    // where its files have their names, if it is settled and not on the holder
   Duration left_home{};  // the Unix time at which its files left the first node
-  bool is_deferred = false;  // it counts as settled, but a running job has its files' names
+  bool is_deferred = false;      // it counts as settled, but a running job has its files' names
+  bool is_needed_again = false;  // it was kept, and must be delivered once more
 
   bool is_done() const { return kind == Kind::returned || kind == Kind::settled; }
 };
@@ -132,8 +136,9 @@ struct Gather {
   std::vector<JobId> running_jobs;      // whose stores are left alone
   std::vector<std::string> gone_nodes;  // as the user has said
   bool drops_copies = false;
-  // For a holder that the job's script cannot reach: the node that takes a gone node's files.
+  // The node that takes a gone node's files, if later jobs would not find them on the holder.
   std::optional<FirstNode> refuge;
+  std::string record_trouble;  // why no receipt can be put on record, so that all stores must stay
 
   bool covers(JobId other) const {
     return job ? other == *job : std::ranges::count(running_jobs, other) == 0;
@@ -145,11 +150,31 @@ struct Gathered {
   std::vector<StoreEntry> stores;  // what the node has on record now
 };
 
+// What to look for on a first node that later jobs have been free to use. All paths are absolute.
+struct Traces {
+  struct File {
+    std::string path;
+    Duration modified{};
+    std::uint64_t size = 0;
+  };
+  struct Original {  // as it was when the files left
+    std::string path;
+    std::uint64_t inode = 0;
+    Duration born{};
+    Duration changed{};
+    Duration modified{};
+  };
+  std::vector<File> files;
+  std::vector<Original> directories;
+  std::vector<Original> removed;  // by the group
+};
+
 // Answered by Ticket and then Applied, or by Refused.
 struct Bring {
   JobId job = 0;
-  bool is_only_copy = false;  // of its group, so the first node need not remember it for another
-  std::string gone_node;      // whose files these are, if the callee is only their refuge
+  bool is_only_copy = false;     // of its group, so the first node need not remember it for another
+  std::string gone_node;         // whose files these are, if the callee is only their refuge
+  std::optional<Traces> traces;  // makes it a mere question, which gets no Ticket
 };
 struct Ticket {
   std::uint64_t number = 0;  // of the stream

@@ -1,0 +1,18 @@
+// What has happened on a first node while no record kept later jobs off it: it may have lost what
+// it took from a kept copy, or have new files under names that the group has removed.
+#pragma once
+
+#include "image/home/parcel.h"
+#include "protocol/home/messages.h"
+
+namespace ferry::agent::home {
+
+protocol::home::Traces traces_of(const image::home::Parcel& parcel);
+
+// On the first node. A file that somebody has moved or changed is not lost. It blocks.
+protocol::home::Summary look_for(const protocol::home::Traces& traces);
+
+// The parcel without its removals of these absolute paths.
+image::home::Parcel sparing(image::home::Parcel parcel, const std::vector<std::string>& paths);
+
+}  // namespace ferry::agent::home
