@@ -12,6 +12,7 @@
 #include "base/refusal.h"
 #include "base/timeouts/commands.h"
 #include "net/callee_state.h"
+#include "net/echo.h"
 #include "net/key_delivery.h"
 #include "net/loopback.h"
 #include "protocol/release.h"
@@ -47,6 +48,8 @@ class Search {
       called_ = gone_ = refused_afar_ = 0;
     const std::size_t wanted = std::clamp<std::size_t>(2 * calls_.size(), 1, calls_max);
     while (calls_.size() < wanted && called_ < candidates_.size()) call(candidates_[called_++]);
+    if (gone_ == contact_.nodes.size() && refused_afar_ > 0 && !has_ended_)
+      return next_call_.after(until(limit_, timeouts::echo_answer), [this] { finish(failure()); });
     if (calls_.empty()) return finish(failure());
     next_call_.after(timeouts::agent_call_head_start, [this] { widen(); });
   }
@@ -77,7 +80,9 @@ class Search {
     kind_ = error.kind;
     if (kind_ == ErrorKind::job_not_served || net::judge_callee(error) != net::CalleeState::unknown)
       ++gone_;
-    if (net::is_refusal(error) && !is_on_this_host(node)) ++refused_afar_;
+    if (net::is_refusal(error) && !is_on_this_host(node) && ++refused_afar_ <= calls_max)
+      echoes_.push_back(
+          net::request_echo(loop_, contact_.nodes[node].address, [this] { has_echo_ = true; }));
     absence_ = number == ETIMEDOUT || number == EPROTONOSUPPORT ? number : 0;
     if (first_error_.empty()) {
       first_error_ = fmt::format("{}: {}", contact_.nodes[node].name, error.message);
@@ -96,6 +101,8 @@ class Search {
       return fail("job {} listens only within {}; give the command where the job was started",
                   contact_.name, contact_.loopback_host->name);
     }
+    if (gone_ == contact_.nodes.size() && has_echo_ && !has_ended_)
+      return fail("a firewall refuses the calls to job {}; {}", contact_.name, first_error_);
     if (gone_ == contact_.nodes.size()) {
       if (refused_afar_ == 0 || has_ended_) agent::remove_contact(contact_.credentials.job);
       return fail_as(ErrorKind::job_not_running, "job {} is not running", contact_.name);
@@ -110,6 +117,7 @@ class Search {
   void finish(Result<Reached> outcome) {
     next_call_.cancel();
     calls_.clear();
+    echoes_.clear();
     std::exchange(done_, nullptr)(std::move(outcome));
   }
 
@@ -122,6 +130,8 @@ class Search {
   net::Timer next_call_;
   std::map<NodeId, net::Pending> calls_;
   std::set<NodeId> called_again_;
+  std::vector<net::Pending> echoes_;
+  bool has_echo_ = false;  // from a node that has refused the call
   std::size_t called_ = 0;
   std::size_t gone_ = 0;
   std::size_t refused_afar_ = 0;  // those of gone_ for which a firewall may have answered

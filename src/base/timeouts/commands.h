@@ -78,6 +78,10 @@ constexpr Duration suspend_confirmation = 10s;
 // How long other hosts must have refused commands before their job's contact file is removed. The
 // refusals may be a firewall's.
 constexpr Duration refused_contact = 24h;
+
+// How long a command that all nodes have refused waits for a datagram that shows a live agent. That
+// is a round trip between continents, and each command pays it while a dead job's contact is left.
+constexpr Duration echo_answer = 250ms;
 // Interrupts within this time count as one, because timeout(1) and batch systems signal both a
 // process and its group.
 constexpr Duration repeated_interrupt = 1s;

@@ -245,13 +245,14 @@ bool RootRole::is_left_behind() const {
 }
 
 // Whether this part was cut off from the launcher and from other hosts, and finds those gone.
+// The greater part waits for `ferry attach` even then.
 bool RootRole::is_abandoned() const {
   if (state_.root_broadcast.attended || state_.is_launcher() || !state_.launcher_lost_at)
     return false;
   if (state_.now - state_.ended_at < 2 * state_.timing.silence) return false;
   if (!job_monitor_->knows_a_dead_host() || job_monitor_->saw_a_host_die()) return false;
-  return lost_launcher_with_a_host() &&
-         (job_monitor_->rest_is_gone() || job_monitor_->lead_in_hosts(*state_.facts.ending) < 0);
+  const std::ptrdiff_t lead = job_monitor_->lead_in_hosts(*state_.facts.ending);
+  return lost_launcher_with_a_host() && (lead < 0 || (lead == 0 && job_monitor_->rest_is_gone()));
 }
 
 // And the job ended at about that time.
