@@ -4,9 +4,11 @@
 
 **Cause.** The first command's 126 kept the shell from running the second.
 
-**Fix.** Under an agent both commands print a marked line in place of that status. The agent treats the line as 126, unless a later check fails.
+**Fix.** After 126 or 127 the agent runs the command again at once, and tells both checks to exit 0 if they cannot be made. Only a failure of that run counts.
 
-**Cost.** A health script that tests for their 126 must look for the line.
+**Failed attempt.** In 31171d29 the checks always exited 0 under an agent, and printed a marked line. That [broke `||`](health-fallback-never-runs.md) and [redirected output](quiet-health-check-opens-doomed-node.md).
+
+**Cost.** While a check cannot be made, the command runs twice in each period. What follows `&&` then runs although the check before it has not passed.
 
 **Test.** `operator/silent-service-hides-failed-disk`.
 

@@ -11,7 +11,8 @@ namespace ferry::agent {
 // working directory's server is no part of this node.
 constexpr const char* script = R"(trap "" HUP INT QUIT USR1 USR2 ALRM XCPU VTALRM PROF IO PWR
 cd "$1"; echo
-export PATH="$PATH:$3" FERRY_JOB="$4" FERRY_NODE="$5" FERRY_UNCHECKED_MARK="$6"; (eval "set --; $2"); exit $?)";
+export PATH="$PATH:$3" FERRY_JOB="$4" FERRY_NODE="$5" FERRY_PASS_UNCHECKED="$6"
+(eval "set --; $2"); exit $?)";
 
 HealthCommand::HealthCommand(Context& context, Tree& tree, Moves& moves)
     : context_(context), tree_(tree), moves_(moves), timer_(context.loop) {
@@ -24,7 +25,7 @@ void HealthCommand::run() {
       context_.loop,
       {"/bin/sh", "-c", script, "sh", spec.parts.front().working_directory,
        spec.auto_drain_config.health_command, installed_search_path("health"), spec.name,
-       spec.nodes[context_.self].name, std::string(unchecked_mark)},
+       spec.nodes[context_.self].name, is_second_try_ ? "1" : ""},
       [this](const Result<std::string>& output) { handle_result(output); },
       [this] { start_clock(); });
 }
@@ -42,19 +43,23 @@ void HealthCommand::start_clock() {
   });
 }
 
+// A check that cannot be made hides those after &&. So a second try follows at once, in which
+// ferry's own checks pass if they cannot be made. Only its failure counts.
 void HealthCommand::handle_result(const Result<std::string>& output) {
-  timer_.after(context_.spec.auto_drain_config.health_period, [this] { run(); });
-  const auto [deadline, reason, unchecked] =
-      parse_health_output(output ? *output : output.error().message);
-  if (output && !unchecked) return note_success();
+  const bool was_second_try = is_second_try_;
+  is_second_try_ = !was_second_try && !output && output.error().error_number != 0;
+  timer_.after(is_second_try_ ? Duration() : context_.spec.auto_drain_config.health_period,
+               [this] { run(); });
+  if (output && was_second_try) return;
+  if (output) return note_success();
   recovery_.on_failure();
-  if (!output && output.error().error_number == 0) return drain(reason, deadline);
+  const auto [deadline, reason] = parse_health_output(output.error().message);
+  if (output.error().error_number == 0) return drain(reason, deadline);
   // The command could not be run. That is no reason to drain, or a typing error would drain every
   // node.
   if (std::exchange(told_missing_, true)) return;
-  tree_.record(Note{Note::Kind::stayed,
-                    fmt::format("its health command cannot be run: {}", unchecked.value_or(reason)),
-                    true});
+  tree_.record(
+      Note{Note::Kind::stayed, fmt::format("its health command cannot be run: {}", reason), true});
 }
 
 // A notice that names no time may have come at any moment since the command's last run.

@@ -29,6 +29,7 @@ class HealthCommand {
   Instant next_drain_;
   Instant power_off_ = never;  // as the last drain was told
   bool told_missing_ = false;
+  bool is_second_try_ = false;
 };
 
 }  // namespace ferry::agent

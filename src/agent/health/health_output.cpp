@@ -26,8 +26,6 @@ HealthOutput parse_health_output(std::string_view text) {
   for (const std::string_view line : split(text, "\n")) {
     if (const std::optional<Duration> deadline = parse_deadline(line)) {
       output.deadline = std::min(*deadline, output.deadline.value_or(*deadline));
-    } else if (line.starts_with(unchecked_mark)) {
-      output.unchecked = line.substr(unchecked_mark.size());
     } else {
       output.reason = line;
     }

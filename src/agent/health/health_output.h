@@ -1,4 +1,4 @@
-// What a health command has printed.
+// What a failed health command has printed.
 #pragma once
 
 #include <optional>
@@ -8,14 +8,10 @@
 
 namespace ferry::agent {
 
-// Begins a line that says why one check of several could not be made.
-constexpr std::string_view unchecked_mark = "ferry-unchecked: ";
-
 struct HealthOutput {
   // From lines such as "ferry-deadline: 118": the seconds that the node has left. The least counts.
   std::optional<Duration> deadline;
   std::string_view reason = "it gave no reason";  // the last other line
-  std::optional<std::string_view> unchecked;      // what follows the last such mark
 };
 
 // A line with a bad number is an ordinary line, so that its author gets to see it.
