@@ -4,12 +4,10 @@
 
 **Cause.** A claim is a name in `/proc/net/unix`, and all its numbers were believed.
 
-**Fix.** An agent that has a limit of memory asks the kernel whose socket it is. Another user's claim must name a process of that user. It counts under that process's limits, and all such claims together up to what those have left. The name is compared too, since one with a line break forges a whole line of the table.
+**Failed attempt.** In cd8ade1b another user's claim had to name a process of that user, and counted only up to that process's limits. But `hidepid` and pid namespaces hide the processes of true jobs too, and [two of those then booked the same memory](peaks-of-two-users.md). To believe just the claims that cannot be checked would stop nobody, since any claim can name another pid namespace. So the check is gone.
 
-**Still open.** An agent without a limit believes every claim, and so does one whose kernel lacks `unix_diag`. A user without a limit can claim anything, and could use that memory as well. To ignore other users altogether would let two true jobs book the same memory.
+**Still open.** A fix needs a witness that sees all users' limits, such as a service of root's.
 
-**Cost.** One netlink query for each claim, and a few files for each of another user. An agent with a limit no longer counts the future peaks of another user's job whose processes it cannot see.
-
-**Test.** `security/stranger-claims-memory`.
+**Test.** `security/stranger-claims-memory`, which is expected to fail.
 
 **Found by.** Not recorded. The manual stated it as a limit.

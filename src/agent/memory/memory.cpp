@@ -53,8 +53,8 @@ std::uint64_t left_in_group(const Hierarchy& hierarchy, const std::string& direc
 
 // From the top down. A batch system may set its limit on any group above ours.
 template <class Visit>
-void for_each_group(const std::string& root, Visit visit, const std::string& process = "self") {
-  const std::string groups = read_file(root + "/proc/" + process + "/cgroup").value_or("");
+void for_each_group(const std::string& root, Visit visit) {
+  const std::string groups = read_file(root + "/proc/self/cgroup").value_or("");
   for (const std::string_view line : split(groups, "\n")) {
     for (const Hierarchy& hierarchy : hierarchies) {
       const std::size_t at = line.find(hierarchy.marker);
@@ -90,19 +90,13 @@ std::uint64_t limited_group() {
   return status.st_ino;
 }
 
-std::vector<OuterLimit> limits_of_process(const std::string& process) {
+std::vector<OuterLimit> outer_limits() {
   std::vector<OuterLimit> limits;
-  const auto note = [&](const Hierarchy& hierarchy, const std::string& directory) {
+  for_each_group("", [&](const Hierarchy& hierarchy, const std::string& directory) {
     const std::uint64_t bytes = left_in_group(hierarchy, directory);
     if (struct stat group{}; bytes != unlimited && stat(directory.c_str(), &group) == 0)
       limits.push_back({group.st_ino, bytes});
-  };
-  for_each_group("", note, process);
-  return limits;
-}
-
-std::vector<OuterLimit> outer_limits() {
-  std::vector<OuterLimit> limits = limits_of_process("self");
+  });
   if (limits.size() > 1) limits.pop_back();
   for (; limits.size() > outer_limits_max; limits.pop_back()) {
     std::uint64_t& above = limits[limits.size() - 2].available_bytes;

@@ -31,9 +31,6 @@ struct OuterLimit {
 constexpr std::size_t outer_limits_max = 3;
 std::vector<OuterLimit> outer_limits();
 
-// All the limits on the process of that name in /proc. The outermost comes first.
-std::vector<OuterLimit> limits_of_process(const std::string& process);
-
 // What --mem or --mem-per-cpu gives this node, if the agent runs under Slurm with either.
 std::optional<std::uint64_t> slurm_memory_limit_bytes();
 
