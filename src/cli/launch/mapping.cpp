@@ -4,7 +4,6 @@
 #include <map>
 
 #include "base/text.h"
-#include "base/text_file.h"
 #include "cli/launch/host_names.h"
 #include "cli/launch/launchers.h"
 #include "cli/launch/multi_prog.h"
@@ -36,7 +35,7 @@ std::optional<std::uint32_t> wanted_ranks(const PartOptions& part) {
   if (part.ranks || !part.is_multi_prog || part.mapping.ranks_per_node ||
       scheduler::has_task_count() || !scheduler::variable("SLURM_NTASKS_PER_NODE").empty())
     return part.ranks;
-  const std::uint32_t named = count_named_ranks(read_text_file(part.command.front()).value_or(""));
+  const std::uint32_t named = count_named_ranks(part.multi_prog_text);
   return named > 0 ? std::optional(named) : std::nullopt;
 }
 

@@ -9,7 +9,6 @@
 #include "base/codec.h"
 #include "base/fd.h"
 #include "base/hostlist.h"
-#include "base/text_file.h"
 #include "cli/launch/multi_prog.h"
 #include "cli/mpi/environment.h"
 #include "cli/mpi/variables.h"
@@ -97,10 +96,9 @@ void add_program(protocol::JobSpec& spec, protocol::Program program, std::uint32
 
 // `first` has the numbers of the part and of its first application, and the file's name.
 Result<std::uint32_t> add_multi_prog(protocol::JobSpec& spec, const protocol::Program& first,
-                                     std::uint32_t ranks) {
+                                     std::string_view text, std::uint32_t ranks) {
   const std::string& file = first.arguments.front();
-  const auto tasks = read_text_file(file).and_then(
-      [&](const auto& text) { return parse_multi_prog(text, ranks); });
+  const auto tasks = parse_multi_prog(text, ranks);
   if (!tasks) return fail("bad --multi-prog file {}: {}", file, tasks.error().message);
   std::uint32_t lines = 0;
   for (auto run = tasks->begin(); run != tasks->end();) {
@@ -126,7 +124,8 @@ Result<> describe_programs(const RunOptions& options, const Mapping& mapping,
     spec.parts.push_back(FERRY_TRY(describe_part(options, part, spec)));
     const protocol::Program program{part.command, index, applications};
     if (part.is_multi_prog) {
-      applications += FERRY_TRY(add_multi_prog(spec, program, mapping.part_sizes[index]));
+      applications +=
+          FERRY_TRY(add_multi_prog(spec, program, part.multi_prog_text, mapping.part_sizes[index]));
     } else {
       add_program(spec, program, mapping.part_sizes[index]);
       ++applications;

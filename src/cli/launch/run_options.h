@@ -40,7 +40,8 @@ struct NodeCount {
 
 struct PartOptions {
   std::vector<std::string> command;
-  bool is_multi_prog = false;  // then the command begins with srun's file of programs
+  bool is_multi_prog = false;   // then the command begins with srun's file of programs
+  std::string multi_prog_text;  // that file may be a pipe, so it is read once
   std::optional<std::uint32_t> ranks;
   std::string host_file;
   bool is_machine_file = false;  // as -machinefile has named it, which matters to Intel MPI

@@ -79,7 +79,7 @@ Result<> settle_dialect(Spelling spelling, LaunchLine& line) {
     line.job.exports.emplace_back(entry);
   read_remote_shell_variable(line);
   note_unread_variables(line);
-  return is_srun ? Result<>() : read_timeout_variable(line);
+  return is_srun ? complete_srun_line(line) : read_timeout_variable(line);
 }
 
 // The switches in these tables are those of mpirun and srun. They let a launch line stay as it is;

@@ -24,6 +24,7 @@ struct LaunchLine {
   std::string export_list;          // of mca_base_env_list
   std::string export_delimiter;
   bool shows_map = false;
+  std::uint64_t time_limit_seconds = 0;  // of srun's last --time; 0 is none
   std::deque<std::string> unread;
   PartOptions new_part;  // what each later part begins as
 

@@ -1,6 +1,7 @@
 #include <sched.h>
 
 #include "base/text.h"
+#include "base/text_file.h"
 #include "cli/launch_line/handlers.h"
 #include "cli/launch_line/tables.h"
 
@@ -172,21 +173,20 @@ Result<> read_export(const Given& given) {
 
 // MINUTES[:SECONDS], HOURS:MINUTES:SECONDS or DAYS-HOURS[:MINUTES[:SECONDS]]
 Result<> read_time(const Given& given) {
+  given.line.time_limit_seconds = 0;
   const std::string word = lower_case(given.value);
   if (word == "unlimited" || word == "infinite" || word == "-1") return {};
   constexpr std::array<std::uint64_t, 4> units{86'400, 3600, 60, 1};
   const std::vector<std::string_view> fields = split(given.value, "-:");
   const bool has_days = given.value.find('-') != std::string::npos;
   std::size_t unit = has_days ? 0 : fields.size() == 3 ? 1 : 2;
-  std::uint64_t seconds = 0;
   for (const std::string_view field : fields) {
     const auto number = parse_number<std::uint32_t>(field);
     if (!number || unit == units.size())
       return fail("write MINUTES, or DAYS-HOURS:MINUTES:SECONDS");
-    seconds += *number * units.at(unit++);
+    given.line.time_limit_seconds += *number * units.at(unit++);
   }
-  if (seconds == 0) return {};
-  return rename_to("--timeout")({given.line, "", std::to_string(seconds)});
+  return {};
 }
 
 Result<> read_kill_on_bad_exit(const Given& given) {
@@ -202,6 +202,18 @@ Result<> pass_to_slurm(const Given& given) {
 }
 
 }  // namespace
+
+Result<> complete_srun_line(LaunchLine& line) {
+  for (PartOptions& part : line.job.parts) {
+    if (!part.is_multi_prog || part.command.empty()) continue;
+    const std::string& file = part.command.front();
+    const auto text = read_text_file(file);
+    if (!text) return fail("bad --multi-prog file {}: {}", file, text.error().message);
+    part.multi_prog_text = *text;
+  }
+  if (line.time_limit_seconds == 0) return {};
+  return rename_to("--timeout")({line, "", std::to_string(line.time_limit_seconds)});
+}
 
 OptionTable srun_options() {
   constexpr const char* redirect =

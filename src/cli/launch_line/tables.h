@@ -17,6 +17,7 @@ bool is_launcher_parameter(const std::string& name);  // one that mpirun_default
 std::string first_remote_shell(std::string_view list);
 
 // These need the line's dialect, and so come after it has been read.
+Result<> complete_srun_line(LaunchLine& line);
 Result<> read_timeout_variable(LaunchLine& line);
 void read_remote_shell_variable(LaunchLine& line);
 void note_unread_variables(LaunchLine& line);
