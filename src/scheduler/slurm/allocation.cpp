@@ -31,6 +31,10 @@ std::vector<std::uint32_t> counts_of_kept(const char* name, std::span<const std:
   return counts;
 }
 
+bool asks_for_memory(std::string_view option) {
+  return option == "--mem" || option.starts_with("--mem=") || option.starts_with("--mem-per-");
+}
+
 std::vector<std::string> options_of_this_allocation() {
   constexpr std::pair<const char*, const char*> inherited[] = {
       {"SLURM_JOB_PARTITION", "--partition="},
@@ -47,8 +51,10 @@ std::vector<std::string> options_of_this_allocation() {
   const std::string job =
       ask(slurm::command({"scontrol", "show", "job", slurm::job_argument(own_allocation())}))
           .value_or("");
-  if (std::ranges::count(slurm::values_in(job, "MinMemoryNode"), "0") > 0)
+  if (std::ranges::count(slurm::values_in(job, "MinMemoryNode"), "0") > 0) {
+    std::erase_if(options, asks_for_memory);  // of the job that has submitted this one
     options.emplace_back("--mem=0");
+  }
   if (std::ranges::count(slurm::values_in(job, "TimeLimit"), "UNLIMITED") > 0)
     options.emplace_back("--time=UNLIMITED");
   return options;
@@ -101,10 +107,12 @@ Result<std::vector<AllocatedNode>> own_nodes(std::optional<std::uint32_t> step_c
   return nodes;
 }
 
-// The user's own options come last, and so override the others.
+// The user's own options come last, and so override the others. But sbatch refuses two kinds of
+// options for memory.
 void note_terms_of_allocation(protocol::JobSpec& spec) {
   std::vector<std::string>& options = spec.rejoin_config.sbatch_options;
-  const std::vector<std::string> inherited = options_of_this_allocation();
+  std::vector<std::string> inherited = options_of_this_allocation();
+  if (std::ranges::any_of(options, asks_for_memory)) std::erase_if(inherited, asks_for_memory);
   options.insert(options.begin(), inherited.begin(), inherited.end());
   std::map<std::string, std::uint32_t> cpus = cpus_of_this_allocation();
   for (protocol::NodeSpec& node : spec.nodes) node.allocated_cpus = cpus[node.name];
