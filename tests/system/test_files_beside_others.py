@@ -159,6 +159,25 @@ print(db.execute('select count(*) from t').fetchone()[0]); db.close()" """
         expect(site.run("host0", count), "1\n")
 
 
+@pytest.mark.parametrize("name", ["other/log", "old/file", "run/new/restart"],
+                         ids=["another job's log", "staged input", "in a declared directory"])
+def test_a_file_that_is_made_anew_on_a_wiped_first_node_gives_125_and_both_are_kept(site, name):
+    write = f"mkdir -p $(dirname {name}); printf {{}} >{name}".format
+    site.run("host0", "mkdir run")
+    working = site.ferry.make_directory(site.ferry.root / "working")
+    site.launch("-n", 1, "--spares", 2, "--wdir", working, "--local-dir", site.ferry.directory / "run")
+    site.run("host0", write("first"))
+    site.job.drain("host0", "--to", "host1")
+    site.nodes.kill("host0")
+    site.run("host0", "rm -r *; " + write("second"))
+    site.nodes.start_agent("host0")
+    ended = site.end()
+    found = site.files("host0")
+    (beside,) = (each for each in found if each.startswith(f"{name}.ferry-"))
+    assert found == {**STAGED, name: "second", beside: "first"}
+    assert ended.status == 125 and beside in ended.stderr
+
+
 def test_a_stop_file_that_the_job_has_removed_does_not_stop_the_next_step(site):
     drain(site)
     site.job.ferry("undrain", "host0").ok()
