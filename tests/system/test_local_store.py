@@ -349,15 +349,25 @@ def test_another_busy_job_neither_bars_the_drain_nor_is_harmed(nodes, ferry):
         other.wait().ok()
 
 
-def test_an_agent_that_is_killed_in_an_arrival_leaves_nothing(nodes: Nodes) -> None:
+@pytest.mark.parametrize("moment", ["pre-copy", "commit"])
+def test_an_agent_that_is_killed_in_an_arrival_leaves_nothing(nodes: Nodes, moment: str) -> None:
     nodes.user("host0", "mkdir closed; echo 1 >closed/file; chmod 500 closed")
     others = nodes.scratch / "others"  # which the ranks see through a mount in the store
     for name in "host0", "host2":
         nodes.admin(name, f"echo kept >{others}; chown {OTHER} {others}")
     ranks = nodes.ranks()
+    drain = "drain", "host0", "--to", "host2", "--no-wait"
     nodes.holds.arm("destination.commit")
-    ranks.job.ferry("drain", "host0", "--to", "host2", "--no-wait").ok()
-    nodes.holds.wait("destination.commit")
+    if moment == "pre-copy":
+        ranks.must(0, "state = os.urandom(32 << 20)")
+        ranks.job.ferry(*drain, "--method", "pre-copy", "--bandwidth", "0.2MB/s").ok()
+        arrived = "cat .ferry-store-*/tree/closed/file 2>/dev/null || true"
+        wait_until(lambda: len(nodes.stores("host2")) == 2 and nodes.admin("host2", arrived), "the files to arrive")
+    else:
+        ranks.job.ferry(*drain).ok()
+        nodes.holds.wait("destination.commit")
+        tables = " ".join(f"/proc/{pid}/mountinfo" for pid in nodes.network.processes("host2"))
+        assert str(others) in nodes.admin("host2", f"cat {tables} 2>/dev/null || true")
     assert len(nodes.stores("host2")) == 2
     nodes.agents["host2"].process.kill()
     wait_until(lambda: not nodes.stores("host2"), "the unfinished stores to go")
