@@ -11,9 +11,6 @@ import pytest
 
 from harness import BUILD, FERRY, program
 from harness.network import Network
-from harness.slurm import Slurm
-from test_containers import WITH_IMAGES_VARIABLE, stand_in_for_apptainer
-from test_slurm import Batch
 
 HOME = BUILD / "apptainer"
 IMAGE, BARE_IMAGE = HOME / "ocean.sif", HOME / "bare"  # the second lacks a library that only agents need
@@ -143,14 +140,3 @@ def test_an_unfit_container_runs_as_written_and_is_named(site: Site, words: list
     assert "no rank can move" in job.stderr and advice in job.stderr
     assert "namespace" in job.refusal(0, "host2")
     assert site.finish(job).lines() == expected("work", "low")
-
-
-def test_a_stand_in_for_apptainer_goes_round_the_agents_under_slurm(ferry: Any) -> None:
-    command = stand_in_for_apptainer(ferry)
-    slurm = ferry.own(Slurm(ferry, 3))
-    batch = Batch(slurm, "--nodes=3", "--wrap", f"{FERRY} srun --assume-no-kill -N 2 {command}")
-    batch.wait_for_state("n1", "active")
-    slurm.command(FERRY, "drain", "n1").ok()
-    (ferry.directory / "stop").touch()
-    assert batch.sbatch.wait().status == 0, batch.read("err")
-    assert sorted(batch.read("out").splitlines()) == WITH_IMAGES_VARIABLE

@@ -103,3 +103,16 @@ def test_apptainer_exec_goes_round_the_agents_and_ssh_ends(ferry: Any) -> None:
     job.drain("host0")
     (ferry.directory / "stop").touch()
     assert job.wait().ok().lines() == WITH_IMAGES_VARIABLE
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="slurmd needs root")
+@pytest.mark.privileged
+def test_apptainer_exec_goes_round_the_agents_under_slurm(ferry: Any) -> None:
+    command = stand_in_for_apptainer(ferry)
+    slurm = ferry.own(Slurm(ferry, 3))
+    batch = Batch(slurm, "--nodes=3", "--wrap", f"{FERRY} srun --assume-no-kill -N 2 {command}")
+    batch.wait_for_state("n1", "active")
+    slurm.command(FERRY, "drain", "n1").ok()
+    (ferry.directory / "stop").touch()
+    assert batch.sbatch.wait().status == 0, batch.read("err")
+    assert sorted(batch.read("out").splitlines()) == WITH_IMAGES_VARIABLE
