@@ -51,19 +51,24 @@ static void expect(const struct Case* test, bool holds, const char* condition) {
 }
 
 // Checks that the call keeps its registers. A transfer must also leave the stack alone, but for
-// two red zones with three pointers below each.
+// 176 bytes below the red zone: twice three pointers, and a second red zone between them.
 static long make_call(struct Case* test, long a, const void* b, long c, long d, long e, long f) {
   test->id = gettid();
-  long result = test->call.number, rdi = a, rsi = (long)b, rdx = c, rbx = 77, changed;
+  long result = test->call.number, rdi = a, rsi = (long)b, rdx = c, rbx = 77;
+  long changed, changed_in_red_zone;
   register long r10 __asm__("r10") = d, r8 __asm__("r8") = e, r9 __asm__("r9") = f;
   __asm__ volatile(
       "mov $-4096, %%rcx; 1: movb $90, -304(%%rsp,%%rcx); inc %%rcx; jnz 1b\n"
+      "mov $-128, %%rcx; 4: movb $90, (%%rsp,%%rcx); inc %%rcx; jnz 4b\n"
       "syscall\n"
+      "mov $-128, %%rcx; 5: cmpb $90, (%%rsp,%%rcx); jne 6f; inc %%rcx; jnz 5b\n"
+      "6: mov %%rcx, %[in_red_zone]\n"
       "mov $-4096, %%rcx; 2: cmpb $90, -304(%%rsp,%%rcx); jne 3f; inc %%rcx; jnz 2b; 3:"
       : "+a"(result), "+D"(rdi), "+S"(rsi), "+d"(rdx), "+b"(rbx), "+r"(r10), "+r"(r8), "+r"(r9),
-        "=&c"(changed)::"r11", "memory");
+        "=&c"(changed), [in_red_zone] "=&r"(changed_in_red_zone)::"r11", "memory");
   EXPECT(test,
          rdi == a && rsi == (long)b && rdx == c && r10 == d && r8 == e && r9 == f && rbx == 77);
+  EXPECT(test, changed_in_red_zone == 0);
   EXPECT(test, changed == 0 || signals > 0);
   return result;
 }
