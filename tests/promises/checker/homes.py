@@ -103,6 +103,17 @@ class Homes(Checks):
                 )
                 self.hold(103, not wrong, f"the spare {node}, {event['when']}, has {wrong}")
 
+    def check_status_0_is_durable(self):
+        """Without `ferry recover`, a moved group's files have their names at home, or where it has ended."""
+        for event in self.record.of("trees") if self.status == 0 else []:
+            for reference in self.record.of("reference trees") if event["when"] == "before recovery" else []:
+                for home, due in reference["trees"].items():
+                    end = self.stays[self.plan["homes"].index(home)][-1][0]
+                    found = {*event["trees"][home].items(), *event["trees"][end].items()}
+                    lost = sorted(comparable(due).items() - found)
+                    if end != home:
+                        self.hold(105, not lost, f"exit 0, but {len(lost)} files of {home} were not synced: {lost[:3]}")
+
     def is_duplicate(self, home, name):
         """A moved sibling's outdated copy of a rank's file, beside it."""
         owner = re.match(r"[a-z_]+\.(\d+)", name)

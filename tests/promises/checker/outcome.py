@@ -104,6 +104,8 @@ class Outcome(Checks):
             is_named = f"rank {self.crashes[0]['rank']}" in words
             return self.hold(90, self.status == 0 or self.status in (125, 137) and is_named, f"exit {self.status}: {words}")
         lost = [rank for rank, stays in enumerate(self.stays) if stays and stays[-1][0] in nodes]
+        if self.status != 0:
+            self.hold(39, self.launcher["end"] < time + 2 * self.plan["node_timeout"] + 20, "the error came late")
         if self.plan["finale"] == "last_gasp":  # the ranks have ended, and only their files are at stake
             return self.hold(39, self.status in (0, 125), f"exit {self.status}: {words}")
         if self.status == 0:
@@ -114,7 +116,6 @@ class Outcome(Checks):
             )
         self.hold(39, self.status == 125, f"exit {self.status} after the loss of {nodes}: {words}")
         self.hold(4, True)
-        self.hold(39, self.launcher["end"] < time + 2 * self.plan["node_timeout"] + 20, "the error came late")
         if len(nodes) == 1 and self.status == 125:
             named = {
                 rank

@@ -153,6 +153,8 @@ def salvage(job):
             if not path.is_symlink() and path.is_file() and path.stat().st_size < 250000
         ]
     job.note("all disks", hashes=hashes, last_places=list(job.last_places.items()))
+    if job.plan["finale"] == "last_gasp":
+        homes.note_trees(job, "before recovery")
     homes.restart_agents(job, empty=job.given_up)
     homes.recover(job)
 
