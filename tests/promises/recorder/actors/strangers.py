@@ -14,6 +14,7 @@ from ..lab import FERRY, PORT, ROOT, proc
 from .common import node_state
 
 STRANGER = 54321
+PUBLISHED = r"/tmp/scratch\.[0-9]+\.[0-3]"  # the load makes these with mode 644, so all can read them under mpirun too
 
 
 def _as_stranger(host, script):
@@ -92,7 +93,8 @@ def stranger(job, rng):
         looks = {
             "processes": f"for p in {' '.join(pids)}; do kill -0 $p && echo $p; "
             f"head -c1 /proc/$p/environ; ls /proc/$p/root/ /proc/$p/fd/; done",
-            "files": f"find /tmp /dev/shm /var/local {ROOT}/logs {ROOT}/home -type f ! -empty -readable",
+            "files": f"find /tmp /dev/shm /var/local {ROOT}/logs {ROOT}/home -type f ! -empty -readable "
+            f"! -regex '{PUBLISHED}'",
         }
         for what, script in looks.items():
             job.note("intrusion", without="rights", what=what, got=_as_stranger(host, script)[1][:200] or None)
