@@ -210,3 +210,30 @@ The reader wrote none of these changes, and read every line of `git diff bf30191
 | `test_fault[...-lookup]` | The job leaves collectives to the library, and its 3 s of rest begin after the 128th | The case needs ranks 0 and 2 to have been silent. ferry's search for ranks on one node is an allgather, and once came just before the move, so rank 2 greeted rank 0 and nothing was looked up |
 
 A second reader found the first as strict as before. The second and third are weaker, as their rows say. The fourth is as strict on lookups, but those faults no longer meet ferry's own collectives.
+
+## Fourteen more changes
+
+These are the verdicts of an independent tester (a model), who wrote none of the changes. The last column is not that tester's, and nobody has reviewed what it describes.
+
+| Change | Was the old test wrong? | Is the new one as strict? | Reasons | Since then |
+|---|---|---|---|---|
+| 5351dfe4 | Yes | Yes | The kernel does not fail the munmap of whole mappings, and glibc aborts if it does. Only a length of 8 MiB + 4096 is spared. By reading only; that this was the failed run's call is inferred, as the journal says. Under another `ulimit -s` the flake returns. | |
+| c59538ed | Yes, in its set-up | Yes | It moved job b onto a machine that a drain had cleared for power-off, which docs/draining.md now forbids. One `undrain` is added, also in the control. The move and the last check are the same. | |
+| 81dce352, plant-bugs | Yes, stale patterns | Yes | The same two bugs are planted in the changed lines. | |
+| 81dce352, roll 939 | **No** | **No** | The seed showed a true regression, so it could be left out only as a documented expected failure. 99e3ce9c has fixed the code and restored `rolls 0 1000`. The tester ran seed 939: it passes. Nothing is left to do. | |
+| `--stay-on`: test_the_hung_file_system_of_another_job_costs_nothing | Yes | Yes | The tester ran it both ways. Without the option the ranks move, and the drain exits 1 only because another job is on host0, as documented. Fault, timing and checks are the same. The search for other jobs beside a hung mount may no longer be exercised; expecting exit 1 and "must stay on" would cover it. | |
+| `--stay-on`: test_two_jobs_from_a_node_that_is_gone_each_leave_their_own_output | Yes | Yes | Also run both ways, with the same result. The inlined launch equals drain(site), and the second drain, before the power-off, has no `--stay-on`. | |
+| Deleted: test_no_rank_can_use_the_path_of_anothers_tmpdir | Yes | No equal is possible | It demanded the bug: ranks of one node that cannot share a TMPDIR. The opposite test in test_node_leaders.py has lost its open_bug mark. | |
+| Deleted: test_what_a_rank_leaves_in_its_own_tmpdir_is_kept_and_replaces_nothing | Obsolete | Yes, for what remains | The merge and `ferry-left-*` are gone from the code. The mktemp test checks, in both modes, that the file survives under its own path. | |
+| Moved (99a01d44): test_an_agent_that_restarts_removes_only_the_scratch_directories_that_nobody_uses | Obsolete | Not by itself; yes with ff77d646 | The new form has only --native ranks and no power loss in a move. ff77d646 brings that back as test_an_agent_that_rejoins_removes_the_temporary_files_that_had_half_arrived. | |
+| stopped_calls.c (a8e6139a) | Yes, too strict | **Looser by 176 bytes, with reason** | The ABI protects only the red zone, and a collector must find the pointers on the stack. 304 = 2 x (128 + 24), and the register checks stay. But neither form checks the 128 bytes of the red zone, and ferry now writes just below them. Add that check. | Every call checks the red zone. |
+| 088e368e | One of three rows | **No** | The row with status 0 tested the withdrawn rule. The two rows with 125 were right, and went too, with the check that both versions are kept and named. Restore the test with 125 in all three rows. returns/restart-staged-again covers only a part. | Restored, with 125 in all three rows. |
+| 00923b17 | Racy at most; no failure is given | **Not quite** | The kill has moved from the middle of a pre-copy to destination.commit, which is a change of timing and workload, and the check that the other user's file is mounted in the store is gone. The tester added that check in a copy: it holds at the new point, for root and nobody. Put it back, and keep a pre-copy variant. The getdents buffer (4096 to 999) and the final kill are harmless. | The check of the mount is back at the commit. A second row kills the agent in the old pre-copy, once the files have arrived. It does not wait for the mount, since that wait now ran out of its 180 s. |
+| da47247b | Yes | Stricter on files, **looser on the verdict** | Exit 0 is right once all ranks have ended, and restart files are now checked for complete runs with crashes. But the early return also drops, for status 125, P39's check of lateness. Keep that. With status 0 the files are judged only after `ferry recover`, and only restart and grid, so a 0 that comes before the files are durable passes. | Lateness is checked again. After status 0, all files of a moved group are judged before `ferry recover`. |
+| 492dea9a | **No** | **No, for CI** | The body is the same, but it was moved for its length to `make applications`, which `.ci/run` does not run. It uses a stand-in and needs no Apptainer. Move it back. | Moved back. It takes about 12 s. |
+
+## The stranger's search for files
+
+`strangers` with seed 910000 broke P100: another user could read `/tmp/scratch.2.0` and its like. The load makes these itself, with mode 644, in `$TMPDIR` or else `/tmp`.
+They were hidden only while ferry gave each rank a private `TMPDIR`, and under `mpirun` anybody can read them. So the check was outdated.
+It now passes over exactly those paths. A copy that can be read anywhere else, as in a store, still breaks the promise.
