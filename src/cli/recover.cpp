@@ -107,17 +107,29 @@ void use_present_allocation(CallSetting& setting) {
   setting.unstarted = nodes_outside_allocation(setting.spec);
 }
 
+// A key may come through a pipe, which can be read only once.
+Result<net::Key> find_root_key(const Options& options, const Record& record) {
+  if (!options.launch.key_file.empty()) {
+    static const Result<net::Key> given = agent::read_root_key(options.launch.key_file);
+    return given;
+  }
+  const std::string& file = record.agents.key_file;
+  if (std::error_code ignored; file.empty() || std::filesystem::is_regular_file(file, ignored))
+    return agent::read_root_key(file);
+  return fail("the job's key came from {}, which is no file now; give --key as at the launch",
+              file);
+}
+
 // The job's key is not kept, so the agents serve this command as they would a new job.
 Result<CallSetting> plan_calls(const Options& options, const Record& record) {
   CallSetting setting{{.id = random_number(), .nodes = record.nodes, .agents = record.agents}};
   AgentOptions& agents = setting.spec.agents;
-  if (!options.launch.key_file.empty()) agents.key_file = options.launch.key_file;
   if (!options.launch.ssh.empty()) agents.ssh = options.launch.ssh;
   if (options.launch.launcher == "ssh") agents.launcher = Launcher::ssh;
   if (agents.launcher == Launcher::slurm) use_present_allocation(setting);
   setting.has_agents = agents.launcher == Launcher::none;
   const net::Key root =
-      setting.has_agents ? FERRY_TRY(agent::read_root_key(agents.key_file)) : net::Key::random();
+      setting.has_agents ? FERRY_TRY(find_root_key(options, record)) : net::Key::random();
   setting.credentials = {setting.spec.id, root.for_job(setting.spec.id)};
   setting.permit = root.permit_for(setting.spec.id);
   setting.question = FERRY_TRY(plan_question(options, record));
