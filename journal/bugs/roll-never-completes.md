@@ -1,6 +1,6 @@
 # A roll forgot the user's `--again`
 
-**Symptom.** In `simulate rolls 2587 1`, two commands had lost their ends. Each run asked about one node, got `--again` for it, and then stopped to ask about the other, for ever.
+**Symptom.** In `simulate rolls 939 1` at 81dce352, two commands had lost their ends. Each run asked about one node, got `--again` for it, and then stopped to ask about the other, for ever.
 
 **Cause.** `--done` went into the job's ledger, but `--again` lived only in that run. A run that stops for another node starts no command, so the answer was lost. The first guess, a fault in the holds, was wrong: they had only changed which run the seed gives.
 

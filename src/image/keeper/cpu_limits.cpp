@@ -1,6 +1,7 @@
 #include "image/keeper/cpu_limits.h"
 
 #include <sys/resource.h>
+#include <sys/uio.h>
 
 #include <csignal>
 
@@ -8,17 +9,26 @@
 #include "base/timeouts/image.h"
 #include "image/keeper/process_stat.h"
 #include "image/keeper/start_times.h"
+#include "image/trace/stub.h"
 
 namespace ferry::image::keeper {
 namespace {
 
+// After an exec, the program's own clock counts only this host's time.
+bool has_executed(int pid) {
+  char byte = 0;
+  const iovec own{&byte, 1};
+  const iovec carried_times{reinterpret_cast<void*>(stub::cpu_times), 1};
+  return process_vm_readv(pid, &own, 1, &carried_times, 1, 0) < 0 && errno == EFAULT;
+}
+
 // A freeze reads the limit and the pending signals at different moments, so a process that is
-// stopped is warned later. False if the pid is another process's by now.
+// stopped is warned later. False if the pid is another program's by now.
 bool warn(const StartTime& process, rlimit limit) {
   const std::string text = read_stat(process.pid);
   const std::optional<StatLine> line = parse_stat_line(text);
   if (!line) return true;
-  if (line->start_ticks != process.ticks) return false;
+  if (line->start_ticks != process.ticks || has_executed(process.pid)) return false;
   ++limit.rlim_cur;
   if (text[line->parent_offset - 2] != 't' &&
       prlimit(process.pid, RLIMIT_CPU, &limit, nullptr) == 0)
