@@ -5,9 +5,11 @@
 
 #include "agent/home/real_path_users.h"
 #include "agent/home/receipts.h"
+#include "agent/home/returns_directory.h"
 #include "agent/home/store_notes.h"
 #include "agent/home/traces.h"
 #include "base/log.h"
+#include "image/local/in_time.h"
 
 namespace ferry::agent::home {
 namespace {
@@ -60,6 +62,12 @@ void note_only_versions(StoreLog& log, const Parcel& parcel) {
     entry.has_only_version = true;
     log.note({entry});
   }
+}
+
+bool awaits_store_of(JobId job, const Gather& gather) {
+  return std::ranges::any_of(gather.stores, [job](const StoreEntry& entry) {
+    return entry.job == job && entry.stage < StoreStage::given_up;
+  });
 }
 
 }  // namespace
@@ -146,7 +154,9 @@ void Outbox::begin_round() {
   });
   Search search{round.self, round.gather, {}, round.searches};
   std::ranges::move(entries(round.gather.job), std::back_inserter(search.gather.stores));
-  for (const Item& item : items_) {
+  for (Item& item : items_) {
+    if (round.gather.covers(item.outcome.job))
+      item.was_awaited &= awaits_store_of(item.outcome.job, round.gather);
     for (const local::StoredRoot& root : item.roots) search.taken.insert(root.directory);
   }
   worker().run([search] { return search_stores(search); },
@@ -366,17 +376,35 @@ void Outbox::ship(Item& item, const FirstNode& to, const std::string& gone_node)
   // An earlier try, of this agent or of the one that has left the store, may have failed on a path
   // that drops large packets.
   const bool is_retry = item.outcome.kind == Kind::failed || item.was_left;
-  shipment_.emplace(loop_, worker(), rounds_.front().authority, to,
-                    Bring{item.outcome.job, item.is_only_copy, gone_node}, item.parcel,
+  const Bring bring{item.outcome.job, item.is_only_copy, gone_node, {}, !rounds_.front().looks_up};
+  shipment_.emplace(loop_, worker(), rounds_.front().authority, to, bring, item.parcel,
                     is_retry ? net::Packets::small : net::Packets::usual,
                     [this, &item, kind, name = to.name](const Result<Summary>& summary) {
                       if (kind == Kind::returned && rounds_.front().gather.is_gone(name))
                         return settle_too(item, name, summary);
+                      if (shipment_->needs_command())
+                        return await_command(item, summary.error().message);
                       if (summary || shipment_->has_reached_agent())
                         return conclude(item, kind, Receipt::lasting, summary);
                       unreached_[item.outcome.first_node] = summary.error().message;
                       keep(item, Kind::waiting, summary.error().message);
                     });
+}
+
+// The job may have ended without this node. If the other writers' logs are at hand, they may show
+// that there is nothing to wait for.
+void Outbox::await_command(Item& item, const std::string& reason) {
+  log_info("files: those of {} wait for a command: {}", item.outcome.first_node, reason);
+  item.outcome.reason = reason;
+  worker().run(
+      [job = item.outcome.job, parcel = item.parcel] {
+        prepare_to_wait(*parcel, false);
+        return local::in_time([job] { return read_stores(job); });
+      },
+      [this, &item](const Result<StoreTable>& on_record) {
+        if (on_record) item.log->learn(on_record->all());
+        step_for(item) == StoreStep::remove ? remove(item) : take_next();
+      });
 }
 
 // The locks go in any case, so that a search finds a store that stays.

@@ -83,6 +83,7 @@ class Outbox {
   void settle_too(Item& item, const std::string& first_node, const Result<Summary>& there);
   void take_here(Item& item, const std::string& first_node, Outcome::Kind kind, Receipt receipt);
   void ship(Item& item, const FirstNode& to, const std::string& gone_node = "");
+  void await_command(Item& item, const std::string& reason);
   void conclude(Item& item, Outcome::Kind kind, Receipt receipt, const Result<Summary>& summary);
   void add_lost_files(const Item& item);
   void remove(Item& item);

@@ -195,6 +195,8 @@ void Service::hear(const CallerPointer& caller, const Message& message) {
   if (bring == nullptr) return;
   if (knows(bring->job) && jobs_.at(bring->job).is_borrowed)
     return caller->line->send(Refused{"it is in a second allocation, which ends with the job"});
+  if (bring->is_unasked && (!knows(bring->job) || jobs_.at(bring->job).has_ended))
+    return caller->line->send(Refused{"its agent no longer serves the job", true});
   caller->brought = *bring;
   if (bring->traces) return inbox_.look_for(*bring->traces, answer_to(caller));
   if (!knows(bring->job) || jobs_.at(bring->job).is_still) return give_ticket(*caller);

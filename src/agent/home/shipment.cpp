@@ -34,8 +34,10 @@ void Shipment::open_line(std::shared_ptr<net::Connection> connection) {
 
 void Shipment::hear(const Message& message) {
   if (const auto* applied = std::get_if<Applied>(&message)) return finish(applied->summary);
-  if (const auto* refused = std::get_if<Refused>(&message))
+  if (const auto* refused = std::get_if<Refused>(&message)) {
+    needs_command_ = refused->needs_command;
     return finish(fail("{}", refused->reason));
+  }
   const auto* ticket = std::get_if<Ticket>(&message);
   if (ticket == nullptr) return;
   dial_ =

@@ -23,6 +23,7 @@ class Shipment {
   ~Shipment();
 
   bool has_reached_agent() const { return line_.has_value(); }
+  bool needs_command() const { return needs_command_; }  // as in Refused
 
  private:
   void open_line(std::shared_ptr<net::Connection> connection);
@@ -37,6 +38,7 @@ class Shipment {
   Bring bring_;
   std::shared_ptr<const image::home::Parcel> parcel_;
   std::function<void(Result<Summary>)> done_;
+  bool needs_command_ = false;
   net::Pending small_packets_;
   net::Pending dial_;
   std::optional<Line> line_;

@@ -12,6 +12,9 @@
 //        |                  |<------- Applied --------|   the files are durable
 //        |<---- Gathered ---|  the store is removed   |
 //
+// A holder that was cut off or paused cannot know whether its store has a successor, or has been
+// given up. So a first node that no longer serves the job takes a store only on a command's word.
+//
 // Every step may be repeated, because files are compared by their contents.
 #pragma once
 
@@ -175,6 +178,7 @@ struct Bring {
   bool is_only_copy = false;     // of its group, so the first node need not remember it for another
   std::string gone_node;         // whose files these are, if the callee is only their refuge
   std::optional<Traces> traces;  // makes it a mere question, which gets no Ticket
+  bool is_unasked = false;       // no command has held the store against the record
 };
 struct Ticket {
   std::uint64_t number = 0;  // of the stream
@@ -185,6 +189,7 @@ struct Applied {
 
 struct Refused {
   std::string reason;
+  bool needs_command = false;  // only since the Bring was unasked
 };
 struct Beat {};  // both ends of a connection send it, for as long as they need each other
 
