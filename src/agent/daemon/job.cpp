@@ -48,6 +48,16 @@ protocol::Offer with_tunnel_noted(protocol::Offer offer) {
   return offer;
 }
 
+// A rank whose move may have committed may have finished elsewhere.
+bool has_running_rank(const protocol::NodeReport& node) {
+  return std::ranges::any_of(node.ranks, [&](const protocol::RankReport& rank) {
+    return !rank.exited && std::ranges::none_of(node.moves, [&](const protocol::MoveReport& move) {
+      return move.rank == rank.rank && move.source == node.node &&
+             (move.in_doubt || move.phase >= protocol::MovePhase::commit);
+    });
+  });
+}
+
 }  // namespace
 
 struct Job::Parts {
@@ -98,9 +108,15 @@ struct Job::Parts {
 
   void keep_time_limit() {
     if (!spec.time_limit) return;
-    time_limit.after(spec.time_limit->length - spec.time_limit->used, [this] {
-      if (!ending) tree.order_stop(job_exit_at(*spec.time_limit));
-    });
+    time_limit.after(spec.time_limit->length - spec.time_limit->used,
+                     [this] { stop_if_unfinished(); });
+  }
+
+  // Only a rank of its own shows a node that the job has not ended while it was cut off or paused.
+  void stop_if_unfinished() {
+    if (ending) return;
+    if (has_running_rank(own_report())) return tree.order_stop(job_exit_at(*spec.time_limit));
+    time_limit.after(timeouts::heartbeat_interval_max, [this] { stop_if_unfinished(); });
   }
 
   void serve_commands() {
