@@ -9,6 +9,7 @@
 #include "agent/home/store_notes.h"
 #include "agent/home/traces.h"
 #include "base/log.h"
+#include "image/files/sync.h"
 #include "image/local/in_time.h"
 
 namespace ferry::agent::home {
@@ -62,6 +63,17 @@ void note_only_versions(StoreLog& log, const Parcel& parcel) {
     entry.has_only_version = true;
     log.note({entry});
   }
+}
+
+// After a loss of power before the receipt, the store is delivered again, and must not be older
+// than what the first node has by then. A disk that fails is one more reason to send the files.
+void sync_changes(const Parcel& parcel) {
+  std::set<std::string> trees;
+  for (const image::home::SurveyedRoot& root : parcel) {
+    if (root.has_changes) trees.insert(root.stored.tree());
+  }
+  if (const auto synced = image::sync_mount_points(trees); !synced)
+    log_warning("files: {}", synced.error().message);
 }
 
 bool awaits_store_of(JobId job, const Gather& gather) {
@@ -258,7 +270,9 @@ void Outbox::survey(Item& item) {
       [store = item.store, roots = item.roots] {
         std::vector<local::StoredRoot> needed = roots;
         std::erase_if(needed, std::bind_front(&local::Store::can_do_without, store));
-        return image::home::survey(needed);
+        Result<Parcel> parcel = image::home::survey(needed);
+        if (parcel) sync_changes(*parcel);
+        return parcel;
       },
       [this, &item](Result<Parcel> parcel) {
         if (!parcel && item.roots.size() > 1) return split(item);
