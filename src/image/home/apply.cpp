@@ -154,7 +154,8 @@ Result<> Applier::check(bool has_worked, const char* verb, const std::string& pa
 Result<> Applier::check_as_seen(const Step& step) const {
   if (!step.seen) return {};
   const local::Status now = real_.status_of(step.path);
-  const bool loses_nothing = step.kind == Kind::adjust || S_ISDIR(step.seen->mode);
+  const bool sets_id = (step.properties.mode.value_or(0) & set_id_bits) != 0;
+  const bool loses_nothing = (step.kind == Kind::adjust && !sets_id) || S_ISDIR(step.seen->mode);
   if (now.id.inode == step.seen->inode &&
       (loses_nothing || (now.size == step.seen->size && now.times.modified == step.seen->modified)))
     return {};

@@ -61,6 +61,8 @@ struct Circumstances {
   bool has_room_to_save = true;               // in Plan::saved_in
 };
 
+constexpr std::uint32_t set_id_bits = S_ISUID | S_ISGID;
+
 // What a step sets. Without a mode it has no owner or group, and only `user.*` attributes count.
 struct Properties {
   std::optional<std::uint32_t> mode;

@@ -28,6 +28,19 @@ Properties merge_rights(const FileState& left, const FileState& after, const Fil
   return merged;
 }
 
+// A set-ID bit lends one owner's rights to one program, so it stays only with the owner and group
+// of a side that has it. The group's bit also needs the group's contents.
+void drop_unmeant_id_bits(Properties& merged, const FileState& after, const FileState& here,
+                          bool has_groups_contents) {
+  if (!S_ISREG(here.mode) || !merged.mode) return;
+  const auto bits_of = [&](const FileState& side) {
+    const bool has_ids = side.owner == merged.owner.value_or(here.owner) &&
+                         side.group == merged.group.value_or(here.group);
+    return has_ids ? side.mode : 0;
+  };
+  *merged.mode &= ~set_id_bits | bits_of(here) | (has_groups_contents ? bits_of(after) : 0);
+}
+
 Duration merge_times(const FileState& left, const FileState& after, const FileState& here) {
   const FileState& before = base_of(left, here);
   if (after.modified == before.modified) return here.modified;
@@ -50,6 +63,7 @@ void adjust(Planning& planning, const std::string& path, Slot& slot) {
   const FileState here = *slot.file;
   const FileState& after = planning.after.at(path);
   Properties merged = merge_rights(*slot.before, after, here, planning.detail_of(path).metadata);
+  drop_unmeant_id_bits(merged, after, here, have_equal_contents(here, after));
   if (merged.restrictions != 0 && planning.real.is_restricted(slot.real_path))
     merged.restrictions = 0;
   const Duration time = merge_times(*slot.before, after, here);
@@ -67,6 +81,7 @@ void rewrite(Planning& planning, const std::string& path, Slot& slot, const File
   // Nobody can set the time or the mode of an append-only file.
   if (!planning.real.is_restricted(slot.real_path)) {
     step.properties = merge_rights(before, after, result, planning.detail_of(path).metadata);
+    drop_unmeant_id_bits(step.properties, after, result, true);
     step.properties.modified = after.modified;
     if (!planning.owns(result)) step.properties = open_to_writers(planning, slot, step.properties);
   }

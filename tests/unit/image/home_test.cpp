@@ -365,6 +365,17 @@ TEST_F(Home, OutputThatAnotherJobHasRemovedIsSaved) {
   EXPECT_EQ(tree_of(home_), (Tree{{"removed.job", "/"}, {"removed.job/out", "9"}}));
 }
 
+TEST_F(Home, BytesWrittenAfterThePlanDoNotBecomeSetUserId) {
+  leave_after("printf own >tool; printf own >kept; chmod 755 tool kept");
+  run_in(copy_, "chmod u+s tool kept");
+  const Plan outdated = plan();
+  run_in(home_, "printf foreign >tool");
+  EXPECT_FALSE(carry_out(outdated));
+  bring_back();
+  EXPECT_EQ(states_of(home_)["tool"].mode & ALLPERMS, 0755U);
+  EXPECT_EQ(states_of(home_)["kept"].mode & ALLPERMS, 04755U);
+}
+
 TEST_F(Home, RefusesAPathThatLeavesTheRoot) {
   for (const char* path : {"../x", "/x", "a/../../x", ""})
     EXPECT_FALSE(make_plan({{}, {{path, {}}}}, given_, *RealFiles::open(home_))) << path;
