@@ -53,6 +53,13 @@ Result<> set_rights(int place, const Properties& properties, const std::string& 
   return {};
 }
 
+// What a rewrite takes from the group and from others, they lose before its first byte.
+Properties narrowed_first(const Step& step) {
+  if (!step.seen || !step.properties.mode) return {};
+  const std::uint32_t taken = step.seen->mode & ~*step.properties.mode & (S_IRWXG | S_IRWXO);
+  return taken == 0 ? Properties() : Properties{step.seen->mode & ~taken};
+}
+
 // Whoever may write a file may set these.
 Result<> set_user_attributes(int place, const Metadata& wanted, const std::string& shown) {
   const Metadata present = FERRY_TRY(local::metadata_at(place));
@@ -114,6 +121,7 @@ Result<> Applier::try_step(const Step& step) {
       FERRY_TRY(put(step));
       break;
     case Kind::rewrite:
+      FERRY_TRY(set_properties(step.path, narrowed_first(step)));
       FERRY_TRY(rewrite(step));
       break;
     case Kind::make_directory:

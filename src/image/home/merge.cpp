@@ -169,12 +169,41 @@ class NameMerger {
   Result<> update(const FileState& here) {
     if (do_attributes_clash(here)) return put_beside(planning_, path_, slot_);
     if (needs_own_inode(here)) {
+      if (may_have_barred_reader(here)) return put_in_new_inode(here);
       rewrite(planning_, path_, slot_, *before_);
     } else if (may_change_name() && !was_never_writable(here)) {
       put(planning_, path_, slot_);
     } else {
       return leave_in_store();
     }
+    return {};
+  }
+
+  bool may_have_barred_somebody() const {
+    constexpr std::uint32_t others = S_IRGRP | S_IROTH;
+    if ((after_.mode & others) == others) return false;
+    if (after_.owner != before_->owner || (before_->mode & ~after_.mode & others) != 0) return true;
+    return (before_->mode & others) != 0 &&
+           (after_.group != before_->group ||
+            after_.attributes_digest != before_->attributes_digest);
+  }
+
+  // The node's file has kept its old rights, so a reader may have opened it after the group had
+  // closed it. A writer must keep the file, or its output would be lost.
+  bool may_have_barred_reader(const FileState& here) const {
+    return may_have_barred_somebody() && planning_.owns(here) &&
+           !have_equal_contents(here, after_) &&
+           planning_.real.is_open(slot_.real_path, local::OpenFor::anything) &&
+           !planning_.has_writer(slot_);
+  }
+
+  Result<> put_in_new_inode(const FileState& here) {
+    if (!may_change_name()) return leave_in_store();
+    if ((!have_equal_rights(here, *before_) && !have_equal_rights(here, after_)) ||
+        planning_.real.is_restricted(slot_.real_path) ||
+        planning_.real.status_of(slot_.real_path).links > detail_.links)
+      return put_beside(planning_, path_, slot_);
+    put(planning_, path_, slot_);
     return {};
   }
 

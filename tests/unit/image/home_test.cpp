@@ -376,6 +376,15 @@ TEST_F(Home, BytesWrittenAfterThePlanDoNotBecomeSetUserId) {
   EXPECT_EQ(states_of(home_)["kept"].mode & ALLPERMS, 04755U);
 }
 
+TEST_F(Home, ARewriteNarrowsTheModeBeforeItWrites) {
+  leave_after("printf old >token; chmod 644 token; ln token link");
+  run_in(copy_, "chmod 600 token; printf secret >token");
+  const Plan made = plan();
+  run_in(copy_, "rm token link");
+  EXPECT_FALSE(carry_out(made));
+  EXPECT_EQ(states_of(home_)["token"].mode & ALLPERMS, 0600U);
+}
+
 TEST_F(Home, RefusesAPathThatLeavesTheRoot) {
   for (const char* path : {"../x", "/x", "a/../../x", ""})
     EXPECT_FALSE(make_plan({{}, {{path, {}}}}, given_, *RealFiles::open(home_))) << path;

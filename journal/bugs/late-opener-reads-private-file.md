@@ -1,0 +1,15 @@
+# Another user read what a rank wrote under mode 600
+
+**Symptom.** A moved rank ran `chmod 600` on a file and wrote a secret. Another user then opened the first node's file, which still had mode 644, and read the secret after the return.
+
+**Cause.** Any reader forced a rewrite in place, and the mode was set after the bytes.
+
+**Fix.** If the group may have barred a reader, a file that is open only for reading gets a new inode. A rewrite in place narrows the mode first.
+
+Two gaps stay. A file that is also open for writing is still rewritten in place, since a new inode would lose that writer's output, and a lease does not tell whose the descriptors are. And a file with hard links can be opened between the plan and its step.
+
+**Cost.** The user's own `tail -f` of such a file does not see the new contents. If the file also has a link or rights that only the first node knows, both versions are kept, with 125.
+
+**Test.** `returns/private-file-read-by-late-opener`, `Home.ARewriteNarrowsTheModeBeforeItWrites`. `returns/private-log-read-by-late-opener` shows the first gap, and is expected to fail.
+
+**Found by.** An independent tester (a model).
