@@ -1,6 +1,10 @@
 #include "image/home/rewrite.h"
 
 #include <fcntl.h>
+#include <linux/fs.h>
+#include <linux/magic.h>
+#include <sys/ioctl.h>
+#include <sys/vfs.h>
 #include <unistd.h>
 
 #include "image/files/reserved_space.h"
@@ -21,14 +25,28 @@ bool reserve(int file, Extent extent) {
          errno == EOPNOTSUPP;
 }
 
+// All that a quota can go by. Each btrfs subvolume has a device number of its own.
+auto quota_keys_of(int file) {
+  struct stat status{};
+  fsxattr attributes{};
+  fstat(file, &status);
+  ioctl(file, FS_IOC_FSGETXATTR, &attributes);
+  return std::tuple(status.st_dev, status.st_uid, status.st_gid, attributes.fsx_projid);
+}
+
+struct statfs disk_of(int file) {
+  struct statfs disk{};
+  fstatfs(file, &disk);
+  return disk;
+}
+
 class Rewriter {
  public:
   Rewriter(int from, int to, const std::string& name) : from_(from), to_(to), name_(name) {}
 
   Result<> overwrite(Source kind) {
     old_blocks_ = FERRY_TRY(local::digest_blocks(to_, {0, old_size_}, name_));
-    consumes_ = !reserve_data();
-    if (Result<> fits = check(!consumes_ || kind == Source::may_be_consumed); !fits) {
+    if (Result<> fits = find_room(kind); !fits) {
       std::ignore = ftruncate(to_, lseek(to_, 0, SEEK_END));  // frees what was reserved
       return fits;
     }
@@ -68,6 +86,40 @@ class Rewriter {
       FERRY_TRY(write(data.start, block.bytes.subspan(data.start - block.offset, data.size())));
     }
     return {};
+  }
+
+  Result<> find_room(Source kind) {
+    const Result<> reserved = check(reserve_data());
+    if (reserved) return is_on_btrfs() ? check_quota_for_overwrites() : reserved;
+    consumes_ =
+        kind == Source::may_be_consumed && would_source_make_room(reserved.error().error_number);
+    return consumes_ ? Result<>() : reserved;
+  }
+
+  // btrfs writes each block to a new place, and frees only whole extents.
+  bool is_on_btrfs() const { return disk_of(to_).f_type == BTRFS_SUPER_MAGIC; }
+
+  // XFS reports a project's quota as a full disk.
+  bool would_source_make_room(int refusal) const {
+    const bool shares_quota = quota_keys_of(from_) == quota_keys_of(to_);
+    if (refusal == EDQUOT) return shares_quota && !is_on_btrfs();
+    const struct statfs disk = disk_of(from_);
+    return shares_quota || std::cmp_less(disk.f_bavail * disk.f_frsize, size_);
+  }
+
+  Result<> check_quota_for_overwrites() const {
+    const off_t end = std::max(size_, old_size_);
+    Extent trial{end, end};
+    const auto count = [&](const local::Block& block) -> Result<> {
+      const auto old = old_blocks_.find(block.offset);
+      if (old == old_blocks_.end() || old->second == block.digest) return {};
+      for (const Extent data : block.data) trial.end += data.size();
+      return {};
+    };
+    FERRY_TRY(local::read_blocks(from_, {0, std::min(size_, old_size_)}, name_, count));
+    if (trial.size() == 0) return {};
+    FERRY_TRY(check(reserve(to_, trial) || errno != EDQUOT));
+    return check(punch(to_, trial));
   }
 
   bool reserve_data() const {
