@@ -258,6 +258,12 @@ class NameMerger {
 
   Result<> merge_equal_file(const FileState& here) {
     if (do_attributes_clash(here)) return put_beside(planning_, path_, slot_);
+    if (planning_.site != Site::foreign && !have_equal_rights(after_, *before_)) {
+      if (!slot_.holds_original() && here.owner != before_->owner &&
+          is_strangers(planning_, here, after_))
+        return may_change_name() ? bring(planning_, path_) : leave_in_store();
+      if (slot_.holds_original() && !has_kept_inode() && !planning_.owns(here)) return update(here);
+    }
     if (slot_.holds_original() && planning_.site != Site::foreign &&
         (has_kept_inode() ? has_other_holes(here) : is_shared()))
       return update(here);

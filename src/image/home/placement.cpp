@@ -136,6 +136,11 @@ bool may_replace(const Planning& planning, const Slot& slot) {
          (planning.site != Site::foreign && is_version(*slot.file, slot.before));
 }
 
+bool is_strangers(const Planning& planning, const FileState& here, const FileState& own) {
+  return here.owner != own.owner && here.owner != planning.real.user() &&
+         (here.owner != 0 || (here.mode & ~own.mode) != 0);
+}
+
 bool is_stale(const Planning& planning, const Slot& slot, const FileState& own) {
   if (!slot.file || slot.is_directory()) return false;
   if (slot.file->owner != own.owner &&
@@ -191,7 +196,8 @@ Result<> bring(Planning& planning, const std::string& path) {
   Slot* slot = FERRY_TRY(planning.tree.slot(target));
   const FileState* here = FERRY_TRY(planning.tree.read(*slot));
   if (here != nullptr && (is_unchanged(after, *here) || !may_replace(planning, *slot))) {
-    if (have_equal_contents(*here, after)) {
+    if (have_equal_contents(*here, after) &&
+        (slot->holds(planning.detail_of(path).original) || !is_strangers(planning, *here, after))) {
       if (here->modified == after.modified && planning.plan.history.changed.contains(path))
         planning.plan.history.written[path] = *here;
       return {};
@@ -232,7 +238,7 @@ Result<> put_beside(Planning& planning, const std::string& path, const Slot& tak
   const FileState& after = planning.after.at(path);
   const std::string beside =
       FERRY_TRY(planning.tree.second_name(taken.path(), planning.given.tag, [&](const auto& state) {
-        return have_equal_contents(state, after);
+        return have_equal_contents(state, after) && !is_strangers(planning, state, after);
       }));
   const bool is_duplicate =
       taken.file && is_version(*taken.file, find(planning.given.earlier.written, path));

@@ -25,6 +25,8 @@ Result<std::vector<Slot*>> entries_of(Planning& planning, Slot& directory);
 
 // Whether the node's file is only an earlier version of the group's, which has been read.
 bool may_replace(const Planning& planning, const Slot& slot);
+// Whether it is in another user's hands, and so cannot stand for the group's, however alike.
+bool is_strangers(const Planning& planning, const FileState& here, const FileState& own);
 // Whether it is older even than the one that left, so that it must give way but may be worth a
 // look.
 bool is_stale(const Planning& planning, const Slot& slot, const FileState& own);
