@@ -126,7 +126,8 @@ class NameMerger {
     planning_.plan.history.restored.erase(path_);
     note_renames_on_node();
     if (before_ != nullptr && here != nullptr && planning_.site != Site::foreign &&
-        !planning_.brought.contains(path_)) {
+        !planning_.brought.contains(path_) &&
+        (slot_.holds_original() || has_fit_directories(planning_, slot_))) {
       if (is_version(*here, before_)) return update(*here);
       if (have_equal_contents(*here, after_)) return merge_equal_changes(*here);
       if (given_.half_written.contains(identity_of(*here))) FERRY_TRY(set_aside(planning_, slot_));

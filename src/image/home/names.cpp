@@ -283,7 +283,7 @@ class Namer {
     const Slot& parent = *FERRY_TRY(tree_.slot(directory_of(path)));
     for (const Slot* above = &parent; above->parent != nullptr; above = above->parent) {
       if (above == &source ||
-          (above->file && !can_stand_for(*above, find(planning_.after, above->path()))))
+          (above->file && !can_stand_for(planning_, *above, find(planning_.after, above->path()))))
         return false;
     }
     return planning_.may_change_names_in(parent);

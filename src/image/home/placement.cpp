@@ -150,10 +150,27 @@ bool is_stale(const Planning& planning, const Slot& slot, const FileState& own) 
                                         : has_gone_back(planning, slot, *slot.file);
 }
 
-bool can_stand_for(const Slot& slot, const FileState* directory) {
-  return slot.file && slot.is_directory() &&
-         (directory == nullptr || slot.file->owner == directory->owner ||
-          is_directory(slot.before));
+bool can_stand_for(const Planning& planning, const Slot& slot, const FileState* directory) {
+  if (!slot.file || !slot.is_directory()) return false;
+  const FileState& here = *slot.file;
+  if (directory == nullptr || here.owner == directory->owner) return true;
+  if (!is_directory(slot.before)) return false;
+  if (slot.holds_original() || here.owner == slot.before->owner || here.owner == 0 ||
+      !is_strangers(planning, here, *directory))
+    return true;
+  // Another user's directory serves only for one that was open to the same people.
+  return (directory->mode & S_IXOTH) != 0 ||
+         ((directory->mode & S_IXGRP) != 0 && here.group == directory->group &&
+          (here.mode & S_IXOTH) == 0);
+}
+
+bool has_fit_directories(const Planning& planning, const Slot& slot) {
+  for (const Slot* above = slot.parent; above != nullptr && above->parent != nullptr;
+       above = above->parent) {
+    if (above->file && !can_stand_for(planning, *above, find(planning.after, above->path())))
+      return false;
+  }
+  return true;
 }
 
 Result<std::string> provide_directory(Planning& planning, const std::string& path) {
@@ -164,9 +181,9 @@ Result<std::string> provide_directory(Planning& planning, const std::string& pat
   const std::string first =
       joined(FERRY_TRY(provide_directory(planning, directory_of(path))), last_name_of(path));
   Slot* target = FERRY_TRY(planning.tree.slot(first));
-  if (target->file && !can_stand_for(*target, wanted)) {
+  if (target->file && !can_stand_for(planning, *target, wanted)) {
     const auto fits = [&](const FileState& state) {
-      return can_stand_for({.file = state}, wanted);
+      return can_stand_for(planning, {.file = state}, wanted);
     };
     const std::string second =
         FERRY_TRY(planning.tree.second_name(first, planning.given.tag, fits));

@@ -18,7 +18,8 @@ void note_named(Planning& planning, const std::string& path);
 // The node's directory for the group's. It has a second name if a file, a symbolic link or another
 // user's directory has the first.
 Result<std::string> provide_directory(Planning& planning, const std::string& path);
-bool can_stand_for(const Slot& slot, const FileState* directory);
+bool can_stand_for(const Planning& planning, const Slot& slot, const FileState* directory);
+bool has_fit_directories(const Planning& planning, const Slot& slot);  // all that are above it
 
 // Those that will have a file.
 Result<std::vector<Slot*>> entries_of(Planning& planning, Slot& directory);
