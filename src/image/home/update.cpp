@@ -70,6 +70,19 @@ class RewriteList {
   std::string path_;
 };
 
+// None unless a quota allows less than `wanted_bytes`. No call tells that for every kind of quota,
+// so a file without a name reserves the room, part by part.
+std::optional<std::uint64_t> room_under_quota(const RealFiles& real, std::uint64_t wanted_bytes) {
+  const Fd trial(openat(real.top(), ".", O_TMPFILE | O_WRONLY | O_CLOEXEC, S_IRUSR | S_IWUSR));
+  const auto part_bytes =
+      static_cast<off_t>(std::max<std::uint64_t>(wanted_bytes / 64, 64 * kibibyte));
+  for (off_t held = 0; std::cmp_less(held, wanted_bytes); held += part_bytes) {
+    if (fallocate(trial.get(), FALLOC_FL_KEEP_SIZE, held, part_bytes) != 0)
+      return errno == EDQUOT ? std::optional<std::uint64_t>(held) : std::nullopt;
+  }
+  return std::nullopt;
+}
+
 // How many of the first steps must be taken before the plan's files fit. None if they never do.
 std::optional<std::size_t> steps_that_make_room(const Plan& plan, const Versions& versions,
                                                 const RealFiles& real) {
@@ -84,6 +97,11 @@ std::optional<std::size_t> steps_that_make_room(const Plan& plan, const Versions
   for (const Step& step : plan.steps) {
     if (needs_file(step) && counted.insert(versions.after.at(step.source).inode).second)
       needed_bytes += versions.details.at(step.source).allocated_bytes;
+  }
+  const bool has_choice =
+      !plan.saved_in.empty() || std::ranges::count(plan.steps, Kind::remove, &Step::kind) > 0;
+  if (has_choice && needed_bytes > 0 && needed_bytes + margin_bytes <= free_bytes) {
+    free_bytes = room_under_quota(real, needed_bytes + margin_bytes).value_or(free_bytes);
   }
   std::map<std::uint64_t, std::uint32_t> removed_links;
   for (std::size_t count = 0; const Step& step : plan.steps) {
@@ -181,6 +199,7 @@ Result<Applied> carry_out(const Plan& plan, const RealFiles& real, const Supply&
     }
   };
   take(std::span(plan.steps).first(early_steps));
+  if (early_steps > 0) FERRY_TRY(sync_file_system(real));  // btrfs frees the room only now
   Staging staging = FERRY_TRY(Staging::open(real.root()));
   std::vector<std::string> paths;
   for (const Step& step : plan.steps) {
