@@ -18,13 +18,16 @@ void note_named(Planning& planning, const std::string& path);
 // The node's directory for the group's. It has a second name if a file, a symbolic link or another
 // user's directory has the first.
 Result<std::string> provide_directory(Planning& planning, const std::string& path);
-bool can_stand_for(const Slot& slot, const FileState* directory);
+bool can_stand_for(const Planning& planning, const Slot& slot, const FileState* directory);
+bool has_fit_directories(const Planning& planning, const Slot& slot);  // all that are above it
 
 // Those that will have a file.
 Result<std::vector<Slot*>> entries_of(Planning& planning, Slot& directory);
 
 // Whether the node's file is only an earlier version of the group's, which has been read.
 bool may_replace(const Planning& planning, const Slot& slot);
+// Whether it is in another user's hands, and so cannot stand for the group's, however alike.
+bool is_strangers(const Planning& planning, const FileState& here, const FileState& own);
 // Whether it is older even than the one that left, so that it must give way but may be worth a
 // look.
 bool is_stale(const Planning& planning, const Slot& slot, const FileState& own);

@@ -365,6 +365,26 @@ TEST_F(Home, OutputThatAnotherJobHasRemovedIsSaved) {
   EXPECT_EQ(tree_of(home_), (Tree{{"removed.job", "/"}, {"removed.job/out", "9"}}));
 }
 
+TEST_F(Home, BytesWrittenAfterThePlanDoNotBecomeSetUserId) {
+  leave_after("printf own >tool; printf own >kept; chmod 755 tool kept");
+  run_in(copy_, "chmod u+s tool kept");
+  const Plan outdated = plan();
+  run_in(home_, "printf foreign >tool");
+  EXPECT_FALSE(carry_out(outdated));
+  bring_back();
+  EXPECT_EQ(states_of(home_)["tool"].mode & ALLPERMS, 0755U);
+  EXPECT_EQ(states_of(home_)["kept"].mode & ALLPERMS, 04755U);
+}
+
+TEST_F(Home, ARewriteNarrowsTheModeBeforeItWrites) {
+  leave_after("printf old >token; chmod 644 token; ln token link");
+  run_in(copy_, "chmod 600 token; printf secret >token");
+  const Plan made = plan();
+  run_in(copy_, "rm token link");
+  EXPECT_FALSE(carry_out(made));
+  EXPECT_EQ(states_of(home_)["token"].mode & ALLPERMS, 0600U);
+}
+
 TEST_F(Home, RefusesAPathThatLeavesTheRoot) {
   for (const char* path : {"../x", "/x", "a/../../x", ""})
     EXPECT_FALSE(make_plan({{}, {{path, {}}}}, given_, *RealFiles::open(home_))) << path;
