@@ -87,9 +87,9 @@ Verdict Homecoming::gather(StoreTable& stores) {
   if (!reports)
     return {{"stopped waiting for the job's local files; `ferry recover` brings them back"}, false};
   Verdict verdict = judge(*reports, stores, Detail::surprises);
-  std::map<std::string, std::string> heirs;
-  for (const std::string& node : calls.outside) heirs[node] = verdict.heirs[node];
-  if (!heirs.empty()) note_places(spec_.agents.allocation, places_after(spec_, heirs));
+  const bool may_lose_node = !calls.outside.empty() || !verdict.heirs.empty();
+  if (may_lose_node && spec_.agents.launcher == protocol::Launcher::slurm)
+    note_places(spec_.agents.allocation, places_of(spec_, verdict.heirs));
   return verdict;
 }
 

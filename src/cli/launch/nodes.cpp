@@ -163,8 +163,7 @@ void use_allocations_names(Nodes& nodes) {
 }
 
 void keep_places(std::vector<Host>& hosts, const std::vector<std::string>& gone) {
-  std::vector<std::string> places = read_places(scheduler::own_allocation());
-  std::erase_if(places, [&](const auto& name) { return std::ranges::count(gone, name) > 0; });
+  const auto places = order_without(read_places(scheduler::own_allocation()), gone);
   if (!std::ranges::is_permutation(hosts, places, {}, &Host::name)) return;
   std::ranges::sort(hosts, {},
                     [&](const Host& host) { return std::ranges::find(places, host.name); });

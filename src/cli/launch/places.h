@@ -8,11 +8,24 @@
 
 namespace ferry::cli {
 
-// `heirs` has each node that is gone, with the node that has its files, or an empty name.
-std::vector<std::string> places_after(const protocol::JobSpec& spec,
-                                      const std::map<std::string, std::string>& heirs);
+using Heirs = std::map<std::string, std::string>;  // by first node: the node that has its files
 
-void note_places(const std::string& allocation, const std::vector<std::string>& nodes);
-std::vector<std::string> read_places(const std::string& allocation);  // empty if none are noted
+// The nodes of one job, in order.
+struct Places {
+  std::vector<std::string> first_nodes;
+  std::vector<std::string> spares;
+  Heirs heirs;
+
+  std::size_t size() const { return first_nodes.size() + spares.size(); }
+};
+
+Places places_of(const protocol::JobSpec& spec, Heirs heirs);
+
+// An heir counts only if its node is among `gone`. Slurm may take that node long after the job's
+// end, or never.
+std::vector<std::string> order_without(Places places, const std::vector<std::string>& gone);
+
+void note_places(const std::string& allocation, const Places& places);
+Places read_places(const std::string& allocation);  // empty if none are noted
 
 }  // namespace ferry::cli
