@@ -11,6 +11,7 @@
 #include "base/random.h"
 #include "cli/home/gathering.h"
 #include "cli/home/outdated_nodes.h"
+#include "cli/launch/places.h"
 #include "cli/launch/plan.h"
 #include "cli/reach.h"
 #include "cli/subcommands.h"
@@ -144,6 +145,37 @@ Result<> update_records(const Record& record, const StoreEntries& learned) {
   return {};
 }
 
+// A record does not list them. Spares come last, so these end at the first node that has only taken
+// files.
+std::vector<NodeId> infer_first_nodes(const Record& record, const StoreEntries& stores) {
+  NodeId count = 0;
+  std::set<std::string> holders;
+  for (const StoreEntry& store : stores) {
+    const auto home = protocol::find_node_or_successor(record.nodes, store.first_node);
+    if (!home || store.first_node == store.holder) continue;
+    count = std::max<NodeId>(count, *home + 1);
+    holders.insert(store.holder);
+  }
+  while (count < record.nodes.size() && !holders.contains(record.nodes[count].name)) ++count;
+  std::vector<NodeId> nodes(count);
+  std::iota(nodes.begin(), nodes.end(), 0);
+  return nodes;
+}
+
+// An allocation only shrinks, so a note with more nodes than this job had is of an earlier job.
+void note_heirs(const Record& record, const StoreEntries& stores, const Heirs& heirs) {
+  const std::string& allocation = record.agents.allocation;
+  if (heirs.empty() || record.agents.launcher != Launcher::slurm || record.job == 0) return;
+  Places places = read_places(allocation);
+  if (places.size() == 0 || places.size() > record.nodes.size()) {
+    protocol::JobSpec spec{.nodes = record.nodes};
+    spec.first_nodes = infer_first_nodes(record, stores);
+    places = places_of(spec, {});
+  }
+  for (const auto& [node, heir] : heirs) places.heirs[node] = heir;
+  note_places(allocation, places);
+}
+
 // All nodes are asked, since they may not share this host's records. Returns whether all is well.
 Result<bool> recover(const Options& options, const Record& record) {
   const CallSetting setting = FERRY_TRY(plan_calls(options, record));
@@ -165,6 +197,7 @@ Result<bool> recover(const Options& options, const Record& record) {
   if (verdict.lines.empty())
     say("no node holds files of {}", record.job != 0 ? "job " + record.name : "an ended job");
   if (!verdict.is_complete) say("if a node will never be back, say so with --gone NODE");
+  note_heirs(record, stores.all(), verdict.heirs);
   FERRY_TRY(update_records(record, stores.all()));
   return verdict.is_good();
 }

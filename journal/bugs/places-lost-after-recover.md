@@ -1,0 +1,13 @@
+# The run after `ferry recover` put ranks on each other's files
+
+**Symptom.** After a hand-back the job was killed, and the script ran `ferry recover --gone` and the model again. Two ranks read each other's restart files, with status 0.
+
+**Cause.** Only the launcher noted which spare had got a gone node's files.
+
+**Fix.** `ferry recover` notes it too, for the job's allocation. It adds to the note of the same or a later job, and replaces that of an earlier one.
+
+**Cost.** A record does not list the job's spares, so they are inferred from the stores: they begin at the first holder behind the last node whose files have left. A first node that has taken another's ranks beside its own can be mistaken for one.
+
+**Test.** `sites/places-lost-after-recover`.
+
+**Found by.** An independent tester (a model).
