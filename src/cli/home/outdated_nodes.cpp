@@ -12,6 +12,7 @@
 #include "net/socket.h"
 #include "protocol/home/store_life.h"
 #include "protocol/release.h"
+#include "scheduler/allocation.h"
 
 namespace ferry::cli {
 namespace {
@@ -93,6 +94,24 @@ Result<> check_against(const JobOnRecord& job, const FirstHosts& first) {
       if (outdates_first_node(store) && waits_for(store, job.record, node))
         return refuse(job.record.nodes[node].name, job.record, store);
     }
+  }
+  return {};
+}
+
+// Another node takes the place of one that has left the allocation, and needs its files.
+Result<> check_gone_nodes(const JobOnRecord& job, const protocol::AgentOptions& agents) {
+  const Record& record = job.record;
+  if (agents.launcher != protocol::Launcher::slurm || record.agents.allocation != agents.allocation)
+    return {};
+  const std::vector<std::string> gone = scheduler::gone_nodes();
+  for (const StoreEntry& store : job.stores.owed()) {
+    if (!store.was_used || store.stage == StoreStage::settled ||
+        std::ranges::count(gone, store.first_node) == 0)
+      continue;
+    return fail(
+        "{0} has left the allocation, and the local files that job {1} had there are still in a "
+        "copy on {2}; `ferry recover --job {3} --gone {0}` gives them their names",
+        store.first_node, record.name, store.holder, agent::format_job_id(record.job));
   }
   return {};
 }
@@ -182,6 +201,7 @@ Result<> check_up_to_date(const protocol::JobSpec& spec) {
   const FirstHosts first = find_first_hosts(spec);
   for (const JobOnRecord& job : *jobs) {
     Result<> checked = check_against(job, first);
+    if (checked) checked = check_gone_nodes(job, spec.agents);
     if (!checked && has_ended(job)) return checked;
   }
   return {};

@@ -18,7 +18,7 @@ bool has_stranded_store(const agent::home::StoreTable& stores);
 // Why this host must stay on for a store that one of the user's ended jobs has left. Empty if not.
 std::string find_waiting_store();
 
-// An error if a rank of the new job would begin on such a node.
+// An error if a rank of the new job would begin on such a node, or in its place.
 Result<> check_up_to_date(const protocol::JobSpec& spec);
 
 }  // namespace ferry::cli
