@@ -10,7 +10,7 @@
 
 namespace ferry::scheduler {
 
-// The nodes that an allocation has now. None unless it runs.
+// The nodes that an allocation has now. None unless it runs or is suspended.
 Question<std::set<std::string>> nodes_of(const std::string& allocation);
 
 enum class Fate : std::uint8_t {

@@ -66,7 +66,8 @@ Request among_nodes_of(std::string_view job, Request request) {
 }  // namespace
 
 Question<std::set<std::string>> nodes_of(const std::string& allocation) {
-  const auto squeue = slurm::squeue_about(allocation, {"--format=%A %N", "--states=RUNNING"});
+  const auto squeue =
+      slurm::squeue_about(allocation, {"--format=%A %N", "--states=RUNNING,SUSPENDED"});
   return read_as<std::set<std::string>>(squeue, [](std::string_view output) {
     std::set<std::string> nodes;
     for (const auto& words : slurm::rows_of_jobs(output)) {
