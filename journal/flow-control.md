@@ -19,7 +19,7 @@ to head, and a bound that waits for a matching receive would hang them.
 A rank that waits for a slow peer and one that waits for a message without credit look alike, and the second must not hang.
 So the bound rises with time: by a quarter every 250 ms in which the program receives nothing, and otherwise by one window.
 A sender that a receive names [is relieved quickly](bugs/busy-rank-passes-over-slowly.md), and [the rise is kept](bugs/same-wait-in-every-step.md).
-A program that needs 1 GB waits about 4 s for it. A peer that is slow for seconds lets short messages pile up, as it does natively, [unless the wait can be traced to it](bugs/flood-beside-slow-peer.md).
+A program that needs 1 GB waits about 4 s for it. A peer that is slow for seconds lets short messages pile up, as it does natively.
 A move does not: the bound stays while any rank is frozen.
 
 Long messages never pile up, since a crowded rank asks for offers. Long is over 64 KiB, Open MPI's limit on TCP. Two ranks

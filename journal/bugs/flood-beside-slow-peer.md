@@ -1,17 +1,21 @@
-# A rank that waited for a slow peer took in all that a third would send
+# Short messages pile up in a rank that waits for a slow peer
 
-**Symptom.** Its memory grew by a quarter every 250 ms.
+**Symptom.** With no move, rank 0 waited for rank 2 and meanwhile took in all 250 MiB that rank 1 sent in messages of 32 KiB. Under `mpirun` on one node it does not.
 
-**Cause.** A rank could not tell such a wait from one that only [a relief](../flow-control.md) can end.
+**Cause.** While a program calls MPI and receives nothing, [its bound rises](../flow-control.md) by a quarter every 250 ms.
 
-**Fix.** A rank that withholds credit asks those that it waits for: the sources of its receives and probes, the receivers of its open sends, and the rank that it awaits on a board. They ask on.
-One that lacks credit answers, and so does one that cannot tell whom it waits for. A rank that computes stays silent, and then the bound rises by only 1 MiB a second.
+**Fix.** None. Rank 2 may be waiting for rank 1, and rank 0 cannot know. With a fixed bound such a program hangs, although it ends under its own
+launcher: `test_a_rank_takes_in_what_it_must_pass_over` is one. Asking rank 2 does not help, since it may poll or watch a file.
 
-**Still open.** That is no fixed bound. With one, a job would hang if the slow rank waits for the sender outside MPI, as for a file.
-The quick rise stays where a wait names no source, and under Open MPI 5, which shows ferry no receive.
+Asking was built all the same (3bb93e89), and undone. A rank that withheld credit asked those that it waited for, and they asked on. If no answer came, it took them to compute,
+and its bound rose by only 1 MiB a second. That held the memory down, except under Open MPI 5. But an independent tester (a model) found three correct programs that then crawled, one for 126 s in place of 4 s:
 
-**Cost.** Two empty messages in each interval along such waits. A program whose slow rank does wait for the sender outside MPI needs a second for each MiB beyond 32.
+- `MPI_Win_wait` names no origin, so an unrelated open receive was taken for the whole wait (`mpi/epoch-behind-messages-crawls`).
+- A wait for a lock led to its target and not to its holder, and a circle of questions looked like a rank that computes (`mpi/lock-behind-messages-crawls`).
+- An answer held for 1 s, and a rank in the middle of the chain called MPI only every 8 s (`mpi/token-behind-messages-crawls`).
 
-**Test.** `mpi/flood-beside-slow-peer` and `mpi/flood-beside-distant-slow-rank`. `mpi/flood-under-open-mpi-5` is expected to fail.
+So silence does not show that no relief is needed.
+
+**Test.** `mpi/flood-beside-slow-peer`, `mpi/flood-beside-distant-slow-rank` and `mpi/flood-under-open-mpi-5` are expected to fail. A fix must keep the three cases above passing.
 
 **Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

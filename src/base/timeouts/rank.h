@@ -104,11 +104,6 @@ constexpr Duration fork_gate_poll_interval = 2ms;
 // The interval between reliefs of the senders that a crowded rank holds back. A sender that waits
 // for a core pauses for less. A program that needs 1 GB buffered waits for 16 of them.
 constexpr Duration relief_interval = 250ms;
-// The least time between a rank's looks at whom it waits for, each of which reads all its receives.
-constexpr Duration wait_chain_pause = 20ms;
-// How long a rank believes that its wait depends on a sender that is held back. The next answer may
-// have to pass several sleeping ranks.
-constexpr Duration wait_chain_answer_holds = 1s;
 // How long a buffered send waits for room before it asks whether its receivers do too. The rounds
 // of questions take at least as long again.
 constexpr Duration full_send_buffer = 500ms;

@@ -57,16 +57,6 @@ class Channels {
   // Whether, since the last call, some peer has said that it cannot send its one-sided calls.
   bool take_call_for_credit() { return std::exchange(orders_await_credit_, false); }
 
-  // `visit` gets each peer that has yet to take something, and whether it may be holding that back.
-  void for_each_receiver(auto visit) const {
-    for (const Channel* channel : by_peer_) {
-      if (channel == nullptr || (channel->outbox.empty() && !channel->outbox.has_offers()))
-        continue;
-      const bool can_write = channel->is_open() && channel->outbox.has_credit();
-      visit(channel->peer, !can_write && !channel->outbox.all_written());
-    }
-  }
-
   // Whether some peer is being moved. That ends by itself.
   bool awaits_a_peer() const;
   bool is_dialing() const { return dials_ > 0; }

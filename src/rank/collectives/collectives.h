@@ -26,13 +26,6 @@ class Collectives {
   // Begins the call, or goes on with it. It looks so often for what it awaits on a board.
   Progress advance(const Call& call, int looks);
 
-  // `visit` gets each rank that a call awaits on a board.
-  void for_each_awaited(auto visit) const {
-    for (const auto& [roster, member] : members_) {
-      if (member.is_in_call() && member.team.waits_for_board()) visit(member.team.awaited_rank());
-    }
-  }
-
   // Call this before a thread sleeps. If it returns true, a message comes when a call can go on.
   bool prepare_to_sleep();
 

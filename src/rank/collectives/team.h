@@ -61,7 +61,6 @@ class Team {
 
   bool waits_for_board() const { return board_ && awaited_seat_; }
   std::optional<int> awaited_seat() const { return awaited_seat_; }
-  Rank awaited_rank() const { return std::ranges::find(mates_, *awaited_seat_, &Mate::seat)->rank; }
   void forget_wait() { awaited_seat_.reset(); }
   void ask_to_be_woken() { board_->ask_to_be_woken_by(*awaited_seat_); }
 

@@ -36,7 +36,6 @@ void Backlog::end_interval(Instant now, bool awaits_a_peer) {
   const bool has_received = std::exchange(received_, 0) > 0;
   if (std::exchange(withheld_throughout_, true) && !awaits_a_peer && now >= frozen_until_)
     relieve(has_received);
-  has_slow_peer_ = false;
   for (Sender& sender : senders_) sender.is_awaited = sender.is_being_taken_from = false;
 }
 
@@ -54,12 +53,6 @@ Backlog::Sender* Backlog::next(Choice is_chosen) {
 
 void Backlog::relieve(bool has_received) {
   has_news_ = true;
-  // The slow peer may be waiting for the sender outside MPI, so the reliefs cannot end altogether.
-  if (!has_received && has_slow_peer_) {
-    constexpr unsigned intervals_per_relief = 4;
-    if (++slow_intervals_ % intervals_per_relief == 0) relieve_one();
-    return;
-  }
   if (!has_received) return relieve_many(&Sender::is_ahead);
   relieve_many(&Sender::is_passed_over);
   relieve_one();

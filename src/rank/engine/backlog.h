@@ -5,9 +5,9 @@
 // takes its messages. But the program may need a message that waits behind those, or one whose
 // sender waits for a rank that is held back. No rank can know that, so senders are relieved as time
 // passes: quickly if the program receives nothing at all, or waits for a later message of that
-// sender, and otherwise slowly. More slowly still if it only waits for a rank that computes. None
-// is relieved while any rank is frozen: a wait that a move has caused ends by itself. What a
-// program has once needed and then taken, it gets again without a wait.
+// sender, and otherwise slowly. None is relieved while any rank is frozen: a wait that a move has
+// caused ends by itself. What a program has once needed and then taken, it gets again without a
+// wait.
 #pragma once
 
 #include <utility>
@@ -33,8 +33,6 @@ class Backlog {
   void note_all_awaited() {
     for (Sender& sender : senders_) sender.is_awaited = true;
   }
-  // In this interval the program waits only for ranks that compute; see wait_chain.h.
-  void note_slow_peer() { has_slow_peer_ = true; }
 
   bool crowded() const { return bytes_ > crowded_bytes; }
   bool is_ahead(Rank sender) const { return is_full() && senders_[sender].is_ahead(); }
@@ -77,8 +75,6 @@ class Backlog {
   Instant interval_ends_at_ = Instant::min();
   Instant frozen_until_ = Instant::min();
   bool withheld_throughout_ = false;  // in this interval
-  bool has_slow_peer_ = false;        // likewise
-  unsigned slow_intervals_ = 0;
   bool has_news_ = false;
 };
 

@@ -181,13 +181,11 @@ void Engine::offered(const Envelope& envelope, std::size_t bytes, std::uint64_t 
 }
 
 [[gnu::flatten]] void Engine::arrived_whole(const Envelope& envelope, ByteView message) {
-  if (Lane{envelope.lane} == Lane::pmi && WaitChain::has_tag(envelope.tag)) [[unlikely]]
-    return wait_chain_.take(label_of(envelope));
   mailbox_.take_whole(Lane{envelope.lane}, label_of(envelope), message);
 }
 
 void Engine::sent(std::uint8_t lane, void* context) {
-  if (context != &wait_chain_) mailbox_.sent(Lane{lane}, context);
+  mailbox_.sent(Lane{lane}, context);
 }
 
 // Performs the actions that had to wait until the channels were done. Links and the RDMA device are

@@ -17,7 +17,6 @@
 #include "rank/engine/agent_line.h"
 #include "rank/engine/links.h"
 #include "rank/engine/mailbox.h"
-#include "rank/engine/wait_chain.h"
 #include "rank/engine/wakeup.h"
 #include "rank/heap.h"
 
@@ -98,9 +97,7 @@ class Engine final : protocol::channel::Host {
   void end_busy_call();
   void wait_a_little(Lock& lock);
   void rest(Lock& lock);
-  std::set<Rank> find_awaited_ranks();
-  void follow_waits(Instant now);
-  void relieve_senders(Instant now, bool is_needed);
+  void relieve_senders(Instant now);
   template <class Condition>
   void wait_until(Lock& lock, Condition is_over) {
     while (!is_over()) progress() ? end_busy_call() : wait_a_little(lock);
@@ -152,7 +149,6 @@ class Engine final : protocol::channel::Host {
   Heap heap_;
   protocol::channel::Channels channels_;
   Backlog backlog_;
-  WaitChain wait_chain_{heap_};
   Mailbox mailbox_;
   Links links_;
   AgentLine agent_;

@@ -59,8 +59,6 @@ std::optional<ProbeResult> Mailbox::peek(Lane lane, const Pattern& pattern, bool
   UnexpectedQueue& unexpected = queues_of(lane).unexpected;
   Unexpected* const message = unexpected.find(pattern);
   if (message == nullptr && pattern.source != any_rank) backlog_.note_awaited(pattern.source);
-  if (message == nullptr && (lane == Lane::tagged || pattern.source != any_rank))
-    probed_ = probed_.value_or(pattern.source) == pattern.source ? pattern.source : any_rank;
   if (message == nullptr) return std::nullopt;
   if (claim) unexpected.remove(*message);
   return ProbeResult{message->label, message->message_bytes, claim ? message : nullptr};
@@ -114,20 +112,6 @@ void Mailbox::note_awaited_senders() {
     });
   }
   if (awaits_any) backlog_.note_all_awaited();
-}
-
-std::set<Rank> Mailbox::take_awaited_ranks() {
-  std::set<Rank> ranks;
-  if (probed_) ranks.insert(*std::exchange(probed_, std::nullopt));
-  filling_.for_each([&](const Receive& receive) { ranks.insert(receive.label.peer); });
-  for (const Queues& queues : lanes_) {
-    queues.receives.for_each([&](const Receive& receive) {
-      const bool takes_orders = receive.lane == Lane::window && receive.pattern.source == any_rank;
-      if (!takes_orders && receive.pattern.purpose != Pattern::Purpose::standing)
-        ranks.insert(receive.pattern.source);
-    });
-  }
-  return ranks;
 }
 
 bool Mailbox::has_target_completion() {

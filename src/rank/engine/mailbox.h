@@ -2,7 +2,6 @@
 #pragma once
 
 #include <deque>
-#include <set>
 
 #include "protocol/channel/channels.h"
 #include "rank/engine/backlog.h"
@@ -29,8 +28,6 @@ class Mailbox {
 
   // Tells the backlog which senders the open receives name.
   void note_awaited_senders();
-  // The sources of those, and of the vain probes since the last call. One may be any_rank.
-  std::set<Rank> take_awaited_ranks();
 
   // ---- From the service thread: the completions of Listeners that are a window's target.
   bool has_target_completion();
@@ -67,7 +64,6 @@ class Mailbox {
   std::pmr::memory_resource& memory_;
   std::array<Queues, protocol::channel::lane_count> lanes_;
   Chain<Receive> filling_;       // matched, and in the hands of the channels
-  std::optional<Rank> probed_;   // any_rank if vain probes have named several
   std::size_t passed_over_ = 0;  // so many of the first tagged completions are no target's
 };
 

@@ -25,11 +25,11 @@ void Engine::serve() {
     channels_.tick(Clock::now());
     links_.tick(Clock::now());
     const bool program_is_here = std::exchange(program_called_, false);
-    if (program_is_here) follow_waits(Clock::now());
+    if (program_is_here) relieve_senders(Clock::now());
     const bool called = answer_agent();
     links_.look_at_all_sockets_next();
     if (progress() || called) program_wakeup_.wake();
-    if (channels_.take_call_for_credit()) relieve_senders(Clock::now(), /*is_needed=*/true);
+    if (channels_.take_call_for_credit()) relieve_senders(Clock::now());
     serve_unpolled_orders(lock);
     if (loans_ == Loans::allowed) links_.exchange_loans();
     flush_once_loans_have_ended();

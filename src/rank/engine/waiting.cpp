@@ -130,32 +130,9 @@ void Engine::wait_a_little(Lock& lock) {
   if (backoff.round_is_over()) rest(lock);
 }
 
-std::set<Rank> Engine::find_awaited_ranks() {
-  std::set<Rank> ranks = mailbox_.take_awaited_ranks();
-  collectives_.for_each_awaited([&](Rank rank) { ranks.insert(rank); });
-  channels_.for_each_receiver(
-      [&](Rank peer, bool holds_back) { ranks.insert(holds_back ? any_rank : peer); });
-  const auto cannot_answer = [this](Rank rank) {
-    return rank == any_rank || rank == rank_ || backlog_.is_ahead(rank);
-  };
-  return std::ranges::any_of(ranks, cannot_answer) ? std::set{any_rank} : ranks;
-}
-
-// While the program calls MPI.
-void Engine::follow_waits(Instant now) {
-  const bool withholds = channels_.withholds_credit();
-  if (loans_ == Loans::allowed && wait_chain_.is_due(now, withholds)) [[unlikely]] {
-    for (const Label& label : wait_chain_.look(now, withholds, find_awaited_ranks()))
-      send_to_peer(Lane::pmi, label, {}, &wait_chain_);
-    carry_out();
-  }
-  relieve_senders(now, wait_chain_.may_need_relief(now));
-}
-
-void Engine::relieve_senders(Instant now, bool is_needed) {
+void Engine::relieve_senders(Instant now) {
   if (!backlog_.interval_is_over(now, channels_.withholds_credit())) return;
   mailbox_.note_awaited_senders();
-  if (!is_needed) backlog_.note_slow_peer();
   backlog_.end_interval(now, channels_.awaits_a_peer());
   channels_.release_credit();
   channels_.tell_agent(protocol::FreezeQuestion{});
@@ -164,7 +141,7 @@ void Engine::relieve_senders(Instant now, bool is_needed) {
 
 void Engine::rest(Lock& lock) {
   const Instant now = Clock::now();
-  follow_waits(now);
+  relieve_senders(now);
   const PollBackoff::Advice advice = backoff.advise(now, channels_.is_dialing());
   core_is_shared_ = backoff.shares_core();
   waiting_clock_.waited += backoff.take_idle_time();

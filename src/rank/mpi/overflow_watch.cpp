@@ -7,7 +7,7 @@
 namespace ferry::rank::mpi {
 namespace {
 
-// On Lane::pmi, after the tags of the store and of WaitChain.
+// On Lane::pmi, where the store's messages have the tag 0.
 constexpr std::uint64_t question_tag = 3;
 constexpr std::uint64_t answer_tag = 4;
 
