@@ -29,17 +29,9 @@ struct Label {
 };
 
 struct Pattern {
-  // What an open receive tells of the program's waits, which flow control follows.
-  enum class Purpose : std::uint8_t {
-    awaited,
-    standing,  // the library always has it open, and the program does not wait for it
-    opaque,    // the library matches what it takes, so the program may wait for any rank
-  };
-
   Rank source = any_rank;
   std::uint64_t tag = 0;
   std::uint64_t ignored_tag_bits = 0;
-  Purpose purpose = Purpose::awaited;
 };
 
 struct Completion {

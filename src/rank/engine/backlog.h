@@ -30,9 +30,6 @@ class Backlog {
   void count_received(int messages) { received_ += messages; }
   // A receive or a probe names the sender, and none of its messages here matches.
   void note_awaited(Rank sender) { senders_[sender].is_awaited = true; }
-  void note_all_awaited() {
-    for (Sender& sender : senders_) sender.is_awaited = true;
-  }
 
   bool crowded() const { return bytes_ > crowded_bytes; }
   bool is_ahead(Rank sender) const { return is_full() && senders_[sender].is_ahead(); }

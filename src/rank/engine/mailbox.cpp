@@ -101,17 +101,12 @@ std::size_t Mailbox::take_completions(Lane lane, std::span<Completion> completio
   return count;
 }
 
-// A receive from any rank counts only if it stays open. Others are being served by some sender.
 void Mailbox::note_awaited_senders() {
-  bool awaits_any = false;
   for (const Queues& queues : lanes_) {
-    queues.receives.for_each([&](Receive& receive) {
-      if (receive.pattern.source != any_rank) return backlog_.note_awaited(receive.pattern.source);
-      if (receive.lane == Lane::tagged && receive.pattern.purpose == Pattern::Purpose::awaited)
-        awaits_any |= std::exchange(receive.was_open_before, true);
+    queues.receives.for_each([this](const Receive& receive) {
+      if (receive.pattern.source != any_rank) backlog_.note_awaited(receive.pattern.source);
     });
   }
-  if (awaits_any) backlog_.note_all_awaited();
 }
 
 bool Mailbox::has_target_completion() {

@@ -34,7 +34,6 @@ struct Receive : Target {
   MutableByteView buffer;
   void* context = nullptr;
 
-  bool was_open_before = false;  // at the end of the backlog's last interval
   std::uint64_t serial = 0;
   KeyedQueues<Receive>* table = nullptr;
   KeyedQueues<Receive>::Place by_pattern{this};  // in its table, or in a plain Chain

@@ -44,9 +44,7 @@ void MultiReceive::complete(fi_cq_err_entry& entry) {
 }
 
 void MultiReceive::post() {
-  Endpoint::instance().receive(Lane::tagged,
-                               {.tag = untagged_bit, .purpose = Pattern::Purpose::standing},
-                               buffers_.front().unused, this);
+  Endpoint::instance().receive(Lane::tagged, {.tag = untagged_bit}, buffers_.front().unused, this);
 }
 
 }  // namespace ferry::rank::provider

@@ -36,7 +36,7 @@ void RemoteMemory::serve(const Completion& completion) {
 }
 
 void RemoteMemory::await_question() {
-  endpoint_.receive(Lane::tagged, {.tag = question_tag, .purpose = Pattern::Purpose::standing},
+  endpoint_.receive(Lane::tagged, {.tag = question_tag},
                     std::as_writable_bytes(std::span(&question_, 1)), this);
 }
 

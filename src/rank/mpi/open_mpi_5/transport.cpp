@@ -61,8 +61,7 @@ Transport::Transport(const Library& library) : library_(library) {
 
 void Transport::receive_into(std::byte* buffer) {
   if (buffer == nullptr) return;
-  endpoint_.receive(Lane::tagged, {.tag = fragment_tag, .purpose = Pattern::Purpose::opaque},
-                    {buffer, fragment_bytes}, this);
+  endpoint_.receive(Lane::tagged, {.tag = fragment_tag}, {buffer, fragment_bytes}, this);
 }
 
 void* Transport::allocate_memory(std::size_t bytes) {
