@@ -6,11 +6,13 @@
 
 **Fix.** In a library that takes one of those two from a stub, the other wrapped calls are bound to it too. That is left out if the loader has bound any of the library's calls to a true MPI.
 
-At first a library that calls neither of the two was not looked at, since that would have taken the heap and the loader before the constructors of every library that uses MPI.
-Now ferry first reads the loaded objects' own hash tables, and goes on only if one defines the call and has no `PMPI_Init`.
+**Still open.** A library that calls neither of the two is not looked at.
+
+Binding such a library to a stub among its own dependencies was tried (6ab0a13f), and undone. The loader searches the scope of the module that was opened, where a true MPI may come first.
+If all of the library's calls are wrapped, no binding shows that. An independent tester (a model) so got a wrong sum and status 0 (`mpi/stub-behind-modules-mpi`). A fix must search that module's scope.
 
 **Cost.** None.
 
-**Test.** `mpi/stub-frees-communicator` and `mpi/stub-without-init`.
+**Test.** `mpi/stub-frees-communicator`. `mpi/stub-without-init` is expected to fail.
 
 **Found by.** A tester of the MPI layer.

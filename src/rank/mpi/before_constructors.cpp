@@ -68,20 +68,13 @@ bool reaches_wrapper(const char* name) {
   return object_at(&is_hidden).segment_at(address, PT_LOAD) != nullptr;
 }
 
-// The first two questions need neither the heap nor the loader, which may not be ready.
-void* find_stub(const Object& library, const char* name) {
-  const auto is_stub = [&](const Object& each) {
-    return each.defines(name) && !each.defines("PMPI_Init");
-  };
-  if (!object_at(&is_hidden).defines(name) || !find_object(is_stub)) return nullptr;
-  void* const stub = reaches_wrapper(name) ? find_private_stub(library.path, name) : nullptr;
+// Returns the stub's function, if it has bound the import to one.
+void* bind_to_stub(const Object& library, const Import& import) {
+  void* const stub =
+      reaches_wrapper(import.name) ? find_private_stub(library.path, import.name) : nullptr;
+  if (stub != nullptr) library.set(import.word, reinterpret_cast<Elf64_Addr>(stub));
   dlerror();
   return stub;
-}
-
-void bind_to_stub(const Object& library, const Import& import) {
-  if (const void* const stub = find_stub(library, import.name))
-    library.set(import.word, reinterpret_cast<Elf64_Addr>(stub));
 }
 
 // Unless the loader has bound some to a true MPI, which then comes first in the library's scope.
@@ -102,9 +95,8 @@ void bind_to_private_stub(const Object& library) {
   const void* stub = nullptr;
   for_each_mpi_import(library, [&](const Import& import) {
     const std::string_view name = import.name;
-    if (name == "MPI_Init" || name == "MPI_Init_thread" || name == "MPI_Finalize")
-      bind_to_stub(library, import);
-    if (stub == nullptr) stub = find_stub(library, import.name);
+    if (name != "MPI_Init" && name != "MPI_Init_thread" && name != "MPI_Finalize") return;
+    stub = bind_to_stub(library, import) ?: stub;
   });
   if (stub != nullptr) bind_other_calls(library, object_at(stub));
 }
