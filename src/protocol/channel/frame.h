@@ -20,6 +20,9 @@ constexpr std::uint8_t lane_count = 4;
 // The lane of one-sided calls. An acknowledgement names it while frames of that lane wait
 // unwritten.
 constexpr std::uint8_t order_lane = 2;
+// Frames of that lane with this bit in their tag do not count. They serve a two-sided message, and
+// so may wait for credit like any other.
+constexpr std::uint64_t two_sided_bit = std::uint64_t{1} << 63;
 constexpr std::size_t eager_bytes_max = 256 * kibibyte;
 // A longer message is long: an MPI library would not send it before its receive is posted.
 constexpr std::size_t short_bytes_max = 64 * kibibyte;
@@ -47,6 +50,7 @@ struct FrameHeader {
   std::uint32_t received = 0;  // the sequence number expected next
 
   bool numbered() const { return kind <= FrameKind::chunk; }
+  bool is_order() const { return lane == order_lane && (tag & two_sided_bit) == 0; }
 
   std::size_t payload_bytes() const {
     return kind == FrameKind::message || kind == FrameKind::chunk ? bytes : 0;

@@ -116,7 +116,7 @@ void Outbox::copy_out_of_link() {
 }
 
 void Outbox::append(Frame& frame) {
-  if (frame.header.lane == order_lane) orders_pushed_ = pushed_ + 1;
+  if (frame.header.is_order()) orders_pushed_ = pushed_ + 1;
   frame.header.sequence = low_half(pushed_++);
   (empty() ? oldest_ : newest_->next) = &frame;
   newest_ = &frame;

@@ -98,7 +98,7 @@ class Outbox {
   std::uint64_t written_;       // to the current link, or else the last link
   std::uint64_t written_ever_;  // to any earlier link; never falls
   std::uint64_t pushed_;
-  std::uint64_t orders_pushed_ = 0;   // the frame after the newest on order_lane
+  std::uint64_t orders_pushed_ = 0;   // the frame after the newest order
   std::uint32_t credit_granted_ = 0;  // by the peer on the current link, modulo 2^32
   std::uint32_t credit_spent_ = 0;    // exceeds credit_granted_ by less than one frame
   bool peer_is_crowded_ = false;      // as its last header said, on whichever link

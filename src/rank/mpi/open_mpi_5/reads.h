@@ -2,12 +2,13 @@
 // so the service thread answers for a sender that does not call MPI.
 #pragma once
 
+#include "protocol/channel/frame.h"
 #include "rank/endpoint.h"
 
 namespace ferry::rank::mpi::open_mpi_5 {
 
 // The tags of windows count up from 0.
-constexpr std::uint64_t question_tag = std::uint64_t{1} << 63;
+constexpr std::uint64_t question_tag = protocol::channel::two_sided_bit;
 
 struct Question {
   std::uint64_t address;
