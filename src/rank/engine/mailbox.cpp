@@ -59,8 +59,6 @@ std::optional<ProbeResult> Mailbox::peek(Lane lane, const Pattern& pattern, bool
   UnexpectedQueue& unexpected = queues_of(lane).unexpected;
   Unexpected* const message = unexpected.find(pattern);
   if (message == nullptr && pattern.source != any_rank) backlog_.note_awaited(pattern.source);
-  if (message == nullptr && (lane == Lane::tagged || pattern.source != any_rank))
-    probed_ = probed_.value_or(pattern.source) == pattern.source ? pattern.source : any_rank;
   if (message == nullptr) return std::nullopt;
   if (claim) unexpected.remove(*message);
   return ProbeResult{message->label, message->message_bytes, claim ? message : nullptr};
@@ -103,31 +101,12 @@ std::size_t Mailbox::take_completions(Lane lane, std::span<Completion> completio
   return count;
 }
 
-// A receive from any rank counts only if it stays open. Others are being served by some sender.
 void Mailbox::note_awaited_senders() {
-  bool awaits_any = false;
   for (const Queues& queues : lanes_) {
-    queues.receives.for_each([&](Receive& receive) {
-      if (receive.pattern.source != any_rank) return backlog_.note_awaited(receive.pattern.source);
-      if (receive.lane == Lane::tagged && receive.pattern.purpose == Pattern::Purpose::awaited)
-        awaits_any |= std::exchange(receive.was_open_before, true);
+    queues.receives.for_each([this](const Receive& receive) {
+      if (receive.pattern.source != any_rank) backlog_.note_awaited(receive.pattern.source);
     });
   }
-  if (awaits_any) backlog_.note_all_awaited();
-}
-
-std::set<Rank> Mailbox::take_awaited_ranks() {
-  std::set<Rank> ranks;
-  if (probed_) ranks.insert(*std::exchange(probed_, std::nullopt));
-  filling_.for_each([&](const Receive& receive) { ranks.insert(receive.label.peer); });
-  for (const Queues& queues : lanes_) {
-    queues.receives.for_each([&](const Receive& receive) {
-      const bool takes_orders = receive.lane == Lane::window && receive.pattern.source == any_rank;
-      if (!takes_orders && receive.pattern.purpose != Pattern::Purpose::standing)
-        ranks.insert(receive.pattern.source);
-    });
-  }
-  return ranks;
 }
 
 bool Mailbox::has_target_completion() {
