@@ -118,7 +118,7 @@ def test_the_library_shows_only_c_functions_and_needs_only_the_c_library():
         timer_create timer_delete timer_settime clock_nanosleep
         sched_setaffinity pthread_setaffinity_np read pread pread64 fread fgets __getdelim
         __read_chk __pread_chk __pread64_chk __fread_chk __fgets_chk
-        __uflow fgetc getc getline fread_unlocked fgets_unlocked __isoc99_fscanf __isoc23_fscanf ftok
+        __uflow fgetc getc fread_unlocked fgets_unlocked __isoc99_fscanf __isoc23_fscanf ftok
         __fxstat __fxstat64 __fxstatat __fxstatat64 __lxstat __lxstat64 __open64_2 __open_2
         __openat64_2 __openat_2 __realpath_chk __xstat __xstat64 access canonicalize_file_name chdir
         ibv_get_device_list MPII_Comm_set_attr

@@ -3,6 +3,7 @@
 #undef _FORTIFY_SOURCE  // whose headers define some of these
 #include <fcntl.h>
 #include <linux/magic.h>
+#include <pthread.h>
 #include <sys/stat.h>
 #include <sys/vfs.h>
 
@@ -76,28 +77,29 @@ void translate_buffer(FILE* stream) {
   stream->_IO_read_end = start + translated(stream, start, stream->_IO_read_end - start);
 }
 
-// Calls that take a line in pieces get it from the stream's buffer.
-int take_character(FILE* stream, int (*take)(FILE*)) {
-  if (!is_empty(stream)) return take(stream);
-  const int character = take(stream);
-  flockfile(stream);
-  if (character != EOF) translate_buffer(stream);
-  funlockfile(stream);
-  return character;
+void unlock_stream(void* stream) {
+  funlockfile(static_cast<FILE*>(stream));
 }
 
-// This call would use the buffer at once, so it is filled first. Nothing may wait for a file
-// server.
+// The thread may be cancelled as it reads.
+void fill_and_translate_buffer(FILE* stream) {
+  flockfile(stream);
+  pthread_cleanup_push(unlock_stream, stream);
+  if (is_empty(stream) && __underflow(stream) != EOF) translate_buffer(stream);
+  pthread_cleanup_pop(1);
+}
+
+// Calls that take a line in pieces get it from the stream's buffer, so that is filled first.
+// Nothing may wait for a file server.
 void fill_buffer_from_proc(FILE* stream) {
   constexpr unsigned proc_block_bytes = 1024;
-  if (!is_empty(stream)) return;
+  const bool is_unbuffered = stream->_IO_buf_end - stream->_IO_buf_base == 1;
+  if (!is_empty(stream) || is_unbuffered) return;
   const KeptErrno kept;
   struct statx status{};
   syscall(SYS_statx, descriptor_of(stream), "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, 0, &status);
-  if (status.stx_blksize != proc_block_bytes || !is_in_proc(stream)) return;
-  flockfile(stream);
-  if (__underflow(stream) != EOF) translate_buffer(stream);
-  funlockfile(stream);
+  if (status.stx_blksize == proc_block_bytes && is_in_proc(stream))
+    fill_and_translate_buffer(stream);
 }
 
 }  // namespace
@@ -162,11 +164,13 @@ int __uflow(FILE* stream) {
 }
 
 int fgetc(FILE* stream) {
-  return take_character(stream, FERRY_NEXT(fgetc));
+  fill_buffer_from_proc(stream);
+  return FERRY_NEXT(fgetc)(stream);
 }
 
 int getc(FILE* stream) {
-  return take_character(stream, FERRY_NEXT(getc));
+  fill_buffer_from_proc(stream);
+  return FERRY_NEXT(getc)(stream);
 }
 
 size_t fread_unlocked(void* buffer, size_t item_bytes, size_t count, FILE* stream) {
@@ -188,12 +192,6 @@ ssize_t __getdelim(char** line, size_t* room, int end, FILE* stream) {
 
 ssize_t getdelim(char** line, size_t* room, int end, FILE* stream) {
   return __getdelim(line, room, end, stream);
-}
-
-// The C library's header defines this name inline.
-ssize_t ferry_getline(char** line, size_t* room, FILE* stream) asm("getline");
-ssize_t ferry_getline(char** line, size_t* room, FILE* stream) {
-  return __getdelim(line, room, '\n', stream);
 }
 }
 #pragma GCC visibility pop
