@@ -7,10 +7,14 @@
 **Fix.** As a program of 16 MiB or more exits, the preloaded library leaves a note of its own mark. The agent adds that to the processes that ran beside it.
 
 Other children get [a note from their parent](peak-in-brief-fork.md). At first, brief helpers that ran at once counted as the largest of them, and the job was killed after a drain. So a program's note has its start and its end,
-and the agent adds up those that overlap. That counts too much if their peaks came at different times.
+and the agent adds up those that overlap and have the same parent.
+
+The first attempt (f54a5b94) added up all that overlapped. An independent tester (a model) showed that four nested helpers of 120 MiB then counted as 492 MiB and barred a drain, since a parent always outlasts its child.
+It was narrowed and not undone, because a killed job is worse than a refusal. A note does not say when its peak was, so two errors remain: siblings count too much if their peaks came at different times,
+and brief helpers of different parents count as the largest of them.
 
 **Cost.** One read in `/proc` at each program's exit, and a listing of a small directory with each sample.
 
-**Test.** `memory/peak-in-brief-child` and `memory/peak-of-several-brief-children`.
+**Test.** `memory/peak-in-brief-child`, `memory/peak-of-several-brief-children` and `memory/peaks-of-nested-helpers-add-up`.
 
 **Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

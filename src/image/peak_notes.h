@@ -9,7 +9,8 @@ namespace ferry::image {
 
 // The note is a symbolic link in `guest_mount`. Its name has this prefix and the pid that the rank
 // sees, which is 0 in a parent's note. Its target is the peak in KiB, without the pages of files.
-// In a program's own note, the times of its start and end follow, on the rank's monotonic clock.
+// In a program's own note, the times of its start and end follow, on the rank's monotonic clock,
+// and then its parent's pid.
 constexpr std::string_view peak_note_prefix = "peak-";
 
 // A parent estimates a child's peak from its page faults. The faults beyond a program's own peak

@@ -21,7 +21,7 @@ std::map<std::uint64_t, std::uint64_t> EndedPrograms::take_peaks(int keeper_pid)
     if (!name.starts_with(image::peak_note_prefix)) continue;
     Program program{image::leading_number(name.substr(image::peak_note_prefix.size()))};
     std::istringstream(image::read_link(note->path()).value_or("")) >> program.peak_bytes >>
-        program.start_ns >> program.end_ns;
+        program.start_ns >> program.end_ns >> program.parent;
     program.peak_bytes *= kibibyte;
     unlink(note->path().c_str());
     peaks[program.pid] = std::max(peaks[program.pid], peak_with_others(program));
@@ -34,6 +34,7 @@ std::map<std::uint64_t, std::uint64_t> EndedPrograms::take_peaks(int keeper_pid)
 std::uint64_t EndedPrograms::peak_with_others(const Program& program) const {
   std::map<std::uint64_t, std::int64_t> changes;
   for (const Program& other : latest_) {
+    if (other.parent != program.parent) continue;
     if (other.end_ns <= program.start_ns || other.start_ns >= program.end_ns) continue;
     changes[other.start_ns] += static_cast<std::int64_t>(other.peak_bytes);
     changes[other.end_ns] -= static_cast<std::int64_t>(other.peak_bytes);

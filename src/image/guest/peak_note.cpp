@@ -53,9 +53,11 @@ long now_ns() {
 
 const long program_start_ns = now_ns();
 
-void write_peak_note(pid_t pid, long kibibytes, long start_ns = 0, long end_ns = 0) {
+void write_peak_note(pid_t pid, long kibibytes, long start_ns = 0, long end_ns = 0,
+                     long parent = 0) {
   if (kibibytes < noted_kibibytes_min) return;
-  syscall(SYS_symlink, ShortPath().append("{} {} {}", kibibytes, start_ns, end_ns).c_str(),
+  syscall(SYS_symlink,
+          ShortPath().append("{} {} {} {}", kibibytes, start_ns, end_ns, parent).c_str(),
           ShortPath().append("{}/{}{}-{}", guest_mount, peak_note_prefix, pid, kibibytes).c_str());
 }
 
@@ -106,7 +108,8 @@ long take_repeat_note(long child_faults) {
   if (getpid() != program_pid) return;
   const KeptErrno kept;
   const OwnMark own = read_own_mark();
-  write_peak_note(program_pid, own.kibibytes - own.file_kibibytes, program_start_ns, now_ns());
+  write_peak_note(program_pid, own.kibibytes - own.file_kibibytes, program_start_ns, now_ns(),
+                  syscall(SYS_getppid));
   if (own.kibibytes == 0) return;
   const long repeats = own_faults() - faults_before_exec - own.kibibytes / page_kibibytes;
   write_repeat_note(add_repeats(std::max(0L, repeats)));
