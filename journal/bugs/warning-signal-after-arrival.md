@@ -8,10 +8,14 @@ signals the running rank took, so it could not leave out the repeat.
 **Fix.** The rank's keeper blocks all signals, so it keeps each that goes to every process. The destination leaves out those that the keeper has
 got since the rank began to run there.
 
-Slurm does not signal all nodes at one instant. So a signal that the source's keeper has got too waits up to 10 s for the destination's keeper to get it.
-
-One gap is open: the rank gets two if the signal reaches the source before the freeze, and the destination after it. The keeper also notes each number
+**Still open.** Slurm does not signal all nodes at one instant. If it reaches the source before the move is over and the destination afterwards, the rank gets two.
+If it reaches the destination before the move and the source afterwards, the rank gets none, since nobody passes it on. The keeper also notes each number
 only once, so the second of two such signals in one move can come twice.
+
+In 673e52c9, a signal that the source's keeper had got too waited up to 10 s for the destination's keeper to get it. That was undone, because the keeper's pending bit can be of any age.
+After one warning to the whole job, a signal to the rank alone passed for another. It was then merged with the next true warning and lost, or held a drain past its deadline.
+
+An independent tester (a model) found those faults and the lost signal, and rejected this file's earlier claim that no fix is possible. The claim is withdrawn.
 
 Each agent could count its signals, and the destination would then know that a repeat may be due. That does not stop the repeat, which Slurm sends to the process itself.
 These ways were only reasoned about:
@@ -22,9 +26,9 @@ These ways were only reasoned about:
 | Trace the rank, and take the repeat away | A traced process is interrupted by signals that it ignores, and `sigwait` bypasses the tracer |
 | Replace the handler until the repeat has come | After a signal to the source alone, this swallows the next true warning. The destination sees the same in both cases |
 
-**Cost.** Two reads of the keeper's status, one of them in the freeze. A move ends up to 10 s later if a signal in its freeze goes to all processes of the source only.
+**Cost.** Two reads of the keeper's status, one of them in the freeze.
 
-**Test.** `control/warning-signal-after-arrival`, `control/warning-signal-after-old-copy` and `control/signal-to-old-pid-after-arrival`. `control/warning-signal-late-at-destination` is
-expected to fail.
+**Test.** `control/warning-signal-after-arrival`, `control/signal-long-after-warning`, `control/old-warning-delays-drain` and `control/signal-to-old-pid-after-arrival`. `control/warning-signal-late-at-destination`,
+`control/warning-signal-after-old-copy` and `control/warning-signal-late-at-source` are expected to fail.
 
 **Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

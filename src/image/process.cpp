@@ -199,15 +199,6 @@ Result<> Process::check_start() const {
   return {};
 }
 
-bool Process::awaits_repeat_of(ByteView late_signals) const {
-  const auto all = decode<std::vector<LateSignals>>(late_signals);
-  return all && std::ranges::any_of(*all, [&](const LateSignals& late) {
-           const PendingSignals due =
-               as_signals_from_outside(late.keepers_set & ~pending_signal_set(keeper_pid()));
-           return without_repeats(late.signals, due).size() < late.signals.size();
-         });
-}
-
 // A process that has ended since it arrived needs no signal. After an error none has been sent.
 Result<> Process::deliver(ByteView late_signals) {
   const auto all = FERRY_TRY(decode<std::vector<LateSignals>>(late_signals));

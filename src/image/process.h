@@ -67,8 +67,6 @@ class Process {
   bool is_ending() const;  // or has ended, with all its processes
   void send_signal(int number);
   Result<> deliver(ByteView late_signals);  // from Checkpointer::late_signals() on the last host
-  // Whether one of them has gone to every process of the last host, and not yet to those here.
-  bool awaits_repeat_of(ByteView late_signals) const;
 
   void set_main_pid(int own_pid);  // the one that uses MPI, by the id that it sees
   void forget_main_pid();

@@ -12,12 +12,8 @@ LateSignalSender::LateSignalSender(MoveContext& move_context, NodeId destination
       repeat_(move_context.context.loop) {
   send();
   const Instant limit = Clock::now() + move_context.timing.node_timeout;
-  const Instant waits_until =
-      Clock::now() +
-      std::min<Duration>(timeouts::signal_spread, move_context.timing.node_timeout / 2);
-  repeat_.every(timeouts::late_signal_retry, [this, limit, waits_until] {
+  repeat_.every(timeouts::late_signal_retry, [this, limit] {
     if (finished()) return;
-    late_.may_wait = Clock::now() < waits_until;
     if (Clock::now() < limit) return send();
     delivered_ = false;
     move_context_.on_change();

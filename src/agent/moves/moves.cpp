@@ -144,8 +144,6 @@ void Moves::receive(NodeId from, const move::LateSignals& late) {
         std::ranges::count(incoming.reports(), late.rank, &protocol::MoveReport::rank) > 0;
     if (is_arriving) return;  // the source repeats them
   }
-  const auto process = move_context_.ranks.process(late.rank);
-  if (late.may_wait && process && process->awaits_repeat_of(late.signals)) return;
   const move::SignalMessage receipt =
       move::SignalReceipt{late.move, late.rank, late.epoch, late_signals_.deliver(late)};
   move_context_.context.mesh.send(from, net::Topic::late_signals, receipt);

@@ -66,8 +66,6 @@ constexpr Duration hang_up_delay = 1s;
 constexpr Duration discard_poll_interval = 2ms;
 // Between repeats of signals that reached a rank's old node. The move ends only once they arrive.
 constexpr Duration late_signal_retry = 50ms;
-// By how much a scheduler's signal may reach one node later than another: Slurm's MessageTimeout.
-constexpr Duration signal_spread = 10s;
 // Between checks of whether a process has executed another program after MPI_Finalize. A move that
 // begins in between has to be repeated.
 constexpr Duration exec_check_interval = 100ms;

@@ -175,8 +175,7 @@ std::vector<LateSignals> FrozenTree::late_signals(const TreeImage& image) {
   std::vector<LateSignals> all;
   for (const Image& each : image.processes) {
     Result<PendingSignals> late = process(each).late_signals(each);
-    if (late && !late->empty())
-      all.push_back({each.pid, std::move(*late), pending_signal_set(rank_.kept->keeper_pid())});
+    if (late && !late->empty()) all.push_back({each.pid, std::move(*late)});
   }
   return all;
 }

@@ -51,7 +51,6 @@ PendingSignals as_signals_from_outside(std::uint64_t set);
 struct LateSignals {
   std::int32_t pid = 0;  // as the rank sees it
   PendingSignals signals;
-  std::uint64_t keepers_set = 0;  // at the source; see pending_signal_set()
 };
 
 // To a process that runs, as kill(2) or sigqueue(3) would send them.

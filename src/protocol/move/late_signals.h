@@ -12,7 +12,6 @@ struct LateSignals {
   Rank rank = 0;
   Epoch epoch = 0;  // the rank's epoch at the receiver
   Bytes signals;
-  bool may_wait = true;  // for a signal to the whole job to reach the receiver too
 };
 
 struct SignalReceipt {
