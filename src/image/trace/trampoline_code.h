@@ -6,7 +6,7 @@
 // The rules say that the caller's %rbx is at 56(%rbx), and its %rip at 64(%rbx).
 // The part at 0x70 follows the rest of one message of sendmmsg or recvmmsg. It stores that
 // message's length, and goes on with the others if the message is whole. The last part tells the
-// program which control messages the rest of its recvmsg has got.
+// program which control messages the rest of its recvmsg has got, and puts its credentials back.
 #define FERRY_TRAMPOLINE_CODE                \
   ".cfi_startproc\n"                         \
   ".cfi_def_cfa %rsp, 152\n"                 \
@@ -17,7 +17,7 @@
   "  jrcxz 5f\n"                             \
   "  test %rax, %rax\n"                      \
   "  jns 9f\n"                               \
-  "  xor %eax, %eax\n"                       \
+  "  jmp 10f\n"                              \
   "4:add %rcx, %rax\n"                       \
   "5:mov 80(%rbx), %rcx\n"                   \
   "  jrcxz 8f\n"                             \
@@ -52,6 +52,8 @@
   "  je 6b\n"                                \
   "  xor %eax, %eax\n"                       \
   "  jmp 7b\n"                               \
+  "10:xor %eax, %eax\n"                      \
+  "  jmp 11f\n"                              \
   "9:cmpq $0, 192(%rbx)\n"                   \
   "  je 4b\n"                                \
   "  mov 24(%rbx), %rsi\n"                   \
@@ -59,5 +61,12 @@
   "  mov %rdi, 40(%rsi)\n"                   \
   "  mov 184(%rbx), %edi\n"                  \
   "  or %edi, 48(%rsi)\n"                    \
+  "11:mov 200(%rbx), %rsi\n"                 \
+  "  test %rsi, %rsi\n"                      \
+  "  je 4b\n"                                \
+  "  mov 208(%rbx), %rdi\n"                  \
+  "  mov %rdi, (%rsi)\n"                     \
+  "  mov 216(%rbx), %edi\n"                  \
+  "  mov %edi, 8(%rsi)\n"                    \
   "  jmp 4b\n"                               \
   ".cfi_endproc\n"
