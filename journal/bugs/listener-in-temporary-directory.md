@@ -2,15 +2,18 @@
 
 **Symptom.** A drain was refused for a foreign socket. The program had moved while ferry [made a `TMPDIR`](../no-tmpdir.md).
 
-**Cause.** Only sockets in the scratch directory were rebuilt.
+**Cause.** Only sockets in the scratch directory are rebuilt.
 
-**Fix.** A socket is also rebuilt if it lies in a private temporary directory that is younger than the rank. A socket elsewhere may be meant for processes outside the job, and still refuses the move.
-If both nodes see the directory, the new socket has another name until the commit is granted, so an aborted move leaves the old one reachable.
+**Still open.** dde19c54 also rebuilt a socket in a private temporary directory that was younger than the rank. If both nodes saw the directory, the new socket had another name until the commit.
+That was undone, because it turned a refusal into two ways to end a job:
 
+- The new socket had another inode number. A program that removes its socket only if the number is the same left it, and could not remove the directory.
+- A destination that died before the commit left the socket of the other name behind, with the same result. Only the destination knew that name.
+
+A second attempt must translate the socket's number, and have the source remove the other name.
 To bind such sockets in the scratch directory, as for Python's workers, was rejected: outsiders could not reach them even if nothing moves.
 
-**Cost.** An outsider that first connects to such a socket after the move is refused.
+**Test.** `apps/listener-changes-inode` passes by the refusal. `apps/listener-in-default-tmpdir` is expected to fail.
+`apps/listener-survives-moves`, `apps/listener-on-local-disk` and `apps/dead-destination-leaves-socket` do not get past their set-up.
 
-**Test.** `apps/listener-in-default-tmpdir`, `apps/listener-survives-moves` and `apps/listener-on-local-disk`.
-
-**Found by.** An independent tester (a model).
+**Found by.** An independent tester (a model). Another found the faults of the attempt.

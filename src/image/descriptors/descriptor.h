@@ -148,7 +148,6 @@ struct FdInfo {
   struct stat status{};
   std::int32_t own_pid = 0;  // as the rank sees it
   Claim claim;
-  Duration rank_started = Duration::max();  // on the real-time clock
 };
 
 }  // namespace ferry::image
