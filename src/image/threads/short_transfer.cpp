@@ -178,28 +178,18 @@ class EndedTransfer {
     return {};
   }
 
-  Result<> keep_credentials(Address address) const {
-    const auto sender = FERRY_TRY(call_.memory.load<ucred>(address));
-    FERRY_TRY(call_.memory.store(registers_.rbx + offsetof(Trampoline, credentials), sender));
-    return call_.memory.store(registers_.rbx + offsetof(Trampoline, credentials_address), address);
-  }
-
   // A send's address and control messages went with the first byte. One that has begun raises no
   // SIGPIPE. A receive may still get descriptors.
   Result<> continue_as_message(const Buffers& rest) {
     msghdr message{.msg_iovlen = rest.size()};
-    Address credentials = 0;
     if (transfer_.number == SYS_recvmsg) {
       const auto own = FERRY_TRY(call_.memory.load<msghdr>(registers_.rsi));
       message.msg_controllen = FERRY_TRY(call_.trampolines.control_room(registers_, own));
       if (message.msg_controllen > 0) message.msg_control = own.msg_control;
-      if (message.msg_controllen > 0 && own.msg_controllen >= CMSG_LEN(sizeof(ucred)))
-        credentials = reinterpret_cast<Address>(own.msg_control) + CMSG_LEN(0);
     }
     message.msg_iov = reinterpret_cast<iovec*>(FERRY_TRY(restart(rest)));
     FERRY_TRY(call_.memory.store(registers_.rbx + offsetof(Trampoline, control_room),
                                  message.msg_controllen));
-    if (credentials != 0) FERRY_TRY(keep_credentials(credentials));
     registers_.orig_rax = reads() ? SYS_recvmsg : SYS_sendmsg;
     registers_.rsi = registers_.rbx + offsetof(Trampoline, arguments);
     registers_.rdx = reads() ? flags_ : (flags_ & ~MSG_FASTOPEN) | MSG_NOSIGNAL;

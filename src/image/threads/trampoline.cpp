@@ -22,7 +22,6 @@ Result<> push_pointers(const RemoteMemory& memory, Registers& registers) {
 
 static_assert(offsetof(Trampoline, rip) == 64 && offsetof(Trampoline, message_bytes) == 104);
 static_assert(offsetof(Trampoline, arguments) == 136 && offsetof(Trampoline, control_room) == 192);
-static_assert(offsetof(Trampoline, credentials) == 208);
 
 // In the preloaded library if the process has it, and otherwise in the stub.
 Address after_trampoline_call(const RemoteMemory& memory) {

@@ -35,9 +35,6 @@ struct Trampoline {
   // Of the program's recvmsg. If it is not zero, the last two fields of `arguments` are copied to
   // the program's own after the call.
   std::uint64_t control_room = 0;
-  // Those that came with the earlier bytes. A rest that gets no byte overwrites them.
-  Address credentials_address = 0;
-  ucred credentials{};
 };
 
 // Where the trampoline's system call returns to.

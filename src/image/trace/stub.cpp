@@ -42,7 +42,7 @@ ferry_stub_start:
 
   .org ferry_stub_start + 0x80
 )" FERRY_TRAMPOLINE_CODE R"(
-  .org ferry_stub_start + 0x160
+  .org ferry_stub_start + 0x140
 
   # use_tile: ldtilecfg 4f(%rip); tilezero %tmm0; tilerelease. Not every assembler knows these.
   .byte 0xc4, 0xe2, 0x78, 0x49, 0x05

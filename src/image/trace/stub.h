@@ -28,7 +28,7 @@ constexpr Address report_done = code + 0x50;
 constexpr Address system_call = code + 0x80;
 constexpr Address after_trampoline_call = code + 0x82;
 constexpr Address after_message = system_call + 0x70;
-constexpr Address use_tile = code + 0x160;  // goes on with run_calls
+constexpr Address use_tile = code + 0x140;  // goes on with run_calls
 
 ByteView machine_code();
 

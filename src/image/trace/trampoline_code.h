@@ -6,7 +6,7 @@
 // The rules say that the caller's %rbx is at 56(%rbx), and its %rip at 64(%rbx).
 // The part at 0x70 follows the rest of one message of sendmmsg or recvmmsg. It stores that
 // message's length, and goes on with the others if the message is whole. The last part tells the
-// program which control messages the rest of its recvmsg has got, and puts its credentials back.
+// program which control messages the rest of its recvmsg has got.
 #define FERRY_TRAMPOLINE_CODE                \
   ".cfi_startproc\n"                         \
   ".cfi_def_cfa %rsp, 152\n"                 \
@@ -16,8 +16,8 @@
   "7:mov 72(%rbx), %rcx\n"                   \
   "  jrcxz 5f\n"                             \
   "  test %rax, %rax\n"                      \
-  "  jns 9f\n"                               \
-  "  jmp 10f\n"                              \
+  "  jg 9f\n"                                \
+  "  xor %eax, %eax\n"                       \
   "4:add %rcx, %rax\n"                       \
   "5:mov 80(%rbx), %rcx\n"                   \
   "  jrcxz 8f\n"                             \
@@ -52,8 +52,6 @@
   "  je 6b\n"                                \
   "  xor %eax, %eax\n"                       \
   "  jmp 7b\n"                               \
-  "10:xor %eax, %eax\n"                      \
-  "  jmp 11f\n"                              \
   "9:cmpq $0, 192(%rbx)\n"                   \
   "  je 4b\n"                                \
   "  mov 24(%rbx), %rsi\n"                   \
@@ -61,12 +59,5 @@
   "  mov %rdi, 40(%rsi)\n"                   \
   "  mov 184(%rbx), %edi\n"                  \
   "  or %edi, 48(%rsi)\n"                    \
-  "11:mov 200(%rbx), %rsi\n"                 \
-  "  test %rsi, %rsi\n"                      \
-  "  je 4b\n"                                \
-  "  mov 208(%rbx), %rdi\n"                  \
-  "  mov %rdi, (%rsi)\n"                     \
-  "  mov 216(%rbx), %edi\n"                  \
-  "  mov %edi, 8(%rsi)\n"                    \
   "  jmp 4b\n"                               \
   ".cfi_endproc\n"
