@@ -16,7 +16,7 @@
   "7:mov 72(%rbx), %rcx\n"                   \
   "  jrcxz 5f\n"                             \
   "  test %rax, %rax\n"                      \
-  "  jns 9f\n"                               \
+  "  jg 9f\n"                                \
   "  xor %eax, %eax\n"                       \
   "4:add %rcx, %rax\n"                       \
   "5:mov 80(%rbx), %rcx\n"                   \
