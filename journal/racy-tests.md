@@ -71,3 +71,8 @@ The notice needed a view with every rank, and none counted once the job was endi
 The C library then frees a cached stack of 8,392,704 bytes, and calls `abort` if that fails. A program of eight detached threads under `strace -e inject=munmap:error=ENOMEM` dies in the same way.
 The kernel fails `munmap` only if it must cut one mapping in two, and a stack with its guard page is two mappings. So that size has joined the test's list of calls that cannot fail. Every other `munmap` still fails in turn.
 That this was the call of that run is inferred: its log did not have the size.
+
+## The kernel's SIGXCPU comes early
+
+`review/cpu-limit-signals-doubled` and `state/cpu-limit-signals-come-late` each failed once. They counted signals up to 0.2 s before the next was due. The kernel judges the limit by ticks, and the program's clock is exact.
+With no ferry, ten runs on busy cores got the signal of second 4 between 3.91 and 4.00 s. That the drift had reached 0.2 s is inferred. Both cases now demand each signal within half a second of its time, which the old ones did not.

@@ -6,8 +6,11 @@
 
 static volatile sig_atomic_t warnings;
 
+// The kernel counts in ticks, so the signal of second 5 may come before the clock shows 4.8.
 static void count(int number) {
-  warnings++;
+  static int second = 2;
+  const int is_in_time = (clock() + CLOCKS_PER_SEC / 2) / CLOCKS_PER_SEC == second;
+  warnings += is_in_time ? second++ < 5 : 100;
 }
 
 static void work_until(double seconds) {
