@@ -32,3 +32,5 @@ These ways were only reasoned about:
 `control/warning-signal-after-old-copy` and `control/warning-signal-late-at-source` are expected to fail.
 
 **Found by.** Not recorded. It turned up while other bugs were being fixed and checked.
+
+**The tester's idea, untried.** Each agent counts the scheduler's signals, with their times. If exactly one of the two agents has had a signal in the last 10 s, the move waits before its freeze, which loses no progress; a deadline caps that. The counts should also end the lost signal of `control/warning-signal-late-at-source`.

@@ -35,9 +35,10 @@ Result<std::vector<PresentFile>> read_present_files(const StoredRoot& root) {
   const auto read_one = [&](std::size_t index) -> Result<> {
     auto& [path, status, state, detail] = all[index];
     const auto old = arrived.find(path);
-    const bool is_as_arrived =
-        do_times_tell && old != arrived.end() && old->second.inode == status.id.inode &&
-        old->second.changed == status.times.changed && status.times.changed < root.record.activated;
+    const bool is_as_arrived = do_times_tell && old != arrived.end() &&
+                               old->second.inode == status.id.inode &&
+                               old->second.changed == status.times.changed &&
+                               is_before_tick_of(root.record.activated, status.times.changed);
     if (is_as_arrived) state = old->second;
     if (is_as_arrived && state.attributes_digest == no_attributes) return {};
     const std::string name = joined(root.tree(), path);

@@ -10,6 +10,7 @@
 #include <csignal>
 
 #include "base/codec.h"
+#include "base/timeouts/file_systems.h"
 #include "image/files/file.h"
 #include "image/files/file_flags.h"
 #include "image/wire.h"
@@ -111,6 +112,11 @@ Result<> remove_tree(int directory, const std::string& path) {
 
 Duration file_time_now() {
   return read_clock(CLOCK_REALTIME_COARSE);
+}
+
+bool is_before_tick_of(Duration moment, Duration changed) {
+  const bool has_whole_seconds = changed == std::chrono::floor<std::chrono::seconds>(changed);
+  return changed < (has_whole_seconds ? moment - timeouts::coarsest_file_time : moment);
 }
 
 // The kernel grants no lease against such a process.

@@ -67,4 +67,8 @@ bool has_writer(const std::string& path);
 // By the clock that stamps files, which lags behind the precise one.
 Duration file_time_now();
 
+// Whether any change since that moment would have left a later time, also on a disk that has only
+// whole seconds.
+bool is_before_tick_of(Duration moment, Duration changed);
+
 }  // namespace ferry::image::local

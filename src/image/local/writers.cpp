@@ -48,9 +48,7 @@ bool Writers::shows_changes(const Status& status) const {
 }
 
 bool Writers::is_from_earlier_tick(const Status& status) const {
-  const Duration changed = status.times.changed;
-  const bool has_whole_seconds = changed == std::chrono::floor<std::chrono::seconds>(changed);
-  return changed < (has_whole_seconds ? looked_ - timeouts::coarsest_file_time : looked_);
+  return is_before_tick_of(looked_, status.times.changed);
 }
 
 }  // namespace ferry::image::local
