@@ -8,7 +8,7 @@
 Two other ways were considered and not built. To note the ranks' own removals misses static programs. To doubt every removal after an outsider has listed the store would stop healthy jobs for a `du`.
 This is a sample, and no proof: root's removal of one exact name, or of files made since the move, still counts as the group's.
 
-**Cost.** Up to 17 inodes in each root of a store. At first a decoy could [outlive its file](decoy-outlives-its-file.md).
+**Cost.** Up to 17 inodes in each root of a store. A cleaner that takes a decoy soon after the ranks have removed its file stops a job that it has not harmed.
 
 **Test.** `home/cleaner-takes-large-files` and `cleaner-takes-files-by-name`.
 

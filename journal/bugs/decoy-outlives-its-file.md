@@ -4,11 +4,12 @@
 
 **Cause.** A [decoy](cleaner-by-size-or-name.md) that is gone with its file counts as proof of a cleaner. It was given up only once an hour, so it outlived a file that the ranks removed.
 
-**Fix.** A cleaner must list the store's directory before it finds either of the two, and inotify gives that listing and both removals in their order. A decoy whose file had gone before a listing is given up. A store that waits has an inventory, so its decoys no longer count.
+**Fix.** None yet. One attempt was undone. A cleaner must list the store's directory before it finds either of the two, and inotify gives that listing and both removals in their order. A decoy whose file had gone before a listing was given up, and so were those of a store with an inventory.
+But a cleaner that goes directory by directory, or a `du` beside it, lists the store between the two removals. The first node then lost its input, with status 0, which is worse than a 125.
 A short timer was rejected: it would take a slow cleaner for the ranks, and the ranks for a quick cleaner.
 
-**Cost.** Up to 17 more inotify watches for each root of a store. A file that goes with its directory's rename, or while it is open or has another link, is noticed up to a second late. The store of a killed agent keeps the decoys that it had.
+**Cost.** None.
 
-**Test.** `late/cleaner-takes-only-a-decoy`, `late/decoy-bars-recover`.
+**Test.** `late/cleaner-takes-only-a-decoy`, `late/decoy-bars-recover`, which are expected to fail. `home/cleaner-goes-by-directory` and `home/cleaner-beside-du` show what the attempt broke.
 
 **Found by.** An independent tester (a model).

@@ -92,52 +92,11 @@ Result<> renew_decoys(const StoredRoot& root) {
   return append_decoys(root, given_up);
 }
 
-// The inventory of a store that waits tells exactly what has been taken since.
 std::optional<std::string> find_taken_decoy(const StoredRoot& root) {
-  if (status_at(AT_FDCWD, root.file("inventory"))) return std::nullopt;
   for (const auto& [path, state] : read_decoys(root)) {
     if (is_taken(root, path)) return last_name_of(decoy_of(root, path));
   }
   return std::nullopt;
-}
-
-DecoyWatch::DecoyWatch(const StoredRoot& root, int events) : root_(root), events_(events) {
-  for (const auto& [path, state] : read_decoys(root)) files_.try_emplace(path);
-  if (files_.empty()) return;
-  chmod(root.directory.c_str(), S_IRWXU);  // a new watch needs the right to list it
-  store_watch_ = inotify_add_watch(events, root.directory.c_str(), IN_ACCESS | IN_DELETE);
-  chmod(root.directory.c_str(), S_IWUSR | S_IXUSR);
-}
-
-// No event tells that a directory above a file is renamed, or that one of several links is removed.
-void DecoyWatch::look() {
-  for (auto& [path, file] : files_) {
-    const int watch = inotify_add_watch(events_, joined(root_.tree(), path).c_str(),
-                                        IN_DELETE_SELF | IN_MOVE_SELF | IN_DONT_FOLLOW);
-    file.was_missing = watch < 0 && has_vanished(errno);
-    if (file.was_missing) continue;
-    if (file.watch >= 0 && file.watch != watch) inotify_rm_watch(events_, file.watch);
-    file = {watch};
-  }
-}
-
-void DecoyWatch::note(const Event& event) {
-  for (auto& [path, file] : files_)
-    file.is_gone |=
-        event.watch == file.watch && (event.mask & (IN_DELETE_SELF | IN_MOVE_SELF)) != 0;
-  if (event.watch != store_watch_) return;
-  std::erase_if(files_, [&](const auto& entry) {
-    if ((event.mask & IN_DELETE) != 0)
-      return event.name == last_name_of(decoy_of(root_, entry.first));
-    if ((event.mask & IN_ACCESS) == 0 || !event.name.empty() || !entry.second.is_gone) return false;
-    given_up_.push_back({entry.first});
-    return true;
-  });
-}
-
-void DecoyWatch::update() {
-  for (auto& [path, file] : files_) file.is_gone |= file.was_missing;
-  if (append_decoys(root_, given_up_)) given_up_.clear();
 }
 
 }  // namespace ferry::image::local

@@ -26,18 +26,20 @@ class StoreWatch::Watcher {
         on_damage_(std::move(on_damage)) {}
 
   void run() {
+    std::list<StopFiles> stop_files;
     for (const StoredRoot& root : roots_) {
       inotify_add_watch(events_.get(), root.file("canary").c_str(), IN_ATTRIB | IN_DELETE_SELF);
       std::vector<std::string> own = working_directories_;
       std::erase_if(own, [&](const std::string& path) { return root_of(path, roots_) != &root; });
-      if (!own.empty()) stop_files_.emplace_back(root, own, events_.get());
-      decoys_.emplace_back(root, events_.get());
+      if (!own.empty()) stop_files.emplace_back(root, own, events_.get());
     }
     Instant renewal = Clock::now() + timeouts::canary_renewal_interval;
     while (!is_ending_ && is_intact()) {
       give_back_cleared();
-      take_events();  // with those of this thread's own reads, which would end its wait
-      for (StopFiles& each : stop_files_) each.update();
+      for_each_event(events_.get(), [&](const Event& event) {
+        for (StopFiles& each : stop_files) each.note(event);
+      });
+      for (StopFiles& each : stop_files) each.update();
       if (Clock::now() >= renewal) {
         for (const StoredRoot& root : roots_) {
           std::ignore = renew_canary(root);
@@ -50,7 +52,7 @@ class StoreWatch::Watcher {
     if (!must_review_) return;
     for (const StoredRoot& root : roots_) std::ignore = give_back(root);  // the store may be kept
     if (!is_intact()) return;
-    for (StopFiles& each : stop_files_) each.review_passed();
+    for (StopFiles& each : stop_files) each.review_passed();
   }
 
   void end(bool must_review) {
@@ -67,15 +69,6 @@ class StoreWatch::Watcher {
     poll(sources.data(), sources.size(), timeouts::store_check_interval / 1ms);
   }
 
-  void take_events() {
-    for (DecoyWatch& each : decoys_) each.look();
-    for_each_event(events_.get(), [&](const Event& event) {
-      for (StopFiles& each : stop_files_) each.note(event);
-      for (DecoyWatch& each : decoys_) each.note(event);
-    });
-    for (DecoyWatch& each : decoys_) each.update();
-  }
-
   void give_back_cleared() {
     for (const StoredRoot& root : roots_) {
       for (const std::string& path : cleared_paths(root)) {
@@ -86,8 +79,6 @@ class StoreWatch::Watcher {
 
   bool is_intact() {
     for (const StoredRoot& root : roots_) {
-      if (check_intact(root)) continue;
-      take_events();  // they may show that a decoy has gone after its file
       const Result<> intact = check_intact(root);
       if (intact || intact.error().transient || (empty_ && empty_->has_failed(root))) continue;
       const std::scoped_lock lock(mutex_);
@@ -104,8 +95,6 @@ class StoreWatch::Watcher {
   Store::OnDamage on_damage_;
   Fd events_{inotify_init1(IN_NONBLOCK | IN_CLOEXEC)};
   Fd wake_{eventfd(0, EFD_CLOEXEC)};
-  std::list<StopFiles> stop_files_;
-  std::list<DecoyWatch> decoys_;
   std::set<std::string> given_back_;
   std::atomic<bool> is_ending_ = false;
   std::atomic<bool> must_review_ = false;
