@@ -23,9 +23,6 @@ It renames a file that is older than the arrival into the store, and leaves a ne
 The first node loses its files only if the declared directory has gone whole, and only those with equal contents. To send every removal home was the first idea.
 But after `gunzip input/grid.gz` the new file stays on the spare, and the first node would have had neither.
 
-A `link` out of such a mount fails with `EXDEV`, so the service repeats it between the real paths. The store lists the identity of each such file, and that list travels.
-At home the name becomes a link to that node's own input, if the contents are equal. To go by contents alone would have made a link of every `cp -a`.
-
 ## Cost
 
 Every removal by a rank takes one more system call. In a moved rank that sees such input it takes three, and a call to the service within that input. Input that has been removed whole is read once on both nodes. None of this was timed.
@@ -35,4 +32,4 @@ Every removal by a rank takes one more system call. In a moved rank that sees su
 - A static program or a raw system call still removes the spare's file. So does a call that a move interrupts between its check and the removal.
 - A declared directory that is a root, or a mount of its own, has no store on its disk, and is not protected.
 - A rename within the input, or over one of its files, counts as a write, and changes the spare's.
-- A rename out of it, and a link into it, still fail with `EXDEV`. A link that is made during a move comes home as a copy.
+- A rename or a hard link into it or out of it still fails with `EXDEV`. To let the service make the link [lost the spare's data](bugs/link-to-input-fails.md).

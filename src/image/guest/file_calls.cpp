@@ -212,7 +212,7 @@ int fclose(FILE* stream) {
 int link(const char* old_name, const char* name) noexcept {
   const FreshPath fresh_old(old_name);
   const FreshPath fresh(name);
-  return finish_link(FERRY_NEXT(link)(old_name, name), AT_FDCWD, old_name, AT_FDCWD, name, 0);
+  return FERRY_NEXT(link)(old_name, name);
 }
 
 int linkat(int old_directory, const char* old_name, int directory, const char* name,
@@ -220,8 +220,7 @@ int linkat(int old_directory, const char* old_name, int directory, const char* n
   const FreshPath fresh_old(old_directory, old_name);
   const FreshPath fresh(directory, name);
   return naming(old_directory, old_name, flags, [&] {
-    return finish_link(FERRY_NEXT(linkat)(old_directory, old_name, directory, name, flags),
-                       old_directory, old_name, directory, name, flags);
+    return FERRY_NEXT(linkat)(old_directory, old_name, directory, name, flags);
   });
 }
 

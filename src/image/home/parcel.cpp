@@ -7,7 +7,6 @@
 #include "image/home/neighbours.h"
 #include "image/home/store_marks.h"
 #include "image/local/changes.h"
-#include "image/local/loans.h"
 #include "image/local/paths.h"
 #include "image/local/readable_copy.h"
 #include "image/local/staging.h"
@@ -73,7 +72,6 @@ Result<> send_versions(Stream& stream, const Versions& versions) {
   FERRY_TRY(send_map(stream, versions.details));
   FERRY_TRY(send_long(stream, versions.has_changes));
   FERRY_TRY(send_long(stream, versions.is_whole));
-  FERRY_TRY(send_map(stream, versions.linked_inputs));
   return send_long(stream, versions.first_mount);
 }
 
@@ -85,7 +83,6 @@ Result<Versions> receive_versions(Stream& stream) {
   versions.details = FERRY_TRY(receive_map<local::FileDetail>(stream));
   versions.has_changes = FERRY_TRY(receive_long<bool>(stream));
   versions.is_whole = FERRY_TRY(receive_long<bool>(stream));
-  versions.linked_inputs = FERRY_TRY(receive_map<FileState>(stream));
   versions.first_mount = FERRY_TRY(receive_long<std::string>(stream));
   return versions;
 }
@@ -131,7 +128,6 @@ Result<SurveyedRoot> survey_root(const local::StoredRoot& stored) {
   root.versions = {std::move(found.origin), std::move(found.now), std::move(ledger),
                    std::move(found.details)};
   root.versions.has_changes = root.has_changes;
-  root.versions.linked_inputs = local::linked_inputs(stored);
   root.versions.is_whole = root.lost_file.empty();
   root.versions.first_mount = FERRY_TRY(local::read_first_mount(stored));
   return root;

@@ -86,23 +86,6 @@ Result<> rewrite_beside_copy(Planning& planning, const std::string& path, Slot& 
   return {};
 }
 
-// False unless the group has linked the file out of input that the node has too.
-Result<bool> link_to_own_input(Planning& planning, const std::string& path, Slot& target) {
-  const auto input = planning.linked_inputs.find(planning.detail_of(path).original);
-  if (input == planning.linked_inputs.end() || !planning.given.can_move_files ||
-      input->second->path().empty())
-    return false;
-  const FileState* own = FERRY_TRY(planning.tree.read(*input->second));
-  const FileState& after = planning.after.at(path);
-  if (own == nullptr || !have_equal_contents(*own, after) || own->mode != after.mode ||
-      !planning.real.may_write(input->second->real_path))
-    return false;
-  planning.tree.link(*input->second, target);
-  planning.brought.insert(path);
-  note_named(planning, path);
-  return true;
-}
-
 // The node lacks a link of a file that keeps its inode, as after a loss of power.
 Result<> link_to_staying_files(Planning& planning) {
   std::map<std::uint64_t, const Slot*> staying;  // by the group's inode
@@ -225,7 +208,7 @@ Result<> bring(Planning& planning, const std::string& path) {
     FERRY_TRY(set_aside(planning, *slot));
     slot = FERRY_TRY(planning.tree.slot(target));
   }
-  if (!FERRY_TRY(link_to_own_input(planning, path, *slot))) put(planning, path, *slot);
+  put(planning, path, *slot);
   return {};
 }
 

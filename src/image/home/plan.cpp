@@ -4,7 +4,6 @@
 
 #include "base/text.h"
 #include "image/home/placement.h"
-#include "image/local/paths.h"
 
 namespace ferry::image::home {
 namespace {
@@ -61,16 +60,13 @@ bool Planning::may_change_names_in(const Slot& directory) const {
 
 Result<Plan> make_plan(const Versions& versions, const Circumstances& circumstances,
                        const RealFiles& real) {
-  for (const FileStates* states : {&versions.before, &versions.after, &versions.linked_inputs}) {
+  for (const FileStates* states : {&versions.before, &versions.after}) {
     for (const auto& [path, state] : *states) {
       if (!stays_below_root(path)) return fail("the path '{}' leads out of its root", path);
     }
   }
   Planning planning{versions, circumstances, real};
   FERRY_TRY(planning.tree.slot("."));
-  for (const auto& [key, input] : versions.linked_inputs)
-    planning.linked_inputs[identity_of(input)] =
-        FERRY_TRY(planning.tree.slot(local::directory_of(key)));
   FERRY_TRY(drop_outdated_versions(planning));
   FERRY_TRY(plan_names(planning));
   judge_disk(planning);

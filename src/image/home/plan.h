@@ -19,7 +19,6 @@ struct Versions {
   local::FileDetails details;  // of `after`
   std::string first_mount;     // see read_first_mount()
   bool has_changes = true;
-  FileStates linked_inputs;  // see loans.h
   bool is_whole = true;  // or else a file that the group has removed may be the last of a lost one
 };
 

@@ -33,7 +33,6 @@ struct Planning {
   PlannedTree tree{real};
   Plan plan{.history = given.earlier};
   std::map<std::string, std::string> directories;  // the node's, by the group's path
-  std::map<Identity, Slot*> linked_inputs;         // the node's own
   std::set<std::string> brought;                   // of the group's paths
   std::set<std::uint64_t> named_inodes;            // of those that have got their own names
   std::set<const Slot*> renamed_on_node;           // that have been reported

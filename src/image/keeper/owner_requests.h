@@ -32,10 +32,7 @@ enum class OwnerCall : std::uint32_t {
   send_signal,
   connect,  // the file is a socket, and the request has a path in another rank's scratch directory
   read_process,  // the request has the name of a file in /proc/PID, and the reply its contents
-  // In these the file is a directory; see lent_input.h.
-  remove_input,
-  locate_input,
-  link_input,
+  remove_input,  // the file is a directory; see input_removal.h
 };
 
 // Its data follow it in one packet, which carries the file's descriptor.

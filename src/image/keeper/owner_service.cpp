@@ -15,7 +15,7 @@
 #include <cstring>
 
 #include "base/packet.h"
-#include "image/keeper/lent_input.h"
+#include "image/keeper/input_removal.h"
 #include "image/keeper/node_processes.h"
 #include "image/keeper/owner_requests.h"
 
@@ -67,13 +67,6 @@ OwnerReply execute(const OwnerRequest& request, int file, Bytes& data,
       const Result<bool> removed = remove_input(file, std::string(as_text(given)), request.flags);
       return removed ? OwnerReply{*removed} : -removed.error().error_number;
     }
-    case OwnerCall::locate_input: {
-      const std::string found = locate_input(file, std::string(as_text(given)));
-      std::ranges::copy(as_bytes(found), std::back_inserter(data));
-      return std::ssize(data);
-    }
-    case OwnerCall::link_input:
-      return or_errno(link_input(file, std::string(as_text(given))));
     case OwnerCall::get_group:
       return get_group(file);
     case OwnerCall::set_group:

@@ -86,7 +86,7 @@ Result<> discard_pass(Stream& stream, const RootPlan& root, bool is_first) {
   if (!root.is_unused)
     return fail_transient("it has begun to use {}, which the destination cannot write", root.path);
   Bytes buffer;
-  for (int files = is_first && root.generation > 1 ? 3 : 0; files > 0;)
+  for (int files = is_first && root.generation > 1 ? 2 : 0; files > 0;)
     files -= FERRY_TRY(receive_block(stream, buffer)).empty() ? 1 : 0;
   while (!FERRY_TRY(receive_message<step::Batch>(stream)).empty()) {
   }

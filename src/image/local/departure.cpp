@@ -244,7 +244,8 @@ void sample_listings(const std::string& root, const Tree& tree,
   }
 }
 
-Result<> send_states(Stream& stream, std::string text, const FileStates& more = {}) {
+Result<> send_states(Stream& stream, const std::string& path, const FileStates& more = {}) {
+  std::string text = FERRY_TRY(read_file(path));
   if (!more.empty()) {
     const Fd pieces(memfd_create("states", MFD_CLOEXEC));
     FERRY_TRY(append_states(pieces.get(), as_changes(more)));
@@ -425,11 +426,8 @@ struct Departure::State {
         options.originals = FERRY_TRY(Originals::read(*source.stored)).value_or(Originals());
       source.sender.emplace(source.top.get(), std::move(options));
       if (const StoredRoot* const stored = source.stored) {
-        std::string origin = FERRY_TRY(read_file(stored->file("origin")));
-        FERRY_TRY(send_states(stream, std::move(origin), cleared_states(*stored)));
-        std::string baseline = FERRY_TRY(read_file(stored->file("baseline")));
-        FERRY_TRY(send_states(stream, std::move(baseline)));
-        FERRY_TRY(send_states(stream, "", linked_inputs(*stored)));
+        FERRY_TRY(send_states(stream, stored->file("origin"), cleared_states(*stored)));
+        FERRY_TRY(send_states(stream, stored->file("baseline")));
       }
     }
     FERRY_TRY(source.sender->send(stream, std::move(tree), writers,

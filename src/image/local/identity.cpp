@@ -1,7 +1,6 @@
 #include "image/local/identity.h"
 
 #include "image/files/file.h"
-#include "image/local/loans.h"
 #include "image/wire.h"
 
 namespace ferry::image::local {
@@ -16,8 +15,6 @@ Result<std::optional<Originals>> Originals::read(const StoredRoot& root) {
     if (const auto original = originals.find(path); original != originals.end())
       found.originals_[key_of(path, identity_of(copy))] = identity_of(original->second);
   }
-  for (const auto& [key, input] : linked_inputs(root))
-    found.originals_.emplace(key_of(key, identity_of(input)), identity_of(input));
   return found;
 }
 

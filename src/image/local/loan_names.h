@@ -16,8 +16,7 @@ constexpr std::string_view loan_note_divider = "/../";
 constexpr const char* loans_directory = "lent";
 constexpr const char* loan_ending = ".path";
 constexpr const char* cleared_ending =
-    ".cleared";                                   // the declared path itself, which stays in place
-constexpr const char* linked_ending = ".linked";  // not removed, but linked into the copy
+    ".cleared";  // the declared path itself, which stays in place
 // What is older than this file is the host's own. A group's first node has none.
 constexpr const char* loans_epoch = "lent/since";
 

@@ -103,20 +103,6 @@ FileStates cleared_states(const StoredRoot& root) {
   return states;
 }
 
-// What cannot be read comes home as a copy.
-FileStates linked_inputs(const StoredRoot& root) {
-  FileStates states = read_states(root.file("linked")).value_or(FileStates());
-  const auto places = read_links(root, linked_ending);
-  if (!places) return states;
-  for (const auto& [real, place] : *places) {
-    const std::string key =
-        fmt::format("{}/{}", relative_to(real, root.record.root), root.record.generation);
-    if (const std::optional<Status> status = status_at(AT_FDCWD, real))
-      states[key] = state_of(*status, {}, 0);
-  }
-  return states;
-}
-
 Result<> give_back(const StoredRoot& root, const std::string& directory) {
   for (const auto& [real, place] : FERRY_TRY(read_links(root, loan_ending))) {
     if (is_within(real, directory)) FERRY_TRY(give_name_back(place, real));

@@ -3,8 +3,6 @@
 // What a rank removes of it goes into the store, and gets its name back when the group no longer
 // sees it. If the group has removed a declared path whole, that path is cleared: later hosts do not
 // show it, and the first node loses those of its files that are equal to the ones removed.
-//
-// A file that a rank links out of it travels. At home it becomes a link to that node's equal file.
 #pragma once
 
 #include "image/local/view.h"
@@ -25,10 +23,6 @@ Result<> note_loans(int pid, const std::vector<Loan>& loans);
 
 std::vector<std::string> cleared_paths(const StoredRoot& root);  // here or earlier; sorted
 FileStates cleared_states(const StoredRoot& root);  // of what was in those that were cleared here
-
-// Each host's files that the ranks have linked. A key is the path below the root, a slash, and the
-// generation of that host's store. Only the identities count.
-FileStates linked_inputs(const StoredRoot& root);
 
 // What the ranks have removed in that real directory. Each name is given only once.
 Result<> give_back(const StoredRoot& root, const std::string& directory = "/");

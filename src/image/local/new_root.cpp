@@ -121,8 +121,6 @@ Result<> NewRoot::receive(Stream& stream, const RootPlan& plan, const MetadataPo
   if (!std::exchange(has_received_, true) && !is_first_store) {
     FERRY_TRY(receive_file(stream, origin_.get()));
     FERRY_TRY(receive_file(stream, baseline_.get()));
-    const Fd linked = FERRY_TRY(make_file(stored().file("linked")));
-    FERRY_TRY(receive_file(stream, linked.get()));
   }
   stored().record.shared_directories = plan.shared_directories;
   stored().record.was_unused = plan.is_unused;

@@ -12,7 +12,6 @@
 //                          passed    the state of each stop file in the copy, if there has been one
 //                          canary    as old as the oldest file, so a cleaner takes it too
 //                          decoys    the files that have a NAME.decoy.ENDING; see decoys.h
-//                          linked    earlier hosts' input that the ranks have linked
 //                          lent      this host's input that the ranks have removed; see loans.h
 #pragma once
 

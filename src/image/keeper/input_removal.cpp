@@ -1,4 +1,4 @@
-#include "image/keeper/lent_input.h"
+#include "image/keeper/input_removal.h"
 
 #include <fcntl.h>
 #include <sys/stat.h>
@@ -18,12 +18,12 @@ bool is_same_file(const fs::path& one, const fs::path& other) {
   return fs::equivalent(one, other, missing);
 }
 
-// The ranks may have renamed a directory above `top`. Empty if `seen` is not in that.
-fs::path real_path_of(const fs::path& seen, const fs::path& top) {
+// The ranks may have renamed a directory above the input. Empty if `seen` is not in that.
+fs::path real_path_of(const fs::path& seen, const fs::path& input) {
   std::error_code unreadable;
   const std::string path = fs::read_symlink(seen, unreadable);
   for (std::size_t end = path.size(); end > 0 && end != path.npos; end = path.rfind('/', end - 1)) {
-    if (fs::path real = top.native() + path.substr(end); is_same_file(real, seen)) return real;
+    if (fs::path real = input.native() + path.substr(end); is_same_file(real, seen)) return real;
   }
   return {};
 }
@@ -57,60 +57,31 @@ Result<bool> with_link_to(const fs::path& real, const std::string& link, const a
   return error;
 }
 
-struct Request {
-  Request(int descriptor, const std::string& text)
-      : store(text.substr(0, text.find(local::loan_note_divider))),
-        input(fs::path(text).parent_path().lexically_normal()),
-        directory(fmt::format("/proc/self/fd/{}", descriptor)),
-        name(fs::path(text).filename()) {}
-
-  std::string place_for(const fs::path& real) const {
-    return store / local::loans_directory / std::to_string(std::hash<std::string>()(real));
-  }
-
-  fs::path store, input, directory, name;
-};
-
 }  // namespace
 
 Result<bool> remove_input(int directory, const std::string& request, int flags) {
-  const Request asked(directory, request);
-  const fs::path& input = asked.input;
-  if (const fs::path above = real_path_of(asked.directory, input); !above.empty()) {
-    const fs::path real = above / asked.name;
-    if (!is_staged(real, asked.store, flags)) return false;
-    const std::string place = asked.place_for(real);
+  const fs::path store = request.substr(0, request.find(local::loan_note_divider));
+  const fs::path input = fs::path(request).parent_path().lexically_normal();
+  const fs::path name = fs::path(request).filename();
+  const fs::path seen = fmt::format("/proc/self/fd/{}", directory);
+  const auto place_for = [&](const fs::path& real) -> std::string {
+    return store / local::loans_directory / std::to_string(std::hash<std::string>()(real));
+  };
+  if (const fs::path above = real_path_of(seen, input); !above.empty()) {
+    const fs::path real = above / name;
+    if (!is_staged(real, store, flags)) return false;
+    const std::string place = place_for(real);
     return with_link_to(real, place + local::loan_ending,
                         [&] { return std::rename(real.c_str(), place.c_str()); });
   }
   std::error_code unreadable;
-  if (!is_same_file(asked.directory / asked.name, input)) return false;
+  if (!is_same_file(seen / name, input)) return false;
   if (flags == AT_REMOVEDIR && fs::is_directory(input, unreadable) &&
       !fs::is_empty(input, unreadable))
     return tl::unexpected(Error{"the directory has entries", ENOTEMPTY});
   // Only a process outside the ranks' mount namespaces can remove a mount point. Its mounts go too.
-  return with_link_to(input, asked.place_for(input) + local::cleared_ending,
-                      [&] { return unlinkat(directory, asked.name.c_str(), flags); });
-}
-
-std::string locate_input(int directory, const std::string& request) {
-  const Request asked(directory, request);
-  const fs::path above = real_path_of(asked.directory, asked.input);
-  if (above.empty() && !is_same_file(asked.directory / asked.name, asked.input)) return "";
-  const fs::path real = above.empty() ? asked.input : above / asked.name;
-  return asked.store / ".." / real.lexically_relative(asked.store.parent_path());
-}
-
-Result<> link_input(int directory, const std::string& request) {
-  const Request asked(directory, request);
-  const fs::path above = real_path_of(asked.directory, asked.store / "tree");
-  if (above.empty()) return tl::unexpected(Error{"the directory is not in the copy", EXDEV});
-  const char* const real = asked.input.c_str();
-  if ((symlink(real, (asked.place_for(real) + local::linked_ending).c_str()) != 0 &&
-       errno != EEXIST) ||
-      link(real, (above / asked.name).c_str()) != 0)
-    return fail_errno("cannot link {}", real);
-  return {};
+  return with_link_to(input, place_for(input) + local::cleared_ending,
+                      [&] { return unlinkat(directory, name.c_str(), flags); });
 }
 
 }  // namespace ferry::image::keeper
