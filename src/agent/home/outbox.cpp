@@ -57,6 +57,11 @@ Parcel still_nameless(const Parcel& parcel, Receipt receipt, const Summary& summ
   return nameless;
 }
 
+Parcel after_receipt(Parcel parcel) {
+  for (image::home::SurveyedRoot& root : parcel) root.versions.has_had_receipt = true;
+  return parcel;
+}
+
 void note_only_versions(StoreLog& log, const Parcel& parcel) {
   for (const image::home::SurveyedRoot& root : parcel) {
     StoreEntry entry = entry_of(root.stored, log.writer(), StoreStage::live);
@@ -333,6 +338,8 @@ void Outbox::deliver_if_needed(Item& item, const Result<Summary>& answer) {
 // may have lost its own copies, so the group's are kept as if it were gone.
 void Outbox::deliver(Item& item) {
   if (item.parcel->empty()) return conclude(item, Kind::returned, Receipt::lasting, Summary{});
+  if (item.entry().stage == StoreStage::kept)
+    item.parcel = std::make_shared<Parcel>(after_receipt(*item.parcel));
   FirstNode& to = *first_node_of(item);
   if (to.name != item.outcome.first_node) item.outcome.successor = to.name;
   if (const auto& refuge = rounds_.front().gather.refuge;

@@ -72,6 +72,7 @@ Result<> send_versions(Stream& stream, const Versions& versions) {
   FERRY_TRY(send_map(stream, versions.details));
   FERRY_TRY(send_long(stream, versions.has_changes));
   FERRY_TRY(send_long(stream, versions.is_whole));
+  FERRY_TRY(send_long(stream, versions.has_had_receipt));
   return send_long(stream, versions.first_mount);
 }
 
@@ -83,6 +84,7 @@ Result<Versions> receive_versions(Stream& stream) {
   versions.details = FERRY_TRY(receive_map<local::FileDetail>(stream));
   versions.has_changes = FERRY_TRY(receive_long<bool>(stream));
   versions.is_whole = FERRY_TRY(receive_long<bool>(stream));
+  versions.has_had_receipt = FERRY_TRY(receive_long<bool>(stream));
   versions.first_mount = FERRY_TRY(receive_long<std::string>(stream));
   return versions;
 }

@@ -27,6 +27,12 @@ void judge_disk(Planning& planning) {
   }
 }
 
+bool takes_something_away(const Step& step) {
+  using enum Step::Kind;
+  return step.kind == remove || step.kind == rename || step.kind == rewrite ||
+         (step.kind != adjust && step.seen);
+}
+
 }  // namespace
 
 const local::FileDetail& Planning::detail_of(const std::string& path) const {
@@ -79,7 +85,14 @@ Result<Plan> make_plan(const Versions& versions, const Circumstances& circumstan
     FERRY_TRY(plan_times_of_directories(planning));
   }
   planning.plan.steps = planning.tree.take_steps();
-  return std::move(planning.plan);
+  if (!versions.has_had_receipt || planning.site == Site::foreign ||
+      std::ranges::none_of(planning.plan.steps, takes_something_away))
+    return std::move(planning.plan);
+  Planning additions{versions, circumstances, real};
+  additions.plan.unsaved = std::move(planning.plan.unsaved);
+  FERRY_TRY(plan_only_additions(additions));
+  additions.plan.steps = additions.tree.take_steps();
+  return std::move(additions.plan);
 }
 
 }  // namespace ferry::image::home

@@ -69,4 +69,7 @@ Result<> plan_missing_files(Planning& planning);
 // properties.cpp
 Result<> plan_times_of_directories(Planning& planning);
 
+// additions.cpp: in place of all these stages. It replaces, renames and removes nothing.
+Result<> plan_only_additions(Planning& planning);
+
 }  // namespace ferry::image::home
