@@ -7,6 +7,7 @@
 #include <filesystem>
 
 #include "image/local/loan_names.h"
+#include "image/local/loan_rename.h"
 
 namespace ferry::image::keeper {
 namespace {
@@ -45,6 +46,14 @@ bool is_staged(const fs::path& path, const fs::path& store, int flags) {
                                : S_ISREG(file.stx_mode) || S_ISLNK(file.stx_mode);
 }
 
+// The ranks have used the name again, and only its first file can get it back.
+bool holds_another_file(const std::string& place, const fs::path& real) {
+  struct stat first{};
+  struct stat second{};
+  return lstat(place.c_str(), &first) == 0 && lstat(real.c_str(), &second) == 0 &&
+         first.st_ino != second.st_ino;
+}
+
 // The link comes first, so that nothing is ever in the store without its way back.
 Result<bool> with_link_to(const fs::path& real, const std::string& link, const auto& remove) {
   if (symlink(real.c_str(), link.c_str()) != 0) {
@@ -71,8 +80,9 @@ Result<bool> remove_input(int directory, const std::string& request, int flags) 
     const fs::path real = above / name;
     if (!is_staged(real, store, flags)) return false;
     const std::string place = place_for(real);
+    if (holds_another_file(place, real)) return false;
     return with_link_to(real, place + local::loan_ending,
-                        [&] { return std::rename(real.c_str(), place.c_str()); });
+                        [&] { return local::rename_lent(real.c_str(), place.c_str(), 0); });
   }
   std::error_code unreadable;
   if (!is_same_file(seen / name, input)) return false;

@@ -8,6 +8,7 @@
 
 #include "image/local/changes.h"
 #include "image/local/loan_names.h"
+#include "image/local/loan_rename.h"
 #include "image/local/paths.h"
 #include "image/proc.h"
 
@@ -33,8 +34,8 @@ Result<> give_name_back(const std::string& place, const std::string& real) {
   const std::string receipt = place + ".back";
   if (status_at(AT_FDCWD, receipt)) return {};
   if (link(place.c_str(), real.c_str()) != 0 &&
-      renameat2(AT_FDCWD, place.c_str(), AT_FDCWD, real.c_str(), RENAME_NOREPLACE) != 0 &&
-      errno != EEXIST && !has_vanished(errno))
+      rename_lent(place.c_str(), real.c_str(), RENAME_NOREPLACE) != 0 && errno != EEXIST &&
+      !has_vanished(errno))
     return fail_errno("cannot give {} its name {} back", place, real);
   mknod(receipt.c_str(), S_IFREG, 0);
   return {};
