@@ -34,12 +34,21 @@ Result<> remove_directory(Planning& planning, Slot& slot) {
   return {};
 }
 
+// The group has never seen that file. On a disk that may have been wiped, it stands for the old
+// one.
+bool was_staged_again(const Planning& planning, const Slot& slot, const FileState& here) {
+  return planning.site == Site::kept && !slot.holds_original() &&
+         here.born > planning.given.job_started &&
+         !planning.given.earlier.named.contains(slot.path());
+}
+
 Result<> remove_file(Planning& planning, const std::string& path, Slot& slot) {
   const FileState* here = FERRY_TRY(planning.tree.read(slot));
   if (here == nullptr || planning.plan.history.ledger.is_present(version_of(path, *here)))
     return {};
   const bool is_replaced = planning.after.contains(path);
-  if (may_replace(planning, slot) && (is_replaced || !planning.has_writer(slot))) {
+  if (may_replace(planning, slot) &&
+      (is_replaced || (!planning.has_writer(slot) && !was_staged_again(planning, slot, *here)))) {
     if (!planning.versions.is_whole && here->size > 0) return set_aside(planning, slot);
     planning.tree.remove(slot);
   } else if (is_stale(planning, slot, *slot.before)) {

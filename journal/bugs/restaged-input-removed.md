@@ -1,0 +1,13 @@
+# A rank's removal took input that was staged again
+
+**Symptom.** A moved rank removed its input, and the script staged it again on the first node. The new files were gone when the job ended, with status 0.
+
+**Cause.** A file with equal contents counted as the one that had left.
+
+**Fix.** A file of another identity that was made during the job stays, and ferry says so. On a node with a new agent or disk it still goes, since there it may be a prolog's copy of what the job has consumed. So it does without times of birth.
+
+**Cost.** `--same-everywhere` input that was staged after the launch stays too.
+
+**Test.** `home/restaged-input-removed`, `home/restaged-same-everywhere-removed`.
+
+**Found by.** An independent tester (a model).
