@@ -46,6 +46,8 @@ Result<> remove_file(Planning& planning, const std::string& path, Slot& slot) {
   const FileState* here = FERRY_TRY(planning.tree.read(slot));
   if (here == nullptr || planning.plan.history.ledger.is_present(version_of(path, *here)))
     return {};
+  if (planning.site == Site::foreign && local::is_within_any(path, planning.versions.cleared))
+    return {};
   const bool is_replaced = planning.after.contains(path);
   if (may_replace(planning, slot) &&
       (is_replaced || (!planning.has_writer(slot) && !was_staged_again(planning, slot, *here)))) {
