@@ -73,7 +73,8 @@ Result<> send_versions(Stream& stream, const Versions& versions) {
   FERRY_TRY(send_map(stream, versions.details));
   FERRY_TRY(send_long(stream, versions.has_changes));
   FERRY_TRY(send_long(stream, versions.is_whole));
-  FERRY_TRY(send_map(stream, versions.linked_inputs));
+  FERRY_TRY(send_long(stream, versions.has_had_receipt));
+  FERRY_TRY(send_long(stream, versions.cleared));
   return send_long(stream, versions.first_mount);
 }
 
@@ -85,7 +86,8 @@ Result<Versions> receive_versions(Stream& stream) {
   versions.details = FERRY_TRY(receive_map<local::FileDetail>(stream));
   versions.has_changes = FERRY_TRY(receive_long<bool>(stream));
   versions.is_whole = FERRY_TRY(receive_long<bool>(stream));
-  versions.linked_inputs = FERRY_TRY(receive_map<FileState>(stream));
+  versions.has_had_receipt = FERRY_TRY(receive_long<bool>(stream));
+  versions.cleared = FERRY_TRY(receive_long<std::vector<std::string>>(stream));
   versions.first_mount = FERRY_TRY(receive_long<std::string>(stream));
   return versions;
 }
@@ -131,8 +133,9 @@ Result<SurveyedRoot> survey_root(const local::StoredRoot& stored) {
   root.versions = {std::move(found.origin), std::move(found.now), std::move(ledger),
                    std::move(found.details)};
   root.versions.has_changes = root.has_changes;
-  root.versions.linked_inputs = local::linked_inputs(stored);
   root.versions.is_whole = root.lost_file.empty();
+  for (const std::string& path : local::cleared_paths(stored))
+    root.versions.cleared.push_back(local::relative_to(path, stored.record.root));
   root.versions.first_mount = FERRY_TRY(local::read_first_mount(stored));
   return root;
 }

@@ -4,7 +4,6 @@
 
 #include "base/text.h"
 #include "image/home/placement.h"
-#include "image/local/paths.h"
 
 namespace ferry::image::home {
 namespace {
@@ -26,6 +25,12 @@ void judge_disk(Planning& planning) {
     planning.has_new_root |= slot.name == "." && !slot.holds_original();
     if (planning.has_gone_back || planning.has_new_root) planning.site = Site::regained;
   }
+}
+
+bool takes_something_away(const Step& step) {
+  using enum Step::Kind;
+  return step.kind == remove || step.kind == rename || step.kind == rewrite ||
+         (step.kind != adjust && step.seen);
 }
 
 }  // namespace
@@ -61,16 +66,13 @@ bool Planning::may_change_names_in(const Slot& directory) const {
 
 Result<Plan> make_plan(const Versions& versions, const Circumstances& circumstances,
                        const RealFiles& real) {
-  for (const FileStates* states : {&versions.before, &versions.after, &versions.linked_inputs}) {
+  for (const FileStates* states : {&versions.before, &versions.after}) {
     for (const auto& [path, state] : *states) {
       if (!stays_below_root(path)) return fail("the path '{}' leads out of its root", path);
     }
   }
   Planning planning{versions, circumstances, real};
   FERRY_TRY(planning.tree.slot("."));
-  for (const auto& [key, input] : versions.linked_inputs)
-    planning.linked_inputs[identity_of(input)] =
-        FERRY_TRY(planning.tree.slot(local::directory_of(key)));
   FERRY_TRY(drop_outdated_versions(planning));
   FERRY_TRY(plan_names(planning));
   judge_disk(planning);
@@ -83,7 +85,14 @@ Result<Plan> make_plan(const Versions& versions, const Circumstances& circumstan
     FERRY_TRY(plan_times_of_directories(planning));
   }
   planning.plan.steps = planning.tree.take_steps();
-  return std::move(planning.plan);
+  if (!versions.has_had_receipt || planning.site == Site::foreign ||
+      std::ranges::none_of(planning.plan.steps, takes_something_away))
+    return std::move(planning.plan);
+  Planning additions{versions, circumstances, real};
+  additions.plan.unsaved = std::move(planning.plan.unsaved);
+  FERRY_TRY(plan_only_additions(additions));
+  additions.plan.steps = additions.tree.take_steps();
+  return std::move(additions.plan);
 }
 
 }  // namespace ferry::image::home
