@@ -4,7 +4,7 @@
 
 **Cause.** In the first two, the destination mounts a directory that is local on the source, and `check_not_served` refuses to give the ranks a private copy of it. In the third, one job's drain closes the other job's spare on that machine, since the machine may lose power.
 
-**Fix.** For the first two, such a directory now [stays behind by itself](served-root-bars-a-move.md). The cases are unchanged.
+**Fix.** For the first two, such a directory now [stays behind by itself](served-root-bars-a-move.md). They are unchanged. The third case moved a rank onto a machine that may lose power, so it now undrains that first. An independent tester (a model) has judged it as strict.
 
 **Cost.** See that entry.
 

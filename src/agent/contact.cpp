@@ -50,7 +50,7 @@ std::string to_text(const Contact& contact) {
   };
   if (std::ranges::all_of(contact.nodes, is_at_loopback)) {
     const auto [name, boot, network] = LoopbackHost::own();
-    json["loopback_host"] = {{"name", name}, {"boot", boot}, {"network", network}};
+    json["loopback_host"] = {{"uname", name}, {"boot", boot}, {"network", network}};
   }
   return to_line(json);
 }
@@ -116,7 +116,7 @@ Result<Contact> parse_contact(std::string_view text) try {
     if (node.contains("former")) node.at("former").get_to(contact.nodes.back().former);
   }
   if (const auto host = json.find("loopback_host"); host != json.end())
-    contact.loopback_host = LoopbackHost{host->at("name"), host->at("boot"), host->at("network")};
+    contact.loopback_host = LoopbackHost{host->at("uname"), host->at("boot"), host->at("network")};
   return contact;
 } catch (const Json::exception& error) {
   return fail("{}", error.what());
