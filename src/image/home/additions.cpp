@@ -11,7 +11,7 @@ bool needs_no_addition(const Planning& planning, const std::string& path, const 
   const FileState& after = planning.after.at(path);
   const FileState* before = find(planning.before, path);
   if (before != nullptr && is_unchanged(*before, after) &&
-      before->changed < planning.given.job_started)
+      before->changed < planning.given.job_started && slot.file->modified >= before->modified)
     return true;
   return have_equal_contents(*slot.file, after) && (slot.holds(planning.detail_of(path).original) ||
                                                     !is_strangers(planning, *slot.file, after));
@@ -45,6 +45,10 @@ Result<> plan_only_additions(Planning& planning) {
     if (path == "." || unsaved.contains(path) || planning.is_outdated(path, after)) continue;
     Slot& slot = *FERRY_TRY(planning.tree.slot(path));
     FERRY_TRY(planning.tree.read(slot));
+    // What is added to a directory must not be open to more users than in the copy.
+    if (slot.is_directory() && is_directory(slot.before) && is_directory(&after) &&
+        (slot.file->mode & ~after.mode) != 0)
+      adjust(planning, path, slot);
     if (needs_no_addition(planning, path, slot)) continue;
     if (planning.may_change_names_in(*slot.parent)) {
       FERRY_TRY(add(planning, path));

@@ -120,6 +120,10 @@ bool may_replace(const Planning& planning, const Slot& slot) {
 }
 
 bool is_strangers(const Planning& planning, const FileState& here, const FileState& own) {
+  // Nobody could have guessed these, so it is the group's file, and has been given away since.
+  if (S_ISREG(own.mode) && own.size > 0 && here.modified == own.modified &&
+      have_equal_contents(here, own))
+    return false;
   return here.owner != own.owner && here.owner != planning.real.user() &&
          (here.owner != 0 || (here.mode & ~own.mode) != 0);
 }
