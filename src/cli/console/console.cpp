@@ -266,6 +266,16 @@ std::vector<NodeId> Console::nodes_with_news_of_files() const {
   return nodes;
 }
 
+std::set<std::string> Console::nodes_in_second_allocations() const {
+  std::set<std::string> names;
+  for (const auto& [agent, row] : state_->membership->table().rows()) {
+    const std::uint32_t allocation = row.record.report.allocation;
+    if (allocation != 0 && std::to_string(allocation) != spec().agents.allocation)
+      names.insert(spec().nodes.at(agent.node).name);
+  }
+  return names;
+}
+
 std::vector<protocol::home::StoreEntry> Console::reported_stores() const {
   std::vector<protocol::home::StoreEntry> entries;
   for (const auto& [agent, row] : state_->membership->table().rows())

@@ -3,6 +3,8 @@
 // It holds nothing that the job needs, so it may start late, exit, and be replaced.
 #pragma once
 
+#include <set>
+
 #include "net/mesh.h"
 #include "protocol/history/event.h"
 #include "protocol/job_spec.h"
@@ -56,6 +58,7 @@ class Console {
   // The nodes whose last report says that they must be asked about local files, in order.
   std::vector<NodeId> nodes_with_news_of_files() const;
   std::vector<protocol::home::StoreEntry> reported_stores() const;
+  std::set<std::string> nodes_in_second_allocations() const;  // as their agents have reported
 
  private:
   struct State;

@@ -149,10 +149,11 @@ void Gathering::finish_step() {
   if (awaited_ == 0) next_step_.after(0s, std::exchange(then_, nullptr));
 }
 
-std::set<std::string> nodes_outside_allocation(const protocol::JobSpec& spec) {
+std::set<std::string> nodes_outside_allocation(const protocol::JobSpec& spec,
+                                               const std::set<std::string>& known) {
   if (spec.agents.launcher != protocol::Launcher::slurm) return {};
   const auto allocated = scheduler::ask(scheduler::nodes_of(spec.agents.allocation));
-  if (!allocated || allocated->empty()) return {};
+  if (!allocated || allocated->empty()) return known;
   std::set<std::string> outside;
   for (const protocol::NodeSpec& node : spec.nodes) {
     if (!allocated->contains(node.name)) outside.insert(node.name);

@@ -45,7 +45,9 @@ class Gathering {
   net::Timer next_step_;
 };
 
-// The nodes of a Slurm job that are not in its allocation now. None if Slurm does not answer.
-std::set<std::string> nodes_outside_allocation(const protocol::JobSpec& spec);
+// The nodes of a Slurm job that are not in its allocation now. If Slurm does not answer, those
+// that are `known` to be outside.
+std::set<std::string> nodes_outside_allocation(const protocol::JobSpec& spec,
+                                               const std::set<std::string>& known = {});
 
 }  // namespace ferry::cli

@@ -33,7 +33,7 @@ void Homecoming::note_reports() {
 CallSetting Homecoming::setting() const {
   CallSetting setting{spec_, credentials_};
   setting.question = {.job = spec_.id, .directories = directories_of(spec_)};
-  setting.outside = nodes_outside_allocation(spec_);
+  setting.outside = nodes_outside_allocation(spec_, console_.nodes_in_second_allocations());
   return setting;
 }
 
