@@ -70,3 +70,16 @@ The ocean model's rounds within a node range from 0.74 to about 1.0 at both comm
 
 The second turn of 8f4d5d8a took 388 s, and the other five 231 to 244 s. In one of its rounds of the allreduce across nodes the ratio was 0.01:
 `mpirun` took about a hundred times as long as ferry. That may be where the time went; we do not know the cause.
+
+## From 0.2.0 to 04871996
+
+    bench/run --short --drains 1 fine
+
+The two commits ran in turn on an idle virtual machine with 32 cores of an AMD EPYC, three times each. All runs are here, in seconds and in their order.
+
+| Commit | Progress lost | Longest stall | Until empty | Undisturbed step |
+|---|---|---|---|---|
+| d5b70119 | 6.33, 4.08, 3.72 | 3.90, 1.39, 1.38 | 9.7, 8.2, 7.5 | 0.00105, 0.00107, 0.00106 |
+| 04871996 | 6.16, 3.88, 3.79 | 3.94, 1.39, 1.36 | 8.2, 8.1, 8.0 | 0.00107, 0.00106, 0.00107 |
+
+No cost shows. In the first run both commits replayed one rank, and later three. This row has no local files, so it says nothing of their return.

@@ -76,3 +76,5 @@ That this was the call of that run is inferred: its log did not have the size.
 
 `review/cpu-limit-signals-doubled` and `state/cpu-limit-signals-come-late` each failed once. They counted signals up to 0.2 s before the next was due. The kernel judges the limit by ticks, and the program's clock is exact.
 With no ferry, ten runs on busy cores got the signal of second 4 between 3.91 and 4.00 s. That the drift had reached 0.2 s is inferred. Both cases now demand each signal within half a second of its time, which the old ones did not.
+
+That was not enough. Under the whole suite's load, an independent tester (a model) saw the signal of second 5 at 4.0 to 4.3 s with no ferry, and both cases failed. It rewrote them to read the kernel's own tick clock too. A developer (a model) has checked those versions.

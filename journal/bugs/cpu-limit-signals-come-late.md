@@ -6,7 +6,7 @@
 
 **Fix.** The keeper does what the kernel does. It reads each moved process's limit and clock, and when the sum is due, adds a second to the limit and sends the signal. It waits while a freeze has the process stopped. So it also serves static programs, processes without a handler, and limits that another process changes. The timer and four wrappers are gone.
 
-An independent tester (a model) then had a program killed that set its limit by its own clock after an `exec`, which drops the carried time. The keeper now leaves such a process to the kernel (`state/cpu-budget-after-exec-kills`). A static program's clock lacks that time too, so one that sets its limit in this way after a move gets the signal early.
+An independent tester (a model) then had a program killed that set its limit by its own clock after an `exec`, which drops the carried time. The keeper now leaves such a process to the kernel (`state/cpu-budget-after-exec-kills`). A static program's clock lacks that time too, and a second tester had one killed in the same way. It is now left to the kernel as well (`state/cpu-budget-of-static-program-kills`).
 
 Rejected: a wrapper round the program's handler, which misses static programs; and a timer of the keeper's on the process's clock, which makes that clock coarse for the program. The hard limit still counts from the move, which only ever kills later.
 

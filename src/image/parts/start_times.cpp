@@ -38,7 +38,8 @@ class StartTimesDestination : public DestinationPart {
   Result<> restore() override {
     for (const Image& process : rank().image.processes) {
       const auto entry = std::ranges::find(wanted_, process.pid, &keeper::StartTime::pid);
-      if (entry != wanted_.end()) entry->cpu_time = process.cpu_times.total;
+      // Only with ferry's library does a process's own clock show that time.
+      if (entry != wanted_.end() && process.known_files) entry->cpu_time = process.cpu_times.total;
     }
     shown_ = FERRY_TRY(rank().process->kept->start_times(wanted_));
     return {};

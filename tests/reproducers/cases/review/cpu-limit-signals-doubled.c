@@ -6,11 +6,19 @@
 
 static volatile sig_atomic_t warnings;
 
-// The kernel counts in ticks, so the signal of second 5 may come before the clock shows 4.8.
+static double seconds_on(clockid_t clock) {
+  struct timespec now;
+  clock_gettime(clock, &now);
+  return now.tv_sec + now.tv_nsec / 1e9;
+}
+
+// The kernel judges the limit by its clock of ticks, which may run ahead of the exact one.
 static void count(int number) {
+  enum { tick_clock = -8 };
   static int second = 2;
-  const int is_in_time = (clock() + CLOCKS_PER_SEC / 2) / CLOCKS_PER_SEC == second;
-  warnings += is_in_time ? second++ < 5 : 100;
+  const double exact = seconds_on(CLOCK_PROCESS_CPUTIME_ID);
+  const int is_due = exact > second - 0.1 || seconds_on(tick_clock) > second - 0.1;
+  warnings += is_due && exact < second + 0.5 ? second++ < 5 : 100;
 }
 
 static void work_until(double seconds) {
