@@ -78,3 +78,8 @@ That this was the call of that run is inferred: its log did not have the size.
 With no ferry, ten runs on busy cores got the signal of second 4 between 3.91 and 4.00 s. That the drift had reached 0.2 s is inferred. Both cases now demand each signal within half a second of its time, which the old ones did not.
 
 That was not enough. Under the whole suite's load, an independent tester (a model) saw the signal of second 5 at 4.0 to 4.3 s with no ferry, and both cases failed. It rewrote them to read the kernel's own tick clock too. A developer (a model) has checked those versions.
+
+## One test's mount in all others
+
+`test_a_drain_goes_on_while_the_file_system_of_the_logs_hangs` mounted its FUSE file system in the machine's own namespace. Every node that another test made meanwhile got a copy, which hung and then vanished.
+That probably showed [a real bug](bugs/mount-parts-a-group.md) in a test that runs beside it. It now has a mount namespace of its own, and is otherwise unchanged.

@@ -1,9 +1,11 @@
 """The agents' logs: they explain a drain, and they are private and never in the way."""
 
+import ctypes
 import os
 import re
 import signal
 import stat
+import subprocess
 
 import pytest
 
@@ -122,10 +124,23 @@ def test_agents_that_ssh_starts_get_the_directory_and_the_level(ferry):
     hosts.stop_servers()
 
 
+@pytest.fixture
+def own_mounts():
+    """Or the nodes of other tests would get a copy of this one's mounts."""
+    libc, new_mounts, directory = ctypes.CDLL(None), 0x20000, os.getcwd()
+    with open("/proc/thread-self/ns/mnt") as before:
+        assert libc.unshare(new_mounts) == 0
+        subprocess.run(["mount", "--make-rprivate", "/"], check=True)
+        yield
+        assert libc.unshare(new_mounts) == 0  # setns fails if a new thread shares this one's directory
+        assert libc.setns(before.fileno(), new_mounts) == 0
+    os.chdir(directory)
+
+
 @needs_root
 @pytest.mark.privileged
 @pytest.mark.skipif(not os.access("/dev/fuse", os.W_OK), reason="needs /dev/fuse")
-def test_a_drain_goes_on_while_the_file_system_of_the_logs_hangs(ferry):
+def test_a_drain_goes_on_while_the_file_system_of_the_logs_hangs(own_mounts, ferry):
     server, mount = (ferry.make_directory(ferry.root / name) for name in ("server", "mounted"))
     bindfs = ferry.spawn("bindfs", "-f", server, mount)
     try:
