@@ -61,6 +61,17 @@ def test_a_job_that_is_declared_is_spread(ferry, hosts_with, declaration):
     assert "began together" not in load.finish().stderr
 
 
+def test_a_new_mount_on_one_node_does_not_free_a_part_of_a_group(ferry, cluster):
+    hosts = cluster(3, slots=2)
+    hosts.network.make_private("host2", ferry.make_directory(ferry.root / "disk"))
+    load = Load(hosts, 2, 2)
+    load.job.move([0], "host1")
+    hosts.network.make_private("host0", ferry.make_directory(ferry.root / "unrelated"))
+    [reason] = reasons(load.job.ferry("move", "--json", 0, "--to", "host2"))
+    assert "first move them all to one node" in reason
+    load.finish()
+
+
 def test_a_group_that_is_parted_on_shared_disks_leaves_them_only_whole(ferry, cluster):
     hosts = cluster(3, slots=2)
     hosts.network.make_private("host2", ferry.make_directory(ferry.root / "disk"))

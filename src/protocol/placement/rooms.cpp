@@ -126,7 +126,7 @@ bool is_scattered(const JobSpec& spec, std::span<const Rank> ranks, NodeId sourc
   if (std::ranges::any_of(nodes[source].report.ranks, is_in_store)) return false;
   const NodeId home = spec.first_nodes.at(ranks.front());
   const auto shares_disks = [&](const NodeView& node) {
-    return share_every_disk(node.report.disks, nodes[source].report.disks);
+    return may_share_every_disk(node.report.disks, nodes[source].report.disks);
   };
   Whereabouts others;
   for (const NodeView& node : nodes | std::views::filter(shares_disks)) {
