@@ -33,6 +33,8 @@ class Worker {
     enqueue(std::move(work), [] {});
   }
 
+  bool has_thread() const { return has_thread_; }
+
  private:
   Result<> start();
   void enqueue(Task work, Task done);

@@ -20,6 +20,7 @@ QueuedWriter::QueuedWriter(net::Loop& loop, Write write, std::function<void(cons
 void QueuedWriter::write(std::string line) {
   if (unwritten_ == unwritten_max) return void(++omitted_);
   ++unwritten_;
+  if (!worker_.has_thread()) return on_written(write_(as_bytes(line)));
   worker_.run([write = write_, line = std::move(line)] { return write(as_bytes(line)); },
               [this](const Result<>& written) { on_written(written); });
 }
