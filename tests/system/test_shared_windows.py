@@ -231,6 +231,7 @@ def test_a_group_that_cannot_be_brought_together_stops_the_job_with_the_reason(f
     (ferry.directory / "share").touch()
     ended = job.wait()
     assert ended.status == 125 and "wait in MPI_Win_allocate_shared" in ended.stderr
+    assert "could not be drained now: ranks" not in ended.stderr
 
 
 @pytest.mark.parametrize("point", ["source.flush", "source.copy", "destination.commit"])

@@ -59,7 +59,7 @@ void Reunions::send_group(const Separation& separation, NodeId destination) {
   if (is_over || destination == context_.self || moves_.has_orders() || moves_.is_busy()) return;
   const auto note_failure = [this, separation](const std::string& failure) {
     if (std::exchange(last_failure_, failure).empty() && !failure.empty())
-      tree_.record(Note{Note::Kind::unmovable, describe(separation), true});
+      tree_.record(Note{Note::Kind::parted, describe(separation), true});
   };
   moves_.move_unasked(group_here(separation.waiting),
                       {.only = {destination},

@@ -93,6 +93,7 @@ const std::map<std::string, std::string_view> wordings = {
     {"long_drain", "a drain of {0} would outlast its notice: {1}"},
     {"local_files", "a drain of {0} would carry {1}"},
     {"replaced", "{1}"},
+    {"parted", "{1}"},
     {"attached", "a launcher began to follow the job"},
     {"ended", "the job ended with {1}"},
 };

@@ -26,8 +26,9 @@ struct Note {
     long_drain,   // the node's drain would take longer than the job's notice
     local_files,  // what the node's drain would carry
     replaced,     // the node, which is the root, has given another node's place to a new machine
+    parted,       // ranks wait for a shared window, and the move that would join them has failed
   };
-  static constexpr std::size_t kind_count = 16;
+  static constexpr std::size_t kind_count = 17;
 
   Kind kind = Kind::draining;
   std::string text;
@@ -38,7 +39,7 @@ constexpr std::string_view name_of(Note::Kind kind) {
   constexpr std::array<std::string_view, Note::kind_count> names = {
       "draining", "drained",    "drain_failed", "reopened", "suspected", "cleared",
       "stayed",   "cut",        "mended",       "stalled",  "unmovable", "rejoined",
-      "fallback", "long_drain", "local_files",  "replaced"};
+      "fallback", "long_drain", "local_files",  "replaced", "parted"};
   const auto index = static_cast<std::size_t>(kind);
   return index < names.size() ? names[index] : "unknown";
 }
