@@ -38,6 +38,7 @@ std::string to_text(const Contact& contact) {
                      {"runs_launcher", node.runs_launcher},
                      {"may_lack_no_kill", node.may_lack_no_kill}});
     if (node.under_other_scheduler) nodes.back()["under_other_scheduler"] = true;
+    if (node.manages_steps) nodes.back()["manages_steps"] = true;
     if (!node.former.empty()) nodes.back()["former"] = node.former;
   }
   Json json = {{"job", contact.name},
@@ -113,6 +114,7 @@ Result<Contact> parse_contact(std::string_view text) try {
                              node.value("may_lack_no_kill", false)});
     contact.nodes.back().runs_launcher = node.value("runs_launcher", false);
     contact.nodes.back().under_other_scheduler = node.value("under_other_scheduler", false);
+    contact.nodes.back().manages_steps = node.value("manages_steps", false);
     if (node.contains("former")) node.at("former").get_to(contact.nodes.back().former);
   }
   if (const auto host = json.find("loopback_host"); host != json.end())

@@ -39,6 +39,7 @@ struct NodeSpec {
   std::vector<FormerMachine> former;   // the oldest first
   std::uint32_t allocated_cpus = 0;    // by a scheduler, at the launch; 0 if that is not known
   bool under_other_scheduler = false;  // one that ferry cannot ask
+  bool manages_steps = false;          // for Slurm; it then also counts as running the script
 
   Generation generation() const { return former.size(); }
 
@@ -52,6 +53,7 @@ struct NodeSpec {
 
   // Why the node's loss would end the job even after a drain. Empty if it would not.
   std::string why_it_must_stay_on() const {
+    if (manages_steps) return "Slurm manages the job's steps there (enable_stepmgr)";
     if (runs_batch_script) return "it runs the job's script, and Slurm ends a job that loses that";
     if (runs_launcher) return "`ferry run` was started there, and a shutdown would stop the job";
     if (under_other_scheduler)

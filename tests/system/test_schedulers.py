@@ -119,6 +119,7 @@ def test_the_node_that_manages_the_steps_must_stay_on(ferry: Ferry) -> None:
     wait_for_message(job, "n0 must stay on, even when drained: Slurm manages the job's steps there")
     drain = slurm.command(FERRY, "drain", "n0")
     assert "must stay on" in drain.stdout + drain.stderr and "may lose power" not in drain.stdout
+    assert "manages the job's steps" in drain.stdout + drain.stderr
     slurm.command("scancel", "--signal=KILL", "1.0").ok()
     assert job.wait().status != 0
 

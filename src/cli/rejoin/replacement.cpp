@@ -79,7 +79,7 @@ Result<protocol::JobSpec> plan_replacement(const Contact& contact, NodeId node, 
   machine.address = FERRY_TRY(find_address(spec, host));
   machine.slots = host.slots.value_or(machine.slots);
   if (!host.user.empty()) machine.user = host.user;
-  machine.runs_batch_script = false;
+  machine.runs_batch_script = machine.manages_steps = false;
   machine.runs_launcher = was_launched_at(spec.id, machine.address.ip_at_launch);
   FERRY_TRY(check_is_no_other_node(spec, node, machine));
   spec.nodes[node] = std::move(machine);

@@ -56,8 +56,9 @@ void Allocations::give_up_nodes(const Queue& queue, const Guard& guard) {
     if (is_in_first &&
         (spec_.nodes[node].runs_batch_script || (left == 1 && !hand_back.even_if_last))) {
       say("{} stays in the allocation, since {}", name,
-          spec_.nodes[node].runs_batch_script ? "Slurm ends a job that loses its batch script"
-                                              : "it is the last node there");
+          spec_.nodes[node].manages_steps       ? spec_.nodes[node].why_it_must_stay_on()
+          : spec_.nodes[node].runs_batch_script ? "Slurm ends a job that loses its batch script"
+                                                : "it is the last node there");
       to_hand_back_.erase(node);
     } else if (Clock::now() >= hand_back.next_attempt) {
       left -= is_in_first ? 1 : 0;

@@ -145,6 +145,8 @@ void mark_needed_nodes(std::span<protocol::NodeSpec> nodes, bool assume_no_kill)
                               without_domain(own.nodename)};
   for (protocol::NodeSpec& node : nodes) {
     node.runs_batch_script = script_hosts.contains(without_domain(node.name));
+    node.manages_steps =
+        host.manages_steps && without_domain(host.name) == without_domain(node.name);
     node.may_lack_no_kill = !no_kill;
   }
 }
@@ -158,16 +160,9 @@ void warn_of_needed_nodes(std::span<const protocol::NodeSpec> nodes) {
   }
   for (const protocol::NodeSpec& node : nodes) {
     if (!node.runs_batch_script) continue;
-    if (const auto host = find_batch_host();
-        host && host->manages_steps && host->name == node.name) {
-      say("{} must stay on, even when drained: Slurm manages the job's steps there "
-          "(enable_stepmgr)",
-          node.name);
-    } else {
-      say("{} must stay on, even when drained: {}; with salloc on a login node, any node may lose "
-          "power: see ferry-run(1)",
-          node.name, node.why_it_must_stay_on());
-    }
+    say("{} must stay on, even when drained: {}; with salloc on a login node, any node may lose "
+        "power: see ferry-run(1)",
+        node.name, node.why_it_must_stay_on());
   }
 }
 
