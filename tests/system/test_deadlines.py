@@ -124,3 +124,17 @@ def test_status_has_the_time_of_a_drain_and_the_launcher_warns_once(cluster):
     assert (spare["drain_bytes"], spare["drain_seconds"]) == (0, 0)
     assert re.search(r"time to drain: host0 [\d.]+ s \(.*\), host1 ", load.job.ferry("status").ok().stdout)
     assert load.finish().stderr.count("would outlast its notice") == 1
+
+
+def test_the_time_of_a_drain_is_measured_again_after_a_bad_moment(cluster):
+    hosts = cluster(3, slots=None)
+    hosts.network.cap_links(hosts.names[:2], "8mbit")
+    load = Load(hosts, 2, 1, "--notice", 20, mib=48)
+
+    def seconds():
+        return load.job.status()["nodes"][0]["drain_seconds"]
+
+    load.job.wait_for(lambda: seconds() > 20, "the bad estimate")
+    hosts.network.cap_links(hosts.names[:2], "1gbit")
+    load.job.wait_for(lambda: seconds() <= 20, "the good estimate")
+    load.finish()

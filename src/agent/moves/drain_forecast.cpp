@@ -77,9 +77,9 @@ std::vector<NodeId> DrainForecast::choose_peers() const {
 void DrainForecast::probe(std::vector<NodeId> peers, std::optional<double> best) {
   probe_.reset();
   if (peers.empty()) {
-    next_probe_ = Clock::now() + timeouts::drain_forecast_probe_interval;
     if (best) move_context_.link_bytes_per_second = std::max(*best, 1.0);
     is_measured_ |= best.has_value();
+    schedule_probe();
     return warn_if_late();
   }
   const NodeId peer = peers.back();
@@ -92,11 +92,21 @@ void DrainForecast::probe(std::vector<NodeId> peers, std::optional<double> best)
       });
 }
 
+void DrainForecast::schedule_probe() {
+  const Duration usual = timeouts::drain_forecast_probe_interval;
+  const Duration first = timeouts::drain_forecast_second_probe;
+  late_interval_ = is_late() ? std::clamp(2 * late_interval_, first, usual) : Duration();
+  next_probe_ = Clock::now() + (is_late() ? late_interval_ : usual);
+}
+
+bool DrainForecast::is_late() const {
+  return is_measured_ && estimate().time > move_context_.context.spec.auto_drain_config.notice;
+}
+
 void DrainForecast::warn_if_late() {
-  if (!is_measured_) return;
+  if (!is_late() || std::exchange(has_warned_, true)) return;
   const Duration notice = move_context_.context.spec.auto_drain_config.notice;
   const auto [bytes, time] = estimate();
-  if (time <= notice || std::exchange(has_warned_, true)) return;
   move_context_.tree.record(
       Note{Note::Kind::long_drain,
            fmt::format("it would take {:.1f} s for {} MiB at {:.0f} MB/s, and --notice is {:g} s",

@@ -24,12 +24,15 @@ class DrainForecast {
   protocol::drain::Cargo cargo() const;
   std::vector<NodeId> choose_peers() const;
   void probe(std::vector<NodeId> peers, std::optional<double> best);
+  void schedule_probe();
+  bool is_late() const;
   void warn_if_late();
 
   MoveContext& move_context_;
   Sizes memory_bytes_;  // of the running ranks; an entry changes only when it is far off
   bool is_measured_ = false;
-  Instant next_probe_;  // never while a probe is under way
+  Instant next_probe_;        // never while a probe is under way
+  Duration late_interval_{};  // between probes, while a drain would outlast its notice
   bool has_warned_ = false;
   std::optional<PathProbe> probe_;
   net::Timer next_peer_;

@@ -30,6 +30,9 @@ constexpr Duration drain_forecast_interval = 1s;
 // The interval between measurements of the link for the estimate of a drain. Each takes the link
 // from the job for up to half a second.
 constexpr Duration drain_forecast_probe_interval = 30min;
+// The first interval after a measurement by which a drain would outlast its notice. A starved node
+// measures nearly nothing, and that soon passes. It doubles up to the usual interval.
+constexpr Duration drain_forecast_second_probe = 15s;
 // The delay before an agent that got SIGTERM drains, and the interval between its checks. If all
 // agents got the signal, they learn that meanwhile and move nothing.
 constexpr Duration sigterm_check_interval = 300ms;

@@ -64,8 +64,8 @@ class Network:
     def _cap(self, name, port, interface, rate, burst="1mb", latency="5ms"):
         if rate:
             cap = f"root tbf rate {rate} burst {burst} latency {latency}"
-            self._switch.shell(f"tc qdisc add dev {port} {cap}")
-            self.hosts[name].shell(f"tc qdisc add dev {interface} {cap}")
+            self._switch.shell(f"tc qdisc replace dev {port} {cap}")
+            self.hosts[name].shell(f"tc qdisc replace dev {interface} {cap}")
 
     def add_network(self, number, names=None, rate=None):
         """Joins those hosts, or all, by a switch of their own, on ethNUMBER in 10.20NUMBER.0.0/16.
