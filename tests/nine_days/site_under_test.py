@@ -74,6 +74,21 @@ class Site:
                 if event["event"] in ("draining", "reopened", "rejoined")}
         return [node for node in self.nodes("drained") if "--auto-drain" in last.get(node, {}).get("text", "")]
 
+    def resume_and_undrain(self, node, rejoins):
+        """Slurm's RESUME alone must not open a node that ferry has found slow."""
+        def events():
+            return [event for event in self._history()["events"] if event["node"] == node]
+
+        def is_back_and_drained():
+            news = [event["event"] for event in events() if event["id"] not in earlier]
+            return "rejoined" in news and "drained" in news[news.index("rejoined"):]
+
+        earlier = {event["id"] for event in events()}
+        self.slurm.set_state(node, "RESUME")
+        if rejoins:
+            self.wait_for(is_back_and_drained, f"slow {node} to return drained")
+        self.slurm.command(FERRY, "undrain", node).ok()
+
     def _history(self):
         return self.slurm.command(FERRY, "history", "--json").ok().json()
 
