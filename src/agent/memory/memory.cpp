@@ -124,7 +124,7 @@ ProcessSize size_of_process(int pid) {
   const auto bytes = [&](std::string_view label) {
     return image::leading_number(image::value_after(status, label)) * kibibyte;
   };
-  return {bytes("VmRSS"), bytes("RssAnon"), bytes("RssShmem"), bytes("VmHWM")};
+  return {bytes("VmRSS"), bytes("RssAnon"), bytes("RssShmem"), bytes("VmHWM"), bytes("VmSwap")};
 }
 
 std::uint64_t private_memory_bytes(int pid) {

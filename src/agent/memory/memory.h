@@ -39,7 +39,8 @@ struct ProcessSize {
   std::uint64_t resident_bytes = 0;
   std::uint64_t private_bytes = 0;
   std::uint64_t shared_bytes = 0;
-  std::uint64_t mark_bytes = 0;  // the most that has been resident
+  std::uint64_t mark_bytes = 0;     // the most that has been resident
+  std::uint64_t swapped_bytes = 0;  // of private memory
 };
 ProcessSize size_of_process(int pid);
 

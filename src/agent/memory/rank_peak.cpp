@@ -82,6 +82,7 @@ RankPeak::Use RankPeak::measure(const std::vector<int>& pids) const {
   const auto group = holdings ? holdings->size() : image::GroupMemoryHoldings::Size();
   Use use{.shared_bytes = counts_resident ? 0 : group.share_bytes,
           .carried_bytes = group.share_bytes};
+  std::uint64_t own_shared_bytes = 0;  // which the rank's processes mostly have in common
   for (const int pid : pids) {
     const ProcessSize size = size_of_process(pid);
     const std::uint64_t counted = counts_resident ? size.resident_bytes : size.private_bytes;
@@ -89,10 +90,13 @@ RankPeak::Use RankPeak::measure(const std::vector<int>& pids) const {
     const std::uint64_t of_group = std::min(size.shared_bytes, group.used_bytes);
     const std::uint64_t freed = counts_resident ? 0 : less(group.most_mapped_bytes, of_group);
     use.shared_bytes += counts_resident ? 0 : size.shared_bytes - of_group;
-    use.carried_bytes += less(counted, counts_resident ? of_group : 0);
+    use.carried_bytes += less(counted, counts_resident ? of_group : 0) + size.swapped_bytes;
+    if (!counts_resident)
+      own_shared_bytes = std::max(own_shared_bytes, size.shared_bytes - of_group);
     use.mark_bytes += counted + less(size.mark_bytes, size.resident_bytes + freed);
     use.raw_mark_bytes += size.mark_bytes;
   }
+  use.carried_bytes += own_shared_bytes;
   return use;
 }
 
