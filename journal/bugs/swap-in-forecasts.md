@@ -8,6 +8,6 @@
 
 **Cost.** The forecast also counts the rings between ranks, which a drain does not carry.
 
-**Test.** `memory/forecast-misses-shared-memory`, and `memory/forecast-misses-swap`. `memory/swapped-page-bars-drain` is an expected failure. The last two need swap.
+**Test.** The lab's `test_the_forecast_of_a_drain_counts_pages_in_swap`, `memory/forecast-misses-shared-memory` and `memory/forecast-misses-swap`. `memory/swapped-page-bars-drain` is an expected failure. The last two need swap.
 
 **Found by.** An independent tester (a model).

@@ -77,12 +77,35 @@ def test_an_empty_pool_of_hugetlb_pages_warns(ferry, site, move_hugetlb_pages):
     assert lines == ["4 4 4"] and "8192 KiB of its memory lost hugetlb pages" in warning
 
 
+def add_swap(hosts, size):
+    hosts.hosts["host0"].change(
+        f"modprobe zram; echo {size} >/sys/block/zram0/disksize; mkswap /dev/zram0; swapon /dev/zram0",
+        undo="swapoff /dev/zram0; echo 1 >/sys/block/zram0/reset")
+
+
 def test_pages_of_zeros_and_pages_in_swap(ferry, site):
     hosts = site(2)
-    hosts.hosts["host0"].change(
-        "modprobe zram; echo 8M >/sys/block/zram0/disksize; mkswap /dev/zram0; swapon /dev/zram0",
-        undo="swapoff /dev/zram0; echo 1 >/sys/block/zram0/reset")
+    add_swap(hosts, "8M")
     move_once(ferry, hosts, "absent_pages")
+
+
+def test_the_forecast_of_a_drain_counts_pages_in_swap(ferry, site):
+    script = f"""if True:
+        import mmap, os, time
+        from mpi4py import MPI
+        MADV_PAGEOUT = 21
+        memory = mmap.mmap(-1, 64 << 20, flags=mmap.MAP_PRIVATE)
+        for _ in range(64):
+            memory.write(b"x" * (1 << 20))
+            memory.madvise(MADV_PAGEOUT)
+        while not os.path.exists("{ferry.root}/stop"):
+            time.sleep(0.1)"""
+    hosts = site(2)
+    add_swap(hosts, "128M")
+    job = hosts.start("-n", 1, "--spares", 1, "/usr/bin/python3", "-c", script).wait_running()
+    job.wait_for(lambda: job.status()["nodes"][0]["drain_bytes"] > 48 << 20, "the forecast")
+    (ferry.root / "stop").touch()
+    job.wait().ok()
 
 
 @pytest.mark.short
