@@ -126,8 +126,11 @@ Result<FileRestorer::Place> FileRestorer::place(const File& file) {
 
 // Creates the file through the process's own mounts, because linkat() works only within one mount.
 Result<FileRestorer::Place> FileRestorer::place_nameless(const File& file) {
-  if (auto hidden = FERRY_TRY(adopt_hidden_file(file, *tree_, policy_.accepted)))
-    return Place{file, FileDecision::same_file, std::move(*hidden)};
+  if (auto hidden = FERRY_TRY(adopt_hidden_file(file, *tree_, policy_.accepted))) {
+    Place place{file, FileDecision::same_file, std::move(hidden->entry)};
+    place.first_opened = std::move(hidden->first_opened);
+    return place;
+  }
   Place place{file, travels_as_pages(file) ? FileDecision::same_file : FileDecision::nameless};
   if (file.kind == FileKind::unlinked)
     place.directory = FERRY_TRY(

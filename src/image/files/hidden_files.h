@@ -7,12 +7,13 @@
 
 #include "base/loss.h"
 #include "image/files/directory_tree.h"
+#include "image/files/nameless.h"
 
 namespace ferry::image {
 
 // Has this host hide the file under a name of its own, which outlasts the source's. Nothing if the
 // file is not such a one, or if this host does not see it; it travels as a copy then.
-Result<std::optional<DirectoryEntry>> adopt_hidden_file(const File& file, DirectoryTree& tree,
-                                                        const AcceptedLosses& accepted);
+Result<std::optional<NamelessFile>> adopt_hidden_file(const File& file, DirectoryTree& tree,
+                                                      const AcceptedLosses& accepted);
 
 }  // namespace ferry::image

@@ -102,8 +102,12 @@ bool is_opened_first(const File& file, int flags) {
   return ((flags ^ file.nameless.flags) & (unchangeable_flags | O_TMPFILE)) == 0;
 }
 
+int first_flags_of(const File& file) {
+  return file.nameless.flags != 0 ? file.nameless.flags & unchangeable_flags : O_RDWR;
+}
+
 Result<NamelessFile> create_nameless(const File& file, const Directory* directory) {
-  const int flags = file.nameless.flags != 0 ? file.nameless.flags & unchangeable_flags : O_RDWR;
+  const int flags = first_flags_of(file);
   NamelessFile created;
   DirectoryEntry& entry = created.entry;
   Fd& made = entry.descriptor;

@@ -31,6 +31,7 @@ struct NamelessFile {
 
 // Whether a descriptor with these flags can be NamelessFile::first_opened.
 bool is_opened_first(const File& file, int flags);
+int first_flags_of(const File& file);
 
 // An empty file of the right size. Without a directory it is a memfd.
 Result<NamelessFile> create_nameless(const File& file, const Directory* directory);
