@@ -175,22 +175,25 @@ std::vector<NodeId> infer_first_nodes(const Record& record, const StoreEntries& 
 }
 
 // An allocation only shrinks, so a note with more nodes than this job had is of an earlier job.
+Places find_places(const Record& record, const StoreEntries& stores) {
+  if (record.agents.launcher != Launcher::slurm || record.job == 0) return {};
+  Places noted = read_places(record.agents.allocation);
+  if (noted.size() > 0 && noted.size() <= record.nodes.size()) return noted;
+  protocol::JobSpec spec{.nodes = record.nodes};
+  spec.first_nodes = infer_first_nodes(record, stores);
+  return places_of(spec, {});
+}
+
 void note_heirs(const Record& record, const StoreEntries& stores, const Heirs& heirs) {
-  const std::string& allocation = record.agents.allocation;
-  if (heirs.empty() || record.agents.launcher != Launcher::slurm || record.job == 0) return;
-  Places places = read_places(allocation);
-  if (places.size() == 0 || places.size() > record.nodes.size()) {
-    protocol::JobSpec spec{.nodes = record.nodes};
-    spec.first_nodes = infer_first_nodes(record, stores);
-    places = places_of(spec, {});
-  }
+  Places places = find_places(record, stores);
+  if (heirs.empty() || places.size() == 0) return;
   for (const auto& [node, heir] : heirs) places.heirs[node] = heir;
-  note_places(allocation, places);
+  note_places(record.agents.allocation, places);
 }
 
 // All nodes are asked, since they may not share this host's records. Returns whether all is well.
 Result<bool> recover(const Options& options, const Record& record) {
-  const CallSetting setting = FERRY_TRY(plan_calls(options, record));
+  CallSetting setting = FERRY_TRY(plan_calls(options, record));
   std::vector<NodeId> nodes(record.nodes.size());
   std::iota(nodes.begin(), nodes.end(), 0);
   std::set<std::string> named;
@@ -199,6 +202,7 @@ Result<bool> recover(const Options& options, const Record& record) {
   }
   const Gather& question = setting.question;
   StoreTable stores = in_scope(FERRY_TRY(agent::home::read_stores(question.job)), question, named);
+  setting.question.heirs = find_places(record, stores.all()).spares;
   net::Loop loop;
   const Gathering::Reports reports = FERRY_TRY(await<Gathering::Reports>(loop, [&](auto done) {
     return std::make_shared<Gathering>(loop, setting, stores, nodes, named, done);

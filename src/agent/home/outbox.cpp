@@ -383,9 +383,11 @@ void Outbox::settle_too(Item& item, const std::string& first_node, const Result<
 
 void Outbox::take_here(Item& item, const std::string& first_node, Kind kind, Receipt receipt) {
   const JobId job = item.outcome.job;
-  inbox_.take({job, first_node,
-               kind == Kind::returned ? tenure_of_(job) : image::home::Tenure{Site::foreign},
-               history_prefix({job, item.is_only_copy}, rounds_.front().self)},
+  const Round& round = rounds_.front();
+  const image::home::Tenure foreign{.site = Site::foreign,
+                                    .is_heir = round.gather.is_heir(round.self)};
+  inbox_.take({job, first_node, kind == Kind::returned ? tenure_of_(job) : foreign,
+               history_prefix({job, item.is_only_copy}, round.self)},
               item.parcel, std::bind_front(&Outbox::conclude, this, std::ref(item), kind, receipt));
 }
 
@@ -397,7 +399,8 @@ void Outbox::ship(Item& item, const FirstNode& to, const std::string& gone_node)
   // An earlier try, of this agent or of the one that has left the store, may have failed on a path
   // that drops large packets.
   const bool is_retry = item.outcome.kind == Kind::failed || item.was_left;
-  const Bring bring{item.outcome.job, item.is_only_copy, gone_node, {}, !rounds_.front().looks_up};
+  Bring bring{item.outcome.job, item.is_only_copy, gone_node, {}, !rounds_.front().looks_up};
+  bring.is_for_heir = !gone_node.empty() && rounds_.front().gather.is_heir(to.name);
   shipment_.emplace(loop_, worker(), rounds_.front().authority, to, bring, item.parcel,
                     is_retry ? net::Packets::small : net::Packets::usual,
                     [this, &item, kind, name = to.name](const Result<Summary>& summary) {

@@ -34,6 +34,8 @@ CallSetting Homecoming::setting() const {
   CallSetting setting{spec_, credentials_};
   setting.question = {.job = spec_.id, .directories = directories_of(spec_)};
   setting.outside = nodes_outside_allocation(spec_, console_.nodes_in_second_allocations());
+  if (spec_.agents.launcher == protocol::Launcher::slurm)
+    setting.question.heirs = places_of(spec_, {}).spares;
   return setting;
 }
 

@@ -237,6 +237,7 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
     circumstances.left_out.push_back(local::relative_to(path, record.root));
   circumstances.shared_directories = {record.shared_directories.begin(),
                                       record.shared_directories.end()};
+  circumstances.is_heir = address.tenure.is_heir;
   // A machine that has replaced the first node has files of its own.
   if (address.first_node != record.home_node) circumstances.site = Site::foreign;
   const bool is_first_node = circumstances.site != Site::foreign;

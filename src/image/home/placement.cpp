@@ -42,6 +42,7 @@ bool takes_name(const Planning& planning, const std::string& path, const Slot& s
   if (is_version(here, find(given.earlier.written, path))) return after.modified > here.modified;
   if (planning.site != Site::foreign) return is_stale(planning, slot, after);
   if (is_version(here, find(given.own_output, path))) return false;
+  if (is_heirs_input(planning, slot, after)) return true;
   return is_output(planning, after, slot) &&
          (is_stale(planning, slot, after) ||
           (!is_directory(&here) && here.owner == after.owner && here.changed < given.job_started));
@@ -135,6 +136,15 @@ bool is_stale(const Planning& planning, const Slot& slot, const FileState& own) 
     return false;
   return planning.site == Site::foreign ? is_other_jobs_copy(planning, *slot.file, slot.before, own)
                                         : has_gone_back(planning, slot, *slot.file);
+}
+
+bool is_heirs_input(const Planning& planning, const Slot& slot, const FileState& own) {
+  if (!planning.given.is_heir || !slot.file || slot.real_path.empty()) return false;
+  const FileState& here = *slot.file;
+  return here.owner == own.owner && planning.owns(here) &&
+         here.changed < planning.given.job_started &&
+         planning.real.may_write(slot.parent->real_path) &&
+         (slot.is_directory() || !planning.has_writer(slot));
 }
 
 bool can_stand_for(const Planning& planning, const Slot& slot, const FileState* directory) {

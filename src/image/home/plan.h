@@ -35,6 +35,7 @@ struct Tenure {
   Site site = Site::kept;
   Duration ranks_left{};  // when the last rank stopped working on the real paths; a Unix time
   std::vector<std::string> work_directories;  // that the job has declared, or begins in
+  bool is_heir = false;  // a foreign node on which later jobs begin in the first node's place
 };
 
 // What copies of one root have done to a node. Parted ranks have a copy each.
@@ -60,6 +61,7 @@ struct Circumstances {
   std::set<Identity> half_written;            // perhaps, by a return that was cut short
   bool can_move_files = true;                 // by a rename or a link, anywhere in the root
   bool has_room_to_save = true;               // in Plan::saved_in
+  bool is_heir = false;                       // see Tenure
 };
 
 constexpr std::uint32_t set_id_bits = S_ISUID | S_ISGID;

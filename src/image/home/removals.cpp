@@ -21,7 +21,8 @@ Result<> set_aside_if_entries_are(Planning& planning, Slot& directory,
 
 // A socket does not travel, so the group has removed the directory without meeting it.
 Result<> remove_directory(Planning& planning, Slot& slot) {
-  if (planning.site == Site::foreign || !slot.is_directory() || slot.real_path.empty()) return {};
+  if (!slot.is_directory() || slot.real_path.empty()) return {};
+  if (planning.site == Site::foreign && !is_heirs_input(planning, slot, *slot.before)) return {};
   const std::vector<Slot*> entries = FERRY_TRY(entries_of(planning, slot));
   const auto is_old_socket = [&](const Slot* entry) {
     return entry->file && S_ISSOCK(entry->file->mode) &&
@@ -46,14 +47,13 @@ Result<> remove_file(Planning& planning, const std::string& path, Slot& slot) {
   const FileState* here = FERRY_TRY(planning.tree.read(slot));
   if (here == nullptr || planning.plan.history.ledger.is_present(version_of(path, *here)))
     return {};
-  if (planning.site == Site::foreign && local::is_within_any(path, planning.versions.cleared))
-    return {};
   const bool is_replaced = planning.after.contains(path);
   if (may_replace(planning, slot) &&
       (is_replaced || (!planning.has_writer(slot) && !was_staged_again(planning, slot, *here)))) {
     if (!planning.versions.is_whole && here->size > 0) return set_aside(planning, slot);
     planning.tree.remove(slot);
-  } else if (is_stale(planning, slot, *slot.before)) {
+  } else if (is_stale(planning, slot, *slot.before) ||
+             is_heirs_input(planning, slot, *slot.before)) {
     FERRY_TRY(set_aside(planning, slot));
   } else if (!is_replaced && planning.site != Site::foreign) {
     planning.plan.clashes.push_back({.path = path});
@@ -122,6 +122,8 @@ Result<> plan_removals(Planning& planning) {
     planning.plan.history.changed.insert(path);
     Slot& slot = *FERRY_TRY(planning.tree.slot(path));
     if (!planning.may_change_names_in(*slot.parent)) continue;
+    if (planning.site == Site::foreign && local::is_within_any(path, planning.versions.cleared))
+      continue;
     FERRY_TRY(is_directory(slot.before) ? remove_directory(planning, slot)
                                         : remove_file(planning, path, slot));
   }

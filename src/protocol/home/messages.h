@@ -142,11 +142,13 @@ struct Gather {
   // The node that takes a gone node's files, if later jobs would not find them on the holder.
   std::optional<FirstNode> refuge;
   std::string record_trouble;  // why no receipt can be put on record, so that all stores must stay
+  std::vector<std::string> heirs;  // spares that take a gone node's place if they get its files
 
   bool covers(JobId other) const {
     return job ? other == *job : std::ranges::count(running_jobs, other) == 0;
   }
   bool is_gone(const std::string& node) const { return std::ranges::count(gone_nodes, node) > 0; }
+  bool is_heir(const std::string& node) const { return std::ranges::count(heirs, node) > 0; }
 };
 struct Gathered {
   std::vector<Outcome> outcomes;
@@ -179,6 +181,7 @@ struct Bring {
   std::string gone_node;         // whose files these are, if the callee is only their refuge
   std::optional<Traces> traces;  // makes it a mere question, which gets no Ticket
   bool is_unasked = false;       // no command has held the store against the record
+  bool is_for_heir = false;      // see Gather::heirs
 };
 struct Ticket {
   std::uint64_t number = 0;  // of the stream

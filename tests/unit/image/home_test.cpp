@@ -293,6 +293,28 @@ TEST_F(Home, AnotherJobsStaleCopyGivesWayOnAForeignNode) {
                                   {"removed.before-job", "1"}}));
 }
 
+TEST_F(Home, AnHeirsEarlierFilesGiveWayUnderTheGroupsNames) {
+  leave_after("mkdir d e empty; for f in restart marker d/a e/a late same; do printf 9 >$f; done");
+  run_in(home_, "printf 0 >restart; printf own >e/own; sleep 0.02");
+  given_.site = Site::foreign;
+  given_.is_heir = true;
+  given_.job_started = unix_time();
+  run_in(home_, "sleep 0.02; printf native >late");
+  run_in(copy_, "rm -r marker d e empty");
+  bring_back();
+  EXPECT_EQ(tree_of(home_), (Tree{{"restart", "9"},
+                                  {"restart.before-job", "0"},
+                                  {"marker.before-job", "9"},
+                                  {"d.before-job", "/"},
+                                  {"d.before-job/a", "9"},
+                                  {"e", "/"},
+                                  {"e/a.before-job", "9"},
+                                  {"e/own", "own"},
+                                  {"late", "native"},
+                                  {"late.job", "9"},
+                                  {"same", "9"}}));
+}
+
 TEST_F(Home, PartedCopiesLeaveEachFilesLatestVersionInPlace) {
   for (const bool is_reversed : {false, true}) {
     run_in(top_, "rm -rf home; mkdir home");
