@@ -11,5 +11,3 @@
 **Test.** `returns/rerun-while-failed-job-waits-for-attach`.
 
 **Found by.** An independent tester (a model).
-
-**Still open.** An agent that has not yet concluded that the job has failed still counts as a running job (`returns/rerun-after-last-host-timed-out`). No fix has been tried for that.

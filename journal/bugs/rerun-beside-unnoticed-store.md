@@ -1,13 +1,14 @@
-# A rerun can start from an old restart file (open)
+# A rerun started from an old restart file while an agent still waited for dead ranks
 
-**Symptom.** `ferry recover` exits 0, and the next job reads the first node's outdated file, if a job's last host has timed out while a drained node's agent still waits, or if a detached job's hosts share no `$FERRY_HOME`.
+**Symptom.** A job's last host had timed out, and the launcher had exited with 125. A drained node's agent still waited. `ferry recover` exited 0, and the next job read the first node's outdated file.
 
-**Cause.** In the first case the launcher has only lost touch, and marks no store. The waiting agent knows of no end, so the job counts as running. In the second, `ferry run --detach` returns before any record is written, and both commands read only their own host's.
+**Cause.** The launcher had only lost touch, and marked no store. The waiting agent knew of no end, and any agent that answered made the job a running one. A command that had only the job's ticket did not even learn of a known end.
 
-**Fix.** None has been built. Two were weighed on paper. To mark a silent holder's stores as stranded in the launcher's last round does nothing, since a launcher that has lost touch makes no such round.
-A record written at the detach would serve `ferry recover`, but not the check of `ferry run`, and would stay after each job that nobody attaches to.
-Still to try: an agent that has missed ranks for the node timeout says so in `Serving`, and the first node checks its own record at a launch.
+**Fix.** An agent's answer says whether it misses ranks. Such a job counts as running only if ranks run on all its holders. Otherwise its stores bar their first nodes, and `ferry recover` exits 1. A command with a ticket fetches the key first.
+To mark a silent holder's stores in the launcher's last round was weighed on paper. It does nothing, since a launcher that has lost touch makes no such round.
 
-**Test.** `returns/rerun-after-last-host-timed-out`, `returns/detached-job-leaves-no-record`; both are expected to fail.
+**Cost.** Two fields in a message. While a holder is cut off, no new job starts on the first nodes of its stores.
+
+**Test.** `returns/rerun-after-last-host-timed-out`, `returns/job-in-doubt-is-stopped-and-recovered`.
 
 **Found by.** An independent tester (a model).

@@ -57,17 +57,22 @@ std::vector<Record> find_records(const std::string& job, bool& all_well) {
     if (!record ||
         !(job.empty() || job == record->name || job == agent::format_job_id(record->job)))
       continue;
-    const JobState state = state_of_job(record->job);
+    const Result<StoreTable> on_record = agent::home::read_stores(record->job);
+    const JobState state = state_of_job(record->job, on_record.value_or(StoreTable()));
     if (state == JobState::over) {
       ended.push_back(*record);
       continue;
     }
-    say("job {0} has not ended, or waits for `ferry attach --job {0}`; its files stay",
-        record->name);
+    if (state == JobState::in_doubt) {
+      say("{}", describe_doubt(*record));
+    } else {
+      say("job {0} has not ended, or waits for `ferry attach --job {0}`; its files stay",
+          record->name);
+    }
     const auto is_due = [state](const StoreTable& stores) {
-      return state == JobState::ending ? !stores.owed().empty() : has_stranded_store(stores);
+      return state != JobState::running ? !stores.owed().empty() : has_stranded_store(stores);
     };
-    all_well &= job.empty() && agent::home::read_stores(record->job).map(is_due) == false;
+    all_well &= job.empty() && on_record.map(is_due) == false;
   }
   return ended;
 }

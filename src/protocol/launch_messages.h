@@ -137,6 +137,8 @@ struct Serving {
   std::optional<tree::Ending> ending;  // if the agent has served this job to its end
   std::uint64_t replacements = 0;      // as JobSpec::count_replacements()
   bool has_ended = false;              // it serves the job, whose ranks are being ended or are gone
+  bool misses_ranks = false;           // it serves the job, and cannot tell whether that goes on
+  bool has_running_rank = false;
 };
 
 using LaunchRequest = std::variant<Ping, Offer, Start, Dismiss, AskSpec, AskCpu, Stay,

@@ -255,8 +255,11 @@ struct Job::Parts {
     if (std::holds_alternative<protocol::Dismiss>(request)) return dismiss();
     if (std::holds_alternative<protocol::Stay>(request)) return stay();
     if (std::holds_alternative<protocol::Ping>(request))
-      return protocol::Serving{
-          .this_job = true, .replacements = spec.count_replacements(), .has_ended = ending};
+      return protocol::Serving{.this_job = true,
+                               .replacements = spec.count_replacements(),
+                               .has_ended = ending && !tree.has_given_up(),
+                               .misses_ranks = tree.has_given_up() || !tree.sees_every_rank(),
+                               .has_running_rank = !ending && ranks.any_alive()};
     if (std::holds_alternative<protocol::AskBoot>(request))
       return protocol::Boot{boot_number(), context.incarnation,
                             drain_on_sigterm || is_shutdown_scheduled(),

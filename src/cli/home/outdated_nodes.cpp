@@ -146,25 +146,55 @@ bool is_suspended(const StoreEntry& store) {
   });
 }
 
-bool has_ended(const JobOnRecord& job) {
-  return has_stranded_store(job.stores) || !(is_suspended(job.stores.owed().front()) ||
-                                             state_of_job(job.record.job) == JobState::running);
+JobState state_of(const JobOnRecord& job) {
+  if (has_stranded_store(job.stores)) return JobState::over;
+  if (is_suspended(job.stores.owed().front())) return JobState::running;
+  return state_of_job(job.record.job, job.stores);
+}
+
+std::optional<protocol::Serving> ping(const Contact& contact, const std::vector<NodeId>& nodes) {
+  net::Loop loop;
+  const auto reached =
+      await<Reached>(loop, [&](auto done) { return reach_agent(loop, contact, nodes, done); });
+  const auto* serving = reached ? std::get_if<protocol::Serving>(&reached->reply) : nullptr;
+  return serving != nullptr ? std::optional(*serving) : std::nullopt;
+}
+
+// An agent that misses ranks may be the only one that is cut off.
+bool do_ranks_run_on_holders(const Contact& contact, const StoreTable& stores) {
+  std::set<std::optional<NodeId>> holders;
+  for (const StoreEntry& store : stores.owed()) holders.insert(contact.find_node(store.holder));
+  return !holders.empty() && std::ranges::all_of(holders, [&](std::optional<NodeId> holder) {
+    return holder && ping(contact, {*holder}).value_or(protocol::Serving()).has_running_rank;
+  });
 }
 
 }  // namespace
 
-JobState state_of_job(JobId job) {
-  for (const Contact& contact : agent::read_contacts()) {
+// An agent tells a caller with only a ticket no more than that it serves the job.
+JobState state_of_job(JobId job, const StoreTable& stores) {
+  for (Contact contact : agent::read_contacts()) {
     if (contact.credentials.job != job) continue;
-    net::Loop loop;
-    const auto reached =
-        await<Reached>(loop, [&](auto done) { return reach_any_agent(loop, contact, done); });
-    if (!reached && is_served_by_other_release(contact)) return JobState::running;
-    if (!reached) continue;
-    const auto* serving = std::get_if<protocol::Serving>(&reached->reply);
-    return serving != nullptr && serving->has_ended ? JobState::ending : JobState::running;
+    std::optional<protocol::Serving> serving = ping(contact, contact.all_nodes());
+    if (serving && contact.credentials.is_ticket) {
+      contact = with_key(contact).value_or(contact);
+      serving = ping(contact, contact.all_nodes());
+    }
+    if (!serving && is_served_by_other_release(contact)) return JobState::running;
+    if (!serving) continue;
+    if (serving->has_ended) return JobState::ending;
+    return !serving->misses_ranks || do_ranks_run_on_holders(contact, stores) ? JobState::running
+                                                                              : JobState::in_doubt;
   }
   return JobState::over;
+}
+
+std::string describe_doubt(const Record& record) {
+  return fmt::format(
+      "job {0} has lost touch with ranks that have moved, so the local files of their first nodes "
+      "may be outdated. If it will not go on, "
+      "run `ferry stop --job {1}`, and then `ferry recover`",
+      record.name, agent::format_job_id(record.job));
 }
 
 bool has_stranded_store(const StoreTable& stores) {
@@ -186,7 +216,7 @@ std::string find_waiting_store() {
         return Result<bool>(image::local::is_absent(path));
       };
       if (in_time(is_absent).value_or(false)) continue;
-      if (!has_ended(job)) break;
+      if (state_of(job) == JobState::running) break;
       return fmt::format("{} has files of job {} that are not at home yet; run `ferry recover`",
                          store.path, job.record.name);
     }
@@ -202,7 +232,9 @@ Result<> check_up_to_date(const protocol::JobSpec& spec) {
   for (const JobOnRecord& job : *jobs) {
     Result<> checked = check_against(job, first);
     if (checked) checked = check_gone_nodes(job, spec.agents);
-    if (!checked && has_ended(job)) return checked;
+    const JobState state = checked ? JobState::running : state_of(job);
+    if (state == JobState::in_doubt) return fail("{}", describe_doubt(job.record));
+    if (state != JobState::running) return checked;
   }
   return {};
 }

@@ -7,10 +7,12 @@ namespace ferry::cli {
 
 enum class JobState : std::uint8_t {
   running,
-  ending,  // its ranks have ended, and some agent still serves it, as until `ferry attach`
+  in_doubt,  // some agent still waits for ranks, which may be dead
+  ending,    // its ranks have ended, and some agent still serves it, as until `ferry attach`
   over,
 };
-JobState state_of_job(JobId job);
+JobState state_of_job(JobId job, const agent::home::StoreTable& stores = {});
+std::string describe_doubt(const agent::home::Record& record);
 
 // Whether a holder has said that the job's ranks have ended, and its store is not at home.
 bool has_stranded_store(const agent::home::StoreTable& stores);
