@@ -6,17 +6,13 @@
 #include <numeric>
 
 #include "agent/home/returns_directory.h"
-#include "agent/root_key.h"
 #include "base/hostlist.h"
-#include "base/random.h"
-#include "cli/home/gathering.h"
 #include "cli/home/outdated_nodes.h"
+#include "cli/home/recorded_job.h"
 #include "cli/launch/places.h"
 #include "cli/launch/plan.h"
 #include "cli/reach.h"
 #include "cli/subcommands.h"
-#include "scheduler/allocation.h"
-#include "scheduler/cluster.h"
 
 namespace ferry::cli {
 namespace {
@@ -48,31 +44,33 @@ Result<Record> record_from_options(const Options& options) {
   return record;
 }
 
-// One for each job. `all_well` becomes false if a job must be left out.
-std::vector<Record> find_records(const std::string& job, bool& all_well) {
-  std::vector<Record> ended;
-  for (const Result<Record>& record : agent::home::read_records()) {
-    all_well &= record.has_value();
-    if (!record) say("{}", record.error().message);
-    if (!record ||
-        !(job.empty() || job == record->name || job == agent::format_job_id(record->job)))
-      continue;
-    const Result<StoreTable> on_record = agent::home::read_stores(record->job);
-    const JobState state = state_of_job(record->job, on_record.value_or(StoreTable()));
-    if (state == JobState::over) {
-      ended.push_back(*record);
-      continue;
-    }
-    if (state == JobState::in_doubt) {
-      say("{}", describe_doubt(*record));
-    } else {
-      say("job {0} has not ended, or waits for `ferry attach --job {0}`; its files stay",
-          record->name);
-    }
-    const auto is_due = [state](const StoreTable& stores) {
-      return state != JobState::running ? !stores.owed().empty() : has_stranded_store(stores);
-    };
-    all_well &= job.empty() && on_record.map(is_due) == false;
+// Whether the job's files are this command's business. `all_well` becomes false if they should be.
+bool is_due(const RecordedJob& job, bool is_named, bool& all_well) {
+  const Result<StoreTable> stores = agent::home::read_stores(job.record.job);
+  const JobState state = state_of_job(job.record.job, stores.value_or(StoreTable()));
+  const bool may_owe = job.unheard || !stores || !stores->owed().empty();
+  if (state == JobState::over) return true;
+  if (state == JobState::in_doubt && may_owe) {
+    say("{}", describe_doubt(job.record));
+  } else {
+    say("job {0} has not ended, or waits for `ferry attach --job {0}`; its files stay",
+        job.record.name);
+  }
+  all_well &= !is_named &&
+              (state == JobState::running ? stores.map(has_stranded_store) == false : !may_owe);
+  return false;
+}
+
+std::vector<RecordedJob> find_jobs(const std::string& name, bool& all_well) {
+  std::vector<RecordedJob> ended;
+  for (const Result<RecordedJob>& job : read_recorded_jobs()) {
+    all_well &= job.has_value();
+    if (!job) say("{}", job.error().message);
+    if (job &&
+        (name.empty() || name == job->record.name ||
+         name == agent::format_job_id(job->record.job)) &&
+        is_due(*job, !name.empty(), all_well))
+      ended.push_back(*job);
   }
   return ended;
 }
@@ -101,45 +99,6 @@ Result<Gather> plan_question(const Options& options, const Record& record) {
   for (const std::string& list : options.gone)
     std::ranges::move(FERRY_TRY(expand_hostlist(list)), std::back_inserter(question.gone_nodes));
   return question;
-}
-
-// The job's own allocation is probably over.
-void use_present_allocation(CallSetting& setting) {
-  AgentOptions& agents = setting.spec.agents;
-  if (scheduler::in_allocation()) agents.allocation = scheduler::own_allocation();
-  agents.step_name = step_name_of(setting.spec.id);
-  agents.munge_socket =
-      scheduler::ask(scheduler::settings()).value_or(scheduler::Settings()).munge_socket;
-  setting.unstarted = nodes_outside_allocation(setting.spec);
-}
-
-// A key may come through a pipe, which can be read only once.
-Result<net::Key> find_root_key(const Options& options, const Record& record) {
-  if (!options.launch.key_file.empty()) {
-    static const Result<net::Key> given = agent::read_root_key(options.launch.key_file);
-    return given;
-  }
-  const std::string& file = record.agents.key_file;
-  if (std::error_code ignored; file.empty() || std::filesystem::is_regular_file(file, ignored))
-    return agent::read_root_key(file);
-  return fail("the job's key came from {}, which is no file now; give --key as at the launch",
-              file);
-}
-
-// The job's key is not kept, so the agents serve this command as they would a new job.
-Result<CallSetting> plan_calls(const Options& options, const Record& record) {
-  CallSetting setting{{.id = random_number(), .nodes = record.nodes, .agents = record.agents}};
-  AgentOptions& agents = setting.spec.agents;
-  if (!options.launch.ssh.empty()) agents.ssh = options.launch.ssh;
-  if (options.launch.launcher == "ssh") agents.launcher = Launcher::ssh;
-  if (agents.launcher == Launcher::slurm) use_present_allocation(setting);
-  setting.has_agents = agents.launcher == Launcher::none;
-  const net::Key root =
-      setting.has_agents ? FERRY_TRY(find_root_key(options, record)) : net::Key::random();
-  setting.credentials = {setting.spec.id, root.for_job(setting.spec.id)};
-  setting.permit = root.permit_for(setting.spec.id);
-  setting.question = FERRY_TRY(plan_question(options, record));
-  return setting;
 }
 
 // With --host, the stores of other nodes and of running jobs are none of this command's business.
@@ -196,11 +155,30 @@ void note_heirs(const Record& record, const StoreEntries& stores, const Heirs& h
   note_places(record.agents.allocation, places);
 }
 
+// Returns whether no first node is left of which nothing is known. One outside this allocation is
+// asked by the next launch on it.
+Result<bool> account_for_first_nodes(const RecordedJob& job, const CallSetting& setting,
+                                     const Gathering::Reports& reports, const StoreTable& stores) {
+  if (!job.unheard) return true;
+  std::vector<NodeId> unheard = still_unheard(job, reports);
+  std::erase_if(unheard,
+                [&](NodeId node) { return setting.question.is_gone(reports[node].holder); });
+  FERRY_TRY(note_answers(job.record, unheard, stores));
+  std::erase_if(unheard,
+                [&](NodeId node) { return setting.unstarted.contains(reports[node].holder); });
+  for (const NodeId node : unheard) {
+    say("{0} has not said whether the local files of job {1} have left it; try again when it "
+        "answers, or give --gone {0}",
+        reports[node].holder, job.record.name);
+  }
+  return unheard.empty();
+}
+
 // All nodes are asked, since they may not share this host's records. Returns whether all is well.
-Result<bool> recover(const Options& options, const Record& record) {
-  CallSetting setting = FERRY_TRY(plan_calls(options, record));
-  std::vector<NodeId> nodes(record.nodes.size());
-  std::iota(nodes.begin(), nodes.end(), 0);
+Result<bool> recover(const Options& options, const RecordedJob& job) {
+  const Record& record = job.record;
+  CallSetting setting = FERRY_TRY(plan_calls(record, options.launch));
+  setting.question = FERRY_TRY(plan_question(options, record));
   std::set<std::string> named;
   for (const protocol::NodeSpec& node : record.nodes) {
     if (options.names_nodes()) named.insert(node.name);
@@ -208,10 +186,7 @@ Result<bool> recover(const Options& options, const Record& record) {
   const Gather& question = setting.question;
   StoreTable stores = in_scope(FERRY_TRY(agent::home::read_stores(question.job)), question, named);
   setting.question.heirs = find_places(record, stores.all()).spares;
-  net::Loop loop;
-  const Gathering::Reports reports = FERRY_TRY(await<Gathering::Reports>(loop, [&](auto done) {
-    return std::make_shared<Gathering>(loop, setting, stores, nodes, named, done);
-  }));
+  const Gathering::Reports reports = FERRY_TRY(gather_from_all(setting, stores, named));
   stores = in_scope(stores, question, named);
   const Verdict verdict = judge(reports, stores, Detail::all);
   for (const std::string& line : verdict.lines) say("{}", line);
@@ -220,25 +195,26 @@ Result<bool> recover(const Options& options, const Record& record) {
   if (!verdict.is_complete) say("if a node will never be back, say so with --gone NODE");
   note_heirs(record, stores.all(), verdict.heirs);
   FERRY_TRY(update_records(record, stores.all()));
-  return verdict.is_good();
+  return FERRY_TRY(account_for_first_nodes(job, setting, reports, stores)) && verdict.is_good();
 }
 
 Result<int> run(const Options& options) {
   bool all_well = true;
-  std::vector<Record> records;
+  std::vector<RecordedJob> jobs;
   if (options.names_nodes()) {
     const Result<Record> record = record_from_options(options);
     if (!record) return give_up(exit_bad_usage, record.error());
-    records = {*record};
+    jobs.push_back({*record});
   } else {
-    records = find_records(options.job, all_well);
+    jobs = find_jobs(options.job, all_well);
   }
-  if (records.empty()) {
+  if (jobs.empty()) {
     say("{} has no record of an ended job with files away; to search nodes, name them with --host",
         agent::ferry_home());
   }
-  for (const Record& record : records) {
-    const Result<bool> recovered = recover(options, record);
+  for (const RecordedJob& job : jobs) {
+    const Record& record = job.record;
+    const Result<bool> recovered = recover(options, job);
     if (!recovered)
       say("{}{}", record.job != 0 ? "job " + record.name + ": " : "", recovered.error().message);
     all_well &= recovered.value_or(false);

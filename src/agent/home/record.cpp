@@ -68,6 +68,10 @@ std::vector<std::string> directories_of(const protocol::JobSpec& spec) {
   return directories;
 }
 
+Record record_of(const protocol::JobSpec& spec) {
+  return {spec.id, spec.name, spec.nodes, spec.agents, {}, directories_of(spec)};
+}
+
 std::string to_text(const Record& record) {
   Json nodes = Json::array();
   for (const protocol::NodeSpec& node : record.nodes) {

@@ -32,6 +32,7 @@ std::string record_path(JobId job, std::string writer, std::string_view extensio
 // Those that the job has declared, or begins in.
 std::vector<std::string> directories_of(const protocol::JobSpec& spec);
 
+Record record_of(const protocol::JobSpec& spec);
 std::string to_text(const Record& record);
 Result<Record> parse_record(std::string_view text);
 

@@ -18,19 +18,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-Result<std::vector<std::string>> list_files(std::optional<JobId> job, std::string_view extension) {
-  std::vector<std::string> paths;
-  std::error_code error;
-  for (fs::directory_iterator entry(records_directory(), error), end; !error && entry != end;
-       entry.increment(error)) {
-    const std::string name = entry->path().filename();
-    if (name.ends_with(extension) && (!job || name.starts_with(format_job_id(*job))))
-      paths.push_back(entry->path());
-  }
-  if (!error || error.value() == ENOENT || error.value() == ENOTDIR) return paths;
-  return fail("cannot list {}: {}", records_directory(), error.message());
-}
-
 void add_writer(const Record& record, Record& known) {
   protocol::ledger::take_later_machines(record.nodes, known.nodes);
   std::ranges::copy_if(record.holders, std::back_inserter(known.holders),
@@ -55,6 +42,19 @@ std::string job_of_file(const std::string& path) {
 }
 
 }  // namespace
+
+Result<std::vector<std::string>> list_files(std::optional<JobId> job, std::string_view extension) {
+  std::vector<std::string> paths;
+  std::error_code error;
+  for (fs::directory_iterator entry(records_directory(), error), end; !error && entry != end;
+       entry.increment(error)) {
+    const std::string name = entry->path().filename();
+    if (name.ends_with(extension) && (!job || name.starts_with(format_job_id(*job))))
+      paths.push_back(entry->path());
+  }
+  if (!error || error.value() == ENOENT || error.value() == ENOTDIR) return paths;
+  return fail("cannot list {}: {}", records_directory(), error.message());
+}
 
 std::vector<Result<Record>> read_records(std::optional<JobId> job) {
   const auto paths = list_files(job, record_extension);
@@ -102,8 +102,8 @@ Result<> update_records(JobId job, const StoreEntries& learned) {
   return {};
 }
 
-void remove_expired_logs(const std::string& writer) {
-  const auto paths = list_files({}, "").value_or(std::vector<std::string>());
+void remove_expired_logs(const std::string& writer, std::string_view extension) {
+  const auto paths = list_files({}, extension).value_or(std::vector<std::string>());
   std::set<std::string> open_jobs;
   for (const std::string& path : paths) {
     if (path.ends_with(record_extension)) open_jobs.insert(job_of_file(path));

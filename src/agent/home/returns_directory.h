@@ -7,6 +7,8 @@
 
 namespace ferry::agent::home {
 
+Result<std::vector<std::string>> list_files(std::optional<JobId> job, std::string_view extension);
+
 // One for each job, from those of all its writers. A file that cannot be read is an error in the
 // list.
 std::vector<Result<Record>> read_records(std::optional<JobId> job = {});
@@ -19,6 +21,6 @@ Result<> update_records(JobId job, const StoreEntries& learned);
 
 // Removes that writer's old files of jobs that have no record here. No command does, if it runs on
 // a host with another $FERRY_HOME.
-void remove_expired_logs(const std::string& writer);
+void remove_expired_logs(const std::string& writer, std::string_view extension = "");
 
 }  // namespace ferry::agent::home

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "agent/home/launch_note.h"
 #include "agent/home/real_path_users.h"
 #include "agent/home/store_notes.h"
 #include "base/random.h"
@@ -57,6 +58,8 @@ void Service::begin_job(const protocol::JobSpec& spec, NodeId self, const Author
       std::ignore = catching([&] { return image::local::find_stores(scope); });
     });
   }
+  if (from_launch && needs_launch_note(spec))
+    net::Worker(loop_).run([id = spec.id, self] { strike_from_launch_note(id, {self}); });
   note_nodes(spec);
 }
 

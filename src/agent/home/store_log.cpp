@@ -102,8 +102,7 @@ Result<> append_store_log(JobId job, const std::string& writer, const StoreEntri
 
 void StoreLog::describe_job(const protocol::JobSpec& spec) {
   const std::scoped_lock lock(mutex_);
-  if (!record_)
-    record_ = Record{spec.id, spec.name, spec.nodes, spec.agents, {}, directories_of(spec)};
+  if (!record_) record_ = record_of(spec);
   if (!protocol::ledger::take_later_machines(spec.nodes, record_->nodes)) return;
   if (std::exchange(is_record_written_, false)) start_writing();
 }

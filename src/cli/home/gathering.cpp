@@ -1,7 +1,9 @@
 #include "cli/home/gathering.h"
 
 #include <algorithm>
+#include <numeric>
 
+#include "cli/reach.h"
 #include "scheduler/queue.h"
 
 namespace ferry::cli {
@@ -32,7 +34,7 @@ void Gathering::call_first_nodes() {
   std::vector<NodeId> nodes;
   for (const HolderReport& report : reports_)
     std::ranges::copy(first_nodes_of(report), std::back_inserter(nodes));
-  if (nodes.empty()) return finish();
+  if (nodes.empty() || setting_.only_asks) return finish();
   choose_refuges();
   for (const auto& [holder, refuge] : refuges_) nodes.push_back(refuge);
   call(nodes, [this] { ask_holders([this] { finish(); }); });
@@ -135,6 +137,7 @@ void Gathering::ask_holders(net::Task then) {
     if (has_answered && gather.first_nodes.empty()) continue;
     ++awaited_;
     calls_.at(holders_[index]).ask(gather, [this, &report](NodeCall::Answer answer) {
+      report.has_answered |= answer.has_value();
       if (answer) stores_.merge(answer->stores);
       if (answer) report.outcomes = std::move(answer->outcomes);
       if (!answer) report.failure = answer.error().message;
@@ -147,6 +150,16 @@ void Gathering::ask_holders(net::Task then) {
 
 void Gathering::finish_step() {
   if (awaited_ == 0) next_step_.after(0s, std::exchange(then_, nullptr));
+}
+
+Result<Gathering::Reports> gather_from_all(const CallSetting& setting, StoreTable& stores,
+                                           const std::set<std::string>& must_answer) {
+  std::vector<NodeId> nodes(setting.spec.node_count());
+  std::iota(nodes.begin(), nodes.end(), 0);
+  net::Loop loop;
+  return await<Gathering::Reports>(loop, [&](auto done) {
+    return std::make_shared<Gathering>(loop, setting, stores, nodes, must_answer, done);
+  });
 }
 
 std::set<std::string> nodes_outside_allocation(const protocol::JobSpec& spec,

@@ -45,6 +45,11 @@ class Gathering {
   net::Timer next_step_;
 };
 
+// Runs one for all nodes of the setting, on a loop of its own.
+Result<Gathering::Reports> gather_from_all(const CallSetting& setting,
+                                           protocol::home::StoreTable& stores,
+                                           const std::set<std::string>& must_answer);
+
 // The nodes of a Slurm job that are not in its allocation now. If Slurm does not answer, those
 // that are `known` to be outside.
 std::set<std::string> nodes_outside_allocation(const protocol::JobSpec& spec,

@@ -1,5 +1,6 @@
 #include "cli/home/homecoming.h"
 
+#include "agent/home/launch_note.h"
 #include "agent/home/returns_directory.h"
 #include "base/log.h"
 #include "base/timeouts/home.h"
@@ -45,6 +46,12 @@ int Homecoming::finish(int job_status) {
   record_timer_.cancel();
   note_reports();
   log_->flush();
+  if (agent::home::needs_launch_note(spec_)) {
+    std::ignore = in_time([job = spec_.id] {
+      agent::home::remove_launch_note(job);
+      return Result<>();
+    });
+  }
   const StoreEntries reported = log_->ask(&StoreTable::all);
   if (reported.empty() && job_status == 0 && !has_predecessor_) return job_status;
   const auto on_record = in_time([job = spec_.id] { return agent::home::read_stores(job); });

@@ -16,6 +16,7 @@ struct CallSetting {
   protocol::home::Gather question;  // what is the same for all nodes
   std::set<std::string> outside;    // nodes that count as gone, but whose agents may give files
   std::set<std::string> unstarted;  // nodes on which this command cannot start an agent
+  bool only_asks = false;           // and has no store delivered
 };
 
 class NodeCall {

@@ -3,7 +3,9 @@
 #include <algorithm>
 
 #include "agent/home/returns_directory.h"
+#include "base/log.h"
 #include "base/timeouts/home.h"
+#include "cli/home/recorded_job.h"
 #include "cli/launch/own_host.h"
 #include "cli/reach.h"
 #include "image/local/in_time.h"
@@ -20,16 +22,15 @@ namespace {
 using agent::home::Record;
 using namespace protocol::home;
 
-struct JobOnRecord {
-  Record record;
+struct JobOnRecord : RecordedJob {
   StoreTable stores;
 };
 
 Result<std::vector<JobOnRecord>> read_jobs() {
   std::vector<JobOnRecord> jobs;
-  for (const Result<Record>& record : agent::home::read_records()) {
-    if (record)
-      jobs.push_back({*record, agent::home::read_stores(record->job).value_or(StoreTable())});
+  for (const Result<RecordedJob>& job : read_recorded_jobs()) {
+    if (job)
+      jobs.push_back({*job, agent::home::read_stores(job->record.job).value_or(StoreTable())});
   }
   return jobs;
 }
@@ -139,16 +140,16 @@ bool is_served_by_other_release(const Contact& contact) {
   });
 }
 
-bool is_suspended(const StoreEntry& store) {
+bool is_suspended(JobId job, const std::string& name) {
   return std::ranges::any_of(agent::read_contacts(), [&](const Contact& contact) {
-    const std::optional<NodeId> holder = contact.find_node(store.holder);
-    return contact.credentials.job == store.job && holder && is_stopped(contact, *holder);
+    const std::optional<NodeId> node = contact.find_node(name);
+    return contact.credentials.job == job && node && is_stopped(contact, *node);
   });
 }
 
 JobState state_of(const JobOnRecord& job) {
   if (has_stranded_store(job.stores)) return JobState::over;
-  if (is_suspended(job.stores.owed().front())) return JobState::running;
+  if (is_suspended(job.record.job, job.stores.owed().front().holder)) return JobState::running;
   return state_of_job(job.record.job, job.stores);
 }
 
@@ -167,6 +168,37 @@ bool do_ranks_run_on_holders(const Contact& contact, const StoreTable& stores) {
   return !holders.empty() && std::ranges::all_of(holders, [&](std::optional<NodeId> holder) {
     return holder && ping(contact, {*holder}).value_or(protocol::Serving()).has_running_rank;
   });
+}
+
+// The stores stay where they are, since the new job's input may have been staged already.
+Result<> ask_nodes(JobOnRecord& job, JobState state) {
+  const Record& record = job.record;
+  CallSetting setting = FERRY_TRY(plan_calls(record, {}));
+  setting.only_asks = true;
+  setting.question = {.job = record.job, .directories = record.directories};
+  Gathering::Reports reports = FERRY_TRY(gather_from_all(setting, job.stores, {}));
+  for (HolderReport& report : reports) {  // a holder tells of a loss only once
+    report.failure.reset();
+    std::erase_if(report.outcomes,
+                  [](const Outcome& each) { return each.kind != Outcome::Kind::lost; });
+  }
+  for (const std::string& line : judge(reports, {}, Detail::surprises).lines) say("{}", line);
+  if (state != JobState::over) return {};
+  FERRY_TRY(agent::home::update_records(record.job, job.stores.all()));
+  return note_answers(record, still_unheard(job, reports), job.stores);
+}
+
+// For a job that has ended with no launcher, on nodes that have their own $FERRY_HOME.
+Result<> complete_record(JobOnRecord& job, const FirstHosts& first) {
+  if (!job.unheard) return {};
+  std::vector<NodeId> nodes = nodes_among(first, job.record);
+  if (check_against(job, first))
+    std::erase_if(nodes, [&](NodeId node) { return std::ranges::count(*job.unheard, node) == 0; });
+  if (nodes.empty()) return {};
+  const JobState state = state_of_job(job.record.job, job.stores);
+  if (state == JobState::running || is_suspended(job.record.job, job.record.nodes[nodes[0]].name))
+    return {};
+  return ask_nodes(job, state);
 }
 
 }  // namespace
@@ -191,7 +223,7 @@ JobState state_of_job(JobId job, const StoreTable& stores) {
 
 std::string describe_doubt(const Record& record) {
   return fmt::format(
-      "job {0} has lost touch with ranks that have moved, so the local files of their first nodes "
+      "job {0} has lost touch with some ranks, so the local files of its first nodes "
       "may be outdated. If it will not go on, "
       "run `ferry stop --job {1}`, and then `ferry recover`",
       record.name, agent::format_job_id(record.job));
@@ -226,10 +258,12 @@ std::string find_waiting_store() {
 
 // A file server that hangs must not cost the job.
 Result<> check_up_to_date(const protocol::JobSpec& spec) {
-  const auto jobs = image::local::in_time([] { return read_jobs(); });
+  auto jobs = image::local::in_time([] { return read_jobs(); });
   if (!jobs || jobs->empty()) return {};
   const FirstHosts first = find_first_hosts(spec);
-  for (const JobOnRecord& job : *jobs) {
+  for (JobOnRecord& job : *jobs) {
+    if (const Result<> asked = complete_record(job, first); !asked)
+      say("job {} may have left outdated files: {}", job.record.name, asked.error().message);
     Result<> checked = check_against(job, first);
     if (checked) checked = check_gone_nodes(job, spec.agents);
     const JobState state = checked ? JobState::running : state_of(job);

@@ -3,12 +3,14 @@
 #include "agent/contact.h"
 #include "agent/daemon/cpu_survey.h"
 #include "agent/daemon/offering.h"
+#include "agent/home/launch_note.h"
 #include "agent/kept_release.h"
 #include "base/log.h"
 #include "cli/launch/ended_steps.h"
 #include "cli/launch/node_addresses.h"
 #include "cli/launch/own_host.h"
 #include "cli/launch/reminders.h"
+#include "image/local/in_time.h"
 #include "scheduler/steps.h"
 
 namespace ferry::cli {
@@ -49,6 +51,11 @@ Result<> Launch::start_agents_and_ranks() {
   log_info("launch: every node has accepted the job");
   FERRY_TRY(agent::write_contact({spec_.name, credentials_, spec_.nodes}));
   duty_ = note_launchers_host(spec_);
+  if (agent::home::needs_launch_note(spec_)) {
+    const Result<> noted =
+        image::local::in_time([spec = spec_] { return agent::home::write_launch_note(spec); });
+    if (!noted) log_warning("files: `ferry recover` may need --host: {}", noted.error().message);
+  }
   offering.start();
   return {};
 }

@@ -10,6 +10,7 @@ struct HolderReport {
   std::string holder;
   std::optional<std::string> failure;  // why the node could not be asked
   std::vector<Outcome> outcomes;
+  bool has_answered = false;
 };
 
 struct Verdict {

@@ -15,3 +15,17 @@ must_not_restart_from_old_file() {
   ((RECOVER_STATUS != 0)) || [[ $(at_home) == "day 18" ]] || fail "recover exited 0 with \"$(at_home)\" at home: $SAID"
   ok
 }
+
+# As leave_store, but no two hosts share their records, unless it is a control run, and the launcher is killed before the drain.
+leave_unwatched_store() {
+  local node
+  "${AS[@]}" mkdir -p -m 700 "$FERRY_HOME" "$FERRY_HOME/returns"
+  control || for node in $N0 $N1; do inside $node mount -t tmpfs -o uid=$OWNER,mode=700 own "$FERRY_HOME/returns"; done
+  on $N0 'mkdir run; echo "day 0" >run/restart; sync -f .'
+  start_job -n 1 --spares 1 --rejoin manual
+  rank 0 true
+  kill -KILL $JOB
+  job_runs() { :; }
+  must_drain $N0
+  rank 0 'echo "day 18" >restart; sync -f .'
+}
