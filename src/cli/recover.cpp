@@ -6,6 +6,7 @@
 #include <numeric>
 
 #include "agent/home/returns_directory.h"
+#include "agent/home/store_log.h"
 #include "base/hostlist.h"
 #include "cli/home/outdated_nodes.h"
 #include "cli/home/recorded_job.h"
@@ -45,11 +46,12 @@ Result<Record> record_from_options(const Options& options) {
 }
 
 // Whether the job's files are this command's business. `all_well` becomes false if they should be.
-bool is_due(const RecordedJob& job, bool is_named, bool& all_well) {
+bool is_due(RecordedJob& job, bool is_named, bool& all_well) {
   const Result<StoreTable> stores = agent::home::read_stores(job.record.job);
   const JobState state = state_of_job(job.record.job, stores.value_or(StoreTable()));
   const bool may_owe = job.unheard || !stores || !stores->owed().empty();
-  if (state == JobState::over) return true;
+  job.is_served = state != JobState::over;
+  if (state == JobState::over || (state == JobState::ending && may_owe)) return true;
   if (state == JobState::in_doubt && may_owe) {
     say("{}", describe_doubt(job.record));
   } else {
@@ -63,7 +65,7 @@ bool is_due(const RecordedJob& job, bool is_named, bool& all_well) {
 
 std::vector<RecordedJob> find_jobs(const std::string& name, bool& all_well) {
   std::vector<RecordedJob> ended;
-  for (const Result<RecordedJob>& job : read_recorded_jobs()) {
+  for (Result<RecordedJob>& job : read_recorded_jobs()) {
     all_well &= job.has_value();
     if (!job) say("{}", job.error().message);
     if (job &&
@@ -177,13 +179,12 @@ Result<bool> account_for_first_nodes(const RecordedJob& job, const CallSetting& 
 // All nodes are asked, since they may not share this host's records. Returns whether all is well.
 Result<bool> recover(const Options& options, const RecordedJob& job) {
   const Record& record = job.record;
-  CallSetting setting = FERRY_TRY(plan_calls(record, options.launch));
-  setting.question = FERRY_TRY(plan_question(options, record));
+  const Gather question = FERRY_TRY(plan_question(options, record));
+  CallSetting setting = FERRY_TRY(plan_calls(job, options.launch, question));
   std::set<std::string> named;
   for (const protocol::NodeSpec& node : record.nodes) {
     if (options.names_nodes()) named.insert(node.name);
   }
-  const Gather& question = setting.question;
   StoreTable stores = in_scope(FERRY_TRY(agent::home::read_stores(question.job)), question, named);
   setting.question.heirs = find_places(record, stores.all()).spares;
   const Gathering::Reports reports = FERRY_TRY(gather_from_all(setting, stores, named));
@@ -194,7 +195,10 @@ Result<bool> recover(const Options& options, const RecordedJob& job) {
     say("no node holds files of {}", record.job != 0 ? "job " + record.name : "an ended job");
   if (!verdict.is_complete) say("if a node will never be back, say so with --gone NODE");
   note_heirs(record, stores.all(), verdict.heirs);
-  FERRY_TRY(update_records(record, stores.all()));
+  // The logs stay for the launcher, since the reports that it gets are older than these receipts.
+  FERRY_TRY(job.is_served ? agent::home::append_store_log(record.job, agent::home::command_writer,
+                                                          stores.all())
+                          : update_records(record, stores.all()));
   return FERRY_TRY(account_for_first_nodes(job, setting, reports, stores)) && verdict.is_good();
 }
 

@@ -240,11 +240,13 @@ Inbox::OnDone Service::answer_to(const CallerPointer& caller) {
 
 void Service::gather(const CallerPointer& caller, const Gather& question) {
   const auto job_here = jobs_.find(caller->authority.credentials.job);
-  const bool has_stores = job_here != jobs_.end() && job_here->second.is_brought_back;
-  if (job_here != jobs_.end() && !job_here->second.has_ended && !has_stores)
+  const bool has_handed_in =
+      job_here != jobs_.end() && (job_here->second.is_brought_back ||
+                                  (question.precedes_launcher && job_here->second.is_still));
+  if (job_here != jobs_.end() && !job_here->second.has_ended && !has_handed_in)
     return caller->line->send(Refused{"its agent has not finished the job"});
   // An earlier agent of this node may have left the store of ranks that had exited.
-  const bool searches = !(has_stores && job_here->second.from_launch);
+  const bool searches = !(has_handed_in && job_here->second.from_launch);
   caller->question = question;
   outbox_.run({caller->authority, caller->self, question, true, searches,
                [this, weak = std::weak_ptr(caller), job = question.job](const Result<>& searched) {
@@ -260,7 +262,7 @@ void Service::gather(const CallerPointer& caller, const Gather& question) {
 
 void Service::drop(const CallerPointer& caller) {
   if (caller->stream) caller->stream->cancel();
-  if (const auto& question = caller->question) {
+  if (const auto& question = caller->question; question && !question->precedes_launcher) {
     outbox_.forget_done(question->job);
     if (question->job && knows(*question->job)) jobs_.at(*question->job).was_asked = true;
   }

@@ -173,9 +173,9 @@ bool do_ranks_run_on_holders(const Contact& contact, const StoreTable& stores) {
 // The stores stay where they are, since the new job's input may have been staged already.
 Result<> ask_nodes(JobOnRecord& job, JobState state) {
   const Record& record = job.record;
-  CallSetting setting = FERRY_TRY(plan_calls(record, {}));
+  const Gather question{.job = record.job, .directories = record.directories};
+  CallSetting setting = FERRY_TRY(plan_calls(job, {}, question));
   setting.only_asks = true;
-  setting.question = {.job = record.job, .directories = record.directories};
   Gathering::Reports reports = FERRY_TRY(gather_from_all(setting, job.stores, {}));
   for (HolderReport& report : reports) {  // a holder tells of a loss only once
     report.failure.reset();
@@ -198,6 +198,7 @@ Result<> complete_record(JobOnRecord& job, const FirstHosts& first) {
   const JobState state = state_of_job(job.record.job, job.stores);
   if (state == JobState::running || is_suspended(job.record.job, job.record.nodes[nodes[0]].name))
     return {};
+  job.is_served = state == JobState::ending;  // until then, its own agents refuse
   return ask_nodes(job, state);
 }
 

@@ -9,6 +9,7 @@
 #include "agent/root_key.h"
 #include "base/random.h"
 #include "cli/launch/plan.h"
+#include "cli/reach.h"
 #include "scheduler/allocation.h"
 #include "scheduler/cluster.h"
 
@@ -40,10 +41,22 @@ Result<net::Key> find_root_key(const Record& record, const RunOptions& given) {
               file);
 }
 
+// They have the locks of their stores, and take no other key.
+Result<> use_agents_of(JobId job, CallSetting& setting) {
+  for (const Contact& contact : agent::read_contacts()) {
+    if (contact.credentials.job != job) continue;
+    setting.credentials = FERRY_TRY(with_key(contact)).credentials;
+    setting.has_agents = true;
+  }
+  return {};
+}
+
 }  // namespace
 
 // The job's key is not kept, so the agents serve this command as they would a new job.
-Result<CallSetting> plan_calls(const Record& record, const RunOptions& given) {
+Result<CallSetting> plan_calls(const RecordedJob& job, const RunOptions& given,
+                               protocol::home::Gather question) {
+  const Record& record = job.record;
   CallSetting setting{{.id = random_number(), .nodes = record.nodes, .agents = record.agents}};
   AgentOptions& agents = setting.spec.agents;
   if (!given.ssh.empty()) agents.ssh = given.ssh;
@@ -54,6 +67,9 @@ Result<CallSetting> plan_calls(const Record& record, const RunOptions& given) {
       setting.has_agents ? FERRY_TRY(find_root_key(record, given)) : net::Key::random();
   setting.credentials = {setting.spec.id, root.for_job(setting.spec.id)};
   setting.permit = root.permit_for(setting.spec.id);
+  setting.question = std::move(question);
+  setting.question.precedes_launcher = job.is_served;
+  if (job.is_served && !setting.has_agents) FERRY_TRY(use_agents_of(record.job, setting));
   return setting;
 }
 

@@ -11,13 +11,15 @@ struct RecordedJob {
   agent::home::Record record;
   // If it has a launch note: the first nodes whose files may have left with no record here.
   std::optional<std::vector<NodeId>> unheard;
+  bool is_served = false;  // some of its agents are known to be left
 };
 
 // A record that cannot be read is an error in the list. It blocks.
 std::vector<Result<RecordedJob>> read_recorded_jobs();
 
-// All but the question. `given` may name another ssh, launcher or key than the job's.
-Result<CallSetting> plan_calls(const agent::home::Record& record, const RunOptions& given);
+// `given` may name another ssh, launcher or key than the job's.
+Result<CallSetting> plan_calls(const RecordedJob& job, const RunOptions& given,
+                               protocol::home::Gather question);
 
 // For a job with a launch note, once the logs have what its nodes have answered.
 Result<> note_answers(const agent::home::Record& record, const std::vector<NodeId>& unheard,

@@ -143,6 +143,7 @@ struct Gather {
   std::optional<FirstNode> refuge;
   std::string record_trouble;  // why no receipt can be put on record, so that all stores must stay
   std::vector<std::string> heirs;  // spares that take a gone node's place if they get its files
+  bool precedes_launcher = false;  // which must still hear of the outcomes
 
   bool covers(JobId other) const {
     return job ? other == *job : std::ranges::count(running_jobs, other) == 0;
