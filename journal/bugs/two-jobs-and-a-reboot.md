@@ -1,13 +1,13 @@
-# After a reboot, another job's outdated duplicate is called the job's
+# After a reboot, another job's outdated duplicate was called the job's
 
 **Symptom.** Two jobs were drained from one node, which rebooted with its disk intact. One ended with 125, and its stale duplicate of the other's file was kept beside that file.
 
-**Cause.** A node with a new agent cannot tell a file that the other job has brought home from input that a prolog has staged again, so it keeps both.
+**Cause.** A node with a new agent could not tell a file that the other job had brought home from input that a prolog had staged again, so it kept both.
 
-**Fix.** None yet, and none was built. The node would have to remember what each job has brought home, across agents. No version is lost.
+**Fix.** A first node notes the files that a return has replaced, beside the record of each other job that has left it. Such a job gives up its version if it has only carried that, and the node still has the other's later one.
 
-**Cost.** None.
+**Cost.** A return that replaces files reads the node's logs in `$FERRY_HOME`, and writes a file there for each other job that is away.
 
-**Test.** `returns/two-jobs-and-a-reboot`, which is expected to fail.
+**Test.** `returns/two-jobs-and-a-reboot`.
 
 **Found by.** An independent tester (a model).

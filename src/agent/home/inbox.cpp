@@ -1,8 +1,9 @@
 #include "agent/home/inbox.h"
 
 #include "agent/hold_point.h"
-#include "agent/home/record.h"
+#include "agent/home/returns_directory.h"
 #include "agent/home/traces.h"
+#include "image/local/in_time.h"
 #include "image/local/paths.h"
 
 namespace ferry::agent::home {
@@ -51,6 +52,20 @@ void add_notes(const std::string& root, const Plan& plan, Summary& summary) {
   summary.unproven_roots.push_back(root);
 }
 
+Inbox::Address with_news(Inbox::Address address) {
+  constexpr const char* subject = ".news";
+  address.news_prefix = record_path(address.job, address.first_node, subject);
+  address.find_others_news_prefixes = [own = address.job, node = address.first_node] {
+    std::vector<std::string> prefixes;
+    const auto away = image::local::in_time([node] { return find_jobs_away_from(node); });
+    for (const JobId job : away.value_or(std::set<JobId>())) {
+      if (job != own) prefixes.push_back(record_path(job, node, subject));
+    }
+    return prefixes;
+  };
+  return address;
+}
+
 }  // namespace
 
 Summary summarize(const image::home::Recipient::Plans& plans) {
@@ -84,13 +99,13 @@ void Inbox::run(Work work, OnDone done) {
 }
 
 void Inbox::receive(Address address, std::shared_ptr<Stream> stream, OnDone done) {
-  run([address = std::move(address), stream = std::move(stream)](
+  run([address = with_news(std::move(address)), stream = std::move(stream)](
           auto& recipient) { return recipient.receive(address, *stream).map(summarize); },
       std::move(done));
 }
 
 void Inbox::take(Address address, std::shared_ptr<const image::home::Parcel> parcel, OnDone done) {
-  run([address = std::move(address), parcel = std::move(parcel)](
+  run([address = with_news(std::move(address)), parcel = std::move(parcel)](
           auto& recipient) { return recipient.take(address, *parcel).map(summarize); },
       std::move(done));
 }

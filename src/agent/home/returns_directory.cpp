@@ -89,6 +89,16 @@ Result<StoreTable> read_stores(std::optional<JobId> job) {
   return table;
 }
 
+Result<std::set<JobId>> find_jobs_away_from(const std::string& node) {
+  std::set<JobId> jobs;
+  for (const std::string& path : FERRY_TRY(list_files({}, '.' + node + store_log_extension))) {
+    for (const StoreEntry& entry : read_store_log(path).value_or(StoreEntries())) {
+      if (entry.first_node == node) jobs.insert(entry.job);
+    }
+  }
+  return jobs;
+}
+
 // The records go before the logs, since a part of the logs would show stores as open again.
 Result<> update_records(JobId job, const StoreEntries& learned) {
   StoreTable table = FERRY_TRY(read_stores(job));

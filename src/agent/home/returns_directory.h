@@ -16,6 +16,9 @@ std::vector<Result<Record>> read_records(std::optional<JobId> job = {});
 // Of that job, or of all.
 Result<StoreTable> read_stores(std::optional<JobId> job);
 
+// Those whose files have left the node, by its own log. They may have come back since.
+Result<std::set<JobId>> find_jobs_away_from(const std::string& node);
+
 // Adds what a command has learned. If no store of the job is open then, all its files go.
 Result<> update_records(JobId job, const StoreEntries& learned);
 

@@ -5,6 +5,7 @@
 #include "base/log.h"
 #include "image/home/history_file.h"
 #include "image/home/neighbours.h"
+#include "image/home/news.h"
 #include "image/home/store_marks.h"
 #include "image/local/changes.h"
 #include "image/local/loans.h"
@@ -241,7 +242,13 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
   // A machine that has replaced the first node has files of its own.
   if (address.first_node != record.home_node) circumstances.site = Site::foreign;
   const bool is_first_node = circumstances.site != Site::foreign;
-  Plan plan = FERRY_TRY(merge_into(record.root, versions, circumstances, supply));
+  const bool shares_news = is_first_node && !address.news_prefix.empty();
+  std::optional<Versions> rest;
+  if (shares_news && circumstances.site == Site::regained)
+    rest = heed_news(address.news_prefix, record.root, versions);
+  Plan plan = FERRY_TRY(merge_into(record.root, rest ? *rest : versions, circumstances, supply));
+  if (shares_news)
+    leave_news(address.find_others_news_prefixes, record.root, versions, plan.history.written);
   history = std::move(plan.history);
   if (is_first_node) own_output = history.written;
   return plan;

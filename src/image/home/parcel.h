@@ -32,6 +32,9 @@ class Recipient {
     std::string first_node;
     Tenure tenure;
     std::string history_prefix;  // see history_path(); empty if the group has no other copy
+    // Likewise, for what one job brings home while another is away from the same first node.
+    std::string news_prefix;  // this job's
+    std::function<std::vector<std::string>()> find_others_news_prefixes;
   };
   using Plans = std::map<std::string, Plan>;  // by root; all carried out and durable
 

@@ -1,0 +1,43 @@
+#include "image/home/news.h"
+
+#include "image/home/history_file.h"
+#include "image/home/planning.h"
+#include "image/local/changes.h"
+#include "image/local/paths.h"
+
+namespace ferry::image::home {
+
+void leave_news(const FindPrefixes& of_other_jobs, const std::string& root,
+                const Versions& versions, FileStates written) {
+  std::erase_if(written, [&](const auto& file) {
+    return is_directory(&file.second) || !versions.before.contains(file.first);
+  });
+  if (written.empty()) return;
+  for (const std::string& prefix : of_other_jobs()) {
+    const std::string path = history_path(prefix, "", root);
+    History news{.written = written};
+    news.written.merge(load_history(path).written);
+    save_history(path, news);
+  }
+}
+
+std::optional<Versions> heed_news(const std::string& prefix, const std::string& root,
+                                  const Versions& versions) {
+  std::optional<Versions> rest;
+  const History news = load_history(history_path(prefix, "", root));
+  for (const auto& [path, later] : news.written) {
+    const FileState* before = find(versions.before, path);
+    const FileState* after = find(versions.after, path);
+    if (before == nullptr || after == nullptr || is_directory(after) ||
+        !is_unchanged(*before, *after) || later.modified < after->modified)
+      continue;
+    const auto here = local::read_state(local::joined(root, path)).value_or(std::nullopt);
+    if (!here || !have_equal_contents(*here, later)) continue;
+    if (!rest) rest = versions;
+    rest->before.erase(path);
+    rest->after.erase(path);
+  }
+  return rest;
+}
+
+}  // namespace ferry::image::home

@@ -1,0 +1,20 @@
+// Two jobs from one node carry each other's files. A new agent of that node could not tell what one
+// has brought home from input that a prolog has staged again, so that is noted for the other.
+// A prefix is as for history_path().
+#pragma once
+
+#include "image/home/plan.h"
+
+namespace ferry::image::home {
+
+using FindPrefixes = std::function<std::vector<std::string>()>;
+
+void leave_news(const FindPrefixes& of_other_jobs, const std::string& root,
+                const Versions& versions, FileStates written);
+
+// Without the files that the group has only carried, and of which the node has another job's later
+// version. Nothing if there are none.
+std::optional<Versions> heed_news(const std::string& prefix, const std::string& root,
+                                  const Versions& versions);
+
+}  // namespace ferry::image::home
