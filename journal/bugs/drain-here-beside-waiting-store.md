@@ -5,9 +5,10 @@
 **Cause.** A host's duties are marks of living processes, and the agent had left.
 
 **Fix.** The command also reads the record of stores. A search of the disks was rejected, since hosts that share a disk would object for each other.
+Root's command cannot find other users' records, and so at first still missed their stores. A holder now leaves a link to each used store in `/run/lock`, or without that in `/tmp` once the store waits.
 
-**Cost.** It reads `$FERRY_HOME/returns`. Root's command still misses the stores of other users.
+**Cost.** It reads `$FERRY_HOME/returns`. Any user can make root's command fail by such a link, as by a false duty. The links last for one boot.
 
-**Test.** `returns/drain-here-beside-waiting-store`.
+**Test.** `returns/drain-here-beside-waiting-store`, `returns/drain-here-beside-users-store`.
 
 **Found by.** An independent tester (a model).

@@ -1,6 +1,7 @@
 #include "agent/home/receipts.h"
 
 #include "agent/hold_point.h"
+#include "agent/home/store_links.h"
 #include "agent/home/store_notes.h"
 #include "base/timeouts/home.h"
 #include "image/home/store_marks.h"
@@ -38,6 +39,7 @@ Result<> act_on_receipt(StoreLog& log, const local::Store& store,
 void prepare_to_wait(const Parcel& parcel, bool is_left_alone) {
   for (const image::home::SurveyedRoot& root : parcel) {
     std::ignore = image::home::write_inventory(root.stored, root.versions.after);
+    link_store(root.stored.directory, true);
     if (is_left_alone && !root.is_settled)
       image::home::set_access_times(root.stored, root.versions.after,
                                     unix_time() + timeouts::home_store_wait);

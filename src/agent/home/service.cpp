@@ -4,6 +4,7 @@
 
 #include "agent/home/launch_note.h"
 #include "agent/home/real_path_users.h"
+#include "agent/home/store_links.h"
 #include "agent/home/store_notes.h"
 #include "base/random.h"
 #include "base/timeouts/home.h"
@@ -18,7 +19,9 @@ namespace {
 
 void note_use(StoreLog& log, const image::local::Store& store) {
   for (const image::local::StoredRoot& root : store.roots()) {
-    if (!root.record.was_unused || store.is_still_empty(root)) continue;
+    if (root.record.was_unused && store.is_still_empty(root)) continue;
+    link_store(root.directory, false);
+    if (!root.record.was_unused) continue;
     StoreEntry entry = entry_of(root, log.writer(), StoreStage::live);
     entry.was_used = true;
     log.note({entry});

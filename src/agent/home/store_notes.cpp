@@ -1,5 +1,6 @@
 #include "agent/home/store_notes.h"
 
+#include "agent/home/store_links.h"
 #include "image/local/left_stores.h"
 
 namespace ferry::agent::home {
@@ -60,6 +61,7 @@ Result<> discard(StoreLog& log, const local::Store& store,
   log.flush();
   Result<> removed = store.remove_roots(roots);
   if (removed) note_roots(log, roots, StoreStage::removed);
+  for (const local::StoredRoot& root : roots) unlink_store(root.directory);
   log.flush();
   return removed;
 }

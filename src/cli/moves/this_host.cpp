@@ -6,6 +6,7 @@
 
 #include "agent/daemon/closed_host.h"
 #include "agent/daemon/drained_boot.h"
+#include "agent/home/store_links.h"
 #include "agent/host_duty.h"
 #include "base/timeouts/commands.h"
 #include "cli/home/outdated_nodes.h"
@@ -62,6 +63,7 @@ bool give(const agent::HostOrder& order, std::string_view state, Summary& summar
 void add_duties(Summary& summary) {
   auto duties = agent::find_host_duties();
   if (!duties) return summary.add_failure(duties.error().message);
+  if (duties->empty() && geteuid() == 0) duties = agent::home::find_stores_of_other_users();
   if (duties->empty()) {
     std::string waiting = find_waiting_store();
     if (waiting.empty()) return;
