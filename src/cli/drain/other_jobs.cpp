@@ -8,6 +8,7 @@
 #include "base/timeouts/commands.h"
 #include "cli/launch/own_host.h"
 #include "cli/moves/dispatch.h"
+#include "cli/other_release.h"
 #include "cli/status/inquiry.h"
 #include "protocol/ledger/holds.h"
 
@@ -144,8 +145,17 @@ Result<> lift_rolls_hold(const HeldNode& held) {
   return {};
 }
 
+Result<std::string> why_other_release_needs(const Contact& job, NodeId node, Instant limit) {
+  const std::string reason = job.nodes[node].why_it_must_stay_on();
+  if (!reason.empty()) return fmt::format("job {} needs it: {}", job.name, reason);
+  if (FERRY_TRY(is_drained_in_other_release(job, node, limit))) return "";
+  return fmt::format("job {0} has an agent there; drain it with --job {0} too", job.name);
+}
+
 // Empty if the job can do without the node.
 Result<std::string> why_it_needs(const SharedNode& shared, Instant limit, bool is_dry_run) {
+  if (is_of_other_release(*shared.job))
+    return why_other_release_needs(*shared.job, shared.theirs, limit);
   const Contact job = FERRY_TRY(with_key(*shared.job, limit));
   if (FERRY_TRY(fetch_spec(job, limit)).agents.launcher == protocol::Launcher::stand_in) return "";
   const std::string reason = job.nodes[shared.theirs].why_it_must_stay_on();
@@ -310,7 +320,12 @@ std::map<NodeId, std::string> find_needs_of_other_jobs(const Contact& own,
       started_here.push_back(&job);
   }
   limit = std::max(limit, Clock::now() + timeouts::abort_after_timeout / 2);
-  for (const Contact* job : those_that_answer(started_here, limit)) {
+  std::vector<const Contact*> live = those_that_answer(started_here, limit);
+  std::ranges::copy_if(started_here, std::back_inserter(live), [limit](const Contact* job) {
+    return is_served_by_other_release(
+        *job, std::max(limit, Clock::now() + timeouts::abort_after_timeout / 2));
+  });
+  for (const Contact* job : live) {
     for (const NodeId node : nodes) {
       if (started_at(*job, node)) needs[node] = describe_launchers_need(job->name);
     }

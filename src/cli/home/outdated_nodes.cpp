@@ -7,13 +7,12 @@
 #include "base/timeouts/home.h"
 #include "cli/home/recorded_job.h"
 #include "cli/launch/own_host.h"
-#include "cli/reach.h"
+#include "cli/other_release.h"
 #include "image/local/in_time.h"
 #include "image/local/left_stores.h"
 #include "net/name_cache.h"
 #include "net/socket.h"
 #include "protocol/home/store_life.h"
-#include "protocol/release.h"
 #include "scheduler/allocation.h"
 
 namespace ferry::cli {
@@ -127,17 +126,6 @@ bool is_stopped(const Contact& contact, NodeId node) {
   const auto reached =
       await<Reached>(loop, [&](auto done) { return reach_agent(loop, contact, {node}, done); });
   return !reached && reached.error().error_number == ETIMEDOUT;
-}
-
-// Its agents can only refuse this release's calls.
-bool is_served_by_other_release(const Contact& contact) {
-  if (contact.release == protocol::release_name()) return false;
-  return std::ranges::any_of(contact.all_nodes(), [&](NodeId node) {
-    net::Loop loop;
-    const auto reached =
-        await<Reached>(loop, [&](auto done) { return reach_agent(loop, contact, {node}, done); });
-    return !reached && reached.error().error_number == EPROTONOSUPPORT;
-  });
 }
 
 bool is_suspended(JobId job, const std::string& name) {

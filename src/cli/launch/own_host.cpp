@@ -85,6 +85,11 @@ bool was_launched_at(JobId job, const std::string& ip) {
   return std::ranges::any_of(split(text, "\n"), [&](std::string_view line) { return line == ip; });
 }
 
+bool was_launched_here(JobId job) {
+  return std::ranges::any_of(own_ips(),
+                             [job](const std::string& ip) { return was_launched_at(job, ip); });
+}
+
 // A job without spares may never be drained, and mpirun would say nothing.
 void warn_of_launchers_host(const protocol::JobSpec& spec) {
   if (spec.native || !spec.first_ranks_on(spec.node_count() - 1).empty()) return;

@@ -21,6 +21,7 @@ void mark_launchers_host(std::span<protocol::NodeSpec> nodes);
 [[nodiscard]] agent::HostDuty note_launchers_host(const protocol::JobSpec& spec);
 std::string describe_launchers_need(const std::string& job);
 bool was_launched_at(JobId job, const std::string& ip);
+bool was_launched_here(JobId job);
 
 void warn_of_launchers_host(const protocol::JobSpec& spec);
 

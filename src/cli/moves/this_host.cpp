@@ -11,7 +11,10 @@
 #include "base/timeouts/commands.h"
 #include "cli/home/outdated_nodes.h"
 #include "cli/launch/launchers.h"
+#include "cli/launch/own_host.h"
 #include "cli/moves/host_orders.h"
+#include "cli/other_release.h"
+#include "image/local/in_time.h"
 
 namespace ferry::cli {
 namespace {
@@ -59,15 +62,32 @@ bool give(const agent::HostOrder& order, std::string_view state, Summary& summar
   return false;
 }
 
+// One of ferry 0.2 has no duty. On a node of its job, that node's agent speaks for it.
+std::string find_older_launcher() {
+  const auto jobs = image::local::in_time([]() -> Result<std::vector<Contact>> {
+    std::vector<Contact> contacts = agent::read_contacts();
+    std::erase_if(contacts, [](const Contact& job) {
+      return !is_of_other_release(job) || !was_launched_here(job.credentials.job) ||
+             !nodes_on_this_host(job.nodes).empty();
+    });
+    return contacts;
+  });
+  for (const Contact& job : jobs.value_or(std::vector<Contact>())) {
+    if (is_served_by_other_release(job, soon())) return describe_launchers_need(job.name);
+  }
+  return "";
+}
+
 // A launcher has no drain socket, and a node that has answered early may have been opened since.
 void add_duties(Summary& summary) {
   auto duties = agent::find_host_duties();
   if (!duties) return summary.add_failure(duties.error().message);
   if (duties->empty() && geteuid() == 0) duties = agent::home::find_stores_of_other_users();
   if (duties->empty()) {
-    std::string waiting = find_waiting_store();
-    if (waiting.empty()) return;
-    duties->push_back({geteuid(), std::move(waiting)});
+    std::string need = find_waiting_store();
+    if (need.empty()) need = find_older_launcher();
+    if (need.empty()) return;
+    duties->push_back({geteuid(), std::move(need)});
   }
   const auto& [user, reason] = duties->front();
   summary.add_must_stay_on(

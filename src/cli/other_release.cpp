@@ -1,0 +1,42 @@
+#include "cli/other_release.h"
+
+#include <algorithm>
+
+#include "base/installation.h"
+#include "base/json.h"
+#include "net/run_program.h"
+#include "protocol/release.h"
+
+namespace ferry::cli {
+
+bool is_of_other_release(const Contact& job) {
+  return !job.release.empty() && job.release != protocol::release_name();
+}
+
+// A silent node gets only half of the time that is left.
+bool is_served_by_other_release(const Contact& job, Instant limit) {
+  return is_of_other_release(job) && std::ranges::any_of(job.all_nodes(), [&](NodeId node) {
+           const Instant halfway = limit == never ? never : limit - (limit - Clock::now()) / 2;
+           net::Loop loop;
+           const auto reached = await<Reached>(
+               loop, [&](auto done) { return reach_agent(loop, job, {node}, done, halfway); });
+           return !reached && reached.error().error_number == EPROTONOSUPPORT;
+         });
+}
+
+Result<bool> is_drained_in_other_release(const Contact& job, NodeId node, Instant limit) try {
+  net::Loop loop;
+  net::Timer patience(loop);
+  const std::string text = FERRY_TRY(await<std::string>(loop, [&](auto done) {
+    patience.at(limit, [done] { done(fail("its release of ferry does not answer")); });
+    return net::run_program(
+        loop,
+        {own_executable(), "status", "--json", "--job", agent::format_job_id(job.credentials.job)},
+        done);
+  }));
+  return Json::parse(text).at("nodes").at(node).at("state") == "drained";
+} catch (const Json::exception& error) {
+  return fail("cannot read its status: {}", error.what());
+}
+
+}  // namespace ferry::cli
