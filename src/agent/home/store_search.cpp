@@ -1,6 +1,10 @@
 #include "agent/home/store_search.h"
 
+#include <fcntl.h>
+#include <sys/stat.h>
+
 #include <algorithm>
+#include <filesystem>
 
 #include "agent/contact.h"
 #include "agent/home/returns_directory.h"
@@ -8,6 +12,7 @@
 #include "image/home/store_marks.h"
 #include "image/local/in_time.h"
 #include "image/local/left_stores.h"
+#include "image/local/paths.h"
 
 namespace ferry::agent::home {
 namespace {
@@ -72,6 +77,41 @@ void add_failed_directories(const Search& search, Findings& findings) {
   }
 }
 
+// An empty directory on the way to it is no mount. A sticky one is a /tmp that a boot has cleared.
+bool is_under_bare_mount_point(const std::string& directory) {
+  return local::in_time([directory]() -> Result<bool> {
+           std::string path = directory;
+           while (path.starts_with('/') && local::is_absent(path)) path = local::directory_of(path);
+           struct statx nearest{};
+           std::error_code unreadable;
+           return std::filesystem::is_empty(path, unreadable) &&
+                  statx(AT_FDCWD, path.c_str(), 0, STATX_MODE, &nearest) == 0 &&
+                  (nearest.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0 &&
+                  (nearest.stx_mode & S_ISVTX) == 0;
+         })
+      .value_or(false);
+}
+
+// A record of ferry 0.2 names directories and no stores, so the first store that is found stands
+// for the whole copy. One more entry stands for the rest, while a disk seems not to be mounted.
+void add_rest_of_unlisted_copy(const StoreEntry& copy, const Search& search,
+                               const StoreTable& table, Findings& findings) {
+  StoreEntry rest = at_stage(copy, StoreStage::live);
+  rest.copy = 1;
+  std::vector<std::string> directories = search.gather.directories;
+  for (const StoreEntry& store : table.all()) {  // a root may be empty since its store went home
+    std::erase_if(directories, [&](const std::string& directory) {
+      return !store.is_whole_copy() && store.holder == search.self &&
+             local::is_within(directory, local::directory_of(store.path));
+    });
+  }
+  const auto bare = std::ranges::find_if(directories, is_under_bare_mount_point);
+  if (bare == directories.end())
+    return findings.stores.push_back({at_stage(rest, StoreStage::removed), Sighting::absent});
+  findings.stores.push_back(
+      {table.latest(rest), Sighting::disk_absent, "no disk is mounted for " + *bare});
+}
+
 }  // namespace
 
 local::Scope scope_of_search(std::vector<std::string> directories) {
@@ -99,6 +139,11 @@ Result<Findings> search_stores(const Search& search) {
     }
   }
   if (!search.gather.job) add_failed_directories(search, findings);
+  for (const StoreEntry& entry : table.all()) {
+    if (search.gather.job && is_due(entry) && entry.is_whole_copy() && entry.copy == 0 &&
+        entry.stage == StoreStage::live)
+      add_rest_of_unlisted_copy(entry, search, table, findings);
+  }
   for (const SightedStore& sighted : findings.stores) table.merge({sighted.entry});
   for (const StoreEntry& entry : table.open()) {
     if (is_due(entry) && entry.is_whole_copy()) findings.stores.push_back(sight_absent(entry));
