@@ -258,7 +258,7 @@ struct Job::Parts {
       return protocol::Serving{.this_job = true,
                                .replacements = spec.count_replacements(),
                                .has_ended = ending && !tree.has_given_up(),
-                               .misses_ranks = tree.has_given_up() || !tree.sees_every_rank(),
+                               .misses_ranks = misses_ranks(),
                                .has_running_rank = !ending && ranks.any_alive()};
     if (std::holds_alternative<protocol::AskBoot>(request))
       return protocol::Boot{boot_number(), context.incarnation,
@@ -289,6 +289,12 @@ struct Job::Parts {
       return protocol::Accepted{};
     }
     return protocol::Declined{"its agent already serves this job"};
+  }
+
+  // During the launch, the ranks have yet to be counted.
+  bool misses_ranks() const {
+    return tree.has_given_up() ||
+           (!tree.sees_every_rank() && (rejoins || tree.guess_overview().facts.launched));
   }
 
   protocol::LaunchReply grant(protocol::ClaimWatch claim) {
