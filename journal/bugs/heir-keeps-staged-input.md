@@ -11,3 +11,5 @@
 **Test.** `sites/heir-keeps-staged-input`, `Home.AnHeirsEarlierFilesGiveWayUnderTheGroupsNames`.
 
 **Found by.** An independent tester (a model).
+
+**Still open.** A staged file that the ranks removed before they left is unknown to the group, and stays on the spare (`sites/heir-keeps-file-removed-before-drain`). To set aside all that the group lacks was weighed and not built: it would also rename what an earlier step has written on that node.

@@ -11,3 +11,5 @@
 **Test.** `returns/two-jobs-and-a-reboot`.
 
 **Found by.** An independent tester (a model).
+
+**Still open.** A file that the second job replaced on the node itself, after the first had left, is in no note. If the first job ends first, it still keeps both versions and exits with 125 (`returns/two-jobs-leave-in-turn-before-reboot`). No fix has been tried.
