@@ -306,7 +306,7 @@ TEST_F(Home, AnHeirsEarlierFilesGiveWayUnderTheGroupsNames) {
                                   {"restart.before-job", "0"},
                                   {"marker.before-job", "9"},
                                   {"d.before-job", "/"},
-                                  {"d.before-job/a", "9"},
+                                  {"d.before-job/a.before-job", "9"},
                                   {"e", "/"},
                                   {"e/a.before-job", "9"},
                                   {"e/own", "own"},
