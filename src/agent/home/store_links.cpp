@@ -24,8 +24,12 @@ constexpr const char* in_memory = "/run/lock";
 constexpr const char* on_disk = "/tmp";
 
 std::string prefix_in(const char* place) {
-  return fmt::format("{}/{}link-{:x}-{}-", place, local::store_prefix, boot_number(),
-                     network_namespace_cookie());
+  return fmt::format("{}/{}link-", place, local::store_prefix);
+}
+
+// It begins a link's text, since several hosts may see one directory.
+std::string own_host() {
+  return fmt::format("{:x}-{}:", boot_number(), network_namespace_cookie());
 }
 
 std::string link_to(const std::string& directory, const char* place) {
@@ -53,7 +57,9 @@ Result<std::vector<std::string>> list_links(const char* place) {
 
 Result<std::optional<FoundDuty>> follow(const std::string& link) {
   const auto status = local::status_at(AT_FDCWD, link);
-  const std::string directory = FERRY_TRY(image::read_link(link));
+  const std::string text = FERRY_TRY(image::read_link(link));
+  if (!text.starts_with(own_host())) return std::nullopt;
+  const std::string directory = text.substr(text.find(':') + 1);
   if (!status || status->owner == geteuid() || !waits({directory}, status->owner))
     return std::nullopt;
   return FoundDuty{
@@ -65,9 +71,11 @@ Result<std::optional<FoundDuty>> follow(const std::string& link) {
 }  // namespace
 
 void link_store(const std::string& directory, bool may_use_disk) {
-  if (symlink(directory.c_str(), link_to(directory, in_memory).c_str()) != 0 && errno != EEXIST &&
+  static const std::string host = own_host();
+  const std::string text = host + directory;
+  if (symlink(text.c_str(), link_to(directory, in_memory).c_str()) != 0 && errno != EEXIST &&
       may_use_disk)
-    std::ignore = symlink(directory.c_str(), link_to(directory, on_disk).c_str());
+    std::ignore = symlink(text.c_str(), link_to(directory, on_disk).c_str());
 }
 
 void unlink_store(const std::string& directory) {
