@@ -9,6 +9,6 @@ A plain record at the launch was rejected, since all jobs that nobody attaches t
 
 **Cost.** A small file for each launch, and a write of one byte by each agent. After such a job, the next launch first starts an agent on each of its nodes. `ferry recover` exits 1 while a first node of it is silent, even if nothing has moved.
 
-**Test.** `returns/detached-job-with-own-homes`, `returns/detached-job-leaves-no-record`, `returns/rerun-after-unwatched-move`, `returns/rerun-after-unwatched-return`.
+**Test.** `returns/detached-job-with-own-homes`, `returns/detached-job-leaves-no-record`, `returns/rerun-after-unwatched-move`, `returns/rerun-after-unwatched-failure`, `returns/rerun-after-unwatched-return`.
 
 **Found by.** An independent tester (a model).
