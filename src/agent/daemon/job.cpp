@@ -255,8 +255,11 @@ struct Job::Parts {
     if (std::holds_alternative<protocol::Dismiss>(request)) return dismiss();
     if (std::holds_alternative<protocol::Stay>(request)) return stay();
     if (std::holds_alternative<protocol::Ping>(request))
-      return protocol::Serving{
-          .this_job = true, .replacements = spec.count_replacements(), .has_ended = ending};
+      return protocol::Serving{.this_job = true,
+                               .replacements = spec.count_replacements(),
+                               .has_ended = ending && !tree.has_given_up(),
+                               .misses_ranks = misses_ranks(),
+                               .has_running_rank = !ending && ranks.any_alive()};
     if (std::holds_alternative<protocol::AskBoot>(request))
       return protocol::Boot{boot_number(), context.incarnation,
                             drain_on_sigterm || is_shutdown_scheduled(),
@@ -286,6 +289,12 @@ struct Job::Parts {
       return protocol::Accepted{};
     }
     return protocol::Declined{"its agent already serves this job"};
+  }
+
+  // During the launch, the ranks have yet to be counted.
+  bool misses_ranks() const {
+    return tree.has_given_up() ||
+           (!tree.sees_every_rank() && (rejoins || tree.guess_overview().facts.launched));
   }
 
   protocol::LaunchReply grant(protocol::ClaimWatch claim) {

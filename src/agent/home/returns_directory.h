@@ -7,6 +7,8 @@
 
 namespace ferry::agent::home {
 
+Result<std::vector<std::string>> list_files(std::optional<JobId> job, std::string_view extension);
+
 // One for each job, from those of all its writers. A file that cannot be read is an error in the
 // list.
 std::vector<Result<Record>> read_records(std::optional<JobId> job = {});
@@ -14,11 +16,14 @@ std::vector<Result<Record>> read_records(std::optional<JobId> job = {});
 // Of that job, or of all.
 Result<StoreTable> read_stores(std::optional<JobId> job);
 
+// Those whose files have left the node, by its own log. They may have come back since.
+Result<std::set<JobId>> find_jobs_away_from(const std::string& node);
+
 // Adds what a command has learned. If no store of the job is open then, all its files go.
 Result<> update_records(JobId job, const StoreEntries& learned);
 
 // Removes that writer's old files of jobs that have no record here. No command does, if it runs on
 // a host with another $FERRY_HOME.
-void remove_expired_logs(const std::string& writer);
+void remove_expired_logs(const std::string& writer, std::string_view extension = "");
 
 }  // namespace ferry::agent::home

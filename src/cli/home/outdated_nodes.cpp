@@ -3,15 +3,16 @@
 #include <algorithm>
 
 #include "agent/home/returns_directory.h"
+#include "base/log.h"
 #include "base/timeouts/home.h"
+#include "cli/home/recorded_job.h"
 #include "cli/launch/own_host.h"
-#include "cli/reach.h"
+#include "cli/other_release.h"
 #include "image/local/in_time.h"
 #include "image/local/left_stores.h"
 #include "net/name_cache.h"
 #include "net/socket.h"
 #include "protocol/home/store_life.h"
-#include "protocol/release.h"
 #include "scheduler/allocation.h"
 
 namespace ferry::cli {
@@ -20,16 +21,15 @@ namespace {
 using agent::home::Record;
 using namespace protocol::home;
 
-struct JobOnRecord {
-  Record record;
+struct JobOnRecord : RecordedJob {
   StoreTable stores;
 };
 
 Result<std::vector<JobOnRecord>> read_jobs() {
   std::vector<JobOnRecord> jobs;
-  for (const Result<Record>& record : agent::home::read_records()) {
-    if (record)
-      jobs.push_back({*record, agent::home::read_stores(record->job).value_or(StoreTable())});
+  for (const Result<RecordedJob>& job : read_recorded_jobs()) {
+    if (job)
+      jobs.push_back({*job, agent::home::read_stores(job->record.job).value_or(StoreTable())});
   }
   return jobs;
 }
@@ -128,43 +128,94 @@ bool is_stopped(const Contact& contact, NodeId node) {
   return !reached && reached.error().error_number == ETIMEDOUT;
 }
 
-// Its agents can only refuse this release's calls.
-bool is_served_by_other_release(const Contact& contact) {
-  if (contact.release == protocol::release_name()) return false;
-  return std::ranges::any_of(contact.all_nodes(), [&](NodeId node) {
-    net::Loop loop;
-    const auto reached =
-        await<Reached>(loop, [&](auto done) { return reach_agent(loop, contact, {node}, done); });
-    return !reached && reached.error().error_number == EPROTONOSUPPORT;
-  });
-}
-
-bool is_suspended(const StoreEntry& store) {
+bool is_suspended(JobId job, const std::string& name) {
   return std::ranges::any_of(agent::read_contacts(), [&](const Contact& contact) {
-    const std::optional<NodeId> holder = contact.find_node(store.holder);
-    return contact.credentials.job == store.job && holder && is_stopped(contact, *holder);
+    const std::optional<NodeId> node = contact.find_node(name);
+    return contact.credentials.job == job && node && is_stopped(contact, *node);
   });
 }
 
-bool has_ended(const JobOnRecord& job) {
-  return has_stranded_store(job.stores) || !(is_suspended(job.stores.owed().front()) ||
-                                             state_of_job(job.record.job) == JobState::running);
+JobState state_of(const JobOnRecord& job) {
+  if (has_stranded_store(job.stores)) return JobState::over;
+  if (is_suspended(job.record.job, job.stores.owed().front().holder)) return JobState::running;
+  return state_of_job(job.record.job, job.stores);
+}
+
+std::optional<protocol::Serving> ping(const Contact& contact, const std::vector<NodeId>& nodes) {
+  net::Loop loop;
+  const auto reached =
+      await<Reached>(loop, [&](auto done) { return reach_agent(loop, contact, nodes, done); });
+  const auto* serving = reached ? std::get_if<protocol::Serving>(&reached->reply) : nullptr;
+  return serving != nullptr ? std::optional(*serving) : std::nullopt;
+}
+
+// An agent that misses ranks may be the only one that is cut off.
+bool do_ranks_run_on_holders(const Contact& contact, const StoreTable& stores) {
+  std::set<std::optional<NodeId>> holders;
+  for (const StoreEntry& store : stores.owed()) holders.insert(contact.find_node(store.holder));
+  return !holders.empty() && std::ranges::all_of(holders, [&](std::optional<NodeId> holder) {
+    return holder && ping(contact, {*holder}).value_or(protocol::Serving()).has_running_rank;
+  });
+}
+
+// The stores stay where they are, since the new job's input may have been staged already.
+Result<> ask_nodes(JobOnRecord& job, JobState state) {
+  const Record& record = job.record;
+  const Gather question{.job = record.job, .directories = record.directories};
+  CallSetting setting = FERRY_TRY(plan_calls(job, {}, question));
+  setting.only_asks = true;
+  Gathering::Reports reports = FERRY_TRY(gather_from_all(setting, job.stores, {}));
+  for (HolderReport& report : reports) {  // a holder tells of a loss only once
+    report.failure.reset();
+    std::erase_if(report.outcomes,
+                  [](const Outcome& each) { return each.kind != Outcome::Kind::lost; });
+  }
+  for (const std::string& line : judge(reports, {}, Detail::surprises).lines) say("{}", line);
+  if (state != JobState::over) return {};
+  FERRY_TRY(agent::home::update_records(record.job, job.stores.all()));
+  return note_answers(record, still_unheard(job, reports), job.stores);
+}
+
+// For a job that has ended with no launcher, on nodes that have their own $FERRY_HOME.
+Result<> complete_record(JobOnRecord& job, const FirstHosts& first) {
+  if (!job.unheard) return {};
+  std::vector<NodeId> nodes = nodes_among(first, job.record);
+  if (check_against(job, first))
+    std::erase_if(nodes, [&](NodeId node) { return std::ranges::count(*job.unheard, node) == 0; });
+  if (nodes.empty()) return {};
+  const JobState state = state_of_job(job.record.job, job.stores);
+  if (state == JobState::running || is_suspended(job.record.job, job.record.nodes[nodes[0]].name))
+    return {};
+  job.is_served = state == JobState::ending;  // until then, its own agents refuse
+  return ask_nodes(job, state);
 }
 
 }  // namespace
 
-JobState state_of_job(JobId job) {
-  for (const Contact& contact : agent::read_contacts()) {
+// An agent tells a caller with only a ticket no more than that it serves the job.
+JobState state_of_job(JobId job, const StoreTable& stores) {
+  for (Contact contact : agent::read_contacts()) {
     if (contact.credentials.job != job) continue;
-    net::Loop loop;
-    const auto reached =
-        await<Reached>(loop, [&](auto done) { return reach_any_agent(loop, contact, done); });
-    if (!reached && is_served_by_other_release(contact)) return JobState::running;
-    if (!reached) continue;
-    const auto* serving = std::get_if<protocol::Serving>(&reached->reply);
-    return serving != nullptr && serving->has_ended ? JobState::ending : JobState::running;
+    std::optional<protocol::Serving> serving = ping(contact, contact.all_nodes());
+    if (serving && contact.credentials.is_ticket) {
+      contact = with_key(contact).value_or(contact);
+      serving = ping(contact, contact.all_nodes());
+    }
+    if (!serving && is_served_by_other_release(contact)) return JobState::running;
+    if (!serving) continue;
+    if (serving->has_ended) return JobState::ending;
+    return !serving->misses_ranks || do_ranks_run_on_holders(contact, stores) ? JobState::running
+                                                                              : JobState::in_doubt;
   }
   return JobState::over;
+}
+
+std::string describe_doubt(const Record& record) {
+  return fmt::format(
+      "job {0} has lost touch with some ranks, so the local files of its first nodes "
+      "may be outdated. If it will not go on, "
+      "run `ferry stop --job {1}`, and then `ferry recover`",
+      record.name, agent::format_job_id(record.job));
 }
 
 bool has_stranded_store(const StoreTable& stores) {
@@ -186,7 +237,7 @@ std::string find_waiting_store() {
         return Result<bool>(image::local::is_absent(path));
       };
       if (in_time(is_absent).value_or(false)) continue;
-      if (!has_ended(job)) break;
+      if (state_of(job) == JobState::running) break;
       return fmt::format("{} has files of job {} that are not at home yet; run `ferry recover`",
                          store.path, job.record.name);
     }
@@ -196,13 +247,17 @@ std::string find_waiting_store() {
 
 // A file server that hangs must not cost the job.
 Result<> check_up_to_date(const protocol::JobSpec& spec) {
-  const auto jobs = image::local::in_time([] { return read_jobs(); });
+  auto jobs = image::local::in_time([] { return read_jobs(); });
   if (!jobs || jobs->empty()) return {};
   const FirstHosts first = find_first_hosts(spec);
-  for (const JobOnRecord& job : *jobs) {
+  for (JobOnRecord& job : *jobs) {
+    if (const Result<> asked = complete_record(job, first); !asked)
+      say("job {} may have left outdated files: {}", job.record.name, asked.error().message);
     Result<> checked = check_against(job, first);
     if (checked) checked = check_gone_nodes(job, spec.agents);
-    if (!checked && has_ended(job)) return checked;
+    const JobState state = checked ? JobState::running : state_of(job);
+    if (state == JobState::in_doubt) return fail("{}", describe_doubt(job.record));
+    if (state != JobState::running) return checked;
   }
   return {};
 }
