@@ -1,5 +1,5 @@
 # Rank 1 writes a file on its node's disk, and keeps it open unless CLOSED is set. `start_stranger [COMMAND...]`
-# starts, through that command, a process whose mappings nobody can read until `end_stranger`.
+# starts, through that command, a process whose mappings nobody can read until `end_stranger`. The ranks run the Python in HOLDS first.
 need bindfs
 [[ -c /dev/fuse ]] || skip "needs /dev/fuse"
 build stuck-stranger.c
@@ -8,6 +8,7 @@ mv program stranger
 start -n 2 -x CLOSED="${CLOSED:-}" sh -c 'exec 3>disk/result.$OMPI_COMM_WORLD_RANK; echo result >&3; [ -z "$CLOSED" ] || exec 3>&-; exec /usr/bin/python3 -c "
 import os, time
 from mpi4py import MPI
+'"${HOLDS:-}"'
 MPI.COMM_WORLD.Barrier()
 open(\"ready\", \"w\")
 while not os.path.exists(\"stop\"): time.sleep(0.05)
