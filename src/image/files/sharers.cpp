@@ -5,6 +5,7 @@
 
 #include <map>
 
+#include "image/files/hidden_mappers.h"
 #include "image/files/names.h"
 #include "image/files/notes.h"
 #include "image/files/others_maps.h"
@@ -37,16 +38,18 @@ void find_writes(int other, const HostPaths& theirs, const Files& ours, FileObst
   }
 }
 
-// Nothing shows what a stuck process has mapped, so any file that it can reach counts.
-void doubt_mappings(int other, const Files& ours, const AcceptedLosses& accepted,
-                    FileObstacles& found) {
+// A stuck process does not show what it has mapped. For a rank, any file that it can reach counts.
+void doubt_mappings(int pid, int other, bool is_rank, const Files& ours,
+                    const AcceptedLosses& accepted, FileObstacles& found) {
+  if (accepted.has(Loss::local_sharing)) return;
+  const HiddenMappers hidden(pid);
   for (const auto& [inode, file] : ours) {
     if (file->kind == FileKind::named && inode_at(seen_by(other, file->path)) != inode) continue;
+    if (!is_rank && !hidden.may_use(*file)) continue;
     Result<> doubt = accepted.check(Loss::local_sharing,
                                     "process {} here is stuck in the kernel, so ferry cannot tell "
                                     "whether it has mapped {}; end that process",
                                     other, file->path);
-    if (doubt) return;
     doubt.error().transient = true;
     found.try_emplace(file->path, doubt.error());
   }
@@ -67,11 +70,8 @@ const File* find_mapped(int other, const SmapsEntry& entry, const Files& ours) {
   return nullptr;
 }
 
-void find_mappings(int other, const Files& ours, const AcceptedLosses& accepted,
-                   FileObstacles& found) {
-  const std::optional<std::string> maps = read_maps_unless_stuck(other);
-  if (!maps) return doubt_mappings(other, ours, accepted, found);
-  for (const SmapsEntry& entry : parse_smaps(*maps)) {
+void find_mappings(int other, std::string_view maps, const Files& ours, FileObstacles& found) {
+  for (const SmapsEntry& entry : parse_smaps(maps)) {
     if (!entry.shared()) continue;
     const bool writable = entry.permissions[1] == 'w';
     const File* const file = find_mapped(other, entry, ours);
@@ -124,7 +124,11 @@ Result<> check_unshared(int pid, const std::vector<File>& files, Travel travel, 
     const std::string space = pid_namespace_of(other);
     const NeighbourRank* const rank = travel == Travel::in_copy ? host.rank_in(space) : nullptr;
     if (space == own_space || (rank && own && own->copy != 0 && rank->copy == own->copy)) continue;
-    find_mappings(other, ours, accepted, found);
+    if (const std::optional<std::string> maps = read_maps_unless_stuck(other)) {
+      find_mappings(other, *maps, ours, found);
+    } else {
+      doubt_mappings(pid, other, host.rank_in(space) != nullptr, ours, accepted, found);
+    }
     if (rank && accepted.has(Loss::local_sharing)) continue;
     find_writes(other, open_for_writing(other), ours, found);
   }

@@ -1,0 +1,27 @@
+// A process that is stuck in the kernel does not show its mappings. But the kernel counts the
+// mappings of each page, so those that no other process explains can be found from the file's side.
+#pragma once
+
+#include <map>
+#include <string>
+
+#include "image/files/file.h"
+
+namespace ferry::image {
+
+class HiddenMappers {
+ public:
+  // Reads the mappings of all the host's processes that show them. `pid` is in the rank.
+  explicit HiddenMappers(int pid);
+
+  // False only if none of the rest has a page of this file of the rank's mapped.
+  bool may_use(const File& file) const;
+
+ private:
+  std::string find_way_to(const File& file) const;
+
+  int pid_;
+  std::map<int, std::string> maps_;
+};
+
+}  // namespace ferry::image
