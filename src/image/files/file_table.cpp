@@ -7,6 +7,7 @@
 
 #include <algorithm>
 
+#include "base/kernel_time.h"
 #include "image/files/contents.h"
 #include "image/files/devices.h"
 #include "image/files/listing_order.h"
@@ -24,6 +25,15 @@ namespace {
 bool is_on_overlay(const std::string& path) {
   struct statfs status{};
   return statfs(path.c_str(), &status) == 0 && status.f_type == OVERLAYFS_SUPER_MAGIC;
+}
+
+const Duration host_began = unix_time();
+
+// The loss of a name sets a file's time of change. But an overlay only covers a file of its lower
+// layer, which goes on counting that name, and which nobody can write.
+bool is_covered_by_overlay(const FileTable::Opened& opened) {
+  return !opened.written && to_duration(opened.status.st_ctim) < host_began &&
+         is_unlinked(opened.path) && is_on_overlay(opened.link);
 }
 
 std::optional<Inode> deleted_inode_of(const FileTable::Mapped& mapped) {
@@ -101,7 +111,8 @@ Result<FileIndex> FileTable::add_open(const Opened& opened) {
   if (found < 0 && errno == EACCES) return fail("it has {} open; the user may not read it", path);
   const bool reachable = found == 0 && named.st_ino == status.st_ino;
   // The destination looks for that name among the local files that have travelled.
-  const bool has_other_name = !reachable && status.st_nlink > (is_hidden_by_nfs(path) ? 1 : 0);
+  const bool has_other_name = !reachable && status.st_nlink > (is_hidden_by_nfs(path) ? 1 : 0) &&
+                              !is_covered_by_overlay(opened);
   if (has_other_name &&
       (!is_unlinked(path) || is_networked(source) || is_within(path, scratch_mount)))
     return with_another_name(path);
