@@ -1,7 +1,12 @@
 #include "base/installation.h"
 
+#include <fcntl.h>
+#include <unistd.h>
+
 #include <filesystem>
 #include <tuple>
+
+#include "base/fd.h"
 
 namespace ferry {
 namespace {
@@ -53,6 +58,13 @@ std::string own_executable() {
 
 std::string installed_file(std::string_view name) {
   return file_beside(own_executable(), name);
+}
+
+std::string keeper_program() {
+  std::string path = installed_file("ferry-keeper");
+  static const Fd first(open(path.c_str(), O_PATH | O_CLOEXEC));
+  if (!first || !is_installation_replaced() || access(path.c_str(), X_OK) == 0) return path;
+  return fmt::format("/proc/{}/fd/{}", getpid(), first.get());
 }
 
 std::string installed_search_path(std::string_view name) {

@@ -19,7 +19,11 @@ std::string own_executable();
 // PREFIX/lib/ferry/NAME, for a program in PREFIX/bin.
 std::string installed_file(std::string_view name);
 
-// That directory and its copy, as a part of PATH. Unlike the two above, this touches no disk.
+// A path by which ferry-keeper can be run. The first call opens it, for a copy of the installation
+// that is on a noexec mount.
+std::string keeper_program();
+
+// PREFIX/lib/ferry/NAME and its copy, as a part of PATH. Unlike those above, this touches no disk.
 std::string installed_search_path(std::string_view name);
 
 }  // namespace ferry

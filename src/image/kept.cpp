@@ -124,7 +124,7 @@ Kept::~Kept() {
 }
 
 Result<> Kept::spawn(std::optional<keeper::ExecSettings> settings) {
-  std::vector<std::string> arguments{installed_file("ferry-keeper")};
+  std::vector<std::string> arguments{keeper_program()};
   if (settings) {
     arguments.push_back(std::to_string(settings->personality));
     arguments.push_back(std::to_string(settings->stack_limit));

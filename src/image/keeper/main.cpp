@@ -336,6 +336,7 @@ void execute_again(const char* program, const ExecSettings& settings) {
 // The host has blocked every signal, and put /dev/null on the standard descriptors.
 int main(int count, char** arguments) {
   using namespace ferry::image::keeper;
+  prctl(PR_SET_NAME, "ferry-keeper");  // it may have been run by a descriptor's number
   if (count > 1 && arguments[1] == ferry::image::local::watch_argument)
     return watch_changes({arguments + 2, arguments + count}) ? 0 : 1;
   if (count == 3) {

@@ -83,7 +83,7 @@ Result<std::shared_ptr<const SystemChanges::Watch>> SystemChanges::watch() {
   if (auto running = watch_.lock()) return running;
   const Mounts mounts = FERRY_TRY(describe_disks()).mounts;
   std::vector<std::string> points = system_mount_points(mounts);
-  std::vector<std::string> arguments{installed_file("ferry-keeper"), std::string(watch_argument)};
+  std::vector<std::string> arguments{keeper_program(), std::string(watch_argument)};
   arguments.insert(arguments.end(), points.begin(), points.end());
   const Fd records = FERRY_TRY(open_records());
   const Fd nothing = FERRY_TRY(open_file("/dev/null", O_RDWR));
