@@ -117,7 +117,9 @@ Result<> OutsideRoots::scan_again() {
 
 // Python's making of a cache sets the time of its directory, within a tick of the cache's birth.
 Result<> OutsideRoots::check_time(const std::string& path, const Status& status) {
-  if (status.times.changed < since_ && !may_hide_a_store(path, status)) return {};
+  const bool is_anothers =
+      report_.was_absent_at(status.times.changed) && !is_within_any(path, report_.changed);
+  if ((status.times.changed < since_ || is_anothers) && !may_hide_a_store(path, status)) return {};
   const std::optional<Status> cache = status_at(AT_FDCWD, joined(path, python_cache));
   if (!cache || cache->times.born < since_ || cache->times.changed < status.times.changed)
     return refuse_changed_outside(path, scope_.accepted);

@@ -25,6 +25,8 @@
 namespace ferry::image::local {
 namespace {
 
+constexpr std::size_t absences_max = 256;
+
 std::optional<std::uint64_t> digest_of_file(const std::string& path) {
   const Fd file(open(path.c_str(), O_RDONLY | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
   const std::optional<Status> status = status_at(file.get(), "");
@@ -106,9 +108,29 @@ Result<std::shared_ptr<const SystemChanges::Watch>> SystemChanges::watch() {
   if (!started.pid_namespace) points.clear();
   add_line(std::move(ours), points);
   FERRY_TRY(digest_unwatched(mounts));
-  auto running = std::make_shared<const Watch>(std::move(started));
+  end_absence();
+  const auto drop = [dropped = dropped_](const Watch* watch) {
+    std::default_delete<const Watch>()(watch);
+    *dropped = unix_time();
+  };
+  std::shared_ptr<const Watch> running(std::make_unique<Watch>(std::move(started)).release(), drop);
   watch_ = running;
   return running;
+}
+
+void SystemChanges::end_absence() {
+  const Duration began =
+      *std::exchange(dropped_, std::make_shared<std::atomic<Duration>>(Duration::max()));
+  const std::scoped_lock lock(mutex_);
+  absences_[began] = file_time_now();
+  const auto length = [](const auto& absence) { return absence.second - absence.first; };
+  if (absences_.size() > absences_max)
+    absences_.erase(std::ranges::min_element(absences_, {}, length));
+}
+
+bool SystemChanges::Report::was_absent_at(Duration time) const {
+  const auto later = absences.lower_bound(time);
+  return later != absences.begin() && time < std::prev(later)->second;
 }
 
 Result<> SystemChanges::digest_unwatched(const Mounts& mounts) {
@@ -135,7 +157,7 @@ Result<SystemChanges::Report> SystemChanges::collect() {
   const std::scoped_lock alone(collecting_);
   std::unique_lock lock(mutex_);
   if (!points_) return Report();
-  Report report{.watched = *points_};
+  Report report{.watched = *points_, .absences = absences_};
   const bool has_always_watched = !points_->empty();
   const auto lines = lines_;
   lock.unlock();

@@ -2,6 +2,7 @@
 // reports it. It outlasts the ranks. Any thread may call it.
 #pragma once
 
+#include <atomic>
 #include <map>
 #include <memory>
 #include <mutex>
@@ -11,6 +12,7 @@
 
 #include "base/fd.h"
 #include "base/spawn.h"
+#include "base/time.h"
 #include "image/files/mounts.h"
 
 namespace ferry::image::local {
@@ -20,6 +22,9 @@ class SystemChanges {
   struct Report {
     std::set<std::string> changed;  // each stands for all below it too
     std::set<std::string> watched;  // the mount points on which no change can have been missed
+    std::map<Duration, Duration> absences;  // from when until when the job had no process here
+
+    bool was_absent_at(Duration time) const;
   };
 
   // See keeper/change_watch.h. It runs for as long as this, or a copy of the lease, exists.
@@ -42,16 +47,20 @@ class SystemChanges {
  private:
   Result<Fd> open_records();
   Result<> digest_unwatched(const Mounts& mounts);
+  void end_absence();
   void add_line(Fd line, const std::vector<std::string>& points);
 
   std::mutex collecting_;
   std::mutex starting_;  // for `watch_`
   std::weak_ptr<const Watch> watch_;
+  // The Unix time at which the last watch was dropped. That may outlive this object.
+  std::shared_ptr<std::atomic<Duration>> dropped_ = std::make_shared<std::atomic<Duration>>();
   std::mutex mutex_;  // for all below, and never held during a wait
   Fd records_;
   std::optional<std::set<std::string>> points_;  // those that every watch so far has been given
   std::vector<std::shared_ptr<const Fd>> lines_;
   std::map<std::string, std::uint64_t> first_digests_;
+  std::map<Duration, Duration> absences_;
 };
 
 }  // namespace ferry::image::local
