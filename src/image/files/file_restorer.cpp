@@ -62,6 +62,15 @@ Result<> FileRestorer::receive(Stream& stream, const FileList& list) {
   return {};
 }
 
+Result<> FileRestorer::add_removed_directory(const std::string& path) {
+  if (held_directories_.contains(path)) return {};
+  const Fd parent = FERRY_TRY(open_directory(parent_of(path), O_PATH));
+  DirectoryEntry made = FERRY_TRY(create_removed_directory(parent, path));
+  held_directories_[path] = {.entry = {.status = made.status},
+                             .held = HeldFile(std::move(made.descriptor))};
+  return {};
+}
+
 Result<> FileRestorer::receive_scratch_directory(Stream& stream) {
   scratch_ = FERRY_TRY(receive_message<std::vector<ScratchItem>>(stream));
   SpaceNeeds needs;

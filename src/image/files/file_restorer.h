@@ -25,6 +25,8 @@ class FileRestorer {
 
   // Receives the scratch directory, tells the source which files it must send, and receives them.
   Result<> receive(Stream& stream, const FileList& list);
+  // After that, for one whose parent is a held directory.
+  Result<> add_removed_directory(const std::string& path);
 
   // These open exactly the file that receive() has checked. See HeldFile::get().
   Result<Fd> open(FileIndex index, int flags) const;

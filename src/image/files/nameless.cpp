@@ -7,6 +7,9 @@
 #include <sys/vfs.h>
 #include <unistd.h>
 
+#include <array>
+#include <mutex>
+
 #include "base/bytes.h"
 #include "base/random.h"
 #include "image/files/notes.h"
@@ -26,10 +29,14 @@ Fd open_nameless(const Directory& directory, int flags = O_RDWR) {
   return Fd(openat(directory.get(), ".", O_TMPFILE | O_CLOEXEC | flags, S_IRUSR | S_IWUSR));
 }
 
+std::string passing_name() {
+  return fmt::format(".ferry-{:016x}", random_number());
+}
+
 // O_NOFOLLOW bars the way through /proc, so the file has a name for a moment. Like the one at the
 // source, it can never get another.
 Result<NamelessFile> create_deleted(const Directory& directory, int flags) {
-  const std::string name = fmt::format(".ferry-{:016x}", random_number());
+  const std::string name = passing_name();
   NamelessFile created;
   created.entry.descriptor.reset(openat(directory.get(), name.c_str(),
                                         O_RDWR | O_CREAT | O_EXCL | O_CLOEXEC, S_IRUSR | S_IWUSR));
@@ -123,6 +130,23 @@ Result<NamelessFile> create_nameless(const File& file, const Directory* director
     return fail_errno("cannot store {}", file.path);
   }
   return created;
+}
+
+Result<DirectoryEntry> create_removed_directory(const Fd& parent, const std::string& path) {
+  static std::mutex mutex;  // or one rank would put back the time that another has set
+  const std::scoped_lock lock(mutex);
+  const std::string name = passing_name();
+  struct stat before{};
+  if (fstat(parent.get(), &before) != 0 || mkdirat(parent.get(), name.c_str(), S_IRWXU) != 0)
+    return fail_errno("the destination cannot make its working directory {}", path);
+  DirectoryEntry made{
+      Fd(openat(parent.get(), name.c_str(), O_PATH | O_NOFOLLOW | O_DIRECTORY | O_CLOEXEC))};
+  if (unlinkat(parent.get(), name.c_str(), AT_REMOVEDIR) != 0 ||
+      fstat(made.descriptor.get(), &made.status) != 0)
+    return fail_errno("the destination cannot remove its working directory {}", path);
+  const std::array times{timespec{.tv_nsec = UTIME_OMIT}, before.st_mtim};
+  utimensat(parent.get(), ".", times.data(), 0);
+  return made;
 }
 
 }  // namespace ferry::image

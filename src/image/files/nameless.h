@@ -35,4 +35,7 @@ bool is_opened_first(const File& file, int flags);
 // An empty file of the right size. Without a directory it is a memfd.
 Result<NamelessFile> create_nameless(const File& file, const Directory* directory);
 
+// Takes the place of the one at `path`. The parent keeps its time of modification.
+Result<DirectoryEntry> create_removed_directory(const Fd& parent, const std::string& path);
+
 }  // namespace ferry::image

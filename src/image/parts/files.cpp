@@ -139,12 +139,23 @@ class FilesSource : public SourcePart {
   Result<> confirm() override { return rank().files->check_unchanged(request_); }
 
  private:
-  static Result<> add_working_directory(Inspection& found, InspectedProcess& process) {
+  Result<> add_working_directory(Inspection& found, InspectedProcess& process) {
     const std::string link = proc_path(process.member.host_pid, "cwd");
     std::string& path = process.resources.working_directory;
     path = FERRY_TRY(read_name(found.main_pid(), link));
-    if (is_unlinked(path)) return fail("its working directory has been removed");
+    if (is_unlinked(path)) return add_parent_of_removed(found, parent_of(path), link);
     return found.is_for_status() ? Result<>() : found.table.add_directory(path, link, true, false);
+  }
+
+  // A removed directory stays empty, and only ".." leads out of it.
+  Result<> add_parent_of_removed(Inspection& found, const std::string& parent,
+                                 const std::string& link) {
+    const std::string above = link + "/..";
+    if (rank().may_be_on_file_server(parent) || !inode_at(above) ||
+        inode_at(above) != inode_at(seen_by(found.main_pid(), parent)))
+      return fail("its working directory has been removed, on a file server or with its parent");
+    if (found.is_for_status()) return {};
+    return found.table.add_directory(parent, above, true, false);
   }
 
   Result<> describe(Inspection& found) {
@@ -222,6 +233,10 @@ class FilesDestination : public DestinationPart {
     find_other_names(list.files, rank().group);
     revalidate_paths(list);
     FERRY_TRY(rank().files->receive(*streams.front(), list));
+    for (const Image& each : rank().image.processes) {
+      const std::string& working = each.resources.working_directory;
+      if (is_unlinked(working)) FERRY_TRY(rank().files->add_removed_directory(working));
+    }
     FERRY_TRY(check_no_old_pages(process.kept->pid(), list.files, process.identity->started,
                                  process.accepted));
     space_.promises.clear();

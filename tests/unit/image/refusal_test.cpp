@@ -77,7 +77,8 @@ INSTANTIATE_TEST_SUITE_P(
              "c.shmctl(i, 0, None)",
              "System V"},
         Case{"RemovedDirectory",
-             "p = os.environ['FERRY_SCRATCH'] + '/d'; os.mkdir(p); os.chdir(p); os.rmdir(p)",
+             "p = os.environ['FERRY_SCRATCH'] + '/d'; os.makedirs(p + '/e')\n"
+             "os.chdir(p + '/e'); os.rmdir(p + '/e'); os.rmdir(p)",
              "working directory"}),
     [](const auto& test) { return test.param.name; });
 
