@@ -87,4 +87,17 @@ Result<std::set<int>> HostSurvey::possible_sharers(const std::string& path, std:
   return pids;
 }
 
+std::set<int> HostSurvey::possible_holders(const std::string& path) {
+  const auto& holders = holders_.get([] {
+    std::map<std::string, std::set<int>> found;
+    for (const int pid : list_proc(getpid(), "..").value_or(std::vector<int>())) {
+      for (const auto& link : list_directory(proc_path(pid, "fd")).value_or(FilePaths()))
+        found[read_link(link).value_or("")].insert(pid);
+    }
+    return found;
+  });
+  const auto found = holders.find(path);
+  return found != holders.end() ? found->second : std::set<int>();
+}
+
 }  // namespace ferry::image

@@ -43,6 +43,9 @@ class HostSurvey {
   // The processes that may have a file open for writing, or share its pages.
   Result<std::set<int>> possible_sharers(const std::string& path, std::uint64_t inode);
 
+  // Those that have something open by that path, in any way.
+  std::set<int> possible_holders(const std::string& path);
+
  private:
   struct Uses {
     std::multimap<std::string, int> by_path;
@@ -56,6 +59,7 @@ class HostSurvey {
   SharedScan<std::map<std::string, NeighbourRank>> by_namespace_;
   SharedScan<std::vector<NeighbourRank>> with_ipc_notes_;
   SharedScan<Result<Uses>> uses_;
+  SharedScan<std::map<std::string, std::set<int>>> holders_;
 };
 
 }  // namespace ferry::image

@@ -14,6 +14,7 @@ namespace ferry::image {
 namespace {
 
 bool has_other_end(const FdInfo& seen, const std::vector<FdInfo>& all) {
+  if ((seen.flags & O_ACCMODE) == O_RDWR) return true;
   return std::ranges::any_of(all, [&](const FdInfo& other) {
     return other.name == seen.name && (other.flags & O_ACCMODE) != (seen.flags & O_ACCMODE);
   });
@@ -43,9 +44,13 @@ Result<> check_other_end(const FdInfo& seen, const std::vector<FdInfo>& all) {
 }
 
 Result<Target> capture_pipe(const FdInfo& seen, const std::vector<FdInfo>& all, bool frozen) {
-  const Fd end = FERRY_TRY(borrow(seen.pidfd, seen.number));
   // In a running tree the other end may be with a process that has only just started.
   if (frozen) FERRY_TRY(check_other_end(seen, all));
+  return FERRY_TRY(read_pipe_end(seen, frozen));
+}
+
+Result<PipeEnd> read_pipe_end(const FdInfo& seen, bool frozen) {
+  const Fd end = FERRY_TRY(borrow(seen.pidfd, seen.number));
   PipeEnd pipe{seen.status.st_ino, fcntl(end.get(), F_GETPIPE_SZ)};
   if (frozen && (seen.flags & O_ACCMODE) != O_WRONLY)
     pipe.unread = FERRY_TRY(peek_into_pipe(end.get()));

@@ -8,6 +8,7 @@
 namespace ferry::image {
 
 Result<Target> capture_pipe(const FdInfo& seen, const std::vector<FdInfo>& all, bool frozen);
+Result<PipeEnd> read_pipe_end(const FdInfo& seen, bool frozen);  // whoever has the other
 
 // An error if a process outside the tree, whose descriptors are `all`, has the other end.
 Result<> check_other_end(const FdInfo& seen, const std::vector<FdInfo>& all);

@@ -24,6 +24,7 @@ std::vector<StatePart>& state_parts() {
       inotify_part(),
       io_uring_part(),
       java_counters_part(),
+      named_pipes_part(),
       descriptors_part(),
       file_ids_part(),
       locks_part(),

@@ -22,6 +22,7 @@ StatePart start_times_part();
 StatePart inotify_part();
 StatePart io_uring_part();
 StatePart java_counters_part();
+StatePart named_pipes_part();
 StatePart descriptors_part();
 StatePart file_ids_part();
 StatePart locks_part();
