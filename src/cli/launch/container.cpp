@@ -97,7 +97,11 @@ Result<Words> describe_entry(const protocol::JobSpec& spec, const protocol::Prog
   if (!spec.agents.log_directory.empty()) own_paths.push_back(spec.agents.log_directory);
   std::string script = "mkdir -p -m 700";
   for (const std::string& directory : own_paths) script += " " + quoted_for_shell(directory);
-  script += fmt::format("; cd {}; ", quoted_for_shell(part.working_directory));
+  const std::string working = quoted_for_shell(part.working_directory);
+  // A spare may lack it, and an agent in the container could not make it.
+  if (std::error_code missing; fs::is_directory(part.working_directory, missing))
+    script += fmt::format("; mkdir -p -m 700 {} 2>/dev/null", working);
+  script += fmt::format("; cd {}; ", working);
   script += fmt::format(start_of_runtime, agent_announcement);
   own_paths.insert(own_paths.end(), {own_executable(), installed_file("")});
 
