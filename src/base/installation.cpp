@@ -1,6 +1,7 @@
 #include "base/installation.h"
 
 #include <fcntl.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <filesystem>
@@ -33,15 +34,28 @@ std::string file_beside(const std::filesystem::path& program, std::string_view n
   return program.parent_path().parent_path() / "lib/ferry" / name;
 }
 
+ino_t inode_of_installed_keeper() {
+  struct stat status{};
+  stat(file_beside(installed_path(), "ferry-keeper").c_str(), &status);
+  return status.st_ino;
+}
+
+// In a container the program is a mount of its own, which no upgrade replaces.
+bool is_keeper_replaced() {
+  static const ino_t first = inode_of_installed_keeper();
+  return inode_of_installed_keeper() != first;
+}
+
 }  // namespace
 
 bool is_installation_replaced() {
   std::error_code missing;
-  return !std::filesystem::equivalent(installed_path(), "/proc/self/exe", missing);
+  return !std::filesystem::equivalent(installed_path(), "/proc/self/exe", missing) ||
+         is_keeper_replaced();
 }
 
 void set_copy_of_installation(std::string prefix) {
-  std::ignore = installed_path();  // before anybody can move the installation aside
+  std::ignore = is_keeper_replaced();  // before anybody can move the installation aside
   path_of_copy() = std::move(prefix) + "/bin/ferry";
 }
 
