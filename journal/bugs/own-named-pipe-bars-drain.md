@@ -9,6 +9,6 @@ A removed one needs only both ends, and becomes a plain pipe. A reader that is i
 
 **Cost.** A scan of the node's descriptors in each step of such a move. The image has a further section. An outsider that first opens the name after the move finds no reader, and an ordinary user does not see other users' processes.
 
-**Test.** `process/own-named-pipe`, `process/own-named-pipe-on-shared-disk` and `process/own-named-pipe-and-outsider`.
+**Test.** `process/own-named-pipe`, `home/own-named-pipe-comes-home`, `process/own-named-pipe-on-shared-disk` and `process/own-named-pipe-and-outsider`.
 
 **Found by.** An independent tester (a model).

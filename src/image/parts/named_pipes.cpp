@@ -58,7 +58,8 @@ class NamedPipesSource : public SourcePart {
     if (!S_ISFIFO(seen.status.st_mode) || !seen.name.starts_with('/') || (seen.flags & O_PATH) != 0)
       return {};
     const File pipe = file_from(seen.name, seen.status);
-    if (!has_both_ends(rank().host_pids(), pipe)) return {};
+    const bool has_another_name = is_unlinked(pipe.path) && seen.status.st_nlink > 0;
+    if (has_another_name || !has_both_ends(rank().host_pids(), pipe)) return {};
     if (found.purpose != Purpose::glance) {
       for (const int other : found.host->possible_holders(pipe.path)) {
         if (pid_namespace_of(other) != pid_namespace_of(seen.pid) && ends_held_by(other, pipe) != 0)
