@@ -271,10 +271,11 @@ Result<std::vector<File>> FileTable::describe() const {
   return files;
 }
 
-Result<> FileTable::check_separable(HostSurvey& host, const AcceptedLosses& accepted) const {
+Result<> FileTable::check_separable(HostSurvey& host, const AcceptedLosses& accepted,
+                                    bool is_stopped) const {
   std::vector<File> bound;
   std::ranges::copy_if(files_, std::back_inserter(bound), is_shared_only_within_host);
-  return check_unshared(pid_, bound, Travel::with_rank, host, accepted);
+  return check_unshared(pid_, bound, Travel::with_rank, host, accepted, is_stopped);
 }
 
 Result<> FileTable::sync(WriteErrors& errors, const AcceptedLosses& accepted) const {

@@ -76,7 +76,7 @@ class FileTable {
 
   // Checks that the process can be separated from the other processes here, whatever the
   // destination. Which files travel is known only in send().
-  Result<> check_separable(HostSurvey& host, const AcceptedLosses& accepted) const;
+  Result<> check_separable(HostSurvey& host, const AcceptedLosses& accepted, bool is_stopped) const;
 
   // Syncs the files on file servers that the process has open for writing, and finds failed writes.
   Result<> sync(WriteErrors& errors, const AcceptedLosses& accepted) const;

@@ -106,7 +106,7 @@ HostPaths open_for_writing(int pid) {
 }
 
 Result<> check_unshared(int pid, const std::vector<File>& files, Travel travel, HostSurvey& host,
-                        const AcceptedLosses& accepted) {
+                        const AcceptedLosses& accepted, bool is_stopped) {
   const std::string unshared = fmt::format("/memfd:{} (deleted)", unshared_memfd_name);
   Files ours;
   for (const File& file : files) {
@@ -126,8 +126,8 @@ Result<> check_unshared(int pid, const std::vector<File>& files, Travel travel, 
     if (space == own_space || (rank && own && own->copy != 0 && rank->copy == own->copy)) continue;
     if (const std::optional<std::string> maps = read_maps_unless_stuck(other)) {
       find_mappings(other, *maps, ours, found);
-    } else {
-      doubt_mappings(pid, other, host.rank_in(space) != nullptr, ours, accepted, found);
+    } else if (const bool is_rank = host.rank_in(space) != nullptr; is_rank || is_stopped) {
+      doubt_mappings(pid, other, is_rank, ours, accepted, found);
     }
     if (rank && accepted.has(Loss::local_sharing)) continue;
     find_writes(other, open_for_writing(other), ours, found);

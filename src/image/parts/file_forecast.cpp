@@ -42,8 +42,8 @@ bool CarryForecast::is_users(const std::string& path) {
 // A file that stays must have an equal copy at the destination, which one that is written has not.
 Result<> check_shared_mappings(const Inspection& found, Duration started) {
   const int pid = found.main_pid();
-  FERRY_TRY(
-      check_unshared(pid, found.served_mappings, Travel::with_rank, *found.host, found.accepted));
+  FERRY_TRY(check_unshared(pid, found.served_mappings, Travel::with_rank, *found.host,
+                           found.accepted, false));
   if (found.next_mount == NextMount::same) return {};
   std::vector<File> carried;
   CarryForecast forecast(pid);
@@ -55,7 +55,7 @@ Result<> check_shared_mappings(const Inspection& found, Duration started) {
       return fail("it has mapped {}, which is written on this node and cannot travel", file.path);
     }
   }
-  return check_unshared(pid, carried, Travel::in_copy, *found.host, found.accepted);
+  return check_unshared(pid, carried, Travel::in_copy, *found.host, found.accepted, false);
 }
 
 Result<SpaceNeeds> check_files(const FileNeeds& wanted, const Process::State& target,

@@ -75,7 +75,7 @@ class FilesSource : public SourcePart {
     FERRY_TRY(
         found.for_each([&](InspectedProcess& each) { return add_working_directory(found, each); }));
     if (found.purpose == Purpose::glance) return {};
-    FERRY_TRY(found.table.check_separable(*found.host, found.accepted));
+    FERRY_TRY(found.table.check_separable(*found.host, found.accepted, is_stopped(found)));
     if (!found.is_for_status()) return describe(found);
     found.files.files = found.table.files();
     FERRY_TRY(
@@ -191,7 +191,7 @@ class FilesSource : public SourcePart {
     }
     FERRY_TRY(check_ids_are_kept(*rank().image, process.accepted));
     return check_unshared(rank().main_pid, carried, Travel::in_copy, *process.host_survey(),
-                          process.accepted);
+                          process.accepted, true);
   }
 
   std::set<Inode> nameless_;            // see check_nameless_mappings()

@@ -29,5 +29,5 @@ def a_stuck_process() -> contextlib.AbstractContextManager[None]:
 
 
 def no_stuck_process() -> contextlib.AbstractContextManager[None]:
-    """Root's agents see every process of the machine, and beside a stuck one move no rank with a removed file."""
+    """Root's agents see every process of the machine, and wait for a stuck one."""
     return _claimed(fcntl.F_RDLCK, [STUCK_PROCESSES])
