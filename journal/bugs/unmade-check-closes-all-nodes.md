@@ -4,10 +4,10 @@
 
 **Cause.** The second try, which keeps a silent service from hiding a failed disk, counts any failure.
 
-**Fix.** None yet. It could count only failures of ferry's own checks.
+**Fix.** In the second try ferry's own checks fail with 113, and no other status counts.
 
-**Cost.** None.
+**Cost.** As in release 0.2.0, a check of ferry's that cannot be made hides a site's own check after `&&`. Put that one first.
 
-**Test.** `operator/unmade-check-closes-all-nodes`, an expected failure.
+**Test.** `operator/unmade-check-closes-all-nodes`, and `operator/silent-service-hides-failed-disk` for what must still drain.
 
 **Found by.** An independent tester (a model).

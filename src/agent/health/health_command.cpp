@@ -8,11 +8,14 @@
 namespace ferry::agent {
 
 // Slurm sends a job's signals to all its processes. The empty line starts the clock, because the
-// working directory's server is no part of this node.
+// working directory's server is no part of this node. In a second try, ferry's own checks fail
+// with 113.
 constexpr const char* script = R"(trap "" HUP INT QUIT USR1 USR2 ALRM XCPU VTALRM PROF IO PWR
 cd "$1"; echo
 export PATH="$PATH:$3" FERRY_JOB="$4" FERRY_NODE="$5" FERRY_PASS_UNCHECKED="$6"
-(eval "set --; $2"); exit $?)";
+(eval "set --; $2"); status=$?
+[ -z "$6" ] || [ $status = 113 ] || status=0
+exit $status)";
 
 HealthCommand::HealthCommand(Context& context, Tree& tree, Moves& moves)
     : context_(context), tree_(tree), moves_(moves), timer_(context.loop) {
@@ -44,7 +47,8 @@ void HealthCommand::start_clock() {
 }
 
 // A check that cannot be made hides those after &&. So a second try follows at once, in which
-// ferry's own checks pass if they cannot be made. Only its failure counts.
+// ferry's own checks pass if they cannot be made. Only their failures count in it, since any
+// other command may rely on the check before it.
 void HealthCommand::handle_result(const Result<std::string>& output) {
   const bool was_second_try = is_second_try_;
   is_second_try_ = !was_second_try && !output && output.error().error_number != 0;
