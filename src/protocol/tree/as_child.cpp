@@ -99,7 +99,7 @@ void Member::take_reply(const Reply& reply) {
   parent.acknowledged = std::min(reply.received, state_.table.sequence());
 
   if (reply.history.after <= parent.history_received) {
-    state_.table.take_history(reply.history, state_.now);
+    state_.table.take_history(parent.node, reply.history, state_.now);
     parent.history_received = std::max(parent.history_received, reply.history.through);
   }
   for (const Identity agent : reply.root_broadcast.replaced)

@@ -126,9 +126,9 @@ bool JobMonitor::has_lost_rank_to_death() const {
     const NodeTable::Row* row = table_.find({node, *host});
     const auto known_at = row != nullptr ? table_.last_known(*row) : std::nullopt;
     if (!known_at || *known_at + timing_.brief_loss <= since) return false;
-    return died_in_sight(node, since) || !any_node(spec_, [&](NodeId other) {
-             return may_have_taken_ranks(other, counted.first.since);
-           });
+    if (!table_.may_be_outdated(*row) && died_in_sight(node, since)) return true;
+    return !any_node(
+        spec_, [&](NodeId other) { return may_have_taken_ranks(other, counted.first.since); });
   });
 }
 

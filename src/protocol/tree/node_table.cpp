@@ -37,7 +37,8 @@ bool NodeTable::withdraw(NodeId voucher, Instant now) {
   return touch_changed;
 }
 
-void NodeTable::take_history(const Changes& history, Instant now) {
+void NodeTable::take_history(NodeId parent, const Changes& history, Instant now) {
+  replica_of_ = history.through > 0 ? std::optional(parent) : std::nullopt;
   if (history.through > 0) copied_at_ = now;
   for (const Record& record : history.records) {
     Row& row = learn(record, now);

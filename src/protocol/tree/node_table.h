@@ -27,12 +27,18 @@ class NodeTable {
   bool take(NodeId voucher, const Changes& changes, Instant now);
   bool withdraw(NodeId voucher, Instant now);
 
-  void take_history(const Changes& history, Instant now);
+  // Takes the parent's part of each reply, which is empty unless this member is a replica.
+  void take_history(NodeId parent, const Changes& history, Instant now);
 
   // The last time at which this member, or the root whose table it copied, knew the row to be true.
   std::optional<Instant> last_known(const Row& row) const {
     if (row.in_touch_with_root) return copied_at_;
     return row.was_in_touch ? std::optional(row.lost_at) : std::nullopt;
+  }
+
+  // Whether the node may have told the root of changes that have not reached this member's copy.
+  bool may_be_outdated(const Row& row) const {
+    return row.in_touch_with_root && replica_of_ != row.record.report.node;
   }
 
   void note_replaced(Identity agent, Instant now);
@@ -64,9 +70,10 @@ class NodeTable {
   bool vouch(Row& row, NodeId voucher, bool in_touch, Instant now);
 
   std::map<Identity, Row> rows_;
-  ReplacedAgents replaced_;     // their rows have no voucher
-  Instant copied_at_;           // when the root last sent the changes of its table
-  std::uint64_t sequence_ = 0;  // rises with each change; no row has a higher stamp
+  ReplacedAgents replaced_;           // their rows have no voucher
+  Instant copied_at_;                 // when the root last sent the changes of its table
+  std::optional<NodeId> replica_of_;  // the parent, if its last reply had such changes
+  std::uint64_t sequence_ = 0;        // rises with each change; no row has a higher stamp
 };
 
 }  // namespace ferry::protocol::tree
