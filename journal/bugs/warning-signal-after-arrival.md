@@ -9,7 +9,7 @@ signals the running rank took, so it could not leave out the repeat.
 got since the rank began to run there.
 
 **Still open.** Slurm does not signal all nodes at one instant. If it reaches the source before the move is over and the destination afterwards, the rank gets two.
-If it reaches the destination before the move and the source afterwards, the rank gets none, since nobody passes it on. The keeper also notes each number
+The other order [no longer loses it](warning-signal-lost-by-move.md). The keeper also notes each number
 only once, so the second of two such signals in one move can come twice.
 
 In 673e52c9, a signal that the source's keeper had got too waited up to 10 s for the destination's keeper to get it. That was undone, because the keeper's pending bit can be of any age.
@@ -28,9 +28,10 @@ These ways were only reasoned about:
 
 **Cost.** Two reads of the keeper's status, one of them in the freeze.
 
-**Test.** `control/warning-signal-after-arrival`, `control/signal-long-after-warning`, `control/old-warning-delays-drain` and `control/signal-to-old-pid-after-arrival`. `control/warning-signal-late-at-destination`,
-`control/warning-signal-after-old-copy` and `control/warning-signal-late-at-source` are expected to fail.
+**Test.** `control/warning-signal-after-arrival`, `control/signal-long-after-warning`, `control/old-warning-delays-drain` and `control/signal-to-old-pid-after-arrival`. `control/warning-signal-late-at-destination`
+and `control/warning-signal-after-old-copy` are expected to fail.
 
 **Found by.** Not recorded. It turned up while other bugs were being fixed and checked.
 
-**The tester's idea, untried.** Each agent counts the scheduler's signals, with their times. If exactly one of the two agents has had a signal in the last 10 s, the move waits before its freeze, which loses no progress; a deadline caps that. The counts should also end the lost signal of `control/warning-signal-late-at-source`.
+**The tester's idea.** Each agent counts the scheduler's signals, with their times. If exactly one of the two agents has had a signal in the last 10 s, the move waits before its freeze, which loses no progress; a deadline caps that.
+The counting was built, and has ended the lost signal. The wait was not built, as it would pass neither open case. In one the first signal comes in the freeze, and in the other the second comes only once the drain has ended.

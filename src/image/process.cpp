@@ -218,4 +218,11 @@ Result<> Process::deliver(ByteView late_signals) {
   return {};
 }
 
+Result<> Process::deliver_to_all(int number) {
+  std::vector<LateSignals> all;
+  for (const TreeMember& member : FERRY_TRY(state_->list_tree()))
+    all.push_back({member.node.pid, as_signals_from_outside(std::uint64_t{1} << (number - 1))});
+  return deliver(encode(all));
+}
+
 }  // namespace ferry::image

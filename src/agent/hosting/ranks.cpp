@@ -167,6 +167,7 @@ void Ranks::adopt(protocol::RankReport report, std::unique_ptr<image::Process> p
                           if (std::holds_alternative<protocol::Dial>(message)) hear_all(rank);
                         });
   hosted.signals.emplace(context_.loop, hosted.process);
+  missed_signals_.on_arrival(rank, report.epoch, hosted.process);
   hosted.exit_watch.emplace(context_.loop, hosted.process->exit_notice());
   hosted.exit_watch->when_readable([this, rank] { on_first_exit(rank); });
   if (has_mpi_process(report.stage)) watch_mpi_process(rank);

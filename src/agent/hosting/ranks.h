@@ -7,6 +7,7 @@
 
 #include "agent/context.h"
 #include "agent/hosting/cpus.h"
+#include "agent/hosting/missed_signals.h"
 #include "agent/hosting/preload_check.h"
 #include "agent/output/output.h"
 #include "image/process.h"
@@ -83,6 +84,7 @@ class Ranks {
   // For a rank that moves: see SignalQueue.
   std::size_t hold_signals(Rank rank);
   void release_signals(Rank rank, std::span<const int> missed = {});
+  MissedSignals& missed_signals() { return missed_signals_; }
   void forget(Rank rank);  // the rank's move kills the copy here, which must not end the job
 
   // Arriving.
@@ -129,6 +131,7 @@ class Ranks {
   net::Timer next_start_;
   Instant grace_ends_at_;
   net::Timer next_signal_;
+  MissedSignals missed_signals_{context_};
   PreloadCheck preload_check_;
   bool ending_ = false;
 };

@@ -13,6 +13,7 @@ StepSignalRelay::StepSignalRelay(Context& context, Ranks& ranks, Tree& tree)
 }
 
 void StepSignalRelay::on_signal(int number) {
+  ranks_.missed_signals().on_signal(number);
   const protocol::AgentOptions& agents = context_.spec.agents;
   if (agents.launcher != protocol::Launcher::slurm || !tree_.has_new_agents() ||
       std::to_string(own_allocation()) != agents.allocation)
@@ -47,6 +48,7 @@ void StepSignalRelay::receive(NodeId from, Message message) {
   if (std::ranges::count(delivered_, message.id) > 0) return;
   if (delivered_.size() == protocol::tree::SignalLog::kept_max) delivered_.pop_front();
   delivered_.push_back(message.id);
+  ranks_.missed_signals().on_signal(message.number);
   for (const protocol::RankReport& report : ranks_.reports()) {
     if (const auto process = ranks_.process(report.rank)) process->send_signal(message.number);
   }

@@ -55,10 +55,14 @@ void RankRetirement::kill_copy() {
         has_lost_signals_ = !signals;
         if (!signals)
           log_warning("{}: its copy here stays: {}", work_.log.subject(), signals.error().message);
-        if (!signals || signals->empty()) return;
+        if (!signals) return;
         const Source& machine = work_.transfer.machine;
         const Epoch epoch = machine.roster().member(work_.rank).epoch + 1;
-        late_signals_.emplace(node_, work_.transfer.destination(),
+        const NodeId destination = work_.transfer.destination();
+        // This agent may have yet to see a signal that the copy has got.
+        if (signals->empty())
+          return node_.ranks.missed_signals().on_departure(work_.rank, destination, epoch);
+        late_signals_.emplace(node_, destination,
                               move::LateSignals{machine.plan().id, work_.rank, epoch, *signals});
       });
 }
