@@ -4,10 +4,13 @@
 
 **Cause.** Slurm was asked only about running jobs, and its empty answer was read as "no node is gone". The return of files read it so too.
 
-**Fix.** The question covers suspended jobs, so the run asks for the right nodes. That is only a part. An `srun` that has met the suspension is still idle 20 s after the resumption, and in one run the case had not ended after 120 s.
+**Fix.** The question covers suspended jobs, so the run asks for the right nodes. That was not enough: an `srun` that has met the suspension sleeps for a minute or more, and the agents have two to start.
+So the run now waits for the resumption before it chooses its nodes, and says so.
 
-**Cost.** None.
+**Still open.** A suspension that begins between that question and the agents' start can use up their two minutes.
 
-**Test.** `control/run-begins-in-suspended-allocation`, which may still fail.
+**Cost.** One more `squeue` for each launch in an allocation, and one every 2 s while it waits.
+
+**Test.** `control/run-begins-in-suspended-allocation`.
 
 **Found by.** An independent tester (a model).

@@ -30,6 +30,8 @@ constexpr Duration default_notice = 30s;
 // How long to wait for an agent to announce its port. It includes the login by ssh, or Slurm's
 // start of a step.
 constexpr Duration agent_start = 2min;
+// Between the questions of a launch that waits for Slurm to resume its allocation.
+constexpr Duration resumption_poll_interval = 2s;
 // How long to wait for each agent to describe its CPU, so that a dead one fails the launch.
 constexpr Duration cpu_query = 15s;
 // How long to wait for an agent that is still clearing up after its last job.

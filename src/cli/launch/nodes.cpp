@@ -4,16 +4,20 @@
 
 #include <algorithm>
 #include <set>
+#include <thread>
 
 #include "base/fd.h"
 #include "base/hostlist.h"
+#include "base/log.h"
 #include "base/text.h"
 #include "base/text_file.h"
+#include "base/timeouts/job.h"
 #include "cli/launch/host_names.h"
 #include "cli/launch/launchers.h"
 #include "cli/launch/places.h"
 #include "scheduler/allocation.h"
 #include "scheduler/granted_nodes.h"
+#include "scheduler/queue.h"
 
 namespace ferry::cli {
 namespace {
@@ -180,6 +184,21 @@ std::vector<std::string> drop_gone_nodes(Nodes& nodes) {
   return gone;
 }
 
+bool is_allocation_suspended() {
+  const auto all = scheduler::ask(scheduler::suspended_allocations());
+  return all &&
+         std::ranges::count(*all, scheduler::own_allocation(), &scheduler::Suspended::id) > 0;
+}
+
+// Returns whether it had to wait. An srun would wait too, but would use up the agents' time to
+// start.
+bool await_resumption() {
+  if (!is_allocation_suspended()) return false;
+  say("waiting for Slurm to resume allocation {}", scheduler::own_allocation());
+  while (is_allocation_suspended()) std::this_thread::sleep_for(timeouts::resumption_poll_interval);
+  return true;
+}
+
 Result<std::size_t> count_spares(const RunOptions& options, std::size_t nodes) {
   if (options.spares) {
     if (*options.spares < nodes) return *options.spares;
@@ -234,7 +253,9 @@ Result<Nodes> find_nodes_of_job(const RunOptions& options,
   const Ports ports = options.launcher == "none" ? Ports::allowed : Ports::none;
   if (scheduler::in_allocation() && !options.stand_ins) {
     // Without an answer the variables stand, and the step fails if they name a node that is gone.
-    if (const auto variables = scheduler::find_current_variables()) {
+    auto variables = scheduler::find_current_variables();
+    if (variables && await_resumption()) variables = scheduler::find_current_variables();
+    if (variables) {
       for (const auto& [name, value] : *variables)
         setenv(name.c_str(), value.c_str(), 1);  // for the ranks and for srun too
     }
