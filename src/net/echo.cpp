@@ -3,6 +3,7 @@
 #include <asio/ip/udp.hpp>
 
 #include "base/random.h"
+#include "net/loop_state.h"
 
 namespace ferry::net {
 namespace {
@@ -16,6 +17,7 @@ struct Datagram {
 };
 constexpr std::array<char, 8> request_kind{"ferry?"};
 constexpr std::array<char, 8> answer_kind{"ferry!"};
+constexpr std::array<char, 8> sign_of_life_kind{"ferry."};
 
 class Port {
  public:
@@ -50,6 +52,21 @@ Fd make_socket(const Endpoint& endpoint) {
   return Fd(socket(endpoint.protocol().family(), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
 }
 
+// The socket is empty if the address is unknown, or has no echo.
+std::pair<Fd, Endpoint> make_socket_for(Loop& loop, const Address& address) {
+  asio::error_code unknown;
+  const Endpoint agent(asio::ip::make_address(last_found_ip(loop, address), unknown), address.port);
+  return {unknown || agent.address().is_loopback() ? Fd() : make_socket(agent), agent};
+}
+
+void keep_sign_of_life(Loop& loop, std::uint64_t sender) {
+  constexpr std::size_t kept_max = 4096;
+  std::deque<std::uint64_t>& kept = loop.state().signs_of_life;
+  std::erase(kept, sender);
+  if (kept.size() == kept_max) kept.pop_front();
+  kept.push_back(sender);
+}
+
 }  // namespace
 
 Pending serve_echo(Loop& loop, int listener) {
@@ -60,15 +77,14 @@ Pending serve_echo(Loop& loop, int listener) {
   if (bind(socket.get(), own.data(), size) != 0) return nullptr;
   return std::make_shared<Port>(
       loop, std::move(socket),
-      [](const Port& port, const Datagram& datagram, const Endpoint& sender) {
+      [&loop](const Port& port, const Datagram& datagram, const Endpoint& sender) {
         if (datagram.kind == request_kind) port.send({answer_kind, datagram.number}, sender);
+        if (datagram.kind == sign_of_life_kind) keep_sign_of_life(loop, datagram.number);
       });
 }
 
 Pending request_echo(Loop& loop, const Address& address, Task on_echo) {
-  asio::error_code unknown;
-  const Endpoint agent(asio::ip::make_address(last_found_ip(loop, address), unknown), address.port);
-  Fd socket = unknown || agent.address().is_loopback() ? Fd() : make_socket(agent);
+  auto [socket, agent] = make_socket_for(loop, address);
   if (!socket) return nullptr;
   const std::uint64_t number = random_number();
   auto port =
@@ -80,6 +96,16 @@ Pending request_echo(Loop& loop, const Address& address, Task on_echo) {
                              });
   port->send({request_kind, number}, agent);
   return port;
+}
+
+void send_sign_of_life(Loop& loop, const Address& address, std::uint64_t sender) {
+  const auto [socket, agent] = make_socket_for(loop, address);
+  const Datagram datagram{sign_of_life_kind, sender};
+  if (socket) (void)sendto(socket.get(), &datagram, sizeof datagram, 0, agent.data(), agent.size());
+}
+
+bool take_sign_of_life(Loop& loop, std::uint64_t sender) {
+  return std::erase(loop.state().signs_of_life, sender) > 0;
 }
 
 }  // namespace ferry::net

@@ -12,4 +12,10 @@ namespace ferry::net {
 // Sends one datagram, and calls `on_echo` if it is answered.
 [[nodiscard]] Pending request_echo(Loop& loop, const Address& address, Task on_echo);
 
+// A firewall that lets no datagram in may let them out. This sends one unasked, with a number that
+// stands for its sender.
+void send_sign_of_life(Loop& loop, const Address& address, std::uint64_t sender);
+// Whether serve_echo() has had one from that sender since the last call.
+bool take_sign_of_life(Loop& loop, std::uint64_t sender);
+
 }  // namespace ferry::net

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <asio/io_context.hpp>
+#include <deque>
 #include <map>
 #include <string>
 
@@ -16,6 +17,7 @@ struct Loop::State {
   asio::io_context context;
   NameCache names;
   std::map<std::string, std::weak_ptr<void>> mss_clamped_paths;  // by address
+  std::deque<std::uint64_t> signs_of_life;  // the latest that have not been taken; see echo.h
 };
 
 }  // namespace ferry::net

@@ -25,6 +25,8 @@ Membership::Membership(net::Loop& loop, net::Mesh& mesh, const protocol::JobSpec
     : Driver(loop, spec, self, std::move(sampler), Clock::now()),
       loop_(loop),
       mesh_(mesh),
+      job_(spec.id),
+      self_(self.node),
       handle_(std::move(handle)),
       dispatch_(loop) {
   const std::weak_ptr alive = alive_;
@@ -42,6 +44,8 @@ Membership::Membership(net::Loop& loop, net::Mesh& mesh, const protocol::JobSpec
 void Membership::perform(Action& action) {
   if (const auto* send = std::get_if<tree::Send>(&action)) {
     mesh_.send(send->to, net::Topic::tree, send->message);
+    if (std::holds_alternative<tree::Probe>(send->message) && send->to != launcher_node)
+      net::send_sign_of_life(loop_, mesh_.address_of(send->to), job_ + self_);
   } else if (const auto* inquiry = std::get_if<tree::Inquire>(&action)) {
     inquire(inquiry->node);
   } else if (std::holds_alternative<tree::Signalled>(action)) {
@@ -68,14 +72,16 @@ void Membership::inquire(NodeId node) {
                              timeouts::absent_node_answer, hear);
 }
 
-// Each echo starts anew the time for which refusals must last.
+// Each datagram from the node starts anew the time for which refusals must last.
 void Membership::check_refusal(NodeId node) {
-  if (echoes_.size() == echoes_max) echoes_.pop_front();
-  echoes_.push_back(net::request_echo(loop_, mesh_.address_of(node), [this, node] {
+  const auto note_life = [this, node] {
     apply([node](Member& member, Instant now) {
       member.hear_of(node, tree::Finding::unknown, {}, now);
     });
-  }));
+  };
+  if (net::take_sign_of_life(loop_, job_ + node)) note_life();
+  if (echoes_.size() == echoes_max) echoes_.pop_front();
+  echoes_.push_back(net::request_echo(loop_, mesh_.address_of(node), note_life));
   echo_limit_.after(timeouts::absent_node_answer, [this] { echoes_.clear(); });
 }
 

@@ -31,6 +31,8 @@ class Membership final : public Driver<protocol::tree::Member> {
 
   net::Loop& loop_;
   net::Mesh& mesh_;
+  JobId job_;
+  NodeId self_;
   std::map<NodeId, net::Pending> inquiries_;
   std::function<void(const Action&)> handle_;
   std::deque<Action> undelivered_;
