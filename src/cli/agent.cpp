@@ -8,7 +8,7 @@
 #include "agent/boot.h"
 #include "agent/contact.h"
 #include "agent/daemon/daemon.h"
-#include "agent/daemon/drained_boot.h"
+#include "agent/drained_boot.h"
 #include "agent/hosting/scratch_directories.h"
 #include "agent/kept_release.h"
 #include "agent/local_scope.h"
@@ -70,7 +70,7 @@ Result<net::AgentKey> read_agent_key(const Options& options) {
     return fail("--rejoin takes a job's id in hex digits, not '{}'", options.rejoin);
   const auto last_boot = parse_number<std::uint64_t>(options.unless_boot, 16);
   if ((last_boot == agent::boot_number() && !options.was_open) ||
-      (last_boot && agent::is_boot_drained()))
+      (last_boot && agent::is_boot_drained(*key.only_job)))
     return fail("{}; `ferry undrain` brings it back", agent::refusal_without_reboot);
   return key;
 }

@@ -6,7 +6,7 @@
 
 #include "agent/contact.h"
 #include "agent/daemon/closed_host.h"
-#include "agent/daemon/drained_boot.h"
+#include "agent/drained_boot.h"
 #include "base/log.h"
 #include "base/overloaded.h"
 #include "base/timeouts/job.h"
@@ -420,7 +420,8 @@ void Daemon::serve(protocol::Offer offer) {
     for (const Party party : kept.mapped())
       job_->drain(party, "it was drained before it lost touch");
   }
-  if ((has_order && rejoins) || is_host_closed() || (key_.only_job && is_boot_drained()))
+  if ((has_order && rejoins) || is_host_closed() ||
+      (key_.only_job && is_boot_drained(*key_.only_job)))
     job_->drain({Holder::host}, "ferry drain --here, before its agent joined");
 }
 

@@ -1,4 +1,5 @@
 // Closes and opens the node as its ledger::Holds decide, and serves the commands that lift holds.
+#include "agent/drained_boot.h"
 #include "agent/moves/moves.h"
 #include "base/timeouts/rejoin.h"
 
@@ -12,6 +13,12 @@ void Moves::write_holds() {
 
 void Moves::hear_of_holds(const protocol::ledger::Entries& entries) {
   holds_.hear(entries);
+  for (const Party party : holds_.parties()) {
+    const Duration set_at(party.term);
+    if (party.holder == Holder::host && set_at < move_context_.started &&
+        was_undrained_after(set_at))
+      holds_.lift(party);
+  }
   if (move_context_.ended) return;
   if (is_open() && holds_.is_closed()) {
     close();
@@ -21,6 +28,7 @@ void Moves::hear_of_holds(const protocol::ledger::Entries& entries) {
 }
 
 void Moves::cordon(Party party) {
+  if (party.holder == Holder::host) party.term = unix_time().count();
   holds_.set(party);
   if (holds_.is_closed()) close();
   write_holds();
@@ -64,6 +72,7 @@ void Moves::release_unasked(std::initializer_list<Holder> holders, const std::st
 
 void Moves::execute(Caller caller, const move::OpenOrder& order) {
   holds_.hear(order.seen);
+  if (holds_.has(Holder::host)) exempt_from_drained_boot(move_context_.context.spec.id);
   holds_.lift_all();
   reopen_if_free("called off by `ferry undrain`", "ferry undrain");
   answer_when_in_tree(caller);

@@ -3,7 +3,7 @@
 #include <set>
 #include <thread>
 
-#include "agent/daemon/drained_boot.h"
+#include "agent/drained_boot.h"
 #include "base/refusal.h"
 #include "base/timeouts/commands.h"
 #include "base/timeouts/rejoin.h"

@@ -5,7 +5,7 @@
 #include <algorithm>
 
 #include "agent/daemon/closed_host.h"
-#include "agent/daemon/drained_boot.h"
+#include "agent/drained_boot.h"
 #include "agent/host_duty.h"
 #include "base/timeouts/commands.h"
 #include "cli/home/outdated_nodes.h"

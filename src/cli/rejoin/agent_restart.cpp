@@ -7,7 +7,7 @@
 #include <csignal>
 
 #include "agent/contact.h"
-#include "agent/daemon/drained_boot.h"
+#include "agent/drained_boot.h"
 #include "agent/request.h"
 #include "base/timeouts/commands.h"
 #include "base/timeouts/network.h"

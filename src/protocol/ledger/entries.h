@@ -83,7 +83,7 @@ inline constexpr std::array all_holders = {Holder::user,    Holder::host,      H
 
 struct Party {
   Holder holder = Holder::user;
-  Term term = 0;  // of a roll
+  Term term = 0;  // of a roll; for the host, its Unix time of the order in nanoseconds
 };
 
 // Whether one party keeps one node closed. holds.h has the rules.

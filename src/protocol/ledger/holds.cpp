@@ -114,7 +114,8 @@ void Holds::set(Party party) {
 
 void Holds::lift(Party party) {
   const Hold hold = known_.hold(self_.node, party.holder);
-  if (has(party.holder) && hold.party.term <= party.term) write(lifted(hold));
+  if (has(party.holder) && (party.holder == Holder::host || hold.party.term <= party.term))
+    write(lifted(hold));
 }
 
 void Holds::lift_all() {
