@@ -111,7 +111,6 @@ std::string kept_release_directory(const std::string& release) {
 
 // A build tree changes without getting a new release's name, so a copy of it would be outdated.
 void keep_own_release() {
-  std::ignore = keeper_program();
   const fs::path installation = fs::path(own_executable()).parent_path().parent_path();
   const std::string directory = kept_release_directory(protocol::release_name());
   std::error_code error;

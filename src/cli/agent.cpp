@@ -13,6 +13,7 @@
 #include "agent/kept_release.h"
 #include "agent/local_scope.h"
 #include "agent/root_key.h"
+#include "base/installation.h"
 #include "cli/job_signals.h"
 #include "cli/launch/key_request.h"
 #include "cli/launch/launchers.h"
@@ -131,6 +132,7 @@ Result<int> serve(const Options& options) {
   log_info("agent started: ferry {} on host {}, port {}", FERRY_VERSION, own_host_name(),
            address->port);
   raise_descriptor_limit();
+  std::ignore = keeper_program();  // before an upgrade can replace it
   // By default malloc raises this threshold by itself, and every thread's arena then keeps a move's
   // buffers.
   mallopt(M_MMAP_THRESHOLD, 256 * kibibyte);
