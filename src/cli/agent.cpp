@@ -8,11 +8,12 @@
 #include "agent/boot.h"
 #include "agent/contact.h"
 #include "agent/daemon/daemon.h"
-#include "agent/daemon/drained_boot.h"
+#include "agent/drained_boot.h"
 #include "agent/hosting/scratch_directories.h"
 #include "agent/kept_release.h"
 #include "agent/local_scope.h"
 #include "agent/root_key.h"
+#include "base/installation.h"
 #include "cli/job_signals.h"
 #include "cli/launch/key_request.h"
 #include "cli/launch/launchers.h"
@@ -70,7 +71,7 @@ Result<net::AgentKey> read_agent_key(const Options& options) {
     return fail("--rejoin takes a job's id in hex digits, not '{}'", options.rejoin);
   const auto last_boot = parse_number<std::uint64_t>(options.unless_boot, 16);
   if ((last_boot == agent::boot_number() && !options.was_open) ||
-      (last_boot && agent::is_boot_drained()))
+      (last_boot && agent::is_boot_drained(*key.only_job)))
     return fail("{}; `ferry undrain` brings it back", agent::refusal_without_reboot);
   return key;
 }
@@ -131,6 +132,7 @@ Result<int> serve(const Options& options) {
   log_info("agent started: ferry {} on host {}, port {}", FERRY_VERSION, own_host_name(),
            address->port);
   raise_descriptor_limit();
+  std::ignore = keeper_program();  // before an upgrade can replace it
   // By default malloc raises this threshold by itself, and every thread's arena then keeps a move's
   // buffers.
   mallopt(M_MMAP_THRESHOLD, 256 * kibibyte);

@@ -36,4 +36,7 @@ int first_flags_of(const File& file);
 // An empty file of the right size. Without a directory it is a memfd.
 Result<NamelessFile> create_nameless(const File& file, const Directory* directory);
 
+// Takes the place of the one at `path`. The parent keeps its time of modification.
+Result<DirectoryEntry> create_removed_directory(const Fd& parent, const std::string& path);
+
 }  // namespace ferry::image
