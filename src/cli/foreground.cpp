@@ -67,6 +67,8 @@ net::Signals Foreground::catch_signals(net::Loop& loop, std::function<void(int)>
 
 void Foreground::take_signal(int number) {
   if (number == SIGINT || number == SIGTERM) return interrupt(number);
+  if (number == SIGTSTP) pending_stop_.emplace();
+  if (number == SIGCONT) pending_stop_.reset();
   // The kernel ignores SIGTSTP for a process in an orphaned process group, such as a rank.
   console_.signal(number == SIGTSTP ? SIGSTOP : number);
   if (number == SIGTSTP) suspend_after_ranks(Clock::now() + timeouts::suspend_confirmation);
@@ -76,10 +78,10 @@ void Foreground::take_signal(int number) {
 // A stopped launcher could not repeat the signal.
 void Foreground::suspend_after_ranks(Instant limit) {
   suspension_.after(timeouts::suspend_delay, [this, limit] {
-    if (!console_.owes_signals()) return (void)raise(SIGSTOP);
+    if (!console_.owes_signals()) return PendingStop::stop_unless_continued();
     if (Clock::now() < limit) return suspend_after_ranks(limit);
     say("the job has not confirmed SIGTSTP, so its ranks may run on");
-    suspension_.after(timeouts::suspend_delay, [] { raise(SIGSTOP); });
+    suspension_.after(timeouts::suspend_delay, PendingStop::stop_unless_continued);
   });
 }
 

@@ -6,6 +6,7 @@
 #include "cli/console/notices.h"
 #include "cli/history/event_log.h"
 #include "cli/home/homecoming.h"
+#include "cli/pending_stop.h"
 #include "cli/step_poll.h"
 
 namespace ferry::cli {
@@ -46,6 +47,7 @@ class Foreground {
   agent::WitnessPost witness_;
   std::optional<StepPoll> step_poll_;
   net::Timer suspension_;
+  std::optional<PendingStop> pending_stop_;
   std::optional<Instant> interrupted_;
   std::optional<protocol::JobExit> job_exit_;
   bool has_stepped_down_ = false;
