@@ -56,7 +56,25 @@ Result<> remove_duplicate(Planning& planning, const std::string& path, const Fil
   return {};
 }
 
+// The usual rights have no line in the ledger, and so are the latest if the others were given up.
+int standing_of_rights(const Planning& planning, const std::string& path, const FileState& state) {
+  const local::Version version = local::version_of_rights(path, state);
+  const local::Ledger& ledger = planning.plan.history.ledger;
+  return int{ledger.is_present(version)} - int{ledger.is_removed(version)};
+}
+
 }  // namespace
+
+bool has_outdated_rights(const Planning& planning, const std::string& path) {
+  return standing_of_rights(planning, path, planning.after.at(path)) < 0;
+}
+
+bool has_later_rights(const Planning& planning, const std::string& path) {
+  const FileState& after = planning.after.at(path);
+  const FileState* brought = find(planning.given.earlier.named, path);
+  return brought != nullptr && version_of(path, after) == version_of(path, *brought) &&
+         standing_of_rights(planning, path, after) > standing_of_rights(planning, path, *brought);
+}
 
 Result<> drop_outdated_versions(Planning& planning) {
   planning.plan.history.ledger.merge(planning.versions.ledger);

@@ -19,7 +19,7 @@ class NameMerger {
   // Input that only lay there, on a disk that was in the job's hands all along, is not read.
   bool needs_a_look() const {
     return before_ == nullptr || is_touched() || !has_kept_inode() || may_be_output() ||
-           should_restore() || is_revived();
+           should_restore() || is_revived() || has_later_rights(planning_, path_);
   }
 
   Result<> run() {
@@ -27,6 +27,7 @@ class NameMerger {
     const FileState* here = FERRY_TRY(planning_.tree.read(slot_));
     FERRY_TRY(adjust_renamed_original());
     if (is_directory(&after_)) return merge_directory(here);
+    if (here != nullptr) adjust_duplicate(*here);
     if (before_ == nullptr || !have_equal_contents(after_, *before_) ||
         (here == nullptr && is_revived()))
       return merge_changed_file(here);
@@ -84,6 +85,13 @@ class NameMerger {
     return {};
   }
 
+  void adjust_duplicate(const FileState& here) {
+    if (!is_duplicate(here) || !has_later_rights(planning_, path_)) return;
+    const FileState* const left = std::exchange(slot_.before, &given_.earlier.named.at(path_));
+    adjust(planning_, path_, slot_);
+    slot_.before = left;
+  }
+
   Result<> leave_in_store() {
     planning_.plan.unsaved.push_back(path_);
     return {};
@@ -134,8 +142,10 @@ class NameMerger {
     }
     if (!may_change_name()) return leave_in_store();
     if (here == nullptr || slot_.real_path.empty() || !is_duplicate(*here) ||
-        !has_replaced_duplicate() || !have_equal_contents(*here, after_))
+        !have_equal_contents(*here, after_))
       return bring(planning_, path_);
+    if (!has_replaced_duplicate())  // another owner is then one that a rank has given it
+      return is_strangers(planning_, *here, after_) ? Result<>() : bring(planning_, path_);
     put(planning_, path_, slot_);
     return {};
   }

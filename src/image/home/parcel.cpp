@@ -121,6 +121,7 @@ Result<SurveyedRoot> survey_root(const local::StoredRoot& stored) {
     if (found.now.contains(path)) continue;
     found.origin.erase(path);
     present.push_back(local::version_of(path, state));
+    local::add_unusual_rights(path, state, present);
   }
   for (const std::string& path : found.changed_paths()) {
     root.has_changes = true;
@@ -128,6 +129,7 @@ Result<SurveyedRoot> survey_root(const local::StoredRoot& stored) {
   }
   for (const auto& [path, state] : found.now) {
     if (path != ".") present.push_back(local::version_of(path, state));
+    local::add_unusual_rights(path, state, present);
   }
   local::Ledger ledger = FERRY_TRY(local::read_ledger(stored));
   ledger.merge(ledger.news_from(present));

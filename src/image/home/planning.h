@@ -51,6 +51,9 @@ struct Planning {
 
 // duplicates.cpp: what another copy of the same root has later news of.
 Result<> drop_outdated_versions(Planning& planning);
+bool has_outdated_rights(const Planning& planning, const std::string& path);  // another copy says
+// Whether an earlier copy has brought the same version of a file, with rights from before these.
+bool has_later_rights(const Planning& planning, const std::string& path);
 
 // names.cpp: gives the node's own files the names that the group has given to their copies.
 Result<> plan_names(Planning& planning);

@@ -190,4 +190,21 @@ bool is_unchanged(const FileState& before, const FileState& now) {
          (S_ISDIR(now.mode) || before.modified == now.modified);
 }
 
+Version version_of_rights(const std::string& path, const FileState& state) {
+  Version version = version_of(path, state);
+  const std::array<std::uint64_t, 5> all{version.state_digest, state.mode, state.owner, state.group,
+                                         state.attributes_digest};
+  version.state_digest = digest_of(std::as_bytes(std::span(all)));
+  return version;
+}
+
+void add_unusual_rights(const std::string& path, const FileState& state,
+                        std::vector<Version>& versions) {
+  static const FileState usual = state_of({.owner = geteuid(), .group = getegid()}, {}, 0);
+  if (!S_ISDIR(state.mode) && (state.owner != usual.owner || state.group != usual.group ||
+                               state.attributes_digest != usual.attributes_digest ||
+                               (state.mode & ALLPERMS & ~ACCESSPERMS) != 0))
+    versions.push_back(version_of_rights(path, state));
+}
+
 }  // namespace ferry::image::local

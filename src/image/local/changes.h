@@ -45,4 +45,10 @@ bool have_equal_rights(const FileState& one, const FileState& other);    // and 
 // Both of those, and the time of modification of anything but a directory.
 bool is_unchanged(const FileState& before, const FileState& now);
 
+// A file's version leaves out its owner, group, attributes and special bits, which the first move
+// may change. So a store's ledger has a second line for these, unless they are those of a new file.
+Version version_of_rights(const std::string& path, const FileState& state);
+void add_unusual_rights(const std::string& path, const FileState& state,
+                        std::vector<Version>& versions);
+
 }  // namespace ferry::image::local

@@ -11,6 +11,7 @@
 #include "base/hang_watch.h"
 #include "image/files/file.h"
 #include "image/files/reserved_space.h"
+#include "image/local/changes.h"
 #include "image/local/parallel.h"
 #include "image/local/paths.h"
 #include "image/proc.h"
@@ -156,7 +157,7 @@ class TreeSender::Pass {
   void note_old_versions() {
     sender_.came_ = sender_.gone_ = {};
     const auto note = [&](const Directory& directory, const Entry& entry) {
-      sender_.gone_.push_back(sender_.sent_version(directory, entry));
+      sender_.add_sent_versions(directory, entry, sender_.gone_);
     };
     std::vector<bool> stays(sender_.tree_.size());
     for (const Plan& plan : plans_) {
@@ -331,7 +332,7 @@ class TreeSender::Pass {
         entry->name.clear();
         continue;
       }
-      sender_.came_.push_back(sender_.sent_version(directory, *entry));
+      sender_.add_sent_versions(directory, *entry, sender_.came_);
     }
     std::erase_if(directory.entries, [](const Entry& entry) { return entry.name.empty(); });
     return {};
@@ -420,6 +421,7 @@ class TreeSender::Pass {
     if (is_same) return {};
     sent.status = work.status;
     const Metadata metadata = FERRY_TRY(metadata_with_mode(file, work.status));
+    sent.attributes_digest = state_of({}, metadata, 0).attributes_digest;
     if (S_ISREG(work.status.mode)) {
       FERRY_TRY(out_.put(step::Open{path, !work.has_copy, work.status.size, metadata.flags}));
       FERRY_TRY(send_contents(file.get(), shown(path), work, sent.blocks));
@@ -549,17 +551,25 @@ std::uint64_t TreeSender::contents_digest(const Entry& entry, const SentFile& se
   return entry.target.empty() ? digest_of_contents(sent.blocks) : digest_of(as_bytes(entry.target));
 }
 
-Version TreeSender::sent_version(const Directory& directory, const Entry& entry) const {
+void TreeSender::add_sent_versions(const Directory& directory, const Entry& entry,
+                                   std::vector<Version>& versions) const {
   const SentFile plain{entry.status};
   const SentFile& sent = S_ISDIR(entry.status.mode) ? plain : files_.at(key_of(entry));
-  return version_of(joined(directory.path, entry.name), sent.status.mode,
-                    sent.status.times.modified, contents_digest(entry, sent));
+  const std::string path = joined(directory.path, entry.name);
+  const FileState state{.mode = sent.status.mode,
+                        .owner = sent.status.owner,
+                        .group = sent.status.group,
+                        .modified = sent.status.times.modified,
+                        .contents_digest = contents_digest(entry, sent),
+                        .attributes_digest = sent.attributes_digest};
+  versions.push_back(version_of(path, state));
+  if (options_.originals) add_unusual_rights(path, state, versions);
 }
 
 std::vector<Version> TreeSender::sent_versions() const {
   std::vector<Version> versions;
   for (const Directory& directory : tree_) {
-    for (const Entry& entry : directory.entries) versions.push_back(sent_version(directory, entry));
+    for (const Entry& entry : directory.entries) add_sent_versions(directory, entry, versions);
   }
   return versions;
 }

@@ -53,10 +53,12 @@ class TreeSender {
     Status status;
     bool shows_changes = false;  // see Writers
     BlockDigests blocks;
+    std::uint64_t attributes_digest = 0;
     std::uint64_t pass = 0;  // the last that found it
   };
 
-  Version sent_version(const Directory& directory, const Entry& entry) const;
+  void add_sent_versions(const Directory& directory, const Entry& entry,
+                         std::vector<Version>& versions) const;
   static Key key_of(const Entry& entry);
   static std::uint64_t contents_digest(const Entry& entry, const SentFile& sent);
 
