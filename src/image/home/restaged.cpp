@@ -36,18 +36,22 @@ Restaged RestagedFiles::judge(const Slot& slot, const FileState& here) const {
   const FileState& before = *slot.before;
   const std::string path = slot.path();
   if (planning_.site == Site::foreign || given.earlier.named.contains(path)) return Restaged::no;
-  // Such input has not travelled, so `before` is another node's file.
-  if (local::is_within_any(path, planning_.versions.cleared)) {
+  if (planning_.has_gone_back && here.changed <= before.changed) return Restaged::no;
+  const bool has_one_name = planning_.real.status_of(slot.real_path).links == 1 &&
+                            !with_other_names_.contains(identity_of(before));
+  // Another identity proves nothing: for `--same-everywhere` input, `before` is a spare's file.
+  if (!slot.holds_original()) {
     const Duration written =
         here.born == Duration() ? here.changed : std::max(here.born, here.modified);
-    return written > given.job_started ? judge_new_file(here) : Restaged::no;
+    if (written > given.job_started) return judge_new_file(here);
+    return here.changed > given.job_started && has_one_name &&
+                   !local::is_within_any(path, planning_.versions.cleared)
+               ? Restaged::perhaps
+               : Restaged::no;
   }
-  if (planning_.has_gone_back && here.changed <= before.changed) return Restaged::no;
-  if (!slot.holds_original() || here.modified != before.modified) return judge_new_file(here);
+  if (here.modified != before.modified) return judge_new_file(here);
   // `cp -p` onto the file leaves no other trace than a `chmod` that changes nothing.
-  return here.changed > before.changed && have_equal_rights(here, before) &&
-                 !with_other_names_.contains(identity_of(here)) &&
-                 planning_.real.status_of(slot.real_path).links == 1
+  return here.changed > before.changed && have_equal_rights(here, before) && has_one_name
              ? Restaged::perhaps
              : Restaged::no;
 }
