@@ -75,7 +75,7 @@ Of the 40, 17 had an empty first disk, on which the user's forbidden writes come
 1,562 are equal, 134 equal in another order, 47 and 44 have the two promised differences, and ferry names 214. The first of those fixes, one for each open case, had left 71.
 
 Of the 39, 38 are an ordinary user's, and nearly all involve another user's file. Most are calls that succeed on the user's own copy and would have failed at home; 17 of them had the empty first disk.
-A few are one side's removal or rename of a directory into which the other has moved a file. Root's one is `SEED=8 ONLY=s012`. They were sorted by their first difference, and not each traced.
+A few are one side's removal or rename of a directory into which the other has moved a file. Root's one was `SEED=8 ONLY=s012`, which is [fixed](bugs/unsynced-names-stay-undone.md). They were sorted by their first difference, and not each traced.
 
 `make generated-returns` fails as long as any of these bugs is open.
 `make test` runs seeds 10, 16, 20 and 22, all as root. They were chosen among those that pass, so they only guard against new bugs.

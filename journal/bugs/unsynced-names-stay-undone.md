@@ -11,12 +11,13 @@ The generator then showed that a colleague's file changed owners whenever a copy
 
 **Fix.** Every new name of a file that keeps its inode becomes a link to it. Any old name that would have travelled is set aside, and so is a removed directory that has only such files left.
 A lost rename of a directory, or of a colleague's file, is done again. Such a file gets a lost write in place, after a copy of it is set aside.
+A directory that the ranks had made anew before the move still kept the old one's owner and mode (`SEED=8 ONLY=s012`). If those differ, the old one is now set aside whole.
 
 Two attempts fell short. To make a lost link again while names are planned missed a name that an old file had again. To repeat a rename over such a file left that file in place when the group had removed the name, and not to repeat it changed the owner; it is now set aside first.
 
-**Cost.** Room for that copy. A directory that the ranks had removed and made anew before the move still gets the old one's owner and mode (`SEED=8 ONLY=s012`).
+**Cost.** Room for that copy.
 
-**Test.** In `returns`: `link-lost-with-power`, `renamed-link-lost-with-power`, `removal-of-colleagues-file-lost`, `directory-removed-after-power-loss`, `rename-of-colleagues-directory-lost` and `write-to-colleagues-file-lost`.
+**Test.** In `returns`: `link-lost-with-power`, `renamed-link-lost-with-power`, `removal-of-colleagues-file-lost`, `directory-removed-after-power-loss`, `remade-directory-lost-with-power`, `rename-of-colleagues-directory-lost` and `write-to-colleagues-file-lost`.
 Only `returns/generated` shows the rest, with seeds 2, 19 and 23.
 
 **Found by.** [The generated sequences](../generated-returns.md).

@@ -70,8 +70,21 @@ bool may_rename(const Planning& planning, const Slot& slot) {
           planning.owns(*slot.file));
 }
 
+// The directory had been made anew when the group left. With equal rights, the old one serves.
+bool has_unfit_earlier_directory(const Planning& planning, const Slot& slot) {
+  if (planning.has_new_root || slot.parent == nullptr || !slot.file || !slot.is_directory() ||
+      !is_directory(slot.before) || slot.real_path.empty() || slot.holds_original())
+    return false;
+  const FileState& here = *slot.file;
+  const FileState& left = *slot.before;
+  return here.changed < left.changed && std::tuple(here.mode, here.owner, here.group) !=
+                                            std::tuple(left.mode, left.owner, left.group);
+}
+
 Result<> set_old_names_aside(Planning& planning, Slot& slot) {
   slot.renamed_to = nullptr;  // that name may be the earlier one
+  if (has_unfit_earlier_directory(planning, slot) && may_rename(planning, slot))
+    return set_aside(planning, slot);
   if (slot.file && slot.is_directory() && is_directory(slot.before) &&
       slot.file->changed < slot.before->changed) {
     for (Slot* const entry : FERRY_TRY(entries_of(planning, slot))) {
