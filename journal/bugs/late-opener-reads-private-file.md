@@ -6,10 +6,12 @@
 
 **Fix.** If the group may have barred a reader, a file that is open only for reading gets a new inode. A rewrite in place narrows the mode first.
 
-Two gaps stay. A file that is also open for writing is still rewritten in place, since a new inode would lose that writer's output, and a lease does not tell whose the descriptors are. And a file with hard links can be opened between the plan and its step.
+So does a file that only other users have open for writing; `/proc` tells that the user has not. The old inode then stays as `NAME.before-ferry-ID`, with the new mode, so that their output is not lost.
+
+Two gaps stay. A file that the user has open for writing is still rewritten in place, since a new inode would part that writer from its log, and nothing tells who else reads it. And a file with hard links can be opened between the plan and its step.
 
 **Cost.** The user's own `tail -f` of such a file does not see the new contents. If the file also has a link or rights that only the first node knows, both versions are kept, with 125.
 
-**Test.** `returns/private-file-read-by-late-opener`, `Home.ARewriteNarrowsTheModeBeforeItWrites`. `returns/private-log-read-by-late-opener` shows the first gap, and is expected to fail.
+**Test.** `returns/private-file-read-by-late-opener`, `returns/private-log-read-by-late-opener`, `Home.ARewriteNarrowsTheModeBeforeItWrites`. `returns/own-log-read-by-late-opener` shows the first gap, and is expected to fail.
 
 **Found by.** An independent tester (a model).

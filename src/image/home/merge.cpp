@@ -200,12 +200,12 @@ class NameMerger {
   }
 
   // The node's file has kept its old rights, so a reader may have opened it after the group had
-  // closed it. A writer must keep the file, or its output would be lost.
+  // closed it. The user's own writer must keep the file, which may be the script's log.
   bool may_have_barred_reader(const FileState& here) const {
     return may_have_barred_somebody() && planning_.owns(here) &&
            !have_equal_contents(here, after_) &&
            planning_.real.is_open(slot_.real_path, local::OpenFor::anything) &&
-           !planning_.has_writer(slot_);
+           !(planning_.has_writer(slot_) && planning_.real.is_written_by_user(slot_.real_path));
   }
 
   Result<> put_in_new_inode(const FileState& here) {
@@ -214,7 +214,13 @@ class NameMerger {
         planning_.real.is_restricted(slot_.real_path) ||
         planning_.real.status_of(slot_.real_path).links > detail_.links)
       return put_beside(planning_, path_, slot_);
-    put(planning_, path_, slot_);
+    if (planning_.has_writer(slot_)) {
+      FERRY_TRY(set_aside(planning_, slot_));
+      Slot aside = slot_;
+      aside.before = before_;
+      adjust(planning_, path_, aside);
+    }
+    put(planning_, path_, *FERRY_TRY(planning_.tree.slot(path_)));
     return {};
   }
 

@@ -16,6 +16,14 @@ namespace {
 
 using local::joined;
 
+bool writes_to(int pid, const std::string& path) {
+  return std::ranges::any_of(list_proc(pid, "fd").value_or(std::vector<int>()), [&](int number) {
+    if (read_link(fmt::format("/proc/{}/fd/{}", pid, number)).value_or("") != path) return false;
+    const std::string info = read_proc(pid, fmt::format("fdinfo/{}", number)).value_or("");
+    return (leading_number(value_after(info, "flags:"), 8) & O_ACCMODE) != O_RDONLY;
+  });
+}
+
 // Another mount has other inodes, and may hang.
 Fd open_on_same_mount(int top, const std::string& directory) {
   open_how how{.flags = O_RDONLY | O_DIRECTORY | O_CLOEXEC,
@@ -129,6 +137,16 @@ bool RealFiles::is_worked_in(const std::string& directory) const {
   const auto processes = list_directory("/proc");
   return processes && std::ranges::any_of(*processes, [&](const auto& process) {
            return is_within(read_link(process / "cwd").value_or(""), joined(root_, directory));
+         });
+}
+
+bool RealFiles::is_written_by_user(const std::string& path) const {
+  const auto processes = list_directory("/proc");
+  return processes && std::ranges::any_of(*processes, [&](const auto& process) {
+           const auto pid = static_cast<int>(leading_number(process.filename().string()));
+           const std::optional<local::Status> status = local::status_at(AT_FDCWD, process);
+           return pid > 0 && status && status->owner == user_ &&
+                  writes_to(pid, joined(root_, path));
          });
 }
 

@@ -26,7 +26,8 @@ class RealFiles {
 
   local::Status status_of(const std::string& path) const;
   bool is_open(const std::string& path, local::OpenFor use) const;
-  bool is_restricted(const std::string& path) const;  // by chattr's `a` or `i`
+  bool is_written_by_user(const std::string& path) const;  // has a descriptor for that
+  bool is_restricted(const std::string& path) const;       // by chattr's `a` or `i`
   bool may_read(const std::string& path) const;
   bool may_write(const std::string& path) const;          // if need be, after a chmod
   bool is_worked_in(const std::string& directory) const;  // by some process, or one below it
