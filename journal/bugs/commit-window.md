@@ -12,6 +12,9 @@ run, so [no fix is possible](../commit.md#the-window-that-remains). And a transf
 its source frees a lock only on the word `Committed`, and another of its ranks may already run. Such a process is last looked at just before the commit.
 Any process that is killed between the last look and its release counts as killed after the move, and the job ends with 137. The recorder's `snipers` has hit that once.
 
+No order of steps ends this for several ranks. The kernel lets processes go one by one, so one can be killed when another has already run. Their old copies cannot both resume then, and one alone would part the group.
+A lone holder of a lock could be saved if its source took the lock back. That has not been tried.
+
 **Cost.** The source keeps its frozen copy until the rank has been let go. No message is added.
 
 **Test.** `test_a_restore_target_that_is_killed_after_the_grant_costs_only_the_move` and `destination_test.cpp`.

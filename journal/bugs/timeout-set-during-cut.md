@@ -7,6 +7,7 @@
 **Fix.** The command also gives it to each missing host itself.
 
 **Still open.** No word can reach a node that is cut off from all hosts. It would have to keep its ranks for ever, and then a standing agent would never be free.
+The node sees the same as in a run without `ferry set`, in which the others have stopped the job and its ranks must end. So no fix is possible.
 
 **Cost.** The command waits for a call to each silent host.
 
