@@ -16,8 +16,11 @@ namespace {
 
 namespace fs = std::filesystem;
 
-std::string temporary_directory() {
-  return tmpdir_of_node().empty() ? "/tmp" : tmpdir_of_node();
+// It is chosen once, as the agent starts. Later the event loop must not wait for that disk.
+const std::string& temporary_directory() {
+  static const std::string directory =
+      access(tmpdir_of_node().c_str(), W_OK) == 0 ? tmpdir_of_node() : "/tmp";
+  return directory;
 }
 
 bool is_writable_by_others(const struct stat& status) {
@@ -47,13 +50,9 @@ void remove_if_orphaned(const fs::path& path) {
 
 }  // namespace
 
-// It is chosen once, as the agent starts. Later the event loop must not wait for that disk.
-const std::string& tmpdir_of_node() {
-  static const std::string directory = [] {
-    const char* chosen = std::getenv("TMPDIR");
-    return chosen != nullptr && *chosen == '/' && access(chosen, W_OK) == 0 ? chosen : "";
-  }();
-  return directory;
+std::string tmpdir_of_node() {
+  const char* chosen = std::getenv("TMPDIR");
+  return chosen != nullptr && *chosen == '/' ? chosen : "";
 }
 
 std::string name_scratch_directory() {

@@ -6,8 +6,8 @@
 
 namespace ferry::agent {
 
-// The agent's own TMPDIR. Empty if it has none that it can write.
-const std::string& tmpdir_of_node();
+// The agent's own TMPDIR. Empty if it has none.
+std::string tmpdir_of_node();
 
 std::string name_scratch_directory();
 
