@@ -30,7 +30,7 @@ Every removal by a rank takes one more system call. In a moved rank that sees su
 ## What is left
 
 - A static program or a raw system call still removes the spare's file. So does a call that a move interrupts between its check and the removal.
-- A declared directory that is a root, or a mount of its own, has no store on its disk, and is not protected.
+- A declared directory that is a root, or a mount of its own, is not protected if its disk has no room for [an annex](bugs/input-outside-stores-removed.md). Nor is a mount below a declared directory.
 - A rename within the input, or over one of its files, counts as a write, and changes the spare's.
-- A removal [frees no room, and a removed new link comes back](bugs/removal-of-lent-input-differs.md).
+- A removal [frees no room](bugs/removal-of-lent-input-differs.md).
 - A rename or a hard link into it or out of it still fails with `EXDEV`. To let the service make the link [lost the spare's data](bugs/link-to-input-fails.md).

@@ -141,7 +141,15 @@ template <class Rename>
 int renaming(int old_directory, const char* old_name, int directory, const char* name,
              Rename rename) {
   const FreshPath fresh(directory, name);
-  return removing(old_directory, old_name, rename);
+  const bool is_own_link = is_noted_link_in_input(old_directory, old_name);
+  const int result = removing(old_directory, old_name, rename);
+  if (result == 0 && is_own_link) note_link_in_input(directory, name);
+  return result;
+}
+
+int finish_link(int result, int directory, const char* name) {
+  if (result == 0) note_link_in_input(directory, name);
+  return result;
 }
 
 }  // namespace
@@ -213,7 +221,7 @@ int fclose(FILE* stream) {
 int link(const char* old_name, const char* name) noexcept {
   const FreshPath fresh_old(old_name);
   const FreshPath fresh(name);
-  return FERRY_NEXT(link)(old_name, name);
+  return finish_link(FERRY_NEXT(link)(old_name, name), AT_FDCWD, name);
 }
 
 int linkat(int old_directory, const char* old_name, int directory, const char* name,
@@ -221,7 +229,8 @@ int linkat(int old_directory, const char* old_name, int directory, const char* n
   const FreshPath fresh_old(old_directory, old_name);
   const FreshPath fresh(directory, name);
   return naming(old_directory, old_name, flags, [&] {
-    return FERRY_NEXT(linkat)(old_directory, old_name, directory, name, flags);
+    return finish_link(FERRY_NEXT(linkat)(old_directory, old_name, directory, name, flags),
+                       directory, name);
   });
 }
 

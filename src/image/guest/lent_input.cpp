@@ -13,12 +13,15 @@
 namespace ferry::image {
 namespace {
 
-keeper::OwnerReply ask_for_removal(int directory, const char* name, std::optional<int> flags) {
+keeper::OwnerReply ask_about_input(keeper::OwnerCall call, int directory, const char* name,
+                                   std::optional<int> flags = {}) {
   const KeptErrno kept;
+  if (syscall(SYS_access, local::loan_note_prefix, F_OK) != 0) return 0;
   struct statx status{};
   if (syscall(SYS_statx, directory, name,
-              AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | AT_STATX_DONT_SYNC, STATX_TYPE | STATX_MNT_ID,
-              &status) != 0)
+              AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | AT_STATX_DONT_SYNC,
+              STATX_TYPE | STATX_NLINK | STATX_MNT_ID, &status) != 0 ||
+      (call != keeper::OwnerCall::remove_input && status.stx_nlink < 2))
     return 0;
   const PathBuffer request;
   const long note_size = syscall(
@@ -36,28 +39,31 @@ keeper::OwnerReply ask_for_removal(int directory, const char* name, std::optiona
   const long opened = syscall(SYS_openat, directory, above.data(), O_PATH | O_CLOEXEC);
   if (opened < 0) return -errno;
   const keeper::OwnerReply reply =
-      ask_about_process({keeper::OwnerCall::remove_input, 0,
-                         flags.value_or(S_ISDIR(status.stx_mode) ? AT_REMOVEDIR : 0)},
+      ask_about_process({call, 0, flags.value_or(S_ISDIR(status.stx_mode) ? AT_REMOVEDIR : 0)},
                         {request.data(), size}, {}, static_cast<int>(opened));
   syscall(SYS_close, opened);
   return reply;
 }
 
-bool sees_input() {
-  const KeptErrno kept;
-  return syscall(SYS_access, local::loan_note_prefix, F_OK) == 0;
-}
-
 }  // namespace
 
 std::optional<int> remove_lent_input(int directory, const char* name, std::optional<int> flags) {
-  const keeper::OwnerReply reply = sees_input() ? ask_for_removal(directory, name, flags) : 0;
+  const keeper::OwnerReply reply =
+      ask_about_input(keeper::OwnerCall::remove_input, directory, name, flags);
   // A twin may make no socket, and its own call only seems to succeed. A rank's gets the same
   // error.
   if (reply == 0 || reply == -EPERM) return std::nullopt;
   if (reply > 0) return 0;
   errno = static_cast<int>(-reply);
   return -1;
+}
+
+void note_link_in_input(int directory, const char* name) {
+  ask_about_input(keeper::OwnerCall::note_own_link, directory, name);
+}
+
+bool is_noted_link_in_input(int directory, const char* name) {
+  return ask_about_input(keeper::OwnerCall::is_own_link, directory, name) > 0;
 }
 
 }  // namespace ferry::image

@@ -9,4 +9,8 @@ namespace ferry::image {
 // name is no such input.
 std::optional<int> remove_lent_input(int directory, const char* name, std::optional<int> flags);
 
+// After the rank has made a hard link, which the host must not get back.
+void note_link_in_input(int directory, const char* name);
+bool is_noted_link_in_input(int directory, const char* name);
+
 }  // namespace ferry::image

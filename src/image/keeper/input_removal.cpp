@@ -8,6 +8,7 @@
 
 #include "image/local/loan_names.h"
 #include "image/local/loan_rename.h"
+#include "image/path_text.h"
 
 namespace ferry::image::keeper {
 namespace {
@@ -66,32 +67,119 @@ Result<bool> with_link_to(const fs::path& real, const std::string& link, const a
   return error;
 }
 
+std::string place_in(const fs::path& store, const fs::path& real) {
+  return store / local::loans_directory / std::to_string(std::hash<std::string>()(real));
+}
+
+struct Request {
+  fs::path seen;  // the rank's directory
+  fs::path name;
+  fs::path store;
+  fs::path input;  // empty if it is outside the store's mount
+};
+
+Request parse_request(int directory, const std::string& text) {
+  const std::size_t divider = text.find(local::loan_note_divider);
+  const bool has_input = divider + local::loan_note_divider.size() != text.rfind('/');
+  return {fmt::format("/proc/self/fd/{}", directory), fs::path(text).filename(),
+          text.substr(0, divider),
+          has_input ? fs::path(text).parent_path().lexically_normal() : ""};
+}
+
+// The real path of an entry of the input, or nothing. Input outside the store's mount has no
+// placeholder, so it counts itself, as do the real directories above it.
+fs::path find_lent(const Request& request) {
+  const auto below = [&](const fs::path& input) {
+    const fs::path above = real_path_of(request.seen, input);
+    return above.empty() ? above : above / request.name;
+  };
+  if (!request.input.empty()) return below(request.input);
+  std::error_code unreadable;
+  fs::path path = fs::read_symlink(request.seen, unreadable) / request.name;
+  for (const auto& link :
+       fs::directory_iterator(request.store / local::outside_inputs_directory, unreadable)) {
+    const fs::path input = fs::read_symlink(link, unreadable);
+    if (unreadable) continue;
+    if (fs::path real = below(input); !real.empty()) return real;
+    if (is_within(input.native(), path.native()) && is_same_file(path.parent_path(), request.seen))
+      return path;
+  }
+  return {};
+}
+
+// The last name of a file is never given up.
+bool is_own_link(const fs::path& store, const fs::path& real) {
+  struct stat file{};
+  return lstat(real.c_str(), &file) == 0 && !S_ISDIR(file.st_mode) && file.st_nlink > 1 &&
+         access((place_in(store, real) + local::own_link_ending).c_str(), F_OK) == 0;
+}
+
+Result<bool> keep_in(const fs::path& store, const fs::path& real) {
+  const std::string place = place_in(store, real);
+  if (holds_another_file(place, real)) return false;
+  return with_link_to(real, place + local::loan_ending,
+                      [&] { return local::rename_lent(real.c_str(), place.c_str(), 0); });
+}
+
+// It shares the store's lock, so nobody takes it for a left one while the group is here.
+bool make_annex(const fs::path& annex, const fs::path& store) {
+  const auto is_there = [](int result) { return result == 0 || errno == EEXIST; };
+  struct stat made{};
+  return is_there(symlink(annex.c_str(), (place_in(store, annex) + local::annex_ending).c_str())) &&
+         is_there(mkdir(annex.c_str(), S_IRWXU)) && lstat(annex.c_str(), &made) == 0 &&
+         made.st_uid == geteuid() &&
+         is_there(symlink((store / "lock").c_str(), (annex / "lock").c_str())) &&
+         is_there(mkdir((annex / local::loans_directory).c_str(), S_IRWXU));
+}
+
+// The highest directory is the one that the ranks are least likely to remove. A disk that has no
+// room for an annex must still let them remove files.
+Result<bool> keep_in_annex(const fs::path& store, const fs::path& real) {
+  struct stat file{};
+  lstat(real.c_str(), &file);
+  fs::path directory;
+  for (const fs::path& name : real.parent_path()) {
+    directory /= name;
+    const fs::path annex = directory / (store.filename().native() + local::annex_ending);
+    if (struct stat above{}; stat(directory.c_str(), &above) != 0 || above.st_dev != file.st_dev ||
+                             access(directory.c_str(), W_OK) != 0 || !make_annex(annex, store))
+      continue;
+    Result<bool> kept = keep_in(annex, real);
+    if (kept || kept.error().error_number == ENOENT) return kept;
+    if (kept.error().error_number != EXDEV) break;
+  }
+  return false;
+}
+
 }  // namespace
 
+bool note_own_link(int directory, const std::string& request) {
+  const Request asked = parse_request(directory, request);
+  const fs::path real = find_lent(asked);
+  return !real.empty() &&
+         mknod((place_in(asked.store, real) + local::own_link_ending).c_str(), S_IFREG, 0) == 0;
+}
+
+bool is_own_link(int directory, const std::string& request) {
+  const Request asked = parse_request(directory, request);
+  return is_own_link(asked.store, find_lent(asked));
+}
+
 Result<bool> remove_input(int directory, const std::string& request, int flags) {
-  const fs::path store = request.substr(0, request.find(local::loan_note_divider));
-  const fs::path input = fs::path(request).parent_path().lexically_normal();
-  const fs::path name = fs::path(request).filename();
-  const fs::path seen = fmt::format("/proc/self/fd/{}", directory);
-  const auto place_for = [&](const fs::path& real) -> std::string {
-    return store / local::loans_directory / std::to_string(std::hash<std::string>()(real));
-  };
-  if (const fs::path above = real_path_of(seen, input); !above.empty()) {
-    const fs::path real = above / name;
-    if (!is_staged(real, store, flags)) return false;
-    const std::string place = place_for(real);
-    if (holds_another_file(place, real)) return false;
-    return with_link_to(real, place + local::loan_ending,
-                        [&] { return local::rename_lent(real.c_str(), place.c_str(), 0); });
+  const Request asked = parse_request(directory, request);
+  const fs::path& input = asked.input;
+  if (const fs::path real = find_lent(asked); !real.empty()) {
+    if (!is_staged(real, asked.store, flags) || is_own_link(asked.store, real)) return false;
+    return input.empty() ? keep_in_annex(asked.store, real) : keep_in(asked.store, real);
   }
   std::error_code unreadable;
-  if (!is_same_file(seen / name, input)) return false;
+  if (!is_same_file(asked.seen / asked.name, input)) return false;
   if (flags == AT_REMOVEDIR && fs::is_directory(input, unreadable) &&
       !fs::is_empty(input, unreadable))
     return tl::unexpected(Error{"the directory has entries", ENOTEMPTY});
   // Only a process outside the ranks' mount namespaces can remove a mount point. Its mounts go too.
-  return with_link_to(input, place_for(input) + local::cleared_ending,
-                      [&] { return unlinkat(directory, name.c_str(), flags); });
+  return with_link_to(input, place_in(asked.store, input) + local::cleared_ending,
+                      [&] { return unlinkat(directory, asked.name.c_str(), flags); });
 }
 
 }  // namespace ferry::image::keeper

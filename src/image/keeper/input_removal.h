@@ -11,4 +11,8 @@ namespace ferry::image::keeper {
 // are those of unlinkat(). False if the rank is to make the call itself.
 Result<bool> remove_input(int directory, const std::string& request, int flags);
 
+// A hard link that a rank has made has its file's time of birth, but is no name of the host's.
+bool note_own_link(int directory, const std::string& request);
+bool is_own_link(int directory, const std::string& request);
+
 }  // namespace ferry::image::keeper

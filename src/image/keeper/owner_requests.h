@@ -31,8 +31,10 @@ enum class OwnerCall : std::uint32_t {
   set_acl,  // the request has it
   send_signal,
   connect,  // the file is a socket, and the request has a path in another rank's scratch directory
-  read_process,  // the request has the name of a file in /proc/PID, and the reply its contents
-  remove_input,  // the file is a directory; see input_removal.h
+  read_process,   // the request has the name of a file in /proc/PID, and the reply its contents
+  remove_input,   // the file is a directory; see input_removal.h
+  note_own_link,  // likewise
+  is_own_link,
 };
 
 // Its data follow it in one packet, which carries the file's descriptor.

@@ -67,6 +67,10 @@ OwnerReply execute(const OwnerRequest& request, int file, Bytes& data,
       const Result<bool> removed = remove_input(file, std::string(as_text(given)), request.flags);
       return removed ? OwnerReply{*removed} : -removed.error().error_number;
     }
+    case OwnerCall::note_own_link:
+      return OwnerReply{note_own_link(file, std::string(as_text(given)))};
+    case OwnerCall::is_own_link:
+      return OwnerReply{is_own_link(file, std::string(as_text(given)))};
     case OwnerCall::get_group:
       return get_group(file);
     case OwnerCall::set_group:

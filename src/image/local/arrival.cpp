@@ -291,7 +291,16 @@ struct Arrival::State {
       const WorkingAt working(root.stored().record.root);
       std::ranges::move(FERRY_TRY(prepare_loans(root.stored(), *binds, inputs, mounts)),
                         std::back_inserter(loans));
+      root.stored().first_inputs = plan->first_inputs;
     }
+    // A store on a disk still leads to its annexes after a reboot.
+    const auto lasting = std::ranges::min_element(roots, {}, [&](NewRoot& root) {
+      const Record& record = root.stored().record;
+      return std::pair(type_at(record.root, mounts) == "tmpfs", record.was_unused);
+    });
+    if (lasting == roots.end()) return {};
+    std::ranges::move(FERRY_TRY(prepare_outside_loans(lasting->stored(), *binds, loans, mounts)),
+                      std::back_inserter(loans));
     return {};
   }
 

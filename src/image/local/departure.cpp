@@ -382,6 +382,7 @@ struct Departure::State {
       if (is_on_local_disk(path, sources->mounts) && status_at(AT_FDCWD, path))
         plan.same_everywhere.push_back(path);
     }
+    plan.first_inputs = first_inputs(sources->all.front().stored, plan.same_everywhere);
     const std::set<std::string> working = working_directories_of(pids, sources->roots);
     plan.working_directories.assign(working.begin(), working.end());
     return plan;

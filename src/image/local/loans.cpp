@@ -10,6 +10,8 @@
 #include "image/local/loan_names.h"
 #include "image/local/loan_rename.h"
 #include "image/local/paths.h"
+#include "image/local/root_links.h"
+#include "image/local/store.h"
 #include "image/proc.h"
 
 namespace ferry::image::local {
@@ -41,6 +43,19 @@ Result<> give_name_back(const std::string& place, const std::string& real) {
   return {};
 }
 
+Result<> begin_lending(const StoredRoot& root) {
+  if (mkdir(root.file(loans_directory).c_str(), S_IRWXU) != 0 && errno != EEXIST)
+    return fail_errno("cannot make {}", root.file(loans_directory));
+  if (!root.is_on_first_node) FERRY_TRY(open_file(root.file(loans_epoch), O_WRONLY | O_CREAT));
+  return {};
+}
+
+// Empty if this host lacks it.
+std::string identity_of_input(const std::string& path) {
+  const std::optional<Status> status = status_at(AT_FDCWD, real_path_of(path));
+  return status ? fmt::format("{} {} {}", boot_id(), status->id.device, status->id.inode) : "";
+}
+
 }  // namespace
 
 // No rename leads from another mount into the store.
@@ -54,11 +69,44 @@ Result<std::vector<Loan>> prepare_loans(const StoredRoot& root, const std::vecto
                                             relative_to(bind.from, root.record.root))});
     }
   }
-  if (loans.empty()) return loans;
-  if (mkdir(root.file(loans_directory).c_str(), S_IRWXU) != 0 && errno != EEXIST)
-    return fail_errno("cannot make {}", root.file(loans_directory));
-  if (!root.is_on_first_node) FERRY_TRY(open_file(root.file(loans_epoch), O_WRONLY | O_CREAT));
+  if (!loans.empty()) FERRY_TRY(begin_lending(root));
   return loans;
+}
+
+std::vector<FirstInput> first_inputs(const StoredRoot* root,
+                                     const std::vector<std::string>& paths) {
+  std::vector<FirstInput> inputs = root != nullptr ? root->first_inputs : std::vector<FirstInput>();
+  for (const std::string& path : paths) {
+    if (std::ranges::count(inputs, path, &FirstInput::path) == 0)
+      inputs.push_back({path, identity_of_input(path)});
+  }
+  return inputs;
+}
+
+Result<std::vector<Loan>> prepare_outside_loans(const StoredRoot& root,
+                                                const std::vector<Bind>& view,
+                                                const std::vector<Loan>& loans,
+                                                const Mounts& mounts) {
+  std::vector<Loan> more;
+  for (const auto& [path, first_identity] : root.first_inputs) {
+    if (root.is_on_first_node || !is_on_local_disk(path, mounts)) continue;
+    const std::string real = real_path_of(path);
+    const auto bind = std::ranges::find(view, real, &Bind::from);
+    const auto covers_it = [&](const Bind& each) { return is_within(real, each.to); };
+    if (bind == view.end() && std::ranges::any_of(view, covers_it)) continue;
+    const std::string seen = bind != view.end() ? bind->to : real;
+    if (!is_on_local_disk(real, mounts) || std::ranges::count(loans, seen, &Loan::seen) > 0)
+      continue;
+    if (const std::string own = identity_of_input(real); own.empty() || own == first_identity)
+      continue;
+    FERRY_TRY(begin_lending(root));
+    const std::string links = root.file(outside_inputs_directory);
+    mkdir(links.c_str(), S_IRWXU);
+    if (symlink(real.c_str(), joined(links, std::to_string(more.size())).c_str()) != 0)
+      return fail_errno("cannot make a link in {}", links);
+    more.push_back({seen, fmt::format("{}{}", root.directory, loan_note_divider)});
+  }
+  return more;
 }
 
 Result<> note_loans(int pid, const std::vector<Loan>& loans) {
@@ -107,6 +155,11 @@ FileStates cleared_states(const StoredRoot& root) {
 Result<> give_back(const StoredRoot& root, const std::string& directory) {
   for (const auto& [real, place] : FERRY_TRY(read_links(root, loan_ending))) {
     if (is_within(real, directory)) FERRY_TRY(give_name_back(place, real));
+  }
+  if (directory != "/") return {};
+  for (const auto& [annex, place] : FERRY_TRY(read_links(root, annex_ending))) {
+    const std::optional<Status> status = status_at(AT_FDCWD, annex);
+    if (status && status->owner == geteuid()) FERRY_TRY(remove_stored_root({annex}));
   }
   return {};
 }

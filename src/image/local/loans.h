@@ -18,13 +18,24 @@ struct Loan {
 Result<std::vector<Loan>> prepare_loans(const StoredRoot& root, const std::vector<Bind>& view,
                                         const std::set<std::string>& inputs, const Mounts& mounts);
 
+// At a departure, with a root of the store that it leaves, if any.
+std::vector<FirstInput> first_inputs(const StoredRoot* root, const std::vector<std::string>& paths);
+
+// For those of `root.first_inputs` that have none of the `loans`: a whole root, or a mount of its
+// own.
+Result<std::vector<Loan>> prepare_outside_loans(const StoredRoot& root,
+                                                const std::vector<Bind>& view,
+                                                const std::vector<Loan>& loans,
+                                                const Mounts& mounts);
+
 // Once that process has the binds.
 Result<> note_loans(int pid, const std::vector<Loan>& loans);
 
 std::vector<std::string> cleared_paths(const StoredRoot& root);  // here or earlier; sorted
 FileStates cleared_states(const StoredRoot& root);  // of what was in those that were cleared here
 
-// What the ranks have removed in that real directory. Each name is given only once.
+// What the ranks have removed in that real directory. Each name is given only once. Without a
+// directory, the annexes go too.
 Result<> give_back(const StoredRoot& root, const std::string& directory = "/");
 
 }  // namespace ferry::image::local

@@ -61,6 +61,7 @@ struct Plan {
   AcceptedLosses accepted;
   std::vector<KnownNames> beside_new_caches;  // see check_no_name_returns()
   std::vector<std::string> may_be_served;
+  std::vector<FirstInput> first_inputs;
 };
 
 }  // namespace ferry::image::local

@@ -78,6 +78,12 @@ struct RootLink {
   std::string target;  // without links
 };
 
+// Input that is the same everywhere. A host that sees the first node's own directory lends nothing.
+struct FirstInput {
+  std::string path;
+  std::string identity;
+};
+
 std::string original_of(const std::string& path, const std::vector<Alias>& aliases);
 
 struct Record {
@@ -108,6 +114,7 @@ struct StoredRoot {
   bool is_on_first_node = false;
   std::vector<RootLink> links;
   std::vector<std::string> cleared_earlier;        // see loans.h
+  std::vector<FirstInput> first_inputs;            // of all roots
   std::map<Placeholder, std::string> shown_paths;  // the real path that each of these shows
 
   std::string file(const char* name) const { return directory + '/' + name; }
