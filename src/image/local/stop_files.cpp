@@ -5,7 +5,6 @@
 
 #include "base/log.h"
 #include "image/files/file.h"
-#include "image/keeper/static_programs.h"
 #include "image/local/changes.h"
 #include "image/local/made_files.h"
 #include "image/local/paths.h"
@@ -72,8 +71,7 @@ bool may_have_made(int keeper_pid, const Status& file) {
   const auto note =
       status_at(AT_FDCWD, joined(notes, std::to_string(made_file_slot(file.id.inode))));
   return (note && note->times.modified >= file.times.born) ||
-         status_at(AT_FDCWD, seen_by(keeper_pid, keeper::raw_lister_path)) ||
-         !status_at(AT_FDCWD, notes);
+         status_at(AT_FDCWD, seen_by(keeper_pid, raw_lister_path)) || !status_at(AT_FDCWD, notes);
 }
 
 }  // namespace
