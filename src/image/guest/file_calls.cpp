@@ -28,7 +28,12 @@ using namespace ferry::image;
 
 namespace {
 
+bool takes_mode(int flags) {
+  return (flags & O_CREAT) != 0 || (flags & O_TMPFILE) == O_TMPFILE;
+}
+
 void note_opened(int descriptor, int flags) {
+  if (takes_mode(flags)) note_made(descriptor);
   drop_outdated_pages(descriptor);
   note_use(descriptor);
   if (in_mpi_file_open) note_mpi_file(descriptor);
@@ -87,8 +92,8 @@ int opening(int directory, const char* name, int flags, Open open) {
 
 // Converts an fopen mode into the flags that note_opened() distinguishes.
 int flags_of(const char* mode) {
-  if (*mode == 'a') return O_WRONLY | O_APPEND;
-  if (*mode != 'r') return O_WRONLY;
+  if (*mode == 'a') return O_WRONLY | O_CREAT | O_APPEND;
+  if (*mode != 'r') return O_WRONLY | O_CREAT;
   return std::strchr(mode, '+') != nullptr ? O_RDWR : O_RDONLY;
 }
 
@@ -116,10 +121,6 @@ int making_temporary(const char* pattern, Make make) {
   return opening(AT_FDCWD, pattern, O_RDWR | O_CREAT | O_EXCL, make);
 }
 
-bool takes_mode(int flags) {
-  return (flags & O_CREAT) != 0 || (flags & O_TMPFILE) == O_TMPFILE;
-}
-
 template <class Remove>
 int removing(int directory, const char* name, Remove remove) {
   const FreshPath fresh(directory, name);
@@ -140,7 +141,15 @@ template <class Rename>
 int renaming(int old_directory, const char* old_name, int directory, const char* name,
              Rename rename) {
   const FreshPath fresh(directory, name);
-  return removing(old_directory, old_name, rename);
+  const bool is_own_link = is_noted_link_in_input(old_directory, old_name);
+  const int result = removing(old_directory, old_name, rename);
+  if (result == 0 && is_own_link) note_link_in_input(directory, name);
+  return result;
+}
+
+int finish_link(int result, int directory, const char* name) {
+  if (result == 0) note_link_in_input(directory, name);
+  return result;
 }
 
 }  // namespace
@@ -212,7 +221,7 @@ int fclose(FILE* stream) {
 int link(const char* old_name, const char* name) noexcept {
   const FreshPath fresh_old(old_name);
   const FreshPath fresh(name);
-  return FERRY_NEXT(link)(old_name, name);
+  return finish_link(FERRY_NEXT(link)(old_name, name), AT_FDCWD, name);
 }
 
 int linkat(int old_directory, const char* old_name, int directory, const char* name,
@@ -220,7 +229,8 @@ int linkat(int old_directory, const char* old_name, int directory, const char* n
   const FreshPath fresh_old(old_directory, old_name);
   const FreshPath fresh(directory, name);
   return naming(old_directory, old_name, flags, [&] {
-    return FERRY_NEXT(linkat)(old_directory, old_name, directory, name, flags);
+    return finish_link(FERRY_NEXT(linkat)(old_directory, old_name, directory, name, flags),
+                       directory, name);
   });
 }
 
