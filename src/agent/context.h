@@ -1,6 +1,9 @@
 // What every part of an agent knows about the job it serves. All parts run on the loop's thread.
 #pragma once
 
+#include <unistd.h>
+
+#include "image/files/mounts.h"
 #include "image/local/system_changes.h"
 #include "net/mesh.h"
 #include "protocol/job_spec.h"
@@ -22,6 +25,7 @@ struct Context {
   std::shared_ptr<home::StoreLog> store_log;
   std::shared_ptr<image::local::SystemChanges> system_changes =
       std::make_shared<image::local::SystemChanges>();
+  image::Mounts first_mounts = image::read_mounts(getpid()).value_or(image::Mounts());
 };
 
 }  // namespace ferry::agent

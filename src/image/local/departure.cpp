@@ -118,11 +118,22 @@ Result<std::string> first_mount_of(const Source& source, const Mounts& mounts) {
   return mount == nullptr || is_in_memory(source.top.get()) ? "" : mount->point;
 }
 
+// An operator remounts a failing disk read-only before the drain. The job's files are still on it.
+void undo_remounts(const Scope& scope, Mounts& mounts) {
+  for (Mount& mount : mounts) {
+    if (mount.is_writable) continue;
+    Mount before = mount;
+    before.is_writable = true;
+    mount.is_writable = std::ranges::count(scope.first_mounts, before) > 0;
+  }
+}
+
 Result<Sources> open_sources(const Scope& scope, const Store* store, const Disks& destination,
                              Duration arrived) {
   static const std::vector<StoredRoot> none;
   const std::vector<StoredRoot>& stored = store != nullptr ? store->roots() : none;
   Disks here = FERRY_TRY(describe_disks());
+  undo_remounts(scope, here.mounts);
   if (scope.unused_disks) scope.unused_disks->leave_out_failed(here);
   Sources sources{FERRY_TRY(find_roots(scope, here, destination, stored))};
   sources.mounts = here.mounts;

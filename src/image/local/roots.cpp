@@ -40,6 +40,15 @@ bool may(const std::string& path, int rights) {
   return faccessat(AT_FDCWD, path.c_str(), rights, AT_EACCESS) == 0;
 }
 
+// On a disk that has turned read-only, the mode says whether the user could until then.
+bool could_write(const std::string& path, const Status& status) {
+  return may(path, W_OK) ||
+         (errno == EROFS &&
+          (status.mode &
+           (group_member(status.group) != 0 || status.group == getegid() ? S_IWGRP : S_IWOTH)) !=
+              0);
+}
+
 // A path that starts on a file server is left as it is, since that server may hang.
 std::string resolved(const std::string& path, const Mounts& mounts) {
   std::error_code error;
@@ -177,7 +186,8 @@ class RootFinder {
   Result<> search(const std::string& path, const Status& status) {
     FERRY_TRY(check_not_abandoned());
     const bool is_system = is_the_systems(path);
-    if (path != "/" && may(path, R_OK | X_OK) && (status.owner == geteuid() || may(path, W_OK))) {
+    if (path != "/" && may(path, R_OK | X_OK) &&
+        (status.owner == geteuid() || could_write(path, status))) {
       found_.insert(path);
       return {};
     }

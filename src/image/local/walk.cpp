@@ -74,7 +74,7 @@ class Walker {
     if (!names) return refuse_unreadable(shown, rules_.accepted);
     // The user can have made no file in another's directory that it may not write.
     const bool only_directories =
-        directory.is_shared && !rules_.is_store && !may(opened.get(), ".", W_OK);
+        directory.is_shared && !rules_.is_store && !may(opened.get(), ".", W_OK) && errno != EROFS;
     const bool has_excluded = with_excluded_.contains(directory.path);
     directory.entries.reserve(names->size());
     for (const Name& name : *names) {
