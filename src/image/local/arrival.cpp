@@ -17,6 +17,7 @@
 #include "image/local/loans.h"
 #include "image/local/new_root.h"
 #include "image/local/outside_roots.h"
+#include "image/local/passed_over.h"
 #include "image/local/paths.h"
 #include "image/local/root_links.h"
 #include "image/local/table_room.h"
@@ -82,19 +83,6 @@ Result<> check_roots_suit(const Plan& plan) {
   return {};
 }
 
-Result<> discard_pass(Stream& stream, const RootPlan& root, bool is_first) {
-  if (!root.is_unused)
-    return fail_transient("it has begun to use {}, which the destination cannot write", root.path);
-  Bytes buffer;
-  for (int files = is_first && root.generation > 1 ? 2 : 0; files > 0;)
-    files -= FERRY_TRY(receive_block(stream, buffer)).empty() ? 1 : 0;
-  while (!FERRY_TRY(receive_message<step::Batch>(stream)).empty()) {
-  }
-  while (!FERRY_TRY(receive_message<LedgerBatch>(stream)).empty()) {
-  }
-  return {};
-}
-
 }  // namespace
 
 struct Arrival::State {
@@ -103,6 +91,7 @@ struct Arrival::State {
   std::optional<Plan> plan;           // of the last pass
   std::list<NewRoot> roots;           // one for each of the plan's, but for those in `passed_over`
   std::set<std::string> passed_over;  // unused roots that this host cannot store
+  std::shared_ptr<PassedOver> for_next_host = std::make_shared<PassedOver>();
   std::optional<std::vector<Bind>> binds;
   std::vector<Loan> loans;
   std::set<std::string> warnings;
@@ -166,7 +155,7 @@ struct Arrival::State {
     auto next = roots.begin();
     for (const RootPlan& root : all.roots) {
       FERRY_TRY(passed_over.contains(root.path)
-                    ? discard_pass(stream, root, !plan)
+                    ? for_next_host->roots[root.path].receive(stream, root, !plan)
                     : (next++)->receive(stream, root, {all.accepted, warnings}));
     }
     return {};
@@ -405,7 +394,8 @@ std::shared_ptr<Store> Arrival::commit() {
   state_->is_committed = true;
   std::vector<HeldRoot> held;
   for (NewRoot& root : state_->roots) held.push_back(root.hand_over());
-  return std::make_shared<Store>(std::move(held), state_->plan->working_directories, state_->empty);
+  return std::make_shared<Store>(std::move(held), state_->plan->working_directories, state_->empty,
+                                 state_->for_next_host);
 }
 
 }  // namespace ferry::image::local

@@ -11,6 +11,7 @@
 #include "image/local/credentials.h"
 #include "image/local/loans.h"
 #include "image/local/outside_roots.h"
+#include "image/local/passed_over.h"
 #include "image/local/paths.h"
 #include "image/local/plan.h"
 #include "image/local/root_links.h"
@@ -168,6 +169,22 @@ Result<Sources> open_sources(const Scope& scope, const Store* store, const Disks
     source.first_mount = FERRY_TRY(first_mount_of(source, here.mounts));
   }
   return sources;
+}
+
+// Those that this host has passed over, unless the ranks have come to see another root there.
+void add_passed_over(const Store* store, const Sources& sources, std::vector<RootPlan>& roots) {
+  if (store == nullptr || store->passed_over() == nullptr) return;
+  for (const auto& entry : store->passed_over()->roots) {
+    const std::string& path = entry.first;
+    const auto is_below = [&](const auto& other) { return is_within(other.path, path); };
+    if (std::ranges::none_of(sources.all, is_below) &&
+        std::ranges::none_of(sources.roots.aliases, is_below) &&
+        original_of(path, sources.roots.aliases) == path &&
+        !is_within_any(path, sources.roots.staying) &&
+        (sources.source_of(path) == nullptr || sources.left_out.contains(path)))
+      roots.push_back(entry.second.plan());
+  }
+  std::ranges::stable_sort(roots, {}, &RootPlan::path);
 }
 
 // Other users' directories are searched only once.
@@ -387,6 +404,7 @@ struct Departure::State {
       if (source.stored != nullptr)
         plan.roots.back().passed = as_changes(FERRY_TRY(read_passed(*source.stored)));
     }
+    add_passed_over(store.get(), *sources, plan.roots);
     plan.left_out.assign(sources->left_out.begin(), sources->left_out.end());
     plan.credential_directories = credential_directories(scope, sources->mounts);
     for (const std::string& path : scope.declared.same_everywhere) {
@@ -450,7 +468,8 @@ struct Departure::State {
 
   Result<> send_pass(Stream& stream, std::span<const int> pids, bool is_last) {
     TableRoom room(scope.free_memory, sources ? TableRoom::Pass::later : TableRoom::Pass::first);
-    if (!sources) FERRY_TRY(choose_sources(stream));
+    const bool is_first = !sources;
+    if (is_first) FERRY_TRY(choose_sources(stream));
     FERRY_TRY(check_unchanged(sources->roots.writable_outside, sources->mounts, arrived(),
                               scope.accepted));
     FERRY_TRY(sources->outside->check());
@@ -466,8 +485,14 @@ struct Departure::State {
     if (!is_last) FERRY_TRY(check_count(trees));
     const Plan plan = FERRY_TRY(plan_for(trees, pids, is_last));
     FERRY_TRY(send_message(stream, plan));
-    for (std::size_t index = 0; index < trees.size(); ++index)
+    for (std::size_t index = 0; const RootPlan& root : plan.roots) {
+      if (index == trees.size() || sources->all[index].path != root.path) {
+        FERRY_TRY(store->passed_over()->roots.at(root.path).send(stream, is_first));
+        continue;
+      }
       FERRY_TRY(send_root(stream, sources->all[index], std::move(trees[index]), writers, is_last));
+      ++index;
+    }
     if (is_last || trees.empty()) return {};
     // The destination's mount may have been silent at first, or lie behind a symbolic link.
     const std::vector<std::string> served = FERRY_TRY(receive_served_roots(stream));

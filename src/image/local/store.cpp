@@ -9,8 +9,11 @@
 namespace ferry::image::local {
 
 Store::Store(std::vector<HeldRoot> roots, std::vector<std::string> working_directories,
-             std::shared_ptr<const EmptyCopies> empty)
-    : working_directories_(std::move(working_directories)), empty_(std::move(empty)) {
+             std::shared_ptr<const EmptyCopies> empty,
+             std::shared_ptr<const PassedOver> passed_over)
+    : working_directories_(std::move(working_directories)),
+      empty_(std::move(empty)),
+      passed_over_(std::move(passed_over)) {
   for (HeldRoot& root : roots) {
     roots_.push_back(std::move(root.stored));
     std::ranges::move(root.locks, std::back_inserter(locks_));

@@ -14,6 +14,7 @@ namespace ferry::image::local {
 
 class EmptyCopies;
 class StoreWatch;
+struct PassedOver;
 
 // A stored root, and the locks that tell cleaners and other hosts on this machine that it is in
 // use.
@@ -26,10 +27,12 @@ struct HeldRoot {
 class Store {
  public:
   Store(std::vector<HeldRoot> roots, std::vector<std::string> working_directories,
-        std::shared_ptr<const EmptyCopies> empty = {});
+        std::shared_ptr<const EmptyCopies> empty = {},
+        std::shared_ptr<const PassedOver> passed_over = {});
   ~Store();
 
-  // These two ask no disk.
+  // These ask no disk.
+  const PassedOver* passed_over() const { return passed_over_.get(); }  // may be null
   const std::vector<StoredRoot>& roots() const { return roots_; }
   std::string host_path(const std::string& path) const;  // of what the ranks see at `path`
 
@@ -52,7 +55,8 @@ class Store {
   std::vector<Fd> locks_;
   std::vector<std::string> working_directories_;
   std::shared_ptr<const EmptyCopies> empty_;  // null if nobody has watched
-  std::mutex mutex_;                          // for `watch_`
+  std::shared_ptr<const PassedOver> passed_over_;
+  std::mutex mutex_;  // for `watch_`
   std::unique_ptr<StoreWatch> watch_;
 };
 
