@@ -46,8 +46,9 @@ void add_other_programs(const protocol::JobSpec& spec, Rank rank, image::local::
       if (!path.empty()) scope.other_directories.push_back(path);
     }
     add_home(path_in_variable(*part, "HOME="), scope);
-    std::ranges::move(image::local::credentials_named_in(part->environment),
-                      std::back_inserter(scope.named_credentials));
+    std::ranges::move(
+        image::local::credentials_named_in(part->environment, part->working_directory),
+        std::back_inserter(scope.named_credentials));
   }
 }
 
@@ -61,20 +62,21 @@ image::local::Scope local_scope(const Context& context, Rank rank, Duration star
                                 const AcceptedLosses& accepted) {
   const protocol::JobSpec& spec = context.spec;
   const protocol::Part& part = spec.part_of(rank);
-  image::local::Scope scope{
-      .job = spec.id,
-      .job_name = spec.name,
-      .group = rank,
-      .node = spec.nodes[context.self].name,
-      .started = started,
-      .working_directory = part.working_directory,
-      .temporary_directory = path_in_variable(part, "TMPDIR="),
-      .home_directory = path_in_variable(part, "HOME="),
-      .named_credentials = image::local::credentials_named_in(part.environment),
-      .own_paths = own_files(),
-      .declared = spec.declared,
-      .accepted = accepted,
-      .free_memory = memory_gauge(context)};
+  image::local::Scope scope{.job = spec.id,
+                            .job_name = spec.name,
+                            .group = rank,
+                            .node = spec.nodes[context.self].name,
+                            .started = started,
+                            .working_directory = part.working_directory,
+                            .temporary_directory = path_in_variable(part, "TMPDIR="),
+                            .home_directory = path_in_variable(part, "HOME="),
+                            .named_credentials = image::local::credentials_named_in(
+                                part.environment, part.working_directory),
+                            .own_paths = own_files(),
+                            .declared = spec.declared,
+                            .accepted = accepted,
+                            .free_memory = memory_gauge(context),
+                            .first_mounts = context.first_mounts};
   if (scope.temporary_directory.empty()) scope.temporary_directory = tmpdir_of_node();
   add_other_programs(spec, rank, scope);
   if (const char* home = std::getenv("HOME")) add_home(home, scope);

@@ -6,6 +6,7 @@
 
 #include <array>
 #include <cstdio>
+#include <filesystem>
 
 #include "base/codec.h"
 #include "image/local/paths.h"
@@ -82,12 +83,20 @@ std::vector<std::string> credentials_of(const Scope& scope) {
   return paths;
 }
 
-std::vector<std::string> credentials_named_in(const std::vector<std::string>& environment) {
+std::vector<std::string> credentials_named_in(const std::vector<std::string>& environment,
+                                              const std::string& working_directory) {
   std::vector<std::string> paths;
   const auto add = [&](const std::string& entry, std::string_view setting) {
     const std::string plain = entry.substr(0, entry.find_last_not_of('/') + 1);
-    if (plain.starts_with(setting) && plain[setting.size()] == '/')
-      paths.push_back(plain.substr(setting.size()));
+    if (!plain.starts_with(setting) || plain.size() == setting.size()) return;
+    const std::string value = plain.substr(setting.size());
+    if (value.starts_with('/')) return paths.push_back(value);
+    // A colon follows the type of a cache, as in KEYRING:persistent:1000.
+    if (working_directory.empty() ||
+        (setting.starts_with("KRB5CCNAME") && value.find(':') != std::string::npos))
+      return;
+    const auto path = std::filesystem::path(working_directory) / value / "";
+    paths.push_back(path.lexically_normal().parent_path());
   };
   for (const std::string& entry : environment) {
     add(entry, ticket_directory_setting);

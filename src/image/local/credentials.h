@@ -10,7 +10,8 @@ namespace ferry::image::local {
 std::vector<std::string> credentials_of(const Scope& scope);
 
 // Those that the variables name in place of the usual ones.
-std::vector<std::string> credentials_named_in(const std::vector<std::string>& environment);
+std::vector<std::string> credentials_named_in(const std::vector<std::string>& environment,
+                                              const std::string& working_directory);
 
 // Of a Kerberos cache or a grid proxy of this user's. sshd and PAM append a random suffix.
 bool is_ticket_name(std::string_view name);
