@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "agent/home/returns_directory.h"
+#include "agent/home/store_log.h"
 #include "base/log.h"
 #include "base/timeouts/home.h"
 #include "cli/home/recorded_job.h"
@@ -25,16 +26,37 @@ struct JobOnRecord : RecordedJob {
   StoreTable stores;
 };
 
-Result<std::vector<JobOnRecord>> read_jobs() {
+struct JobsOnRecord {
   std::vector<JobOnRecord> jobs;
-  for (const Result<RecordedJob>& job : read_recorded_jobs()) {
-    if (job)
-      jobs.push_back({*job, agent::home::read_stores(job->record.job).value_or(StoreTable())});
-  }
-  return jobs;
+  std::vector<std::string> failures;
+};
+
+// Both ends of a move and the launcher log each store, so one log that fails hides none.
+StoreTable read_sound_logs(JobId job) {
+  StoreTable stores;
+  const auto paths = agent::home::list_files(job, agent::home::store_log_extension);
+  for (const std::string& path : paths.value_or(std::vector<std::string>()))
+    stores.merge(agent::home::read_store_log(path).value_or(StoreEntries()));
+  return stores;
 }
 
-// A record of ferry 0.2 names no first nodes, so any node but the holder may be one.
+JobsOnRecord read_jobs() {
+  JobsOnRecord read;
+  for (const Result<RecordedJob>& job : read_recorded_jobs()) {
+    const Result<StoreTable> stores = job.and_then(
+        [](const RecordedJob& each) { return agent::home::read_stores(each.record.job); });
+    if (!stores) read.failures.push_back(stores.error().message);
+    if (job) read.jobs.push_back({*job, stores ? *stores : read_sound_logs(job->record.job)});
+  }
+  return read;
+}
+
+// A file server that hangs must not hold up a drain.
+Result<JobsOnRecord> read_jobs_in_time() {
+  return image::local::in_time([] { return Result<JobsOnRecord>(read_jobs()); });
+}
+
+// A record of ferry 0.2 names no first nodes, so any node may be one, even the holder.
 bool waits_for(const StoreEntry& store, const Record& record, NodeId node) {
   if (store.first_node.empty()) return record.nodes[node].name != store.holder;
   return protocol::find_node_or_successor(std::span(&record.nodes[node], 1), store.first_node)
@@ -225,9 +247,9 @@ bool has_stranded_store(const StoreTable& stores) {
 
 std::string find_waiting_store() {
   using image::local::in_time;
-  const auto jobs = in_time([] { return read_jobs(); });
+  const auto jobs = read_jobs_in_time();
   if (!jobs) return "";
-  for (const JobOnRecord& job : *jobs) {
+  for (const JobOnRecord& job : jobs->jobs) {
     std::set<std::string> names;
     for (const NodeId node : nodes_on_this_host(job.record.nodes))
       names.insert(job.record.nodes[node].name);
@@ -247,10 +269,12 @@ std::string find_waiting_store() {
 
 // A file server that hangs must not cost the job.
 Result<> check_up_to_date(const protocol::JobSpec& spec) {
-  auto jobs = image::local::in_time([] { return read_jobs(); });
-  if (!jobs || jobs->empty()) return {};
+  JobsOnRecord read = read_jobs();
+  for (const std::string& failure : read.failures)
+    say("an earlier job may have left outdated files: {}", failure);
+  if (read.jobs.empty()) return {};
   const FirstHosts first = find_first_hosts(spec);
-  for (JobOnRecord& job : *jobs) {
+  for (JobOnRecord& job : read.jobs) {
     if (const Result<> asked = complete_record(job, first); !asked)
       say("job {} may have left outdated files: {}", job.record.name, asked.error().message);
     Result<> checked = check_against(job, first);
