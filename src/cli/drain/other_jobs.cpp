@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "base/refusal.h"
 #include "base/timeouts/commands.h"
+#include "cli/home/outdated_nodes.h"
 #include "cli/launch/own_host.h"
 #include "cli/moves/dispatch.h"
 #include "cli/other_release.h"
@@ -310,6 +311,11 @@ std::map<NodeId, std::string> find_needs_of_other_jobs(const Contact& own,
     if (reason && !reason->empty()) needs.emplace(shared.own, *reason);
   }
   needs.merge(find_returns(own, absent));
+  for (const NodeId node : nodes) {
+    std::string wait =
+        find_waiting_store(own.credentials.job, std::bind_front(is_same_node, own.nodes[node]));
+    if (!wait.empty()) needs.emplace(node, std::move(wait));
+  }
   const auto started_at = [&](const Contact& job, NodeId node) {
     return job.credentials.job != own.credentials.job && !needs.contains(node) &&
            was_launched_at(job.credentials.job, own.nodes[node].address.ip_at_launch);

@@ -212,6 +212,15 @@ Result<> complete_record(JobOnRecord& job, const FirstHosts& first) {
   return ask_nodes(job, state);
 }
 
+bool may_be_only_copy(const StoreEntry& store) {
+  return !store.is_whole_copy() && store.was_used;
+}
+
+std::string describe_wait(const StoreEntry& store, const Record& record) {
+  return fmt::format("{} has files of job {} that are not at home yet; run `ferry recover`",
+                     store.path, record.name);
+}
+
 }  // namespace
 
 // An agent tells a caller with only a ticket no more than that it serves the job.
@@ -254,20 +263,35 @@ std::string find_waiting_store() {
     for (const NodeId node : nodes_on_this_host(job.record.nodes))
       names.insert(job.record.nodes[node].name);
     for (const StoreEntry& store : job.stores.owed()) {
-      if (store.is_whole_copy() || !store.was_used || !names.contains(store.holder)) continue;
+      if (!may_be_only_copy(store) || !names.contains(store.holder)) continue;
       const auto is_absent = [path = store.path] {
         return Result<bool>(image::local::is_absent(path));
       };
       if (in_time(is_absent).value_or(false)) continue;
       if (state_of(job) == JobState::running) break;
-      return fmt::format("{} has files of job {} that are not at home yet; run `ferry recover`",
-                         store.path, job.record.name);
+      return describe_wait(store, job.record);
     }
   }
   return "";
 }
 
-// A file server that hangs must not cost the job.
+std::string find_waiting_store(JobId own, const IsHolder& is_holder) {
+  for (const JobOnRecord& job : read_jobs().jobs) {
+    const Record& record = job.record;
+    if (record.job == own || record.agents.launcher == protocol::Launcher::stand_in) continue;
+    for (const StoreEntry& store : job.stores.owed()) {
+      const auto holder = std::ranges::find(record.nodes, store.holder, &protocol::NodeSpec::name);
+      if (!may_be_only_copy(store) || store.stage == StoreStage::settled ||
+          holder == record.nodes.end() || !is_holder(*holder))
+        continue;
+      if (state_of(job) == JobState::running) break;
+      return describe_wait(store, record);
+    }
+  }
+  return "";
+}
+
+// It waits for a file server that stalls, as the launch must anyway to write the job's contact.
 Result<> check_up_to_date(const protocol::JobSpec& spec) {
   JobsOnRecord read = read_jobs();
   for (const std::string& failure : read.failures)

@@ -1,6 +1,8 @@
 // Keeps a new job off the nodes whose files an ended job still has in a store elsewhere.
 #pragma once
 
+#include <functional>
+
 #include "agent/home/record.h"
 
 namespace ferry::cli {
@@ -19,6 +21,11 @@ bool has_stranded_store(const agent::home::StoreTable& stores);
 
 // Why this host must stay on for a store that one of the user's ended jobs has left. Empty if not.
 std::string find_waiting_store();
+
+// The same for a node of the job `own`. A settled store does not count, since its files have their
+// names on that node, where `own` may have taken them over.
+using IsHolder = std::function<bool(const protocol::NodeSpec&)>;
+std::string find_waiting_store(JobId own, const IsHolder& is_holder);
 
 // An error if a rank of the new job would begin on such a node, or in its place.
 Result<> check_up_to_date(const protocol::JobSpec& spec);
