@@ -6,11 +6,51 @@
 #include "base/timeouts/home.h"
 #include "cli/launch/places.h"
 #include "image/local/in_time.h"
+#include "protocol/home/store_life.h"
 
 namespace ferry::cli {
 
 using namespace protocol::home;
 using agent::home::directories_of;
+
+namespace {
+
+// Whether `ferry recover` and the next `ferry run` will learn that a node waits for its files.
+Result<> check_on_record(const agent::home::Record& record, const StoreEntries& waiting) {
+  const auto records = agent::home::read_records(record.job);
+  if (std::ranges::none_of(records, [](const auto& each) { return each.has_value(); }))
+    FERRY_TRY(agent::home::write_record(record, agent::home::command_writer));
+  const StoreEntries known = FERRY_TRY(agent::home::read_stores(record.job)).owed();
+  for (const StoreEntry& store : waiting) {
+    const auto is_it = [&](const StoreEntry& each) {
+      return each.first_node == store.first_node && outdates_first_node(each);
+    };
+    if (std::ranges::none_of(known, is_it))
+      return agent::home::append_store_log(record.job, agent::home::command_writer, waiting);
+  }
+  return {};
+}
+
+// Tells the user if not.
+bool is_on_record(const protocol::JobSpec& spec, const StoreTable& stores) {
+  StoreEntries waiting = stores.owed();
+  std::erase_if(waiting, std::not_fn(outdates_first_node));
+  if (waiting.empty()) return true;
+  const Result<> checked = image::local::in_time([record = agent::home::record_of(spec), waiting] {
+    return check_on_record(record, waiting);
+  });
+  if (checked) return true;
+  std::set<std::pair<std::string, std::string>> pairs;
+  for (const StoreEntry& store : waiting) pairs.emplace(store.first_node, store.holder);
+  for (const auto& [first_node, holder] : pairs) {
+    say("cannot record that the files of {0} are outdated: {2}; run `ferry recover --host {0},{1}` "
+        "before the next job there",
+        first_node, holder, checked.error().message);
+  }
+  return false;
+}
+
+}  // namespace
 
 Homecoming::Homecoming(net::Loop& loop, const protocol::JobSpec& spec,
                        const net::Credentials& credentials, const Console& console,
@@ -57,13 +97,14 @@ int Homecoming::finish(int job_status) {
   const auto on_record = in_time([job = spec_.id] { return agent::home::read_stores(job); });
   StoreTable stores = on_record.value_or(StoreTable());
   stores.merge(reported);
-  const Verdict verdict = gather(stores);
+  Verdict verdict = gather(stores);
   for (const std::string& line : verdict.lines) say("{}", line);
   const Result<> updated = on_record.and_then([&](const StoreTable&) {
     return in_time(
         [job = spec_.id, all = stores.all()] { return agent::home::update_records(job, all); });
   });
   if (!updated) log_warning("files: the job's record stays: {}", updated.error().message);
+  verdict.is_complete &= is_on_record(spec_, stores);
   return exit_status_after(verdict, job_status);
 }
 
