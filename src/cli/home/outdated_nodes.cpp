@@ -109,6 +109,14 @@ Result<> refuse(const std::string& node, const Record& record, const StoreEntry&
       store.stage == StoreStage::settled ? "did not answer" : "did not get its files back");
 }
 
+Result<> refuse_replaced(const std::string& successor, const Record& record,
+                         const StoreEntry& store) {
+  return fail(
+      "{0} was replaced by {1} in job {2}, so its local files may be outdated; `ferry recover "
+      "--job {3}` brings the newer ones to {1}. Start the job there",
+      store.first_node, successor, record.name, agent::format_job_id(record.job));
+}
+
 Result<> check_against(const JobOnRecord& job, const FirstHosts& first) {
   const StoreEntries owed = job.stores.owed();
   for (const NodeId node : nodes_among(first, job.record)) {
@@ -116,6 +124,12 @@ Result<> check_against(const JobOnRecord& job, const FirstHosts& first) {
       if (outdates_first_node(store) && waits_for(store, job.record, node))
         return refuse(job.record.nodes[node].name, job.record, store);
     }
+  }
+  for (const StoreEntry& store : owed) {
+    const auto successor = protocol::find_node_or_successor(job.record.nodes, store.first_node);
+    if (successor && outdates_first_node(store) &&
+        (first.names.contains(store.first_node) || first.ips.contains(store.first_node)))
+      return refuse_replaced(job.record.nodes[*successor].name, job.record, store);
   }
   return {};
 }

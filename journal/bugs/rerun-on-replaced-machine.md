@@ -1,0 +1,13 @@
+# A job begins on a replaced machine with outdated files
+
+**Symptom.** A drained first node is replaced, and the job is killed. The same launch line then reads an old restart file on the old machine, with status 0.
+
+**Cause.** The check knew only the present machine of each place.
+
+**Fix.** It also compares the new job's hosts with the first node that each store names.
+
+**Cost.** Once the files have gone to the successor, nothing bars the old machine.
+
+**Test.** `returns/rerun-on-replaced-machine`.
+
+**Found by.** An independent tester (a model).
