@@ -4,10 +4,26 @@
 
 #include "base/installation.h"
 #include "base/json.h"
+#include "base/timeouts/commands.h"
 #include "net/run_program.h"
 #include "protocol/release.h"
 
 namespace ferry::cli {
+namespace {
+
+Result<std::string> ask_status(const Contact& job, Instant limit) {
+  net::Loop loop;
+  net::Timer patience(loop);
+  return await<std::string>(loop, [&](auto done) {
+    patience.at(limit, [done] { done(fail("its release of ferry does not answer")); });
+    return net::run_program(
+        loop,
+        {own_executable(), "status", "--json", "--job", agent::format_job_id(job.credentials.job)},
+        done);
+  });
+}
+
+}  // namespace
 
 bool is_of_other_release(const Contact& job) {
   return !job.release.empty() && job.release != protocol::release_name();
@@ -24,16 +40,17 @@ bool is_served_by_other_release(const Contact& job, Instant limit) {
          });
 }
 
+bool has_ended_in_other_release(const Contact& job) try {
+  const Result<std::string> text = ask_status(job, Clock::now() + timeouts::status_any);
+  if (!text) return false;
+  const Json state = Json::parse(*text).at("state");
+  return state == "finished" || state == "failed";
+} catch (const Json::exception&) {
+  return false;
+}
+
 Result<bool> is_drained_in_other_release(const Contact& job, NodeId node, Instant limit) try {
-  net::Loop loop;
-  net::Timer patience(loop);
-  const std::string text = FERRY_TRY(await<std::string>(loop, [&](auto done) {
-    patience.at(limit, [done] { done(fail("its release of ferry does not answer")); });
-    return net::run_program(
-        loop,
-        {own_executable(), "status", "--json", "--job", agent::format_job_id(job.credentials.job)},
-        done);
-  }));
+  const std::string text = FERRY_TRY(ask_status(job, limit));
   return Json::parse(text).at("nodes").at(node).at("state") == "drained";
 } catch (const Json::exception& error) {
   return fail("cannot read its status: {}", error.what());

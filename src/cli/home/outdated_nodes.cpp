@@ -58,7 +58,7 @@ Result<JobsOnRecord> read_jobs_in_time() {
 
 // A record of ferry 0.2 names no first nodes, so any node may be one, even the holder.
 bool waits_for(const StoreEntry& store, const Record& record, NodeId node) {
-  if (store.first_node.empty()) return record.nodes[node].name != store.holder;
+  if (store.first_node.empty()) return true;
   return protocol::find_node_or_successor(std::span(&record.nodes[node], 1), store.first_node)
       .has_value();
 }
@@ -246,7 +246,8 @@ JobState state_of_job(JobId job, const StoreTable& stores) {
       contact = with_key(contact).value_or(contact);
       serving = ping(contact, contact.all_nodes());
     }
-    if (!serving && is_served_by_other_release(contact)) return JobState::running;
+    if (!serving && is_served_by_other_release(contact))
+      return has_ended_in_other_release(contact) ? JobState::ending : JobState::running;
     if (!serving) continue;
     if (serving->has_ended) return JobState::ending;
     return !serving->misses_ranks || do_ranks_run_on_holders(contact, stores) ? JobState::running

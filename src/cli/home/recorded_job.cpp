@@ -9,6 +9,7 @@
 #include "agent/root_key.h"
 #include "base/random.h"
 #include "cli/launch/plan.h"
+#include "cli/other_release.h"
 #include "cli/reach.h"
 #include "scheduler/allocation.h"
 #include "scheduler/cluster.h"
@@ -45,6 +46,9 @@ Result<net::Key> find_root_key(const Record& record, const RunOptions& given) {
 Result<> use_agents_of(JobId job, CallSetting& setting) {
   for (const Contact& contact : agent::read_contacts()) {
     if (contact.credentials.job != job) continue;
+    if (is_of_other_release(contact))
+      return fail("another release of ferry still serves it; run `ferry attach --job {}` first",
+                  agent::format_job_id(job));
     setting.credentials = FERRY_TRY(with_key(contact)).credentials;
     setting.has_agents = true;
   }
