@@ -3,11 +3,14 @@
 #include <set>
 #include <thread>
 
+#include "agent/home/returns_directory.h"
 #include "base/timeouts/commands.h"
 #include "cli/attach.h"
+#include "cli/launch/own_host.h"
 #include "cli/status/inquiry.h"
 #include "cli/status/suspension.h"
 #include "cli/subcommands.h"
+#include "image/local/in_time.h"
 
 namespace ferry::cli {
 namespace {
@@ -29,6 +32,16 @@ Contact hosts_of_ranks(const Contact& contact, const protocol::tree::Overview& o
   return hosts;
 }
 
+// The launcher brings files to a node that has rebooted only after the job's agents have gone.
+bool launcher_brings_files(const Contact& contact) {
+  const auto stores = image::local::in_time(
+      [job = contact.credentials.job] { return agent::home::read_stores(job); });
+  if (!stores || stores->owed().empty()) return false;
+  const auto duties = agent::find_host_duties();
+  return duties && std::ranges::count(*duties, describe_launchers_need(contact.name),
+                                      &agent::FoundDuty::reason) > 0;
+}
+
 Result<int> await_end(const Contact& contact, const Contact& hosts) {
   const Instant limit = Clock::now() + timeouts::stop;
   while (any_agent_answers(contact) || !is_over(hosts)) {
@@ -36,6 +49,11 @@ Result<int> await_end(const Contact& contact, const Contact& hosts) {
       return fail("job {} is stopping, but not all its agents have gone; see `ferry status`",
                   contact.name);
     }
+    std::this_thread::sleep_for(timeouts::stop_poll_interval);
+  }
+  while (launcher_brings_files(contact)) {
+    if (Clock::now() > limit)
+      return fail("job {} has stopped, but its local files are still going home", contact.name);
     std::this_thread::sleep_for(timeouts::stop_poll_interval);
   }
   return 0;
