@@ -36,7 +36,8 @@ void tell_standing_agents(const agent::HostOrder& order) {
 
 // `state` is what holds for a node that has carried out the order. Returns whether any job is here.
 bool give(const agent::HostOrder& order, std::string_view state, Summary& summary,
-          Instant limit = soon(), Instant strangers_limit = soon()) {
+          Instant limit = soon(), Instant strangers_limit = soon(),
+          std::vector<std::string>* node_duties = nullptr) {
   const auto [packets, failures] = give_to_local_agents(order, limit, strangers_limit);
   for (const auto& [agent, packet] : packets) {
     const auto answer = decode<agent::DrainSocketAnswer>(packet);
@@ -44,6 +45,8 @@ bool give(const agent::HostOrder& order, std::string_view state, Summary& summar
       summary.add_failure(describe(agent, answer.error()));
       continue;
     }
+    if (node_duties != nullptr)
+      node_duties->push_back(agent::duty_of_node(answer->job, answer->node));
     const std::string who = name_in_job(agent, answer->job, answer->node);
     if (!answer->failure.empty()) {
       summary.add_failure(fmt::format("{}: {}", who, escaped(answer->failure)));
@@ -79,10 +82,13 @@ std::string find_older_launcher() {
 }
 
 // A launcher has no drain socket, and a node that has answered early may have been opened since.
-void add_duties(Summary& summary) {
-  auto duties = agent::find_host_duties();
+// In a dry run, `ending` has the duties of the nodes, which the drain would end with their stores.
+void add_duties(Summary& summary, const std::string& state,
+                const std::vector<std::string>& ending = {}) {
+  auto duties = agent::find_host_duties(ending);
   if (!duties) return summary.add_failure(duties.error().message);
-  if (duties->empty() && geteuid() == 0) duties = agent::home::find_stores_of_other_users();
+  if (duties->empty() && ending.empty() && geteuid() == 0)
+    duties = agent::home::find_stores_of_other_users();
   if (duties->empty()) {
     std::string need = find_waiting_store();
     if (need.empty()) need = find_older_launcher();
@@ -91,7 +97,7 @@ void add_duties(Summary& summary) {
   }
   const auto& [user, reason] = duties->front();
   summary.add_must_stay_on(
-      own_host_name(), "this host has been drained",
+      own_host_name(), state,
       user == geteuid() ? escaped(reason) : fmt::format("user {}: {}", user, escaped(reason)));
 }
 
@@ -99,7 +105,10 @@ void add_duties(Summary& summary) {
 
 void drain_this_host(const move::DrainOrder& order, Instant limit, Summary& summary) {
   if (order.move_options.dry_run) {
-    give(order, "can be drained", summary, limit, limit_for_strangers(order, limit));
+    std::vector<std::string> ending;
+    give(order, "can be drained", summary, limit, limit_for_strangers(order, limit), &ending);
+    if (order.wait && !summary.has_objection())
+      add_duties(summary, "this host can be drained", ending);
     return;
   }
   // These come first, so that no agent joins a job unseen.
@@ -110,7 +119,7 @@ void drain_this_host(const move::DrainOrder& order, Instant limit, Summary& summ
             limit_for_strangers(order, limit)))
     noted = agent::note_drained_boot(true);
   if (!noted && !agent::is_host_closed()) summary.add_failure(noted.error().message);
-  if (order.wait && !summary.has_objection()) add_duties(summary);
+  if (order.wait && !summary.has_objection()) add_duties(summary, "this host has been drained");
   if (!closed) summary.add_remark("new jobs can still start here: " + closed.error().message);
 }
 
