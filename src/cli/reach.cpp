@@ -11,6 +11,7 @@
 #include "base/log.h"
 #include "base/refusal.h"
 #include "base/timeouts/commands.h"
+#include "cli/other_release.h"
 #include "net/callee_state.h"
 #include "net/echo.h"
 #include "net/key_delivery.h"
@@ -262,6 +263,8 @@ bool is_over(const Contact& contact, Instant limit) {
 
 bool job_answers(const std::string& name) {
   const auto [answering, unreachable] = probe(contacts_named(name));
+  const auto is_served = [](const Contact& job) { return is_served_by_other_release(job); };
+  if (std::ranges::any_of(unreachable, is_served)) return true;
   warn_of_unreachable(unreachable);
   return !answering.empty();
 }
