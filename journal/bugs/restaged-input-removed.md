@@ -4,13 +4,13 @@
 
 **Cause.** A file with equal contents counted as the one that had left.
 
-**Fix.** A file of another identity or time of modification stays, and ferry says so. The first fix spared only a file with a later time of birth, under the job's own agent. So the input still went after a kill, on a disk without times of birth, and when `cp` wrote into the old file.
+**Fix.** A file of another identity that was made during the job stays, and ferry says so. On a node with a new agent or disk it still goes, since there it may be a prolog's copy of what the job has consumed. So it does without times of birth.
 
-In two cases ferry cannot know, and keeps the file as `NAME.before-ferry-ID`. On a disk that was wiped before the group's last change, it may be a prolog's copy of what the job has used up. And `cp -p` onto the old file sets only its time of change, as does a `chmod` that changes nothing.
+A wider fix (c2091068) was undone. It kept each file with another identity or time, also after a kill. But times do not say whether the staging or the rank's removal came first. After a prolog's copy or a `touch`, used-up tasks stayed, and the next run did them again with status 0 (`returns/used-input-stays-after-prolog`, `returns/used-input-stays-after-touch`).
+`returns/restaged-after-kill` and its kin stay expected failures. Untried: move each doubtful file out of its directory, to `removed.ferry-ID`.
 
-**Cost.** A file that the script has only touched outlasts the rank's removal. So does `--same-everywhere` input that was staged after the launch.
-`rsync` and `cp -n` leave the old file alone, so ferry still removes it. Stage input after `ferry recover`.
+**Cost.** `--same-everywhere` input that was staged after the launch stays too.
 
-**Test.** In `home`: `restaged-input-removed`, `restaged-in-place`, `restaged-same-everywhere-removed`. In `returns`: `restaged-after-kill`, `restaged-without-times-of-birth`, `restaged-on-wiped-disk`.
+**Test.** `home/restaged-input-removed`, `home/restaged-same-everywhere-removed`.
 
 **Found by.** An independent tester (a model).

@@ -473,13 +473,10 @@ void Outbox::conclude(Item& item, Kind kind, Receipt receipt, const Result<Summa
 void Outbox::add_lost_files(const Item& item) {
   for (const image::home::SurveyedRoot& root : *item.parcel) {
     if (root.lost_file.empty()) continue;
-    const char* const fate =
-        root.has_met_cleaner
-            ? " may have been taken by a cleaner. The rest is back, and has replaced nothing"
-            : " have been removed since the job ended. The rest is back, and what the "
-              "job has removed is kept under other names";
     items_.push_back({{Kind::lost, item.outcome.job, item.outcome.first_node,
-                       "files such as " + root.lost_file + fate}});
+                       "files such as " + root.lost_file +
+                           " have been removed since the job ended. The rest is back, and what the "
+                           "job has removed is kept under other names"}});
   }
 }
 

@@ -107,19 +107,6 @@ Result<std::string> find_lost_files(const local::StoredRoot& stored, const FileS
   return lost;
 }
 
-// The cleaner may have taken one half of a new state, so the first node keeps its old one whole.
-void doubt_removals(SurveyedRoot& root) {
-  Versions& versions = root.versions;
-  root.lost_file = root.stored.tree();
-  std::erase_if(versions.before, [&](const auto& entry) {
-    if (versions.after.contains(entry.first)) return false;
-    root.lost_file = local::joined(root.stored.tree(), entry.first);
-    return true;
-  });
-  root.has_met_cleaner = versions.has_had_receipt = true;
-  versions.is_whole = false;
-}
-
 // What the copy has lost since its inventory, the group has not removed.
 Result<SurveyedRoot> survey_root(const local::StoredRoot& stored) {
   const FileStates inventory = read_inventory(stored);
@@ -145,7 +132,7 @@ Result<SurveyedRoot> survey_root(const local::StoredRoot& stored) {
     local::add_unusual_rights(path, state, present);
   }
   local::Ledger ledger = FERRY_TRY(local::read_ledger(stored));
-  ledger.merge(found.has_met_cleaner ? ledger.news_from(present, {}) : ledger.news_from(present));
+  ledger.merge(ledger.news_from(present));
   root.versions = {std::move(found.origin), std::move(found.now), std::move(ledger),
                    std::move(found.details)};
   root.versions.has_changes = root.has_changes;
@@ -153,7 +140,6 @@ Result<SurveyedRoot> survey_root(const local::StoredRoot& stored) {
   for (const std::string& path : local::cleared_paths(stored))
     root.versions.cleared.push_back(local::relative_to(path, stored.record.root));
   root.versions.first_mount = FERRY_TRY(local::read_first_mount(stored));
-  if (found.has_met_cleaner) doubt_removals(root);
   return root;
 }
 
@@ -172,7 +158,7 @@ Result<Parcel> survey(const std::vector<local::StoredRoot>& roots) {
   Parcel parcel;
   for (const local::StoredRoot& stored : roots) {
     SurveyedRoot root = FERRY_TRY(survey_root(stored));
-    if (root.has_changes || root.versions.before.size() > 1 || root.has_met_cleaner ||
+    if (root.has_changes || root.versions.before.size() > 1 ||
         !root.versions.ledger.lines().empty())
       parcel.push_back(std::move(root));
   }

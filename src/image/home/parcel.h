@@ -12,10 +12,9 @@ struct SurveyedRoot {
   local::StoredRoot stored;
   Versions versions;
   bool has_changes = false;
-  bool outdates_files = false;   // some change is to a name that the first node had
-  bool is_settled = false;       // its files have had their real names on this node
-  std::string lost_file;         // one of those that have left the copy since its ranks ended
-  bool has_met_cleaner = false;  // `lost_file` is then one that it or the ranks have removed
+  bool outdates_files = false;  // some change is to a name that the first node had
+  bool is_settled = false;      // its files have had their real names on this node
+  std::string lost_file;        // one of those that have left the copy since its ranks ended
 };
 using Parcel = std::vector<SurveyedRoot>;
 

@@ -58,22 +58,6 @@ bool has_later_rights(const Planning& planning, const std::string& path);
 // names.cpp: gives the node's own files the names that the group has given to their copies.
 Result<> plan_names(Planning& planning);
 
-// restaged.cpp
-enum class Restaged : std::uint8_t { no, perhaps, yes };
-class RestagedFiles {
- public:
-  explicit RestagedFiles(const Planning& planning);  // before any removal is planned
-  Restaged judge(const Slot& slot, const FileState& here) const;
-
- private:
-  Restaged judge_new_file(const FileState& here) const;
-
-  const Planning& planning_;
-  std::set<Identity> with_other_names_;
-  bool is_disk_intact_ = false;
-  Duration last_change_{};  // in the group's copy
-};
-
 // removals.cpp
 bool would_have_travelled(const Planning& planning, const Slot& slot);
 Result<> set_old_names_aside(Planning& planning);  // that a disk which has gone back has again

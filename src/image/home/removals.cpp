@@ -35,17 +35,22 @@ Result<> remove_directory(Planning& planning, Slot& slot) {
   return {};
 }
 
-Result<> remove_file(Planning& planning, const RestagedFiles& restaged, const std::string& path,
-                     Slot& slot) {
+// The group has never seen that file. On a disk that may have been wiped, it stands for the old
+// one.
+bool was_staged_again(const Planning& planning, const Slot& slot, const FileState& here) {
+  return planning.site == Site::kept && !slot.holds_original() &&
+         here.born > planning.given.job_started &&
+         !planning.given.earlier.named.contains(slot.path());
+}
+
+Result<> remove_file(Planning& planning, const std::string& path, Slot& slot) {
   const FileState* here = FERRY_TRY(planning.tree.read(slot));
   if (here == nullptr || planning.plan.history.ledger.is_present(version_of(path, *here)))
     return {};
   const bool is_replaced = planning.after.contains(path);
-  const Restaged is_restaged = is_replaced ? Restaged::no : restaged.judge(slot, *here);
-  if (may_replace(planning, slot) && is_restaged != Restaged::yes &&
-      (is_replaced || !planning.has_writer(slot))) {
-    if ((!planning.versions.is_whole || is_restaged == Restaged::perhaps) && here->size > 0)
-      return set_aside(planning, slot);
+  if (may_replace(planning, slot) &&
+      (is_replaced || (!planning.has_writer(slot) && !was_staged_again(planning, slot, *here)))) {
+    if (!planning.versions.is_whole && here->size > 0) return set_aside(planning, slot);
     planning.tree.remove(slot);
   } else if (is_stale(planning, slot, *slot.before) ||
              is_heirs_input(planning, slot, *slot.before)) {
@@ -126,8 +131,6 @@ Result<> plan_removals(Planning& planning) {
     if (!path.empty() && (after == nullptr || is_directory(after) != is_directory(slot.before)))
       removed.insert(path);
   }
-  if (removed.empty()) return {};
-  const RestagedFiles restaged(planning);
   for (const std::string& path : removed | std::views::reverse) {
     planning.plan.history.changed.insert(path);
     Slot& slot = *FERRY_TRY(planning.tree.slot(path));
@@ -135,7 +138,7 @@ Result<> plan_removals(Planning& planning) {
     if (planning.site == Site::foreign && local::is_within_any(path, planning.versions.cleared))
       continue;
     FERRY_TRY(is_directory(slot.before) ? remove_directory(planning, slot)
-                                        : remove_file(planning, restaged, path, slot));
+                                        : remove_file(planning, path, slot));
   }
   return {};
 }

@@ -3,7 +3,6 @@
 #include <fcntl.h>
 
 #include "image/local/blocks.h"
-#include "image/local/decoys.h"
 #include "image/local/loans.h"
 #include "image/local/parallel.h"
 #include "image/local/paths.h"
@@ -132,7 +131,7 @@ std::vector<std::string> Comparison::changed_paths() const {
 }
 
 Result<Comparison> compare_with_origin(const StoredRoot& root) {
-  FERRY_TRY(check_own_files(root));
+  FERRY_TRY(check_intact(root));
   const std::optional<Originals> originals = FERRY_TRY(Originals::read(root));
   Comparison found{FERRY_TRY(read_origin(root))};
   found.origin.merge(cleared_states(root));
@@ -147,8 +146,7 @@ Result<Comparison> compare_with_origin(const StoredRoot& root) {
   if (!originals) pair_by_name(found);
   share_among_links(found);
   restore_untouched_properties(FERRY_TRY(read_states(root.file("baseline"))), found);
-  found.has_met_cleaner = find_taken_decoy(root).has_value();
-  FERRY_TRY(check_own_files(root));
+  FERRY_TRY(check_intact(root));
   return found;
 }
 

@@ -24,13 +24,12 @@ struct Comparison {
   // A property that the group has not changed has the original's value, even if the copy could not
   // have that. A stop file that is as it was passed on is not the group's, and is left out.
   FileStates now;
-  FileDetails details;           // of `now`
-  bool has_met_cleaner = false;  // so the group may not have removed what is missing; see decoys.h
+  FileDetails details;  // of `now`
 
   std::vector<std::string> changed_paths() const;  // removed ones too; sorted
 };
 
-// No rank may be running. An error if the store has lost one of its own files.
+// No rank may be running. An error if the store is damaged.
 Result<Comparison> compare_with_origin(const StoredRoot& root);
 
 // Every entry as it left the first node.

@@ -4,9 +4,8 @@
 #include <linux/limits.h>
 #include <unistd.h>
 
-#include "image/local/identity.h"
 #include "image/local/paths.h"
-#include "image/local/walk.h"
+#include "image/local/status.h"
 
 namespace ferry::image::local {
 namespace {
@@ -39,31 +38,8 @@ bool is_gone(const std::string& path) {
   return !status_at(AT_FDCWD, path) && has_vanished(errno);
 }
 
-// Whether each file that has arrived with that ending still has its name, or a new one. Without a
-// time of birth, a new file may have the inode of one that was taken.
-Result<bool> has_all_files_with(const StoredRoot& root, const std::string& ending) {
-  const FileStates arrived = FERRY_TRY(read_states(root.file("arrived")));
-  std::set<Identity> sought;
-  for (const auto& [path, state] : arrived) {
-    if (S_ISDIR(state.mode) || ending_of(path) != ending || !is_gone(joined(root.tree(), path)))
-      continue;
-    if (state.born == Duration()) return false;
-    sought.insert(identity_of(state));
-  }
-  const Fd top = FERRY_TRY(open_file(root.tree(), O_PATH | O_DIRECTORY));
-  for (const Directory& directory : FERRY_TRY(walk(top.get(), rules_for(root)))) {
-    for (const Entry& entry : directory.entries) {
-      const Identity found = identity_of(state_of(entry.status, {}, 0));
-      const auto old = arrived.find(joined(directory.path, entry.name));
-      if (old == arrived.end() || identity_of(old->second) != found) sought.erase(found);
-    }
-  }
-  return sought.empty();
-}
-
 bool is_taken(const StoredRoot& root, const std::string& path) {
-  return is_gone(decoy_of(root, path)) && is_gone(joined(root.tree(), path)) &&
-         !has_all_files_with(root, ending_of(path)).value_or(false);
+  return is_gone(decoy_of(root, path)) && is_gone(joined(root.tree(), path));
 }
 
 bool imitate(const StoredRoot& root, const std::string& path, int flags) {

@@ -15,7 +15,7 @@ Result<> add_decoys(const StoredRoot& root, const std::vector<StateChange>& arri
 // Gives each decoy its file's size and times. It gives one up if only one of the two is gone.
 Result<> renew_decoys(const StoredRoot& root);
 
-// The name of a decoy that is gone with its file. A file that was renamed is not gone.
+// The name of a decoy that is gone with its file.
 std::optional<std::string> find_taken_decoy(const StoredRoot& root);
 
 }  // namespace ferry::image::local

@@ -53,15 +53,6 @@ std::vector<std::string> left_stores_in(const std::string& root) {
   return found;
 }
 
-Result<> check_present(const StoredRoot& root, const char* name) {
-  if (status_at(AT_FDCWD, root.file(name))) return {};
-  if (errno == ENOMEM) return fail_transient("too little memory to look at {}", root.file(name));
-  return fail(
-      "the job's copy of {} is damaged, so its files may be incomplete: {}: {}; keep cleaners "
-      "and epilogs out of {}/{}*",
-      root.record.root, root.file(name), std::strerror(errno), root.record.root, store_prefix);
-}
-
 }  // namespace
 
 std::vector<std::string> stores_in(const std::string& root) {
@@ -135,15 +126,20 @@ std::uint64_t disk_of(std::string path) {
   return digest_of(as_bytes(fmt::format("{} {} {}", path, top.id.inode, top.times.born.count())));
 }
 
-Result<> check_own_files(const StoredRoot& root) {
-  for (const char* name : store_files) FERRY_TRY(check_present(root, name));
-  return check_present(root, "tree");
-}
-
 Result<> check_intact(const StoredRoot& root) {
+  std::vector<const char*> names(store_files.begin(), store_files.end());
+  names.push_back("tree");
   const std::optional<std::string> decoy = find_taken_decoy(root);
-  FERRY_TRY(check_own_files(root));
-  return decoy ? check_present(root, decoy->c_str()) : Result<>();
+  if (decoy) names.push_back(decoy->c_str());
+  for (const char* name : names) {
+    if (status_at(AT_FDCWD, root.file(name))) continue;
+    if (errno == ENOMEM) return fail_transient("too little memory to look at {}", root.file(name));
+    return fail(
+        "the job's copy of {} is damaged, so its files may be incomplete: {}: {}; keep cleaners "
+        "and epilogs out of {}/{}*",
+        root.record.root, root.file(name), std::strerror(errno), root.record.root, store_prefix);
+  }
+  return {};
 }
 
 // The mark must be on the disk before the first file goes.

@@ -61,7 +61,6 @@ class Store {
 };
 
 Result<> check_intact(const StoredRoot& root);
-Result<> check_own_files(const StoredRoot& root);  // the same, but for the decoys
 
 // The record goes first, so a removal that is cut short is finished by the next arrival.
 Result<> remove_stored_root(const StoredRoot& root);
