@@ -16,7 +16,10 @@ void leave_news(const FindPrefixes& of_other_jobs, const std::string& root,
   for (const std::string& prefix : of_other_jobs()) {
     const std::string path = history_path(prefix, "", root);
     History news{.written = written};
-    news.written.merge(load_history(path).written);
+    for (const auto& [name, state] : written) news.named[name] = versions.before.at(name);
+    History earlier = load_history(path);
+    news.written.merge(earlier.written);
+    news.named.merge(earlier.named);
     save_history(path, news);
   }
 }
@@ -28,8 +31,9 @@ std::optional<Versions> heed_news(const std::string& prefix, const std::string& 
   for (const auto& [path, later] : news.written) {
     const FileState* before = find(versions.before, path);
     const FileState* after = find(versions.after, path);
-    if (before == nullptr || after == nullptr || is_directory(after) ||
-        !is_unchanged(*before, *after) || later.modified < after->modified)
+    const FileState* replaced = find(news.named, path);
+    if (before == nullptr || after == nullptr || replaced == nullptr || is_directory(after) ||
+        !is_unchanged(*before, *after) || !have_equal_contents(*replaced, *after))
       continue;
     const auto here = local::read_state(local::joined(root, path)).value_or(std::nullopt);
     if (!here || !have_equal_contents(*here, later)) continue;

@@ -12,8 +12,8 @@ using FindPrefixes = std::function<std::vector<std::string>()>;
 void leave_news(const FindPrefixes& of_other_jobs, const std::string& root,
                 const Versions& versions, FileStates written);
 
-// Without the files that the group has only carried, and of which the node has another job's later
-// version. Nothing if there are none.
+// Without the files that the group has only carried, and of which the node has a version that
+// another job has made from the same. Nothing if there are none.
 std::optional<Versions> heed_news(const std::string& prefix, const std::string& root,
                                   const Versions& versions);
 

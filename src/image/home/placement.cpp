@@ -42,7 +42,7 @@ bool takes_name(const Planning& planning, const std::string& path, const Slot& s
   if (is_version(here, find(given.earlier.written, path))) return after.modified > here.modified;
   if (planning.site != Site::foreign) return is_stale(planning, slot, after);
   if (is_version(here, find(given.own_output, path))) return false;
-  if (is_heirs_input(planning, slot, after)) return true;
+  if (is_heirs_input(planning, slot, after) && here.modified <= after.modified) return true;
   return is_output(planning, after, slot) &&
          (is_stale(planning, slot, after) ||
           (!is_directory(&here) && here.owner == after.owner && here.changed < given.job_started));
