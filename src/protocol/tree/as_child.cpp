@@ -113,8 +113,10 @@ void Member::take_reply(const Reply& reply) {
     state_.is_stop_unconfirmed = false;
     state_.news_for_parent |= state_.is_launcher() && reply.facts.ending->is_final;
     const bool is_ordered = state_.facts.ending->is_ordered;
+    const bool has_missed_ranks = state_.facts.ending->has_missed_ranks;
     state_.facts.ending = reply.facts.ending;  // if there are several endings, the root's counts
     state_.facts.ending->is_ordered |= is_ordered;
+    state_.facts.ending->has_missed_ranks &= has_missed_ranks;
   }
   RootBroadcast root_broadcast = reply.root_broadcast;
   root_broadcast.path.push_back(state_.self.node);

@@ -157,7 +157,8 @@ void Member::order_stop(const JobExit& job_exit, Instant now) {
 }
 
 bool Member::may_have_missed_stop() const {
-  return state_.is_stop_unconfirmed &&
+  const bool has_missed_ranks = state_.facts.ending && state_.facts.ending->has_missed_ranks;
+  return (state_.is_stop_unconfirmed || has_missed_ranks) &&
          (state_.parent || !root_.job_monitor().rest_is_surely_gone());
 }
 

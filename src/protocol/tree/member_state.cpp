@@ -86,7 +86,9 @@ void MemberState::merge(const Facts& heard) {
     rerouted = news_for_children = true;
   }
   if (!heard.ending || !heard.ending->binding) return;
-  end({.job_exit = heard.ending->job_exit});  // only this member's own root can make it final
+  // Only this member's own root can make it final.
+  end({.job_exit = heard.ending->job_exit, .has_missed_ranks = heard.ending->has_missed_ranks});
+  facts.ending->has_missed_ranks &= heard.ending->has_missed_ranks;
   facts.ending->told_launcher |= heard.ending->told_launcher;
   if (facts.ending->settled.empty()) facts.ending->settled = heard.ending->settled;
   facts.ending->is_ordered |= heard.ending->is_ordered;
@@ -140,6 +142,7 @@ void MemberState::merge(const ledger::Entry& entry) {
 void MemberState::end(const Ending& ending) {
   if (facts.ending) return;
   facts.ending = ending;
+  facts.ending->has_missed_ranks &= !surely_hosts(own.report);
   ended_at = now;
   news_for_parent = news_for_children = true;
   actions.emplace_back(Ended{ending.job_exit});
@@ -147,7 +150,7 @@ void MemberState::end(const Ending& ending) {
 
 void MemberState::order_stop(const JobExit& job_exit) {
   is_stop_unconfirmed |= is_launcher() && !facts.ending;
-  end({.job_exit = job_exit});
+  end({.job_exit = job_exit, .has_missed_ranks = facts.launched});
   facts.ending->is_ordered = news_for_parent = true;
 }
 

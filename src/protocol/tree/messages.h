@@ -57,6 +57,9 @@ struct Ending {
   bool was_taken = false;      // a launcher has had the final ending
   bool is_final = false;       // no output is awaited any more, and the status counts what was lost
   bool is_ordered = false;  // somebody has asked for the stop, and does not wait for silent nodes
+  // The ending is an order that no node with a running rank is known to have had. Hosts that are
+  // cut off then miss no rank, and go on.
+  bool has_missed_ranks = false;
   // The rest of the job has gone during a cut. Nodes save their output to files, and then leave.
   bool is_abandoned = false;
   // The ranks whose last output is on a node that is out of touch, for the user. Empty if none.

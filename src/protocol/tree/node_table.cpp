@@ -3,10 +3,7 @@
 #include <tuple>
 
 namespace ferry::protocol::tree {
-namespace {
 
-// A party that has not heard the result of the vote does not count as the rank's host: the job may
-// be running without that party.
 bool surely_hosts(const NodeReport& report) {
   const auto has_won = [&](const MoveReport& move) {
     return move.destination == report.node && move.phase > MovePhase::commit;
@@ -19,8 +16,6 @@ bool surely_hosts(const NodeReport& report) {
   };
   return std::ranges::any_of(report.ranks, is_sure) || std::ranges::any_of(report.moves, has_won);
 }
-
-}  // namespace
 
 bool NodeTable::take(NodeId voucher, const Changes& changes, Instant now) {
   bool touch_changed = false;

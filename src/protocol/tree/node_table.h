@@ -10,6 +10,10 @@
 
 namespace ferry::protocol::tree {
 
+// A party that has not heard the result of the vote does not count as the rank's host: the job may
+// be running without that party.
+bool surely_hosts(const NodeReport& report);
+
 class NodeTable {
  public:
   struct Row {

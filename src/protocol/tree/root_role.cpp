@@ -109,6 +109,8 @@ void RootRole::publish() {
 void RootRole::make_final(Ending& ending) {
   if (ending.job_exit.exit_status == 0)
     ending.job_exit = job_monitor_->job_exit_on_lost_output(ending).value_or(ending.job_exit);
+  ending.has_missed_ranks &=
+      !job_monitor_->rank_table().complete() && !job_monitor_->rest_is_gone();
   ending.is_final = true;
   children_.replicate_table();
 }
