@@ -15,7 +15,6 @@
 #include "cli/launch/launchers.h"
 #include "cli/launch/own_host.h"
 #include "cli/status/inquiry.h"
-#include "cli/status/suspension.h"
 #include "cli/subcommands.h"
 
 namespace ferry::cli {
@@ -64,7 +63,6 @@ Result<int> follow(const Contact& contact, const AttachOptions& options, net::Ta
                          spec.name));
   net::Loop loop;
   Foreground foreground(loop, spec, contact.credentials, std::move(log), facts.launcher);
-  if (is_suspended(facts)) foreground.console().signal(SIGCONT);
   foreground.console().let_job_outlast_reader();
   if (options.rest_of_input) foreground.console().declare_rest_of_input();
   const net::Signals signals = Foreground::catch_signals(loop, [&](int number) {

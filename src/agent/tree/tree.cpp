@@ -247,7 +247,7 @@ void Tree::rejoin() {
 
 std::vector<int> Tree::catch_up(const SignalLog& seen) {
   membership_.apply([&](Member& member, Instant now) { member.learn_signals(seen, now); });
-  return signals().since(seen.count);
+  return signals().since(seen);
 }
 
 tree::Record Tree::sample() const {

@@ -41,6 +41,7 @@ struct Console::State {
   void print();
   void on_written(const Result<std::size_t>& outcome);
   void await_ranks_after_suspension();
+  void undo_predecessors_stop();
   void conclude();
   void leave(const std::string& reason);
 
@@ -55,6 +56,7 @@ struct Console::State {
   net::Worker writer;
   net::Timer retry;
   net::Timer after_suspension;
+  net::Timer after_signal;
   agent::Membership membership;
   bool released = false;
   bool has_dropped_output = false;
@@ -75,6 +77,7 @@ Console::State::State(net::Loop& loop, net::Mesh& job_mesh, const protocol::JobS
       writer(loop),
       retry(loop),
       after_suspension(loop),
+      after_signal(loop),
       membership(loop, mesh, spec, {launcher_node, incarnation}, {},
                  [this](const tree::Action& action) { handle(action); }) {
   mesh.subscribe<output::Message>(net::Topic::output, [this, weak = std::weak_ptr(alive)](
@@ -89,6 +92,8 @@ void Console::State::handle(const tree::Action& action) {
   } else if (std::holds_alternative<tree::Released>(action)) {
     released = true;
     print();
+  } else if (std::holds_alternative<tree::Signalled>(action)) {
+    after_signal.after(0s, [this] { undo_predecessors_stop(); });
   } else if (const auto* learned = std::get_if<tree::Learned>(&action)) {
     on_event(learned->event);
   } else if (const auto* news = std::get_if<tree::MachineReplaced>(&action)) {
@@ -167,6 +172,13 @@ void Console::State::await_ranks_after_suspension() {
   after_suspension.after(membership->timing().brief_timeout, [this] {
     if (membership->sees_every_rank()) was_suspended = false;
   });
+}
+
+// After a cut, this launcher may hear of that stop long after it has begun.
+void Console::State::undo_predecessors_stop() {
+  const tree::Facts& facts = membership->facts();
+  if (facts.ending || facts.signals.stopped_by().value_or(incarnation) >= incarnation) return;
+  membership.apply([](tree::Member& member, Instant now) { member.signal(SIGCONT, now); });
 }
 
 void Console::State::conclude() {

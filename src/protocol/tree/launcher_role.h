@@ -15,18 +15,20 @@ class LauncherRole {
     if (unsent_signals_.size() < SignalLog::kept_max) unsent_signals_.push_back(number);
   }
 
-  // Call this only after a parent has replied, because the reply gives the number of earlier
-  // signals.
+  // Call this only after a parent has replied, because the job may not have begun before.
   void number_signals() {
     for (const int number : std::exchange(unsent_signals_, {})) {
-      state_.facts.signals.append(number);
+      state_.facts.signals.append(state_.self.incarnation, number);
       state_.news_for_parent = true;
     }
   }
 
-  void note_confirmed(const SignalLog& log) { signals_confirmed_ = log.count; }
+  void note_confirmed(const SignalLog& log) {
+    signals_confirmed_ = log.count_of(state_.self.incarnation);
+  }
   bool owes_signals() const {
-    return !unsent_signals_.empty() || signals_confirmed_ < state_.facts.signals.count;
+    return !unsent_signals_.empty() ||
+           signals_confirmed_ < state_.facts.signals.count_of(state_.self.incarnation);
   }
 
   void note_death(NodeId node) {

@@ -95,10 +95,8 @@ void MemberState::merge(const Facts& heard) {
 }
 
 void MemberState::merge(const SignalLog& log) {
-  if (log.count <= facts.signals.count) return;
-  for (const int number : log.since(facts.signals.count)) actions.emplace_back(Signalled{number});
-  facts.signals = log;
-  news_for_children = true;
+  for (const int number : log.since(facts.signals)) actions.emplace_back(Signalled{number});
+  news_for_children |= facts.signals.merge(log);
 }
 
 void MemberState::merge(const NodeTimeout& node_timeout) {
