@@ -1,4 +1,5 @@
 // ferry drain: empties nodes, and succeeds only when they may lose power.
+#include "base/refusal.h"
 #include "cli/drain/absent_node.h"
 #include "cli/drain/other_jobs.h"
 #include "cli/drain/verdict.h"
@@ -49,6 +50,24 @@ std::vector<NodeId> hold_absent_nodes(const Contact& contact, const move::HoldOr
   return silent;
 }
 
+// A node that did not answer may have returned while the others drained, and is open then.
+void order_returned_nodes(const Contact& contact, const move::HoldOrder& hold, Instant limit,
+                          Completions& completions) {
+  std::vector<NodeId> nodes;
+  for (const auto& [node, completion] : completions) {
+    if (!completion && !failed_as(completion, ErrorKind::unanswered)) nodes.push_back(node);
+  }
+  if (nodes.empty() || nodes.size() == completions.size()) return;
+  const auto known = fetch_cluster_view(contact, limit);
+  if (!known) return;
+  std::erase_if(nodes, [&](NodeId node) {
+    const auto& [report, in_touch] = known->nodes.at(node);
+    return !in_touch || report.cordon == protocol::Cordon::drained;
+  });
+  for (auto& [node, completion] : dispatch(contact, to_each(nodes, hold), limit))
+    completions.at(node) = std::move(completion);
+}
+
 // All nodes are cordoned first, so that none of them sends its ranks to another of them.
 Completions give_order(const Contact& contact, std::span<const NodeId> nodes, move::HoldOrder hold,
                        Instant limit) {
@@ -60,7 +79,11 @@ Completions give_order(const Contact& contact, std::span<const NodeId> nodes, mo
              began + protocol::drain::wait_for_cordons(options.deadline));
     options.note_delay(Clock::now() - began);
   }
-  return dispatch(contact, to_each(nodes, hold), limit);
+  const Instant ordered_at = Clock::now();
+  Completions completions = dispatch(contact, to_each(nodes, hold), limit);
+  options.note_delay(Clock::now() - ordered_at);
+  order_returned_nodes(contact, hold, limit, completions);
+  return completions;
 }
 
 // The nodes that may lose power as far as this job goes.
