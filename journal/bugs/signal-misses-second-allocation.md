@@ -4,7 +4,7 @@
 
 **Cause.** Slurm signals the processes of one job, and a second allocation is another.
 
-**Fix.** The lowest node of the first allocation passes each such signal to the nodes of other allocations, until they answer. Agents read those signals from a descriptor, so no call of theirs is interrupted.
+**Fix.** [Every node](relayed-signal-twice-or-lost.md) of the first allocation passes each such signal to the nodes of other allocations, until they answer. Agents read those signals from a descriptor, so no call of theirs is interrupted.
 
 Open: once no node of the first allocation is left, Slurm signals no agent.
 
