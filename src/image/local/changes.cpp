@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "image/local/blocks.h"
+#include "image/local/decoys.h"
 #include "image/local/loans.h"
 #include "image/local/parallel.h"
 #include "image/local/paths.h"
@@ -131,7 +132,7 @@ std::vector<std::string> Comparison::changed_paths() const {
 }
 
 Result<Comparison> compare_with_origin(const StoredRoot& root) {
-  FERRY_TRY(check_intact(root));
+  FERRY_TRY(check_own_files(root));
   const std::optional<Originals> originals = FERRY_TRY(Originals::read(root));
   Comparison found{FERRY_TRY(read_origin(root))};
   found.origin.merge(cleared_states(root));
@@ -146,7 +147,8 @@ Result<Comparison> compare_with_origin(const StoredRoot& root) {
   if (!originals) pair_by_name(found);
   share_among_links(found);
   restore_untouched_properties(FERRY_TRY(read_states(root.file("baseline"))), found);
-  FERRY_TRY(check_intact(root));
+  found.has_met_cleaner = find_taken_decoy(root).has_value();
+  FERRY_TRY(check_own_files(root));
   return found;
 }
 
@@ -188,6 +190,23 @@ bool have_equal_rights(const FileState& one, const FileState& other) {
 bool is_unchanged(const FileState& before, const FileState& now) {
   return have_equal_contents(before, now) && have_equal_rights(before, now) &&
          (S_ISDIR(now.mode) || before.modified == now.modified);
+}
+
+Version version_of_rights(const std::string& path, const FileState& state) {
+  Version version = version_of(path, state);
+  const std::array<std::uint64_t, 5> all{version.state_digest, state.mode, state.owner, state.group,
+                                         state.attributes_digest};
+  version.state_digest = digest_of(std::as_bytes(std::span(all)));
+  return version;
+}
+
+void add_unusual_rights(const std::string& path, const FileState& state,
+                        std::vector<Version>& versions) {
+  static const FileState usual = state_of({.owner = geteuid(), .group = getegid()}, {}, 0);
+  if (!S_ISDIR(state.mode) && (state.owner != usual.owner || state.group != usual.group ||
+                               state.attributes_digest != usual.attributes_digest ||
+                               (state.mode & ALLPERMS & ~ACCESSPERMS) != 0))
+    versions.push_back(version_of_rights(path, state));
 }
 
 }  // namespace ferry::image::local
