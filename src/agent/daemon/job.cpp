@@ -368,14 +368,19 @@ struct Job::Parts {
   }
 
   // The ledger has the holds of nodes whose agents have left, too. A roll may reboot or reinstall.
+  // A store names the machine that its files have left, which may have been replaced since.
   std::set<std::string> nodes_at_risk() const {
     using protocol::ledger::Holder;
     protocol::ledger::Ledger ledger;
     ledger.merge(tree.guess_overview().ledger_entries);
+    std::vector holders{Holder::health, Holder::roll, Holder::other_roll};
+    if (spec.agents.launcher != protocol::Launcher::slurm) holders.push_back(Holder::sigterm);
     std::set<std::string> names;
     for (NodeId node = 0; node < spec.node_count(); ++node) {
-      if (ledger.is_held(node, Holder::health) || ledger.is_held(node, Holder::roll))
-        names.insert(spec.nodes[node].name);
+      if (std::ranges::none_of(holders, [&](Holder each) { return ledger.is_held(node, each); }))
+        continue;
+      names.insert(spec.nodes[node].name);
+      for (const auto& machine : spec.nodes[node].former) names.insert(machine.name);
     }
     return names;
   }
