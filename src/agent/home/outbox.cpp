@@ -20,14 +20,6 @@ using image::home::Parcel;
 using image::home::Site;
 using Kind = Outcome::Kind;
 
-// Whether a file was written during the job, before the group left. A failed disk may have an older
-// version of it.
-bool left_with_output(const image::home::SurveyedRoot& root) {
-  return std::ranges::any_of(root.versions.before, [&](const auto& entry) {
-    return !S_ISDIR(entry.second.mode) && entry.second.changed >= root.stored.record.started;
-  });
-}
-
 // A root whose disk at home has failed waits as for a silent node. It gets no mark, since its files
 // have no names here.
 void hold_back(const std::string& root, StoreLog& log, std::vector<local::StoredRoot>& roots,

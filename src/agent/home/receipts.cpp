@@ -12,6 +12,12 @@ namespace local = image::local;
 using image::home::Parcel;
 using protocol::home::Receipt;
 
+bool left_with_output(const image::home::SurveyedRoot& root) {
+  return std::ranges::any_of(root.versions.before, [&](const auto& entry) {
+    return !S_ISDIR(entry.second.mode) && entry.second.changed >= root.stored.record.started;
+  });
+}
+
 // A root that has never had a file goes in any case.
 Result<> act_on_receipt(StoreLog& log, const local::Store& store,
                         std::vector<local::StoredRoot> roots, const Parcel& parcel,
@@ -24,7 +30,7 @@ Result<> act_on_receipt(StoreLog& log, const local::Store& store,
     if (stage == StoreStage::obsolete) break;
     StoreEntry entry = entry_of(root.stored, log.writer(), stage);
     entry.was_used = true;
-    entry.outdates_nothing = !root.outdates_files;
+    entry.outdates_nothing = !root.outdates_files && !left_with_output(root);
     log.note({entry});
     std::erase_if(roots, [&](const auto& each) { return each.directory == entry.path; });
     if (marked) marked = image::home::write_inventory(root.stored, root.versions.after);

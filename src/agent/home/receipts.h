@@ -7,6 +7,10 @@
 
 namespace ferry::agent::home {
 
+// Whether a file was written during the job, before the group left. A failed disk may have an older
+// version of it.
+bool left_with_output(const image::home::SurveyedRoot& root);
+
 // Logs the stage that follows, and then removes the roots or marks them.
 Result<> act_on_receipt(StoreLog& log, const image::local::Store& store,
                         std::vector<image::local::StoredRoot> roots,
