@@ -55,7 +55,9 @@ void Shipment::send(std::shared_ptr<Stream> stream) {
               });
 }
 
+// A node that has refused keeps the stream open, and the worker would wait on it for ever.
 void Shipment::finish(Result<Summary> outcome) {
+  if (!outcome && stream_) stream_->cancel();
   if (const auto done = std::exchange(done_, nullptr)) done(std::move(outcome));
 }
 
