@@ -224,6 +224,11 @@ void Outbox::queue_items() {
     if (!item.store || !rounds_.front().gather.covers(item.outcome.job)) continue;
     if (step_for(item) == StoreStep::remove || first_node_of(item)) queue_.push_back(&item);
   }
+  // A kept copy only adds files, so the latest job's must come first.
+  std::ranges::stable_sort(queue_, std::greater(), [](const Item* item) {
+    return item->entry().stage == StoreStage::kept ? item->roots.front().record.started
+                                                   : Duration::max();
+  });
   unreached_.clear();
   take_next();
 }

@@ -61,16 +61,22 @@ std::vector<Result<Record>> read_records(std::optional<JobId> job) {
   if (!paths) return {tl::unexpected(paths.error())};
   std::vector<Result<Record>> records;
   std::map<JobId, Record> jobs;
+  std::map<JobId, std::set<Duration>> times;
   for (const std::string& path : *paths) {
     Result<Record> record = read_record(path);
     if (record) {
       const auto [known, is_new] = jobs.emplace(record->job, *record);
       if (!is_new) add_writer(*record, known->second);
+      const auto status = image::local::status_at(AT_FDCWD, path);
+      times[record->job].insert(status ? status->times.modified : Duration::max());
     } else if (!image::is_missing(record)) {
       records.push_back(std::move(record));
     }
   }
   for (auto& [id, record] : jobs) records.emplace_back(std::move(record));
+  std::ranges::stable_sort(records, std::greater(), [&](const Result<Record>& record) {
+    return record ? *times.at(record->job).begin() : Duration::max();
+  });
   return records;
 }
 

@@ -10,7 +10,7 @@ namespace ferry::agent::home {
 Result<std::vector<std::string>> list_files(std::optional<JobId> job, std::string_view extension);
 
 // One for each job, from those of all its writers. A file that cannot be read is an error in the
-// list.
+// list. The latest job comes first, since a kept copy gets only the names that are still free.
 std::vector<Result<Record>> read_records(std::optional<JobId> job = {});
 
 // Of that job, or of all.
