@@ -161,6 +161,7 @@ void Outbox::begin_round() {
   items_.remove_if([](const Item& item) {
     return !item.store && !item.outcome.is_done() && item.outcome.kind != Kind::lost;
   });
+  reopen_kept_stores();
   Search search{round.self, round.gather, {}, round.searches};
   std::ranges::move(entries(round.gather.job), std::back_inserter(search.gather.stores));
   for (Item& item : items_) {
@@ -176,6 +177,25 @@ void Outbox::begin_round() {
                  for (const SightedStore& sighted : findings->stores) take_in(sighted);
                  queue_items();
                });
+}
+
+// A receipt says nothing of what has happened to the first node since. So a later command's first
+// question looks for the stores that have stayed, as it would with a new agent.
+void Outbox::reopen_kept_stores() {
+  const Round& round = rounds_.front();
+  const Gather& gather = round.gather;
+  if (!gather.first_nodes.empty()) return;
+  for (Item& item : items_) {
+    const Outcome& outcome = item.outcome;
+    if (item.store || !outcome.is_done() || !gather.covers(outcome.job)) continue;
+    if (gather.is_gone(outcome.first_node) || round.authority.credentials.job != outcome.job)
+      item.roots.clear();
+  }
+  items_.remove_if([&](const Item& item) {
+    const Outcome& outcome = item.outcome;
+    return item.roots.empty() && outcome.is_done() && gather.covers(outcome.job) &&
+           gather.is_gone(outcome.first_node) && outcome.summary.conflict_count == 0;
+  });
 }
 
 void Outbox::take_in(const SightedStore& sighted) {

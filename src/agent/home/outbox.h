@@ -65,6 +65,7 @@ class Outbox {
 
   net::FileWorker& worker();
   void begin_round();
+  void reopen_kept_stores();
   void take_in(const SightedStore& sighted);
   Waivers waivers_for(const StoreEntry& entry) const;
   StoreStep step_for(const StoreEntry& entry, Sighting sighting) const;
