@@ -1,7 +1,9 @@
 #include "agent/home/inbox.h"
 
 #include "agent/hold_point.h"
+#include "agent/home/real_path_users.h"
 #include "agent/home/returns_directory.h"
+#include "agent/home/store_log.h"
 #include "agent/home/traces.h"
 #include "image/local/in_time.h"
 #include "image/local/paths.h"
@@ -52,7 +54,17 @@ void add_notes(const std::string& root, const Plan& plan, Summary& summary) {
   summary.unproven_roots.push_back(root);
 }
 
-Inbox::Address with_news(Inbox::Address address) {
+bool holds_others_files(JobId job, const std::string& self) {
+  const auto logged = image::local::in_time(
+      [job, self] { return read_store_log(record_path(job, self, store_log_extension)); });
+  StoreTable stores;
+  stores.merge(logged.value_or(StoreEntries()));
+  return std::ranges::any_of(stores.open(), [&](const StoreEntry& store) {
+    return store.holder == self && store.first_node != self;
+  });
+}
+
+Inbox::Address with_surroundings(Inbox::Address address, const std::string& self) {
   constexpr const char* subject = ".news";
   address.news_prefix = record_path(address.job, address.first_node, subject);
   address.find_others_news_prefixes = [own = address.job, node = address.first_node] {
@@ -62,6 +74,11 @@ Inbox::Address with_news(Inbox::Address address) {
       if (job != own) prefixes.push_back(record_path(job, node, subject));
     }
     return prefixes;
+  };
+  address.output_prefix = record_path(address.job, self, ".output");
+  address.holds_others_files = std::bind_front(holds_others_files, address.job, self);
+  address.clashes_with_running_job = [job = address.job](const auto& root, const auto& files) {
+    return clashes_with_running_job(root, files, job);
   };
   return address;
 }
@@ -98,14 +115,16 @@ void Inbox::run(Work work, OnDone done) {
                });
 }
 
-void Inbox::receive(Address address, std::shared_ptr<Stream> stream, OnDone done) {
-  run([address = with_news(std::move(address)), stream = std::move(stream)](
+void Inbox::receive(const std::string& self, Address address, std::shared_ptr<Stream> stream,
+                    OnDone done) {
+  run([address = with_surroundings(std::move(address), self), stream = std::move(stream)](
           auto& recipient) { return recipient.receive(address, *stream).map(summarize); },
       std::move(done));
 }
 
-void Inbox::take(Address address, std::shared_ptr<const image::home::Parcel> parcel, OnDone done) {
-  run([address = with_news(std::move(address)), parcel = std::move(parcel)](
+void Inbox::take(const std::string& self, Address address,
+                 std::shared_ptr<const image::home::Parcel> parcel, OnDone done) {
+  run([address = with_surroundings(std::move(address), self), parcel = std::move(parcel)](
           auto& recipient) { return recipient.take(address, *parcel).map(summarize); },
       std::move(done));
 }

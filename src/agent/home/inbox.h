@@ -15,8 +15,10 @@ class Inbox {
   explicit Inbox(net::Loop& loop);
 
   // The caller keeps the stream, and cancels it to give up.
-  void receive(Address address, std::shared_ptr<Stream> stream, OnDone done);
-  void take(Address address, std::shared_ptr<const image::home::Parcel> parcel, OnDone done);
+  void receive(const std::string& self, Address address, std::shared_ptr<Stream> stream,
+               OnDone done);
+  void take(const std::string& self, Address address,
+            std::shared_ptr<const image::home::Parcel> parcel, OnDone done);
   void look_for(protocol::home::Traces traces, OnDone done);
 
   void forget(JobId job);

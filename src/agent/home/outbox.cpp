@@ -377,7 +377,9 @@ void Outbox::deliver(Item& item) {
 void Outbox::settle(Item& item, const std::string& first_node, Receipt receipt) {
   worker().run(
       [parcel = item.parcel, job = item.outcome.job]() -> Result<bool> {
-        return !parcel->front().is_settled && clashes_with_running_job(*parcel, job);
+        return !parcel->front().is_settled && std::ranges::any_of(*parcel, [job](const auto& root) {
+          return clashes_with_running_job(root.stored.record.root, root.versions.after, job);
+        });
       },
       [this, &item, first_node, receipt](const Result<bool>& clashes) {
         if (!clashes) return keep(item, Kind::failed, clashes.error().message);
@@ -403,7 +405,8 @@ void Outbox::take_here(Item& item, const std::string& first_node, Kind kind, Rec
   const Round& round = rounds_.front();
   const image::home::Tenure foreign{.site = Site::foreign,
                                     .is_heir = round.gather.is_heir(round.self)};
-  inbox_.take({job, first_node, kind == Kind::returned ? tenure_of_(job) : foreign,
+  inbox_.take(round.self,
+              {job, first_node, kind == Kind::returned ? tenure_of_(job) : foreign,
                history_prefix({job, item.is_only_copy}, round.self)},
               item.parcel, std::bind_front(&Outbox::conclude, this, std::ref(item), kind, receipt));
 }

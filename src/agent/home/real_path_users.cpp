@@ -45,10 +45,10 @@ bool has_untelling_agent() {
   });
 }
 
-bool has_taken_name(const image::home::SurveyedRoot& root) {
-  return std::ranges::any_of(root.versions.after, [&](const auto& file) {
+bool has_taken_name(const std::string& root, const image::local::FileStates& files) {
+  return std::ranges::any_of(files, [&](const auto& file) {
     return !S_ISDIR(file.second.mode) &&
-           !image::local::is_absent(image::local::joined(root.stored.record.root, file.first));
+           !image::local::is_absent(image::local::joined(root, file.first));
   });
 }
 
@@ -62,12 +62,13 @@ Fd mark_as_telling() {
   return Fd(memfd_create(telling_mark, MFD_CLOEXEC));
 }
 
-bool clashes_with_running_job(const image::home::Parcel& parcel, JobId job) {
+bool clashes_with_running_job(const std::string& root, const image::local::FileStates& files,
+                              JobId job) {
   const auto marks = find_process_marks(mark_prefix());
   const auto is_other_job = [&](const ProcessMark& mark) {
     return mark.user == geteuid() && mark.name != mark_of(job);
   };
-  return std::ranges::any_of(parcel, has_taken_name) &&
+  return has_taken_name(root, files) &&
          (!marks || std::ranges::any_of(*marks, is_other_job) || has_untelling_agent());
 }
 

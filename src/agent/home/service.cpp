@@ -229,7 +229,7 @@ void Service::offer_stream(std::uint64_t ticket, std::unique_ptr<Stream>& stream
   if (!caller.brought.gone_node.empty())
     address = {job, caller.brought.gone_node, {Site::foreign}, address.history_prefix};
   address.tenure.is_heir = caller.brought.is_for_heir;
-  inbox_.receive(address, caller.stream, answer_to(*found));
+  inbox_.receive(caller.self, address, caller.stream, answer_to(*found));
 }
 
 Inbox::OnDone Service::answer_to(const CallerPointer& caller) {

@@ -239,7 +239,15 @@ Result<Plan> Recipient::update_with_history(const Address& address, const local:
 Result<Plan> Recipient::update_root(const Address& address, const local::Record& record,
                                     const Versions& versions, const Supply& supply) {
   History& history = histories_[address.job][{address.first_node, record.root}];
+  const bool is_successor =
+      address.tenure.site != Site::foreign && address.first_node != record.home_node;
+  if (is_successor && address.clashes_with_running_job &&
+      address.clashes_with_running_job(record.root, versions.after))
+    return fail("another job on {} uses their names in {}", address.first_node, record.root);
   FileStates& own_output = own_output_[address.job][record.root];
+  const std::string output_path = history_path(address.output_prefix, "", record.root);
+  if (address.tenure.site == Site::foreign && !address.output_prefix.empty())
+    own_output.merge(load_history(output_path).written);
   Circumstances circumstances{address.tenure.site,
                               address.tenure.ranks_left,
                               record.started,
@@ -266,7 +274,15 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
   if (shares_news)
     leave_news(address.find_others_news_prefixes, record.root, versions, plan.history.written);
   history = std::move(plan.history);
-  if (is_first_node) own_output = history.written;
+  if (!is_first_node) return plan;
+  own_output = history.written;
+  for (const auto& file : history.restored) {
+    if (file.second.modified >= record.started) own_output.insert(file);
+  }
+  if (!own_output.empty() && !address.output_prefix.empty() && address.holds_others_files()) {
+    own_output.merge(load_history(output_path).written);
+    save_history(output_path, {.written = own_output});
+  }
   return plan;
 }
 

@@ -36,6 +36,11 @@ class Recipient {
     // Likewise, for what one job brings home while another is away from the same first node.
     std::string news_prefix;  // this job's
     std::function<std::vector<std::string>()> find_others_news_prefixes;
+    // Likewise, for what has come home to a node that may yet give another node's files their
+    // names.
+    std::string output_prefix;
+    std::function<bool()> holds_others_files;
+    std::function<bool(const std::string& root, const FileStates&)> clashes_with_running_job;
   };
   using Plans = std::map<std::string, Plan>;  // by root; all carried out and durable
 
