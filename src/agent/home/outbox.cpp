@@ -239,10 +239,19 @@ StoreStep Outbox::step_for(const Item& item, Sighting sighting) const {
   return step_for(item.entry(), sighting);
 }
 
+// For a later command the store is delivered again, which shows whether the conflict still stands.
+bool Outbox::can_report_conflict(const Item& item) const {
+  const Round& round = rounds_.front();
+  return item.unheard && item.parcel && round.looks_up &&
+         round.authority.credentials.job == item.outcome.job &&
+         !round.gather.is_gone(item.outcome.first_node);
+}
+
 void Outbox::queue_items() {
   for (Item& item : items_) {
     if (!item.store || !rounds_.front().gather.covers(item.outcome.job)) continue;
-    if (step_for(item) == StoreStep::remove || first_node_of(item)) queue_.push_back(&item);
+    if (step_for(item) == StoreStep::remove || first_node_of(item) || can_report_conflict(item))
+      queue_.push_back(&item);
   }
   // A kept copy only adds files, so the latest job's must come first.
   std::ranges::stable_sort(queue_, std::greater(), [](const Item* item) {
@@ -266,6 +275,9 @@ void Outbox::take_next() {
     Item& item = *queue_.front();
     queue_.pop_front();
     if (step_for(item) == StoreStep::remove) return remove(item);
+    if (can_report_conflict(item))
+      return conclude(item, Kind::returned, Receipt::lasting, item.unheard.value_or(Summary()));
+    item.unheard.reset();
     item.parcel ? verify(item) : survey(item);
   });
 }
@@ -457,8 +469,10 @@ void Outbox::conclude(Item& item, Kind kind, Receipt receipt, const Result<Summa
   const Round& round = rounds_.front();
   if (!round.gather.record_trouble.empty())
     return keep(item, Kind::failed, round.gather.record_trouble);
-  if (summary->has_other_in_place && round.is_abandoned && round.is_abandoned())
+  if (summary->has_other_in_place && (!round.is_abandoned || round.is_abandoned())) {
+    if (!round.looks_up) item.unheard = *summary;
     return keep(item, Kind::failed, "no command has heard of a conflict");
+  }
   log_info("files: those of {} have their real names {}: {} written, {} removed, {} in conflict",
            item.outcome.first_node, kind == Kind::settled ? "here" : "there", summary->written,
            summary->removed, summary->conflict_count);

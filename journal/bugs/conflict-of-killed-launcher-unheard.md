@@ -1,0 +1,13 @@
+# Nobody heard of a conflict in a return without a launcher
+
+**Symptom.** A job's files came home with no launcher, another version kept a name, and the nodes rebooted. `ferry recover` exited 0, and the next job read the other version.
+
+**Cause.** The store and its record went, and the conflict was only in the holder's memory.
+
+**Fix.** The holder acts on such a receipt only when a command of the job asks. A later command has the store delivered again.
+
+**Cost.** Until then the store takes room, and keeps later jobs off its first node.
+
+**Test.** `returns/conflict-of-killed-launcher-unheard`.
+
+**Found by.** An independent tester (a model).
