@@ -54,14 +54,19 @@ void add_notes(const std::string& root, const Plan& plan, Summary& summary) {
   summary.unproven_roots.push_back(root);
 }
 
-bool holds_others_files(JobId job, const std::string& self) {
-  const auto logged = image::local::in_time(
-      [job, self] { return read_store_log(record_path(job, self, store_log_extension)); });
-  StoreTable stores;
-  stores.merge(logged.value_or(StoreEntries()));
-  return std::ranges::any_of(stores.open(), [&](const StoreEntry& store) {
-    return store.holder == self && store.first_node != self;
+// Those that this node holds for other first nodes, by its own logs.
+StoreEntries stores_for_others(std::optional<JobId> job, const std::string& self) {
+  const auto logged = image::local::in_time([job, self]() -> Result<StoreEntries> {
+    StoreTable table;
+    for (const std::string& path : FERRY_TRY(list_files(job, '.' + self + store_log_extension)))
+      table.merge(read_store_log(path).value_or(StoreEntries()));
+    return table.open();
   });
+  StoreEntries stores = logged.value_or(StoreEntries());
+  std::erase_if(stores, [&](const StoreEntry& store) {
+    return store.holder != self || store.first_node == self;
+  });
+  return stores;
 }
 
 Inbox::Address with_surroundings(Inbox::Address address, const std::string& self) {
@@ -76,9 +81,19 @@ Inbox::Address with_surroundings(Inbox::Address address, const std::string& self
     return prefixes;
   };
   address.output_prefix = record_path(address.job, self, ".output");
-  address.holds_others_files = std::bind_front(holds_others_files, address.job, self);
+  address.holds_others_files = [job = address.job, self] {
+    return !stores_for_others(job, self).empty();
+  };
   address.clashes_with_running_job = [job = address.job](const auto& root, const auto& files) {
     return clashes_with_running_job(root, files, job);
+  };
+  address.settled_prefix = record_path(address.job, self, ".settled");
+  address.find_others_settled_prefixes = [own = address.job, self] {
+    std::set<std::string> prefixes;
+    for (const StoreEntry& store : stores_for_others({}, self)) {
+      if (store.job != own) prefixes.insert(record_path(store.job, self, ".settled"));
+    }
+    return std::vector(prefixes.begin(), prefixes.end());
   };
   return address;
 }

@@ -6,19 +6,27 @@
 #include "image/local/paths.h"
 
 namespace ferry::image::home {
+namespace {
+
+void add_news(const FindPrefixes& of_other_jobs, const std::string& first_node,
+              const std::string& root, const FileStates& written) {
+  if (written.empty()) return;
+  for (const std::string& prefix : of_other_jobs()) {
+    const std::string path = history_path(prefix, first_node, root);
+    History news{.written = written};
+    news.written.merge(load_history(path).written);
+    save_history(path, news);
+  }
+}
+
+}  // namespace
 
 void leave_news(const FindPrefixes& of_other_jobs, const std::string& root,
                 const Versions& versions, FileStates written) {
   std::erase_if(written, [&](const auto& file) {
     return is_directory(&file.second) || !versions.before.contains(file.first);
   });
-  if (written.empty()) return;
-  for (const std::string& prefix : of_other_jobs()) {
-    const std::string path = history_path(prefix, "", root);
-    History news{.written = written};
-    news.written.merge(load_history(path).written);
-    save_history(path, news);
-  }
+  add_news(of_other_jobs, "", root, written);
 }
 
 std::optional<Versions> heed_news(const std::string& prefix, const std::string& root,
@@ -38,6 +46,18 @@ std::optional<Versions> heed_news(const std::string& prefix, const std::string& 
     rest->after.erase(path);
   }
   return rest;
+}
+
+void note_settled(const FindPrefixes& of_other_jobs, const local::Record& record,
+                  FileStates named) {
+  std::erase_if(named, [](const auto& file) { return is_directory(&file.second); });
+  add_news(of_other_jobs, record.home_node, record.root, named);
+}
+
+FileStates output_of_earlier_jobs(const std::string& prefix, const local::Record& record) {
+  FileStates named = load_history(history_path(prefix, record.home_node, record.root)).written;
+  std::erase_if(named, [&](const auto& file) { return file.second.modified >= record.started; });
+  return named;
 }
 
 }  // namespace ferry::image::home

@@ -4,6 +4,7 @@
 #pragma once
 
 #include "image/home/plan.h"
+#include "image/local/store.h"
 
 namespace ferry::image::home {
 
@@ -16,5 +17,10 @@ void leave_news(const FindPrefixes& of_other_jobs, const std::string& root,
 // version. Nothing if there are none.
 std::optional<Versions> heed_news(const std::string& prefix, const std::string& root,
                                   const Versions& versions);
+
+// A file that gets its name on a holder looks as if that node's own ranks had just changed it. So
+// it is noted for the other jobs whose copies of that root lie there.
+void note_settled(const FindPrefixes& of_other_jobs, const local::Record& record, FileStates named);
+FileStates output_of_earlier_jobs(const std::string& prefix, const local::Record& record);
 
 }  // namespace ferry::image::home

@@ -267,12 +267,17 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
   if (address.first_node != record.home_node) circumstances.site = Site::foreign;
   const bool is_first_node = circumstances.site != Site::foreign;
   const bool shares_news = is_first_node && !address.news_prefix.empty();
+  const bool shares_settled = !is_first_node && !address.settled_prefix.empty();
+  if (shares_settled)
+    circumstances.earlier.written.merge(output_of_earlier_jobs(address.settled_prefix, record));
   std::optional<Versions> rest;
   if (shares_news && circumstances.site == Site::regained)
     rest = heed_news(address.news_prefix, record.root, versions);
   Plan plan = FERRY_TRY(merge_into(record.root, rest ? *rest : versions, circumstances, supply));
   if (shares_news)
     leave_news(address.find_others_news_prefixes, record.root, versions, plan.history.written);
+  if (shares_settled)
+    note_settled(address.find_others_settled_prefixes, record, plan.history.named);
   history = std::move(plan.history);
   if (!is_first_node) return plan;
   own_output = history.written;

@@ -40,6 +40,9 @@ class Recipient {
     // names.
     std::string output_prefix;
     std::function<bool()> holds_others_files;
+    // Likewise, for what has got its name here for a first node that several jobs have lost.
+    std::string settled_prefix;  // this job's
+    std::function<std::vector<std::string>()> find_others_settled_prefixes;
     std::function<bool(const std::string& root, const FileStates&)> clashes_with_running_job;
   };
   using Plans = std::map<std::string, Plan>;  // by root; all carried out and durable
