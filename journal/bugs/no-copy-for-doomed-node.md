@@ -4,7 +4,7 @@
 
 **Cause.** The holder looked only for the holds of a health command and of the job's own roll, and looked them up under the name of the machine that the files had left.
 
-**Fix.** The holds of another job's roll and, outside Slurm, of SIGTERM count too, also for the machines that the node has replaced.
+**Fix.** The holds of another job's roll and, outside Slurm, of SIGTERM count too, also for the machines that the node has replaced. That alone failed in 3 of 6 runs, presumably since a new hold had not reached the holder. So the first node's own receipt tells of a roll too.
 
 **Cost.** More jobs leave a copy for `ferry recover --drop-copies`. A deadline is still known only to the node's own agent, so it is lost if that agent is killed, or is ended under Slurm. The ledger would need a field for it.
 

@@ -34,8 +34,10 @@ void Moves::cordon(Party party) {
   write_holds();
 }
 
+// A roll counts too, since the holder may not have heard of its hold yet.
 bool Moves::is_at_risk() const {
-  return holds_.has(Holder::health) || holds_.has(Holder::sigterm) || power_off_ != never;
+  return holds_.has(Holder::health) || holds_.has(Holder::sigterm) || holds_.has(Holder::roll) ||
+         holds_.has(Holder::other_roll) || power_off_ != never;
 }
 
 void Moves::close() {
