@@ -16,5 +16,5 @@ session files. It has a new name, `ferry-scratch-ID`: agents now delete an orpha
 ## Costs
 
 - A script that says `$TMPDIR` gets an empty word if neither the job nor the agent has one, as under `mpirun`.
-- A socket that listens in the temporary directory refuses a move, unless it is in [a private directory of the rank's](bugs/listener-in-temporary-directory.md). It did so before if the job had set `TMPDIR`.
+- A socket that listens in the temporary directory refuses a move, unless it is Python's. It did so before if the job had set `TMPDIR`.
 - With `--independent-ranks`, a rank that moves alone takes a copy of all the user's temporary files, and not only its own.

@@ -2,21 +2,18 @@
 
 **Symptom.** A drain was refused for a foreign socket. The program had moved while ferry [made a `TMPDIR`](../no-tmpdir.md).
 
-**Cause.** Only sockets in the scratch directory were rebuilt.
+**Cause.** Only sockets in the scratch directory are rebuilt.
 
-**Fix.** A socket is also rebuilt in a private temporary directory that is younger than the rank, and keeps its inode number.
-If both nodes see the directory, the destination binds the new socket under `chroot`, so that its address is right while its file lies outside that directory. It gets the true name when the commit is granted.
-
-A first attempt, dde19c54, kept the new socket inside the directory. It was undone, because it turned a refusal into two ways to end a job:
+**Still open.** dde19c54 also rebuilt a socket in a private temporary directory that was younger than the rank. If both nodes saw the directory, the new socket had another name until the commit.
+That was undone, because it turned a refusal into two ways to end a job:
 
 - The new socket had another inode number. A program that removes its socket only if the number is the same left it, and could not remove the directory.
-- A destination that died before the commit left its socket there, with the same result.
+- A destination that died before the commit left the socket of the other name behind, with the same result. Only the destination knew that name.
 
-To have the source remove that socket was rejected: the rank must be thawed before any disk is asked, and could get there first.
-So was binding such sockets in the scratch directory, as for Python's workers: outsiders could not reach them even if nothing moves.
+A second attempt must translate the socket's number, and have the source remove the other name.
+To bind such sockets in the scratch directory, as for Python's workers, was rejected: outsiders could not reach them even if nothing moves.
 
-**Cost.** A process for each such socket, and for each named connection, in the freeze. A destination that shares the directory and dies can leave a socket `.ferry-store-*` beside it. The image has a new field.
+**Test.** `apps/listener-changes-inode` passes by the refusal. `apps/listener-in-default-tmpdir` is expected to fail.
+`apps/listener-survives-moves`, `apps/listener-on-local-disk` and `apps/dead-destination-leaves-socket` do not get past their set-up.
 
-**Test.** `apps/listener-in-default-tmpdir`, `apps/listener-survives-moves`, `apps/listener-on-local-disk`, `apps/listener-changes-inode`, `apps/dead-destination-leaves-socket`.
-
-**Found by.** An independent tester (a model). Another found the faults of the first attempt.
+**Found by.** An independent tester (a model). Another found the faults of the attempt.

@@ -1,13 +1,14 @@
-# A job of root's was refused for a temporary file that it had removed again
+# A job of root's is refused for a temporary file that it has removed again
 
-**Symptom.** The drain named a file outside the roots that no longer existed.
+**Symptom.** The drain names a file outside the roots that no longer exists.
 
-**Cause.** The watch recorded only that the name had changed, which might have been the removal of staged input.
+**Cause.** The watch records only that the name has changed, which may have been the removal of staged input.
 
-**Fix.** It also records whether the job began by making the name. fanotify merges the events of one process, so a removal may have come first. The destination therefore checks that its directory has no name that the source lacks.
+**Fix.** None. 5c4af337 let a name pass that the job had made and that was gone. It was undone, since an independent tester (a model) showed three harms.
+A log that had been rotated stayed behind, a write through a removed hard link was lost, and the spare could lack the directory (`process/root-log-is-rotated`, `process/root-writes-through-removed-link`, `process/root-temporary-files-where-spare-has-no-directory`).
 
-**Cost.** None. The refusal stays if the destination has further names there, after more than 16 names in one directory, and on mounts that cannot be watched.
+**Cost.** None.
 
-**Test.** `process/root-removes-own-temporary-file`.
+**Test.** `process/root-removes-own-temporary-file`, an expected failure.
 
 **Found by.** An independent tester (a model).

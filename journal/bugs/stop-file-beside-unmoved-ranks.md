@@ -1,14 +1,18 @@
-# A stop file did not reach a group beside ranks that had never moved
+# A stop file does not reach a group beside ranks that have never moved
 
-**Symptom.** Rank 0 moved in beside rank 1. `touch STOP` there did not reach it, and only the agent's log said so.
+**Symptom.** Rank 0 moves in beside rank 1. `touch STOP` there does not reach it, and only the agent's log says so.
 
-**Cause.** inotify does not say who has made a file. So nothing was passed on while any rank saw the real directory.
+**Cause.** inotify does not say who has made a file. So nothing is passed on while any rank sees the real directory.
 
-**Fix.** The library notes the time of each open that can create a file, in a table of 1,021 slots by inode number. A file is passed on unless such a rank has touched its slot since its birth.
-A rank that has run a static program, or is of release 0.2.0, notes too little and still bars all. So does a disk without times of birth. fanotify would name the maker, but only for root.
+**Fix.** None. In a28e215c each rank noted the files that it made, and all others were passed on. That was undone, since an independent tester (a model) showed wrong answers in plain use:
 
-**Cost.** Two more system calls for each open with `O_CREAT`, which were not timed, and up to 1 MiB of the kernel's memory for each rank. A stop file is missed if a rank makes a file of its slot in the instant before it is passed on.
+- A file may be meant for the unmoved ranks. A task was done twice, and one job's stop file stopped another (`late/task-file-of-unmoved-rank`, `late/stop-file-of-other-job`).
+- A file that `posix_spawn` had opened was not noted, and its text came home in another rank's log (`late/unnoted-file-of-unmoved-rank`).
 
-**Test.** `late/stop-file-beside-unmoved-rank`.
+No knowledge of a file's maker would end the first of these.
+
+**Cost.** None.
+
+**Test.** `late/stop-file-beside-unmoved-rank` and `late/stop-file-beside-static-program`, expected failures.
 
 **Found by.** An independent tester (a model), in the audit's scenario `homecoming`.

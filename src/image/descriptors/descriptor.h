@@ -71,8 +71,7 @@ struct ListeningSocket {
   std::int32_t type = 0;
   std::uint32_t backlog = 0;
   SocketOptions options;
-  std::int32_t peer_pid = 0;        // likewise: who has called listen
-  std::string temporary_directory;  // see temporary_directory_above()
+  std::int32_t peer_pid = 0;  // likewise: who has called listen
 };
 
 struct EventCounter {
@@ -149,7 +148,6 @@ struct FdInfo {
   struct stat status{};
   std::int32_t own_pid = 0;  // as the rank sees it
   Claim claim;
-  Duration rank_started = Duration::max();  // on the real-time clock
 };
 
 }  // namespace ferry::image

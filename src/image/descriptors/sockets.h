@@ -6,7 +6,6 @@
 
 #include "image/descriptors/descriptor.h"
 #include "image/descriptors/named_connection.h"
-#include "image/descriptors/socket_names.h"
 #include "image/trace/calls.h"
 
 namespace ferry::image {
@@ -30,7 +29,7 @@ class SocketMaker {
   using FindOwner = std::function<Result<SocketOwner>(std::int32_t pid)>;  // any one for zero
 
   // Call these for all sockets before open(), in the same order.
-  Result<> listen(const ListeningSocket& listener, const FindOwner& process, SocketNames& names);
+  Result<> listen(const ListeningSocket& listener, const FindOwner& process);
   Result<> connect(const SocketEnd& end, const std::vector<Descriptor>& all,
                    const FindOwner& process);
 

@@ -28,12 +28,7 @@ using namespace ferry::image;
 
 namespace {
 
-bool takes_mode(int flags) {
-  return (flags & O_CREAT) != 0 || (flags & O_TMPFILE) == O_TMPFILE;
-}
-
 void note_opened(int descriptor, int flags) {
-  if (takes_mode(flags)) note_made(descriptor);
   drop_outdated_pages(descriptor);
   note_use(descriptor);
   if (in_mpi_file_open) note_mpi_file(descriptor);
@@ -92,8 +87,8 @@ int opening(int directory, const char* name, int flags, Open open) {
 
 // Converts an fopen mode into the flags that note_opened() distinguishes.
 int flags_of(const char* mode) {
-  if (*mode == 'a') return O_WRONLY | O_CREAT | O_APPEND;
-  if (*mode != 'r') return O_WRONLY | O_CREAT;
+  if (*mode == 'a') return O_WRONLY | O_APPEND;
+  if (*mode != 'r') return O_WRONLY;
   return std::strchr(mode, '+') != nullptr ? O_RDWR : O_RDONLY;
 }
 
@@ -119,6 +114,10 @@ void note_closing_stream(FILE* stream) {
 template <class Make>
 int making_temporary(const char* pattern, Make make) {
   return opening(AT_FDCWD, pattern, O_RDWR | O_CREAT | O_EXCL, make);
+}
+
+bool takes_mode(int flags) {
+  return (flags & O_CREAT) != 0 || (flags & O_TMPFILE) == O_TMPFILE;
 }
 
 template <class Remove>

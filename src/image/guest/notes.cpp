@@ -13,7 +13,6 @@
 #include "image/guest/locate.h"
 #include "image/guest/network_notes.h"
 #include "image/guest/state.h"
-#include "image/local/made_files.h"
 
 // System calls are made directly wherever this library has taken the C library's name.
 namespace ferry::image {
@@ -45,19 +44,6 @@ void note_open_for_write(int descriptor, int flags) {
   const bool only_allows = (flags & (O_ACCMODE | O_TRUNC | O_APPEND | O_EXCL)) == O_RDWR;
   if (!in_mpi_file_open && !(only_allows && watch_for_change(descriptor, status)))
     note_network_write(path, status.st_size == 0 && (flags & O_APPEND) == 0);
-}
-
-void note_made(int descriptor) {
-  const KeptErrno kept;
-  struct statx found{};
-  if (syscall(SYS_statx, descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE | STATX_INO,
-              &found) != 0 ||
-      !S_ISREG(found.stx_mode))
-    return;
-  const auto slot = ShortPath().append("{}/{}", local::made_files_directory,
-                                       local::made_file_slot(found.stx_ino));
-  if (syscall(SYS_utimensat, AT_FDCWD, slot.c_str(), nullptr, AT_SYMLINK_NOFOLLOW) != 0)
-    syscall(SYS_symlink, "made", slot.c_str());
 }
 
 void note_close(int descriptor, bool has_buffered_output) {

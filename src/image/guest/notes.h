@@ -10,8 +10,6 @@ namespace ferry::image {
 void note_use(int descriptor);  // after any open
 void note_open_for_write(int descriptor, int flags);
 
-void note_made(int descriptor);  // see local/made_files.h
-
 void note_raw_listing(int directory);  // before getdents; in unwrapped/raw_calls.cpp
 
 // Before the descriptor is closed.

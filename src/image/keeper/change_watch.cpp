@@ -75,8 +75,8 @@ class ChangeWatch {
   void watch_new_logins();
   void record_replaced_mounts();
   void record_events();
-  void record(const fanotify_event_info_fid& event, bool is_made);
-  void record(const std::string& directory, const std::string& name, bool is_made);
+  void record(const fanotify_event_info_fid& event);
+  void record(const std::string& directory, const std::string& name);
   void append(local::ChangeRecord kind, const std::string& path) const;
 
   Fd mount_table_{open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC)};
@@ -179,14 +179,13 @@ void ChangeWatch::record_events() {
     for (ssize_t at = 0; at < size; at += event.event_len, header_bytes -= sizeof event) {
       std::memcpy(&event, &room[at], sizeof event);
       if (event.pid != 0 && event.event_len > sizeof event)
-        record(*reinterpret_cast<const fanotify_event_info_fid*>(&room[at + sizeof event]),
-               (event.mask & FAN_CREATE) != 0);
+        record(*reinterpret_cast<const fanotify_event_info_fid*>(&room[at + sizeof event]));
     }
   }
 }
 
 // A directory that has gone is stale, and its parent has an event for that.
-void ChangeWatch::record(const fanotify_event_info_fid& event, bool is_made) {
+void ChangeWatch::record(const fanotify_event_info_fid& event) {
   auto* const handle = reinterpret_cast<file_handle*>(const_cast<unsigned char*>(&event.handle[0]));
   const char* const name = reinterpret_cast<char*>(handle + 1) + handle->handle_bytes;
   for (auto [each, end] = points_.equal_range(std::bit_cast<std::uint64_t>(event.fsid));
@@ -194,7 +193,7 @@ void ChangeWatch::record(const fanotify_event_info_fid& event, bool is_made) {
     const auto& [point, can_name] = each->second;
     const Result<std::string> directory = path_of(point, handle);
     if (can_name && (directory || directory.error().error_number == ESTALE)) {
-      if (directory && !directory->empty()) record(*directory, name, is_made);
+      if (directory && !directory->empty()) record(*directory, name);
       ++each;
     } else {
       append(local::ChangeRecord::unwatched, point);
@@ -203,7 +202,7 @@ void ChangeWatch::record(const fanotify_event_info_fid& event, bool is_made) {
   }
 }
 
-void ChangeWatch::record(const std::string& directory, const std::string& name, bool is_made) {
+void ChangeWatch::record(const std::string& directory, const std::string& name) {
   std::string path = local::joined(directory, name);
   if (local::is_in_cache(path)) return;
   for (std::string above = path;; above = local::directory_of(above)) {
@@ -212,8 +211,7 @@ void ChangeWatch::record(const std::string& directory, const std::string& name, 
   }
   if (++names_recorded_[directory] > names_of_a_directory_max) path = directory;
   recorded_.insert(path);
-  using enum local::ChangeRecord;
-  append(is_made && path != directory ? made : changed, path);
+  append(local::ChangeRecord::changed, path);
 }
 
 void ChangeWatch::append(local::ChangeRecord kind, const std::string& path) const {

@@ -12,7 +12,6 @@
 #include "base/fd.h"
 #include "image/files/lock_gate_file.h"
 #include "image/files/notes.h"
-#include "image/local/made_files.h"
 
 namespace ferry::image::keeper {
 namespace {
@@ -93,9 +92,6 @@ Result<> mount_in_new_tree(const std::string& path) {
   FERRY_TRY(mount_scratch(path));
   FERRY_TRY(mount_notes());
   FERRY_TRY(mount_memory(guest_mount, "mode=755"));
-  if (mkdir(local::made_files_directory, 0) != 0 ||
-      chmod(local::made_files_directory, S_IRWXU) != 0)
-    return fail_errno("cannot make {}", local::made_files_directory);
   std::error_code error;
   for (const auto& entry :
        fs::directory_iterator(fmt::format("/proc/self/fd/{}", covered.get()), error)) {

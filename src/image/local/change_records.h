@@ -15,7 +15,6 @@ constexpr std::string_view watch_argument = "watch";
 
 enum class ChangeRecord : char {
   changed = 'c',    // the rank has changed this file, or something below this directory
-  made = 'm',       // likewise, and its first change was to make that name
   unwatched = 'u',  // the kernel does not tell what the rank changes on the mount at this point
   watched = 'w',    // from now on it does, and no earlier change there has been missed
 };

@@ -39,9 +39,7 @@ OutsideRoots::OutsideRoots(const Scope& scope, const Disks& here, const Disks& o
 }
 
 // A file that the rank has only opened for writing, as Fortran opens its input, has its old time.
-// The removal of a name shows in the time of the nearest directory above it. A name that the job
-// has made and removed leaves nothing behind, unless the kernel has merged an earlier removal into
-// that event.
+// The removal of a name shows in the time of the nearest directory above it.
 Result<> OutsideRoots::check() {
   if (!scope_.system_changes || scope_.accepted.has(Loss::local_files)) return {};
   report_ = FERRY_TRY(scope_.system_changes->collect());
@@ -50,10 +48,6 @@ Result<> OutsideRoots::check() {
     const WorkingAt working(path);
     std::string nearest = path;
     while (nearest != "/" && !status_at(AT_FDCWD, nearest)) nearest = directory_of(nearest);
-    if (report_.made.contains(path) && nearest == directory_of(path)) {
-      to_compare_.insert(nearest);
-      continue;
-    }
     FERRY_TRY(nearest == path ? scan(path)
                               : check_time(path, status_at(AT_FDCWD, nearest).value_or(Status())));
   }
@@ -129,14 +123,14 @@ Result<> OutsideRoots::check_time(const std::string& path, const Status& status)
   const std::optional<Status> cache = status_at(AT_FDCWD, joined(path, python_cache));
   if (!cache || cache->times.born < since_ || cache->times.changed < status.times.changed)
     return refuse_changed_outside(path, scope_.accepted);
-  to_compare_.insert(path);
+  with_new_cache_.insert(path);
   return {};
 }
 
 std::vector<KnownNames> OutsideRoots::beside_new_caches() const {
   std::vector<KnownNames> all;
-  all.reserve(to_compare_.size());
-  for (const std::string& path : to_compare_) all.push_back({path, sorted_names_in(path)});
+  all.reserve(with_new_cache_.size());
+  for (const std::string& path : with_new_cache_) all.push_back({path, sorted_names_in(path)});
   return all;
 }
 

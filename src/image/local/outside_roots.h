@@ -20,7 +20,7 @@ class OutsideRoots {
   // Only the first call walks. Later ones look at the directories that have changed since.
   Result<> check();
 
-  // The directories in which a new cache of Python's, or a temporary file, may hide a removal.
+  // The directories in which a new cache of Python's may hide the time of a removal.
   std::vector<KnownNames> beside_new_caches() const;
 
  private:
@@ -39,7 +39,7 @@ class OutsideRoots {
   std::vector<Place> settled_places_;
   Duration since_;
   std::set<std::string> scanned_;  // mount points
-  std::set<std::string> to_compare_;
+  std::set<std::string> with_new_cache_;
   SystemChanges::Report report_;  // the latest
   Fd events_;
   std::multimap<int, std::string> watches_;  // -1 for the directories that could get none

@@ -6,7 +6,6 @@
 #include "base/log.h"
 #include "image/files/file.h"
 #include "image/local/changes.h"
-#include "image/local/made_files.h"
 #include "image/local/paths.h"
 #include "image/local/walk.h"
 #include "image/proc.h"
@@ -65,15 +64,6 @@ bool is_keeper_that_sees(int pid, const std::string& path, const FileId& directo
   return seen && seen->id == directory;
 }
 
-// A static program notes nothing, and neither does a rank of release 0.2.0.
-bool may_have_made(int keeper_pid, const Status& file) {
-  const std::string notes = seen_by(keeper_pid, made_files_directory);
-  const auto note =
-      status_at(AT_FDCWD, joined(notes, std::to_string(made_file_slot(file.id.inode))));
-  return (note && note->times.modified >= file.times.born) ||
-         status_at(AT_FDCWD, seen_by(keeper_pid, raw_lister_path)) || !status_at(AT_FDCWD, notes);
-}
-
 }  // namespace
 
 // At the paths that have been left out, the ranks see the real directory themselves.
@@ -106,13 +96,12 @@ void StopFiles::note(const Event& event) {
 void StopFiles::update() {
   for (auto& [directory, watched] : watched_) renew_watch(directory, watched);
   review_passed();
-  std::set<std::string> searched;
+  std::map<std::string, bool> is_seen;
   for (const auto& [path, naming] : std::exchange(new_files_, {})) {
-    if (passed_.contains(path) || is_own_name(last_name_of(path)) ||
-        passed_.size() >= stop_files_max || may_be_ranks_own(path))
-      continue;
-    if (searched.insert(directory_of(path)).second) find_keepers(directory_of(path));
-    if (!may_be_ranks_own(path)) pass_on(path, naming);
+    if (passed_.contains(path) || is_own_name(last_name_of(path))) continue;
+    const auto [seen, is_first] = is_seen.try_emplace(directory_of(path));
+    if (is_first) seen->second = is_seen_by_ranks(seen->first);
+    if (!seen->second && passed_.size() < stop_files_max) pass_on(path, naming);
   }
 }
 
@@ -141,30 +130,20 @@ void StopFiles::renew_watch(const std::string& directory, Watched& watched) {
   }
 }
 
-FileId StopFiles::real_id_of(const std::string& directory) const {
-  return status_at(open_real(directory, O_PATH).get(), "").value_or(Status()).id;
-}
-
-void StopFiles::find_keepers(const std::string& directory) {
+// The kernel does not say who has made a file, but it says whose ranks could have.
+bool StopFiles::is_seen_by_ranks(const std::string& directory) {
   const std::string path = joined(root_.record.root, directory);
-  const FileId id = real_id_of(directory);
-  std::vector<int>& keepers = keepers_[directory] = {};
+  const FileId id = status_at(open_real(directory, O_PATH).get(), "").value_or(Status()).id;
+  if (last_keeper_ != 0 && is_keeper_that_sees(last_keeper_, path, id)) return true;
   const Fd processes(open("/proc", O_RDONLY | O_DIRECTORY | O_CLOEXEC));
   for (const Name& name : list_names(processes.get()).value_or(std::vector<Name>())) {
     const auto pid = static_cast<int>(leading_number(name.text));
-    if (pid != 0 && is_keeper_that_sees(pid, path, id)) keepers.push_back(pid);
+    if (pid == 0 || !is_keeper_that_sees(pid, path, id)) continue;
+    log_info("new files in {} are not passed on while ranks that have no store see it", path);
+    last_keeper_ = pid;
+    return true;
   }
-}
-
-// The kernel does not say who has made a file, so the ranks do. A file that is older than the store
-// has been renamed, which they do not note.
-bool StopFiles::may_be_ranks_own(const std::string& path) {
-  const std::string directory = directory_of(path);
-  const Status file = place_below(root_.record.root, path).status().value_or(Status());
-  return std::ranges::any_of(keepers_[directory], [&](int pid) {
-    return (file.times.born < root_.record.activated || may_have_made(pid, file)) &&
-           is_keeper_that_sees(pid, joined(root_.record.root, directory), real_id_of(directory));
-  });
+  return false;
 }
 
 void StopFiles::review_passed() {

@@ -31,9 +31,7 @@ class StopFiles {
 
   Fd open_real(const std::string& directory, int flags) const;
   void renew_watch(const std::string& directory, Watched& watched);
-  FileId real_id_of(const std::string& directory) const;
-  void find_keepers(const std::string& directory);
-  bool may_be_ranks_own(const std::string& path);
+  bool is_seen_by_ranks(const std::string& directory);
   bool review(const std::string& path, const FileState& passed);
   void pass_on(const std::string& path, Naming naming);
   Result<> put_copy(const std::string& path, int original, const Status& status, Naming naming);
@@ -41,11 +39,11 @@ class StopFiles {
   const StoredRoot& root_;
   int events_;
   // All paths are below the root.
-  std::map<std::string, Watched> watched_;           // by directory
-  std::map<std::string, Naming> new_files_;          // since the last update
-  FileStates passed_;                                // the copies, as they were made
-  std::map<std::string, Status> originals_;          // of those that were passed on by this host
-  std::map<std::string, std::vector<int>> keepers_;  // whose ranks have seen that real directory
+  std::map<std::string, Watched> watched_;   // by directory
+  std::map<std::string, Naming> new_files_;  // since the last update
+  FileStates passed_;                        // the copies, as they were made
+  std::map<std::string, Status> originals_;  // of those that were passed on by this host
+  int last_keeper_ = 0;                      // that has seen a real directory
 };
 
 }  // namespace ferry::image::local

@@ -167,8 +167,6 @@ Result<SystemChanges::Report> SystemChanges::collect() {
   for (std::string record; std::getline(records, record, '\0') && !records.eof();) {
     if (ChangeRecord{record[0]} == ChangeRecord::changed) {
       report.changed.insert(record.substr(1));
-    } else if (ChangeRecord{record[0]} == ChangeRecord::made) {
-      report.changed.insert(*report.made.insert(record.substr(1)).first);
     } else if (ChangeRecord{record[0]} == ChangeRecord::unwatched) {
       report.watched.erase(record.substr(1));
     } else if (has_always_watched) {

@@ -21,7 +21,6 @@ class SystemChanges {
  public:
   struct Report {
     std::set<std::string> changed;  // each stands for all below it too
-    std::set<std::string> made;     // those of them that the job began by making
     std::set<std::string> watched;  // the mount points on which no change can have been missed
     std::map<Duration, Duration> absences;  // from when until when the job had no process here
 

@@ -64,10 +64,7 @@ class DescriptorsSource : public SourcePart {
       if (found.purpose == Purpose::status) FERRY_TRY(check_served_files(pid, numbers));
       if (found.is_for_status()) names[pid] = narrow_down(found, pid, numbers);
       pidfds[pid] = FERRY_TRY(open_pidfd(pid));
-      const auto ask = [&](FdInfo& one) {
-        if (rank().process.identity) one.rank_started = rank().process.identity->started;
-        return rank().claim(found, each.member, one);
-      };
+      const auto ask = [&](const FdInfo& one) { return rank().claim(found, each.member, one); };
       std::ranges::move(
           FERRY_TRY(list_descriptors(each.member, pidfds[pid].get(), numbers,
                                      rank().process.external_fds, found.is_frozen(), ask)),
@@ -190,10 +187,6 @@ class DescriptorsDestination : public DestinationPart {
       return restore_edges(target.tracee(), each.resources.descriptors);
     });
   }
-
-  Result<> publish() override { return rank().tree.socket_names().publish(); }
-  void keep() override { rank().tree.socket_names().keep(); }
-  void discard() override { rank().tree.socket_names().discard(); }
 
  private:
   DescriptorSources sources() const {
