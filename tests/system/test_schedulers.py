@@ -120,6 +120,7 @@ def test_the_node_that_manages_the_steps_must_stay_on(ferry: Ferry) -> None:
     drain = slurm.command(FERRY, "drain", "n0")
     assert "must stay on" in drain.stdout + drain.stderr and "may lose power" not in drain.stdout
     assert "manages the job's steps" in drain.stdout + drain.stderr
+    assert "any node may lose power" not in job.stderr
     slurm.command("scancel", "--signal=KILL", "1.0").ok()
     assert job.wait().status != 0
 

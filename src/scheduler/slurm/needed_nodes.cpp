@@ -160,9 +160,10 @@ void warn_of_needed_nodes(std::span<const protocol::NodeSpec> nodes) {
   }
   for (const protocol::NodeSpec& node : nodes) {
     if (!node.runs_batch_script) continue;
-    say("{} must stay on, even when drained: {}; with salloc on a login node, any node may lose "
-        "power: see ferry-run(1)",
-        node.name, node.why_it_must_stay_on());
+    say("{} must stay on, even when drained: {}{}", node.name, node.why_it_must_stay_on(),
+        node.manages_steps
+            ? ""
+            : "; with salloc on a login node, any node may lose power: see ferry-run(1)");
   }
 }
 
