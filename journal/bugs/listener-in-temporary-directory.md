@@ -13,6 +13,9 @@ That was undone, because it turned a refusal into two ways to end a job:
 A second attempt must translate the socket's number, and have the source remove the other name.
 To bind such sockets in the scratch directory, as for Python's workers, was rejected: outsiders could not reach them even if nothing moves.
 
+A second attempt, e7be9c99, kept the inode number, and bound the new socket under `chroot` until the commit. It passed all four cases, and was undone too. It took a young private directory as proof that only the rank connects.
+But the job's script or a parted rank then got `ECONNREFUSED`, and what a sibling sent during the freeze was lost with status 0 (`apps/listener-for-job-script`, `apps/listener-parted-from-caller`, `apps/listener-drops-backlog`).
+
 **Test.** `apps/listener-changes-inode` passes by the refusal. `apps/listener-in-default-tmpdir` is expected to fail.
 `apps/listener-survives-moves`, `apps/listener-on-local-disk` and `apps/dead-destination-leaves-socket` do not get past their set-up.
 
