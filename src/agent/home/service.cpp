@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "agent/home/launch_note.h"
 #include "agent/home/real_path_users.h"
+#include "agent/home/store_links.h"
 #include "agent/home/store_notes.h"
 #include "base/random.h"
 #include "base/timeouts/home.h"
@@ -17,7 +19,9 @@ namespace {
 
 void note_use(StoreLog& log, const image::local::Store& store) {
   for (const image::local::StoredRoot& root : store.roots()) {
-    if (!root.record.was_unused || store.is_still_empty(root)) continue;
+    if (root.record.was_unused && store.is_still_empty(root)) continue;
+    link_store(root.directory, false);
+    if (!root.record.was_unused) continue;
     StoreEntry entry = entry_of(root, log.writer(), StoreStage::live);
     entry.was_used = true;
     log.note({entry});
@@ -57,6 +61,8 @@ void Service::begin_job(const protocol::JobSpec& spec, NodeId self, const Author
       std::ignore = catching([&] { return image::local::find_stores(scope); });
     });
   }
+  if (from_launch && needs_launch_note(spec))
+    net::Worker(loop_).run([id = spec.id, self] { strike_from_launch_note(id, {self}); });
   note_nodes(spec);
 }
 
@@ -222,6 +228,7 @@ void Service::offer_stream(std::uint64_t ticket, std::unique_ptr<Stream>& stream
                          history_prefix(caller.brought, caller.self)};
   if (!caller.brought.gone_node.empty())
     address = {job, caller.brought.gone_node, {Site::foreign}, address.history_prefix};
+  address.tenure.is_heir = caller.brought.is_for_heir;
   inbox_.receive(address, caller.stream, answer_to(*found));
 }
 
@@ -236,11 +243,13 @@ Inbox::OnDone Service::answer_to(const CallerPointer& caller) {
 
 void Service::gather(const CallerPointer& caller, const Gather& question) {
   const auto job_here = jobs_.find(caller->authority.credentials.job);
-  const bool has_stores = job_here != jobs_.end() && job_here->second.is_brought_back;
-  if (job_here != jobs_.end() && !job_here->second.has_ended && !has_stores)
+  const bool has_handed_in =
+      job_here != jobs_.end() && (job_here->second.is_brought_back ||
+                                  (question.precedes_launcher && job_here->second.is_still));
+  if (job_here != jobs_.end() && !job_here->second.has_ended && !has_handed_in)
     return caller->line->send(Refused{"its agent has not finished the job"});
   // An earlier agent of this node may have left the store of ranks that had exited.
-  const bool searches = !(has_stores && job_here->second.from_launch);
+  const bool searches = !(has_handed_in && job_here->second.from_launch);
   caller->question = question;
   outbox_.run({caller->authority, caller->self, question, true, searches,
                [this, weak = std::weak_ptr(caller), job = question.job](const Result<>& searched) {
@@ -256,7 +265,7 @@ void Service::gather(const CallerPointer& caller, const Gather& question) {
 
 void Service::drop(const CallerPointer& caller) {
   if (caller->stream) caller->stream->cancel();
-  if (const auto& question = caller->question) {
+  if (const auto& question = caller->question; question && !question->precedes_launcher) {
     outbox_.forget_done(question->job);
     if (question->job && knows(*question->job)) jobs_.at(*question->job).was_asked = true;
   }
