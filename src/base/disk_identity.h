@@ -10,21 +10,18 @@ struct DiskIdentity {
   std::uint64_t mount_namespace = 0;  // a digest of that, and of the root directory
   std::uint64_t mounts = 0;           // a digest of those that can store files
   std::uint64_t software = 0;  // a digest of the builds of the kernel and of the agent's libraries
-  std::uint64_t first_mounts = 0;  // `mounts` at the agent's start
   bool is_known() const { return kernel != 0; }
   bool operator==(const DiskIdentity&) const = default;
 };
 
-// Two agents in one namespace read its mounts at different times, so their digests may differ.
-constexpr bool share_every_disk(const DiskIdentity& one, const DiskIdentity& other) {
-  return one.kernel != 0 && one.kernel == other.kernel &&
-         (one.mount_namespace == other.mount_namespace || one.mounts == other.mounts);
+constexpr bool share_machine(const DiskIdentity& one, const DiskIdentity& other) {
+  return one.kernel != 0 && one.kernel == other.kernel;
 }
 
-// A mount that comes or goes for both agents shows in their reports at different times.
-constexpr bool may_share_every_disk(const DiskIdentity& one, const DiskIdentity& other) {
-  return share_every_disk(one, other) || (one.kernel == other.kernel && one.first_mounts != 0 &&
-                                          one.first_mounts == other.first_mounts);
+// Two agents in one namespace read its mounts at different times, so their digests may differ.
+constexpr bool share_every_disk(const DiskIdentity& one, const DiskIdentity& other) {
+  return share_machine(one, other) &&
+         (one.mount_namespace == other.mount_namespace || one.mounts == other.mounts);
 }
 
 }  // namespace ferry

@@ -77,8 +77,7 @@ DiskIdentity own_disk_identity() {
   if (poll(&change, 1, 0) == 0 && identity.is_known()) return identity;
   const Result<Mounts> mounts = read_mounts(getpid());
   if (!mounts || !mount_namespace || boot_id().empty()) return identity = {};
-  static const std::uint64_t first_mounts = digest(*mounts);
-  return identity = {digest(boot_id()), *mount_namespace, digest(*mounts), software, first_mounts};
+  return identity = {digest(boot_id()), *mount_namespace, digest(*mounts), software};
 }
 
 }  // namespace ferry::image

@@ -117,19 +117,23 @@ std::vector<Room> find_rooms(const Request& request, std::span<const NodeView> n
   return rooms;
 }
 
-// Only the nodes on the source's disks are searched, and those are all on one machine.
+// Only the nodes on the source's machine are searched. A rank there without a store has never left
+// its first node's disks, however the nodes' mounts differ now.
 bool is_scattered(const JobSpec& spec, std::span<const Rank> ranks, NodeId source,
                   std::span<const NodeView> nodes) {
-  const auto is_in_store = [&](const RankSpan& span) {
-    return span.has_store && span.contains(ranks.front());
+  const auto is_in_store = [&](Rank rank, NodeId host) {
+    return std::ranges::any_of(nodes[host].report.ranks, [&](const RankSpan& span) {
+      return span.has_store && span.contains(rank);
+    });
   };
-  if (std::ranges::any_of(nodes[source].report.ranks, is_in_store)) return false;
+  if (is_in_store(ranks.front(), source)) return false;
   const NodeId home = spec.first_nodes.at(ranks.front());
-  const auto shares_disks = [&](const NodeView& node) {
-    return may_share_every_disk(node.report.disks, nodes[source].report.disks);
+  const DiskIdentity& disks = nodes[source].report.disks;
+  const auto is_near = [&](const NodeView& node) {
+    return share_machine(node.report.disks, disks);
   };
   Whereabouts others;
-  for (const NodeView& node : nodes | std::views::filter(shares_disks)) {
+  for (const NodeView& node : nodes | std::views::filter(is_near)) {
     for (const RankSpan& span : node.report.ranks) {
       for (const Rank rank : span.ranks()) {
         if (rank < spec.rank_count() && spec.first_nodes[rank] == home) others.try_emplace(rank);
@@ -138,8 +142,11 @@ bool is_scattered(const JobSpec& spec, std::span<const Rank> ranks, NodeId sourc
   }
   for (const Rank rank : ranks) others.erase(rank);
   find_whereabouts(others, nodes);
-  return std::ranges::any_of(others | std::views::values, [&](const Sighting& seen) {
-    return seen.host && shares_disks(nodes[*seen.host]);
+  return std::ranges::any_of(others, [&](const auto& other) {
+    const auto& [rank, seen] = other;
+    if (!seen.host || !is_near(nodes[*seen.host])) return false;
+    return share_every_disk(nodes[*seen.host].report.disks, disks) ||
+           !is_in_store(rank, *seen.host);
   });
 }
 
