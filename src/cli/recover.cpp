@@ -14,6 +14,7 @@
 #include "cli/launch/plan.h"
 #include "cli/reach.h"
 #include "cli/subcommands.h"
+#include "scheduler/allocation.h"
 
 namespace ferry::cli {
 namespace {
@@ -140,21 +141,13 @@ std::vector<NodeId> infer_first_nodes(const Record& record, const StoreEntries& 
   return nodes;
 }
 
-// An allocation only shrinks, so a note with more nodes than this job had is of an earlier job.
-Places find_places(const Record& record, const StoreEntries& stores) {
-  if (record.agents.launcher != Launcher::slurm || record.job == 0) return {};
-  Places noted = read_places(record.agents.allocation);
-  if (noted.size() > 0 && noted.size() <= record.nodes.size()) return noted;
+std::vector<std::string> find_heirs(const Record& record, const CallSetting& setting,
+                                    const StoreEntries& stores) {
+  if (record.job == 0) return {};
   protocol::JobSpec spec{.nodes = record.nodes};
+  spec.agents = record.agents;
   spec.first_nodes = infer_first_nodes(record, stores);
-  return places_of(spec, {});
-}
-
-void note_heirs(const Record& record, const StoreEntries& stores, const Heirs& heirs) {
-  Places places = find_places(record, stores);
-  if (heirs.empty() || places.size() == 0) return;
-  for (const auto& [node, heir] : heirs) places.heirs[node] = heir;
-  note_places(record.agents.allocation, places);
+  return possible_heirs(spec, setting.unstarted);
 }
 
 // Returns whether no first node is left of which nothing is known. One outside this allocation is
@@ -186,7 +179,7 @@ Result<bool> recover(const Options& options, const RecordedJob& job) {
     if (options.names_nodes()) named.insert(node.name);
   }
   StoreTable stores = in_scope(FERRY_TRY(agent::home::read_stores(question.job)), question, named);
-  setting.question.heirs = find_places(record, stores.all()).spares;
+  setting.question.heirs = find_heirs(record, setting, stores.all());
   const Gathering::Reports reports = FERRY_TRY(gather_from_all(setting, stores, named));
   stores = in_scope(stores, question, named);
   const Verdict verdict = judge(reports, stores, Detail::all);
@@ -194,7 +187,7 @@ Result<bool> recover(const Options& options, const RecordedJob& job) {
   if (verdict.lines.empty())
     say("no node holds files of {}", record.job != 0 ? "job " + record.name : "an ended job");
   if (!verdict.is_complete) say("if a node will never be back, say so with --gone NODE");
-  note_heirs(record, stores.all(), verdict.heirs);
+  if (record.job != 0) note_homecoming(record.agents, verdict.heirs, setting.question.heirs);
   // The logs stay for the launcher, since the reports that it gets are older than these receipts.
   FERRY_TRY(job.is_served ? agent::home::append_store_log(record.job, agent::home::command_writer,
                                                           stores.all())
@@ -222,6 +215,10 @@ Result<int> run(const Options& options) {
     if (!recovered)
       say("{}{}", record.job != 0 ? "job " + record.name + ": " : "", recovered.error().message);
     all_well &= recovered.value_or(false);
+  }
+  if (all_well && scheduler::in_allocation()) {
+    for (const std::string& list : options.gone)
+      note_given_up(scheduler::own_allocation(), FERRY_TRY(expand_hostlist(list)));
   }
   return all_well ? 0 : exit_failure;
 }

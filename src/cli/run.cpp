@@ -316,6 +316,7 @@ int run(Options& options) {
   }
   if (const Result<> current = check_up_to_date(plan->spec); !current)
     return give_up(protocol::exit_stopped_by_ferry, current.error());
+  if (!plan->has_files) return give_up(protocol::exit_stopped_by_ferry, plan->has_files.error());
   const std::vector<std::string> notes = launch_notes(options, *plan);
   if (const Result<> shared = share_equal_parts(plan->spec); !shared)
     return give_up(exit_bad_usage, shared.error());
@@ -329,6 +330,7 @@ int run(Options& options) {
   warn_of_need_to_part(spec);
   log_info("job {} ({}): launching {} ranks on {} nodes", spec.name, agent::format_job_id(spec.id),
            spec.rank_count(), spec.node_count());
+  note_launch(spec, plan->places);
   net::Task then;
   const int exit_status = launch_and_follow(options, std::move(*plan), std::move(*log), then);
   if (then) then();

@@ -19,6 +19,7 @@ struct AllocatedNode {
   std::optional<std::uint32_t> slots;  // one for each task that its CPUs can hold
   std::optional<std::uint32_t> tasks;  // those that the scheduler has given it
 };
+// Those that have left the allocation are among them, where they were.
 Result<std::vector<AllocatedNode>> own_nodes(std::optional<std::uint32_t> step_cpus_per_task);
 
 // At the launch: notes in the spec what a second allocation has to ask for.

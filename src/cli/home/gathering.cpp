@@ -40,40 +40,46 @@ void Gathering::call_first_nodes() {
   call(nodes, [this] { ask_holders([this] { finish(); }); });
 }
 
-// From the last node on, since those are the spares, and have no files with the same names.
+// A holder outside the allocation needs some node inside, even if no heir is left for it.
 void Gathering::choose_refuges() {
   std::vector<NodeId> inside;
   for (NodeId node = setting_.spec.node_count(); node-- > 0;) {
     if (!setting_.outside.contains(setting_.spec.nodes[node].name)) inside.push_back(node);
   }
+  std::vector<NodeId> choices = choose_heirs(inside);
+  choices.insert(choices.end(), inside.begin(), inside.end());
+  std::size_t next = 0;
   for (const HolderReport& report : reports_) {
-    if (!inside.empty() && setting_.outside.contains(report.holder) &&
-        !first_nodes_of(report).empty())
-      refuges_.emplace(report.holder, inside[refuges_.size() % inside.size()]);
+    if (!choices.empty() && setting_.outside.contains(report.holder) &&
+        !first_nodes_of(report).empty() && !refuges_.contains(report.holder))
+      refuges_.emplace(report.holder, choices[next++ % choices.size()]);
   }
-  choose_heirs(inside);
 }
 
-// A holder that is a first node has a place of its own. So the files of a node that has left go to
-// a spare that has no others, which takes that node's place in later jobs.
-void Gathering::choose_heirs(std::vector<NodeId> spares) {
+// A holder may have a place of its own, or be outside. The files of a node that has left then go to
+// a spare that has no others, which takes that node's place in later jobs. Returns the spares left.
+std::vector<NodeId> Gathering::choose_heirs(std::vector<NodeId> spares) {
   const protocol::JobSpec& spec = setting_.spec;
   const auto is_outside = [&](NodeId node) {
     return setting_.outside.contains(spec.nodes[node].name);
   };
-  const std::set<NodeId> first_nodes(spec.first_nodes.begin(), spec.first_nodes.end());
-  std::erase_if(spares, [&](NodeId node) { return first_nodes.contains(node); });
-  for (const auto& [holder, refuge] : refuges_) std::erase(spares, refuge);
-  std::vector<std::string> crowded;
+  std::erase_if(spares,
+                [&](NodeId node) { return !setting_.question.is_heir(spec.nodes[node].name); });
+  std::vector<std::string> unfit;
   for (std::size_t index = 0; index < holders_.size(); ++index) {
-    const NodeId holder = holders_[index];
-    if (is_outside(holder) || std::ranges::none_of(first_nodes_of(reports_[index]), is_outside))
-      continue;
-    std::erase(spares, holder);
-    if (first_nodes.contains(holder)) crowded.push_back(reports_[index].holder);
+    const std::vector<NodeId> first_nodes = first_nodes_of(reports_[index]);
+    if (first_nodes.empty()) continue;
+    const bool is_spare = std::erase(spares, holders_[index]) > 0;
+    const bool needs_heir = std::ranges::any_of(first_nodes, is_outside);
+    if (needs_heir && !is_spare) unfit.push_back(reports_[index].holder);
+    if (!needs_heir && is_spare) spares.push_back(holders_[index]);  // its first node may be silent
   }
-  for (std::size_t index = 0; index < std::min(crowded.size(), spares.size()); ++index)
-    refuges_.emplace(crowded[index], spares[index]);
+  for (const std::string& holder : unfit) {
+    if (spares.empty()) break;
+    refuges_.emplace(holder, spares.front());
+    spares.erase(spares.begin());
+  }
+  return spares;
 }
 
 Gather Gathering::question_for(const HolderReport& report) const {

@@ -26,7 +26,7 @@ class Gathering {
   std::vector<NodeId> first_nodes_of(const protocol::home::HolderReport& report) const;
   void call_first_nodes();
   void choose_refuges();
-  void choose_heirs(std::vector<NodeId> spares);
+  std::vector<NodeId> choose_heirs(std::vector<NodeId> spares);
   protocol::home::Gather question_for(const protocol::home::HolderReport& report) const;
   void finish();
 

@@ -75,8 +75,7 @@ CallSetting Homecoming::setting() const {
   CallSetting setting{spec_, credentials_};
   setting.question = {.job = spec_.id, .directories = directories_of(spec_)};
   setting.outside = nodes_outside_allocation(spec_, console_.nodes_in_second_allocations());
-  if (spec_.agents.launcher == protocol::Launcher::slurm)
-    setting.question.heirs = places_of(spec_, {}).spares;
+  setting.question.heirs = possible_heirs(spec_, setting.outside);
   return setting;
 }
 
@@ -98,6 +97,7 @@ int Homecoming::finish(int job_status) {
   StoreTable stores = on_record.value_or(StoreTable());
   stores.merge(reported);
   Verdict verdict = gather(stores);
+  note_refilled_nodes(spec_, stores.all());
   for (const std::string& line : verdict.lines) say("{}", line);
   const Result<> updated = on_record.and_then([&](const StoreTable&) {
     return in_time(
@@ -137,9 +137,7 @@ Verdict Homecoming::gather(StoreTable& stores) {
   if (!reports)
     return {{"stopped waiting for the job's local files; `ferry recover` brings them back"}, false};
   Verdict verdict = judge(*reports, stores, Detail::surprises);
-  const bool may_lose_node = !calls.outside.empty() || !verdict.heirs.empty();
-  if (may_lose_node && spec_.agents.launcher == protocol::Launcher::slurm)
-    note_places(spec_.agents.allocation, places_of(spec_, verdict.heirs));
+  note_homecoming(spec_.agents, verdict.heirs, calls.question.heirs);
   return verdict;
 }
 

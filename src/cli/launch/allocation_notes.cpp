@@ -1,8 +1,11 @@
 #include "cli/launch/allocation_notes.h"
 
+#include <fcntl.h>
+
 #include "agent/contact.h"
 #include "agent/home/store_log.h"
 #include "base/directories.h"
+#include "base/fd.h"
 #include "image/local/in_time.h"
 
 namespace ferry::cli {
@@ -20,6 +23,17 @@ Result<> write_allocation_note(const std::string& allocation, const std::string&
   return image::local::in_time([=]() -> Result<> {
     FERRY_TRY(make_private_directories(agent::home::records_directory()));
     return agent::replace_file(path_of(allocation, subject), text);
+  });
+}
+
+Result<> append_allocation_note(const std::string& allocation, const std::string& subject,
+                                const std::string& lines) {
+  const std::string text = "\n" + lines;  // a full disk may have cut the last line off
+  return image::local::in_time([=]() -> Result<> {
+    FERRY_TRY(make_private_directories(agent::home::records_directory()));
+    const Fd file = FERRY_TRY(
+        open_file(path_of(allocation, subject), O_WRONLY | O_CREAT | O_APPEND | O_NONBLOCK));
+    return write_all(file.get(), as_bytes(text));
   });
 }
 

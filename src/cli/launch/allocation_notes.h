@@ -10,6 +10,8 @@ namespace ferry::cli {
 
 Result<> write_allocation_note(const std::string& allocation, const std::string& subject,
                                const std::string& text);
+Result<> append_allocation_note(const std::string& allocation, const std::string& subject,
+                                const std::string& lines);
 
 // Empty if there is none.
 std::string read_allocation_note(const std::string& allocation, const std::string& subject);

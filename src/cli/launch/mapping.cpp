@@ -232,6 +232,9 @@ Result<Mapping> map_by_rank_file(const RunOptions& options, const Nodes& nodes,
   }
   std::map<std::string, NodeId> index = index_by_name(nodes);
   for (NodeId node = 0; node < nodes.hosts.size(); ++node) index[fmt::format("+n{}", node)] = node;
+  for (const Vacancy& vacancy : nodes.vacancies) {
+    if (!vacancy.substitute.empty()) index.emplace(vacancy.node, index.at(vacancy.substitute));
+  }
   for (const RankFileEntry& entry : rank_file.first(ranks)) {
     const auto node = find_host(index, entry.host);
     if (node == index.end() || node->second >= nodes.hosts.size() - nodes.spares) {

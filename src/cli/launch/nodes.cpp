@@ -166,22 +166,44 @@ void use_allocations_names(Nodes& nodes) {
   std::ranges::for_each(nodes.of_parts, rename);
 }
 
-void keep_places(std::vector<Host>& hosts, const std::vector<std::string>& gone) {
-  const auto places = order_without(read_places(scheduler::own_allocation()), gone);
-  if (!std::ranges::is_permutation(hosts, places, {}, &Host::name)) return;
-  std::ranges::sort(hosts, {},
-                    [&](const Host& host) { return std::ranges::find(places, host.name); });
+// A list of all the nodes that are left was written after the others had gone, unless an earlier
+// line chose just these. It stands for the whole allocation.
+void complete_list(Nodes& nodes, const Places& places, const NodeNames& gone) {
+  const auto allocated = allocated_hosts(Ports::none, std::nullopt);
+  if (!allocated) return;
+  NodeNames named;
+  for (const Host& host : nodes.hosts) named.insert(host.name);
+  const auto is_named = [&](const Host& host) { return named.contains(host.name); };
+  const auto is_covered = [&](const Host& host) {
+    return is_named(host) || gone.contains(host.name);
+  };
+  if (std::ranges::all_of(*allocated, is_named)) return;
+  const std::string choice = compress_hostlist(std::vector(named.begin(), named.end()));
+  if (!std::ranges::all_of(*allocated, is_covered) || places.choices.contains(choice)) {
+    nodes.choice = choice;
+    return;
+  }
+  const std::vector<Host> whole = with_missing_hosts(nodes.hosts, *allocated);
+  for (std::vector<Host>& own : nodes.of_parts) {
+    if (own.size() == nodes.hosts.size()) own = with_missing_hosts(own, *allocated);
+  }
+  nodes.hosts = whole;
 }
 
-// A host file that the script wrote earlier still lists them.
-std::vector<std::string> drop_gone_nodes(Nodes& nodes) {
-  std::vector<std::string> gone = scheduler::gone_nodes();
-  const auto is_gone = [&](const Host& host) { return std::ranges::count(gone, host.name) > 0; };
-  if (std::ranges::all_of(nodes.hosts, is_gone)) return {};
-  std::erase_if(nodes.hosts, is_gone);
-  if (!gone.empty()) keep_places(nodes.hosts, gone);
-  for (std::vector<Host>& own : nodes.of_parts) std::erase_if(own, is_gone);
-  return gone;
+Result<> replace_gone_nodes(Nodes& nodes, const Places& places, const NodeNames& gone,
+                            const NodeNames& excluded) {
+  nodes.gone = scheduler::gone_nodes();
+  nodes.vacancies = fill_vacancies(nodes.hosts, nodes.spares, places, gone, excluded);
+  if (nodes.spares == nodes.hosts.size())
+    return fail("the allocation no longer has {}; name other nodes", compress_hostlist(nodes.gone));
+  for (Vacancy& vacancy : nodes.vacancies) {
+    const auto may_use = [&](const std::vector<Host>& own) {
+      return own.empty() || std::ranges::count(own, vacancy.node, &Host::name) > 0;
+    };
+    vacancy.is_wanted = std::ranges::any_of(nodes.of_parts, may_use);
+  }
+  for (std::vector<Host>& own : nodes.of_parts) follow_vacancies(own, nodes.vacancies, gone);
+  return {};
 }
 
 bool is_allocation_suspended() {
@@ -228,16 +250,16 @@ Result<std::vector<std::string>> read_excluded(const std::string& list) {
   return names;
 }
 
-Result<> exclude(const std::string& list, Nodes& nodes) {
-  if (list.empty()) return {};
+Result<NodeNames> exclude(const std::string& list, Nodes& nodes) {
+  if (list.empty()) return NodeNames();
   const std::vector<std::string> names = FERRY_TRY(read_excluded(list));
-  const std::set excluded(names.begin(), names.end());
+  NodeNames excluded(names.begin(), names.end());
   std::set unknown = excluded;
   for (const Host& host : nodes.hosts) unknown.erase(host.name);
   nodes.unknown.assign(unknown.begin(), unknown.end());
   std::erase_if(nodes.hosts, [&](const Host& host) { return excluded.contains(host.name); });
   if (nodes.hosts.empty()) return fail("--exclude {} leaves the job no node", list);
-  return {};
+  return excluded;
 }
 
 std::uint32_t count_tasks(std::span<const Host> hosts) {
@@ -271,16 +293,24 @@ Result<Nodes> find_nodes_of_job(const RunOptions& options,
     }
     nodes.hosts = stand_in_hosts(count);
   }
-  if (nodes.launcher == Launcher::slurm) use_allocations_names(nodes);
-  const std::uint32_t all_tasks = count_tasks(nodes.hosts);
-  FERRY_TRY(exclude(options.excluded_hosts, nodes));
+  const NodeNames gone = nodes.launcher == Launcher::slurm ? gone_node_names() : NodeNames();
+  const Places places = gone.empty() ? Places() : read_places(scheduler::own_allocation());
+  if (nodes.launcher == Launcher::slurm) {
+    use_allocations_names(nodes);
+    complete_list(nodes, places, gone);
+  }
+  std::vector<Host> left_out = nodes.hosts;
+  const NodeNames excluded = FERRY_TRY(exclude(options.excluded_hosts, nodes));
+  std::erase_if(left_out, [&](const Host& host) {
+    return !excluded.contains(host.name) || gone.contains(host.name);
+  });
   for (Host& host : nodes.hosts) host.slots = host.slots ? host.slots : options.slots;
-  if (nodes.launcher == Launcher::slurm) nodes.gone = drop_gone_nodes(nodes);
-  // The nodes that are gone count as the spares, so that the ranks keep their number of nodes.
-  nodes.spares = FERRY_TRY(count_spares(options, nodes.hosts.size() + nodes.gone.size()));
-  nodes.spares -= std::min(nodes.spares, nodes.gone.size());
-  if (scheduler::has_task_count() && all_tasks > 0)
-    nodes.allocated_tasks = all_tasks - count_tasks(std::span(nodes.hosts).last(nodes.spares));
+  nodes.spares = FERRY_TRY(count_spares(options, nodes.hosts.size()));
+  if (!gone.empty()) FERRY_TRY(replace_gone_nodes(nodes, places, gone, excluded));
+  const std::uint32_t tasks =
+      count_tasks(left_out) +
+      count_tasks(std::span(nodes.hosts).first(nodes.hosts.size() - nodes.spares));
+  if (scheduler::has_task_count() && tasks > 0) nodes.allocated_tasks = tasks;
   return nodes;
 }
 

@@ -3,6 +3,7 @@
 
 #include "cli/launch/rank_file.h"
 #include "cli/launch/run_options.h"
+#include "cli/launch/substitutes.h"
 
 namespace ferry::cli {
 
@@ -17,6 +18,8 @@ struct Nodes {
   std::vector<std::vector<Host>> of_parts;  // those that each part names; none if it may use all
   std::vector<std::string> gone;            // those that have left the Slurm allocation
   std::vector<std::string> unknown;         // those that --exclude names, and the job does not have
+  std::vector<Vacancy> vacancies;
+  std::string choice;  // see LinePlaces
 };
 
 Result<Nodes> find_nodes_of_job(const RunOptions& options,

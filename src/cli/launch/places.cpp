@@ -1,66 +1,167 @@
+// Jobs may run side by side, so the record is a log. Its lines are "first NODE [HEIR]",
+// "spare NODE", "heir NODE [HEIR]", "refilled NODE", "given-up NODE" and "choice LIST".
 #include "cli/launch/places.h"
 
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <set>
+#include <span>
 
+#include "agent/home/returns_directory.h"
 #include "base/log.h"
 #include "base/text.h"
 #include "cli/launch/allocation_notes.h"
+#include "image/path_text.h"
+#include "scheduler/allocation.h"
 
 namespace ferry::cli {
+namespace {
 
-Places places_of(const protocol::JobSpec& spec, Heirs heirs) {
-  const std::set<NodeId> first_nodes(spec.first_nodes.begin(), spec.first_nodes.end());
-  Places places{.heirs = std::move(heirs)};
-  for (NodeId node = 0; node < spec.node_count(); ++node) {
-    auto& names = first_nodes.contains(node) ? places.first_nodes : places.spares;
-    names.push_back(spec.nodes[node].name);
+using protocol::Launcher;
+
+void apply_line(std::string_view line, Places& places) {
+  const auto words = split(line, " ");
+  if (words.size() < 2) return;
+  const std::string_view kind = words[0];
+  const std::string node(words[1]);
+  if (kind == "first") {
+    places.first_nodes.insert(node);
+    places.spares.erase(node);
   }
-  return places;
+  if (kind == "spare") places.spares.insert(node);
+  if (kind == "refilled") places.refilled.insert(node);
+  if (kind == "given-up") places.refilled.erase(node);
+  if (kind == "choice") places.choices.insert(node);
+  if (kind == "heir") places.heirs.erase(node);
+  if (words.size() > 2) places.heirs[node] = words[2];
 }
 
-std::vector<std::string> order_without(Places places, const std::vector<std::string>& gone) {
-  const auto is_gone = [&](const std::string& name) { return std::ranges::count(gone, name) > 0; };
-  std::vector<std::string> order = std::move(places.first_nodes);
-  std::vector<std::string>& spares = places.spares;
-  std::erase_if(spares, is_gone);
-  for (std::string& place : order) {
-    if (is_gone(place) && std::erase(spares, places.heirs[place]) > 0) place = places.heirs[place];
-  }
-  for (std::string& place : order) {
-    if (!is_gone(place) || spares.empty()) continue;
-    place = spares.front();
-    spares.erase(spares.begin());
-  }
-  std::erase_if(order, is_gone);
-  order.insert(order.end(), spares.begin(), spares.end());
-  return order;
-}
-
-// Each line is "first NODE [HEIR]" or "spare NODE".
-void note_places(const std::string& allocation, const Places& places) {
-  std::string text;
-  for (const std::string& node : places.first_nodes) {
-    const auto heir = places.heirs.find(node);
-    text += fmt::format("first {} {}\n", node, heir == places.heirs.end() ? "" : heir->second);
-  }
-  for (const std::string& node : places.spares) text += fmt::format("spare {}\n", node);
-  const Result<> noted = write_allocation_note(allocation, "places", text);
+void append(const std::string& allocation, const std::string& lines) {
+  if (lines.empty()) return;
+  const Result<> noted = append_allocation_note(allocation, "places", lines);
   if (!noted) say("the ranks of a later job may not keep their places: {}", noted.error().message);
+}
+
+NodeNames first_nodes_of(const protocol::JobSpec& spec) {
+  NodeNames names;
+  for (const NodeId node : spec.first_nodes) names.insert(spec.nodes[node].name);
+  return names;
+}
+
+NodeNames heirs_from_earlier_jobs(const Places& places, const protocol::JobSpec& spec) {
+  Heirs heirs = places.heirs;
+  for (const protocol::NodeSpec& node : spec.nodes) heirs.erase(node.name);
+  NodeNames names;
+  for (const auto& [node, heir] : heirs) names.insert(heir);
+  return names;
+}
+
+}  // namespace
+
+std::string Places::last_heir_of(std::string node, const NodeNames& gone) const {
+  for (NodeNames seen; gone.contains(node) && heirs.contains(node) && seen.insert(node).second;)
+    node = heirs.at(node);
+  return node;
 }
 
 Places read_places(const std::string& allocation) {
   const std::string text = read_allocation_note(allocation, "places");
   Places places;
-  for (const std::string_view line : split(text, "\n")) {
-    const auto words = split(line, " ");
-    if (words.size() < 2) continue;
-    (words[0] == "first" ? places.first_nodes : places.spares).emplace_back(words[1]);
-    if (words.size() > 2) places.heirs.emplace(words[1], words[2]);
-  }
+  for (const std::string_view line : split(text, "\n")) apply_line(line, places);
   return places;
+}
+
+NodeNames places_of_other_jobs(const protocol::JobSpec& spec) {
+  const Places places = read_places(spec.agents.allocation);
+  NodeNames names = heirs_from_earlier_jobs(places, spec);
+  std::ranges::set_difference(places.first_nodes, places.spares, std::inserter(names, names.end()));
+  for (const std::string& node : first_nodes_of(spec)) names.erase(node);
+  return names;
+}
+
+std::vector<std::string> possible_heirs(const protocol::JobSpec& spec, const NodeNames& outside) {
+  if (spec.agents.launcher != Launcher::slurm) return {};
+  const Places places = read_places(spec.agents.allocation);
+  NodeNames taken = heirs_from_earlier_jobs(places, spec);
+  taken.merge(first_nodes_of(spec));
+  std::vector<std::string> unused;
+  std::vector<std::string> spares;
+  std::vector<std::string> idle;
+  for (const protocol::NodeSpec& node : spec.nodes) {
+    if (taken.contains(node.name) || outside.contains(node.name)) continue;
+    idle.push_back(node.name);
+    if (!places.has_own_place(node.name)) spares.push_back(node.name);
+    if (!places.first_nodes.contains(node.name)) unused.push_back(node.name);
+  }
+  if (!unused.empty()) return unused;
+  return spares.empty() ? idle : spares;
+}
+
+void note_launch(const protocol::JobSpec& spec, const LinePlaces& line) {
+  if (spec.agents.launcher != Launcher::slurm) return;
+  Places places = read_places(spec.agents.allocation);
+  const NodeNames gone = gone_node_names();
+  NodeNames first_nodes = first_nodes_of(spec);
+  std::string lines;
+  if (!line.choice.empty() && !places.choices.contains(line.choice))
+    lines += fmt::format("choice {}\n", line.choice);
+  for (const std::string& node : first_nodes) {
+    if (places.heirs.contains(node)) lines += fmt::format("heir {}\n", node);
+  }
+  for (const auto& [node, substitute] : line.substitutes) {
+    if (!first_nodes.contains(substitute) || places.last_heir_of(node, gone) == substitute)
+      continue;
+    lines += fmt::format("first {} {}\n", node, substitute);
+    places.heirs[node] = substitute;
+  }
+  for (const std::string& node : gone) first_nodes.erase(places.last_heir_of(node, gone));
+  for (const std::string& node : first_nodes) {
+    if (!places.has_own_place(node)) lines += fmt::format("first {}\n", node);
+  }
+  for (const protocol::NodeSpec& node : std::span(spec.nodes).last(line.spares)) {
+    if (places.has_own_place(node.name)) lines += fmt::format("spare {}\n", node.name);
+  }
+  append(spec.agents.allocation, lines);
+}
+
+void note_homecoming(const protocol::AgentOptions& agents, const Heirs& heirs,
+                     const std::vector<std::string>& chosen) {
+  if (agents.launcher != Launcher::slurm) return;
+  std::string lines;
+  for (const auto& [node, heir] : heirs) {
+    lines += fmt::format("heir {} {}\n", node, heir);
+    if (std::ranges::count(chosen, heir) > 0) lines += fmt::format("spare {}\n", heir);
+  }
+  append(agents.allocation, lines);
+}
+
+// Any file of the user's in /tmp travels too, and is no reason to refuse a later job.
+void note_refilled_nodes(const protocol::JobSpec& spec,
+                         const protocol::home::StoreEntries& stores) {
+  if (spec.agents.launcher != Launcher::slurm) return;
+  const std::vector<std::string> directories = agent::home::directories_of(spec);
+  std::set<std::string> lines;
+  for (const protocol::home::StoreEntry& store : stores) {
+    if (!store.was_used || store.is_whole_copy()) continue;
+    const auto is_in_root = [&](const std::string& directory) {
+      return image::is_within(directory, store.path.substr(0, store.path.rfind('/')));
+    };
+    if (std::ranges::any_of(directories, is_in_root))
+      lines.insert(fmt::format("refilled {}\n", store.first_node));
+  }
+  append(spec.agents.allocation, fmt::to_string(fmt::join(lines, "")));
+}
+
+void note_given_up(const std::string& allocation, const std::vector<std::string>& nodes) {
+  const Places places = read_places(allocation);
+  for (const std::string& node : nodes) {
+    if (places.refilled.contains(node)) append(allocation, fmt::format("given-up {}\n", node));
+  }
+}
+
+NodeNames gone_node_names() {
+  const std::vector<std::string> gone = scheduler::gone_nodes();
+  return {gone.begin(), gone.end()};
 }
 
 }  // namespace ferry::cli

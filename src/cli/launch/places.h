@@ -1,31 +1,57 @@
-// The order in which the later jobs of an allocation take its nodes, once some have left it. A
-// spare that has got a gone node's files takes that node's place, so that each rank finds its own.
+// An allocation's record of the nodes on which its jobs have begun, and of who has taken the place
+// of each that has left. Later jobs follow it, so that each rank finds its own local files.
 #pragma once
 
 #include <map>
+#include <set>
 
+#include "protocol/home/store_table.h"
 #include "protocol/job_spec.h"
 
 namespace ferry::cli {
 
+using NodeNames = std::set<std::string>;
 using Heirs = std::map<std::string, std::string>;  // by first node: the node that has its files
 
-// The nodes of one job, in order.
 struct Places {
-  std::vector<std::string> first_nodes;
-  std::vector<std::string> spares;
+  NodeNames first_nodes;  // of any job so far, in their own place
+  NodeNames spares;       // those of them that have been spares since, as after a step that stages
+  // An heir counts only once its node is gone. Slurm may take that long after the job, or never.
   Heirs heirs;
+  NodeNames refilled;  // they were drained, and a job's directory has then gone home to them
+  std::set<std::string> choices;  // the lists by which lines have taken only some of the nodes
 
-  std::size_t size() const { return first_nodes.size() + spares.size(); }
+  bool has_own_place(const std::string& node) const {
+    return first_nodes.contains(node) && !spares.contains(node);
+  }
+
+  // The node that has, or last had, this one's files.
+  std::string last_heir_of(std::string node, const NodeNames& gone) const;
 };
 
-Places places_of(const protocol::JobSpec& spec, Heirs heirs);
+Places read_places(const std::string& allocation);
+NodeNames gone_node_names();  // of this process's allocation
 
-// An heir counts only if its node is among `gone`. Slurm may take that node long after the job's
-// end, or never.
-std::vector<std::string> order_without(Places places, const std::vector<std::string>& gone);
+// The job's nodes on which it has not begun, and whose files a later job may look for.
+NodeNames places_of_other_jobs(const protocol::JobSpec& spec);
 
-void note_places(const std::string& allocation, const Places& places);
-Places read_places(const std::string& allocation);  // empty if none are noted
+// The job's nodes that are the most fit to take the files and the place of a gone one.
+std::vector<std::string> possible_heirs(const protocol::JobSpec& spec, const NodeNames& outside);
+
+// What a job's spec does not say of its launch line.
+struct LinePlaces {
+  std::size_t spares = 0;
+  Heirs substitutes;   // by gone node
+  std::string choice;  // empty if the line has all nodes
+};
+void note_launch(const protocol::JobSpec& spec, const LinePlaces& line);
+
+// After files have gone home. `chosen` is what possible_heirs() gave.
+void note_homecoming(const protocol::AgentOptions& agents, const Heirs& heirs,
+                     const std::vector<std::string>& chosen);
+void note_refilled_nodes(const protocol::JobSpec& spec, const protocol::home::StoreEntries& stores);
+
+// The user has said that later jobs do without these nodes' files.
+void note_given_up(const std::string& allocation, const std::vector<std::string>& nodes);
 
 }  // namespace ferry::cli

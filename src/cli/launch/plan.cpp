@@ -54,7 +54,9 @@ std::vector<protocol::NodeSpec> describe_nodes(const RunOptions& options, const 
   for (const NodeId node : mapping.first_nodes) ++ranks_on[node];
   std::vector<protocol::NodeSpec> specs;
   for (const Host& host : nodes.hosts) {
-    const std::uint32_t slots = options.oversubscribe ? ranks : host.slots.value_or(ranks);
+    const auto vacancy = std::ranges::find(nodes.vacancies, host.name, &Vacancy::substitute);
+    const auto own_slots = vacancy != nodes.vacancies.end() ? vacancy->slots : host.slots;
+    const std::uint32_t slots = options.oversubscribe ? ranks : own_slots.value_or(ranks);
     specs.push_back({host.name, host.address, std::max(slots, ranks_on[specs.size()])});
     specs.back().user = host.user;
   }
@@ -161,6 +163,25 @@ void note_differences(const RunOptions& options, const Nodes& nodes,
       options.dialect == Dialect::hydra ? "mpiexec" : "mpirun"));
 }
 
+void note_vacancies(const Nodes& nodes, Plan& plan) {
+  plan.places = {.spares = nodes.spares, .choice = nodes.choice};
+  NodeNames first_nodes;
+  for (const NodeId node : plan.spec.first_nodes) first_nodes.insert(nodes.hosts[node].name);
+  for (const Vacancy& vacancy : nodes.vacancies) {
+    const bool has_ranks = first_nodes.contains(vacancy.substitute);
+    if (!vacancy.is_wanted || !(has_ranks || vacancy.substitute.empty())) continue;
+    if (!vacancy.trouble.empty()) plan.notes.push_back(vacancy.trouble);
+    if (!has_ranks || std::ranges::count(nodes.gone, vacancy.node) == 0) continue;
+    plan.places.substitutes[vacancy.node] = vacancy.substitute;
+    if (vacancy.refilled_node.empty()) continue;
+    plan.has_files = fail(
+        "{0} has left the allocation with the local files of an earlier job, and {1} would take "
+        "its place without them; `ferry recover --gone {0}` uses a copy if one was kept, and "
+        "otherwise gives them up",
+        vacancy.refilled_node, vacancy.substitute);
+  }
+}
+
 }  // namespace
 
 Result<AgentOptions> describe_agents(const RunOptions& options, Launcher launcher, JobId job) {
@@ -204,6 +225,7 @@ Result<Plan> make_plan(const RunOptions& options) {
         "the allocation no longer has {}; this job has {} nodes, of which {} start empty",
         compress_hostlist(nodes.gone), nodes.hosts.size(), nodes.spares));
   }
+  note_vacancies(nodes, plan);
   if (!nodes.unknown.empty()) {
     plan.notes.push_back(fmt::format("--exclude names {}, which the job does not have anyway",
                                      compress_hostlist(nodes.unknown)));

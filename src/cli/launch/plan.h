@@ -14,6 +14,8 @@ struct Plan {
   std::vector<AgentCommand> agent_commands;
   bool common_cpu = false;
   std::vector<std::string> notes;  // where the original launcher would have done otherwise
+  LinePlaces places;
+  Result<> has_files;  // fails if ranks would begin without those that have left with a node
 };
 
 Result<AgentOptions> describe_agents(const RunOptions& options, Launcher launcher, JobId job);

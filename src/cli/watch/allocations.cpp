@@ -8,6 +8,7 @@
 #include "base/timeouts/commands.h"
 #include "base/timeouts/job.h"
 #include "base/timeouts/rejoin.h"
+#include "cli/launch/places.h"
 
 namespace ferry::cli {
 
@@ -90,11 +91,16 @@ void Allocations::spare_other_steps(Shrinking shrinking) {
   OtherSteps::Names names;
   for (const NodeId node : shrinking.given) names.insert(spec_.nodes[node].name);
   other_steps_.emplace(loop_, spec_, names, [this, shrinking](const auto& in_use) mutable {
+    const NodeNames needed = places_of_other_jobs(spec_);
     std::erase_if(shrinking.given, [&](NodeId node) {
-      if (in_use && !in_use->contains(spec_.nodes[node].name)) return false;
-      shrinking.kept.insert(spec_.nodes[node].name);
-      note_failure(node,
-                   in_use ? "another step of the allocation runs there" : in_use.error().message);
+      const std::string& name = spec_.nodes[node].name;
+      if (in_use && !in_use->contains(name) && !needed.contains(name)) return false;
+      shrinking.kept.insert(name);
+      note_failure(node, !in_use ? in_use.error().message
+                         : in_use->contains(name)
+                             ? "another step of the allocation runs there"
+                             : "it may have local files of an earlier job, which only a job with "
+                               "ranks there takes along");
       return true;
     });
     if (!shrinking.given.empty()) shrink(shrinking);

@@ -15,15 +15,32 @@ namespace {
 // JOB_ID:NODELIST. The id is there because a job that a script submits inherits the variable.
 constexpr const char* gone_variable = "FERRY_GONE_NODES";
 
+// Each of these has a copy, with the prefix, from before the first node left.
+constexpr const char* original_prefix = "FERRY_ORIGINAL_";
+constexpr const char* copied_variables[] = {"SLURM_JOB_NODELIST", "SLURM_TASKS_PER_NODE",
+                                            "SLURM_JOB_CPUS_PER_NODE"};
+
+// The copies do not count once the script has set a list of its own.
+bool has_original_variables() {
+  const auto original = expand_hostlist(variable("FERRY_ORIGINAL_SLURM_JOB_NODELIST"));
+  const auto listed = expand_hostlist(variable("SLURM_JOB_NODELIST"));
+  const std::size_t gone = gone_nodes().size();
+  return gone > 0 && original && listed && original->size() == listed->size() + gone;
+}
+
+std::string original_variable(const std::string& name) {
+  return variable((has_original_variables() ? original_prefix + name : name).c_str());
+}
+
 // Nothing if the variable is missing, or stale because the allocation has shrunk.
-std::vector<std::uint32_t> count_for_each_node(const char* name, std::size_t node_count) {
-  auto counts = expand_counts(variable(name));
+std::vector<std::uint32_t> count_for_each_node(const std::string& value, std::size_t node_count) {
+  auto counts = expand_counts(value);
   return counts && counts->size() == node_count ? *counts : std::vector<std::uint32_t>();
 }
 
 std::vector<std::uint32_t> counts_of_kept(const char* name, std::span<const std::string> listed,
                                           const std::set<std::string>& kept) {
-  const std::vector<std::uint32_t> all = count_for_each_node(name, listed.size());
+  const std::vector<std::uint32_t> all = count_for_each_node(variable(name), listed.size());
   std::vector<std::uint32_t> counts;
   for (std::size_t node = 0; node < all.size(); ++node) {
     if (kept.contains(listed[node])) counts.push_back(all[node]);
@@ -89,10 +106,11 @@ bool has_task_count() {
 }
 
 Result<std::vector<AllocatedNode>> own_nodes(std::optional<std::uint32_t> step_cpus_per_task) {
-  const auto names = expand_hostlist(variable("SLURM_JOB_NODELIST"));
+  const auto names = expand_hostlist(original_variable("SLURM_JOB_NODELIST"));
   if (!names) return fail("bad SLURM_JOB_NODELIST: {}", names.error().message);
-  const auto tasks = count_for_each_node("SLURM_TASKS_PER_NODE", names->size());
-  const auto cpus = count_for_each_node("SLURM_JOB_CPUS_PER_NODE", names->size());
+  const auto tasks = count_for_each_node(original_variable("SLURM_TASKS_PER_NODE"), names->size());
+  const auto cpus =
+      count_for_each_node(original_variable("SLURM_JOB_CPUS_PER_NODE"), names->size());
   const auto cpus_per_task =
       std::max(parse_number<std::uint32_t>(variable("SLURM_CPUS_PER_TASK")).value_or(1), 1U);
   std::vector<AllocatedNode> nodes(names->size());
@@ -128,6 +146,8 @@ Result<std::map<std::string, std::string>> find_current_variables() {
   for (const std::string& node : *listed) (current.contains(node) ? kept : gone).push_back(node);
   if (kept.empty() || kept.size() == listed->size()) return variables;
 
+  for (const std::string name : copied_variables)
+    variables[original_prefix + name] = original_variable(name);
   variables[gone_variable] = variable("SLURM_JOB_ID") + ":" + compress_hostlist(gone);
   variables["SLURM_JOB_NODELIST"] = variables["SLURM_NODELIST"] = compress_hostlist(kept);
   variables["SLURM_JOB_NUM_NODES"] = variables["SLURM_NNODES"] = std::to_string(kept.size());
