@@ -92,6 +92,8 @@ StepCommand step_command(std::span<const std::string> names, const protocol::Age
                            "SLURM_LABELIO", "SLURM_NTASKS_PER_GPU", "SLURM_NTASKS_PER_TRES"}) {
     arguments.push_back(fmt::format("--unset={}", name));
   }
+  // With these, the step would get the CPUs and the memory of one task.
+  arguments.insert(arguments.end(), {"--unset=SLURM_EXACT", "--unset=SLURM_EXCLUSIVE"});
   // srun takes these for --verbose, which it refuses beside --quiet.
   arguments.insert(arguments.end(), {"--unset=SLURM_DEBUG", "--unset=SRUN_DEBUG"});
   std::ranges::move(memory_variables(agents.allocation), std::back_inserter(arguments));
