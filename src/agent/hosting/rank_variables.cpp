@@ -16,6 +16,7 @@
 #include "protocol/rank_messages.h"
 #include "protocol/release.h"
 #include "protocol/topic.h"
+#include "scheduler/node_variables.h"
 
 namespace ferry::agent {
 namespace {
@@ -57,9 +58,9 @@ void add_pointer_directory(const DeclaredDirectories& declared, Values& values) 
   }
 }
 
-Values values_for(const protocol::JobSpec& spec, Rank rank, const protocol::Seat& seat) {
+Values values_for(const protocol::JobSpec& spec, const protocol::Part& part, Rank rank,
+                  const protocol::Seat& seat) {
   const NodeId node = spec.first_nodes[rank];
-  const protocol::Part& part = spec.part_of(rank);
   Values values;
   if (!spec.agents.prefix.empty()) add_search_paths_of_agent(part, values);
   // Ranks inherit it from mpirun's daemon too. A site may have set it because /tmp is small.
@@ -93,10 +94,18 @@ Values values_for(const protocol::JobSpec& spec, Rank rank, const protocol::Seat
 
 }  // namespace
 
+protocol::Part part_on_this_node(const protocol::JobSpec& spec, Rank rank) {
+  protocol::Part part = spec.part_of(rank);
+  part.environment =
+      scheduler::with_variables_of_node(std::move(part.environment), !spec.agents.prefix.empty());
+  return part;
+}
+
 std::vector<std::string> environment_of(const protocol::JobSpec& spec, Rank rank,
                                         const protocol::Seat& seat) {
-  const Values values = values_for(spec, rank, seat);
-  std::vector<std::string> environment = spec.part_of(rank).environment;
+  protocol::Part part = part_on_this_node(spec, rank);
+  const Values values = values_for(spec, part, rank, seat);
+  std::vector<std::string> environment = std::move(part.environment);
   std::erase_if(environment, [&](std::string_view entry) {
     return values.contains(entry.substr(0, entry.find('=')));
   });

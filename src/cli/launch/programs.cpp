@@ -12,6 +12,7 @@
 #include "cli/launch/multi_prog.h"
 #include "cli/mpi/environment.h"
 #include "cli/mpi/variables.h"
+#include "scheduler/node_variables.h"
 #include "scheduler/variables.h"
 
 namespace ferry::cli {
@@ -54,6 +55,18 @@ void describe_step(const protocol::JobSpec& spec, const PartOptions& part,
   }
 }
 
+// Hydra sends all its variables to the nodes, where they replace the node's own. Open MPI sends
+// those of -x, and starts the ranks of its own node itself.
+void name_fixed_variables(const RunOptions& options, const PartOptions& part,
+                          mpi::Variables& variables) {
+  std::string names = options.dialect == Dialect::hydra ? scheduler::all_names : "";
+  if (options.dialect != Dialect::srun) names += "=" + scheduler::all_names_on_this_node();
+  for (const auto* exports : {&options.exports, &part.exports}) {
+    for (const std::string& entry : *exports) names += "=" + entry.substr(0, entry.find('='));
+  }
+  if (!names.empty()) variables.require(scheduler::fixed_names_variable, names);
+}
+
 Result<protocol::Part> describe_part(const RunOptions& options, const PartOptions& part,
                                      const protocol::JobSpec& spec) {
   std::vector<std::string> assignments;
@@ -65,6 +78,7 @@ Result<protocol::Part> describe_part(const RunOptions& options, const PartOption
   assignments.insert(assignments.end(), part.exports.begin(), part.exports.end());
   mpi::Variables variables(assignments);
   if (options.dialect == Dialect::srun) describe_step(spec, part, variables);
+  if (variables.find("SLURM_JOB_ID")) name_fixed_variables(options, part, variables);
 
   std::error_code error;
   std::filesystem::path directory = std::filesystem::current_path(error);

@@ -8,6 +8,7 @@
 #include "base/text.h"
 #include "protocol/release.h"
 #include "scheduler/munge.h"
+#include "scheduler/node_variables.h"
 #include "scheduler/slurm/commands.h"
 #include "scheduler/steps.h"
 #include "scheduler/variables.h"
@@ -97,6 +98,7 @@ StepCommand step_command(std::span<const std::string> names, const protocol::Age
   // srun takes these for --verbose, which it refuses beside --quiet.
   arguments.insert(arguments.end(), {"--unset=SLURM_DEBUG", "--unset=SRUN_DEBUG"});
   std::ranges::move(memory_variables(agents.allocation), std::back_inserter(arguments));
+  arguments.push_back(describe_own_variables());
   arguments.insert(
       arguments.end(),
       {"SLURM_JOB_ID=" + agents.allocation, "srun", "--job-name=" + agents.step_name,
