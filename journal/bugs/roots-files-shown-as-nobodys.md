@@ -1,0 +1,13 @@
+# ssh and winbind distrusted root's files
+
+**Symptom.** With no move, `ssh` in an ordinary user's rank exited with "Bad owner or permissions" for a file in `/etc/ssh/ssh_config.d`. `wbinfo -p` got no answer.
+
+**Cause.** The rank's user namespace maps only the user, so `stat` gave 65534 for root.
+
+**Fix.** The [owner service](../groups-and-acls.md) tells a file's owner in the same reply as its group.
+
+**Cost.** A user with no other groups now also pays for each `stat` of another's file: 107 µs against 5 µs, in one run on a busy machine. A twin cannot ask the service. User 65534 still sees all files as its own.
+
+**Test.** `apps/ssh-refuses-sites-settings`, and `apps/winbind-distrusts-its-socket` where winbind is installed.
+
+**Found by.** An independent tester (a model).
