@@ -15,6 +15,7 @@
 #include "protocol/mpi_variables.h"
 #include "protocol/rank_messages.h"
 #include "protocol/release.h"
+#include "protocol/submitted_job.h"
 #include "protocol/topic.h"
 #include "scheduler/node_variables.h"
 
@@ -58,6 +59,19 @@ void add_pointer_directory(const DeclaredDirectories& declared, Values& values) 
   }
 }
 
+// Of `values`, only those that the scheduler and the node have no part in are ferry's.
+void describe_for_submitted_jobs(const protocol::Part& part, Values& values) {
+  std::string added(find_value(part, protocol::added_names_variable).value_or(""));
+  for (const auto& [name, value] : values) {
+    if (!find_value(part, name) && name != "TMPDIR" && !name.ends_with("PATH")) added += ":" + name;
+  }
+  values[protocol::added_names_variable] = added;
+  std::string& job = values[protocol::batch_job_variable];
+  for (const char* name : protocol::batch_job_names) {
+    if (const auto id = find_value(part, name)) job += fmt::format(":{}={}:", name, *id);
+  }
+}
+
 Values values_for(const protocol::JobSpec& spec, const protocol::Part& part, Rank rank,
                   const protocol::Seat& seat) {
   const NodeId node = spec.first_nodes[rank];
@@ -81,6 +95,7 @@ Values values_for(const protocol::JobSpec& spec, const protocol::Part& part, Ran
   set(values, {"OMPI_COMM_WORLD_LOCAL_RANK", "OMPI_COMM_WORLD_NODE_RANK", "MPI_LOCALRANKID"},
       seat.local_rank);
   set(values, {"OMPI_COMM_WORLD_LOCAL_SIZE", "MPI_LOCALNRANKS"}, seat.neighbours.size());
+  describe_for_submitted_jobs(part, values);
   // Scripts and libraries conclude from the rest that they run under Slurm.
   if (!find_value(part, "SLURM_JOB_ID") && !find_value(part, "SLURM_NTASKS")) return values;
   set(values, {"SLURM_PROCID"}, rank);

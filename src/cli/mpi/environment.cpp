@@ -13,6 +13,7 @@
 #include "cli/mpi/libraries.h"
 #include "cli/mpi/static_linking.h"
 #include "protocol/mpi_variables.h"
+#include "protocol/submitted_job.h"
 
 namespace ferry::cli::mpi {
 namespace {
@@ -52,6 +53,20 @@ void select_provider(Variables& variables) {
   variables.require("FI_PROVIDER", protocol::provider_name);
 }
 
+// A wrapper may add to LD_PRELOAD, so its former value is of no use.
+void record_changes(const Variables& former, Variables& variables) {
+  for (const std::string& entry : variables.assignments()) {
+    const std::string name = entry.substr(0, entry.find('='));
+    if (!former.find(name)) variables.prepend(protocol::added_names_variable, name);
+  }
+  for (const std::string& entry : former.assignments()) {
+    const std::string name = entry.substr(0, entry.find('='));
+    if (name != "LD_PRELOAD" && !name.starts_with("FERRY_") &&
+        variables.find(name) != former.find(name))
+      variables.require(protocol::former_value_prefix + name, entry.substr(name.size() + 1));
+  }
+}
+
 Result<std::vector<std::string>> rank_environment(const protocol::JobSpec& spec,
                                                   const protocol::Part& part, Duration began) {
   Variables variables(part.environment);
@@ -69,6 +84,7 @@ Result<std::vector<std::string>> rank_environment(const protocol::JobSpec& spec,
   set_up_open_mpi(spec, variables);
   set_up_mpich(spec, variables);
   set_up_intel_mpi(spec, variables);
+  record_changes(Variables(part.environment), variables);
   return variables.assignments();
 }
 

@@ -16,6 +16,7 @@
 #include "rank/mpi/loaded_objects.h"
 #include "rank/mpi/missed_wrappers.h"
 #include "rank/own_release.h"
+#include "rank/submitted_job.h"
 #include "rank/symbols.h"
 
 namespace ferry::rank::mpi {
@@ -105,6 +106,7 @@ void bind_to_private_stub(const Object& library) {
 
 // NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
 FERRY_EXPORT void __gmon_start__() {
+  leave_submitted_job();
   keep_to_release_of_job();
   const Object caller = object_at(__builtin_return_address(0));
   if (!is_hidden && asks_for_mpi(caller)) hide_once();
