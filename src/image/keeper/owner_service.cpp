@@ -74,6 +74,10 @@ OwnerReply execute(const OwnerRequest& request, int file, Bytes& data,
     }
     case OwnerCall::get_owners:
       return get_owners(file, data);
+    case OwnerCall::note_own_link:
+      return OwnerReply{note_own_link(file, std::string(as_text(given)))};
+    case OwnerCall::is_own_link:
+      return OwnerReply{is_own_link(file, std::string(as_text(given)))};
     case OwnerCall::set_group:
       return or_errno(fchownat(file, "", -1, request.argument, AT_EMPTY_PATH));
     case OwnerCall::get_acl: {
