@@ -4,6 +4,7 @@
 #include <set>
 
 #include "agent/contact.h"
+#include "agent/hosting/rank_variables.h"
 #include "agent/hosting/scratch_directories.h"
 #include "agent/memory/node_memory.h"
 #include "image/local/credentials.h"
@@ -61,7 +62,7 @@ void keep_on_this_host(const std::string& path) {
 image::local::Scope local_scope(const Context& context, Rank rank, Duration started,
                                 const AcceptedLosses& accepted) {
   const protocol::JobSpec& spec = context.spec;
-  const protocol::Part& part = spec.part_of(rank);
+  const protocol::Part part = part_on_this_node(spec, rank);
   image::local::Scope scope{.job = spec.id,
                             .job_name = spec.name,
                             .group = rank,

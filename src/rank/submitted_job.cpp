@@ -25,7 +25,8 @@ bool is_in_other_job() {
   if (own_job == nullptr) return false;
   const auto is_new = [&](const char* name) {
     const char* const id = std::getenv(name);
-    return id != nullptr && std::strstr(own_job, fmt::format(":{}={}:", name, id).c_str()) == nullptr;
+    return id != nullptr &&
+           std::strstr(own_job, fmt::format(":{}={}:", name, id).c_str()) == nullptr;
   };
   return syscall(SYS_access, image::keeper::process_service_path, F_OK) != 0 &&
          std::ranges::any_of(protocol::batch_job_names, is_new);

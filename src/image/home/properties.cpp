@@ -62,9 +62,10 @@ void adjust(Planning& planning, const std::string& path, Slot& slot) {
   if (planning.site == Site::foreign || !slot.file || slot.real_path.empty()) return;
   const FileState here = *slot.file;
   const FileState& after = planning.after.at(path);
-  Properties merged = has_outdated_rights(planning, path)
-                          ? Properties{here.mode}
-                          : merge_rights(*slot.before, after, here, planning.detail_of(path).metadata);
+  Properties merged =
+      has_outdated_rights(planning, path)
+          ? Properties{here.mode}
+          : merge_rights(*slot.before, after, here, planning.detail_of(path).metadata);
   drop_unmeant_id_bits(merged, after, here, have_equal_contents(here, after));
   if (merged.restrictions != 0 && planning.real.is_restricted(slot.real_path))
     merged.restrictions = 0;

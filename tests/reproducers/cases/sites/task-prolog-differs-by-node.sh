@@ -10,14 +10,16 @@ echo export PASSED=\$SLURMD_NODENAME
 if [ \$SLURMD_NODENAME = n0 ]; then echo export DEVICE=0; else echo unset DEVICE; fi
 END
 chmod +x prolog
-SLURM_SETTINGS=TaskProlog=$PWD/prolog start_slurm 3
-launcher="ferry run --assume-no-kill --spares 1"
+SLURM_SETTINGS=TaskProlog=$PWD/prolog start_slurm 4
+launcher="ferry run --assume-no-kill --spares 2"
 ! control || launcher="mpirun.openmpi --allow-run-as-root"
 printf '#!/bin/sh\n%s\n' "PLACE=mine $launcher --bind-to none -x PASSED -n 2 $MODEL && { $NEXT; }" >script
-sbatch --quiet --no-kill --nodes=3 --output="$ERR" script
+sbatch --quiet --no-kill --nodes=4 --output="$ERR" script
 tell="echo \$PLACE \$PASSED \${DEVICE-none} \${TMPDIR##*/} \$(cat \$TMPDIR/part) >>$PWD/orders/seen"
 for r in 0 1; do rank $r "echo part$r >\$TMPDIR/part || :"; done
-control || "$FERRY" drain n1 >>"$DRAINS" 2>&1 || fail "the drain exited with $?: $(drain_complaint)"
+for node in n1 n2; do
+  control || "$FERRY" drain $node >>"$DRAINS" 2>&1 || fail "the drain exited with $?: $(drain_complaint)"
+done
 for r in 0 1; do rank $r "$tell"; done
 seen=$(paste -sd, orders/seen)
 next_run
