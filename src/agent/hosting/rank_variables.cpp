@@ -15,7 +15,9 @@
 #include "protocol/mpi_variables.h"
 #include "protocol/rank_messages.h"
 #include "protocol/release.h"
+#include "protocol/submitted_job.h"
 #include "protocol/topic.h"
+#include "scheduler/node_variables.h"
 
 namespace ferry::agent {
 namespace {
@@ -57,9 +59,22 @@ void add_pointer_directory(const DeclaredDirectories& declared, Values& values) 
   }
 }
 
-Values values_for(const protocol::JobSpec& spec, Rank rank, const protocol::Seat& seat) {
+// Of `values`, only those that the scheduler and the node have no part in are ferry's.
+void describe_for_submitted_jobs(const protocol::Part& part, Values& values) {
+  std::string added(find_value(part, protocol::added_names_variable).value_or(""));
+  for (const auto& [name, value] : values) {
+    if (!find_value(part, name) && name != "TMPDIR" && !name.ends_with("PATH")) added += ":" + name;
+  }
+  values[protocol::added_names_variable] = added;
+  std::string& job = values[protocol::batch_job_variable];
+  for (const char* name : protocol::batch_job_names) {
+    if (const auto id = find_value(part, name)) job += fmt::format(":{}={}:", name, *id);
+  }
+}
+
+Values values_for(const protocol::JobSpec& spec, const protocol::Part& part, Rank rank,
+                  const protocol::Seat& seat) {
   const NodeId node = spec.first_nodes[rank];
-  const protocol::Part& part = spec.part_of(rank);
   Values values;
   if (!spec.agents.prefix.empty()) add_search_paths_of_agent(part, values);
   // Ranks inherit it from mpirun's daemon too. A site may have set it because /tmp is small.
@@ -80,6 +95,7 @@ Values values_for(const protocol::JobSpec& spec, Rank rank, const protocol::Seat
   set(values, {"OMPI_COMM_WORLD_LOCAL_RANK", "OMPI_COMM_WORLD_NODE_RANK", "MPI_LOCALRANKID"},
       seat.local_rank);
   set(values, {"OMPI_COMM_WORLD_LOCAL_SIZE", "MPI_LOCALNRANKS"}, seat.neighbours.size());
+  describe_for_submitted_jobs(part, values);
   // Scripts and libraries conclude from the rest that they run under Slurm.
   if (!find_value(part, "SLURM_JOB_ID") && !find_value(part, "SLURM_NTASKS")) return values;
   set(values, {"SLURM_PROCID"}, rank);
@@ -93,10 +109,18 @@ Values values_for(const protocol::JobSpec& spec, Rank rank, const protocol::Seat
 
 }  // namespace
 
+protocol::Part part_on_this_node(const protocol::JobSpec& spec, Rank rank) {
+  protocol::Part part = spec.part_of(rank);
+  part.environment =
+      scheduler::with_variables_of_node(std::move(part.environment), !spec.agents.prefix.empty());
+  return part;
+}
+
 std::vector<std::string> environment_of(const protocol::JobSpec& spec, Rank rank,
                                         const protocol::Seat& seat) {
-  const Values values = values_for(spec, rank, seat);
-  std::vector<std::string> environment = spec.part_of(rank).environment;
+  protocol::Part part = part_on_this_node(spec, rank);
+  const Values values = values_for(spec, part, rank, seat);
+  std::vector<std::string> environment = std::move(part.environment);
   std::erase_if(environment, [&](std::string_view entry) {
     return values.contains(entry.substr(0, entry.find('=')));
   });
