@@ -4,10 +4,12 @@
 
 **Cause.** Only the modes were compared, and only for directories that were there at the move.
 
-**Fix.** Group and attributes count too. A directory that the group has made gets the group's rights.
+**Fix.** None. This attempt (0c6058ce) was undone: Group and attributes count too. A directory that the group has made gets the group's rights.
 
-**Cost.** A second delivery closes such a directory again if the user has opened it since.
+An independent tester (a model) showed a worse bug. A second delivery also opened a directory that the user had closed since (`returns/dropped-copy-opens-closed-directory`, `returns/dropped-copy-removes-acl`).
 
-**Test.** `returns/kept-copy-keeps-old-group`, `returns/kept-copy-fills-open-directory`.
+**Cost.** None now. Of the attempt: A second delivery closes such a directory again if the user has opened it since.
+
+**Test.** `returns/kept-copy-keeps-old-group`, `returns/kept-copy-fills-open-directory`. These cases are expected failures.
 
 **Found by.** An independent tester (a model).

@@ -239,19 +239,10 @@ StoreStep Outbox::step_for(const Item& item, Sighting sighting) const {
   return step_for(item.entry(), sighting);
 }
 
-// For a later command the store is delivered again, which shows whether the conflict still stands.
-bool Outbox::can_report_conflict(const Item& item) const {
-  const Round& round = rounds_.front();
-  return item.unheard && item.parcel && round.looks_up &&
-         round.authority.credentials.job == item.outcome.job &&
-         !round.gather.is_gone(item.outcome.first_node);
-}
-
 void Outbox::queue_items() {
   for (Item& item : items_) {
     if (!item.store || !rounds_.front().gather.covers(item.outcome.job)) continue;
-    if (step_for(item) == StoreStep::remove || first_node_of(item) || can_report_conflict(item))
-      queue_.push_back(&item);
+    if (step_for(item) == StoreStep::remove || first_node_of(item)) queue_.push_back(&item);
   }
   // A kept copy only adds files, so the latest job's must come first.
   std::ranges::stable_sort(queue_, std::greater(), [](const Item* item) {
@@ -275,9 +266,6 @@ void Outbox::take_next() {
     Item& item = *queue_.front();
     queue_.pop_front();
     if (step_for(item) == StoreStep::remove) return remove(item);
-    if (can_report_conflict(item))
-      return conclude(item, Kind::returned, Receipt::lasting, item.unheard.value_or(Summary()));
-    item.unheard.reset();
     item.parcel ? verify(item) : survey(item);
   });
 }
@@ -363,8 +351,8 @@ void Outbox::deliver_if_needed(Item& item, const Result<Summary>& answer) {
   deliver(item);
 }
 
-// A node that is up but cannot be reached is not known to have outdated files if the group has
-// changed nothing. It may have lost its own copies, so it counts as silent.
+// A node that is up but cannot be reached has nothing outdated if the group has changed nothing. It
+// may have lost its own copies, so the group's are kept as if it were gone.
 void Outbox::deliver(Item& item) {
   if (item.parcel->empty()) return conclude(item, Kind::returned, Receipt::lasting, Summary{});
   if (item.entry().stage == StoreStage::kept)
@@ -381,7 +369,7 @@ void Outbox::deliver(Item& item) {
   if (!is_here && to.state == FirstNode::State::no_agent && has_changes)
     return keep(item, Kind::waiting, "the node is up, but has no agent: " + to.reason);
   if (is_here) return take_here(item, to.name, Kind::returned, Receipt::lasting);
-  const bool is_interim = to.state != FirstNode::State::gone &&
+  const bool is_interim = to.state == FirstNode::State::silent &&
                           (has_changes || std::ranges::any_of(*item.parcel, left_with_output));
   settle(item, to.name, is_interim ? Receipt::interim : Receipt::lasting);
 }
@@ -469,10 +457,8 @@ void Outbox::conclude(Item& item, Kind kind, Receipt receipt, const Result<Summa
   const Round& round = rounds_.front();
   if (!round.gather.record_trouble.empty())
     return keep(item, Kind::failed, round.gather.record_trouble);
-  if (summary->has_other_in_place && (!round.is_abandoned || round.is_abandoned())) {
-    if (!round.looks_up) item.unheard = *summary;
+  if (summary->has_other_in_place && round.is_abandoned && round.is_abandoned())
     return keep(item, Kind::failed, "no command has heard of a conflict");
-  }
   log_info("files: those of {} have their real names {}: {} written, {} removed, {} in conflict",
            item.outcome.first_node, kind == Kind::settled ? "here" : "there", summary->written,
            summary->removed, summary->conflict_count);

@@ -56,10 +56,9 @@ class Outbox {
     std::shared_ptr<const image::home::Parcel> parcel;  // null until it has been surveyed
     bool was_left = false;                              // a search has found it
     bool is_only_copy = false;
-    std::shared_ptr<StoreLog> log;   // null without a store
-    bool is_at_risk = false;         // its first node, when the job ended
-    bool was_awaited = true;         // its entry has kept later jobs off its first node
-    std::optional<Summary> unheard;  // a receipt with a conflict, of which no command knows
+    std::shared_ptr<StoreLog> log;  // null without a store
+    bool is_at_risk = false;        // its first node, when the job ended
+    bool was_awaited = true;        // its entry has kept later jobs off its first node
 
     StoreEntry entry() const;  // of its first root
   };
@@ -71,7 +70,6 @@ class Outbox {
   Waivers waivers_for(const StoreEntry& entry) const;
   StoreStep step_for(const StoreEntry& entry, Sighting sighting) const;
   StoreStep step_for(const Item& item, Sighting sighting = Sighting::found) const;
-  bool can_report_conflict(const Item& item) const;
   void queue_items();
   void take_next();
   void flush_logs();

@@ -88,18 +88,11 @@ OwnerReply ask_about_process(keeper::OwnerRequest request, std::span<const char>
   return exchange(request, file, data, room);
 }
 
-void correct_owners(Location file, uid_t& user, gid_t& group) {
-  // A user who has the overflow id would otherwise pay for each file of its own.
-  const bool hides_user =
-      user == keeper::overflow_id && user != geteuid() && exists(keeper::owner_service_path);
-  if (!hides_user && (group != keeper::overflow_id || !exists(keeper::unmapped_groups_path)))
-    return;
+gid_t true_group_of(Location file, gid_t shown) {
+  if (shown != keeper::overflow_id || !exists(keeper::unmapped_groups_path)) return shown;
   const KeptErrno kept;
-  keeper::FileOwners owners;
-  const std::span room(reinterpret_cast<char*>(&owners), sizeof owners);
-  if (exchange_about(file, {OwnerCall::get_owners}, {}, room) < 0) return;
-  if (user == keeper::overflow_id) user = owners.user;
-  if (group == keeper::overflow_id) group = owners.group;
+  const OwnerReply group = exchange_about(file, {OwnerCall::get_group}, {}, {});
+  return group < 0 ? shown : static_cast<gid_t>(group);
 }
 
 // Only root may give a file away, and the overflow id stands for a group that is not the user's.

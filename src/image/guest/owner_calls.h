@@ -19,8 +19,8 @@ std::optional<long> ask_owner_service(keeper::OwnerRequest request, std::optiona
 keeper::OwnerReply ask_about_process(keeper::OwnerRequest request, std::span<const char> data = {},
                                      std::span<char> room = {}, int file = -1);
 
-// Corrects what stat has given, for another user and for one of this user's other groups.
-void correct_owners(Location file, uid_t& user, gid_t& group);
+// `shown` is what stat has given. The result differs only for one of the user's other groups.
+gid_t true_group_of(Location file, gid_t shown);
 
 // `result` is that of a chown, which is repeated if the namespace could not name the group.
 int finish_chown(int result, Location file, uid_t user, gid_t group);

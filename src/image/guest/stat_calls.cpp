@@ -46,12 +46,12 @@ mode_t mode_of(const struct statx& status) {
   return status.stx_mode;
 }
 
-void set_owners(struct stat& status, const Location& location) {
-  correct_owners(location, status.st_uid, status.st_gid);
+gid_t& group_of(struct stat& status) {
+  return status.st_gid;
 }
 
-void set_owners(struct statx& status, const Location& location) {
-  correct_owners(location, status.stx_uid, status.stx_gid);
+gid_t& group_of(struct statx& status) {
+  return status.stx_gid;
 }
 
 // On x86-64 these are one type under two names.
@@ -88,7 +88,8 @@ int translated(const Location& location, Status* status, Ask ask) {
     if (result != 0 && is_directory_of_other_process(location.name))
       return describe_own_process(status);
     if (result == 0) {
-      set_owners(*status, location);
+      gid_t& group = group_of(*status);
+      group = true_group_of(location, group);
       const FileTimes times =
           to_virtual(times_of(*status), id_of(*status), S_ISDIR(mode_of(*status)));
       if (times != times_of(*status)) set_times(*status, times);

@@ -29,24 +29,6 @@ Result<> add(Planning& planning, const std::string& path) {
   return {};
 }
 
-// What is added to a directory must not be open to more users than in the copy. For one that the
-// group has made, the node's rights stand for those that left.
-void close_directory(Planning& planning, const std::string& path, Slot& slot) {
-  const FileState here = *slot.file;
-  const FileState& after = planning.after.at(path);
-  const bool admits_others =
-      (here.mode & S_IRWXG) != 0 &&
-      (here.group != after.group || here.attributes_digest != after.attributes_digest);
-  if ((here.mode & ~after.mode) == 0 && !admits_others) return;
-  const FileState* const before = slot.before;
-  if (!is_directory(before)) {
-    if (here.owner != after.owner || (after.mode & ~here.mode & S_IRWXO) != 0) return;
-    slot.before = &here;
-  }
-  adjust(planning, path, slot);
-  slot.before = before;
-}
-
 }  // namespace
 
 Result<> plan_only_additions(Planning& planning) {
@@ -63,7 +45,10 @@ Result<> plan_only_additions(Planning& planning) {
     if (path == "." || unsaved.contains(path) || planning.is_outdated(path, after)) continue;
     Slot& slot = *FERRY_TRY(planning.tree.slot(path));
     FERRY_TRY(planning.tree.read(slot));
-    if (slot.is_directory() && is_directory(&after)) close_directory(planning, path, slot);
+    // What is added to a directory must not be open to more users than in the copy.
+    if (slot.is_directory() && is_directory(slot.before) && is_directory(&after) &&
+        (slot.file->mode & ~after.mode) != 0)
+      adjust(planning, path, slot);
     if (needs_no_addition(planning, path, slot)) continue;
     if (planning.may_change_names_in(*slot.parent)) {
       FERRY_TRY(add(planning, path));

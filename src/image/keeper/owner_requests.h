@@ -23,14 +23,9 @@ inline constexpr std::array acl_names{"system.posix_acl_access", "system.posix_a
 
 constexpr std::size_t process_file_bytes_max = 4096;
 
-struct FileOwners {
-  std::uint32_t user = overflow_id;
-  std::uint32_t group = overflow_id;  // unless it is one of the caller's
-};
-
 enum class OwnerCall : std::uint32_t {
   list_groups,  // the reply has them
-  get_owners,   // the reply has the file's FileOwners
+  get_group,    // the result is the file's group, if it is one of the user's
   set_group,
   get_acl,  // the reply has it
   set_acl,  // the request has it

@@ -44,15 +44,10 @@ OwnerReply or_errno(const Result<>& result) {
 }
 
 // The caller has just asked the file's server.
-OwnerReply get_owners(int file, Bytes& reply) {
+OwnerReply get_group(int file) {
   struct statx status{};
-  if (statx(file, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_UID | STATX_GID, &status) != 0)
-    return -errno;
-  FileOwners owners{.user = status.stx_uid};
-  if (status.stx_gid == getegid() || group_member(status.stx_gid) != 0)
-    owners.group = status.stx_gid;
-  std::ranges::copy(std::as_bytes(std::span(&owners, 1)), std::back_inserter(reply));
-  return 0;
+  if (statx(file, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_GID, &status) != 0) return -errno;
+  return group_member(status.stx_gid) != 0 ? status.stx_gid : OwnerReply{-EINVAL};
 }
 
 // `data` is that of the request, and becomes that of the reply.
@@ -72,8 +67,8 @@ OwnerReply execute(const OwnerRequest& request, int file, Bytes& data,
       const Result<bool> removed = remove_input(file, std::string(as_text(given)), request.flags);
       return removed ? OwnerReply{*removed} : -removed.error().error_number;
     }
-    case OwnerCall::get_owners:
-      return get_owners(file, data);
+    case OwnerCall::get_group:
+      return get_group(file);
     case OwnerCall::note_own_link:
       return OwnerReply{note_own_link(file, std::string(as_text(given)))};
     case OwnerCall::is_own_link:

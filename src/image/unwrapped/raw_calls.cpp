@@ -69,10 +69,9 @@ long with_fresh_pages(long descriptor) {
 // Puts the user's other groups into the result of a call, as the wrappers do.
 struct Owners {
   template <class Status>
-  long after_stat(long result, Location file, int status_index, uid_t Status::* user,
-                  gid_t Status::* group) const {
+  long after_stat(long result, Location file, int status_index, gid_t Status::* field) const {
     Status* const status = pointer<Status>(status_index);
-    if (result == 0) correct_owners(file, status->*user, status->*group);
+    if (result == 0) status->*field = true_group_of(file, status->*field);
     return result;
   }
 
@@ -133,13 +132,13 @@ long call_for_program(long number, const Arguments& arguments) {
     case SYS_openat: case SYS_openat2:
       return with_fresh_pages(call(path_at(0)));
     case SYS_stat: case SYS_lstat:
-      return owners.after_stat(call(path(0)), named, 1, &stat::st_uid, &stat::st_gid);
+      return owners.after_stat(call(path(0)), named, 1, &stat::st_gid);
     case SYS_fstat:
-      return owners.after_stat(call(), {file(0)}, 1, &stat::st_uid, &stat::st_gid);
+      return owners.after_stat(call(), {file(0)}, 1, &stat::st_gid);
     case SYS_newfstatat:
-      return owners.after_stat(call(path_at(0)), named_at(3), 2, &stat::st_uid, &stat::st_gid);
+      return owners.after_stat(call(path_at(0)), named_at(3), 2, &stat::st_gid);
     case SYS_statx:
-      return owners.after_stat(call(path_at(0)), named_at(2), 4, &statx::stx_uid, &statx::stx_gid);
+      return owners.after_stat(call(path_at(0)), named_at(2), 4, &statx::stx_gid);
     case SYS_chown: case SYS_lchown:
       return owners.after_chown(call(path(0)), named, 1);
     case SYS_fchown:
