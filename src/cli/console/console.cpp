@@ -195,7 +195,8 @@ void Console::State::conclude() {
   }
   // Nothing cuts a launcher off from stand-in nodes.
   if (membership->may_have_missed_stop() && spec.agents.launcher != protocol::Launcher::stand_in) {
-    ending.binding = false;
+    // Nodes that have had the order have ended, and their files must go home.
+    ending.binding &= membership->has_root_had_stop();
     ending.job_exit.reason =
         "the job has not confirmed the order to stop, so it may go on; `ferry stop` ends it";
   }

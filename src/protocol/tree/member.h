@@ -72,6 +72,7 @@ class Member {
   bool owes_signals() const { return launcher_.owes_signals(); }  // to its root
   // Whether the job may not have heard of the stop that this launcher has ordered.
   bool may_have_missed_stop() const;
+  bool has_root_had_stop() const { return !state_.is_stop_unconfirmed; }
   void agent_died(NodeId node, Instant now);
   // While this is set, the launcher never gives up on a job that it cannot reach.
   void keep_waiting(bool waits) { state_.keeps_waiting = waits; }
