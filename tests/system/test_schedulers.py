@@ -106,6 +106,21 @@ def test_a_reserved_node_is_requested_again(ferry: Ferry) -> None:
     expect_all_chatter(finish_chatter(ferry, job).stdout, 2)
 
 
+@needs_root
+@pytest.mark.privileged
+def test_slurms_resume_opens_no_node_that_was_drained_before_its_hand_back(ferry: Ferry) -> None:
+    slurm = ferry.own(Slurm(ferry, 3))
+    job = start_under_salloc(slurm, 3, "-n", 2, "--spares", 1, "--hand-back", "--rejoin", "auto", CHATTER)
+    slurm.command(FERRY, "drain", "n1", "--stay-on").ok()
+    slurm.set_state("n1", "DRAIN")
+    job.wait_for(lambda: slurm.state_of("n1") == "drained", "Slurm to have n1 back")
+    slurm.set_state("n1", "RESUME")
+    wait_for_message(job, "asked Slurm for n1 again")
+    job.wait_for(lambda: "n1 has rejoined" in slurm.command(FERRY, "history").ok().stdout, "n1 to be back")
+    assert job.status()["nodes"][1]["state"] in ("draining", "drained")
+    expect_all_chatter(finish_chatter(ferry, job).stdout, 2)
+
+
 def play_step_manager(ferry: Ferry) -> None:
     put_on_path(ferry, "scontrol", f'{shutil.which("scontrol")} "$@" | sed "/BatchHost=/a StepMgrEnabled=Yes"')
 

@@ -216,8 +216,9 @@ void DrainDriver::act(const drain::Complete& complete) {
     for (const auto& client : clients) client->tell(completion);
   };
   // The root keeps room for the moves that it has last heard of. It has confirmed the last report
-  // of a drained node already.
-  const bool has_news = move_context_.cordon != protocol::Cordon::drained && !is_dry_run_;
+  // of a drained node already, but not a hold that was set since.
+  const bool has_news =
+      (move_context_.cordon != protocol::Cordon::drained || began_drained_) && !is_dry_run_;
   has_news ? move_context_.tree.when_root_knows(tell_clients) : tell_clients();
   if (is_dry_run_) move_context_.tree.report_now();
   if (is_drain() && !complete.summary.empty()) {

@@ -63,6 +63,7 @@ class DrainDriver final : public Driver<drain::DrainTask> {
   MoveContext& move_context_;
   HandoverDriver& handover_;
   const bool is_dry_run_;
+  bool began_drained_ = move_context_.cordon == protocol::Cordon::drained;
   std::optional<ExitedFilesTrial> trial_;  // takes its place in a dry run
   std::vector<std::shared_ptr<Client>> clients_;
   std::vector<OnEnd> listeners_;
