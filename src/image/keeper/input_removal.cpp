@@ -121,13 +121,24 @@ Result<bool> keep_in(const fs::path& store, const fs::path& real) {
                       [&] { return local::rename_lent(real.c_str(), place.c_str(), 0); });
 }
 
+// After a loss of power, only this link leads to the annex, so it is on its disk first. A failed
+// sync is no reason to remove the host's file for good.
+bool link_to_annex(const fs::path& annex, const fs::path& store) {
+  if (symlink(annex.c_str(), (place_in(store, annex) + local::annex_ending).c_str()) != 0 &&
+      errno != EEXIST)
+    return false;
+  if (access(annex.c_str(), F_OK) == 0) return true;
+  for (const fs::path& directory : {store / local::loans_directory, store})
+    fsync(Fd(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)).get());
+  return true;
+}
+
 // It shares the store's lock, so nobody takes it for a left one while the group is here.
 bool make_annex(const fs::path& annex, const fs::path& store) {
   const auto is_there = [](int result) { return result == 0 || errno == EEXIST; };
   struct stat made{};
-  return is_there(symlink(annex.c_str(), (place_in(store, annex) + local::annex_ending).c_str())) &&
-         is_there(mkdir(annex.c_str(), S_IRWXU)) && lstat(annex.c_str(), &made) == 0 &&
-         made.st_uid == geteuid() &&
+  return link_to_annex(annex, store) && is_there(mkdir(annex.c_str(), S_IRWXU)) &&
+         lstat(annex.c_str(), &made) == 0 && made.st_uid == geteuid() &&
          is_there(symlink((store / "lock").c_str(), (annex / "lock").c_str())) &&
          is_there(mkdir((annex / local::loans_directory).c_str(), S_IRWXU));
 }
