@@ -143,7 +143,9 @@ int renaming(int old_directory, const char* old_name, int directory, const char*
   const FreshPath fresh(directory, name);
   const bool is_own_link = is_noted_link_in_input(old_directory, old_name);
   const int result = removing(old_directory, old_name, rename);
-  if (result == 0 && is_own_link) note_link_in_input(directory, name);
+  // A rename between two names of one file leaves both, and the target may be the host's.
+  if (result == 0 && is_own_link && !is_noted_link_in_input(old_directory, old_name))
+    note_link_in_input(directory, name);
   return result;
 }
 

@@ -1,0 +1,13 @@
+# `ln -f` over a staged hard link made the spare lose that name
+
+**Symptom.** A moved rank repeated the `ln -f` that had staged its `--same-everywhere` input, and then removed the input. The spare got only one of the two names back.
+
+**Cause.** `ln -f` makes a link and renames it. A rename between two names of one file does nothing, but its target was noted as [the rank's own link](removal-of-lent-input-differs.md).
+
+**Fix.** The target is noted only if the old name is gone.
+
+**Cost.** Two more system calls for a rename of such a link, and one more request if the rename did nothing.
+
+**Test.** `home/same-everywhere-link-made-again`.
+
+**Found by.** An independent tester (a model).
