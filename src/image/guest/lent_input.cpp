@@ -4,6 +4,8 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include <utility>
+
 #include "image/guest/kept_errno.h"
 #include "image/guest/note_text.h"
 #include "image/guest/owner_calls.h"
@@ -45,6 +47,18 @@ keeper::OwnerReply ask_about_input(keeper::OwnerCall call, int directory, const 
   return reply;
 }
 
+// The note is made after `loans_epoch`, so the owner service would not keep such a file.
+bool is_born_since_arrival(int directory, const char* name) {
+  const KeptErrno kept;
+  struct statx file{};
+  struct statx note{};
+  return syscall(SYS_statx, directory, name, AT_SYMLINK_NOFOLLOW, STATX_BTIME, &file) == 0 &&
+         (file.stx_mask & STATX_BTIME) != 0 &&
+         syscall(SYS_statx, AT_FDCWD, local::loan_note_prefix, 0, STATX_MTIME, &note) == 0 &&
+         std::pair(file.stx_btime.tv_sec, file.stx_btime.tv_nsec) >=
+             std::pair(note.stx_mtime.tv_sec, note.stx_mtime.tv_nsec);
+}
+
 }  // namespace
 
 std::optional<int> remove_lent_input(int directory, const char* name, std::optional<int> flags) {
@@ -54,6 +68,8 @@ std::optional<int> remove_lent_input(int directory, const char* name, std::optio
   // error.
   if (reply == 0 || reply == -EPERM) return std::nullopt;
   if (reply > 0) return 0;
+  // Another user's process cannot reach the service, nor can one that has no free descriptors.
+  if (is_born_since_arrival(directory, name)) return std::nullopt;
   errno = static_cast<int>(-reply);
   return -1;
 }
