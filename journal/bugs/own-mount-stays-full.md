@@ -1,0 +1,13 @@
+# The removal of input on a mount of its own frees no room
+
+**Symptom.** A moved rank removed its `--same-everywhere` input to stage the next, and got `ENOSPC`.
+
+**Cause.** The removed file waits in [an annex](input-outside-stores-removed.md) on the same disk, [as other input does in the store](removal-of-lent-input-differs.md).
+
+**Fix.** Open, and these ways out were only reasoned about. A copy into the store would fill that disk instead, and would part hard links. Without an annex, the spare loses its input for good.
+
+**Cost.** None.
+
+**Test.** `home/same-everywhere-own-mount-stays-full` is expected to fail.
+
+**Found by.** An independent tester (a model).
