@@ -143,6 +143,8 @@ class FilesSource : public SourcePart {
     const std::string link = proc_path(process.member.host_pid, "cwd");
     std::string& path = process.resources.working_directory;
     path = FERRY_TRY(read_name(found.main_pid(), link));
+    if (is_unlinked(path) && inode_at(seen_by(found.main_pid(), path)))
+      return fail("its working directory {} is named like a removed one", path);
     if (is_unlinked(path)) return add_parent_of_removed(found, parent_of(path), link);
     return found.is_for_status() ? Result<>() : found.table.add_directory(path, link, true, false);
   }
