@@ -1,8 +1,8 @@
-// Named pipes that only the rank's own processes hold, with what waits in them.
+// Named pipes that only the rank's own processes hold, with what waits in them. They must be
+// removed or in the scratch directory: an outsider may open any other name after the move.
 #include <fcntl.h>
 
 #include <map>
-#include <mutex>
 
 #include "image/arriving_rank.h"
 #include "image/descriptors/pipes.h"
@@ -58,8 +58,9 @@ class NamedPipesSource : public SourcePart {
     if (!S_ISFIFO(seen.status.st_mode) || !seen.name.starts_with('/') || (seen.flags & O_PATH) != 0)
       return {};
     const File pipe = file_from(seen.name, seen.status);
-    const bool has_another_name = is_unlinked(pipe.path) && seen.status.st_nlink > 0;
-    if (has_another_name || !has_both_ends(rank().host_pids(), pipe)) return {};
+    const bool is_private =
+        is_unlinked(pipe.path) ? seen.status.st_nlink == 0 : is_within(pipe.path, scratch_mount);
+    if (!is_private || !has_both_ends(rank().host_pids(), pipe)) return {};
     if (found.purpose != Purpose::glance) {
       for (const int other : found.host->possible_holders(pipe.path)) {
         if (pid_namespace_of(other) != pid_namespace_of(seen.pid) && ends_held_by(other, pipe) != 0)
@@ -68,33 +69,13 @@ class NamedPipesSource : public SourcePart {
     }
     return Claim::take(encode(NamedEnd{pipe, FERRY_TRY(read_pipe_end(seen, found.is_frozen()))}));
   }
-
-  // The paths of those whose names travel.
-  Result<Bytes> save(Streams, TreeImage&) override {
-    std::vector<std::string> paths;
-    for (const Descriptor& descriptor : all_descriptors(*rank().image)) {
-      const auto* claim = std::get_if<Section>(&descriptor.target);
-      if (claim == nullptr || claim->part != part_name) continue;
-      const std::string path = FERRY_TRY(decode<NamedEnd>(claim->bytes)).file.path;
-      if (is_within(path, scratch_mount) ||
-          (rank().local_files && rank().local_files->carries(path)))
-        paths.push_back(path);
-    }
-    return encode(paths);
-  }
 };
 
 class NamedPipesDestination : public DestinationPart {
  public:
   using DestinationPart::DestinationPart;
 
-  Result<> load(ByteView section) override {
-    carried_ = FERRY_TRY(decode<std::vector<std::string>>(section));
-    return {};
-  }
-
-  // It is not empty if an earlier descriptor has filled it, or if it is the frozen rank's very
-  // pipe.
+  // It is not empty if an earlier descriptor has filled it.
   Result<Fd> open(ByteView state, int flags) override {
     const auto [file, end] = FERRY_TRY(decode<NamedEnd>(state));
     Fd& both = pipes_[{file.device, file.stamp.inode}];
@@ -120,31 +101,17 @@ class NamedPipesDestination : public DestinationPart {
 
   static Result<Fd> make_nameless() { return open_both_ends(FERRY_TRY(make_pipe()).read_end); }
 
-  // On a file server, one name stands for a pipe on each host.
   Result<Fd> open_named(const File& file) const {
     const FileList& list = rank().image.files;
     DirectoryTree tree(rank().process->kept->pid(), list.owners);
     const Result<DirectoryEntry> here = tree.open(parent_of(file.path)).and_then([&](auto parent) {
       return open_entry(*parent, last_name_of(file.path));
     });
-    if (!here || !S_ISFIFO(here->status.st_mode) ||
-        (std::ranges::count(carried_, file.path) == 0 &&
-         !is_same_file(file, list.boot_id, here->descriptor.get(), here->status)))
+    if (!here || !S_ISFIFO(here->status.st_mode))
       return fail("it has the named pipe {} open, which the destination lacks", file.path);
-    if (list.boot_id == boot_id() && inode_of(here->status) == Inode{file.device, file.stamp.inode})
-      return open_both_ends(here->descriptor);
-    static std::mutex mutex;  // so that the next rank to arrive finds this one's descriptor
-    const std::scoped_lock lock(mutex);
-    if (std::ranges::count(carried_, file.path) == 0) {
-      for (const int other : HostSurvey().possible_holders(file.path)) {
-        if (ends_held_by(other, file_from(file.path, here->status)) != 0)
-          return fail("process {} at the destination has the named pipe {} open", other, file.path);
-      }
-    }
     return open_both_ends(here->descriptor);
   }
 
-  std::vector<std::string> carried_;
   std::map<Inode, Fd> pipes_;  // by their inodes at the source
 };
 
