@@ -18,6 +18,9 @@ void MissedSignals::on_signal(int number) {
     return now - entry.second.at > timeouts::job_signal_skew;
   });
   for (const auto& [rank, departure] : departures_) {
+    // A rank that has only passed through may have had this signal on its node before.
+    const Arrival& arrival = arrivals_[rank];
+    if (arrival.epoch > 0 && now - arrival.at < timeouts::job_signal_skew) continue;
     const protocol::move::SignalMessage message =
         protocol::move::SignalAtSource{rank, departure.epoch, number, age_max};
     context_.mesh.send(departure.destination, net::Topic::late_signals, message);
@@ -26,7 +29,7 @@ void MissedSignals::on_signal(int number) {
 
 void MissedSignals::on_arrival(Rank rank, Epoch epoch, std::weak_ptr<image::Process> process) {
   departures_.erase(rank);
-  arrivals_[rank] = {epoch, std::move(process), latest_};
+  arrivals_[rank] = {epoch, std::move(process), latest_, Clock::now()};
 }
 
 void MissedSignals::on_departure(Rank rank, NodeId destination, Epoch epoch) {

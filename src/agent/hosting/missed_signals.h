@@ -28,6 +28,7 @@ class MissedSignals {
     Epoch epoch = 0;
     std::weak_ptr<image::Process> process;
     Times missed;  // this node has had no later signal of these numbers
+    Instant at;
   };
   struct Departure {
     NodeId destination = 0;
