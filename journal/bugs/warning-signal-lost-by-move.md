@@ -10,8 +10,8 @@ if it has had that signal itself before the rank came, and not since.
 Two simpler rules were rejected. Comparing counts since the launch fails for good after one signal to a single node, or a new agent. Sending a rank all that its destination has had would
 kill it for a SIGHUP that was meant for the spare alone. So both agents must have had the signal, and the destination's counts as the one of the source's that is nearest in time.
 
-**Still open.** The signal is lost if the source's agent has gone by then, or the rank has moved again or does not run yet, or the move has passed on another signal. SIGINT and SIGTERM are not covered, since agents act on them.
-Two separate signals of one number, to the destination alone and then to the source alone, pass for one to the job. The opposite order [still gives two](warning-signal-after-arrival.md).
+**Still open.** The signal is lost if the source's agent has gone by then, or the rank has [moved twice in a minute](warning-signal-and-two-moves.md), has no handler for it or does not run yet, or the move has passed on another signal. SIGINT and SIGTERM are not covered, since agents act on them.
+Two separate signals of one number, to the destination alone and then to the source alone, [pass for one to the job](signal-to-agents-kills-moved-rank.md). The opposite order [still gives two](warning-signal-after-arrival.md).
 
 **Cost.** A new message, sent for each signal and each rank that has lately left.
 
