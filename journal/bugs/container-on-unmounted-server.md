@@ -1,0 +1,13 @@
+# A job in a container made its working directory under a bare mount point
+
+**Symptom.** A spare that had not mounted the file server got an empty directory of that name on its own disk.
+
+**Cause.** The command that enters the container [made the directory](apptainer-without-working-directory.md) on every node, wherever it lay.
+
+**Fix.** It is not made if the launcher's host has it on a file server.
+
+**Cost.** A launcher on the file server itself sees a local disk, so the directory is still made then.
+
+**Test.** `sites/container-on-unmounted-server`.
+
+**Found by.** An independent tester (a model).
