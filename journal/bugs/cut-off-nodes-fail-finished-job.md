@@ -4,10 +4,12 @@
 
 **Cause.** The other agents had exited, and their closed ports counted as deaths with ranks.
 
-**Fix.** A part that has no running rank and owes no output, and has lost the launcher together with hosts that were silent before they were gone, cannot know how the job ended. It gives up and leaves, and keeps no status.
+**Fix.** None. This attempt (177a81ce) was undone: A part that has no running rank and owes no output, and has lost the launcher together with hosts that were silent before they were gone, cannot know how the job ended. It gives up and leaves, and keeps no status.
 
-**Cost.** If the launcher and all nodes with running ranks did lose power, only the logs of the other nodes have the 125. In a job that had no launcher when the cut began, such nodes still keep a 125, which may be the only status.
+An independent tester (a model) showed a worse bug. Such a part left before its files had gone home, so a first node kept an outdated result (`returns/part-gives-up-before-files-go-home`). It would have to count open stores as work that is left.
 
-**Test.** `control/cut-off-nodes-fail-finished-job`, `control/cut-off-nodes-save-false-failure`.
+**Cost.** None now. Of the attempt: If the launcher and all nodes with running ranks did lose power, only the logs of the other nodes have the 125. In a job that had no launcher when the cut began, such nodes still keep a 125, which may be the only status.
+
+**Test.** `control/cut-off-nodes-fail-finished-job`, `control/cut-off-nodes-save-false-failure`. These cases are expected failures.
 
 **Found by.** An independent tester (a model).

@@ -180,20 +180,6 @@ bool JobMonitor::knows_a_dead_host() const {
   });
 }
 
-bool JobMonitor::were_hosts_silent_first() const {
-  return std::ranges::all_of(rank_table_.absences(), [this](const auto& counted) {
-    return departures_.first_sign_for(counted.first.node) >= counted.first.since + timing_.silence;
-  });
-}
-
-bool JobMonitor::has_done_its_part() const {
-  return std::ranges::all_of(table_.rows(), [](const auto& entry) {
-    const Record& record = entry.second.record;
-    return !record.in_touch || (!record.owes_output && record.report.moves.empty() &&
-                                std::ranges::all_of(record.report.ranks, &RankReport::exited));
-  });
-}
-
 bool JobMonitor::rest_is_gone() const {
   return !rank_table_.complete() &&
          !any_node(spec_, [this](NodeId node) { return !table_.in_touch(node) && !is_dead(node); });

@@ -39,10 +39,6 @@ class JobMonitor {
   bool has_lost_rank_in_vote(std::optional<Instant> launcher_lost_at) const;
   bool saw_a_host_die() const;
   bool knows_a_dead_host() const;
-  // Whether each missing rank had been missing for a while at the first sign of its host's death.
-  bool were_hosts_silent_first() const;
-  // Whether no node in touch has a running rank, a move, or output that it owes.
-  bool has_done_its_part() const;
   JobExit job_exit_on_loss() const;
 
   // Whether ranks are missing, and every node that is out of touch is known to be dead.

@@ -135,7 +135,7 @@ std::optional<Ending> RootRole::check_for_loss() {
     // A launcher that every node refuses may be behind a firewall, while the job goes on.
     const bool may_be_shut_out =
         state_.is_launcher() && job_monitor_->departures().rests_on_refusals();
-    return Ending{job_monitor_->job_exit_on_loss(), !may_be_shut_out && !may_have_missed_the_end()};
+    return Ending{job_monitor_->job_exit_on_loss(), !may_be_shut_out};
   }
   if (!state_.is_leaf() && job_monitor_->has_lost_rank_in_vote(state_.launcher_lost_at))
     return Ending{job_monitor_->job_exit_on_loss()};
@@ -158,16 +158,6 @@ std::optional<Ending> RootRole::check_for_loss() {
                           : state_.is_launcher() || missing >= state_.timing.rejoin_timeout;
   if (!waited || state_.keeps_waiting) return std::nullopt;
   return Ending{job_monitor_->job_exit_on_loss(), false};
-}
-
-// Whether the job needed nothing more from this part when that was cut off from the launcher and
-// the hosts. Their agents may then have gone because the job has succeeded. A part that knows of no
-// rank at all is left to has_outlived_the_job().
-bool RootRole::may_have_missed_the_end() const {
-  if (state_.root_broadcast.attended || state_.is_launcher() || !state_.launcher_lost_at)
-    return false;
-  return job_monitor_->rank_table().exited() > 0 && job_monitor_->has_done_its_part() &&
-         lost_launcher_with_a_host() && job_monitor_->were_hosts_silent_first();
 }
 
 bool RootRole::is_close_to_job_exit() const {

@@ -46,7 +46,6 @@ class RootRole {
   bool is_overdue(const Held& held) const;
   std::optional<Ending> check_for_loss();
   bool death_is_proved();
-  bool may_have_missed_the_end() const;
   void make_final(Ending& ending);
   bool may_dismiss() const;
   bool is_left_behind() const;
