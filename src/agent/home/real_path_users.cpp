@@ -8,6 +8,7 @@
 #include "agent/health/local_drain_socket.h"
 #include "agent/process_marks.h"
 #include "image/disk_identity.h"
+#include "image/local/changes.h"
 #include "image/local/left_stores.h"
 #include "image/local/paths.h"
 #include "image/proc.h"
@@ -47,8 +48,10 @@ bool has_untelling_agent() {
 
 bool has_taken_name(const std::string& root, const image::local::FileStates& files) {
   return std::ranges::any_of(files, [&](const auto& file) {
-    return !S_ISDIR(file.second.mode) &&
-           !image::local::is_absent(image::local::joined(root, file.first));
+    const std::string path = image::local::joined(root, file.first);
+    if (S_ISDIR(file.second.mode) || image::local::is_absent(path)) return false;
+    const auto here = image::local::read_state(path).value_or(std::nullopt);
+    return !here || !have_equal_contents(*here, file.second);
   });
 }
 
@@ -68,8 +71,8 @@ bool clashes_with_running_job(const std::string& root, const image::local::FileS
   const auto is_other_job = [&](const ProcessMark& mark) {
     return mark.user == geteuid() && mark.name != mark_of(job);
   };
-  return has_taken_name(root, files) &&
-         (!marks || std::ranges::any_of(*marks, is_other_job) || has_untelling_agent());
+  return (!marks || std::ranges::any_of(*marks, is_other_job) || has_untelling_agent()) &&
+         has_taken_name(root, files);
 }
 
 }  // namespace ferry::agent::home

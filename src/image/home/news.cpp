@@ -60,9 +60,14 @@ void note_settled(const FindPrefixes& of_other_jobs, const local::Record& record
   add_news(of_other_jobs, record.home_node, record.root, named);
 }
 
-FileStates output_of_earlier_jobs(const std::string& prefix, const local::Record& record) {
+FileStates output_of_earlier_jobs(const std::string& prefix, const local::Record& record,
+                                  const FileStates& own) {
   FileStates named = load_history(history_path(prefix, record.home_node, record.root)).written;
-  std::erase_if(named, [&](const auto& file) { return file.second.modified >= record.started; });
+  std::erase_if(named, [&](const auto& file) {
+    const FileState* ours = find(own, file.first);
+    return file.second.modified >= record.started ||
+           (ours != nullptr && ours->modified <= file.second.modified);
+  });
   return named;
 }
 

@@ -21,6 +21,7 @@ std::optional<Versions> heed_news(const std::string& prefix, const std::string& 
 // A file that gets its name on a holder looks as if that node's own ranks had just changed it. So
 // it is noted for the other jobs whose copies of that root lie there.
 void note_settled(const FindPrefixes& of_other_jobs, const local::Record& record, FileStates named);
-FileStates output_of_earlier_jobs(const std::string& prefix, const local::Record& record);
+FileStates output_of_earlier_jobs(const std::string& prefix, const local::Record& record,
+                                  const FileStates& own);
 
 }  // namespace ferry::image::home

@@ -255,7 +255,8 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
   const bool shares_news = is_first_node && !address.news_prefix.empty();
   const bool shares_settled = !is_first_node && !address.settled_prefix.empty();
   if (shares_settled)
-    circumstances.earlier.written.merge(output_of_earlier_jobs(address.settled_prefix, record));
+    circumstances.earlier.written.merge(
+        output_of_earlier_jobs(address.settled_prefix, record, versions.after));
   std::optional<Versions> rest;
   if (shares_news && circumstances.site == Site::regained)
     rest = heed_news(address.news_prefix, record.root, versions);
