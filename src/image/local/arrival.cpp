@@ -65,25 +65,6 @@ Result<Plan> receive_plan(Stream& stream) {
   return plan;
 }
 
-// A node that has just booted may mount its disk late, and that would hide the store. The temporary
-// directories are often empty and no mounts.
-Result<> check_not_bare(const RootPlan& root, const AcceptedLosses& accepted) {
-  const std::string& point = root.first_mount;
-  if (root.is_unused || point.empty() || point == "/tmp" || point == "/var/tmp") return {};
-  const WorkingAt working(point);
-  const Fd directory(open(point.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
-  const Mounts mounts = FERRY_TRY(describe_disks()).mounts;
-  if (!directory || real_path_of(point) != point || !is_on_local_disk(point, mounts) ||
-      std::ranges::count(mounts, point, &Mount::point) > 0)
-    return {};
-  const auto names = list_names(directory.get());
-  if (!names || !names->empty()) return {};
-  return accepted.check(Loss::mounts,
-                        "its files are on a disk at {}, where the destination has an empty mount "
-                        "point; mount its disk, or make any file there if it has none",
-                        point);
-}
-
 Result<> check_roots_suit(const Plan& plan) {
   for (const RootPlan& root : plan.roots) {
     const WorkingAt working(root.path);
@@ -345,9 +326,6 @@ Result<> Arrival::receive(Stream& stream, const OnNewStore& on_new_store) {
   if (state.plan && plan.roots.size() != state.roots.size())
     return fail("the source has changed its roots");
   FERRY_TRY(check_roots_suit(plan));
-  if (!state.plan) {
-    for (const RootPlan& root : plan.roots) FERRY_TRY(check_not_bare(root, plan.accepted));
-  }
   DiskRoom room;
   FERRY_TRY(state.check_room_for(plan, room));
   for (std::size_t index = state.roots.size(); index < plan.roots.size(); ++index)
