@@ -83,6 +83,18 @@ Result<> check_roots_suit(const Plan& plan) {
   return {};
 }
 
+// A root is sent on without its aliases, and would hide what is left out of it.
+bool stands_alone(const std::string& root, const Plan& plan) {
+  const auto shows_it = [&](const Alias& alias) {
+    return is_within(alias.original, root) || is_within(alias.path, root);
+  };
+  const auto is_below = [&](const std::string& path) {
+    return path != root && is_within(path, root);
+  };
+  return std::ranges::none_of(plan.aliases, shows_it) &&
+         std::ranges::none_of(plan.left_out, is_below);
+}
+
 }  // namespace
 
 struct Arrival::State {
@@ -92,6 +104,7 @@ struct Arrival::State {
   std::list<NewRoot> roots;           // one for each of the plan's, but for those in `passed_over`
   std::set<std::string> passed_over;  // unused roots that this host cannot store
   std::shared_ptr<PassedOver> for_next_host = std::make_shared<PassedOver>();
+  std::set<std::string> not_for_next_host;  // see stands_alone()
   std::optional<std::vector<Bind>> binds;
   std::vector<Loan> loans;
   std::set<std::string> warnings;
@@ -154,6 +167,8 @@ struct Arrival::State {
   Result<> receive_roots(Stream& stream, const Plan& all) {
     auto next = roots.begin();
     for (const RootPlan& root : all.roots) {
+      if (passed_over.contains(root.path) && !stands_alone(root.path, all))
+        not_for_next_host.insert(root.path);
       FERRY_TRY(passed_over.contains(root.path)
                     ? for_next_host->roots[root.path].receive(stream, root, !plan)
                     : (next++)->receive(stream, root, {all.accepted, warnings}));
@@ -392,6 +407,8 @@ Result<> Arrival::activate() {
 std::shared_ptr<Store> Arrival::commit() {
   if (state_->roots.empty()) return nullptr;
   state_->is_committed = true;
+  for (const std::string& path : state_->not_for_next_host)
+    state_->for_next_host->roots.erase(path);
   std::vector<HeldRoot> held;
   for (NewRoot& root : state_->roots) held.push_back(root.hand_over());
   return std::make_shared<Store>(std::move(held), state_->plan->working_directories, state_->empty,
