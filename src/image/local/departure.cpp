@@ -129,6 +129,18 @@ void undo_remounts(const Scope& scope, Mounts& mounts) {
   }
 }
 
+// A root that this host has passed over, and still cannot write, belongs to its first node.
+void leave_out_passed_over(const Store* store, Roots& roots) {
+  if (store == nullptr || store->passed_over() == nullptr) return;
+  std::erase_if(roots.paths, [&](const std::string& path) {
+    const auto shows_it = [&](const Alias& alias) { return is_within(alias.original, path); };
+    const WorkingAt working(path);
+    return store->passed_over()->roots.contains(path) &&
+           std::ranges::none_of(roots.aliases, shows_it) &&
+           faccessat(AT_FDCWD, path.c_str(), W_OK, AT_EACCESS) != 0 && errno == EROFS;
+  });
+}
+
 Result<Sources> open_sources(const Scope& scope, const Store* store, const Disks& destination,
                              Duration arrived) {
   static const std::vector<StoredRoot> none;
@@ -137,6 +149,7 @@ Result<Sources> open_sources(const Scope& scope, const Store* store, const Disks
   undo_remounts(scope, here.mounts);
   if (scope.unused_disks) scope.unused_disks->leave_out_failed(here);
   Sources sources{FERRY_TRY(find_roots(scope, here, destination, stored))};
+  leave_out_passed_over(store, sources.roots);
   sources.mounts = here.mounts;
   for (const std::string& path : sources.roots.paths) sources.all.push_back({path});
   for (const StoredRoot& root : stored) {
