@@ -9,6 +9,7 @@
 #include "image/local/credentials.h"
 #include "image/local/paths.h"
 #include "image/local/walk.h"
+#include "image/local/write_rights.h"
 
 namespace ferry::image::local {
 namespace {
@@ -38,15 +39,6 @@ bool may_hold_users_files(std::string_view directory) {
 
 bool may(const std::string& path, int rights) {
   return faccessat(AT_FDCWD, path.c_str(), rights, AT_EACCESS) == 0;
-}
-
-// On a disk that has turned read-only, the mode says whether the user could until then.
-bool could_write(const std::string& path, const Status& status) {
-  return may(path, W_OK) ||
-         (errno == EROFS &&
-          (status.mode &
-           (group_member(status.group) != 0 || status.group == getegid() ? S_IWGRP : S_IWOTH)) !=
-              0);
 }
 
 // A path that starts on a file server is left as it is, since that server may hang.
@@ -212,7 +204,8 @@ class RootFinder {
     // A system's file that everybody may write, such as a daemon's log, was not given to the user.
     const bool is_everybodys =
         is_system && (status->mode & S_IWOTH) != 0 && status->owner != geteuid();
-    if (S_ISREG(status->mode) && may_hold_users_files(path) && !is_everybodys && may(path, W_OK))
+    if (S_ISREG(status->mode) && may_hold_users_files(path) && !is_everybodys &&
+        could_write(path, *status))
       roots_.writable_outside.push_back(path);
     return {};
   }
