@@ -6,7 +6,7 @@
 
 **Fix.** It also waits while the record has an owed store and `ferry run` still runs on this host. After its 60 s it fails, and says so.
 
-**Cost.** A stop from another host, or beside `ferry attach`, does not wait for that round.
+**Cost.** A stop from another host does not wait for that round. The first fix [knew the launcher by its name](stop-waits-for-next-job.md).
 
 **Test.** `returns/stop-returns-before-files`.
 

@@ -6,7 +6,7 @@
 #include "agent/home/returns_directory.h"
 #include "base/timeouts/commands.h"
 #include "cli/attach.h"
-#include "cli/launch/own_host.h"
+#include "cli/home/launcher_mark.h"
 #include "cli/status/inquiry.h"
 #include "cli/status/suspension.h"
 #include "cli/subcommands.h"
@@ -36,10 +36,7 @@ Contact hosts_of_ranks(const Contact& contact, const protocol::tree::Overview& o
 bool launcher_brings_files(const Contact& contact) {
   const auto stores = image::local::in_time(
       [job = contact.credentials.job] { return agent::home::read_stores(job); });
-  if (!stores || stores->owed().empty()) return false;
-  const auto duties = agent::find_host_duties();
-  return duties && std::ranges::count(*duties, describe_launchers_need(contact.name),
-                                      &agent::FoundDuty::reason) > 0;
+  return stores && !stores->owed().empty() && has_launcher_here(contact.credentials.job);
 }
 
 Result<int> await_end(const Contact& contact, const Contact& hosts) {

@@ -4,6 +4,7 @@
 #include "agent/home/returns_directory.h"
 #include "base/log.h"
 #include "base/timeouts/home.h"
+#include "cli/home/launcher_mark.h"
 #include "cli/launch/places.h"
 #include "image/local/in_time.h"
 #include "protocol/home/store_life.h"
@@ -61,6 +62,7 @@ Homecoming::Homecoming(net::Loop& loop, const protocol::JobSpec& spec,
       console_(console),
       has_predecessor_(has_predecessor),
       log_(std::make_shared<agent::home::StoreLog>(spec.id, agent::home::command_writer)),
+      mark_(mark_as_launcher(spec.id)),
       record_timer_(loop) {
   record_timer_.every(timeouts::home_record_interval, [this] { note_reports(); });
 }

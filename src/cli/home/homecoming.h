@@ -33,6 +33,7 @@ class Homecoming {
   const Console& console_;
   bool has_predecessor_;  // an earlier launcher, which may have left its record
   std::shared_ptr<agent::home::StoreLog> log_;
+  Fd mark_;  // for `ferry stop`
   net::Timer record_timer_;
   bool is_interrupted_ = false;
 };
