@@ -27,9 +27,12 @@ std::string prefix_of_sockets() {
   return fmt::format("ferry-duty-{:x}-", boot_number());
 }
 
+std::string as_in_mark(const std::string& reason) {
+  return reason.substr(0, memfd_name_bytes_max - prefix_of_marks().size());
+}
+
 std::string prefix_of_socket(const std::string& reason) {
-  const std::string in_mark = reason.substr(0, memfd_name_bytes_max - prefix_of_marks().size());
-  return fmt::format("{}{:x}-", prefix_of_sockets(), std::hash<std::string>()(in_mark));
+  return fmt::format("{}{:x}-", prefix_of_sockets(), std::hash<std::string>()(as_in_mark(reason)));
 }
 
 void add_unreadable_duties(const std::vector<std::string>& known, std::vector<FoundDuty>& duties) {
@@ -74,7 +77,7 @@ Result<std::vector<FoundDuty>> find_host_duties(const std::vector<std::string>& 
   std::vector<std::string> known = ignored;
   for (const ProcessMark& mark : FERRY_TRY(find_process_marks(prefix))) {
     const std::string& reason = known.emplace_back(mark.name.substr(prefix.size()));
-    if (mark.pid != getpid() && std::ranges::count(ignored, reason) == 0)
+    if (mark.pid != getpid() && std::ranges::count(ignored, reason, as_in_mark) == 0)
       duties.push_back({mark.user, reason});
   }
   add_unreadable_duties(known, duties);
