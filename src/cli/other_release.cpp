@@ -40,6 +40,10 @@ bool is_served_by_other_release(const Contact& job, Instant limit) {
          });
 }
 
+bool answers_in_other_release(const Contact& job) {
+  return is_of_other_release(job) && ask_status(job, Clock::now() + timeouts::agent_ping / 2);
+}
+
 bool has_ended_in_other_release(const Contact& job) try {
   const Result<std::string> text = ask_status(job, Clock::now() + timeouts::status_any);
   if (!text) return false;

@@ -263,8 +263,7 @@ bool is_over(const Contact& contact, Instant limit) {
 
 bool job_answers(const std::string& name) {
   const auto [answering, unreachable] = probe(contacts_named(name));
-  const auto is_served = [](const Contact& job) { return is_served_by_other_release(job); };
-  if (std::ranges::any_of(unreachable, is_served)) return true;
+  if (std::ranges::any_of(unreachable, answers_in_other_release)) return true;
   warn_of_unreachable(unreachable);
   return !answering.empty();
 }
