@@ -311,9 +311,10 @@ std::map<NodeId, std::string> find_needs_of_other_jobs(const Contact& own,
     if (reason && !reason->empty()) needs.emplace(shared.own, *reason);
   }
   needs.merge(find_returns(own, absent));
+  limit = std::max(limit, Clock::now() + timeouts::abort_after_timeout / 2);
   for (const NodeId node : nodes) {
-    std::string wait =
-        find_waiting_store(own.credentials.job, std::bind_front(is_same_node, own.nodes[node]));
+    std::string wait = find_waiting_store(own.credentials.job,
+                                          std::bind_front(is_same_node, own.nodes[node]), limit);
     if (!wait.empty()) needs.emplace(node, std::move(wait));
   }
   const auto started_at = [&](const Contact& job, NodeId node) {

@@ -177,10 +177,11 @@ JobState state_of(const JobOnRecord& job) {
   return state_of_job(job.record.job, job.stores);
 }
 
-std::optional<protocol::Serving> ping(const Contact& contact, const std::vector<NodeId>& nodes) {
+std::optional<protocol::Serving> ping(const Contact& contact, const std::vector<NodeId>& nodes,
+                                      Instant limit = never) {
   net::Loop loop;
-  const auto reached =
-      await<Reached>(loop, [&](auto done) { return reach_agent(loop, contact, nodes, done); });
+  const auto reached = await<Reached>(
+      loop, [&](auto done) { return reach_agent(loop, contact, nodes, done, limit); });
   const auto* serving = reached ? std::get_if<protocol::Serving>(&reached->reply) : nullptr;
   return serving != nullptr ? std::optional(*serving) : std::nullopt;
 }
@@ -224,6 +225,13 @@ Result<> complete_record(JobOnRecord& job, const FirstHosts& first) {
     return {};
   job.is_served = state == JobState::ending;  // until then, its own agents refuse
   return ask_nodes(job, state);
+}
+
+bool is_silent(JobId job, Instant limit) {
+  return std::ranges::none_of(agent::read_contacts(), [&](const Contact& contact) {
+    return contact.credentials.job == job &&
+           (is_of_other_release(contact) || ping(contact, contact.all_nodes(), limit));
+  });
 }
 
 bool may_be_only_copy(const StoreEntry& store) {
@@ -290,7 +298,7 @@ std::string find_waiting_store() {
   return "";
 }
 
-std::string find_waiting_store(JobId own, const IsHolder& is_holder) {
+std::string find_waiting_store(JobId own, const IsHolder& is_holder, Instant limit) {
   for (const JobOnRecord& job : read_jobs().jobs) {
     const Record& record = job.record;
     if (record.job == own || record.agents.launcher == protocol::Launcher::stand_in) continue;
@@ -299,8 +307,10 @@ std::string find_waiting_store(JobId own, const IsHolder& is_holder) {
       if (!may_be_only_copy(store) || store.stage == StoreStage::settled ||
           holder == record.nodes.end() || !is_holder(*holder))
         continue;
-      if (state_of(job) == JobState::running) break;
-      return describe_wait(store, record);
+      if (!is_silent(record.job, limit) && state_of(job) == JobState::running) break;
+      return fmt::format("{}. If that copy is lost, add --job {} --gone {}",
+                         describe_wait(store, record), agent::format_job_id(record.job),
+                         store.holder);
     }
   }
   return "";

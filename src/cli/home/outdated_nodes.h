@@ -25,7 +25,7 @@ std::string find_waiting_store();
 // The same for a node of the job `own`. A settled store does not count, since its files have their
 // names on that node, where `own` may have taken them over.
 using IsHolder = std::function<bool(const protocol::NodeSpec&)>;
-std::string find_waiting_store(JobId own, const IsHolder& is_holder);
+std::string find_waiting_store(JobId own, const IsHolder& is_holder, Instant limit);
 
 // An error if a rank of the new job would begin on such a node, or in its place.
 Result<> check_up_to_date(const protocol::JobSpec& spec);
