@@ -127,6 +127,11 @@ void StoreLog::flush() {
     written_.wait_for(lock, *writing_since_ + timeouts::home_record_write - Clock::now());
 }
 
+bool StoreLog::is_written() const {
+  const std::scoped_lock lock(mutex_);
+  return is_record_written_ && backlog_.empty() && !writing_since_;
+}
+
 bool StoreLog::needs_record(const StoreTable& table) const {
   return std::ranges::any_of(table.open(), [this](const StoreEntry& entry) {
     return writer_ == command_writer || writer_ == entry.holder;

@@ -31,6 +31,7 @@ class StoreLog : public std::enable_shared_from_this<StoreLog> {
 
   // Waits until what has been noted is on the disk, unless that disk fails or hangs.
   void flush();
+  bool is_written() const;  // the record, and all that has been noted
 
   template <class Query>
   auto ask(Query query) const {

@@ -16,31 +16,35 @@ using agent::home::directories_of;
 
 namespace {
 
+bool bars_first_nodes(const StoreTable& logged, const StoreEntries& waiting) {
+  const StoreEntries known = logged.owed();
+  return std::ranges::all_of(waiting, [&](const StoreEntry& store) {
+    return std::ranges::any_of(known, [&](const StoreEntry& each) {
+      return each.first_node == store.first_node && outdates_first_node(each);
+    });
+  });
+}
+
 // Whether `ferry recover` and the next `ferry run` will learn that a node waits for its files.
 Result<> check_on_record(const agent::home::Record& record, const StoreEntries& waiting) {
   const auto records = agent::home::read_records(record.job);
   if (std::ranges::none_of(records, [](const auto& each) { return each.has_value(); }))
     FERRY_TRY(agent::home::write_record(record, agent::home::command_writer));
-  const StoreEntries known = FERRY_TRY(agent::home::read_stores(record.job)).owed();
-  for (const StoreEntry& store : waiting) {
-    const auto is_it = [&](const StoreEntry& each) {
-      return each.first_node == store.first_node && outdates_first_node(each);
-    };
-    if (std::ranges::none_of(known, is_it))
-      return agent::home::append_store_log(record.job, agent::home::command_writer, waiting);
-  }
-  return {};
+  const StoreTable logged = FERRY_TRY(agent::home::read_stores(record.job));
+  if (bars_first_nodes(logged, waiting)) return {};
+  return agent::home::append_store_log(record.job, agent::home::command_writer, waiting);
 }
 
 // Tells the user if not.
-bool is_on_record(const protocol::JobSpec& spec, const StoreTable& stores) {
+bool is_on_record(const protocol::JobSpec& spec, const StoreTable& stores,
+                  const StoreTable& written) {
   StoreEntries waiting = stores.owed();
   std::erase_if(waiting, std::not_fn(outdates_first_node));
   if (waiting.empty()) return true;
   const Result<> checked = image::local::in_time([record = agent::home::record_of(spec), waiting] {
     return check_on_record(record, waiting);
   });
-  if (checked) return true;
+  if (checked || bars_first_nodes(written, waiting)) return true;
   std::set<std::pair<std::string, std::string>> pairs;
   for (const StoreEntry& store : waiting) pairs.emplace(store.first_node, store.holder);
   for (const auto& [first_node, holder] : pairs) {
@@ -68,6 +72,7 @@ Homecoming::Homecoming(net::Loop& loop, const protocol::JobSpec& spec,
 }
 
 void Homecoming::note_reports() {
+  if (log_->is_written()) written_.merge(log_->ask(&StoreTable::all));
   log_->describe_job(spec_);
   log_->note(console_.reported_stores());
 }
@@ -95,6 +100,7 @@ int Homecoming::finish(int job_status) {
     });
   }
   const StoreEntries reported = log_->ask(&StoreTable::all);
+  if (log_->is_written()) written_.merge(reported);
   if (reported.empty() && job_status == 0 && !has_predecessor_) return job_status;
   const auto on_record = in_time([job = spec_.id] { return agent::home::read_stores(job); });
   StoreTable stores = on_record.value_or(StoreTable());
@@ -106,7 +112,7 @@ int Homecoming::finish(int job_status) {
         [job = spec_.id, all = stores.all()] { return agent::home::update_records(job, all); });
   });
   if (!updated) log_warning("files: the job's record stays: {}", updated.error().message);
-  verdict.is_complete &= is_on_record(spec_, stores);
+  verdict.is_complete &= is_on_record(spec_, stores, written_);
   return exit_status_after(verdict, job_status);
 }
 

@@ -35,6 +35,7 @@ class Homecoming {
   std::shared_ptr<agent::home::StoreLog> log_;
   Fd mark_;  // for `ferry stop`
   net::Timer record_timer_;
+  agent::home::StoreTable written_;  // what `log_` is known to have put on record
   bool is_interrupted_ = false;
 };
 
