@@ -33,7 +33,9 @@ class Homecoming {
   const Console& console_;
   bool has_predecessor_;  // an earlier launcher, which may have left its record
   std::shared_ptr<agent::home::StoreLog> log_;
+  Fd mark_;  // for `ferry stop`
   net::Timer record_timer_;
+  agent::home::StoreTable written_;  // what `log_` is known to have put on record
   bool is_interrupted_ = false;
 };
 

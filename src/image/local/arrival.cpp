@@ -65,25 +65,6 @@ Result<Plan> receive_plan(Stream& stream) {
   return plan;
 }
 
-// A node that has just booted may mount its disk late, and that would hide the store. The temporary
-// directories are often empty and no mounts.
-Result<> check_not_bare(const RootPlan& root, const AcceptedLosses& accepted) {
-  const std::string& point = root.first_mount;
-  if (root.is_unused || point.empty() || point == "/tmp" || point == "/var/tmp") return {};
-  const WorkingAt working(point);
-  const Fd directory(open(point.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
-  const Mounts mounts = FERRY_TRY(describe_disks()).mounts;
-  if (!directory || real_path_of(point) != point || !is_on_local_disk(point, mounts) ||
-      std::ranges::count(mounts, point, &Mount::point) > 0)
-    return {};
-  const auto names = list_names(directory.get());
-  if (!names || !names->empty()) return {};
-  return accepted.check(Loss::mounts,
-                        "its files are on a disk at {}, where the destination has an empty mount "
-                        "point; mount its disk, or make any file there if it has none",
-                        point);
-}
-
 Result<> check_roots_suit(const Plan& plan) {
   for (const RootPlan& root : plan.roots) {
     const WorkingAt working(root.path);
@@ -102,6 +83,18 @@ Result<> check_roots_suit(const Plan& plan) {
   return {};
 }
 
+// A root is sent on without its aliases, and would hide what is left out of it.
+bool stands_alone(const std::string& root, const Plan& plan) {
+  const auto shows_it = [&](const Alias& alias) {
+    return is_within(alias.original, root) || is_within(alias.path, root);
+  };
+  const auto is_below = [&](const std::string& path) {
+    return path != root && is_within(path, root);
+  };
+  return std::ranges::none_of(plan.aliases, shows_it) &&
+         std::ranges::none_of(plan.left_out, is_below);
+}
+
 }  // namespace
 
 struct Arrival::State {
@@ -111,6 +104,7 @@ struct Arrival::State {
   std::list<NewRoot> roots;           // one for each of the plan's, but for those in `passed_over`
   std::set<std::string> passed_over;  // unused roots that this host cannot store
   std::shared_ptr<PassedOver> for_next_host = std::make_shared<PassedOver>();
+  std::set<std::string> not_for_next_host;  // see stands_alone()
   std::optional<std::vector<Bind>> binds;
   std::vector<Loan> loans;
   std::set<std::string> warnings;
@@ -173,6 +167,8 @@ struct Arrival::State {
   Result<> receive_roots(Stream& stream, const Plan& all) {
     auto next = roots.begin();
     for (const RootPlan& root : all.roots) {
+      if (passed_over.contains(root.path) && !stands_alone(root.path, all))
+        not_for_next_host.insert(root.path);
       FERRY_TRY(passed_over.contains(root.path)
                     ? for_next_host->roots[root.path].receive(stream, root, !plan)
                     : (next++)->receive(stream, root, {all.accepted, warnings}));
@@ -345,9 +341,6 @@ Result<> Arrival::receive(Stream& stream, const OnNewStore& on_new_store) {
   if (state.plan && plan.roots.size() != state.roots.size())
     return fail("the source has changed its roots");
   FERRY_TRY(check_roots_suit(plan));
-  if (!state.plan) {
-    for (const RootPlan& root : plan.roots) FERRY_TRY(check_not_bare(root, plan.accepted));
-  }
   DiskRoom room;
   FERRY_TRY(state.check_room_for(plan, room));
   for (std::size_t index = state.roots.size(); index < plan.roots.size(); ++index)
@@ -414,6 +407,8 @@ Result<> Arrival::activate() {
 std::shared_ptr<Store> Arrival::commit() {
   if (state_->roots.empty()) return nullptr;
   state_->is_committed = true;
+  for (const std::string& path : state_->not_for_next_host)
+    state_->for_next_host->roots.erase(path);
   std::vector<HeldRoot> held;
   for (NewRoot& root : state_->roots) held.push_back(root.hand_over());
   return std::make_shared<Store>(std::move(held), state_->plan->working_directories, state_->empty,
