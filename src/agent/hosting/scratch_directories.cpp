@@ -61,7 +61,7 @@ std::string name_scratch_directory() {
 }
 
 void remove_orphaned_scratch_directories() {
-  const std::string parent = temporary_directory();
+  const std::string& parent = temporary_directory();
   if (image::is_networked(parent)) return;  // locks on other machines may not be visible
   if (!can_trust_names_in(parent)) return;
   std::error_code error;
