@@ -31,7 +31,7 @@ void leave_news(const FindPrefixes& of_other_jobs, const std::string& root,
   std::erase_if(written, [&](const auto& file) {
     return is_directory(&file.second) || !versions.before.contains(file.first);
   });
-  add_news(of_other_jobs, "", root, written);
+  add_news(of_other_jobs, "", root, written, versions.before);
 }
 
 std::optional<Versions> heed_news(const std::string& prefix, const std::string& root,
