@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "agent/home/returns_directory.h"
+#include "agent/home/store_log.h"
 #include "base/log.h"
 #include "base/timeouts/home.h"
 #include "cli/home/recorded_job.h"
@@ -25,18 +26,39 @@ struct JobOnRecord : RecordedJob {
   StoreTable stores;
 };
 
-Result<std::vector<JobOnRecord>> read_jobs() {
+struct JobsOnRecord {
   std::vector<JobOnRecord> jobs;
-  for (const Result<RecordedJob>& job : read_recorded_jobs()) {
-    if (job)
-      jobs.push_back({*job, agent::home::read_stores(job->record.job).value_or(StoreTable())});
-  }
-  return jobs;
+  std::vector<std::string> failures;
+};
+
+// Both ends of a move and the launcher log each store, so one log that fails hides none.
+StoreTable read_sound_logs(JobId job) {
+  StoreTable stores;
+  const auto paths = agent::home::list_files(job, agent::home::store_log_extension);
+  for (const std::string& path : paths.value_or(std::vector<std::string>()))
+    stores.merge(agent::home::read_store_log(path).value_or(StoreEntries()));
+  return stores;
 }
 
-// A record of ferry 0.2 names no first nodes, so any node but the holder may be one.
+JobsOnRecord read_jobs() {
+  JobsOnRecord read;
+  for (const Result<RecordedJob>& job : read_recorded_jobs()) {
+    const Result<StoreTable> stores = job.and_then(
+        [](const RecordedJob& each) { return agent::home::read_stores(each.record.job); });
+    if (!stores) read.failures.push_back(stores.error().message);
+    if (job) read.jobs.push_back({*job, stores ? *stores : read_sound_logs(job->record.job)});
+  }
+  return read;
+}
+
+// A file server that hangs must not hold up a drain.
+Result<JobsOnRecord> read_jobs_in_time() {
+  return image::local::in_time([] { return Result<JobsOnRecord>(read_jobs()); });
+}
+
+// A record of ferry 0.2 names no first nodes, so any node may be one, even the holder.
 bool waits_for(const StoreEntry& store, const Record& record, NodeId node) {
-  if (store.first_node.empty()) return record.nodes[node].name != store.holder;
+  if (store.first_node.empty()) return true;
   return protocol::find_node_or_successor(std::span(&record.nodes[node], 1), store.first_node)
       .has_value();
 }
@@ -87,6 +109,14 @@ Result<> refuse(const std::string& node, const Record& record, const StoreEntry&
       store.stage == StoreStage::settled ? "did not answer" : "did not get its files back");
 }
 
+Result<> refuse_replaced(const std::string& successor, const Record& record,
+                         const StoreEntry& store) {
+  return fail(
+      "{0} was replaced by {1} in job {2}, so its local files may be outdated; `ferry recover "
+      "--job {3}` brings the newer ones to {1}. Start the job there",
+      store.first_node, successor, record.name, agent::format_job_id(record.job));
+}
+
 Result<> check_against(const JobOnRecord& job, const FirstHosts& first) {
   const StoreEntries owed = job.stores.owed();
   for (const NodeId node : nodes_among(first, job.record)) {
@@ -94,6 +124,12 @@ Result<> check_against(const JobOnRecord& job, const FirstHosts& first) {
       if (outdates_first_node(store) && waits_for(store, job.record, node))
         return refuse(job.record.nodes[node].name, job.record, store);
     }
+  }
+  for (const StoreEntry& store : owed) {
+    const auto successor = protocol::find_node_or_successor(job.record.nodes, store.first_node);
+    if (successor && outdates_first_node(store) &&
+        (first.names.contains(store.first_node) || first.ips.contains(store.first_node)))
+      return refuse_replaced(job.record.nodes[*successor].name, job.record, store);
   }
   return {};
 }
@@ -190,6 +226,15 @@ Result<> complete_record(JobOnRecord& job, const FirstHosts& first) {
   return ask_nodes(job, state);
 }
 
+bool may_be_only_copy(const StoreEntry& store) {
+  return !store.is_whole_copy() && store.was_used;
+}
+
+std::string describe_wait(const StoreEntry& store, const Record& record) {
+  return fmt::format("{} has files of job {} that are not at home yet; run `ferry recover`",
+                     store.path, record.name);
+}
+
 }  // namespace
 
 // An agent tells a caller with only a ticket no more than that it serves the job.
@@ -201,7 +246,8 @@ JobState state_of_job(JobId job, const StoreTable& stores) {
       contact = with_key(contact).value_or(contact);
       serving = ping(contact, contact.all_nodes());
     }
-    if (!serving && is_served_by_other_release(contact)) return JobState::running;
+    if (!serving && is_served_by_other_release(contact))
+      return has_ended_in_other_release(contact) ? JobState::ending : JobState::running;
     if (!serving) continue;
     if (serving->has_ended) return JobState::ending;
     return !serving->misses_ranks || do_ranks_run_on_holders(contact, stores) ? JobState::running
@@ -225,32 +271,49 @@ bool has_stranded_store(const StoreTable& stores) {
 
 std::string find_waiting_store() {
   using image::local::in_time;
-  const auto jobs = in_time([] { return read_jobs(); });
+  const auto jobs = read_jobs_in_time();
   if (!jobs) return "";
-  for (const JobOnRecord& job : *jobs) {
+  for (const JobOnRecord& job : jobs->jobs) {
     std::set<std::string> names;
     for (const NodeId node : nodes_on_this_host(job.record.nodes))
       names.insert(job.record.nodes[node].name);
     for (const StoreEntry& store : job.stores.owed()) {
-      if (store.is_whole_copy() || !store.was_used || !names.contains(store.holder)) continue;
+      if (!may_be_only_copy(store) || !names.contains(store.holder)) continue;
       const auto is_absent = [path = store.path] {
         return Result<bool>(image::local::is_absent(path));
       };
       if (in_time(is_absent).value_or(false)) continue;
       if (state_of(job) == JobState::running) break;
-      return fmt::format("{} has files of job {} that are not at home yet; run `ferry recover`",
-                         store.path, job.record.name);
+      return describe_wait(store, job.record);
     }
   }
   return "";
 }
 
-// A file server that hangs must not cost the job.
+std::string find_waiting_store(JobId own, const IsHolder& is_holder) {
+  for (const JobOnRecord& job : read_jobs().jobs) {
+    const Record& record = job.record;
+    if (record.job == own || record.agents.launcher == protocol::Launcher::stand_in) continue;
+    for (const StoreEntry& store : job.stores.owed()) {
+      const auto holder = std::ranges::find(record.nodes, store.holder, &protocol::NodeSpec::name);
+      if (!may_be_only_copy(store) || store.stage == StoreStage::settled ||
+          holder == record.nodes.end() || !is_holder(*holder))
+        continue;
+      if (state_of(job) == JobState::running) break;
+      return describe_wait(store, record);
+    }
+  }
+  return "";
+}
+
+// It waits for a file server that stalls, as the launch must anyway to write the job's contact.
 Result<> check_up_to_date(const protocol::JobSpec& spec) {
-  auto jobs = image::local::in_time([] { return read_jobs(); });
-  if (!jobs || jobs->empty()) return {};
+  JobsOnRecord read = read_jobs();
+  for (const std::string& failure : read.failures)
+    say("an earlier job may have left outdated files: {}", failure);
+  if (read.jobs.empty()) return {};
   const FirstHosts first = find_first_hosts(spec);
-  for (JobOnRecord& job : *jobs) {
+  for (JobOnRecord& job : read.jobs) {
     if (const Result<> asked = complete_record(job, first); !asked)
       say("job {} may have left outdated files: {}", job.record.name, asked.error().message);
     Result<> checked = check_against(job, first);

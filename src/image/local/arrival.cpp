@@ -17,6 +17,7 @@
 #include "image/local/loans.h"
 #include "image/local/new_root.h"
 #include "image/local/outside_roots.h"
+#include "image/local/passed_over.h"
 #include "image/local/paths.h"
 #include "image/local/root_links.h"
 #include "image/local/table_room.h"
@@ -64,6 +65,25 @@ Result<Plan> receive_plan(Stream& stream) {
   return plan;
 }
 
+// A node that has just booted may mount its disk late, and that would hide the store. The temporary
+// directories are often empty and no mounts.
+Result<> check_not_bare(const RootPlan& root, const AcceptedLosses& accepted) {
+  const std::string& point = root.first_mount;
+  if (root.is_unused || point.empty() || point == "/tmp" || point == "/var/tmp") return {};
+  const WorkingAt working(point);
+  const Fd directory(open(point.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+  const Mounts mounts = FERRY_TRY(describe_disks()).mounts;
+  if (!directory || real_path_of(point) != point || !is_on_local_disk(point, mounts) ||
+      std::ranges::count(mounts, point, &Mount::point) > 0)
+    return {};
+  const auto names = list_names(directory.get());
+  if (!names || !names->empty()) return {};
+  return accepted.check(Loss::mounts,
+                        "its files are on a disk at {}, where the destination has an empty mount "
+                        "point; mount its disk, or make any file there if it has none",
+                        point);
+}
+
 Result<> check_roots_suit(const Plan& plan) {
   for (const RootPlan& root : plan.roots) {
     const WorkingAt working(root.path);
@@ -82,19 +102,6 @@ Result<> check_roots_suit(const Plan& plan) {
   return {};
 }
 
-Result<> discard_pass(Stream& stream, const RootPlan& root, bool is_first) {
-  if (!root.is_unused)
-    return fail_transient("it has begun to use {}, which the destination cannot write", root.path);
-  Bytes buffer;
-  for (int files = is_first && root.generation > 1 ? 2 : 0; files > 0;)
-    files -= FERRY_TRY(receive_block(stream, buffer)).empty() ? 1 : 0;
-  while (!FERRY_TRY(receive_message<step::Batch>(stream)).empty()) {
-  }
-  while (!FERRY_TRY(receive_message<LedgerBatch>(stream)).empty()) {
-  }
-  return {};
-}
-
 }  // namespace
 
 struct Arrival::State {
@@ -103,6 +110,7 @@ struct Arrival::State {
   std::optional<Plan> plan;           // of the last pass
   std::list<NewRoot> roots;           // one for each of the plan's, but for those in `passed_over`
   std::set<std::string> passed_over;  // unused roots that this host cannot store
+  std::shared_ptr<PassedOver> for_next_host = std::make_shared<PassedOver>();
   std::optional<std::vector<Bind>> binds;
   std::vector<Loan> loans;
   std::set<std::string> warnings;
@@ -166,7 +174,7 @@ struct Arrival::State {
     auto next = roots.begin();
     for (const RootPlan& root : all.roots) {
       FERRY_TRY(passed_over.contains(root.path)
-                    ? discard_pass(stream, root, !plan)
+                    ? for_next_host->roots[root.path].receive(stream, root, !plan)
                     : (next++)->receive(stream, root, {all.accepted, warnings}));
     }
     return {};
@@ -291,7 +299,16 @@ struct Arrival::State {
       const WorkingAt working(root.stored().record.root);
       std::ranges::move(FERRY_TRY(prepare_loans(root.stored(), *binds, inputs, mounts)),
                         std::back_inserter(loans));
+      root.stored().first_inputs = plan->first_inputs;
     }
+    // A store on a disk still leads to its annexes after a reboot.
+    const auto lasting = std::ranges::min_element(roots, {}, [&](NewRoot& root) {
+      const Record& record = root.stored().record;
+      return std::pair(type_at(record.root, mounts) == "tmpfs", record.was_unused);
+    });
+    if (lasting == roots.end()) return {};
+    std::ranges::move(FERRY_TRY(prepare_outside_loans(lasting->stored(), *binds, loans, mounts)),
+                      std::back_inserter(loans));
     return {};
   }
 
@@ -328,6 +345,9 @@ Result<> Arrival::receive(Stream& stream, const OnNewStore& on_new_store) {
   if (state.plan && plan.roots.size() != state.roots.size())
     return fail("the source has changed its roots");
   FERRY_TRY(check_roots_suit(plan));
+  if (!state.plan) {
+    for (const RootPlan& root : plan.roots) FERRY_TRY(check_not_bare(root, plan.accepted));
+  }
   DiskRoom room;
   FERRY_TRY(state.check_room_for(plan, room));
   for (std::size_t index = state.roots.size(); index < plan.roots.size(); ++index)
@@ -396,7 +416,8 @@ std::shared_ptr<Store> Arrival::commit() {
   state_->is_committed = true;
   std::vector<HeldRoot> held;
   for (NewRoot& root : state_->roots) held.push_back(root.hand_over());
-  return std::make_shared<Store>(std::move(held), state_->plan->working_directories, state_->empty);
+  return std::make_shared<Store>(std::move(held), state_->plan->working_directories, state_->empty,
+                                 state_->for_next_host);
 }
 
 }  // namespace ferry::image::local

@@ -99,7 +99,7 @@ void Member::take_reply(const Reply& reply) {
   parent.acknowledged = std::min(reply.received, state_.table.sequence());
 
   if (reply.history.after <= parent.history_received) {
-    state_.table.take_history(reply.history, state_.now);
+    state_.table.take_history(parent.node, reply.history, state_.now);
     parent.history_received = std::max(parent.history_received, reply.history.through);
   }
   for (const Identity agent : reply.root_broadcast.replaced)
@@ -113,8 +113,10 @@ void Member::take_reply(const Reply& reply) {
     state_.is_stop_unconfirmed = false;
     state_.news_for_parent |= state_.is_launcher() && reply.facts.ending->is_final;
     const bool is_ordered = state_.facts.ending->is_ordered;
+    const bool has_missed_ranks = state_.facts.ending->has_missed_ranks;
     state_.facts.ending = reply.facts.ending;  // if there are several endings, the root's counts
     state_.facts.ending->is_ordered |= is_ordered;
+    state_.facts.ending->has_missed_ranks &= has_missed_ranks;
   }
   RootBroadcast root_broadcast = reply.root_broadcast;
   root_broadcast.path.push_back(state_.self.node);

@@ -126,9 +126,9 @@ bool JobMonitor::has_lost_rank_to_death() const {
     const NodeTable::Row* row = table_.find({node, *host});
     const auto known_at = row != nullptr ? table_.last_known(*row) : std::nullopt;
     if (!known_at || *known_at + timing_.brief_loss <= since) return false;
-    return died_in_sight(node, since) || !any_node(spec_, [&](NodeId other) {
-             return may_have_taken_ranks(other, counted.first.since);
-           });
+    if (!table_.may_be_outdated(*row) && died_in_sight(node, since)) return true;
+    return !any_node(
+        spec_, [&](NodeId other) { return may_have_taken_ranks(other, counted.first.since); });
   });
 }
 
@@ -177,6 +177,20 @@ bool JobMonitor::saw_a_host_die() const {
 bool JobMonitor::knows_a_dead_host() const {
   return std::ranges::any_of(rank_table_.absences(), [this](const auto& counted) {
     return is_host_dead(counted.first.node, counted.first.host);
+  });
+}
+
+bool JobMonitor::were_hosts_silent_first() const {
+  return std::ranges::all_of(rank_table_.absences(), [this](const auto& counted) {
+    return departures_.first_sign_for(counted.first.node) >= counted.first.since + timing_.silence;
+  });
+}
+
+bool JobMonitor::has_done_its_part() const {
+  return std::ranges::all_of(table_.rows(), [](const auto& entry) {
+    const Record& record = entry.second.record;
+    return !record.in_touch || (!record.owes_output && record.report.moves.empty() &&
+                                std::ranges::all_of(record.report.ranks, &RankReport::exited));
   });
 }
 

@@ -3,10 +3,7 @@
 #include <tuple>
 
 namespace ferry::protocol::tree {
-namespace {
 
-// A party that has not heard the result of the vote does not count as the rank's host: the job may
-// be running without that party.
 bool surely_hosts(const NodeReport& report) {
   const auto has_won = [&](const MoveReport& move) {
     return move.destination == report.node && move.phase > MovePhase::commit;
@@ -19,8 +16,6 @@ bool surely_hosts(const NodeReport& report) {
   };
   return std::ranges::any_of(report.ranks, is_sure) || std::ranges::any_of(report.moves, has_won);
 }
-
-}  // namespace
 
 bool NodeTable::take(NodeId voucher, const Changes& changes, Instant now) {
   bool touch_changed = false;
@@ -37,7 +32,8 @@ bool NodeTable::withdraw(NodeId voucher, Instant now) {
   return touch_changed;
 }
 
-void NodeTable::take_history(const Changes& history, Instant now) {
+void NodeTable::take_history(NodeId parent, const Changes& history, Instant now) {
+  replica_of_ = history.through > 0 ? std::optional(parent) : std::nullopt;
   if (history.through > 0) copied_at_ = now;
   for (const Record& record : history.records) {
     Row& row = learn(record, now);
