@@ -1,7 +1,9 @@
 #include "agent/home/inbox.h"
 
 #include "agent/hold_point.h"
+#include "agent/home/real_path_users.h"
 #include "agent/home/returns_directory.h"
+#include "agent/home/store_log.h"
 #include "agent/home/traces.h"
 #include "image/local/in_time.h"
 #include "image/local/paths.h"
@@ -52,7 +54,22 @@ void add_notes(const std::string& root, const Plan& plan, Summary& summary) {
   summary.unproven_roots.push_back(root);
 }
 
-Inbox::Address with_news(Inbox::Address address) {
+// Those that this node holds for other first nodes, by its own logs.
+StoreEntries stores_for_others(std::optional<JobId> job, const std::string& self) {
+  const auto logged = image::local::in_time([job, self]() -> Result<StoreEntries> {
+    StoreTable table;
+    for (const std::string& path : FERRY_TRY(list_files(job, '.' + self + store_log_extension)))
+      table.merge(read_store_log(path).value_or(StoreEntries()));
+    return table.open();
+  });
+  StoreEntries stores = logged.value_or(StoreEntries());
+  std::erase_if(stores, [&](const StoreEntry& store) {
+    return store.holder != self || store.first_node == self;
+  });
+  return stores;
+}
+
+Inbox::Address with_surroundings(Inbox::Address address, const std::string& self) {
   constexpr const char* subject = ".news";
   address.news_prefix = record_path(address.job, address.first_node, subject);
   address.find_others_news_prefixes = [own = address.job, node = address.first_node] {
@@ -62,6 +79,21 @@ Inbox::Address with_news(Inbox::Address address) {
       if (job != own) prefixes.push_back(record_path(job, node, subject));
     }
     return prefixes;
+  };
+  address.output_prefix = record_path(address.job, self, ".output");
+  address.holds_others_files = [job = address.job, self] {
+    return !stores_for_others(job, self).empty();
+  };
+  address.clashes_with_running_job = [job = address.job](const auto& root, const auto& files) {
+    return clashes_with_running_job(root, files, job);
+  };
+  address.settled_prefix = record_path(address.job, self, ".settled");
+  address.find_others_settled_prefixes = [own = address.job, self] {
+    std::set<std::string> prefixes;
+    for (const StoreEntry& store : stores_for_others({}, self)) {
+      if (store.job != own) prefixes.insert(record_path(store.job, self, ".settled"));
+    }
+    return std::vector(prefixes.begin(), prefixes.end());
   };
   return address;
 }
@@ -98,14 +130,16 @@ void Inbox::run(Work work, OnDone done) {
                });
 }
 
-void Inbox::receive(Address address, std::shared_ptr<Stream> stream, OnDone done) {
-  run([address = with_news(std::move(address)), stream = std::move(stream)](
+void Inbox::receive(const std::string& self, Address address, std::shared_ptr<Stream> stream,
+                    OnDone done) {
+  run([address = with_surroundings(std::move(address), self), stream = std::move(stream)](
           auto& recipient) { return recipient.receive(address, *stream).map(summarize); },
       std::move(done));
 }
 
-void Inbox::take(Address address, std::shared_ptr<const image::home::Parcel> parcel, OnDone done) {
-  run([address = with_news(std::move(address)), parcel = std::move(parcel)](
+void Inbox::take(const std::string& self, Address address,
+                 std::shared_ptr<const image::home::Parcel> parcel, OnDone done) {
+  run([address = with_surroundings(std::move(address), self), parcel = std::move(parcel)](
           auto& recipient) { return recipient.take(address, *parcel).map(summarize); },
       std::move(done));
 }

@@ -20,14 +20,6 @@ using image::home::Parcel;
 using image::home::Site;
 using Kind = Outcome::Kind;
 
-// Whether a file was written during the job, before the group left. A failed disk may have an older
-// version of it.
-bool left_with_output(const image::home::SurveyedRoot& root) {
-  return std::ranges::any_of(root.versions.before, [&](const auto& entry) {
-    return !S_ISDIR(entry.second.mode) && entry.second.changed >= root.stored.record.started;
-  });
-}
-
 // A root whose disk at home has failed waits as for a silent node. It gets no mark, since its files
 // have no names here.
 void hold_back(const std::string& root, StoreLog& log, std::vector<local::StoredRoot>& roots,
@@ -169,6 +161,7 @@ void Outbox::begin_round() {
   items_.remove_if([](const Item& item) {
     return !item.store && !item.outcome.is_done() && item.outcome.kind != Kind::lost;
   });
+  reopen_kept_stores();
   Search search{round.self, round.gather, {}, round.searches};
   std::ranges::move(entries(round.gather.job), std::back_inserter(search.gather.stores));
   for (Item& item : items_) {
@@ -184,6 +177,25 @@ void Outbox::begin_round() {
                  for (const SightedStore& sighted : findings->stores) take_in(sighted);
                  queue_items();
                });
+}
+
+// A receipt says nothing of what has happened to the first node since. So a later command's first
+// question looks for the stores that have stayed, as it would with a new agent.
+void Outbox::reopen_kept_stores() {
+  const Round& round = rounds_.front();
+  const Gather& gather = round.gather;
+  if (!gather.first_nodes.empty()) return;
+  for (Item& item : items_) {
+    const Outcome& outcome = item.outcome;
+    if (item.store || !outcome.is_done() || !gather.covers(outcome.job)) continue;
+    if (gather.is_gone(outcome.first_node) || round.authority.credentials.job != outcome.job)
+      item.roots.clear();
+  }
+  items_.remove_if([&](const Item& item) {
+    const Outcome& outcome = item.outcome;
+    return item.roots.empty() && outcome.is_done() && gather.covers(outcome.job) &&
+           gather.is_gone(outcome.first_node) && outcome.summary.conflict_count == 0;
+  });
 }
 
 void Outbox::take_in(const SightedStore& sighted) {
@@ -227,11 +239,25 @@ StoreStep Outbox::step_for(const Item& item, Sighting sighting) const {
   return step_for(item.entry(), sighting);
 }
 
+// For a later command the store is delivered again, which shows whether the conflict still stands.
+bool Outbox::can_report_conflict(const Item& item) const {
+  const Round& round = rounds_.front();
+  return item.unheard && item.parcel && round.looks_up &&
+         round.authority.credentials.job == item.outcome.job &&
+         !round.gather.is_gone(item.outcome.first_node);
+}
+
 void Outbox::queue_items() {
   for (Item& item : items_) {
     if (!item.store || !rounds_.front().gather.covers(item.outcome.job)) continue;
-    if (step_for(item) == StoreStep::remove || first_node_of(item)) queue_.push_back(&item);
+    if (step_for(item) == StoreStep::remove || first_node_of(item) || can_report_conflict(item))
+      queue_.push_back(&item);
   }
+  // A kept copy only adds files, so the latest job's must come first.
+  std::ranges::stable_sort(queue_, std::greater(), [](const Item* item) {
+    return item->entry().stage == StoreStage::kept ? item->roots.front().record.started
+                                                   : Duration::max();
+  });
   unreached_.clear();
   take_next();
 }
@@ -249,6 +275,9 @@ void Outbox::take_next() {
     Item& item = *queue_.front();
     queue_.pop_front();
     if (step_for(item) == StoreStep::remove) return remove(item);
+    if (can_report_conflict(item))
+      return conclude(item, Kind::returned, Receipt::lasting, item.unheard.value_or(Summary()));
+    item.unheard.reset();
     item.parcel ? verify(item) : survey(item);
   });
 }
@@ -334,8 +363,8 @@ void Outbox::deliver_if_needed(Item& item, const Result<Summary>& answer) {
   deliver(item);
 }
 
-// A node that is up but cannot be reached has nothing outdated if the group has changed nothing. It
-// may have lost its own copies, so the group's are kept as if it were gone.
+// A node that is up but cannot be reached is not known to have outdated files if the group has
+// changed nothing. It may have lost its own copies, so it counts as silent.
 void Outbox::deliver(Item& item) {
   if (item.parcel->empty()) return conclude(item, Kind::returned, Receipt::lasting, Summary{});
   if (item.entry().stage == StoreStage::kept)
@@ -352,7 +381,7 @@ void Outbox::deliver(Item& item) {
   if (!is_here && to.state == FirstNode::State::no_agent && has_changes)
     return keep(item, Kind::waiting, "the node is up, but has no agent: " + to.reason);
   if (is_here) return take_here(item, to.name, Kind::returned, Receipt::lasting);
-  const bool is_interim = to.state == FirstNode::State::silent &&
+  const bool is_interim = to.state != FirstNode::State::gone &&
                           (has_changes || std::ranges::any_of(*item.parcel, left_with_output));
   settle(item, to.name, is_interim ? Receipt::interim : Receipt::lasting);
 }
@@ -360,7 +389,9 @@ void Outbox::deliver(Item& item) {
 void Outbox::settle(Item& item, const std::string& first_node, Receipt receipt) {
   worker().run(
       [parcel = item.parcel, job = item.outcome.job]() -> Result<bool> {
-        return !parcel->front().is_settled && clashes_with_running_job(*parcel, job);
+        return !parcel->front().is_settled && std::ranges::any_of(*parcel, [job](const auto& root) {
+          return clashes_with_running_job(root.stored.record.root, root.versions.after, job);
+        });
       },
       [this, &item, first_node, receipt](const Result<bool>& clashes) {
         if (!clashes) return keep(item, Kind::failed, clashes.error().message);
@@ -386,7 +417,8 @@ void Outbox::take_here(Item& item, const std::string& first_node, Kind kind, Rec
   const Round& round = rounds_.front();
   const image::home::Tenure foreign{.site = Site::foreign,
                                     .is_heir = round.gather.is_heir(round.self)};
-  inbox_.take({job, first_node, kind == Kind::returned ? tenure_of_(job) : foreign,
+  inbox_.take(round.self,
+              {job, first_node, kind == Kind::returned ? tenure_of_(job) : foreign,
                history_prefix({job, item.is_only_copy}, round.self)},
               item.parcel, std::bind_front(&Outbox::conclude, this, std::ref(item), kind, receipt));
 }
@@ -437,8 +469,10 @@ void Outbox::conclude(Item& item, Kind kind, Receipt receipt, const Result<Summa
   const Round& round = rounds_.front();
   if (!round.gather.record_trouble.empty())
     return keep(item, Kind::failed, round.gather.record_trouble);
-  if (summary->has_other_in_place && round.is_abandoned && round.is_abandoned())
+  if (summary->has_other_in_place && (!round.is_abandoned || round.is_abandoned())) {
+    if (!round.looks_up) item.unheard = *summary;
     return keep(item, Kind::failed, "no command has heard of a conflict");
+  }
   log_info("files: those of {} have their real names {}: {} written, {} removed, {} in conflict",
            item.outcome.first_node, kind == Kind::settled ? "here" : "there", summary->written,
            summary->removed, summary->conflict_count);

@@ -6,22 +6,32 @@
 #include "image/local/paths.h"
 
 namespace ferry::image::home {
+namespace {
+
+void add_news(const FindPrefixes& of_other_jobs, const std::string& first_node,
+              const std::string& root, const FileStates& written, const FileStates& before = {}) {
+  if (written.empty()) return;
+  for (const std::string& prefix : of_other_jobs()) {
+    const std::string path = history_path(prefix, first_node, root);
+    History news{.written = written};
+    for (const auto& [name, state] : written) {
+      if (before.contains(name)) news.named[name] = before.at(name);
+    }
+    History earlier = load_history(path);
+    news.written.merge(earlier.written);
+    news.named.merge(earlier.named);
+    save_history(path, news);
+  }
+}
+
+}  // namespace
 
 void leave_news(const FindPrefixes& of_other_jobs, const std::string& root,
                 const Versions& versions, FileStates written) {
   std::erase_if(written, [&](const auto& file) {
     return is_directory(&file.second) || !versions.before.contains(file.first);
   });
-  if (written.empty()) return;
-  for (const std::string& prefix : of_other_jobs()) {
-    const std::string path = history_path(prefix, "", root);
-    History news{.written = written};
-    for (const auto& [name, state] : written) news.named[name] = versions.before.at(name);
-    History earlier = load_history(path);
-    news.written.merge(earlier.written);
-    news.named.merge(earlier.named);
-    save_history(path, news);
-  }
+  add_news(of_other_jobs, "", root, written);
 }
 
 std::optional<Versions> heed_news(const std::string& prefix, const std::string& root,
@@ -42,6 +52,18 @@ std::optional<Versions> heed_news(const std::string& prefix, const std::string& 
     rest->after.erase(path);
   }
   return rest;
+}
+
+void note_settled(const FindPrefixes& of_other_jobs, const local::Record& record,
+                  FileStates named) {
+  std::erase_if(named, [](const auto& file) { return is_directory(&file.second); });
+  add_news(of_other_jobs, record.home_node, record.root, named);
+}
+
+FileStates output_of_earlier_jobs(const std::string& prefix, const local::Record& record) {
+  FileStates named = load_history(history_path(prefix, record.home_node, record.root)).written;
+  std::erase_if(named, [&](const auto& file) { return file.second.modified >= record.started; });
+  return named;
 }
 
 }  // namespace ferry::image::home
