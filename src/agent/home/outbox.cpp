@@ -185,6 +185,9 @@ void Outbox::reopen_kept_stores() {
   const Round& round = rounds_.front();
   const Gather& gather = round.gather;
   if (!gather.first_nodes.empty()) return;
+  items_.remove_if([&](const Item& item) {  // the silent node may be back
+    return item.outcome.keeps_store && gather.covers(item.outcome.job);
+  });
   for (Item& item : items_) {
     const Outcome& outcome = item.outcome;
     if (item.store || !outcome.is_done() || !gather.covers(outcome.job)) continue;
