@@ -156,6 +156,12 @@ Result<Gathering::Reports> gather_from_all(const CallSetting& setting, StoreTabl
                                            const std::set<std::string>& must_answer) {
   std::vector<NodeId> nodes(setting.spec.node_count());
   std::iota(nodes.begin(), nodes.end(), 0);
+  return gather_from(nodes, setting, stores, must_answer);
+}
+
+Result<Gathering::Reports> gather_from(const std::vector<NodeId>& nodes, const CallSetting& setting,
+                                       StoreTable& stores,
+                                       const std::set<std::string>& must_answer) {
   net::Loop loop;
   return await<Gathering::Reports>(loop, [&](auto done) {
     return std::make_shared<Gathering>(loop, setting, stores, nodes, must_answer, done);

@@ -45,7 +45,10 @@ class Gathering {
   net::Timer next_step_;
 };
 
-// Runs one for all nodes of the setting, on a loop of its own.
+// These run one on a loop of its own.
+Result<Gathering::Reports> gather_from(const std::vector<NodeId>& nodes, const CallSetting& setting,
+                                       protocol::home::StoreTable& stores,
+                                       const std::set<std::string>& must_answer);
 Result<Gathering::Reports> gather_from_all(const CallSetting& setting,
                                            protocol::home::StoreTable& stores,
                                            const std::set<std::string>& must_answer);
