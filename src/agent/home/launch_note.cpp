@@ -49,11 +49,12 @@ void remove_launch_note(JobId job) {
   unlink(path_of(job).c_str());
 }
 
-void strike_from_launch_note(JobId job, const std::vector<NodeId>& nodes) {
+bool strike_from_launch_note(JobId job, const std::vector<NodeId>& nodes) {
   const Result<Fd> file = open_file(path_of(job), O_RDWR | O_NONBLOCK);
-  if (!file) return;
+  if (!file) return false;
   for (const NodeId node : nodes) std::ignore = pwrite(file->get(), &struck, 1, node);
   if (read_to_end(file->get()).map(is_all_struck) == true) remove_launch_note(job);
+  return true;
 }
 
 // The clients of a file server may each have missed another's byte, and so have left the note.

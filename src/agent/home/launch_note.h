@@ -16,8 +16,9 @@ bool needs_launch_note(const protocol::JobSpec& spec);  // whether its files can
 Result<> write_launch_note(const protocol::JobSpec& spec);
 void remove_launch_note(JobId job);
 
-// These nodes write their logs here, or have told a command what is in them.
-void strike_from_launch_note(JobId job, const std::vector<NodeId>& nodes);
+// These nodes write their logs here, or have told a command what is in them. Returns whether this
+// host had the note.
+bool strike_from_launch_note(JobId job, const std::vector<NodeId>& nodes);
 
 std::vector<LaunchNote> read_launch_notes();
 

@@ -436,6 +436,11 @@ void Outbox::ship(Item& item, const FirstNode& to, const std::string& gone_node)
   const bool is_retry = item.outcome.kind == Kind::failed || item.was_left;
   Bring bring{item.outcome.job, item.is_only_copy, gone_node, {}, !rounds_.front().looks_up};
   bring.is_for_heir = !gone_node.empty() && rounds_.front().gather.is_heir(to.name);
+  const bool is_whole =
+      !item.was_left && item.roots.size() == item.store->roots().size() &&
+      std::ranges::all_of(*item.parcel, [](const auto& root) { return root.lost_file.empty(); });
+  if (is_whole && gone_node.empty() && !item.is_at_risk)
+    bring.ranks = copy_of(*item.log, *item.store).ranks;
   shipment_.emplace(loop_, worker(), rounds_.front().authority, to, bring, item.parcel,
                     is_retry ? net::Packets::small : net::Packets::usual,
                     [this, &item, kind, name = to.name](const Result<Summary>& summary) {

@@ -28,6 +28,24 @@ void note_use(StoreLog& log, const image::local::Store& store) {
   }
 }
 
+// A command may get only this node's log, which must then wait for no copy of these ranks. The
+// entries of the stores themselves stay the holder's to close.
+void note_receipt(StoreLog& log, const std::vector<protocol::home::RankEpoch>& ranks,
+                  const Summary& summary) {
+  if (summary.conflict_count > 0 || summary.needs_store || summary.is_at_risk ||
+      !summary.unproven_roots.empty())
+    return;
+  const auto is_back = [&](const auto& user) {
+    return std::ranges::any_of(ranks, [&](const auto& back) {
+      return back.rank == user.rank && back.epoch >= user.epoch;
+    });
+  };
+  for (const StoreEntry& copy : log.ask(&StoreTable::owed)) {
+    if (!copy.ranks.empty() && std::ranges::all_of(copy.ranks, is_back))
+      log.note({at_stage(copy, StoreStage::given_up)});
+  }
+}
+
 }  // namespace
 
 Service::Service(net::Loop& loop, net::Task on_change)
@@ -61,8 +79,11 @@ void Service::begin_job(const protocol::JobSpec& spec, NodeId self, const Author
       std::ignore = catching([&] { return image::local::find_stores(scope); });
     });
   }
-  if (from_launch && needs_launch_note(spec))
-    net::Worker(loop_).run([id = spec.id, self] { strike_from_launch_note(id, {self}); });
+  if (from_launch && needs_launch_note(spec)) {
+    net::Worker(loop_).run([id = spec.id, self, has_own_records = job.has_own_records] {
+      *has_own_records = !strike_from_launch_note(id, {self});
+    });
+  }
   note_nodes(spec);
 }
 
@@ -233,8 +254,11 @@ void Service::offer_stream(std::uint64_t ticket, std::unique_ptr<Stream>& stream
 }
 
 Inbox::OnDone Service::answer_to(const CallerPointer& caller) {
-  return [this, job = caller->brought.job, weak = std::weak_ptr(caller)](Result<Summary> summary) {
+  return [this, job = caller->brought.job, ranks = caller->brought.ranks,
+          weak = std::weak_ptr(caller)](Result<Summary> summary) {
     if (summary && knows(job)) summary->is_at_risk = jobs_.at(job).is_at_risk;
+    if (summary && knows(job) && *jobs_.at(job).has_own_records)
+      note_receipt(*jobs_.at(job).log, ranks, *summary);
     if (const CallerPointer sender = weak.lock())
       sender->line->send(summary ? Message(Applied{*summary}) : Refused{summary.error().message});
     on_change_();

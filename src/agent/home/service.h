@@ -2,6 +2,8 @@
 // process and not to a job, since its work begins when the job ends, or in an agent that has none.
 #pragma once
 
+#include <atomic>
+
 #include "agent/home/outbox.h"
 
 namespace ferry::agent::home {
@@ -68,6 +70,8 @@ class Service {
     bool is_brought_back = false;  // its stores are in the outbox
     bool was_asked = false;        // about them
     std::shared_ptr<StoreLog> log;
+    // The launcher's host has another $FERRY_HOME. A worker sets this.
+    std::shared_ptr<std::atomic<bool>> has_own_records = std::make_shared<std::atomic<bool>>();
     net::Timer use_check;
     net::Timer expiry;
   };

@@ -11,6 +11,7 @@
 #include "cli/other_release.h"
 #include "image/local/in_time.h"
 #include "image/local/left_stores.h"
+#include "net/callee_state.h"
 #include "net/name_cache.h"
 #include "net/socket.h"
 #include "protocol/home/store_life.h"
@@ -152,13 +153,18 @@ Result<> check_gone_nodes(const JobOnRecord& job, const protocol::AgentOptions& 
   return {};
 }
 
-// Its kernel takes the call, and it does not answer.
-bool is_stopped(const Contact& contact, NodeId node) {
+Result<Fd> connect_to_agent(const Contact& contact, NodeId node) {
   net::Loop loop;
-  const Result<Fd> socket = await<Fd>(loop, [&](auto done) {
+  return await<Fd>(loop, [&](auto done) {
     return net::connect_to(loop, contact.nodes[node].address, timeouts::home_dial, done);
   });
+}
+
+// Its kernel takes the call, and it does not answer.
+bool is_stopped(const Contact& contact, NodeId node) {
+  const Result<Fd> socket = connect_to_agent(contact, node);
   if (!socket) return false;
+  net::Loop loop;
   const auto reached =
       await<Reached>(loop, [&](auto done) { return reach_agent(loop, contact, {node}, done); });
   return !reached && reached.error().error_number == ETIMEDOUT;
@@ -216,21 +222,64 @@ Result<Gathering::Reports> ask_first_nodes_first(const CallSetting& setting, Job
 }
 
 // The stores stay where they are, since the new job's input may have been staged already.
-Result<> ask_nodes(JobOnRecord& job, JobState state) {
-  const Record& record = job.record;
-  const Gather question{.job = record.job, .directories = record.directories};
+Result<CallSetting> plan_mere_question(const JobOnRecord& job) {
+  const Gather question{.job = job.record.job, .directories = job.record.directories};
   CallSetting setting = FERRY_TRY(plan_calls(job, {}, question));
   setting.only_asks = true;
-  Gathering::Reports reports = FERRY_TRY(ask_first_nodes_first(setting, job));
+  return setting;
+}
+
+void say_losses(Gathering::Reports reports) {
   for (HolderReport& report : reports) {  // a holder tells of a loss only once
     report.failure.reset();
     std::erase_if(report.outcomes,
                   [](const Outcome& each) { return each.kind != Outcome::Kind::lost; });
   }
   for (const std::string& line : judge(reports, {}, Detail::surprises).lines) say("{}", line);
+}
+
+Result<> ask_nodes(JobOnRecord& job, JobState state) {
+  const Record& record = job.record;
+  const CallSetting setting = FERRY_TRY(plan_mere_question(job));
+  const Gathering::Reports reports = FERRY_TRY(ask_first_nodes_first(setting, job));
+  say_losses(reports);
   if (state != JobState::over) return {};
   FERRY_TRY(agent::home::update_records(record.job, job.stores.all()));
   return note_answers(record, still_unheard(job, reports), job.stores);
+}
+
+// The job has left its contact, and nothing listens at its ports on these nodes.
+bool have_lost_agents(JobId job, const std::vector<NodeId>& nodes) {
+  return std::ranges::any_of(agent::read_contacts(), [&](const Contact& contact) {
+    const auto is_closed = [&](NodeId node) {
+      const Result<Fd> socket = connect_to_agent(contact, node);
+      return !socket && net::is_refusal(socket.error());
+    };
+    return contact.credentials.job == job && std::ranges::max(nodes) < contact.nodes.size() &&
+           std::ranges::all_of(nodes, is_closed);
+  });
+}
+
+// A receipt in the log of one of these first nodes shows that the job has ended. Otherwise only a
+// call to each other node does, which waits for those that are off. Returns whether all is known.
+Result<bool> ask_for_receipts(JobOnRecord& job, const std::vector<NodeId>& nodes) {
+  std::vector<NodeId> asked;
+  std::vector<NodeId> unheard;
+  for (const NodeId node : job.unheard.value_or(std::vector<NodeId>()))
+    (std::ranges::count(nodes, node) > 0 ? asked : unheard).push_back(node);
+  if (asked.empty() || !job.stores.open().empty() || !have_lost_agents(job.record.job, asked))
+    return false;
+  const CallSetting setting = FERRY_TRY(plan_mere_question(job));
+  const Gathering::Reports reports = FERRY_TRY(gather_from(asked, setting, job.stores, {}));
+  say_losses(reports);
+  const auto is_receipt = [](const StoreEntry& entry) {
+    return entry.is_whole_copy() && entry.stage == StoreStage::given_up;
+  };
+  if (!std::ranges::all_of(reports, &HolderReport::has_answered) || !job.stores.open().empty() ||
+      std::ranges::none_of(job.stores.all(), is_receipt))
+    return false;
+  FERRY_TRY(note_answers(job.record, unheard, job.stores));
+  return true;
 }
 
 // For a job that has ended with no launcher, on nodes that have their own $FERRY_HOME.
@@ -239,7 +288,7 @@ Result<> complete_record(JobOnRecord& job, const FirstHosts& first) {
   std::vector<NodeId> nodes = nodes_among(first, job.record);
   if (check_against(job, first))
     std::erase_if(nodes, [&](NodeId node) { return std::ranges::count(*job.unheard, node) == 0; });
-  if (nodes.empty()) return {};
+  if (nodes.empty() || FERRY_TRY(ask_for_receipts(job, nodes))) return {};
   const JobState state = state_of_job(job.record.job, job.stores);
   if (state == JobState::running || is_suspended(job.record.job, job.record.nodes[nodes[0]].name))
     return {};
