@@ -36,6 +36,23 @@ struct Source {
   Ledger sent_ledger;  // as the destination has it
 };
 
+// Whether a name has come or gone at the top since that time. Other users and the agent do that in
+// a directory like /tmp, and so does the arrival of another group's store.
+bool has_had_names(const Source& source, const Directory& top, Duration since) {
+  const FileTimes& times = top.status.times;
+  if (top.is_shared || (top.status.mode & S_IWOTH) != 0 ||
+      std::min(times.modified, times.changed) < since)
+    return false;
+  const WorkingAt working(source.path);
+  const Fd directory = open_below(source.top.get(), ".", O_RDONLY | O_DIRECTORY);
+  const auto explains_it = [&](const Name& name) {
+    return is_own_name(name.text) &&
+           status_at(directory.get(), name.text).value_or(Status()).times.changed >= times.modified;
+  };
+  return std::ranges::none_of(list_names(directory.get()).value_or(std::vector<Name>()),
+                              explains_it);
+}
+
 struct Sources {
   Roots roots;
   std::vector<Source> all;  // each comes before those below it
@@ -305,7 +322,7 @@ struct Departure::State {
   bool is_unused_root(const Sources& all, const Source& source, const Tree& tree) const {
     const auto is_in_root = [&](const std::string& path) { return all.source_of(path) == &source; };
     return (source.stored == nullptr || source.stored->record.was_unused) &&
-           is_unused(tree, arrived()) &&
+           is_unused(tree, arrived()) && !has_had_names(source, tree.front(), arrived()) &&
            std::ranges::none_of(all.roots.work_directories, is_in_root);
   }
 
