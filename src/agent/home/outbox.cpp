@@ -185,6 +185,9 @@ void Outbox::reopen_kept_stores() {
   const Round& round = rounds_.front();
   const Gather& gather = round.gather;
   if (!gather.first_nodes.empty()) return;
+  items_.remove_if([&](const Item& item) {  // the silent node may be back
+    return item.outcome.keeps_store && gather.covers(item.outcome.job);
+  });
   for (Item& item : items_) {
     const Outcome& outcome = item.outcome;
     if (item.store || !outcome.is_done() || !gather.covers(outcome.job)) continue;
@@ -421,6 +424,11 @@ void Outbox::ship(Item& item, const FirstNode& to, const std::string& gone_node)
   const bool is_retry = item.outcome.kind == Kind::failed || item.was_left;
   Bring bring{item.outcome.job, item.is_only_copy, gone_node, {}, !rounds_.front().looks_up};
   bring.is_for_heir = !gone_node.empty() && rounds_.front().gather.is_heir(to.name);
+  const bool is_whole =
+      !item.was_left && item.roots.size() == item.store->roots().size() &&
+      std::ranges::all_of(*item.parcel, [](const auto& root) { return root.lost_file.empty(); });
+  if (is_whole && gone_node.empty() && !item.is_at_risk)
+    bring.ranks = copy_of(*item.log, *item.store).ranks;
   shipment_.emplace(loop_, worker(), rounds_.front().authority, to, bring, item.parcel,
                     is_retry ? net::Packets::small : net::Packets::usual,
                     [this, &item, kind, name = to.name](const Result<Summary>& summary) {
