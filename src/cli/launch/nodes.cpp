@@ -166,6 +166,55 @@ void use_allocations_names(Nodes& nodes) {
   std::ranges::for_each(nodes.of_parts, rename);
 }
 
+// Where the list states other slots than the allocation's, a place gets those of its heir.
+void add_missing_hosts(Nodes& nodes, std::vector<Host> all, const Places& places,
+                       const NodeNames& gone) {
+  std::map<std::string, std::optional<std::uint32_t>> stated;
+  for (const Host& host : nodes.hosts) stated[host.name] = host.slots;
+  const bool has_own_slots = std::ranges::any_of(all, [&](const Host& host) {
+    const auto slots = stated[host.name];
+    return slots && slots != host.slots && slots != host.usual_ranks;
+  });
+  for (Host& host : all) {
+    const auto slots = stated[places.last_heir_of(host.name, gone)];
+    if (has_own_slots && slots) host.slots = slots;
+  }
+  const std::vector<Host> whole = with_missing_hosts(nodes.hosts, all);
+  for (std::vector<Host>& own : nodes.of_parts) {
+    if (own.size() == nodes.hosts.size()) own = with_missing_hosts(own, all);
+  }
+  nodes.hosts = whole;
+}
+
+// A list that is what is left of an earlier line's, with as many spares, stands for that one.
+void restore_lineup(Nodes& nodes, std::size_t spares, const Places& places, const NodeNames& gone) {
+  const auto allocated = allocated_hosts(Ports::none, std::nullopt);
+  if (!allocated) return;
+  NodeNames dropped = gone;
+  for (const Host& host : nodes.hosts) dropped.erase(host.name);
+  const std::string prefix = fmt::format("{}:", spares);
+  std::vector<Host> closest;
+  for (const std::string_view lineup : places.lineups) {
+    if (!lineup.starts_with(prefix)) continue;
+    std::vector<Host> hosts;
+    std::vector<std::string> left;
+    for (const std::string_view name : split(lineup.substr(prefix.size()), ",")) {
+      const auto host = std::ranges::find(*allocated, name, &Host::name);
+      if (host != allocated->end()) hosts.push_back(*host);
+      if (!dropped.contains(std::string(name))) left.emplace_back(name);
+    }
+    if (!std::ranges::equal(nodes.hosts, left, {}, &Host::name)) continue;
+    if (closest.empty() || hosts.size() < closest.size()) closest = std::move(hosts);
+  }
+  if (closest.size() > nodes.hosts.size()) add_missing_hosts(nodes, closest, places, gone);
+}
+
+std::string describe_lineup(std::span<const Host> hosts, std::size_t spares) {
+  std::string text;
+  for (const Host& host : hosts) text += (text.empty() ? "" : ",") + host.name;
+  return fmt::format("{}:{}", spares, text);
+}
+
 // A list of all the nodes that are left was written after the others had gone, unless an earlier
 // line chose just these. It stands for the whole allocation.
 void complete_list(Nodes& nodes, const Places& places, const NodeNames& gone) {
@@ -183,11 +232,7 @@ void complete_list(Nodes& nodes, const Places& places, const NodeNames& gone) {
     nodes.choice = choice;
     return;
   }
-  const std::vector<Host> whole = with_missing_hosts(nodes.hosts, *allocated);
-  for (std::vector<Host>& own : nodes.of_parts) {
-    if (own.size() == nodes.hosts.size()) own = with_missing_hosts(own, *allocated);
-  }
-  nodes.hosts = whole;
+  add_missing_hosts(nodes, *allocated, places, gone);
 }
 
 Result<> replace_gone_nodes(Nodes& nodes, const Places& places, const NodeNames& gone,
@@ -297,7 +342,11 @@ Result<Nodes> find_nodes_of_job(const RunOptions& options,
   const Places places = gone.empty() ? Places() : read_places(scheduler::own_allocation());
   if (nodes.launcher == Launcher::slurm) {
     use_allocations_names(nodes);
+    const std::size_t spares =
+        options.spares ? *options.spares : count_spares(options, nodes.hosts.size()).value_or(0);
+    restore_lineup(nodes, spares, places, gone);
     complete_list(nodes, places, gone);
+    if (spares > 0) nodes.lineup = describe_lineup(nodes.hosts, spares);
   }
   std::vector<Host> left_out = nodes.hosts;
   const NodeNames excluded = FERRY_TRY(exclude(options.excluded_hosts, nodes));

@@ -20,6 +20,7 @@ struct Nodes {
   std::vector<std::string> unknown;         // those that --exclude names, and the job does not have
   std::vector<Vacancy> vacancies;
   std::string choice;  // see LinePlaces
+  std::string lineup;  // see LinePlaces
 };
 
 Result<Nodes> find_nodes_of_job(const RunOptions& options,

@@ -1,5 +1,6 @@
 // Jobs may run side by side, so the record is a log. Its lines are "first NODE [HEIR]",
-// "spare NODE", "heir NODE [HEIR]", "refilled NODE", "given-up NODE" and "choice LIST".
+// "spare NODE", "heir NODE [HEIR]", "refilled NODE", "given-up NODE", "choice LIST" and
+// "lineup SPARES:LIST".
 #include "cli/launch/places.h"
 
 #include <fmt/format.h>
@@ -32,6 +33,7 @@ void apply_line(std::string_view line, Places& places) {
   if (kind == "refilled") places.refilled.insert(node);
   if (kind == "given-up") places.refilled.erase(node);
   if (kind == "choice") places.choices.insert(node);
+  if (kind == "lineup") places.lineups.insert(node);
   if (kind == "heir") places.heirs.erase(node);
   if (words.size() > 2) places.heirs[node] = words[2];
 }
@@ -105,7 +107,10 @@ void note_launch(const protocol::JobSpec& spec, const LinePlaces& line) {
   std::string lines;
   if (!line.choice.empty() && !places.choices.contains(line.choice))
     lines += fmt::format("choice {}\n", line.choice);
+  if (!line.lineup.empty() && !places.lineups.contains(line.lineup))
+    lines += fmt::format("lineup {}\n", line.lineup);
   for (const std::string& node : first_nodes) {
+    if (places.refilled.contains(node)) lines += fmt::format("given-up {}\n", node);  // it is back
     if (places.heirs.contains(node)) lines += fmt::format("heir {}\n", node);
   }
   for (const auto& [node, substitute] : line.substitutes) {

@@ -20,6 +20,7 @@ struct Places {
   Heirs heirs;
   NodeNames refilled;  // they were drained, and a job's directory has then gone home to them
   std::set<std::string> choices;  // the lists by which lines have taken only some of the nodes
+  std::set<std::string> lineups;  // "SPARES:LIST" of each line with spares, in the line's order
 
   bool has_own_place(const std::string& node) const {
     return first_nodes.contains(node) && !spares.contains(node);
@@ -43,6 +44,7 @@ struct LinePlaces {
   std::size_t spares = 0;
   Heirs substitutes;   // by gone node
   std::string choice;  // empty if the line has all nodes
+  std::string lineup;  // empty if it has no spares
 };
 void note_launch(const protocol::JobSpec& spec, const LinePlaces& line);
 

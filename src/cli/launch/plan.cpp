@@ -164,7 +164,7 @@ void note_differences(const RunOptions& options, const Nodes& nodes,
 }
 
 void note_vacancies(const Nodes& nodes, Plan& plan) {
-  plan.places = {.spares = nodes.spares, .choice = nodes.choice};
+  plan.places = {.spares = nodes.spares, .choice = nodes.choice, .lineup = nodes.lineup};
   NodeNames first_nodes;
   for (const NodeId node : plan.spec.first_nodes) first_nodes.insert(nodes.hosts[node].name);
   for (const Vacancy& vacancy : nodes.vacancies) {

@@ -116,6 +116,9 @@ class Filling {
 std::vector<Host> with_missing_hosts(std::vector<Host> list, std::span<const Host> allocated) {
   const std::optional<std::uint32_t> slots = list.front().slots;
   const bool is_uniform = std::ranges::count(list, slots, &Host::slots) == std::ssize(list);
+  const std::vector<HostNaming> turns = list.front().namings;
+  const bool goes_round = is_uniform && list.size() > 1 && turns.size() > 1 &&
+                          turns[1].place == turns[0].place + list.size();
   auto next = list.begin();
   for (const Host& host : allocated) {
     auto found = std::ranges::find(list, host.name, &Host::name);
@@ -123,9 +126,11 @@ std::vector<Host> with_missing_hosts(std::vector<Host> list, std::span<const Hos
       found = list.insert(
           next,
           {.name = host.name, .address = host.address, .slots = is_uniform ? slots : host.slots});
+      found->namings = (found == list.begin() ? found + 1 : found - 1)->namings;
     }
     next = found + 1;
   }
+  if (goes_round) return list;  // as "a,b,a,b": an added host has a turn beside its neighbour's
   for (Host& host : list) host.namings.clear();  // the added hosts have no turns among them
   return list;
 }

@@ -38,6 +38,24 @@ std::vector<std::uint32_t> count_for_each_node(const std::string& value, std::si
   return counts && counts->size() == node_count ? *counts : std::vector<std::uint32_t>();
 }
 
+// The script may have set its own counts for the nodes that are left. A gone node then counts as
+// the last of them, where the spares are.
+std::vector<std::uint32_t> tasks_of(std::span<const std::string> names) {
+  auto original = count_for_each_node(original_variable("SLURM_TASKS_PER_NODE"), names.size());
+  if (!has_original_variables() || original.empty()) return original;
+  const std::vector<std::string> gone = gone_nodes();
+  const auto own =
+      count_for_each_node(variable("SLURM_TASKS_PER_NODE"), names.size() - gone.size());
+  std::vector<std::uint32_t> tasks;
+  bool is_changed = false;
+  for (std::size_t node = 0, next = 0; node < names.size() && !own.empty(); ++node) {
+    const bool is_left = next < own.size() && std::ranges::count(gone, names[node]) == 0;
+    tasks.push_back(is_left ? own[next++] : own.back());
+    is_changed |= is_left && tasks.back() != original[node];
+  }
+  return is_changed ? tasks : original;
+}
+
 std::vector<std::uint32_t> counts_of_kept(const char* name, std::span<const std::string> listed,
                                           const std::set<std::string>& kept) {
   const std::vector<std::uint32_t> all = count_for_each_node(variable(name), listed.size());
@@ -108,7 +126,7 @@ bool has_task_count() {
 Result<std::vector<AllocatedNode>> own_nodes(std::optional<std::uint32_t> step_cpus_per_task) {
   const auto names = expand_hostlist(original_variable("SLURM_JOB_NODELIST"));
   if (!names) return fail("bad SLURM_JOB_NODELIST: {}", names.error().message);
-  const auto tasks = count_for_each_node(original_variable("SLURM_TASKS_PER_NODE"), names->size());
+  const auto tasks = tasks_of(*names);
   const auto cpus =
       count_for_each_node(original_variable("SLURM_JOB_CPUS_PER_NODE"), names->size());
   const auto cpus_per_task =
