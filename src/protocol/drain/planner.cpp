@@ -322,6 +322,8 @@ void Planner::await_catching_up(const PlannerInput& input, Instant now) {
     return become_ready("");
   if (now >= catch_up_ends_ || time_to_spare(input, now) < timeouts::drain_tick)
     return become_ready("no time is left for the twins to catch up");
+  // A twin that is slower than its rank needs several times its lag to arrive.
+  if (lag > 2 * lag_to_beat_ + timeouts::drain_tick) return become_ready("the twins fall behind");
   if (now < window_ends_) return;
   const double drag = is_forced() || node_.has_spare_cpus
                           ? node_.slowdown

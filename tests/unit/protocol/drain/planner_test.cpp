@@ -39,7 +39,7 @@ struct Drain {
     input.pace.computed += now <= snapshot_ends ? computed_beside_snapshot : 100ms;
     for (auto& [rank, twin] : input.twins) {
       twin.lag -= std::min(twin.lag, gain_per_step);
-      if (twin.stage == Stage::starting && now >= snapshot_ends) twin = {stage_reached, copy_time};
+      if (twin.stage == Stage::starting && now >= snapshot_ends) twin = {stage_reached, first_lag};
     }
     const bool may_freeze = planner.advance(input, now);
     for (const PlannerAction& action : planner.take_actions()) perform(action);
@@ -72,6 +72,7 @@ struct Drain {
   PlannerInput input{.free_memory_bytes = [] { return std::uint64_t{1} << 36; }};
   std::vector<std::uint64_t> rates;
   Duration snapshot_time = copy_time;
+  Duration first_lag = copy_time;
   Duration gain_per_step{};
   Duration computed_beside_snapshot = 100ms;  // of a step
   Stage stage_reached = Stage::running;
@@ -101,6 +102,24 @@ TEST(Planner, StopsWaitingForTwinsThatDoNotCatchUp) {
   Drain drain(equal_ranks(4, 0.25));
   EXPECT_LT(drain.run(), 4 * copy_time + 3s);
   EXPECT_THAT(drain.log, HasSubstr("do not catch up"));
+}
+
+TEST(Planner, FreezesBeforeASlowTwinHasFallenFarBehind) {
+  Drain drain(equal_ranks(1), Method::replay);
+  drain.first_lag = 50ms;
+  drain.gain_per_step = -80ms;
+  drain.run();
+  EXPECT_LT(drain.input.twins.at(0).lag, 500ms);
+  EXPECT_GT(drain.limits.at(0).twin, 5 * drain.input.twins.at(0).lag);
+}
+
+TEST(Planner, WaitsForATwinThatFallsALittleBehindAtFirst) {
+  Drain drain(equal_ranks(1), Method::replay);
+  drain.gain_per_step = -100ms;
+  while (drain.input.twins.at(0).lag < copy_time + 500ms) ASSERT_FALSE(drain.step());
+  drain.gain_per_step = 100ms;
+  drain.run();
+  EXPECT_LE(drain.input.twins.at(0).lag, 40ms);
 }
 
 TEST(Planner, AddsTheLastTwinIfTheOthersCatchUpUnexpectedly) {
