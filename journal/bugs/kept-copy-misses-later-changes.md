@@ -1,0 +1,13 @@
+# A kept copy knows nothing of later changes
+
+**Symptom.** `ferry recover` brings back a restart file that a later run or the user had removed, with status 0. That takes a first node with a new disk, or a successor. Another job's outdated duplicate can get a name likewise. And a chain whose first nodes get SIGTERM keeps a whole copy for each run, until the spare is full.
+
+**Cause.** A copy is compared with the directories of the machine that it left, and not with later jobs. 5efcf139 delivers the latest job first, which turned two coin tosses into certain failures, and ended a third. 9809a20a keeps copies where none was kept.
+
+**Fix.** None yet, and none has been tried. Both commits stay: without the second, the only copy went to a doomed node.
+
+**Cost.** None.
+
+**Test.** `returns/kept-copy-undoes-later-removal`, `returns/bystanders-kept-copy-gets-the-name`, `returns/kept-copy-haunts-successor` and `returns/kept-copies-after-sigterm-fill-spare`, expected failures.
+
+**Found by.** An independent tester (a model).
