@@ -17,9 +17,11 @@ namespace {
 std::vector<posix_acl_xattr_entry> read_acl(const std::string& path) {
   constexpr std::size_t header = sizeof(posix_acl_xattr_header);
   std::vector<char> bytes(XATTR_SIZE_MAX);
-  const ssize_t size = lgetxattr(path.c_str(), "system.posix_acl_access", bytes.data(), bytes.size());
+  const ssize_t size =
+      lgetxattr(path.c_str(), "system.posix_acl_access", bytes.data(), bytes.size());
   if (size <= 0) return {{.e_tag = ACL_GROUP_OBJ, .e_perm = ACL_WRITE, .e_id = 0}};
-  std::vector<posix_acl_xattr_entry> entries((static_cast<std::size_t>(size) - header) / sizeof(posix_acl_xattr_entry));
+  std::vector<posix_acl_xattr_entry> entries((static_cast<std::size_t>(size) - header) /
+                                             sizeof(posix_acl_xattr_entry));
   std::memcpy(entries.data(), &bytes[header], entries.size() * sizeof(posix_acl_xattr_entry));
   return entries;
 }

@@ -1,0 +1,27 @@
+# The long checks on cores of their own
+
+[The earlier runs](long-checks.md) shared their cores and did not end. These, of 9 January 2027, had eight to ten cores each. Other work ran there only at idle priority, but for a few single tests.
+
+| Check | Commit | What ran | Wall |
+|---|---|---|---|
+| The fault matrix, `--whole-matrix -n 24` | 38ea4662 | **All 2,500 passed** | 48 min |
+| `test_failing_calls.py --whole-matrix -n 8` | 38ea4662 | 32 of 96 parts passed. It was then stopped, to free its cores | 20 min |
+| `tests/lab -n 2` | 38ea4662 | All 178: 172 passed, 2 were skipped and **4 failed** | 63 min |
+| `simulate scale 16384 1000`, `simulate storms 0 1000 1000` | 38ea4662 | Passed | 8 min |
+| `simulate seeds 0 1000000` | 38ea4662 | **Stopped at seed 329545** | 4 min |
+| `simulate rolls 0 20000` | 38ea4662 | **Stopped at seed 3623** | 2 min |
+| `tests/nine_days/run` | 38ea4662, 9111c8f6, 13397e2c | **Failed after 90, 15 and 92 of 100 reclaims.** No output was compared | 21, 7 and 22 min |
+
+The soak, the whole audit, the applications and the long generators did not run.
+
+## What failed
+
+- **The lab, twice:** [Python's temporary file on NFS](bugs/temporary-file-on-nfs-refused.md) was refused. That is fixed.
+- **The lab:** ranks [lacked a `TMPDIR` that was mounted late](bugs/late-tmpdir-not-inherited.md). That is fixed.
+- **The lab, `cpu_time_of_children`:** the program allows 0.18 s for what moves cost its children. Under emulation two moves of two processes cost 0.21 to 0.22 s, whether a child had worked for 0.2 or 3 s. So nothing is counted twice. The test is unchanged, and can fail again.
+- **Nine days.** Slow nodes were drained in time, all 13 of them. So load had caused the earlier failures, as far as these runs can show.
+  - The first run expected Slurm's RESUME to open a slow node, against the manual. It now demands that the node returns drained, and undrains it.
+  - The second then showed that [RESUME mostly did open it](bugs/resume-opens-handed-back-node.md). That is fixed.
+  - In the third, a slow node stayed closed after its reboot, since the run's reboots kept the boot id. They now renew it.
+- **Seed 329545** stops a job whose hosts all live. Node 4 gets a new agent, and rank 2 arrives there 0.3 s later. A second after that, node 0 calls the rank lost with a dead agent. The cause is not traced.
+- **Roll 3623** ends with a node that never learns that another was replaced. The cause is not traced.
