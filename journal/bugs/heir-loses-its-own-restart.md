@@ -8,6 +8,6 @@
 
 **Cost.** Input that differs between nodes, and was staged later on the heir, stays the heir's. Both are kept.
 
-**Test.** `sites/heir-loses-its-own-restart`.
+**Test.** `sites/heir-loses-its-own-restart`. `Home.AnHeirsEarlierFilesGiveWayUnderTheGroupsNames` had demanded the bug. It now has an older file that gives way, and a newer one that stays.
 
 **Found by.** An independent tester (a model).

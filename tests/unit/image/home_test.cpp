@@ -294,8 +294,10 @@ TEST_F(Home, AnotherJobsStaleCopyGivesWayOnAForeignNode) {
 }
 
 TEST_F(Home, AnHeirsEarlierFilesGiveWayUnderTheGroupsNames) {
-  leave_after("mkdir d e empty; for f in restart marker d/a e/a late same; do printf 9 >$f; done");
-  run_in(home_, "printf 0 >restart; printf own >e/own; sleep 0.02");
+  leave_after(
+      "mkdir d e empty; for f in restart marker d/a e/a late same newer; do printf 9 >$f; done");
+  run_in(home_, "printf 0 >restart; touch -d @5 restart; sleep 0.02; printf 18 >newer");
+  run_in(home_, "printf own >e/own; sleep 0.02");
   given_.site = Site::foreign;
   given_.is_heir = true;
   given_.job_started = unix_time();
@@ -312,6 +314,8 @@ TEST_F(Home, AnHeirsEarlierFilesGiveWayUnderTheGroupsNames) {
                                   {"e/own", "own"},
                                   {"late", "native"},
                                   {"late.job", "9"},
+                                  {"newer", "18"},
+                                  {"newer.job", "9"},
                                   {"same", "9"}}));
 }
 
