@@ -4,10 +4,10 @@
 
 **Cause.** Since d48be0ad the launch started an agent on every node of such a job.
 
-**Fix.** It asks the first nodes. It calls the others only if one of those is silent, or a store is open.
+**Fix.** None. 0fd7e6f6 asked the first nodes, and the others only if one of those was silent or a store was open. That [gave a wrong answer](reimaged-first-node-hides-store.md), and is undone. The shortcut would need a line that each first node logs at the launch.
 
-**Cost.** Two rounds of calls if a store is open. A spare that is off still costs that launch about 10 s, in the call that asks whether the job runs.
+**Cost.** None.
 
-**Test.** `returns/old-spare-delays-launch`.
+**Test.** `returns/old-spare-delays-launch`, an expected failure.
 
 **Found by.** An independent tester (a model).

@@ -201,27 +201,6 @@ bool do_ranks_run_on_holders(const Contact& contact, const StoreTable& stores) {
   });
 }
 
-// Each first node logs its files' departure. So the other nodes are called only if one of those is
-// silent, or a store is open. There is a report for each node.
-Result<Gathering::Reports> ask_first_nodes_first(const CallSetting& setting, JobOnRecord& job) {
-  Gathering::Reports reports(job.record.nodes.size());
-  const auto ask = [&](const std::vector<NodeId>& nodes) -> Result<> {
-    const Gathering::Reports answers = FERRY_TRY(gather_from(nodes, setting, job.stores, {}));
-    for (std::size_t index = 0; index < nodes.size(); ++index)
-      reports[nodes[index]] = answers[index];
-    return {};
-  };
-  const std::vector<NodeId> first_nodes = still_unheard(job, reports);
-  FERRY_TRY(ask(first_nodes));
-  if (still_unheard(job, reports).empty() && job.stores.open().empty()) return reports;
-  std::vector<NodeId> others;
-  for (NodeId node = 0; node < reports.size(); ++node) {
-    if (std::ranges::count(first_nodes, node) == 0) others.push_back(node);
-  }
-  FERRY_TRY(ask(others));
-  return reports;
-}
-
 // The stores stay where they are, since the new job's input may have been staged already.
 Result<CallSetting> plan_mere_question(const JobOnRecord& job) {
   const Gather question{.job = job.record.job, .directories = job.record.directories};
@@ -242,7 +221,7 @@ void say_losses(Gathering::Reports reports) {
 Result<> ask_nodes(JobOnRecord& job, JobState state) {
   const Record& record = job.record;
   const CallSetting setting = FERRY_TRY(plan_mere_question(job));
-  const Gathering::Reports reports = FERRY_TRY(ask_first_nodes_first(setting, job));
+  const Gathering::Reports reports = FERRY_TRY(gather_from_all(setting, job.stores, {}));
   say_losses(reports);
   if (state != JobState::over) return {};
   FERRY_TRY(agent::home::update_records(record.job, job.stores.all()));
