@@ -407,6 +407,7 @@ void Outbox::take_here(Item& item, const std::string& first_node, Kind kind, Rec
   const JobId job = item.outcome.job;
   const Round& round = rounds_.front();
   const image::home::Tenure foreign{.site = Site::foreign,
+                                    .work_directories = round.gather.directories,
                                     .is_heir = round.gather.is_heir(round.self)};
   inbox_.take(round.self,
               {job, first_node, kind == Kind::returned ? tenure_of_(job) : foreign,
@@ -424,6 +425,7 @@ void Outbox::ship(Item& item, const FirstNode& to, const std::string& gone_node)
   const bool is_retry = item.outcome.kind == Kind::failed || item.was_left;
   Bring bring{item.outcome.job, item.is_only_copy, gone_node, {}, !rounds_.front().looks_up};
   bring.is_for_heir = !gone_node.empty() && rounds_.front().gather.is_heir(to.name);
+  if (bring.is_for_heir) bring.directories = rounds_.front().gather.directories;
   const bool is_whole =
       !item.was_left && item.roots.size() == item.store->roots().size() &&
       std::ranges::all_of(*item.parcel, [](const auto& root) { return root.lost_file.empty(); });

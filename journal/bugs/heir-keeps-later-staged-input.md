@@ -1,0 +1,13 @@
+# After a hand-back, a rank read the spare's part of the input
+
+**Symptom.** A script staged a part of the input on each node in turn, under one name. After a hand-back, the second run's rank on the heir read the heir's part, with status 0.
+
+**Cause.** Since 9111c8f6 an heir's file gave way only if it was not newer. The spare is staged last.
+
+**Fix.** In the job's working and declared directories the heir's earlier file gives way whatever its time. Elsewhere a newer one keeps its name, since it may be another model's restart file. Both versions are always kept.
+
+**Cost.** A field in a message. Input that is staged in turn outside those directories is still taken for another model's; `--local-dir` declares it.
+
+**Test.** `sites/heir-keeps-later-staged-input`.
+
+**Found by.** An independent tester (a model).
