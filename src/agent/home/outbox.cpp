@@ -430,7 +430,7 @@ void Outbox::ship(Item& item, const FirstNode& to, const std::string& gone_node)
       !item.was_left && item.roots.size() == item.store->roots().size() &&
       std::ranges::all_of(*item.parcel, [](const auto& root) { return root.lost_file.empty(); });
   if (is_whole && gone_node.empty() && !item.is_at_risk)
-    bring.ranks = copy_of(*item.log, *item.store).ranks;
+    bring.ranks = last_users_of(*item.log, *item.store);
   shipment_.emplace(loop_, worker(), rounds_.front().authority, to, bring, item.parcel,
                     is_retry ? net::Packets::small : net::Packets::usual,
                     [this, &item, kind, name = to.name](const Result<Summary>& summary) {

@@ -49,6 +49,19 @@ StoreEntry copy_of(const StoreLog& log, const local::Store& store) {
                      .first_node = first.first_node});
 }
 
+std::vector<protocol::home::RankEpoch> last_users_of(const StoreLog& log,
+                                                     const local::Store& store) {
+  std::vector<protocol::home::RankEpoch> users = copy_of(log, store).ranks;
+  for (const StoreEntry& other : log.ask(&StoreTable::owed)) {
+    for (const auto& later : other.ranks) {
+      std::erase_if(users, [&](const auto& user) {
+        return user.rank == later.rank && user.epoch < later.epoch;
+      });
+    }
+  }
+  return users;
+}
+
 void note_commit(StoreLog& log, const local::Store& store, protocol::home::RankEpoch user) {
   StoreEntry copy = at_stage(copy_of(log, store), StoreStage::live);
   copy.ranks = {user};

@@ -16,6 +16,9 @@ image::local::OnStoreEvent recorder_for(const std::shared_ptr<StoreLog>& log);
 
 // The entry about the whole copy that the store belongs to.
 StoreEntry copy_of(const StoreLog& log, const image::local::Store& store);
+// That copy's ranks, without those that have moved on to a copy which is still owed.
+std::vector<protocol::home::RankEpoch> last_users_of(const StoreLog& log,
+                                                     const image::local::Store& store);
 void note_commit(StoreLog& log, const image::local::Store& store, protocol::home::RankEpoch user);
 
 // Removes roots whose files are durable elsewhere, once the log says so. These block.
