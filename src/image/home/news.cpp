@@ -14,10 +14,15 @@ void add_news(const FindPrefixes& of_other_jobs, const std::string& first_node,
   for (const std::string& prefix : of_other_jobs()) {
     const std::string path = history_path(prefix, first_node, root);
     History news{.written = written};
-    for (const auto& [name, state] : written) {
-      if (before.contains(name)) news.named[name] = before.at(name);
-    }
     History earlier = load_history(path);
+    for (const auto& [name, state] : written) {
+      const FileState* replaced = find(before, name);
+      const FileState* last = find(earlier.written, name);
+      // A chain of returns replaces the version with which it began.
+      const bool goes_on = replaced != nullptr && last != nullptr && earlier.named.contains(name) &&
+                           have_equal_contents(*last, *replaced);
+      if (replaced != nullptr && !goes_on) news.named[name] = *replaced;
+    }
     news.written.merge(earlier.written);
     news.named.merge(earlier.named);
     save_history(path, news);
