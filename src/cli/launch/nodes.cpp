@@ -175,9 +175,16 @@ void add_missing_hosts(Nodes& nodes, std::vector<Host> all, const Places& places
     const auto slots = stated[host.name];
     return slots && slots != host.slots && slots != host.usual_ranks;
   });
+  const bool is_even = std::ranges::all_of(
+      nodes.hosts, [&](const Host& host) { return host.slots == nodes.hosts.front().slots; });
+  std::map<std::string, std::optional<std::uint32_t>> allocated;
+  for (const Host& host : all) allocated[host.name] = host.slots;
   for (Host& host : all) {
-    const auto slots = stated[places.last_heir_of(host.name, gone)];
-    if (has_own_slots && slots) host.slots = slots;
+    const std::string heir = places.last_heir_of(host.name, gone);
+    const auto slots = stated[heir];
+    // In a list of unequal slots, an heir's CPUs say nothing of the place.
+    const bool are_its_cpus = heir != host.name && !is_even && slots == allocated[heir];
+    if (has_own_slots && slots && !are_its_cpus) host.slots = slots;
   }
   const std::vector<Host> whole = with_missing_hosts(nodes.hosts, all);
   for (std::vector<Host>& own : nodes.of_parts) {
