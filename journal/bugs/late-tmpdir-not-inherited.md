@@ -6,7 +6,7 @@
 
 **Fix.** Ranks inherit the variable as it is. Only ferry's own directories fall back to `/tmp`.
 
-**Cost.** Ranks also inherit a `TMPDIR` that does not exist, as under `mpirun`.
+**Cost.** Ranks also inherited a `TMPDIR` that did not exist, [which was a new bug](missing-tmpdir-of-login.md).
 
 **Test.** The lab's `test_a_tmpdir_on_nfs_is_not_damaged_by_a_quota`.
 

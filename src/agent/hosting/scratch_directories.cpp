@@ -18,8 +18,7 @@ namespace fs = std::filesystem;
 
 // It is chosen once, as the agent starts. Later the event loop must not wait for that disk.
 const std::string& temporary_directory() {
-  static const std::string directory =
-      access(tmpdir_of_node().c_str(), W_OK) == 0 ? tmpdir_of_node() : "/tmp";
+  static const std::string directory = tmpdir_of_node().empty() ? "/tmp" : tmpdir_of_node();
   return directory;
 }
 
@@ -51,8 +50,11 @@ void remove_if_orphaned(const fs::path& path) {
 }  // namespace
 
 std::string tmpdir_of_node() {
+  // Its disk may be mounted late. Once it has been there, the event loop must not wait for it.
+  static std::atomic<bool> is_usable;
   const char* chosen = std::getenv("TMPDIR");
-  return chosen != nullptr && *chosen == '/' ? chosen : "";
+  if (!is_usable) is_usable = chosen != nullptr && *chosen == '/' && access(chosen, W_OK) == 0;
+  return is_usable && chosen != nullptr ? chosen : "";
 }
 
 std::string name_scratch_directory() {

@@ -6,7 +6,7 @@
 
 namespace ferry::agent {
 
-// The agent's own TMPDIR. Empty if it has none.
+// The agent's own TMPDIR. Empty until it has one that it can write.
 std::string tmpdir_of_node();
 
 std::string name_scratch_directory();
