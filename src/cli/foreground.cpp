@@ -25,7 +25,8 @@ Foreground::Foreground(net::Loop& loop, const protocol::JobSpec& spec,
                  job_exit_ = job_exit;
                  detach_outcome_ = detach_outcome;
                  has_stepped_down_ = detach_outcome == Console::DetachOutcome::job_goes_on;
-                 if (detach_outcome == Console::DetachOutcome::job_over)
+                 if (detach_outcome == Console::DetachOutcome::job_over &&
+                     !console_.may_have_missed_stop())
                    agent::remove_contact(job_);
                  loop_.stop();
                }),

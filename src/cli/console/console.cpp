@@ -43,6 +43,7 @@ struct Console::State {
   void await_ranks_after_suspension();
   void undo_predecessors_stop();
   void conclude();
+  bool may_have_missed_stop() const;
   void leave(const std::string& reason);
 
   net::Mesh& mesh;
@@ -193,8 +194,7 @@ void Console::State::conclude() {
         "the job may have ended while this launcher was suspended, and then `ferry stop` or `ferry "
         "attach` has had its status; or else ");
   }
-  // Nothing cuts a launcher off from stand-in nodes.
-  if (membership->may_have_missed_stop() && spec.agents.launcher != protocol::Launcher::stand_in) {
+  if (may_have_missed_stop()) {
     // Nodes that have had the order have ended, and their files must go home.
     ending.binding &= membership->has_root_had_stop();
     ending.job_exit.reason =
@@ -205,6 +205,11 @@ void Console::State::conclude() {
   const DetachOutcome detach_outcome =
       ending.binding ? DetachOutcome::job_over : DetachOutcome::lost_touch;
   if (const auto done = std::exchange(on_end, {})) done(ending.job_exit, detach_outcome);
+}
+
+// Nothing cuts a launcher off from stand-in nodes.
+bool Console::State::may_have_missed_stop() const {
+  return membership->may_have_missed_stop() && spec.agents.launcher != protocol::Launcher::stand_in;
 }
 
 void Console::State::leave(const std::string& reason) {
@@ -234,6 +239,10 @@ void Console::signal(int number) {
 
 bool Console::owes_signals() const {
   return !state_->membership->facts().ending && state_->membership->owes_signals();
+}
+
+bool Console::may_have_missed_stop() const {
+  return state_->may_have_missed_stop();
 }
 
 void Console::stop_job(JobExit job_exit) {

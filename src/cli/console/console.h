@@ -54,6 +54,7 @@ class Console {
   bool is_attached() const;  // to some agent
   bool sees_every_rank() const;
   bool knows_the_end() const;
+  bool may_have_missed_stop() const;  // ranks may run on, out of reach
 
   // The nodes whose last report says that they must be asked about local files, in order.
   std::vector<NodeId> nodes_with_news_of_files() const;
