@@ -155,7 +155,7 @@ struct Arrival::State {
   Result<> add_root(const RootPlan& wanted, const std::vector<Alias>& aliases,
                     const OnNewStore& on_new_store) {
     NewRoot& root = roots.emplace_back(scope, wanted);
-    root.stored().record.was_unused = wanted.is_unused;
+    root.stored().record.was_unused = wanted.is_empty;
     std::vector<std::string> paths{wanted.path};
     for (const Alias& alias : aliases) {
       if (is_within(alias.original, wanted.path)) paths.push_back(alias.path);

@@ -332,11 +332,15 @@ struct Departure::State {
     return store ? store->roots().front().record.activated : scope.started;
   }
 
-  bool is_unused_root(const Sources& all, const Source& source, const Tree& tree) const {
+  bool is_empty_root(const Sources& all, const Source& source, const Tree& tree) const {
     const auto is_in_root = [&](const std::string& path) { return all.source_of(path) == &source; };
     return (source.stored == nullptr || source.stored->record.was_unused) &&
-           is_unused(tree, arrived()) && !has_had_names(source, tree.front(), arrived()) &&
+           is_unused(tree, arrived()) &&
            std::ranges::none_of(all.roots.work_directories, is_in_root);
+  }
+
+  bool is_unused_root(const Sources& all, const Source& source, const Tree& tree) const {
+    return is_empty_root(all, source, tree) && !has_had_names(source, tree.front(), arrived());
   }
 
   std::vector<std::string> first_credentials_in(const Source& source) const {
@@ -420,6 +424,7 @@ struct Departure::State {
     plan.first_mount = source.first_mount;
     plan.oldest = oldest_times_in(tree);
     plan.is_unused = is_unused_root(*sources, source, tree);
+    plan.is_empty = is_empty_root(*sources, source, tree);
     return plan;
   }
 

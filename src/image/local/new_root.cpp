@@ -123,7 +123,7 @@ Result<> NewRoot::receive(Stream& stream, const RootPlan& plan, const MetadataPo
     FERRY_TRY(receive_file(stream, baseline_.get()));
   }
   stored().record.shared_directories = plan.shared_directories;
-  stored().record.was_unused = plan.is_unused;
+  stored().record.was_unused = plan.is_empty;
   const TreeReceiver::Changes changes = FERRY_TRY(receiver_->receive(stream, policy));
   for (LedgerBatch news; !(news = FERRY_TRY(receive_message<LedgerBatch>(stream))).empty();)
     FERRY_TRY(append_ledger(ledger_.get(), Ledger(news)));
