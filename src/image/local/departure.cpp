@@ -146,15 +146,28 @@ void undo_remounts(const Scope& scope, Mounts& mounts) {
   }
 }
 
-// A root that this host has passed over, and still cannot write, belongs to its first node.
-void leave_out_passed_over(const Store* store, Roots& roots) {
+// A root that this host has passed over, and still cannot write, belongs to its first node, unless
+// the ranks have written there meanwhile.
+void leave_out_passed_over(const Store* store, Sources& sources, Duration arrived) {
   if (store == nullptr || store->passed_over() == nullptr) return;
+  Roots& roots = sources.roots;
+  const auto has_new_file = [&](const std::string& path) {
+    const Fd top = open_file(path, O_PATH | O_DIRECTORY).value_or(Fd());
+    const Tree tree =
+        walk(top.get(), rules_for_real(path, sources, sources.mounts)).value_or(Tree());
+    return std::ranges::any_of(tree, [&](const Directory& directory) {
+      return std::ranges::any_of(directory.entries, [&](const Entry& entry) {
+        return entry.status.times.changed >= arrived && !is_own_name(entry.name);
+      });
+    });
+  };
   std::erase_if(roots.paths, [&](const std::string& path) {
     const auto shows_it = [&](const Alias& alias) { return is_within(alias.original, path); };
     const WorkingAt working(path);
     return store->passed_over()->roots.contains(path) &&
            std::ranges::none_of(roots.aliases, shows_it) &&
-           faccessat(AT_FDCWD, path.c_str(), W_OK, AT_EACCESS) != 0 && errno == EROFS;
+           faccessat(AT_FDCWD, path.c_str(), W_OK, AT_EACCESS) != 0 && errno == EROFS &&
+           !has_new_file(path);
   });
 }
 
@@ -166,8 +179,8 @@ Result<Sources> open_sources(const Scope& scope, const Store* store, const Disks
   undo_remounts(scope, here.mounts);
   if (scope.unused_disks) scope.unused_disks->leave_out_failed(here);
   Sources sources{FERRY_TRY(find_roots(scope, here, destination, stored))};
-  leave_out_passed_over(store, sources.roots);
   sources.mounts = here.mounts;
+  leave_out_passed_over(store, sources, arrived);
   for (const std::string& path : sources.roots.paths) sources.all.push_back({path});
   for (const StoredRoot& root : stored) {
     if (store->can_do_without(root)) {
