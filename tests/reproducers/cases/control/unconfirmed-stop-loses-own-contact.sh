@@ -18,8 +18,8 @@ sleep 12
 kill -TERM $JOB
 await 50 is_over $JOB || fail "set-up: the launcher does not end"
 for i in 0 1 2; do plug_in $i; done
-sleep 3
-said=$(timeout 25 "$FERRY" stop 2>&1)
+await 25 "$FERRY" status &>/dev/null # Agents restore a contact, but only on their own hosts.
+said=$(timeout 10 "$FERRY" stop 2>&1)
 has_no_rank() { ! pgrep -x program >/dev/null; }
 await 15 has_no_rank || fail "the launcher said \"$(grep 'go on' "$ERR")\", but both ranks run after \`ferry stop\`, which said: $said"
 ok
