@@ -462,8 +462,8 @@ struct Job::Parts {
     // On a shared file system the contact is also that of the nodes that may be going on. But
     // this node may have restored it after the job's end, before it knew that it was cut off.
     using enum ContactPublisher::Removal;
-    const bool others_go_on = leaves_early || tree.has_given_up() || tree.may_have_missed_stop() ||
-                              (moves.has_rescued_output() && !output.settled());
+    const bool others_go_on =
+        leaves_early || tree.has_given_up() || (moves.has_rescued_output() && !output.settled());
     contact.remove(others_go_on ? if_restored : always, on_over);
   }
 
