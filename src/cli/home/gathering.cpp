@@ -178,7 +178,9 @@ std::set<std::string> nodes_outside_allocation(const protocol::JobSpec& spec,
                                                const std::set<std::string>& known) {
   if (spec.agents.launcher != protocol::Launcher::slurm) return {};
   const auto allocated = scheduler::ask(scheduler::nodes_of(spec.agents.allocation));
-  if (!allocated || allocated->empty()) return known;
+  // An allocation that has ended has no script that could miss the files, and no heir for them.
+  if (!allocated) return known.size() < spec.node_count() ? known : std::set<std::string>();
+  if (allocated->empty()) return {};
   std::set<std::string> outside;
   for (const protocol::NodeSpec& node : spec.nodes) {
     if (!allocated->contains(node.name)) outside.insert(node.name);

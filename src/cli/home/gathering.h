@@ -54,7 +54,7 @@ Result<Gathering::Reports> gather_from_all(const CallSetting& setting,
                                            const std::set<std::string>& must_answer);
 
 // The nodes of a Slurm job that are not in its allocation now. If Slurm does not answer, those
-// that are `known` to be outside.
+// that are `known` to be outside. None if the allocation has ended.
 std::set<std::string> nodes_outside_allocation(const protocol::JobSpec& spec,
                                                const std::set<std::string>& known = {});
 
