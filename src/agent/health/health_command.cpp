@@ -95,6 +95,7 @@ void HealthCommand::drain(std::string_view reason, std::optional<Duration> annou
 }
 
 void HealthCommand::note_success() {
+  if (next_drain_ != never) next_drain_ = {};  // the next failure is news, and no retry
   const auto healthy = recovery_.on_success(moves_.holds().has(Holder::health), Clock::now());
   if (!healthy) return;
   power_off_ = never;
