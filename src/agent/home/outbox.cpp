@@ -406,12 +406,12 @@ void Outbox::settle_too(Item& item, const std::string& first_node, const Result<
 void Outbox::take_here(Item& item, const std::string& first_node, Kind kind, Receipt receipt) {
   const JobId job = item.outcome.job;
   const Round& round = rounds_.front();
-  const image::home::Tenure foreign{.site = Site::foreign,
-                                    .work_directories = round.gather.directories,
-                                    .is_heir = round.gather.is_heir(round.self)};
+  image::home::Tenure tenure = tenure_of_(job);
+  if (kind != Kind::returned)
+    tenure = {.site = Site::foreign, .is_heir = round.gather.is_heir(round.self)};
+  if (tenure.site != Site::kept) tenure.work_directories = round.gather.directories;
   inbox_.take(round.self,
-              {job, first_node, kind == Kind::returned ? tenure_of_(job) : foreign,
-               history_prefix({job, item.is_only_copy}, round.self)},
+              {job, first_node, tenure, history_prefix({job, item.is_only_copy}, round.self)},
               item.parcel, std::bind_front(&Outbox::conclude, this, std::ref(item), kind, receipt));
 }
 
@@ -425,7 +425,7 @@ void Outbox::ship(Item& item, const FirstNode& to, const std::string& gone_node)
   const bool is_retry = item.outcome.kind == Kind::failed || item.was_left;
   Bring bring{item.outcome.job, item.is_only_copy, gone_node, {}, !rounds_.front().looks_up};
   bring.is_for_heir = !gone_node.empty() && rounds_.front().gather.is_heir(to.name);
-  if (bring.is_for_heir) bring.directories = rounds_.front().gather.directories;
+  bring.directories = rounds_.front().gather.directories;
   const bool is_whole =
       !item.was_left && item.roots.size() == item.store->roots().size() &&
       std::ranges::all_of(*item.parcel, [](const auto& root) { return root.lost_file.empty(); });

@@ -43,11 +43,8 @@ bool takes_name(const Planning& planning, const std::string& path, const Slot& s
   if (planning.site != Site::foreign) return is_stale(planning, slot, after);
   if (is_version(here, find(given.own_output, path))) return false;
   // A newer file outside the job's own directories is more likely another model's.
-  const auto has_it = [&](const std::string& own) {
-    return own == "." || local::is_within(path, own);
-  };
   if (is_heirs_input(planning, slot, after) &&
-      (here.modified <= after.modified || std::ranges::any_of(given.work_directories, has_it)))
+      (here.modified <= after.modified || planning.is_in_work_directory(path)))
     return true;
   return is_output(planning, after, slot) &&
          (is_stale(planning, slot, after) ||
