@@ -377,11 +377,13 @@ void Outbox::deliver(Item& item) {
   settle(item, to.name, is_interim ? Receipt::interim : Receipt::lasting);
 }
 
+// An equal file too shows that the other job may work in that directory.
 void Outbox::settle(Item& item, const std::string& first_node, Receipt receipt) {
   worker().run(
       [parcel = item.parcel, job = item.outcome.job]() -> Result<bool> {
         return !parcel->front().is_settled && std::ranges::any_of(*parcel, [job](const auto& root) {
-          return clashes_with_running_job(root.stored.record.root, root.versions.after, job);
+          return clashes_with_running_job(root.stored.record.root, root.versions.after, job,
+                                          EqualFile::clashes);
         });
       },
       [this, &item, first_node, receipt](const Result<bool>& clashes) {

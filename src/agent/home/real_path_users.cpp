@@ -46,10 +46,12 @@ bool has_untelling_agent() {
   });
 }
 
-bool has_taken_name(const std::string& root, const image::local::FileStates& files) {
+bool has_taken_name(const std::string& root, const image::local::FileStates& files,
+                    EqualFile equal) {
   return std::ranges::any_of(files, [&](const auto& file) {
     const std::string path = image::local::joined(root, file.first);
     if (S_ISDIR(file.second.mode) || image::local::is_absent(path)) return false;
+    if (equal == EqualFile::clashes) return true;
     const auto here = image::local::read_state(path).value_or(std::nullopt);
     return !here || !have_equal_contents(*here, file.second);
   });
@@ -66,13 +68,13 @@ Fd mark_as_telling() {
 }
 
 bool clashes_with_running_job(const std::string& root, const image::local::FileStates& files,
-                              JobId job) {
+                              JobId job, EqualFile equal) {
   const auto marks = find_process_marks(mark_prefix());
   const auto is_other_job = [&](const ProcessMark& mark) {
     return mark.user == geteuid() && mark.name != mark_of(job);
   };
   return (!marks || std::ranges::any_of(*marks, is_other_job) || has_untelling_agent()) &&
-         has_taken_name(root, files);
+         has_taken_name(root, files, equal);
 }
 
 }  // namespace ferry::agent::home
