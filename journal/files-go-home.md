@@ -83,7 +83,7 @@ A second reading found them, and each has a test in `test_files_beside_others.py
 - A file that had just come home has contents older than its inode, as another job's stale copy does. So a gone node's group took its name. The agent now remembers what has come home to it.
 - A passed-on file was replaced while a rank had it open, if the original was touched again. One with a writer now counts as the group's.
 
-Not changed: for a silent first node, the real names are hard links into the kept store. So a later write into one reaches the first node by `ferry recover`. Copies would double the disk space in the usual case, a reclaimed node.
+Not changed: for a silent first node, the real names are hard links into the kept store. So a later write into one reaches the first node by `ferry recover`. Copies would double the disk space in the usual case, a reclaimed node. That lost results, and [was changed later](bugs/later-job-overwrites-silent-nodes-result.md).
 
 ## A file that is made anew on a wiped first node
 

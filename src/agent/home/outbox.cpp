@@ -410,10 +410,11 @@ void Outbox::take_here(Item& item, const std::string& first_node, Kind kind, Rec
   const Round& round = rounds_.front();
   const image::home::Tenure foreign{.site = Site::foreign,
                                     .is_heir = round.gather.is_heir(round.self)};
-  inbox_.take(round.self,
-              {job, first_node, kind == Kind::returned ? tenure_of_(job) : foreign,
-               history_prefix({job, item.is_only_copy}, round.self)},
-              item.parcel, std::bind_front(&Outbox::conclude, this, std::ref(item), kind, receipt));
+  Inbox::Address address{job, first_node, kind == Kind::returned ? tenure_of_(job) : foreign,
+                         history_prefix({job, item.is_only_copy}, round.self)};
+  address.keeps_store = receipt == Receipt::interim;
+  inbox_.take(round.self, std::move(address), item.parcel,
+              std::bind_front(&Outbox::conclude, this, std::ref(item), kind, receipt));
 }
 
 void Outbox::ship(Item& item, const FirstNode& to, const std::string& gone_node) {
@@ -491,22 +492,28 @@ void Outbox::conclude(Item& item, Kind kind, Receipt receipt, const Result<Summa
                [this, &item, kind, receipt, summary = *summary](const Result<>& done) {
                  if (!done) log_warning("files: a store is left: {}", done.error().message);
                  const bool stays_owed = stage_after(receipt) == StoreStage::settled;
+                 item.outcome.kind = kind;
                  if (!stays_owed) add_lost_files(item);
                  item = {item.outcome, item.roots};
-                 item.outcome.kind = kind;
                  item.outcome.summary = summary;
                  item.outcome.keeps_store = stays_owed;
                  take_next();
                });
 }
 
+// If the files stay under their names here, the user may write them.
 void Outbox::add_lost_files(const Item& item) {
-  for (const image::home::SurveyedRoot& root : *item.parcel) {
-    if (root.lost_file.empty()) continue;
+  const auto add = [&](const std::string& file, const char* fate) {
+    if (file.empty()) return;
     items_.push_back({{Kind::lost, item.outcome.job, item.outcome.first_node,
-                       "files such as " + root.lost_file +
-                           " have been removed since the job ended. The rest is back, and what the "
-                           "job has removed is kept under other names"}});
+                       fmt::format("files such as {} have been {} since the job ended. The rest is "
+                                   "back, and what the job has removed is kept under other names",
+                                   file, fate)}});
+  };
+  for (const image::home::SurveyedRoot& root : *item.parcel) {
+    add(root.lost_file, "removed");
+    if (item.outcome.kind == Kind::returned || !item.outcome.refuge.empty())
+      add(root.overwritten_file, "overwritten");
   }
 }
 

@@ -12,6 +12,7 @@
 #include "image/files/file.h"
 #include "image/files/file_flags.h"
 #include "image/home/open_way.h"
+#include "image/home/own_copies.h"
 #include "image/home/rewrite.h"
 #include "image/local/paths.h"
 #include "image/proc.h"
@@ -83,6 +84,7 @@ Result<> set_user_attributes(int place, const Metadata& wanted, const std::strin
 Result<> Applier::use_files_in(const std::string& directory, const Staging& staging) {
   files_ = FERRY_TRY(open_file(directory, O_PATH | O_DIRECTORY));
   are_files_staged_ = is_within(directory, staging.files());
+  staged_ = staging.files();
   spare_name_ = staging.spare_name();
   return {};
 }
@@ -229,9 +231,11 @@ Result<> Applier::copy(const Step& step) const {
 // the file its restrictions back.
 Result<> Applier::put(const Step& step) {
   const OpenWay way(files_.get(), directory_of(step.source), X_OK);
-  if (step.properties.restrictions != 0) local::lift_restrictions(files_.get(), step.source);
   const Fd source = open_below(files_.get(), step.source, O_PATH);
-  Result<> named = give_name(source.get(), step, spare_name_);
+  const Fd own = are_files_staged_ ? Fd() : open_own_copy(source.get(), staged_);
+  if (!own && step.properties.restrictions != 0)
+    local::lift_restrictions(files_.get(), step.source);
+  Result<> named = give_name(own ? own.get() : source.get(), step, spare_name_);
   if (named || named.error().error_number != EXDEV) return named;
   // No link leads into an XFS project or a btrfs subvolume.
   const std::uint64_t inode = status_of(source.get()).id.inode;

@@ -38,6 +38,7 @@ class Applier {
   const RealFiles& real_;
   std::string spare_name_;
   Fd files_;
+  std::string staged_;  // the directory of staged files, or of those of own_copies.h
   bool are_files_staged_ = false;
   std::map<std::string, Properties> last_;       // what would bar other steps, or be undone by them
   std::map<std::uint64_t, std::string> copied_;  // the first name, by the inode of the source

@@ -107,6 +107,20 @@ Result<std::string> find_lost_files(const local::StoredRoot& stored, const FileS
   return lost;
 }
 
+// What was written later under a settled file's real name is not the job's, so that file is lost.
+void drop_overwritten_files(const FileStates& inventory, local::Comparison& found,
+                            SurveyedRoot& root) {
+  for (const auto& [path, state] : inventory) {
+    const auto now = found.now.find(path);
+    if (now == found.now.end() || local::have_equal_contents(now->second, state)) continue;
+    found.now.erase(now);
+    found.details.erase(path);
+    root.overwritten_file = local::joined(root.stored.record.root, path);
+    root.has_changes = true;
+    root.outdates_files |= found.origin.contains(path);
+  }
+}
+
 // What the copy has lost since its inventory, the group has not removed.
 Result<SurveyedRoot> survey_root(const local::StoredRoot& stored) {
   const FileStates inventory = read_inventory(stored);
@@ -116,6 +130,7 @@ Result<SurveyedRoot> survey_root(const local::StoredRoot& stored) {
   SurveyedRoot root{stored};
   root.is_settled = has_mark(stored, StoreMark::settled);
   root.lost_file = FERRY_TRY(find_lost_files(stored, inventory, found));
+  if (root.is_settled) drop_overwritten_files(inventory, found, root);
   std::vector<local::Version> present;
   for (const auto& [path, state] : inventory) {
     if (found.now.contains(path)) continue;
@@ -136,7 +151,7 @@ Result<SurveyedRoot> survey_root(const local::StoredRoot& stored) {
   root.versions = {std::move(found.origin), std::move(found.now), std::move(ledger),
                    std::move(found.details)};
   root.versions.has_changes = root.has_changes;
-  root.versions.is_whole = root.lost_file.empty();
+  root.versions.is_whole = root.lost_file.empty() && root.overwritten_file.empty();
   for (const std::string& path : local::cleared_paths(stored))
     root.versions.cleared.push_back(local::relative_to(path, stored.record.root));
   root.versions.first_mount = FERRY_TRY(local::read_first_mount(stored));
@@ -203,8 +218,8 @@ Result<Recipient::Plans> Recipient::take(const Address& address, const Parcel& p
     const Fd lock = FERRY_TRY(local::lock_ledger(root.stored));
     Versions versions = root.versions;
     versions.ledger.merge(FERRY_TRY(local::read_ledger(root.stored)));  // a neighbour's news
-    plans[root.stored.record.root] = FERRY_TRY(
-        update_with_history(address, root.stored.record, versions, {fetch, false, at_point_}));
+    plans[root.stored.record.root] = FERRY_TRY(update_with_history(
+        address, root.stored.record, versions, {fetch, false, at_point_, address.keeps_store}));
   }
   return plans;
 }

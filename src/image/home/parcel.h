@@ -12,9 +12,10 @@ struct SurveyedRoot {
   local::StoredRoot stored;
   Versions versions;
   bool has_changes = false;
-  bool outdates_files = false;  // some change is to a name that the first node had
-  bool is_settled = false;      // its files have had their real names on this node
-  std::string lost_file;        // one of those that have left the copy since its ranks ended
+  bool outdates_files = false;   // some change is to a name that the first node had
+  bool is_settled = false;       // its files have had their real names on this node
+  std::string lost_file;         // one of those that have left the copy since its ranks ended
+  std::string overwritten_file;  // one that has been written under its name here since, by a link
 };
 using Parcel = std::vector<SurveyedRoot>;
 
@@ -43,6 +44,7 @@ class Recipient {
     std::string settled_prefix;  // this job's
     std::function<std::vector<std::string>()> find_others_settled_prefixes;
     std::function<bool(const std::string& root, const FileStates&)> clashes_with_running_job;
+    bool keeps_store = false;  // for a silent first node, after take() has given the names here
   };
   using Plans = std::map<std::string, Plan>;  // by root; all carried out and durable
 

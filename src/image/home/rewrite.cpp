@@ -54,7 +54,7 @@ class Rewriter {
     FERRY_TRY(clear({done_, size_}));
     FERRY_TRY(check(ftruncate(to_, size_) == 0));
     for (const Extent extent : reserved_) FERRY_TRY(check(reserve(to_, extent)));
-    return check(fsync(to_) == 0);
+    return {};
   }
 
   Result<> append() {
@@ -69,8 +69,10 @@ class Rewriter {
       FERRY_TRY(check(count > 0));
       FERRY_TRY(write(std::exchange(offset, offset + count), std::span(buffer).first(count)));
     }
-    return check(fsync(to_) == 0);
+    return {};
   }
+
+  Result<> sync() const { return check(fsync(to_) == 0); }
 
  private:
   Result<> check(bool has_worked) const {
@@ -167,7 +169,13 @@ Result<> rewrite_file(int source, int target, Source kind, const std::string& na
   const Fd from =
       FERRY_TRY(open_file(path_to(source), kind == Source::must_stay ? O_RDONLY : O_RDWR));
   Rewriter rewriter(from.get(), to.get(), name);
-  return appends ? rewriter.append() : rewriter.overwrite(kind);
+  FERRY_TRY(appends ? rewriter.append() : rewriter.overwrite(kind));
+  return rewriter.sync();
+}
+
+Result<> fill_file(int source, int target, const std::string& name) {
+  const Fd from = FERRY_TRY(open_file(path_to(source), O_RDONLY));
+  return Rewriter(from.get(), target, name).overwrite(Source::must_stay);
 }
 
 }  // namespace ferry::image::home

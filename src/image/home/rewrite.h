@@ -14,4 +14,7 @@ enum class Source : bool { must_stay, may_be_consumed };
 // there is no room, it fails before the first byte. An error calls the target `name`.
 Result<> rewrite_file(int source, int target, Source kind, const std::string& name);
 
+// Likewise for an empty file that `target` has open for reading and writing, but without the sync.
+Result<> fill_file(int source, int target, const std::string& name);
+
 }  // namespace ferry::image::home

@@ -11,6 +11,8 @@
 #include "image/files/sync.h"
 #include "image/home/apply.h"
 #include "image/home/open_way.h"
+#include "image/home/own_copies.h"
+#include "image/local/tree_sender.h"
 #include "image/wire.h"
 
 namespace ferry::image::home {
@@ -121,6 +123,23 @@ std::optional<std::size_t> steps_that_make_room(const Plan& plan, const Versions
   return plan.steps.size();
 }
 
+// Half of what is free, since the next job needs room too. Files in memory count against its limit.
+Room room_for_copies(const std::vector<std::string>& paths, const Versions& versions,
+                     const RealFiles& real) {
+  constexpr std::uint64_t in_memory_bytes_max = 32 * mebibyte;
+  struct statvfs disk{};
+  if (fstatvfs(real.top(), &disk) != 0) return {};
+  std::uint64_t bytes = 0;
+  for (const std::string& path : paths) bytes += 2 * versions.details.at(path).allocated_bytes;
+  if (local::is_in_memory(real.top())) bytes = std::min(bytes, in_memory_bytes_max);
+  // The trial for a quota takes the room for a moment, and must not fill the disk.
+  const std::uint64_t free_bytes = disk.f_blocks == 0 ? bytes : disk.f_bavail * disk.f_frsize;
+  bytes = std::min(bytes, free_bytes);
+  const std::uint64_t tried_bytes = std::min(bytes, free_bytes / 4 * 3);
+  return {room_under_quota(real, tried_bytes).value_or(bytes) / 2,
+          disk.f_files == 0 ? UINT32_MAX : disk.f_favail / 2};
+}
+
 // A disk that is full, or closed to the user, refuses the write and is sound all the same.
 Result<> prove_disk(const RealFiles& real) {
   if (const Result<Staging> staging = Staging::open(real.root()); !staging) {
@@ -166,6 +185,9 @@ Result<Plan> plan_and_carry_out(const std::string& root, const Versions& version
     listing.fetch = [&](const auto& paths, const auto& staging) -> Result<std::string> {
       std::string files = FERRY_TRY(supply.fetch(paths, staging));
       FERRY_TRY(rewrites.add(plan));
+      if (!supply.needs_own_copies) return files;
+      const auto wanted = files_to_copy(plan, versions, circumstances.job_started);
+      make_own_copies(files, wanted, versions, room_for_copies(wanted, versions, real), staging);
       return files;
     };
     const Result<Applied> applied = carry_out(plan, real, listing, early_steps.value_or(0));

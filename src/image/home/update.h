@@ -13,6 +13,7 @@ struct Supply {
   bool needs_room = false;  // or they are there already
   // Is told when the files are staged, and after each step; see agent/hold_point.h.
   std::function<void(std::string_view)> at_point = [](std::string_view) {};
+  bool needs_own_copies = false;  // see own_copies.h
 };
 
 // Plans and carries out. Success means that the disk has taken a write and a sync, and has each of

@@ -1,0 +1,85 @@
+#include "image/home/own_copies.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "base/hang_watch.h"
+#include "base/log.h"
+#include "image/home/rewrite.h"
+#include "image/local/paths.h"
+#include "image/proc.h"
+
+namespace ferry::image::home {
+namespace {
+
+std::string path_of_copy(std::uint64_t inode, const std::string& directory) {
+  return fmt::format("{}/{}", directory, inode);
+}
+
+// The store's file may have been opened up for reading; see ReadableCopy.
+Result<> copy_file(const std::string& original, const FileState& state, const std::string& draft) {
+  const Fd source = FERRY_TRY(open_file(original, O_PATH | O_NOFOLLOW));
+  const std::optional<local::Status> status = local::status_at(source.get(), "");
+  if (!status) return fail_errno("cannot read {}", original);
+  Metadata metadata = FERRY_TRY(local::metadata_at(source.get()));
+  metadata.mode &= ALLPERMS & (state.mode | ~S_IRUSR);
+  metadata.restrictions = 0;
+  if (mknod(draft.c_str(), S_IFREG | S_IRUSR | S_IWUSR, 0) != 0)
+    return fail_errno("cannot make {}", draft);
+  const Fd target = FERRY_TRY(open_file(draft, O_RDWR));
+  FERRY_TRY(fill_file(source.get(), target.get(), draft));
+  const AcceptedLosses none;
+  std::set<std::string> warnings;
+  FERRY_TRY(apply_metadata({draft, original, true}, metadata, {none, warnings}));
+  set_times(draft, unix_time(), status->times.modified);
+  return {};
+}
+
+}  // namespace
+
+std::vector<std::string> files_to_copy(const Plan& plan, const Versions& versions,
+                                       Duration job_started) {
+  std::vector<std::string> paths;
+  std::set<std::uint64_t> inodes;
+  for (const Step& step : plan.steps) {
+    if (step.kind != Step::Kind::put) continue;
+    const FileState& file = versions.after.at(step.source);
+    if (S_ISREG(file.mode) && inodes.insert(file.inode).second) paths.push_back(step.source);
+  }
+  std::ranges::stable_partition(paths, [&](const std::string& path) {
+    const FileState& file = versions.after.at(path);
+    const auto before = versions.before.find(path);
+    return before == versions.before.end() || file.modified >= job_started ||
+           !local::have_equal_contents(before->second, file);
+  });
+  return paths;
+}
+
+void make_own_copies(const std::string& tree, const std::vector<std::string>& paths,
+                     const Versions& versions, Room room, const std::string& directory) {
+  const std::string draft = directory + "/draft";
+  std::size_t count = 0;
+  for (const std::string& path : paths) {
+    if (count == room.files || !check_not_abandoned()) break;
+    const std::uint64_t bytes = versions.details.at(path).allocated_bytes;
+    if (bytes > room.bytes) continue;
+    const FileState& state = versions.after.at(path);
+    if (const Result<> copied = copy_file(local::joined(tree, path), state, draft); !copied) {
+      log_warning("files: {}", copied.error().message);
+    } else if (rename(draft.c_str(), path_of_copy(state.inode, directory).c_str()) == 0) {
+      room.bytes -= bytes;
+      ++count;
+    }
+    unlink(draft.c_str());
+  }
+  if (count < paths.size())
+    log_warning("files: {} files of {} get their names by links", paths.size() - count, tree);
+}
+
+Fd open_own_copy(int original, const std::string& directory) {
+  const std::optional<local::Status> status = local::status_at(original, "");
+  if (!status) return {};
+  return Fd(open(path_of_copy(status->id.inode, directory).c_str(), O_PATH | O_CLOEXEC));
+}
+
+}  // namespace ferry::image::home
