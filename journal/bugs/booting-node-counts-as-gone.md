@@ -4,12 +4,12 @@
 
 **Cause.** Output from before the move kept a store only for a silent node.
 
-**Fix.** None. This attempt (e5b52d27) was undone: A node that is up without an agent is treated as a silent one.
+**Fix.** A node that is up without an agent is treated as a silent one.
 
-An independent tester (a model) showed a worse bug. The spare's names stayed links into the store. A later job's write there then replaced the result on the healthy first node, with status 0 (`returns/spares-next-job-overwrites-result`). A silent first node has that bug still. A settled file that differs from the inventory must first stop counting as the job's.
+The same change (e5b52d27) was undone once, since an independent tester (a model) showed a worse bug. The spare's names stayed links into the store. A later job's write there then replaced the result on the healthy first node, with status 0. [That is fixed](later-job-overwrites-silent-nodes-result.md): even a file that is still linked is not delivered once it has been overwritten.
 
-**Cost.** None now. Of the attempt: The copy stays until `ferry recover`.
+**Cost.** The copy stays, and the node is refused to later jobs, until `ferry recover`.
 
-**Test.** `returns/booting-node-counts-as-gone`. These cases are expected failures.
+**Test.** `returns/booting-node-counts-as-gone`, `returns/spares-next-job-overwrites-result`.
 
 **Found by.** An independent tester (a model).
