@@ -2,14 +2,16 @@
 
 **Symptom.** A job's files came home with no launcher, another version kept a name, and the nodes rebooted. `ferry recover` exited 0, and the next job read the other version.
 
-**Cause.** The store and its record went, and the conflict was only in the holder's memory.
+**Cause.** The store and its record went, and the conflict was only in the holder's memory. And a launch that asked the holder printed only its losses.
 
-**Fix.** None. This attempt (b3781e6f) was undone: The holder acts on such a receipt only when a command of the job asks. A later command has the store delivered again.
+**Fix.** Before it removes the store, the holder notes the outcome in `ID.NODE.conflicts`. A later agent reports it from there, and nothing is delivered again. The note goes once a command has asked. A launch that asks prints the conflict.
 
-An independent tester (a model) showed a worse bug. The store was later delivered as if for the first time. It overwrote new input and put a restart file back (`returns/unheard-conflict-replaces-new-input`, `returns/unheard-conflict-repeats-rotation`). The log would have to keep the receipt too.
+An earlier attempt (b3781e6f) was undone: The holder acts on such a receipt only when a command of the job asks. A later command has the store delivered again.
 
-**Cost.** None now. Of the attempt: Until then the store takes room, and keeps later jobs off its first node.
+An independent tester (a model) showed a worse bug. The store was later delivered as if for the first time. It overwrote new input and put a restart file back (`returns/unheard-conflict-replaces-new-input`, `returns/unheard-conflict-repeats-rotation`).
 
-**Test.** `returns/conflict-of-killed-launcher-unheard`. These cases are expected failures.
+**Cost.** `ferry recover` exits 1 once, even if the user has chosen a version meanwhile. What is left: a launch asks no holder that shares its `$FERRY_HOME`, and `ferry recover` does not wait for a holder that is off and has no store.
+
+**Test.** `returns/conflict-of-killed-launcher-unheard`, `returns/launch-swallows-conflict`.
 
 **Found by.** An independent tester (a model).

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "agent/home/conflict_note.h"
 #include "agent/home/real_path_users.h"
 #include "agent/home/receipts.h"
 #include "agent/home/returns_directory.h"
@@ -175,6 +176,7 @@ void Outbox::begin_round() {
                  for (const auto& [job, known] : findings->on_record)
                    log_of(job, round.self)->learn(known);
                  for (const SightedStore& sighted : findings->stores) take_in(sighted);
+                 take_in(findings->conflicts);
                  queue_items();
                });
 }
@@ -223,6 +225,21 @@ void Outbox::take_in(const SightedStore& sighted) {
     items_.push_back(
         {{is_lost ? Kind::lost : kind, entry.job, entry.first_node, trouble, {entry.tree()}}});
   }
+}
+
+// The agent that has noted them may be this one.
+void Outbox::take_in(const std::vector<Outcome>& conflicts) {
+  if (!jobs_with_conflicts().empty()) return;
+  for (const Outcome& outcome : conflicts) items_.push_back({outcome});
+}
+
+std::set<JobId> Outbox::jobs_with_conflicts() const {
+  std::set<JobId> jobs;
+  for (const Outcome& outcome : outcomes(rounds_.front().gather.job)) {
+    if (outcome.kind == Kind::returned && outcome.summary.has_other_in_place)
+      jobs.insert(outcome.job);
+  }
+  return jobs;
 }
 
 Waivers Outbox::waivers_for(const StoreEntry& entry) const {
@@ -275,6 +292,11 @@ void Outbox::take_next() {
 
 // The command may remove the logs as soon as it has the answer.
 void Outbox::flush_logs() {
+  const Round& round = rounds_.front();
+  if (round.is_abandoned && !round.is_abandoned() && !round.gather.precedes_launcher) {
+    for (const JobId job : jobs_with_conflicts())
+      worker().run([job, self = round.self] { remove_conflict_note(job, self); });
+  }
   worker().run(
       [logs = logs_]() -> Result<> {
         for (const auto& [job, log] : logs) log->flush();
@@ -473,6 +495,12 @@ void Outbox::conclude(Item& item, Kind kind, Receipt receipt, const Result<Summa
   log_info("files: those of {} have their real names {}: {} written, {} removed, {} in conflict",
            item.outcome.first_node, kind == Kind::settled ? "here" : "there", summary->written,
            summary->removed, summary->conflict_count);
+  if (summary->has_other_in_place && kind == Kind::returned && !round.looks_up) {
+    Outcome unheard = item.outcome;
+    unheard.kind = kind;
+    unheard.summary = *summary;
+    worker().run([self = round.self, unheard] { add_to_conflict_note(self, unheard); });
+  }
   const StoreEntry entry = item.entry();
   const bool stays =
       summary->needs_store ||

@@ -67,6 +67,8 @@ class Outbox {
   void begin_round();
   void reopen_kept_stores();
   void take_in(const SightedStore& sighted);
+  void take_in(const std::vector<Outcome>& conflicts);
+  std::set<JobId> jobs_with_conflicts() const;  // of those that the round covers
   Waivers waivers_for(const StoreEntry& entry) const;
   StoreStep step_for(const StoreEntry& entry, Sighting sighting) const;
   StoreStep step_for(const Item& item, Sighting sighting = Sighting::found) const;

@@ -7,6 +7,7 @@
 #include <filesystem>
 
 #include "agent/contact.h"
+#include "agent/home/conflict_note.h"
 #include "agent/home/returns_directory.h"
 #include "agent/home/store_notes.h"
 #include "image/home/store_marks.h"
@@ -133,6 +134,7 @@ Result<Findings> search_stores(const Search& search) {
       findings.stores.push_back(sight(entry));
   }
   if (search.covers_disks) {
+    if (search.gather.job) findings.conflicts = read_conflict_note(*search.gather.job, search.self);
     for (const auto& path :
          FERRY_TRY(local::find_stores(scope_of_search(search.gather.directories)))) {
       if (seen.insert(path).second) add_unlisted(path, search, table, findings);

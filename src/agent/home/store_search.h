@@ -28,6 +28,7 @@ struct SightedStore {
 struct Findings {
   std::map<JobId, StoreEntries> on_record;
   std::vector<SightedStore> stores;
+  std::vector<protocol::home::Outcome> conflicts;  // see conflict_note.h
 };
 
 Result<Findings> search_stores(const Search& search);  // blocks

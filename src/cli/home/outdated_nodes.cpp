@@ -231,10 +231,11 @@ Result<CallSetting> plan_mere_question(const JobOnRecord& job) {
 }
 
 void say_losses(Gathering::Reports reports) {
-  for (HolderReport& report : reports) {  // a holder tells of a loss only once
+  for (HolderReport& report : reports) {  // a holder tells of a loss or a conflict only once
     report.failure.reset();
-    std::erase_if(report.outcomes,
-                  [](const Outcome& each) { return each.kind != Outcome::Kind::lost; });
+    std::erase_if(report.outcomes, [](const Outcome& each) {
+      return each.kind != Outcome::Kind::lost && !each.summary.has_other_in_place;
+    });
   }
   for (const std::string& line : judge(reports, {}, Detail::surprises).lines) say("{}", line);
 }
