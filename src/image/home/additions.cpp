@@ -29,7 +29,35 @@ Result<> add(Planning& planning, const std::string& path) {
   return {};
 }
 
+// Whether somebody may enter the node's directory who cannot enter the group's.
+bool is_more_open(const FileState& here, const FileState& own) {
+  if ((here.mode & (S_IXGRP | S_IXOTH)) == 0) return false;
+  if (here.attributes_digest != own.attributes_digest) return true;
+  constexpr std::uint32_t all = S_IXGRP | S_IXOTH;
+  return (own.mode & all) != all && (here.group != own.group || (here.mode & ~own.mode & all) != 0);
+}
+
+Result<bool> is_exposed(Planning& planning, std::string path) {
+  while ((path = local::directory_of(path)) != ".") {
+    const FileState* own = find(planning.after, path);
+    const FileState* here = FERRY_TRY(planning.tree.read(path));
+    if (is_directory(own) && is_directory(here) && is_more_open(*here, *own)) return true;
+  }
+  return false;
+}
+
 }  // namespace
+
+// The directory's rights may be somebody's later choice, so the file is closed instead.
+Result<> close_exposed_files(Planning& planning) {
+  for (Step& step : planning.plan.steps) {
+    if (step.kind != Step::Kind::put) continue;
+    const std::uint32_t mode = planning.versions.after.at(step.source).mode;
+    if (!S_ISLNK(mode) && FERRY_TRY(is_exposed(planning, step.path)))
+      step.properties.mode = mode & ~(S_IRWXG | S_IRWXO);
+  }
+  return {};
+}
 
 Result<> plan_only_additions(Planning& planning) {
   Plan& plan = planning.plan;

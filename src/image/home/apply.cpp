@@ -235,7 +235,9 @@ Result<> Applier::put(const Step& step) {
   const Fd own = are_files_staged_ ? Fd() : open_own_copy(source.get(), staged_);
   if (!own && step.properties.restrictions != 0)
     local::lift_restrictions(files_.get(), step.source);
-  Result<> named = give_name(own ? own.get() : source.get(), step, spare_name_);
+  const int file = own ? own.get() : source.get();
+  if (step.properties.mode) chmod(path_to(file).c_str(), *step.properties.mode & ALLPERMS);
+  Result<> named = give_name(file, step, spare_name_);
   if (named || named.error().error_number != EXDEV) return named;
   // No link leads into an XFS project or a btrfs subvolume.
   const std::uint64_t inode = status_of(source.get()).id.inode;

@@ -85,13 +85,16 @@ Result<Plan> make_plan(const Versions& versions, const Circumstances& circumstan
     FERRY_TRY(plan_times_of_directories(planning));
   }
   planning.plan.steps = planning.tree.take_steps();
-  if (!versions.has_had_receipt || planning.site == Site::foreign ||
-      std::ranges::none_of(planning.plan.steps, takes_something_away))
+  if (!versions.has_had_receipt || planning.site == Site::foreign) return std::move(planning.plan);
+  if (std::ranges::none_of(planning.plan.steps, takes_something_away)) {
+    FERRY_TRY(close_exposed_files(planning));
     return std::move(planning.plan);
+  }
   Planning additions{versions, circumstances, real};
   additions.plan.unsaved = std::move(planning.plan.unsaved);
   FERRY_TRY(plan_only_additions(additions));
   additions.plan.steps = additions.tree.take_steps();
+  FERRY_TRY(close_exposed_files(additions));
   return std::move(additions.plan);
 }
 

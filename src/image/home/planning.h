@@ -74,5 +74,6 @@ Result<> plan_times_of_directories(Planning& planning);
 
 // additions.cpp: in place of all these stages. It replaces, renames and removes nothing.
 Result<> plan_only_additions(Planning& planning);
+Result<> close_exposed_files(Planning& planning);  // among the steps of any second delivery
 
 }  // namespace ferry::image::home
