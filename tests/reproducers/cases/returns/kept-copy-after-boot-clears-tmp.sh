@@ -10,6 +10,7 @@ await 60 test -e patching || fail "set-up: the roll's command does not begin: $(
 rank 0 'echo 42 >result'
 end_job
 kill_nodes $N0
+renew_boot_id $N0
 if control; then
   unmount_disk $N0 && make_disk "$SCRATCH/disk-$N0" && mount_disk $N0
 else
