@@ -4,8 +4,10 @@
 
 **Cause.** `was_taken_away()` takes the boot's cleaner for the user.
 
-**Fix.** Open, and not tried. The receipt would have to name the boot.
+**Fix.** The receipt names the boot. If the node has rebooted, and the root has changed since and has no entry from before the receipt, `ferry recover` exits 1 and says how to decide. It does not deliver the copy: the user may have removed the only directory, and a restart file that came back would give a wrong answer.
 
-**Test.** `returns/kept-copy-after-boot-clears-tmp`.
+**Cost.** That user too gets status 1, until the copy is removed. A cleaner that spares some entry, or runs without a boot, still counts as the user. The case had not renewed the boot id, and now does.
+
+**Test.** `returns/kept-copy-after-boot-clears-tmp`, `returns/kept-copy-in-doubt-stays`, `returns/kept-copy-doubts-tidy-user`.
 
 **Found by.** An independent tester (a model).

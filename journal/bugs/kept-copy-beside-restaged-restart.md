@@ -4,8 +4,10 @@
 
 **Cause.** `look_for()` takes any later file for a later version.
 
-**Fix.** Open, and not tried. To count each other version on a new disk as a loss would also count a later job's output, at every `ferry recover`. The receipt would have to name the disk.
+**Fix.** A receipt names the root's inode and time of birth, the time and the boot. The holder saves that in the store, and renews it when the node is found to have all files. If the root is another one, a file that was written there counts as a loss, so the copy is delivered beside it, with status 1. A file that came with its time, as from a later job's copy, does not count.
 
-**Test.** `returns/kept-copy-beside-restaged-restart`.
+**Cost.** `Summary` and `Traces` have new fields. The output of a run that began on the new disk before any `ferry recover` is a conflict, once. A disk that goes back to an image of itself and is then staged again is not noticed.
+
+**Test.** `returns/kept-copy-beside-restaged-restart`, `returns/kept-copy-haunts-new-disk`.
 
 **Found by.** An independent tester (a model).

@@ -4,10 +4,10 @@
 
 **Cause.** A copy is compared with the directories of the machine that it left, and not with later jobs. 5efcf139 delivers the latest job first, which turned two coin tosses into certain failures, and ended a third. 9809a20a keeps copies where none was kept.
 
-**Fix.** None yet, and none has been tried. Both commits stay: without the second, the only copy went to a doomed node.
+**Fix.** In part. [The receipt names the root](kept-copy-beside-restaged-restart.md), so a file that is removed after a delivery to a successor or a new disk stays away. For the rest none has been tried: a copy would have to learn what later jobs have removed. Both commits stay: without the second, the only copy went to a doomed node.
 
 **Cost.** None.
 
-**Test.** `returns/kept-copy-undoes-later-removal`, `returns/bystanders-kept-copy-gets-the-name`, `returns/kept-copy-haunts-successor` and `returns/kept-copies-after-sigterm-fill-spare`, expected failures.
+**Test.** `returns/kept-copy-haunts-successor` and `returns/kept-copy-haunts-new-disk` pass. `returns/kept-copy-undoes-later-removal`, `returns/bystanders-kept-copy-gets-the-name` and `returns/kept-copies-after-sigterm-fill-spare` are expected failures.
 
 **Found by.** An independent tester (a model).

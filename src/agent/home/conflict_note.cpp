@@ -36,9 +36,8 @@ void add_to_conflict_note(const std::string& holder, const protocol::home::Outco
 }
 
 Outcomes read_conflict_note(JobId job, const std::string& holder) {
-  return in_time([path = path_of(job, holder)] {
-           return read_outcomes(path);
-         }).value_or(Outcomes());
+  return in_time([path = path_of(job, holder)] { return read_outcomes(path); })
+      .value_or(Outcomes());
 }
 
 void remove_conflict_note(JobId job, const std::string& holder) {

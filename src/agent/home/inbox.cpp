@@ -106,6 +106,8 @@ Summary summarize(const image::home::Recipient::Plans& plans) {
     add_steps(root, plan, summary);
     add_notes(root, plan, summary);
     for (const Clash& clash : plan.clashes) add_clash(root, clash, summary);
+    if (!plan.disk_failure.empty()) continue;
+    if (const auto found = whereabouts_of(root)) summary.whereabouts.push_back(*found);
   }
   return summary;
 }

@@ -346,20 +346,28 @@ void Outbox::split(Item& item) {
 }
 
 void Outbox::verify(Item& item) {
+  if (item.was_awaited && step_for(item) != StoreStep::verify) return deliver(item);
+  worker().run([parcel = item.parcel]() -> Result<Traces> { return traces_of(*parcel); },
+               [this, &item](const Result<Traces>& traces) {
+                 if (!traces) return keep(item, Kind::failed, traces.error().message);
+                 ask_first_node(item, *traces);
+               });
+}
+
+void Outbox::ask_first_node(Item& item, const Traces& traces) {
   const bool is_kept = step_for(item) == StoreStep::verify;
-  if (item.was_awaited && !is_kept) return deliver(item);
   const FirstNode& to = *first_node_of(item);
   const auto go_on = [this, &item](const Result<Summary>& answer) {
     next_.after(0s, [this, &item, answer] { deliver_if_needed(item, answer); });
   };
-  if (to.name == rounds_.front().self) return inbox_.look_for(traces_of(*item.parcel), go_on);
+  if (to.name == rounds_.front().self) return inbox_.look_for(traces, go_on);
   if (to.state != FirstNode::State::serving) {
     if (!is_kept) return deliver(item);
     if (!rounds_.front().gather.drops_copies) return drop(item);
     return keep(item, Kind::waiting, "it cannot say whether it still has them: " + to.reason);
   }
   shipment_.emplace(loop_, worker(), rounds_.front().authority, to,
-                    Bring{.job = item.outcome.job, .traces = traces_of(*item.parcel)}, item.parcel,
+                    Bring{.job = item.outcome.job, .traces = traces}, item.parcel,
                     net::Packets::usual, go_on);
 }
 
@@ -367,13 +375,27 @@ void Outbox::deliver_if_needed(Item& item, const Result<Summary>& answer) {
   const StoreEntry entry = item.entry();
   const Waivers waivers = waivers_for(entry);
   if (step_for(item) == StoreStep::verify) {
-    if (answer && !is_needed_again(entry, answer->has_lost_files, waivers)) return drop(item);
+    if (answer && !is_needed_again(entry, answer->has_lost_files, waivers))
+      return leave_kept(item, *answer);
     item.outcome.is_needed_again = true;
   }
   if (!answer && !waivers.first_node_is_gone)
     return keep(item, Kind::failed, answer.error().message);
   if (answer) item.parcel = std::make_shared<Parcel>(sparing(*item.parcel, answer->written_again));
   deliver(item);
+}
+
+// A delivery might bring back a restart file that the user has removed, so a doubt is only told.
+void Outbox::leave_kept(Item& item, const Summary& answer) {
+  if (answer.emptied_root.empty()) {
+    worker().run([parcel = item.parcel, answer] { save_whereabouts(*parcel, answer); });
+  } else {
+    Outcome& doubt = items_.emplace_back(Item{item.outcome}).outcome;
+    doubt.kind = Kind::in_doubt;
+    doubt.reason = answer.emptied_root;
+    doubt.is_needed_again = true;
+  }
+  drop(item);
 }
 
 // A node that is up but cannot be reached is not known to have outdated files if the group has
@@ -508,6 +530,8 @@ void Outbox::conclude(Item& item, Kind kind, Receipt receipt, const Result<Summa
            ? stays_as_second_copy(entry, summary->is_at_risk || item.is_at_risk, waivers_for(entry))
            : summary->is_at_risk);
   if (stays && receipt == Receipt::lasting) receipt = Receipt::at_risk;
+  if (stays && kind == Kind::returned)
+    worker().run([parcel = item.parcel, summary] { save_whereabouts(*parcel, *summary); });
   if (summary->needs_store) note_only_versions(*item.log, *item.parcel);
   worker().run([nameless = still_nameless(*item.parcel, receipt, *summary)] {
     prepare_to_wait(nameless, true);

@@ -80,7 +80,9 @@ class Outbox {
   void survey(Item& item);
   void split(Item& item);
   void verify(Item& item);
+  void ask_first_node(Item& item, const Traces& traces);
   void deliver_if_needed(Item& item, const Result<Summary>& answer);
+  void leave_kept(Item& item, const Summary& answer);
   void deliver(Item& item);
   void settle(Item& item, const std::string& first_node, Receipt receipt);
   void settle_too(Item& item, const std::string& first_node, const Result<Summary>& there);

@@ -2,15 +2,23 @@
 
 #include <fcntl.h>
 
+#include "agent/contact.h"
+#include "base/codec.h"
+#include "base/log.h"
 #include "image/local/changes.h"
 #include "image/local/paths.h"
 #include "image/local/status.h"
+#include "image/proc.h"
+#include "image/threads/clocks.h"
 
 namespace ferry::agent::home {
 namespace {
 
 namespace local = image::local;
 using protocol::home::Traces;
+using protocol::home::Whereabouts;
+
+constexpr const char* whereabouts_file = "whereabouts";
 
 bool is_output(const image::home::SurveyedRoot& root, const std::string& path,
                const local::FileState& file) {
@@ -34,12 +42,96 @@ std::map<std::string, bool> find_lasting_directories(const Traces& traces) {
   return found;
 }
 
-bool was_taken_away(std::string path, const std::map<std::string, bool>& directories) {
+// Nothing if none of those directories is above it.
+std::optional<bool> has_changed_above(std::string path,
+                                      const std::map<std::string, bool>& directories) {
   while (path != local::directory_of(path)) {
     path = local::directory_of(path);
     if (directories.contains(path)) return directories.at(path);
   }
+  return std::nullopt;
+}
+
+bool has_changed_above(std::string path, const Whereabouts& known) {
+  while (path != known.root) {
+    path = local::directory_of(path);
+    if (const auto here = local::status_at(AT_FDCWD, path))
+      return here->times.changed > known.since;
+  }
   return false;
+}
+
+bool has_older_entry(const Whereabouts& known) {
+  const Result<Fd> root = open_file(known.root, O_RDONLY | O_DIRECTORY);
+  const auto names = root ? local::list_names(root->get()) : std::nullopt;
+  return !names || std::ranges::any_of(*names, [&](const local::Name& name) {
+    const auto entry = local::status_at(root->get(), name.text);
+    return entry && entry->times.born <= known.since && name.text != "lost+found";
+  });
+}
+
+bool may_be_emptied_by_boot(const Whereabouts& known) {
+  const auto root = local::status_at(AT_FDCWD, known.root);
+  const image::ClockReadings clocks = image::read_clocks(image::host_clock_offsets());
+  return root && known.boot_id != image::boot_id() &&
+         root->times.changed > clocks.realtime - clocks.boottime && !has_older_entry(known);
+}
+
+// What has become of a root since the node was last known to have its files.
+struct Fate {
+  enum class Kind : std::uint8_t { lasting, emptied, replaced };
+  Kind kind = Kind::lasting;
+  Whereabouts known;
+};
+
+std::vector<Fate> find_fates(const Traces& traces, protocol::home::Summary& found) {
+  std::vector<Fate> fates;
+  for (const Whereabouts& known : traces.whereabouts) {
+    std::optional<Whereabouts> now = whereabouts_of(known.root);
+    Fate& fate = fates.emplace_back(Fate::Kind::replaced, known);
+    if (!now) continue;
+    if (now->inode == known.inode && now->born == known.born) {
+      fate.kind = may_be_emptied_by_boot(known) ? Fate::Kind::emptied : Fate::Kind::lasting;
+      if (fate.kind == Fate::Kind::lasting) now->since = known.since;
+    }
+    found.whereabouts.push_back(*now);
+  }
+  return fates;
+}
+
+// That of the innermost root. Null for a store that has no whereabouts.
+const Fate* fate_of(const std::string& path, const std::vector<Fate>& fates) {
+  const Fate* found = nullptr;
+  for (const Fate& fate : fates) {
+    if (local::is_within(path, fate.known.root) &&
+        (found == nullptr || fate.known.root.size() > found->known.root.size()))
+      found = &fate;
+  }
+  return found;
+}
+
+// In a root that has lost its files, a later time may be that of input which was staged again. A
+// file that came with its time, as a later job's does, is older than its inode.
+bool may_be_staged(const local::Status& here, const Traces::File& file) {
+  const Duration made = here.times.born != Duration() ? here.times.born : here.times.changed;
+  return here.times.modified != file.modified && here.times.modified >= made;
+}
+
+void look_for(const Traces::File& file, const std::map<std::string, bool>& directories,
+              const Fate* fate, protocol::home::Summary& found) {
+  const auto is = [fate](Fate::Kind kind) { return fate != nullptr && fate->kind == kind; };
+  const auto here = local::status_at(AT_FDCWD, file.path);
+  if (is(Fate::Kind::emptied) && (!here || may_be_staged(*here, file)))
+    found.emptied_root = fate->known.root;
+  if (here) {
+    found.has_lost_files |=
+        std::pair(here->times.modified, here->size) < std::pair(file.modified, file.size) ||
+        (is(Fate::Kind::replaced) && may_be_staged(*here, file));
+  } else if (const auto has_changed = has_changed_above(file.path, directories)) {
+    found.has_lost_files |= !*has_changed;
+  } else {
+    found.has_lost_files |= !is(Fate::Kind::lasting) || !has_changed_above(file.path, fate->known);
+  }
 }
 
 }  // namespace
@@ -48,6 +140,10 @@ Traces traces_of(const image::home::Parcel& parcel) {
   Traces traces;
   for (const image::home::SurveyedRoot& root : parcel) {
     const std::string& top = root.stored.record.root;
+    const auto known = read_file(root.stored.file(whereabouts_file)).and_then([](const auto& text) {
+      return decode<Whereabouts>(as_bytes(text));
+    });
+    if (known) traces.whereabouts.push_back(*known);
     for (const auto& [path, state] : root.versions.before) {
       const Traces::Original original{path == "." ? top : local::joined(top, path), state.inode,
                                       state.born, state.changed, state.modified};
@@ -62,14 +158,28 @@ Traces traces_of(const image::home::Parcel& parcel) {
   return traces;
 }
 
+std::optional<Whereabouts> whereabouts_of(const std::string& root) {
+  const auto here = local::status_at(AT_FDCWD, root);
+  if (!here) return std::nullopt;
+  return Whereabouts{root, here->id.inode, here->times.born, unix_time(), image::boot_id()};
+}
+
+void save_whereabouts(const image::home::Parcel& parcel, const protocol::home::Summary& summary) {
+  for (const image::home::SurveyedRoot& root : parcel) {
+    const auto found =
+        std::ranges::find(summary.whereabouts, root.stored.record.root, &Whereabouts::root);
+    if (found == summary.whereabouts.end()) continue;
+    const auto saved = replace_file(root.stored.file(whereabouts_file), as_text(encode(*found)));
+    if (!saved) log_warning("files: {}", saved.error().message);
+  }
+}
+
 protocol::home::Summary look_for(const Traces& traces) {
   protocol::home::Summary found;
   const std::map<std::string, bool> directories = find_lasting_directories(traces);
-  found.has_lost_files = std::ranges::any_of(traces.files, [&](const Traces::File& file) {
-    const auto here = local::status_at(AT_FDCWD, file.path);
-    if (!here) return !was_taken_away(file.path, directories);
-    return std::pair(here->times.modified, here->size) < std::pair(file.modified, file.size);
-  });
+  const std::vector<Fate> fates = find_fates(traces, found);
+  for (const Traces::File& file : traces.files)
+    look_for(file, directories, fate_of(file.path, fates), found);
   for (const Traces::Original& file : traces.removed) {
     const auto here = local::status_at(AT_FDCWD, file.path);
     if (!here || here->times.changed <= file.changed) continue;

@@ -7,7 +7,13 @@
 
 namespace ferry::agent::home {
 
-protocol::home::Traces traces_of(const image::home::Parcel& parcel);
+protocol::home::Traces traces_of(const image::home::Parcel& parcel);  // it blocks
+
+// On the first node, once it has the files of that root. It blocks.
+std::optional<protocol::home::Whereabouts> whereabouts_of(const std::string& root);
+
+// On the holder, in the stores, for a later traces_of(). It blocks.
+void save_whereabouts(const image::home::Parcel& parcel, const protocol::home::Summary& summary);
 
 // On the first node. A file that somebody has moved or changed is not lost. It blocks.
 protocol::home::Summary look_for(const protocol::home::Traces& traces);

@@ -51,6 +51,15 @@ struct Conflict {
   std::string other_path;
 };
 
+// The directory in which a node had the files of one root, when it was last known to have them.
+struct Whereabouts {
+  std::string root;
+  std::uint64_t inode = 0;
+  Duration born{};
+  Duration since{};  // a Unix time
+  std::string boot_id;
+};
+
 // What one store has done to a node's files.
 struct Summary {
   std::uint64_t written = 0;
@@ -65,6 +74,8 @@ struct Summary {
   bool is_at_risk = false;                  // the node may soon lose its disks
   bool has_lost_files = false;              // the answer to Bring::traces
   std::vector<std::string> written_again;   // likewise: those of Traces::removed
+  std::string emptied_root;                 // likewise: a boot or the user has taken all it had
+  std::vector<Whereabouts> whereabouts;
 };
 
 struct Outcome {
@@ -75,6 +86,7 @@ struct Outcome {
     lost,      // likewise, and it is taken off the record
     returned,  // its changes are on the first node
     settled,   // its files have their real names at the holder
+    in_doubt,  // it is kept, and its first node's files may have been removed on purpose
   };
   Kind kind = Kind::waiting;
   JobId job = 0;
@@ -173,6 +185,7 @@ struct Traces {
   std::vector<File> files;
   std::vector<Original> directories;
   std::vector<Original> removed;  // by the group
+  std::vector<Whereabouts> whereabouts;
 };
 
 // Answered by Ticket and then Applied, or by Refused.

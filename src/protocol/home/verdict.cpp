@@ -83,6 +83,12 @@ std::string describe_trouble(const Outcome& outcome, const std::string& holder) 
         "recover --gone {1}`",
         first_node_or_any(outcome.first_node), holder, outcome.reason);
   }
+  if (outcome.kind == Outcome::Kind::in_doubt) {
+    return fmt::format(
+        "{} has been rebooted and has lost all that was in {}, with the job's output. `ferry "
+        "recover --drop-copies` brings that back; if it was removed on purpose, remove {} on {}",
+        outcome.first_node, outcome.reason, fmt::join(outcome.copies, " and "), holder);
+  }
   if (outcome.first_node.empty())
     return fmt::format("{} has a store that cannot be used: {}", holder, outcome.reason);
   return fmt::format(
