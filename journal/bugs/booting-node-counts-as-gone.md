@@ -2,14 +2,17 @@
 
 **Symptom.** A failing disk lost a restart file, and its node was up without an agent when the job ended. ferry removed the store and its record, and the next job read the old file.
 
-**Cause.** Output from before the move kept a store only for a silent node.
+**Cause.** Output from before the move keeps a store only for a silent node.
 
-**Fix.** A node that is up without an agent is treated as a silent one.
+**Fix.** None. One attempt was undone twice: to treat a node that is up without an agent as a silent one.
 
-The same change (e5b52d27) was undone once, since an independent tester (a model) showed a worse bug. The spare's names stayed links into the store. A later job's write there then replaced the result on the healthy first node, with status 0. [That is fixed](later-job-overwrites-silent-nodes-result.md): even a file that is still linked is not delivered once it has been overwritten.
+- The first time (e5b52d27), an independent tester (a model) showed a worse bug. The spare's names stayed links into the store. A later job's write there then replaced the result on the healthy first node, with status 0 (`returns/spares-next-job-overwrites-result`). [That is fixed](later-job-overwrites-silent-nodes-result.md).
+- The second time (1f53b2f2), both cases passed. But a store that stays bars its first node. So after a standing agent had only been restarted, the next job was refused on a sound disk (`returns/next-job-after-restarted-agent`).
 
-**Cost.** The copy stays, and the node is refused to later jobs, until `ferry recover`.
+To keep the store without the bar was considered and not built. The next job would still read the old file, and on a sound disk a later `ferry recover` would bring back files that later jobs have removed. A fix must tell the two disks apart: the first node would have to prove its disk at the drain, and pass that on with the store.
 
-**Test.** `returns/booting-node-counts-as-gone`, `returns/spares-next-job-overwrites-result`.
+**Cost.** None.
+
+**Test.** `returns/booting-node-counts-as-gone`, an expected failure.
 
 **Found by.** An independent tester (a model).

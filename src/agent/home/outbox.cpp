@@ -398,8 +398,8 @@ void Outbox::leave_kept(Item& item, const Summary& answer) {
   drop(item);
 }
 
-// A node that is up but cannot be reached is not known to have outdated files if the group has
-// changed nothing. It may have lost its own copies, so it counts as silent.
+// A node that is up but cannot be reached has nothing outdated if the group has changed nothing. It
+// may have lost its own copies, so the group's are kept as if it were gone.
 void Outbox::deliver(Item& item) {
   if (item.parcel->empty()) return conclude(item, Kind::returned, Receipt::lasting, Summary{});
   if (item.entry().stage == StoreStage::kept)
@@ -416,7 +416,7 @@ void Outbox::deliver(Item& item) {
   if (!is_here && to.state == FirstNode::State::no_agent && has_changes)
     return keep(item, Kind::waiting, "the node is up, but has no agent: " + to.reason);
   if (is_here) return take_here(item, to.name, Kind::returned, Receipt::lasting);
-  const bool is_interim = to.state != FirstNode::State::gone &&
+  const bool is_interim = to.state == FirstNode::State::silent &&
                           (has_changes || std::ranges::any_of(*item.parcel, left_with_output));
   settle(item, to.name, is_interim ? Receipt::interim : Receipt::lasting);
 }
