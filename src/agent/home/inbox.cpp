@@ -85,7 +85,7 @@ Inbox::Address with_surroundings(Inbox::Address address, const std::string& self
     return !stores_for_others(job, self).empty();
   };
   address.clashes_with_running_job = [job = address.job](const auto& root, const auto& files) {
-    return clashes_with_running_job(root, files, job);
+    return clashes_with_running_job(root, files, job, EqualFile::is_no_clash);
   };
   address.settled_prefix = record_path(address.job, self, ".settled");
   address.find_others_settled_prefixes = [own = address.job, self] {
@@ -106,6 +106,8 @@ Summary summarize(const image::home::Recipient::Plans& plans) {
     add_steps(root, plan, summary);
     add_notes(root, plan, summary);
     for (const Clash& clash : plan.clashes) add_clash(root, clash, summary);
+    if (!plan.disk_failure.empty()) continue;
+    if (const auto found = whereabouts_of(root)) summary.whereabouts.push_back(*found);
   }
   return summary;
 }

@@ -67,6 +67,8 @@ class Outbox {
   void begin_round();
   void reopen_kept_stores();
   void take_in(const SightedStore& sighted);
+  void take_in(const std::vector<Outcome>& conflicts);
+  std::set<JobId> jobs_with_conflicts() const;  // of those that the round covers
   Waivers waivers_for(const StoreEntry& entry) const;
   StoreStep step_for(const StoreEntry& entry, Sighting sighting) const;
   StoreStep step_for(const Item& item, Sighting sighting = Sighting::found) const;
@@ -78,7 +80,9 @@ class Outbox {
   void survey(Item& item);
   void split(Item& item);
   void verify(Item& item);
+  void ask_first_node(Item& item, const Traces& traces);
   void deliver_if_needed(Item& item, const Result<Summary>& answer);
+  void leave_kept(Item& item, const Summary& answer);
   void deliver(Item& item);
   void settle(Item& item, const std::string& first_node, Receipt receipt);
   void settle_too(Item& item, const std::string& first_node, const Result<Summary>& there);
