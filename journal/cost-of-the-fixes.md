@@ -83,3 +83,20 @@ The two commits ran in turn on an idle virtual machine with 32 cores of an AMD E
 | 04871996 | 6.16, 3.88, 3.79 | 3.94, 1.39, 1.36 | 8.2, 8.1, 8.0 | 0.00107, 0.00106, 0.00107 |
 
 No cost shows. In the first run both commits replayed one rank, and later three. This row has no local files, so it says nothing of their return.
+
+## From 0.2.0 to d14f2c17
+
+    bench/run --short --drains 1 main generator --turns 5 --links 10
+
+The two commits ran in turn on the same kind of machine, three times each. All runs are here, in their order. Every job gave `mpirun`'s answer.
+
+| | d5b70119 | d14f2c17 |
+|---|---|---|
+| `main`: progress lost, in s | 2.41, 1.79, 1.75 | 2.51, 1.79, 1.81 |
+| Longest stall | 1.39, 1.37, 1.33 | 1.39, 1.37, 1.38 |
+| Until the node is empty | 10.4, 7.2, 7.2 | 8.6, 7.4, 7.5 |
+| With no drain, a step of the generator within a node, as a ratio to `mpirun`'s: the median of 5 rounds (worst) | 1.00 (1.02), 1.01 (1.07), 1.00 (1.02) | 1.01 (1.03), 1.00 (1.02), 1.01 (1.03) |
+| The same across nodes | 0.93 (0.95), 0.93 (0.97), 0.92 (0.94) | 0.94 (0.98), 0.93 (0.95), 0.94 (0.97) |
+
+The ranges overlap in each row. The node may be empty about 0.2 s later. The rows `latency` and `allreduce` were asked for too, but their program had not been built.
+Later fixes are not measured. [The return of 100,000 files](merge-by-identity.md#what-it-costs) was timed only on an overloaded machine.
