@@ -39,7 +39,7 @@ bool launcher_brings_files(const Contact& contact) {
   return stores && !stores->owed().empty() && has_launcher_here(contact.credentials.job);
 }
 
-Result<int> await_end(const Contact& contact, const Contact& hosts) {
+Result<int> await_end(const Contact& contact, const Contact& hosts, bool has_other_launcher) {
   const Instant limit = Clock::now() + timeouts::stop;
   while (any_agent_answers(contact) || !is_over(hosts)) {
     if (Clock::now() > limit) {
@@ -48,7 +48,7 @@ Result<int> await_end(const Contact& contact, const Contact& hosts) {
     }
     std::this_thread::sleep_for(timeouts::stop_poll_interval);
   }
-  while (launcher_brings_files(contact)) {
+  while (has_other_launcher && launcher_brings_files(contact)) {
     if (Clock::now() > limit)
       return fail("job {} has stopped, but its local files are still going home", contact.name);
     std::this_thread::sleep_for(timeouts::stop_poll_interval);
@@ -62,8 +62,9 @@ Result<int> stop(const std::string& job) {
   const protocol::StopRequest request{{128 + SIGTERM, "the job was stopped by `ferry stop`"}};
   FERRY_TRY(ask_in_touch(contact, overview, net::Topic::stop, encode(request)));
   // The agents stay until somebody has taken the output, which a suspended launcher cannot.
-  if (!overview.attended || is_suspended(overview.facts)) FERRY_TRY(attach(contact, {}));
-  return await_end(contact, hosts_of_ranks(contact, overview));
+  const bool has_other_launcher = overview.attended && !is_suspended(overview.facts);
+  if (!has_other_launcher) FERRY_TRY(attach(contact, {}));
+  return await_end(contact, hosts_of_ranks(contact, overview), has_other_launcher);
 }
 
 }  // namespace
