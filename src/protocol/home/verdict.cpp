@@ -86,7 +86,8 @@ std::string describe_trouble(const Outcome& outcome, const std::string& holder) 
   if (outcome.kind == Outcome::Kind::in_doubt) {
     return fmt::format(
         "{} has been rebooted and has lost all that was in {}, with the job's output. `ferry "
-        "recover --drop-copies` brings that back; if it was removed on purpose, remove {} on {}",
+        "recover --drop-copies` brings that back; if it was removed on purpose, remove the "
+        "directory above {} on {}",
         outcome.first_node, outcome.reason, fmt::join(outcome.copies, " and "), holder);
   }
   if (outcome.first_node.empty())
