@@ -5,6 +5,7 @@
 #include <filesystem>
 #include <numeric>
 
+#include "agent/home/conflict_note.h"
 #include "agent/home/returns_directory.h"
 #include "agent/home/store_log.h"
 #include "base/hostlist.h"
@@ -195,6 +196,22 @@ Result<bool> recover(const Options& options, const RecordedJob& job) {
   return FERRY_TRY(account_for_first_nodes(job, setting, reports, stores)) && verdict.is_good();
 }
 
+// Their holders may be off. The agents that still serve a job tell for themselves. Returns whether
+// there are none.
+bool say_noted_conflicts(const Options& options, const std::vector<RecordedJob>& jobs) {
+  std::vector<Outcome> noted = agent::home::read_conflict_notes();
+  std::erase_if(noted, [&](const Outcome& outcome) {
+    const auto job = std::ranges::find(jobs, outcome.job,
+                                       [](const RecordedJob& each) { return each.record.job; });
+    if (job != jobs.end()) return job->is_served;
+    return !options.job.empty() && options.job != agent::format_job_id(outcome.job);
+  });
+  for (const std::string& line : judge({{.outcomes = noted}}, {}, Detail::surprises).lines)
+    say("{}", line);
+  for (const Outcome& outcome : noted) agent::home::remove_conflict_notes(outcome.job);
+  return noted.empty();
+}
+
 Result<int> run(const Options& options) {
   bool all_well = true;
   std::vector<RecordedJob> jobs;
@@ -204,6 +221,7 @@ Result<int> run(const Options& options) {
     jobs.push_back({*record});
   } else {
     jobs = find_jobs(options.job, all_well);
+    all_well &= say_noted_conflicts(options, jobs);
   }
   if (jobs.empty()) {
     say("{} has no record of an ended job with files away; to search nodes, name them with --host",

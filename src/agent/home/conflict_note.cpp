@@ -3,7 +3,7 @@
 #include <unistd.h>
 
 #include "agent/contact.h"
-#include "agent/home/record.h"
+#include "agent/home/returns_directory.h"
 #include "base/codec.h"
 #include "base/log.h"
 #include "image/files/sync.h"
@@ -15,8 +15,14 @@ namespace {
 using image::local::in_time;
 using Outcomes = std::vector<protocol::home::Outcome>;
 
+constexpr const char* extension = ".conflicts";
+
+std::vector<std::string> paths_of(std::optional<JobId> job) {
+  return list_files(job, extension).value_or(std::vector<std::string>());
+}
+
 std::string path_of(JobId job, const std::string& holder) {
-  return record_path(job, holder, ".conflicts");
+  return record_path(job, holder, extension);
 }
 
 Result<Outcomes> read_outcomes(const std::string& path) {
@@ -45,6 +51,17 @@ void remove_conflict_note(JobId job, const std::string& holder) {
     unlink(path.c_str());
     return {};
   });
+}
+
+Outcomes read_conflict_notes() {
+  Outcomes all;
+  for (const std::string& path : paths_of({}))
+    std::ranges::move(read_outcomes(path).value_or(Outcomes()), std::back_inserter(all));
+  return all;
+}
+
+void remove_conflict_notes(JobId job) {
+  for (const std::string& path : paths_of(job)) unlink(path.c_str());
 }
 
 }  // namespace ferry::agent::home

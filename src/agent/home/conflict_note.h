@@ -11,4 +11,9 @@ void add_to_conflict_note(const std::string& holder, const protocol::home::Outco
 std::vector<protocol::home::Outcome> read_conflict_note(JobId job, const std::string& holder);
 void remove_conflict_note(JobId job, const std::string& holder);
 
+// For a command: those of all holders that share its $FERRY_HOME. Their jobs may have no record
+// any more. They wait for a disk that stalls.
+std::vector<protocol::home::Outcome> read_conflict_notes();
+void remove_conflict_notes(JobId job);
+
 }  // namespace ferry::agent::home

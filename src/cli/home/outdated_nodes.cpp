@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "agent/home/conflict_note.h"
 #include "agent/home/returns_directory.h"
 #include "agent/home/store_log.h"
 #include "base/log.h"
@@ -392,8 +393,13 @@ Result<> check_up_to_date(const protocol::JobSpec& spec) {
   JobsOnRecord read = read_jobs();
   for (const std::string& failure : read.failures)
     say("an earlier job may have left outdated files: {}", failure);
-  if (read.jobs.empty()) return {};
+  std::vector<Outcome> conflicts = agent::home::read_conflict_notes();
+  if (read.jobs.empty() && conflicts.empty()) return {};
   const FirstHosts first = find_first_hosts(spec);
+  std::erase_if(conflicts, [&](const Outcome& each) {
+    return !first.names.contains(each.successor.empty() ? each.first_node : each.successor);
+  });
+  say_losses({{.outcomes = conflicts}});
   for (JobOnRecord& job : read.jobs) {
     if (const Result<> asked = complete_record(job, first); !asked)
       say("job {} may have left outdated files: {}", job.record.name, asked.error().message);
