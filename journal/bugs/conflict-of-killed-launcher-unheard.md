@@ -10,7 +10,7 @@ An earlier attempt (b3781e6f) was undone: The holder acts on such a receipt only
 
 An independent tester (a model) showed a worse bug. The store was later delivered as if for the first time. It overwrote new input and put a restart file back (`returns/unheard-conflict-replaces-new-input`, `returns/unheard-conflict-repeats-rotation`).
 
-**Cost.** `ferry recover` exits 1 once, even if the user has chosen a version meanwhile. A launch is not refused, as it is not after a conflict that a launcher has reported. A note in another `$FERRY_HOME` is not heard while its holder is off.
+**Cost.** `ferry recover` exits 1 once, even if the user has chosen a version meanwhile. A launch is not refused, as it is not after a conflict that a launcher has reported.
 
 **Test.** `returns/conflict-of-killed-launcher-unheard`, `returns/launch-swallows-conflict`, `returns/conflict-of-absent-holder-unheard`, `returns/heard-conflict-is-told-again`.
 
