@@ -217,7 +217,8 @@ void Moves::kill_source_copy(Outgoing& transfer, Rank rank) {
   const Location location{transfer.machine.plan().destination,
                           transfer.machine.roster().member(rank).epoch + 1};
   transfer.ranks.at(rank).has_rank = false;
-  agent_.tree.handed_over(rank, location, stage_.now());
+  agent_.tree.handed_over({rank, location, transfer.machine.move().destination_agent()},
+                          stage_.now());
   agent_.residents.erase(rank);
   agent_.on_rank_change(rank);
   agent_.link_broker.router.departed({rank, location}, stage_.now());

@@ -160,6 +160,8 @@ SCRIPTED_BUGS = [
      "root_broadcast.replaced = state_.table.replaced().latest();", ""),
     ("a new agent leaves on a word that was meant for the old one", "src/protocol/tree/member.cpp",
      "if (replaced.incarnation == state_.self.incarnation) step_down();", "step_down();"),
+    ("any agent of a node answers for the one that took a rank", "src/protocol/tree/job_monitor.cpp",
+     "absence.taker && may_be_newer(", "false && may_be_newer("),
 ]
 
 # These lose no rank by themselves, so only the promises of storms.cpp show them.

@@ -32,6 +32,13 @@ bool run_until(Cluster& cluster, Duration limit, const std::function<bool()>& co
   return false;
 }
 
+void move_rank(Cluster& cluster, Rank rank, NodeId from, NodeId to, NodeId witness) {
+  Agent& source = *cluster.agent(from);
+  source.later(0s, [=, &source] { source.moves.start(rank, to, witness); });
+  run_for(cluster, 100ms);
+  require(cluster.agent(to)->residents.contains(rank), "rank {} did not move", rank);
+}
+
 // Strangers listen on the ports of three dead agents, so each looks like an agent that lacks a
 // core. Only the first is worth the long wait, whether one order tries them all or each has its
 // own.
@@ -181,6 +188,26 @@ void a_new_root_hears_a_replaced_agent_first(Stage& stage) {
   cluster.run_to_the_end();
 }
 
+// The root has yet to hear of the new agent that takes rank 0. The old one answers the roll call.
+void an_old_agent_answers_for_the_one_that_has_the_rank(Stage& stage) {
+  constexpr NodeId source = 1, spare = 5;
+  const Scenario scenario = draw_job(stage.dice, {source, 2});
+  Cluster cluster(stage, scenario);
+  cluster.run_until(first_fault_at);
+  cluster.network.part({spare}, {0, source, 3, 4});
+  run_for(cluster, 20s);
+  cluster.replace(spare, 0s);
+  require(run_until(cluster, 50s, [&] { return cluster.agent(spare) != nullptr; }),
+          "no offer came");
+  run_for(cluster, 100ms);
+  cluster.network.mend(source, spare);
+  cluster.network.mend(spare, source);
+  move_rank(cluster, 0, source, spare, 3);
+  run_for(cluster, 10s);
+  cluster.network.heal();
+  cluster.run_to_the_end();
+}
+
 // The destination dies at the consent, so only the witness can give the rank back.
 void a_witness_is_drained_in_the_vote(Stage& stage) {
   constexpr NodeId witness = 3, destination = 5;
@@ -221,6 +248,8 @@ void a_drain_with_twins_ends(Stage& stage) {
 constexpr std::pair<const char*, void (*)(Stage&)> regressions[] = {
     {"a drain with twins ends", a_drain_with_twins_ends},
     {"a new root hears a replaced agent first", a_new_root_hears_a_replaced_agent_first},
+    {"an old agent answers for the one that has the rank",
+     an_old_agent_answers_for_the_one_that_has_the_rank},
     {"a witness is drained in the vote", a_witness_is_drained_in_the_vote},
     {"one order meets silent ports", one_order_meets_silent_ports},
     {"three orders meet silent ports", three_orders_meet_silent_ports},

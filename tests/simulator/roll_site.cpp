@@ -162,7 +162,8 @@ void RollSite::write(const ledger::Entry& entry) {
 void RollSite::move_ranks(NodeId from, NodeId to) {
   for (RankReport rank : std::exchange(agent(from)->report.ranks, {})) {
     stage_.trace("rank {} moves from node {} to node {}", rank.rank, from, to);
-    agent(from)->tree->handed_over(rank.rank, {to, ++rank.epoch}, stage_.now());
+    agent(from)->tree->handed_over({rank.rank, {to, ++rank.epoch}, agent(to)->report.incarnation},
+                                   stage_.now());
     agent(to)->report.ranks.push_back(rank);
   }
   for (const NodeId node : {to, from})

@@ -110,8 +110,8 @@ bool Tree::has_new_root() const {
   return Clock::now() < root_changed_at_ + timing().silence + 2 * timing().heartbeat;
 }
 
-void Tree::handed_over(Rank rank, Location to) {
-  membership_.apply([&](Member& member, Instant now) { member.handed_over(rank, to, now); });
+void Tree::handed_over(const tree::Handover& handover) {
+  membership_.apply([&](Member& member, Instant now) { member.handed_over(handover, now); });
 }
 
 void Tree::note_extremes(const protocol::health::JobExtremes& own) {

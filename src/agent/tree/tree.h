@@ -38,7 +38,7 @@ class Tree {
   void when_root_knows(net::Task done);
 
   // Call this before the first report that no longer lists the rank.
-  void handed_over(Rank rank, Location to);
+  void handed_over(const protocol::tree::Handover& handover);
 
   void stop_job(protocol::JobExit job_exit);
   void order_stop(const protocol::JobExit& job_exit);

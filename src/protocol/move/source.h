@@ -101,6 +101,7 @@ class Source {
   const std::optional<RegisteredWitness>& witness() const { return witness_; }
   const Bytes& destination_disks() const { return destination_disks_; }
   bool has_destination_answered() const { return destination_.has_value(); }
+  Incarnation destination_agent() const { return destination_.value().incarnation; }  // once it has
   Duration preparation() const { return preparation_; }  // 0 until the destination is prepared
   bool has_destination_lost_stream() const { return has_destination_lost_stream_; }
   bool done() const { return step_ == Step::done; }

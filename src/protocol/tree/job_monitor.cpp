@@ -101,6 +101,7 @@ bool JobMonitor::loss_is_certain(bool launched) const {
   Instant first_missed = never;
   for (const auto& [absence, count] : rank_table_.absences()) {
     if (absence.in_doubt) continue;
+    if (absence.taker && may_be_newer({absence.node, *absence.taker})) return false;
     // The rank was never reported there, so the agent that had it has gone with all its reports.
     const bool is_not_there =
         launched && !absence.host && !absence.destination && table_.in_touch(absence.node);
@@ -116,10 +117,18 @@ bool JobMonitor::loss_is_certain(bool launched) const {
   });
 }
 
+// A new agent takes ranks before the root has heard of it. The reports and the death of another
+// agent of its node say nothing about it, but an answer from the node's address does.
+bool JobMonitor::may_be_newer(Identity agent) const {
+  return table_.find(agent) == nullptr && !table_.replaced().contains(agent) &&
+         table_.latest_incarnation(agent.node) != nullptr &&
+         departures_.proof_for(agent.node) == Finding::unknown;
+}
+
 // An old report does not count, since the rank may have moved long before its node died.
 bool JobMonitor::has_lost_rank_to_death() const {
   return std::ranges::any_of(rank_table_.absences(), [this](const auto& counted) {
-    const auto& [node, host, since, in_doubt, claimed, destination] = counted.first;
+    const auto& [node, host, since, in_doubt, claimed, destination, taker] = counted.first;
     if (!host || in_doubt || claimed) return false;
     if (now_ - since < timing_.brief_loss || !is_host_dead(node, host)) return false;
     if (destination && !is_dead(*destination) && !table_.in_touch(*destination)) return false;

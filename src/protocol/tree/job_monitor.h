@@ -68,6 +68,7 @@ class JobMonitor {
   bool is_dead(Identity identity) const;
   bool is_dead(NodeId node) const;
   bool is_host_dead(NodeId node, std::optional<Incarnation> host) const;
+  bool may_be_newer(Identity agent) const;  // than those of its node that are in the table
   bool died_in_sight(NodeId node, Instant missed_at) const;
   bool may_have_taken_ranks(NodeId node, Instant missed_at) const;
   bool is_expected(NodeId node) const;

@@ -185,9 +185,9 @@ void Member::send_waiting_report(Instant now) {
   settle();
 }
 
-void Member::handed_over(Rank rank, Location to, Instant now) {
+void Member::handed_over(const Handover& handover, Instant now) {
   advance(now);
-  state_.handovers[rank] = {to, state_.now};
+  state_.handovers[handover.rank] = {handover, state_.now};
 }
 
 void Member::record(Duration unix_time, history::Event::Content content) {

@@ -46,7 +46,7 @@ class Member {
   // Returns the id of a question that the root answers once it has this report.
   std::uint64_t report_and_confirm(Instant now);
   void send_waiting_report(Instant now);  // without waiting for the reply to the last one
-  void handed_over(Rank rank, Location to, Instant now);  // goes with the next report
+  void handed_over(const Handover& handover, Instant now);  // goes with the next report
   void record(Duration unix_time, history::Event::Content content);
   // Goes with the next heartbeat.
   void note_extremes(const health::JobExtremes& own) { state_.own_extremes = own; }

@@ -56,9 +56,8 @@ void MemberState::sample() {
   std::erase_if(handovers, [this](const auto& entry) {
     return now - entry.second.second > timing.rejoin_timeout;
   });
-  for (const auto& [rank, where_and_when] : handovers) {
-    record.handovers.push_back({rank, where_and_when.first});
-  }
+  for (const auto& [rank, what_and_when] : handovers)
+    record.handovers.push_back(what_and_when.first);
   facts.launched |= !record.predecessors.empty();
   record.finished = finished && !record.owes_output;  // it may have been given some since
   record.in_touch = true;

@@ -69,7 +69,7 @@ struct MemberState {
   NodeTable table;  // a row is in touch only if it is this member's or in its subtree
   Record own;       // as last entered in the table; its version rises with each change
   health::JobExtremes own_extremes;                        // the last note_extremes()
-  std::map<Rank, std::pair<Location, Instant>> handovers;  // each is kept for timing.rejoin_timeout
+  std::map<Rank, std::pair<Handover, Instant>> handovers;  // each is kept for timing.rejoin_timeout
   Facts facts;  // only grow: once there is an ending, it is never removed
   history::EventHistory event_history{spec.rank_count()};
   ledger::Ledger job_ledger{self.incarnation};  // has every replacement that the spec has

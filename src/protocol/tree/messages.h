@@ -24,6 +24,7 @@ struct Identity {
 struct Handover {
   Rank rank = 0;
   Location to;
+  Incarnation taker = 0;  // the agent there that has taken it
   bool operator==(const Handover&) const = default;
 };
 

@@ -118,10 +118,11 @@ void RankTable::add_to_totals(const Entry& entry, int change) {
   if (entry.view.accounted) {
     accounted_ += change;
   } else {
-    add_to(absences_,
-           {entry.view.location.node, entry.host, entry.missing_since, entry.in_doubt,
-            entry.claimed, entry.moving ? std::optional(entry.move->destination) : std::nullopt},
-           change);
+    add_to(
+        absences_,
+        {entry.view.location.node, entry.host, entry.missing_since, entry.in_doubt, entry.claimed,
+         entry.moving ? std::optional(entry.move->destination) : std::nullopt, entry.taker},
+        change);
   }
 }
 
@@ -144,19 +145,21 @@ void RankTable::enter_ranks(const NodeTable::Row& row) {
     const bool exited = rank.exited || entry.view.exited;
     entry.view = {{report.node, rank.epoch}, rank.pid, rank.stage, exited, exited || present(row)};
     entry.host = report.incarnation;
+    entry.taker.reset();
     entry.exit_status |= rank.exit_status;
     entry.programs = rank.stage == RankStage::started ? 0 : rank.program.number + 1;
   }
 }
 
 void RankTable::enter_handovers(const NodeTable::Row& row, Instant now) {
-  for (const auto& [rank, to] : row.record.handovers) {
+  for (const auto& [rank, to, taker] : row.record.handovers) {
     if (!is_stale(rank) || to.node >= node_count_) continue;
     Entry& entry = entries_[rank];
     if (to.epoch <= entry.view.location.epoch) continue;
     entry.view.location = to;
     entry.view.accounted = entry.view.exited;
     entry.host.reset();
+    entry.taker = taker;
     entry.move = {rank, row.record.report.node, to.node, MovePhase::resume};
     entry.move_ended = now;
   }

@@ -13,15 +13,16 @@ class RankTable {
  public:
   struct Entry {
     RankView view;
-    std::optional<Incarnation> host;  // empty until the rank's current node has reported the rank
-    Instant missing_since;            // valid while the rank is not accounted for
-    std::optional<MoveReport> move;   // the rank's last known move, at its latest known phase
-    Instant move_ended;               // when that move was last reported
-    bool moving = false;              // a node reports a move of the rank now; implies `move`
-    bool in_doubt = false;            // its host is in touch, but may have lost the rank in a vote
-    bool claimed = false;             // a destination in touch may be about to run it
-    std::uint32_t programs = 0;       // how often the rank has called MPI_Init
-    std::uint8_t exit_status = 0;     // once view.exited
+    std::optional<Incarnation> host;   // empty until the rank's current node has reported the rank
+    std::optional<Incarnation> taker;  // the agent that a handover names; only without `host`
+    Instant missing_since;             // valid while the rank is not accounted for
+    std::optional<MoveReport> move;    // the rank's last known move, at its latest known phase
+    Instant move_ended;                // when that move was last reported
+    bool moving = false;               // a node reports a move of the rank now; implies `move`
+    bool in_doubt = false;             // its host is in touch, but may have lost the rank in a vote
+    bool claimed = false;              // a destination in touch may be about to run it
+    std::uint32_t programs = 0;        // how often the rank has called MPI_Init
+    std::uint8_t exit_status = 0;      // once view.exited
     bool is_stale = false;  // only within update(): it is being entered anew, and is in no total
   };
 
@@ -33,6 +34,7 @@ class RankTable {
     bool in_doubt = false;
     bool claimed = false;
     std::optional<NodeId> destination;  // if the rank is moving
+    std::optional<Incarnation> taker;
     auto operator<=>(const Absence&) const = default;
   };
   template <class Key>

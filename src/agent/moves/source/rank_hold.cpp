@@ -32,8 +32,8 @@ void RankHold::let_run_here() {
   node_.ranks.release_signals(rank_);
 }
 
-void RankHold::hand_over(Location location) {
-  node_.tree.handed_over(rank_, location);
+void RankHold::hand_over(Location location, Incarnation taker) {
+  node_.tree.handed_over({rank_, location, taker});
   node_.output.forget(rank_);
   node_.fences.forget(rank_);
   node_.counter_addresses.erase(rank_);

@@ -17,7 +17,7 @@ class RankHold {
   AgentRankState seal(std::vector<std::string> written_by_other_ranks);
 
   void let_run_here();
-  void hand_over(Location location);
+  void hand_over(Location location, Incarnation taker);
 
  private:
   MoveContext& node_;

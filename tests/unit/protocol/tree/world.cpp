@@ -26,6 +26,7 @@ void World::start(NodeId node) {
   trace(node, "starts");
   Participant& self = participants_[node] = {};
   const Incarnation incarnation = node == launcher_node ? ++launchers_ : random_();
+  self.report.incarnation = incarnation;
   const auto sample = [&self] {
     return Record{.report = self.report, .owes_output = self.owes_output};
   };
@@ -184,8 +185,9 @@ void World::exit_all_ranks() {
 void World::move_ranks(NodeId source, NodeId destination) {
   trace(source, fmt::format("moves its ranks to {}", destination));
   for (RankReport rank : std::exchange(participants_[source].report.ranks, {})) {
-    const Location to{destination, ++rank.epoch};
-    apply(source, [=](Member& member, Instant now) { member.handed_over(rank.rank, to, now); });
+    const Handover handover{
+        rank.rank, {destination, ++rank.epoch}, participants_[destination].report.incarnation};
+    apply(source, [=](Member& member, Instant now) { member.handed_over(handover, now); });
     participants_[destination].report.ranks.push_back(rank);
   }
 }
