@@ -162,6 +162,8 @@ SCRIPTED_BUGS = [
      "if (replaced.incarnation == state_.self.incarnation) step_down();", "step_down();"),
     ("any agent of a node answers for the one that took a rank", "src/protocol/tree/job_monitor.cpp",
      "absence.taker && may_be_newer(", "false && may_be_newer("),
+    ("a roll call covers ranks that go missing after it", "src/protocol/tree/root_role.cpp",
+     " || !std::ranges::includes(suspected_, absences)", ""),
 ]
 
 # These lose no rank by themselves, so only the promises of storms.cpp show them.

@@ -208,6 +208,29 @@ void an_old_agent_answers_for_the_one_that_has_the_rank(Stage& stage) {
   cluster.run_to_the_end();
 }
 
+// The root hears of two moves only from their sources. The second destination has answered the roll
+// call that the first move caused, before it had its rank.
+void a_rank_moves_during_a_roll_call(Stage& stage) {
+  constexpr NodeId root = 0, witness = 3;
+  const Scenario scenario = draw_job(stage.dice, {1, 2});
+  Cluster cluster(stage, scenario);
+  cluster.run_until(first_fault_at + stage.dice.span(1ms, 1s));
+  const auto move_unseen = [&](Rank rank, NodeId from, NodeId to) {
+    for (const NodeId node : {from, to}) cluster.network.cut(node, root);
+    move_rank(cluster, rank, from, to, witness);
+    cluster.network.mend(from, root);
+    cluster.agent(from)->on_trouble(root);  // so it reports again
+  };
+  move_unseen(0, 1, 5);
+  run_for(cluster, 700ms);
+  move_unseen(1, 2, 4);
+  run_for(cluster, 10ms);
+  cluster.network.mend(5, root);
+  run_for(cluster, 1500ms);
+  cluster.network.heal();
+  cluster.run_to_the_end();
+}
+
 // The destination dies at the consent, so only the witness can give the rank back.
 void a_witness_is_drained_in_the_vote(Stage& stage) {
   constexpr NodeId witness = 3, destination = 5;
@@ -248,6 +271,7 @@ void a_drain_with_twins_ends(Stage& stage) {
 constexpr std::pair<const char*, void (*)(Stage&)> regressions[] = {
     {"a drain with twins ends", a_drain_with_twins_ends},
     {"a new root hears a replaced agent first", a_new_root_hears_a_replaced_agent_first},
+    {"a rank moves during a roll call", a_rank_moves_during_a_roll_call},
     {"an old agent answers for the one that has the rank",
      an_old_agent_answers_for_the_one_that_has_the_rank},
     {"a witness is drained in the vote", a_witness_is_drained_in_the_vote},

@@ -166,13 +166,16 @@ bool RootRole::is_close_to_job_exit() const {
 }
 
 // The dead node may have moved its ranks away just before it died. So the loss is proved only if
-// all other nodes have reported after a short grace period, and none of them has the ranks.
+// all other nodes have reported after a short grace period, and none of them has the ranks. What
+// they said before a rank went missing proves nothing about that rank.
 bool RootRole::death_is_proved() {
   if (!job_monitor_->loss_is_certain(state_.facts.launched)) {
     death_suspected_at_.reset();
     return false;
   }
-  if (!death_suspected_at_) {
+  const auto& absences = job_monitor_->rank_table().absences();
+  if (!death_suspected_at_ || !std::ranges::includes(suspected_, absences)) {
+    suspected_ = absences;
     death_suspected_at_ = state_.now;
     death_roll_called_ = false;
   }

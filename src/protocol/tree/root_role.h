@@ -61,9 +61,10 @@ class RootRole {
   std::optional<JobMonitor> job_monitor_;      // set exactly while there is no parent
   std::optional<Instant> death_suspected_at_;  // only during a term
   bool death_roll_called_ = false;             // a roll call has begun since death_suspected_at_
-  std::deque<Held> held_;                      // only during a term; each until it is overdue
-  bool heard_of_dismissal_ = false;            // from an agent that has left; implies an ending
-  Instant unabandoned_at_;  // the last time at which the ending was not is_abandoned
+  RankTable::Counts<RankTable::Absence> suspected_;  // the absences at that time
+  std::deque<Held> held_;                            // only during a term; each until it is overdue
+  bool heard_of_dismissal_ = false;  // from an agent that has left; implies an ending
+  Instant unabandoned_at_;           // the last time at which the ending was not is_abandoned
   placement::Placer placer_;
   NodeId absentee_cursor_ = 0;  // the last node checked for absence; below the node count
 };
