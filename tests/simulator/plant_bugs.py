@@ -164,6 +164,8 @@ SCRIPTED_BUGS = [
      "absence.taker && may_be_newer(", "false && may_be_newer("),
     ("a roll call covers ranks that go missing after it", "src/protocol/tree/root_role.cpp",
      " || !std::ranges::includes(suspected_, absences)", ""),
+    ("the answer to a new machine's probe goes to the old one", "src/protocol/tree/search.cpp",
+     "if (probe.replacement) state_.merge(*probe.replacement);", ""),
 ]
 
 # These lose no rank by themselves, so only the promises of storms.cpp show them.

@@ -4,6 +4,7 @@
 #include "protocol/tree/timing.h"
 #include "simulator/agent.h"
 #include "simulator/campaign.h"
+#include "simulator/roll_site.h"
 
 namespace ferry::simulator {
 namespace {
@@ -231,6 +232,27 @@ void a_rank_moves_during_a_roll_call(Stage& stage) {
   cluster.run_to_the_end();
 }
 
+// Node 0 misses a replacement, and then has the only rank, so it looks for nobody. The new machine
+// is the root of the others, and finds it.
+void a_new_machine_probes_a_node_that_does_not_know_it(Stage& stage) {
+  RollSite site(stage, 3, 2);
+  const auto wait = [&](Duration time) {
+    for (const Instant end = stage.now() + time; stage.scheduler.run_next(end);) {
+    }
+  };
+  wait(first_fault_at);
+  site.move_ranks(0, 2);
+  site.drain(1, {protocol::ledger::Holder::user}, [] {});
+  wait(5s);
+  site.agent(0)->cut_off_until = stage.now() + 40s;
+  wait(15s);
+  for (int tries = 0; !site.replace(1); ++tries) require(tries < 100, "node 1 is not replaced");
+  wait(15s);
+  site.move_ranks(2, 0);
+  wait(1min);
+  site.check_that_all_agree();
+}
+
 // The destination dies at the consent, so only the witness can give the rank back.
 void a_witness_is_drained_in_the_vote(Stage& stage) {
   constexpr NodeId witness = 3, destination = 5;
@@ -271,6 +293,8 @@ void a_drain_with_twins_ends(Stage& stage) {
 constexpr std::pair<const char*, void (*)(Stage&)> regressions[] = {
     {"a drain with twins ends", a_drain_with_twins_ends},
     {"a new root hears a replaced agent first", a_new_root_hears_a_replaced_agent_first},
+    {"a new machine probes a node that does not know it",
+     a_new_machine_probes_a_node_that_does_not_know_it},
     {"a rank moves during a roll call", a_rank_moves_during_a_roll_call},
     {"an old agent answers for the one that has the rank",
      an_old_agent_answers_for_the_one_that_has_the_rank},

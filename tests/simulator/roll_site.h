@@ -50,6 +50,7 @@ class RollSite {
 
   void power_off(NodeId node);
   void power_on(NodeId node);
+  void move_ranks(NodeId from, NodeId to);
   void spread_ranks();
   void check_that_all_agree();
 
@@ -65,7 +66,6 @@ class RollSite {
   void follow_holds(NodeId node);
   void empty(NodeId node, Task done);
   void open(NodeId node);
-  void move_ranks(NodeId from, NodeId to);
   std::vector<NodeId> nodes_that(const std::function<bool(NodeId)>& qualify) const;
   bool is_cut_off(const Agent& agent) const { return stage_.now() < agent.cut_off_until; }
 

@@ -153,6 +153,8 @@ struct Probe {
   // From a launcher that cannot reach the root: the stop that it has ordered.
   std::optional<JobExit> stop;
   Incarnation launcher = 0;
+  // Set if the sender's machine has replaced another, to which the answer might otherwise go.
+  std::optional<ledger::Replacement> replacement;
 };
 
 struct Offer {

@@ -62,6 +62,8 @@ bool ParentSearch::probe(NodeId node) {
   Probe probe{.root = state_.is_leaf() ? launcher_node : state_.root(),
               .launcher = state_.facts.launcher};
   if (state_.is_stop_unconfirmed) probe.stop = state_.facts.ending->job_exit;
+  if (!state_.is_launcher() && generation_of(state_.self.incarnation) > 0)
+    probe.replacement = {state_.self.node, state_.spec.nodes[state_.self.node]};
   state_.send(node, std::move(probe));
   return true;
 }
@@ -98,6 +100,7 @@ void ParentSearch::sweep() {
 
 void ParentSearch::answer(NodeId from, const Probe& probe) {
   if (state_.is_launcher() || state_.has_given_up()) return;
+  if (probe.replacement) state_.merge(*probe.replacement);
   if (probe.stop && probe.launcher >= state_.facts.launcher) state_.order_stop(*probe.stop);
   if (!state_.retired)
     state_.send(from, Offer{state_.root_broadcast.path, state_.root_broadcast.ranks_accounted,
