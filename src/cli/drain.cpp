@@ -57,7 +57,7 @@ void order_returned_nodes(const Contact& contact, const move::HoldOrder& hold, I
   for (const auto& [node, completion] : completions) {
     if (!completion && !failed_as(completion, ErrorKind::unanswered)) nodes.push_back(node);
   }
-  if (nodes.empty() || nodes.size() == completions.size()) return;
+  if (nodes.empty() || completions.size() == 1) return;
   const auto known = fetch_cluster_view(contact, limit);
   if (!known) return;
   std::erase_if(nodes, [&](NodeId node) {
