@@ -23,5 +23,7 @@ The soak, the whole audit, the applications and the long generators did not run.
   - The first run expected Slurm's RESUME to open a slow node, against the manual. It now demands that the node returns drained, and undrains it.
   - The second then showed that [RESUME mostly did open it](bugs/resume-opens-handed-back-node.md). That is fixed.
   - In the third, a slow node stayed closed after its reboot, since the run's reboots kept the boot id. They now renew it.
-- **Seed 329545** stops a job whose hosts all live. Node 4 gets a new agent, and rank 2 arrives there 0.3 s later. A second after that, node 0 calls the rank lost with a dead agent. The cause is not traced.
-- **Roll 3623** ends with a node that never learns that another was replaced. The cause is not traced.
+- **Seed 329545** stops a job whose hosts all live. Node 4 gets a new agent, and rank 2 arrives there 0.3 s later. A second after that, node 0 calls the rank lost with a dead agent. [That is fixed](bugs/old-agent-answers-for-new.md). Seeds 336670, 472654 and 929550 failed alike, and showed [a second cause](bugs/roll-call-covers-later-move.md).
+- **Roll 3623** ends with a node that never learns that another was replaced, and so does roll 3696. [That is fixed](bugs/answer-goes-to-replaced-machine.md).
+
+With those three fixes, at 78e0a083, seeds 0 to 999,999 and rolls 0 to 19,999 all pass. They ran in pieces of 10,000 and 1,000.
