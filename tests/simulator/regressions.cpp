@@ -4,6 +4,7 @@
 #include "protocol/tree/timing.h"
 #include "simulator/agent.h"
 #include "simulator/campaign.h"
+#include "simulator/roll_site.h"
 
 namespace ferry::simulator {
 namespace {
@@ -30,6 +31,13 @@ bool run_until(Cluster& cluster, Duration limit, const std::function<bool()>& co
     if (condition()) return true;
   }
   return false;
+}
+
+void move_rank(Cluster& cluster, Rank rank, NodeId from, NodeId to, NodeId witness) {
+  Agent& source = *cluster.agent(from);
+  source.later(0s, [=, &source] { source.moves.start(rank, to, witness); });
+  run_for(cluster, 100ms);
+  require(cluster.agent(to)->residents.contains(rank), "rank {} did not move", rank);
 }
 
 // Strangers listen on the ports of three dead agents, so each looks like an agent that lacks a
@@ -181,6 +189,70 @@ void a_new_root_hears_a_replaced_agent_first(Stage& stage) {
   cluster.run_to_the_end();
 }
 
+// The root has yet to hear of the new agent that takes rank 0. The old one answers the roll call.
+void an_old_agent_answers_for_the_one_that_has_the_rank(Stage& stage) {
+  constexpr NodeId source = 1, spare = 5;
+  const Scenario scenario = draw_job(stage.dice, {source, 2});
+  Cluster cluster(stage, scenario);
+  cluster.run_until(first_fault_at);
+  cluster.network.part({spare}, {0, source, 3, 4});
+  run_for(cluster, 20s);
+  cluster.replace(spare, 0s);
+  require(run_until(cluster, 50s, [&] { return cluster.agent(spare) != nullptr; }),
+          "no offer came");
+  run_for(cluster, 100ms);
+  cluster.network.mend(source, spare);
+  cluster.network.mend(spare, source);
+  move_rank(cluster, 0, source, spare, 3);
+  run_for(cluster, 10s);
+  cluster.network.heal();
+  cluster.run_to_the_end();
+}
+
+// The root hears of two moves only from their sources. The second destination has answered the roll
+// call that the first move caused, before it had its rank.
+void a_rank_moves_during_a_roll_call(Stage& stage) {
+  constexpr NodeId root = 0, witness = 3;
+  const Scenario scenario = draw_job(stage.dice, {1, 2});
+  Cluster cluster(stage, scenario);
+  cluster.run_until(first_fault_at + stage.dice.span(1ms, 1s));
+  const auto move_unseen = [&](Rank rank, NodeId from, NodeId to) {
+    for (const NodeId node : {from, to}) cluster.network.cut(node, root);
+    move_rank(cluster, rank, from, to, witness);
+    cluster.network.mend(from, root);
+    cluster.agent(from)->on_trouble(root);  // so it reports again
+  };
+  move_unseen(0, 1, 5);
+  run_for(cluster, 700ms);
+  move_unseen(1, 2, 4);
+  run_for(cluster, 10ms);
+  cluster.network.mend(5, root);
+  run_for(cluster, 1500ms);
+  cluster.network.heal();
+  cluster.run_to_the_end();
+}
+
+// Node 0 misses a replacement, and then has the only rank, so it looks for nobody. The new machine
+// is the root of the others, and finds it.
+void a_new_machine_probes_a_node_that_does_not_know_it(Stage& stage) {
+  RollSite site(stage, 3, 2);
+  const auto wait = [&](Duration time) {
+    for (const Instant end = stage.now() + time; stage.scheduler.run_next(end);) {
+    }
+  };
+  wait(first_fault_at);
+  site.move_ranks(0, 2);
+  site.drain(1, {protocol::ledger::Holder::user}, [] {});
+  wait(5s);
+  site.agent(0)->cut_off_until = stage.now() + 40s;
+  wait(15s);
+  for (int tries = 0; !site.replace(1); ++tries) require(tries < 100, "node 1 is not replaced");
+  wait(15s);
+  site.move_ranks(2, 0);
+  wait(1min);
+  site.check_that_all_agree();
+}
+
 // The destination dies at the consent, so only the witness can give the rank back.
 void a_witness_is_drained_in_the_vote(Stage& stage) {
   constexpr NodeId witness = 3, destination = 5;
@@ -221,6 +293,11 @@ void a_drain_with_twins_ends(Stage& stage) {
 constexpr std::pair<const char*, void (*)(Stage&)> regressions[] = {
     {"a drain with twins ends", a_drain_with_twins_ends},
     {"a new root hears a replaced agent first", a_new_root_hears_a_replaced_agent_first},
+    {"a new machine probes a node that does not know it",
+     a_new_machine_probes_a_node_that_does_not_know_it},
+    {"a rank moves during a roll call", a_rank_moves_during_a_roll_call},
+    {"an old agent answers for the one that has the rank",
+     an_old_agent_answers_for_the_one_that_has_the_rank},
     {"a witness is drained in the vote", a_witness_is_drained_in_the_vote},
     {"one order meets silent ports", one_order_meets_silent_ports},
     {"three orders meet silent ports", three_orders_meet_silent_ports},
