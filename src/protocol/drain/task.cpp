@@ -34,7 +34,8 @@ NodeState::Move state_of(const transfer::Source& source, Rank rank) {
           .awaits_method = goes && common.awaits_method(),
           .preparation = common.preparation(),
           .awaits_inspections = source.step() < transfer::Source::Step::prepare,
-          .sends_cargo_ahead = goes && source.step() == transfer::Source::Step::send_cargo_ahead};
+          .sends_cargo_ahead = goes && source.step() == transfer::Source::Step::send_cargo_ahead,
+          .is_failing = source.step() == transfer::Source::Step::resume};
 }
 
 DrainTask::DrainTask(const JobSpec& spec, NodeId self, std::optional<std::vector<Rank>> ranks,
@@ -175,9 +176,12 @@ std::vector<Rank> DrainTask::startable(const NodeState& node, Instant now) const
 // No rank of a drain leaves while it is open whether another can. An obstacle that passes by itself
 // holds nothing, since it may be waiting for those very moves.
 bool DrainTask::holds_freeze(const NodeState& node) const {
-  return is_drain() && std::ranges::any_of(attempts_, [&](const auto& entry) {
-           return entry.second.holds_freeze && node.running.contains(entry.first);
-         });
+  const auto holds = [&](const auto& entry) {
+    return entry.second.holds_freeze && node.running.contains(entry.first);
+  };
+  const auto is_failing = [&](Rank rank) { return node.leaving.at(rank).is_failing; };
+  return is_drain() &&
+         (std::ranges::any_of(attempts_, holds) || std::ranges::any_of(moving_, is_failing));
 }
 
 // If an attempt found a child process, the rank must not start another child before it is frozen.

@@ -51,6 +51,7 @@ struct NodeState {
     double cpu_seconds_per_byte = 0;  // of sending; set with link_bytes_per_second
     bool keeps_its_cpus = false;      // its destination has the same, and so is no faster
     bool sends_cargo_ahead = false;   // implies preparing
+    bool is_failing = false;          // its whole transfer stays, and on_move_ended() will say why
 
     bool awaits_freeze() const { return can_freeze || replaying; }
   };

@@ -656,6 +656,19 @@ TEST_F(Drain, FreezesNoRankWhileAnotherWaitsForItsNextDestination) {
   EXPECT_THAT(take<SteerMove>(), SizeIs(2));
 }
 
+TEST_F(Drain, FreezesNoRankBetweenTheFailureOfAnotherTransferAndItsReport) {
+  for (const bool is_ranks_fault : {true, false}) {
+    node.leaving.clear();
+    start();
+    transfer::Source source({.destination = 1}, {{{.rank = 1}}}, {}, now);
+    const move::Failure failure{"why", RetryPolicy::try_later};
+    is_ranks_fault ? source.drop(1, failure, now) : source.abort(failure, now);
+    node.leaving = {{0, {.can_freeze = true}}, {1, state_of(source, 1)}};
+    advance();
+    EXPECT_THAT(take<SteerMove>(), IsEmpty()) << is_ranks_fault;
+  }
+}
+
 TEST_F(Drain, NeverGivesUpForALostRaceOrADrainedDestination) {
   for (const RetryPolicy policy : {RetryPolicy::free_slot, RetryPolicy::undrain}) {
     node.leaving.clear();
