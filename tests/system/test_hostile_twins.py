@@ -316,12 +316,13 @@ class SmallNodes:
             self.hosts.network.make_private(name, "/sys/fs/cgroup")
         self.stepper = Stepper(ferry, *habits, hosts=self.hosts)
 
-    def move_when_memory_runs_short(self, node, point):
+    def move_when_memory_runs_short(self, node, point, meanwhile=lambda: None):
         self.stepper.holds.arm(point)
         move = self.stepper.ferry.spawn(FERRY, "move", 2, "--to", "host2", "--method", "replay", "--json",
                                         *SLOW_LINK, inside=self.stepper.job.inside)
         self.stepper.holds.wait(point)
         self.hosts.network.hosts[node].shell(f"echo {200 << 20} > /sys/fs/cgroup/memory.max")
+        meanwhile()
         self.stepper.holds.release(point)
         (outcome,) = move.wait().ok().json()["moves"]
         self.stepper.finish()
@@ -336,5 +337,12 @@ def test_a_source_that_is_short_of_memory_takes_no_snapshot(ferry, cluster, poin
 
 
 def test_a_twin_takes_no_memory_that_is_neither_booked_nor_spare(ferry, cluster):
-    failure = SmallNodes(ferry, cluster, "peaks").move_when_memory_runs_short("host2", "source.twin-start")
-    assert "short of memory" in failure
+    """The rank has one peak at its start, and more only after its snapshot. A twin may keep what the snapshot holds."""
+    def peak_twice():
+        (ferry.directory / "burst").touch()
+        steps = ferry.directory / "log.2"
+        enough = len(steps.read_text().split()) + 4
+        wait_until(lambda: len(steps.read_text().split()) >= enough, "four more steps")
+
+    nodes = SmallNodes(ferry, cluster, "files", "peaks-in-bursts")
+    assert "short of memory" in nodes.move_when_memory_runs_short("host2", "source.twin-start", peak_twice)

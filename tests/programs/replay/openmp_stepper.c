@@ -110,11 +110,15 @@ static uint64_t pass_through_pipe(uint64_t word) {
   return word;
 }
 
-// From when the file "burst" appears.
-static void exchange_large(void) {
+static bool is_in_burst(void) {
   int is_due = access("burst", F_OK) == 0;
   MPI_Bcast(&is_due, 1, MPI_INT, 0, MPI_COMM_WORLD);
-  if (!is_due) return;
+  return is_due;
+}
+
+// From when the file "burst" appears.
+static void exchange_large(void) {
+  if (!is_in_burst()) return;
   char* const buffer = calloc(2, large_bytes);
   MPI_Sendrecv(buffer, large_bytes, MPI_CHAR, (rank + 1) % size, 2, buffer + large_bytes,
                large_bytes, MPI_CHAR, MPI_ANY_SOURCE, 2, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
@@ -137,7 +141,8 @@ static uint64_t* advance(uint64_t* state, long step) {
   if (has("pipe")) input = pass_through_pipe(input);
   if (has("kernel-writes")) write_by_system_calls(state);
   if (has("large")) exchange_large();
-  if (has("peaks")) munmap(memset(allocate_bytes(peak_bytes), 1, peak_bytes), peak_bytes);
+  if (has("peaks") || (has("peaks-in-bursts") && (step == 0 || is_in_burst())))
+    munmap(memset(allocate_bytes(peak_bytes), 1, peak_bytes), peak_bytes);
   if (is_twin()) input += misbehave_as_twin(state);
   uint64_t* const next = has("allocates") ? allocate() : state;
 #pragma omp parallel for
