@@ -3,13 +3,14 @@
 import os
 import signal
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any
 
 import pytest
 
 from harness import FERRY, HoldPoints, wait_until
 from harness.cluster import PORT
-from harness.processes import send_signal
+from harness.processes import of_those_left, send_signal
 from harness.scripted_ranks import ScriptedRanks
 from harness.slurm import Slurm
 from harness.sshd import SshHosts
@@ -510,6 +511,12 @@ def test_recover_starts_agents_by_ssh(ferry, by_ssh):
     site.check_at_home()
 
 
+def ferrys_own_processes(ferry):
+    """The launcher, its watch and the agents."""
+    names = of_those_left(lambda pid: (pid, Path(f"/proc/{pid}/comm").read_text()), ferry.processes())
+    return [pid for pid, name in names if name == "ferry\n"]
+
+
 @needs_root
 @pytest.mark.privileged
 @pytest.mark.parametrize("end", ["agent gone", "time limit", "blackout"])
@@ -544,9 +551,12 @@ wait("stop")""")
     else:
         wait_until(lambda: list(ferry.home.glob("returns/*")), "the record")
         agents = [node["pid"] for node in slurm.command(FERRY, "status", "--json").json()["nodes"]]
-        send_signal(agents if end == "blackout" else [], signal.SIGSTOP)
+        if end == "blackout":  # the agents die first, since Slurm wakes what it ends, and gives it SIGTERM
+            processes = ferrys_own_processes(ferry)
+            assert set(agents) < set(processes)
+            send_signal(processes, signal.SIGSTOP)
+            send_signal(agents, signal.SIGKILL)
         slurm.command("scancel", "--signal=KILL", "--full", 1).ok()
-        send_signal(agents if end == "blackout" else [], signal.SIGKILL)
         batch.wait()
         if end == "blackout":
             rerun = slurm.submit("--nodes=3", "--wrap", f"{FERRY} run -n 2 --spares 1 --assume-no-kill true")
