@@ -338,11 +338,11 @@ def test_a_source_that_is_short_of_memory_takes_no_snapshot(ferry, cluster, poin
 
 def test_a_twin_takes_no_memory_that_is_neither_booked_nor_spare(ferry, cluster):
     """The rank has one peak at its start, and more only after its snapshot. A twin may keep what the snapshot holds."""
-    def peak_twice():
+    def begin_peaks():
         (ferry.directory / "burst").touch()
         steps = ferry.directory / "log.2"
         enough = len(steps.read_text().split()) + 4
         wait_until(lambda: len(steps.read_text().split()) >= enough, "four more steps")
 
     nodes = SmallNodes(ferry, cluster, "files", "peaks-in-bursts")
-    assert "short of memory" in nodes.move_when_memory_runs_short("host2", "source.twin-start", peak_twice)
+    assert "short of memory" in nodes.move_when_memory_runs_short("host2", "source.twin-start", begin_peaks)
