@@ -83,3 +83,21 @@ That was not enough. Under the whole suite's load, an independent tester (a mode
 
 `test_a_drain_goes_on_while_the_file_system_of_the_logs_hangs` mounted its FUSE file system in the machine's own namespace. Every node that another test made meanwhile got a copy, which hung and then vanished.
 That probably showed [a real bug](bugs/mount-parts-a-group.md) in a test that runs beside it. It now has a mount namespace of its own, and is otherwise unchanged.
+
+## A snapshot on the top of a peak
+
+`test_a_twin_takes_no_memory_that_is_neither_booked_nor_spare` failed once. Its rank filled and freed 400 MiB in every step, and the log shows a snapshot of 419 MiB. A twin may keep what its snapshot holds, and 16 MiB for its log, so this one never grew, and rightly went on.
+It also failed in 1 of 36 runs on busy CPUs, after a snapshot that sent nothing. That run was not traced; its rank may have had no further peak before the freeze.
+The rank now peaks once at its start, and again only after the snapshot has arrived, and the move waits for that. The limit and the assertion are as before. The other test with such peaks holds for a snapshot of any size.
+
+## A blackout that came too late
+
+`test_under_slurm[blackout]` failed once, and its output was lost. It stopped the agents, ran `scancel`, and then killed them. But Slurm sends SIGCONT and SIGTERM to a job that it ends.
+With a pause of 0.2 s before the kill, the agents brought the files home in 2 of 2 runs, and the next job rightly started. The test now stops the launcher too, and kills the agents before `scancel`. It passes with pauses of 3 s before that command and 1 s after it.
+
+## Not reproduced
+
+`test_a_drain_during_a_reboot_keeps_the_node_drained` passed 138 more times, 108 of them with three tests on each CPU. One guess was that the root's offer to an absent node, which lives for 5 s, could carry holds from before the drain.
+In 48 of those runs the drain was put off by up to 5.5 s to provoke that, and it did not show.
+
+`mpi/twin-waits-for-file-request` made 501 moves, with up to eight jobs on four CPUs. The longest freeze was 2.9 s of the 5 allowed, so [its earlier fix](bugs/slow-twin-falls-behind.md) stands.
