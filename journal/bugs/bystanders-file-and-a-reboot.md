@@ -1,13 +1,14 @@
-# After a drain and a reboot, a bystander's file ended the job with 125
+# After a drain and a reboot, a bystander's file ends the job with 125
 
-**Symptom.** Another program of the user's renewed a state file by a rename, during the job and again after the drained node's reboot. The job had never touched it. It ended with 125, and the outdated duplicate was called the job's version.
+**Symptom.** Another program of the user's renews a state file by a rename, during the job and again after the drained node's reboot. The job has never touched it. It ends with 125, and the outdated duplicate is called the job's version. Nothing is lost.
 
-**Cause.** On a node with a new agent, a later version in another inode might be input that a prolog had staged over the job's output. So it never counted as following the group's.
+**Cause.** On a node with a new agent, a later version in another inode may be input that a prolog has staged over the job's output. Nothing records who wrote a file.
 
-**Fix.** It keeps the name if it lies outside the job's working and declared directories, and the group has changed nothing in its directory since it left. The group's version is saved in `removed.ferry-ID`, and ferry says so. Nothing records who wrote a file, so this is a guess, which chooses only the name.
+**Fix.** None. dd721315 let such a file keep its name outside the job's working and declared directories, if the group had changed nothing in its directory since it left. That also mended `returns/two-jobs-leave-in-turn-before-reboot`.
+But a job that begins in a shared directory and has written its restart file on scratch fits that too. A prolog's old file then kept the name, with status 0 (`returns/restaged-in-ranks-own-scratch`, `returns/restaged-behind-linked-work-directory`). A wrong answer is worse than a false 125, so it is undone. A fix needs a record of the files that the ranks have written.
 
-**Cost.** Output in such a directory that a prolog stages over loses its name, with status 0 and that message. A bystander's file in a directory that the job uses still gives 125.
+**Cost.** None.
 
-**Test.** `returns/bystanders-file-and-a-reboot`.
+**Test.** `returns/bystanders-file-and-a-reboot`, an expected failure.
 
 **Found by.** An independent tester (a model).

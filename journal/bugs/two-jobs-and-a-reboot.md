@@ -12,4 +12,4 @@
 
 **Found by.** An independent tester (a model).
 
-**Still open.** A file that the second job replaced on the node itself, after the first had left, is in no note. [It now counts as a bystander's](bystanders-file-and-a-reboot.md) if the jobs work in different directories (`returns/two-jobs-leave-in-turn-before-reboot`). In one directory, the job that left first still keeps both versions and exits with 125.
+**Still open.** A file that the second job replaced on the node itself, after the first had left, is in no note. If the first job ends first, it still keeps both versions and exits with 125 (`returns/two-jobs-leave-in-turn-before-reboot`). [One attempt](bystanders-file-and-a-reboot.md) is undone.

@@ -455,7 +455,7 @@ void Outbox::take_here(Item& item, const std::string& first_node, Kind kind, Rec
   image::home::Tenure tenure = tenure_of_(job);
   if (kind != Kind::returned)
     tenure = {.site = Site::foreign, .is_heir = round.gather.is_heir(round.self)};
-  if (tenure.site != Site::kept) tenure.work_directories = round.gather.directories;
+  if (tenure.site == Site::foreign) tenure.work_directories = round.gather.directories;
   Inbox::Address address{job, first_node, tenure,
                          history_prefix({job, item.is_only_copy}, round.self)};
   address.keeps_store = receipt == Receipt::interim;

@@ -249,7 +249,7 @@ void Service::offer_stream(std::uint64_t ticket, std::unique_ptr<Stream>& stream
                          history_prefix(caller.brought, caller.self)};
   if (!caller.brought.gone_node.empty())
     address = {job, caller.brought.gone_node, {Site::foreign}, address.history_prefix};
-  if (address.tenure.site != Site::kept)
+  if (address.tenure.site == Site::foreign)
     address.tenure.work_directories = caller.brought.directories;
   address.tenure.is_heir = caller.brought.is_for_heir;
   inbox_.receive(caller.self, address, caller.stream, answer_to(*found));

@@ -331,9 +331,7 @@ class NameMerger {
       return follows;
     }
     // A prolog may have staged it again, even into the same inode if that is older than the job.
-    // Apart from the job, it is far more likely a bystander's.
-    const bool may_be_staged = !slot_.holds_original() || before_->born < given_.job_started;
-    if (!is_later || (may_be_staged && !planning_.is_apart_from_job(path_))) return false;
+    if (!is_later || !slot_.holds_original() || before_->born < given_.job_started) return false;
     planning_.to_save.push_back(path_);
     return true;
   }

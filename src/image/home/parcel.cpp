@@ -255,7 +255,6 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
                               fmt::format("ferry-{:08x}", address.job >> 32),
                               history,
                               own_output};
-  circumstances.knows_work_directories = !address.tenure.work_directories.empty();
   for (const std::string& given : address.tenure.work_directories) {
     if (local::is_within(given, record.root))
       circumstances.work_directories.push_back(local::relative_to(given, record.root));

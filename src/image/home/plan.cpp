@@ -4,7 +4,6 @@
 
 #include "base/text.h"
 #include "image/home/placement.h"
-#include "image/local/paths.h"
 
 namespace ferry::image::home {
 namespace {
@@ -52,24 +51,8 @@ bool Planning::has_writer(const Slot& slot) const {
 
 bool Planning::is_in_work_directory(const std::string& path) const {
   return std::ranges::any_of(given.work_directories, [&](const std::string& own) {
-    return own == "." || local::is_within(path, own);
+    return own == "." || is_within(path, own);
   });
-}
-
-bool Planning::is_apart_from_job(const std::string& path) const {
-  if (!given.knows_work_directories || is_in_work_directory(path)) return false;
-  if (!used_directories) {
-    used_directories.emplace();
-    for (const auto& [name, state] : versions.after) {
-      const FileState* first = find(versions.before, name);
-      if (first == nullptr || (!is_directory(&state) && !is_unchanged(*first, state)))
-        used_directories->insert(local::directory_of(name));
-    }
-    for (const auto& [name, state] : versions.before) {
-      if (!versions.after.contains(name)) used_directories->insert(local::directory_of(name));
-    }
-  }
-  return !used_directories->contains(local::directory_of(path));
 }
 
 bool Planning::has_only_grown(const Slot& slot) const {

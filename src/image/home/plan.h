@@ -56,7 +56,6 @@ struct Circumstances {
   History earlier;
   FileStates own_output;  // what has come home to this node from the ranks that began here
   std::vector<std::string> work_directories;  // the Tenure's that are in the root, relative to it
-  bool knows_work_directories = false;        // also those in other roots
   std::vector<std::string> left_out;          // what did not travel, likewise
   std::set<std::string> shared_directories;   // see Directory::is_shared; likewise
   std::set<Identity> half_written;            // perhaps, by a return that was cut short

@@ -36,7 +36,6 @@ struct Planning {
   std::set<std::string> brought;                   // of the group's paths
   std::set<std::uint64_t> named_inodes;            // of those that have got their own names
   std::set<const Slot*> renamed_on_node;           // that have been reported
-  mutable std::optional<std::set<std::string>> used_directories;  // see is_apart_from_job()
   std::vector<std::string> missing;  // output that the group has not changed, and the node lacks
   std::vector<std::string> to_save;  // in Plan::saved_in
 
@@ -44,9 +43,6 @@ struct Planning {
   bool is_outdated(const std::string& path, const FileState& state) const;
   bool has_writer(const Slot& slot) const;
   bool is_in_work_directory(const std::string& path) const;
-  // Whether the job has neither declared that file's directory, nor changed anything in it since
-  // it left.
-  bool is_apart_from_job(const std::string& path) const;
   // Whether the slot has the file that left, to which the node has at most added.
   bool has_only_grown(const Slot& slot) const;
   // A copy is its user's own, so a moved rank can change what it could not have changed at home.

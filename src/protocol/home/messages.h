@@ -196,7 +196,7 @@ struct Bring {
   std::optional<Traces> traces;  // makes it a mere question, which gets no Ticket
   bool is_unasked = false;       // no command has held the store against the record
   bool is_for_heir = false;      // see Gather::heirs
-  std::vector<std::string> directories;  // the Gather's
+  std::vector<std::string> directories;  // the Gather's, for an heir
   std::vector<RankEpoch> ranks;  // of the copy, if this is all of it and the holder would keep none
 };
 struct Ticket {
