@@ -6,7 +6,7 @@
 
 **Fix.** Names that have come and gone only keep a destination from passing the root over. A store that has always been empty can be left out again.
 
-**Cost.** A field in a message. Only the names since the last move count.
+**Cost.** A field in a message, and a mark in the store. At first there was no mark, so the names before the last move were forgotten, and a second move could take the directory away (`returns/empty-scratch-vanishes-in-second-move`).
 
 **Test.** `returns/health-check-uses-spares-disk`.
 

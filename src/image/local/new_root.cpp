@@ -124,6 +124,7 @@ Result<> NewRoot::receive(Stream& stream, const RootPlan& plan, const MetadataPo
   }
   stored().record.shared_directories = plan.shared_directories;
   stored().record.was_unused = plan.is_empty;
+  if (plan.is_empty && !plan.is_unused) FERRY_TRY(make_file(stored().file(had_names_mark)));
   const TreeReceiver::Changes changes = FERRY_TRY(receiver_->receive(stream, policy));
   for (LedgerBatch news; !(news = FERRY_TRY(receive_message<LedgerBatch>(stream))).empty();)
     FERRY_TRY(append_ledger(ledger_.get(), Ledger(news)));

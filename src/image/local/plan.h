@@ -29,6 +29,9 @@ struct RenamedPath {
 
 using LedgerBatch = std::vector<Ledger::Line>;  // an empty one is the last
 
+// A file in a store whose root is empty, but has had names on an earlier node.
+inline constexpr const char* had_names_mark = "had-names";
+
 struct RootPlan {
   std::string path;
   std::string home_node;
