@@ -4,9 +4,10 @@
 
 **Cause.** Since f157d7b0 the agent passed the variable on without a look at the directory.
 
-**Fix.** The agent looks each time until it has once found the directory writable. Until then ranks get no `TMPDIR` from it. It does not make the directory, which could lie under a bare mount point.
+**Fix.** The agent makes the directory, as that daemon does. Until it can write there, ranks get no `TMPDIR` from it.
+At first it only left the variable out. A wrapper's `mkdir -p "$TMPDIR"; cd "$TMPDIR"` then stayed in the shared directory (`returns/wrapper-makes-tmpdir-of-login`).
 
-**Cost.** Those ranks use `/tmp`.
+**Cost.** An agent that starts before that disk is mounted can leave an empty directory under the mount point.
 
 **Test.** `returns/missing-tmpdir-of-login`.
 

@@ -54,7 +54,12 @@ std::string tmpdir_of_node() {
   // Its disk may be mounted late. Once it has been there, the event loop must not wait for it.
   static std::atomic<bool> is_usable;
   const char* chosen = std::getenv("TMPDIR");
-  if (!is_usable) is_usable = chosen != nullptr && *chosen == '/' && access(chosen, W_OK) == 0;
+  if (!is_usable && chosen != nullptr && *chosen == '/') {
+    std::error_code ignored;  // mpirun's daemon makes it too
+    if (fs::create_directories(chosen, ignored))
+      fs::permissions(chosen, fs::perms::owner_all, ignored);
+    is_usable = access(chosen, W_OK) == 0;
+  }
   return is_usable && chosen != nullptr ? chosen : "";
 }
 
