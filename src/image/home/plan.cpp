@@ -4,6 +4,7 @@
 
 #include "base/text.h"
 #include "image/home/placement.h"
+#include "image/local/paths.h"
 
 namespace ferry::image::home {
 namespace {
@@ -51,7 +52,7 @@ bool Planning::has_writer(const Slot& slot) const {
 
 bool Planning::is_in_work_directory(const std::string& path) const {
   return std::ranges::any_of(given.work_directories, [&](const std::string& own) {
-    return own == "." || is_within(path, own);
+    return own == "." || local::is_within(path, own);
   });
 }
 

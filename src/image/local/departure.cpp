@@ -354,7 +354,7 @@ struct Departure::State {
 
   bool is_unused_root(const Sources& all, const Source& source, const Tree& tree) const {
     return is_empty_root(all, source, tree) && !has_had_names(source, tree.front(), arrived()) &&
-           (source.stored == nullptr || is_absent(source.stored->file(had_names_mark)));
+           (source.stored == nullptr || !status_at(AT_FDCWD, source.stored->file(had_names_mark)));
   }
 
   std::vector<std::string> first_credentials_in(const Source& source) const {
