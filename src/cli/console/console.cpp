@@ -7,6 +7,7 @@
 #include "base/log.h"
 #include "base/timeouts/job.h"
 #include "cli/console/feed.h"
+#include "cli/console/full_disk.h"
 #include "cli/console/terminal.h"
 #include "protocol/output/outlet.h"
 
@@ -39,7 +40,9 @@ struct Console::State {
   void send_back(Message message);
   void acknowledge(output::Receipt receipt);
   void print();
-  void on_written(const Result<std::size_t>& outcome);
+  void on_written(const Result<Written>& outcome);
+  void on_full_disk(std::size_t texts_written);
+  void note_written(std::size_t texts);
   void await_ranks_after_suspension();
   void undo_predecessors_stop();
   void conclude();
@@ -53,9 +56,12 @@ struct Console::State {
   std::function<void(const protocol::history::Event&)> on_event;
   net::Task on_new_machine = [] {};
   output::Printer printer;
+  std::size_t bytes_done = 0;  // of the first text that the printer has not seen written
+  FullDisk full_disk;
   Feed feed;
   net::Worker writer;
   net::Timer retry;
+  net::Timer wait_for_room;
   net::Timer after_suspension;
   net::Timer after_signal;
   agent::Membership membership;
@@ -77,6 +83,7 @@ Console::State::State(net::Loop& loop, net::Mesh& job_mesh, const protocol::JobS
       feed(loop, incarnation, [this](output::Input input) { send_back(std::move(input)); }),
       writer(loop),
       retry(loop),
+      wait_for_room(loop),
       after_suspension(loop),
       after_signal(loop),
       membership(loop, mesh, spec, {launcher_node, incarnation}, {},
@@ -139,8 +146,9 @@ void Console::State::acknowledge(output::Receipt receipt) {
 void Console::State::print() {
   auto texts = printer.next_batch(Clock::now());
   if (!texts.empty()) {
-    writer.run([texts = std::move(texts)] { return write_to_terminal(texts); },
-               [this](const Result<std::size_t>& outcome) { on_written(outcome); });
+    writer.run(
+        [texts = std::move(texts), done = bytes_done] { return write_to_terminal(texts, done); },
+        [this](const Result<Written>& outcome) { on_written(outcome); });
   } else if (!printer.empty()) {
     retry.after(timeouts::output_tick, [this] { print(); });
   } else if (released) {
@@ -148,9 +156,9 @@ void Console::State::print() {
   }
 }
 
-// A reader that closes the pipe of `ferry run` ends the job, as in any pipeline. A full disk or a
+// A reader that closes the pipe of `ferry run` ends the job, as in any pipeline. A
 // lost terminal ends only the launcher, and the output waits for the next launcher.
-void Console::State::on_written(const Result<std::size_t>& outcome) {
+void Console::State::on_written(const Result<Written>& outcome) {
   if (!outcome && (outcome.error().error_number != EPIPE || !ends_with_reader)) {
     return leave(
         fmt::format("the job's output: {}; the job goes on, and `ferry attach` takes it up",
@@ -162,9 +170,31 @@ void Console::State::on_written(const Result<std::size_t>& outcome) {
       member.order_stop(job_exit_for_closed_pipe(), now);
     });
   }
-  for (auto& receipt : printer.written(Clock::now(), outcome.value_or(output::Printer::all))) {
-    acknowledge(std::move(receipt));
+  const Written written = outcome.value_or(Written{output::Printer::all});
+  bytes_done = written.bytes_of_next;
+  if (written.texts > 0) full_disk.note_progress();
+  written.is_disk_full ? on_full_disk(written.texts) : note_written(written.texts);
+}
+
+// The printer gives out nothing until note_written(), so no other write comes between.
+void Console::State::on_full_disk(std::size_t texts_written) {
+  if (!on_end) return;
+  const auto& ending = membership->facts().ending;
+  if (ending && ending->job_exit.exit_status == 128 + SIGTERM) full_disk.hurry();
+  switch (full_disk.note_refusal(membership->timing().timeout)) {
+    case FullDisk::Remedy::retry:
+      return wait_for_room.after(timeouts::output_tick,
+                                 [this, texts_written] { note_written(texts_written); });
+    case FullDisk::Remedy::leave:
+      return leave("the disk of the job's output is still full; `ferry attach` takes the job up");
+    case FullDisk::Remedy::drop:
+      bytes_done = 0;
+      return note_written(texts_written + 1);
   }
+}
+
+void Console::State::note_written(std::size_t texts) {
+  for (auto& receipt : printer.written(Clock::now(), texts)) acknowledge(std::move(receipt));
   print();
 }
 
@@ -187,6 +217,10 @@ void Console::State::conclude() {
   // The ranks may all have succeeded before the pipe was closed.
   if (has_dropped_output && ending.job_exit.exit_status == 0)
     ending.job_exit = job_exit_for_closed_pipe();
+  if (full_disk.has_dropped() && ending.job_exit.exit_status == 0) {
+    ending.job_exit = {protocol::exit_stopped_by_ferry,
+                       "the ranks have succeeded, but a full disk has cost some of their output"};
+  }
   if (was_suspended && !membership->parent() &&
       ending.job_exit.exit_status == protocol::exit_stopped_by_ferry) {
     ending.job_exit.reason.insert(
@@ -232,6 +266,7 @@ void Console::let_job_outlast_reader() {
 }
 
 void Console::signal(int number) {
+  if (number == SIGINT || number == SIGTERM) state_->full_disk.hurry();
   if (number == SIGSTOP) state_->was_suspended = true;
   if (number == SIGCONT) state_->await_ranks_after_suspension();
   state_->membership.apply([&](tree::Member& member, Instant now) { member.signal(number, now); });
@@ -246,6 +281,7 @@ bool Console::may_have_missed_stop() const {
 }
 
 void Console::stop_job(JobExit job_exit) {
+  state_->full_disk.hurry();
   state_->membership.apply(
       [&](tree::Member& member, Instant now) { member.order_stop(job_exit, now); });
 }

@@ -9,8 +9,16 @@
 
 namespace ferry::cli {
 
-// Returns how many of the texts it wrote. After the first text it does not wait for a slow reader,
-// because output that is written but not acknowledged is printed again if the launcher dies.
-Result<std::size_t> write_to_terminal(const std::vector<protocol::output::Printer::Text>& texts);
+struct Written {
+  std::size_t texts = 0;
+  std::size_t bytes_of_next = 0;  // a disk may have had room for a part of it
+  bool is_disk_full = false;
+};
+
+// Leaves out the first `bytes_done` bytes, which are written already. After the first text it does
+// not wait for a slow reader, because output that is written but not acknowledged is printed again
+// if the launcher dies.
+Result<Written> write_to_terminal(const std::vector<protocol::output::Printer::Text>& texts,
+                                  std::size_t bytes_done);
 
 }  // namespace ferry::cli
