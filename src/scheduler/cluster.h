@@ -29,6 +29,7 @@ NodeState parse_state(std::string_view text);
 struct Settings {
   bool polls_memory = true;  // it kills a job whose resident sizes add up to more than its limit
   std::optional<std::string> munge_socket = "";  // see munge.h
+  Duration kill_wait{};                          // between its SIGTERM and its SIGKILL
 };
 Question<Settings> settings();
 

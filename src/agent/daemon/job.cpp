@@ -34,6 +34,7 @@
 #include "base/timeouts/rejoin.h"
 #include "image/local/disks.h"
 #include "net/tunnels.h"
+#include "scheduler/cluster.h"
 
 namespace ferry::agent {
 namespace {
@@ -416,10 +417,23 @@ struct Job::Parts {
     });
   }
 
+  // Few ranks need the site's KillWait, so only their agents trouble Slurm's controller for it.
+  void grant_kill_wait() {
+    const Instant now = Clock::now();
+    ranks.grant_grace(now + timeouts::slurm_kill_wait);
+    kill_wait_timer.after(timeouts::slurm_kill_wait / 3, [this, now] {
+      if (!ranks.any_alive()) return;
+      kill_wait_question =
+          scheduler::settings()(context.loop, [this, now](Result<scheduler::Settings> settings) {
+            if (settings && settings->kill_wait > timeouts::slurm_kill_wait)
+              ranks.grant_grace(now + settings->kill_wait);
+          });
+    });
+  }
+
   void quit(int signal_number) {
     const bool is_under_slurm = spec.agents.launcher == protocol::Launcher::slurm;
-    if (is_under_slurm && signal_number == SIGTERM)
-      ranks.grant_grace(Clock::now() + timeouts::slurm_kill_wait);
+    if (is_under_slurm && signal_number == SIGTERM) grant_kill_wait();
     if (ending) moves.rescue_output();
     if (ending) return finish_soon();
     if (signal_number == SIGTERM && !spec.native) return start_drain_on_sigterm();
@@ -508,6 +522,8 @@ struct Job::Parts {
   net::Timer quit_deadline;
   net::Timer quit_question;
   net::Timer time_limit{context.loop};
+  net::Timer kill_wait_timer{context.loop};
+  net::Pending kill_wait_question;
   const Instant joined_at = Clock::now();
 };
 

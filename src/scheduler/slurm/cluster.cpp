@@ -35,6 +35,16 @@ Question<ByNode<T>> field_of(std::span<const std::string> nodes, std::string_vie
   });
 }
 
+// From the line "KillWait = 30 sec".
+Duration kill_wait_in(std::string_view settings) {
+  for (const std::string_view line : split(settings, "\n")) {
+    const std::vector<std::string_view> words = split(line, " =");
+    if (words.size() >= 2 && words[0] == "KillWait")
+      return std::chrono::seconds(parse_number<std::uint16_t>(words[1]).value_or(0));
+  }
+  return {};
+}
+
 }  // namespace
 
 // A base state and its flags, as in "idle+reserved". The one word of sinfo's "%T" shows only one of
@@ -61,10 +71,11 @@ Question<ByNode<std::string>> addresses_of(std::span<const std::string> nodes) {
 }
 
 Question<Settings> settings() {
-  return read_as<Settings>(
-      slurm::command({"scontrol", "show", "config"}), [](std::string_view text) {
-        return Settings{has_any(split(text, " ,\n"), {"OverMemoryKill"}), munge_socket_in(text)};
-      });
+  return read_as<Settings>(slurm::command({"scontrol", "show", "config"}),
+                           [](std::string_view text) {
+                             return Settings{has_any(split(text, " ,\n"), {"OverMemoryKill"}),
+                                             munge_socket_in(text), kill_wait_in(text)};
+                           });
 }
 
 }  // namespace ferry::scheduler
