@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "base/random.h"
 #include "base/timeouts/commands.h"
+#include "base/timeouts/job.h"
 #include "net/worker.h"
 
 namespace ferry::cli {
@@ -99,8 +100,24 @@ void Foreground::hurry() {
   notices_.hurry();
 }
 
+// Slurm may have signalled the ranks too, and their agents must have heard of that first. A job
+// that does not confirm the signal is stopped, so that a launcher that is cut off still exits.
+void Foreground::pass_on(int number) {
+  passed_on_ = Clock::now();
+  say("the ranks get SIG{}; a second one stops the job", sigabbrev_np(number));
+  passing_on_.after(timeouts::rank_sigterm, [this, number] {
+    console_.signal(number);
+    passing_on_.after(timeouts::suspend_confirmation, [this, number] {
+      if (console_.owes_signals()) console_.stop_job(job_exit_of_signal(number));
+    });
+  });
+}
+
 void Foreground::interrupt(int number) {
   if (job_exit_) hurry();
+  if (std::exchange(passes_interrupt_on_, false) && !job_exit_ && console_.sees_every_rank())
+    return pass_on(number);
+  if (passed_on_ && Clock::now() <= *passed_on_ + timeouts::repeated_interrupt) return;
   if (!interrupted_) {
     interrupted_ = Clock::now();
     console_.stop_job(job_exit_of_signal(number));

@@ -24,6 +24,9 @@ class Foreground {
   static net::Signals catch_signals(net::Loop& loop, std::function<void(int)> handle);
   void take_signal(int number);
 
+  // As under Hydra, the first SIGINT or SIGTERM then goes to the ranks, which end when they will.
+  void pass_first_interrupt_on() { passes_interrupt_on_ = true; }
+
   // Ends follow(), and not the job.
   void leave(protocol::JobExit job_exit);
 
@@ -35,6 +38,7 @@ class Foreground {
  private:
   void hurry();
   void interrupt(int number);
+  void pass_on(int number);
   void suspend_after_ranks(Instant limit);
 
   net::Loop& loop_;
@@ -48,6 +52,9 @@ class Foreground {
   std::optional<StepPoll> step_poll_;
   net::Timer suspension_;
   std::optional<PendingStop> pending_stop_;
+  bool passes_interrupt_on_ = false;
+  std::optional<Instant> passed_on_;
+  net::Timer passing_on_{loop_};
   std::optional<Instant> interrupted_;
   std::optional<protocol::JobExit> job_exit_;
   bool has_stepped_down_ = false;

@@ -299,6 +299,7 @@ int launch_and_follow(const Options& options, Plan plan, EventLog log, net::Task
     return 0;
   }
   foreground.emplace(loop, launch.spec(), launch.credentials(), std::move(log));
+  if (options.job.dialect == Dialect::hydra) foreground->pass_first_interrupt_on();
   const int exit_status = follow(loop, options, launch, *foreground);
   if (foreground->has_stepped_down())
     then = std::bind_front(hold_allocation, launch.spec(), launch.credentials());

@@ -151,7 +151,7 @@ struct Job::Parts {
 
   Tree::Handlers tree_handlers() {
     return {.own_report = [this] { return own_report(); },
-            .on_signal = [this](int number) { ranks.signal_all(number); },
+            .on_signal = [this](int number) { take_launchers_signal(number); },
             .on_job_exit = [this](const protocol::JobExit&) { end(); },
             .on_absent = [this](const protocol::tree::Absent& absent) { invite(absent); },
             .on_replaced = [this] { contact.remove(ContactPublisher::Removal::only_key, on_over); },
@@ -415,6 +415,11 @@ struct Job::Parts {
       has_tried_home = true;
       leave_if_finished();
     });
+  }
+
+  // Slurm sends its SIGTERM to the launcher too, and the ranks have had that one.
+  void take_launchers_signal(int number) {
+    if (number != SIGTERM || !ranks.is_in_grace()) ranks.signal_all(number);
   }
 
   // Few ranks need the site's KillWait, so only their agents trouble Slurm's controller for it.
