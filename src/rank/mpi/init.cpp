@@ -74,6 +74,18 @@ void serve_pmi(std::string_view version) {
   if (!version.starts_with("Open MPI")) pmi::serve_on_descriptor();
 }
 
+// A program takes its launcher's variables from a tool so that the tool runs alone. Here it would
+// join the job in the rank's place, and mix its data with that of the other ranks' tools.
+void refuse_tool_that_should_be_alone(std::string_view version) {
+  const bool is_open_mpi = version.starts_with("Open MPI");
+  const char* const variable = is_open_mpi ? "OMPI_COMM_WORLD_RANK" : "PMI_FD";
+  if (std::getenv(variable) != nullptr || Endpoint::instance().size() == 1) return;
+  pmi::refuse(fmt::format(
+      "a program has started MPI without {}, as if to run alone, but under ferry it would join the "
+      "job; use a build of it without MPI, or keep the launcher's variables (see docs/mpi.md)",
+      variable));
+}
+
 template <class... Arguments>
 auto* find_original(const char* name) {
   auto* original = find_next<int(Arguments...)>(name);
@@ -110,6 +122,7 @@ int start_library(const char* name, Arguments... arguments) {
   auto* original = find_original<Arguments...>(name);
   if (std::exchange(wrapped, true)) return original(arguments...);
   const std::string version = library_version();
+  refuse_tool_that_should_be_alone(version);
   pmi::begin_start_up();
   prepare_library(version);
   serve_pmi(version);
