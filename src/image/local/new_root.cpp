@@ -124,7 +124,8 @@ Result<> NewRoot::receive(Stream& stream, const RootPlan& plan, const MetadataPo
   }
   stored().record.shared_directories = plan.shared_directories;
   stored().record.was_unused = plan.is_empty;
-  if (plan.is_empty && !plan.is_unused) FERRY_TRY(make_file(stored().file(had_names_mark)));
+  if (plan.is_empty && !plan.is_unused)
+    FERRY_TRY(open_file(stored().file(had_names_mark), O_WRONLY | O_CREAT, 0600));
   const TreeReceiver::Changes changes = FERRY_TRY(receiver_->receive(stream, policy));
   for (LedgerBatch news; !(news = FERRY_TRY(receive_message<LedgerBatch>(stream))).empty();)
     FERRY_TRY(append_ledger(ledger_.get(), Ledger(news)));
