@@ -276,7 +276,8 @@ bool JobMonitor::awaits_output_of_silent_node(const Ending& ending) const {
   if (has_failed && ending.is_ordered) return false;
   return std::ranges::any_of(find_missing_output(ending), [&](const auto& missing) {
     const auto& [node, ranks] = missing;
-    return !is_host_dead(node, rank_table_.entries()[ranks.front()].host) &&
+    const RankTable::Entry& entry = rank_table_.entries()[ranks.front()];
+    return !is_host_dead(node, entry.host ? entry.host : entry.taker) &&
            silence_of(node) < (has_failed ? timing_.brief_loss : timing_.loss);
   });
 }
