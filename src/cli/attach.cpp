@@ -33,7 +33,8 @@ bool may_be_shut_down(const Contact& contact) {
   return !overview || std::ranges::any_of(nodes, [&](NodeId node) {
     const protocol::NodeReport& report = overview->nodes[node].report;
     const bool is_replaced = generation_of(report.incarnation) > contact.nodes[node].generation();
-    return is_replaced || report.cordon == protocol::Cordon::drained;
+    return is_replaced || !overview->nodes[node].in_touch ||
+           report.cordon == protocol::Cordon::drained;
   });
 }
 
