@@ -81,31 +81,40 @@ Result<int> follow(const Contact& contact, const AttachOptions& options, net::Ta
 }
 
 // Prints what nodes have saved of the last job with that name or id, and returns its status.
-Result<std::optional<int>> take_saved_output(const std::string& job) {
+// `is_all` says that no agent has given this command any of the job's output.
+Result<std::optional<int>> take_saved_output(const std::string& job, bool is_all) {
   std::optional<agent::SavedOutput> first;
+  std::set<Rank> printed;
   for (const agent::SavedOutput& saved : agent::SavedOutput::find_all()) {
     const bool is_named = job.empty() || job == saved.job_name || job == saved.job_id;
     if (first ? saved.job_id != first->job_id : !is_named) continue;
     if (!first) first = saved;
-    say("job {} ended while node {} was cut off; its last output follows", saved.job_name,
-        saved.node);
+    say("job {} has ended, and node {} was cut off or shut down; its last output follows",
+        saved.job_name, saved.node);
     for (const auto& [suffix, fd] : {std::pair(".out", STDOUT_FILENO), {".err", STDERR_FILENO}}) {
       const std::string text = FERRY_TRY(read_file(saved.stem + suffix));
       FERRY_TRY(write_all(fd, as_bytes(text)));
     }
+    printed.insert(saved.ranks.begin(), saved.ranks.end());
     saved.remove();
   }
   if (!first) return std::nullopt;
   if (!first->job_exit.reason.empty()) say("{}", first->job_exit.reason);
-  return first->job_exit.exit_status;
+  const int status = first->job_exit.exit_status;
+  for (const Rank rank : printed) first->owed_ranks.erase(rank);
+  if (!is_all || first->owed_ranks.empty()) return status;
+  say("the last output of rank {} may be missing; if its node has another $FERRY_HOME, run `ferry "
+      "attach` there",
+      *first->owed_ranks.begin());
+  return status == 0 ? protocol::exit_stopped_by_ferry : status;
 }
 
 Result<int> attach_by_name(const Options& options) {
   const Result<Contact> contact = find_job(options.job);
   Result<int> outcome = contact.and_then([&](const Contact& job) { return attach(job, options); });
   if (!outcome && outcome.error().kind != ErrorKind::job_not_running) return outcome;
-  const std::optional<int> saved_status = FERRY_TRY(
-      take_saved_output(outcome ? agent::format_job_id(contact->credentials.job) : options.job));
+  const std::optional<int> saved_status = FERRY_TRY(take_saved_output(
+      outcome ? agent::format_job_id(contact->credentials.job) : options.job, !outcome));
   return outcome || !saved_status ? outcome : *saved_status;
 }
 

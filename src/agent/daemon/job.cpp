@@ -464,8 +464,18 @@ struct Job::Parts {
     // Agents that quit together have all said so by then.
     quit_question.after(timeouts::agent_quit / 2, [this] { ask_whether_others_stay(); });
     quit_deadline.after(timeouts::agent_quit, [this] {
-      ranks.is_in_grace() && ranks.any_alive() ? finish_soon() : finish(others_stay);
+      ranks.is_in_grace() && ranks.any_alive() ? finish_soon() : save_and_finish();
     });
+  }
+
+  // A node that has given up may not know how the job has ended.
+  void save_and_finish() {
+    std::set<Rank> kept;
+    for (const protocol::RankReport& report : ranks.reports()) kept.insert(report.rank);
+    for (const Rank rank : moves.rescued_ranks()) kept.erase(rank);
+    quit_deadline.after(timeouts::output_save, [this] { finish(others_stay); });
+    output.save_before_quitting(kept, !others_stay && !tree.has_given_up(),
+                                [this] { finish(others_stay); });
   }
 
   void ask_whether_others_stay() {
@@ -481,8 +491,8 @@ struct Job::Parts {
     // On a shared file system the contact is also that of the nodes that may be going on. But
     // this node may have restored it after the job's end, before it knew that it was cut off.
     using enum ContactPublisher::Removal;
-    const bool others_go_on =
-        leaves_early || tree.has_given_up() || (moves.has_rescued_output() && !output.settled());
+    const bool others_go_on = leaves_early || tree.has_given_up() ||
+                              (!moves.rescued_ranks().empty() && !output.settled());
     contact.remove(others_go_on ? if_restored : always, on_over);
   }
 

@@ -63,7 +63,7 @@ class ExitedRankSender {
 class OutputRescue {
  public:
   explicit OutputRescue(MoveContext& move_context);
-  bool has_copied() const { return !copied_.empty(); }
+  const std::set<Rank>& copied() const { return copied_; }
 
  private:
   void advance();

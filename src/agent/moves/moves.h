@@ -52,7 +52,9 @@ class Moves {
 
   // After end(), for an agent that is about to exit.
   void rescue_output();
-  bool has_rescued_output() const { return output_rescue_ && output_rescue_->has_copied(); }
+  std::set<Rank> rescued_ranks() const {
+    return output_rescue_ ? output_rescue_->copied() : std::set<Rank>();
+  }
 
   void on_rank_message(Rank rank, const protocol::FromRank& message);
   void on_rank_change(Rank rank);

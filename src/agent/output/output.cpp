@@ -1,6 +1,5 @@
 #include "agent/output/output.h"
 
-#include "agent/output/saved_output.h"
 #include "base/log.h"
 #include "base/overloaded.h"
 #include "base/timeouts/job.h"
@@ -275,27 +274,50 @@ void Output::reroute() {
 void Output::save_if_abandoned() {
   if (saver_ || !tree_.ending() || !tree_.ending()->is_abandoned) return;
   if (std::ranges::any_of(ranks_, [](const auto& entry) { return !entry.second.finished; })) return;
+  auto saved = SavedOutput::of(context_.spec, context_.self, tree_.ending()->job_exit);
+  for (const auto& [rank, streams] : ranks_) saved.ranks.insert(rank);
+  save(saved, [this] {
+    if (is_saved_) ranks_.clear();
+    check_settled();
+  });
+}
+
+// A launcher may have lines that it has not acknowledged, and would print them twice.
+void Output::save_before_quitting(const std::set<Rank>& ranks, bool is_last, net::Task done) {
+  const bool has_output = std::ranges::any_of(ranks_, [&](const auto& entry) {
+    return ranks.contains(entry.first) && !entry.second.empty();
+  });
+  if (!tree_.ending() || tree_.toward_launcher() || given_up_ || is_saved_) return done();
+  if (!has_output && (!is_last || tree_.ending()->was_taken)) return done();
+  auto saved = SavedOutput::of(context_.spec, context_.self, tree_.ending()->job_exit);
+  saved.ranks = ranks;
+  for (Rank rank = 0; rank < context_.spec.rank_count(); ++rank) {
+    if (!tree_.ending()->is_settled(rank)) saved.owed_ranks.insert(rank);
+  }
+  save(saved, std::move(done));
+}
+
+void Output::save(const SavedOutput& saved, net::Task done) {
   std::vector<output::Chunk> chunks;
   for (const auto& [rank, streams] : ranks_) {
+    if (!saved.ranks.contains(rank)) continue;
     for (const bool is_error : {false, true})
       chunks.push_back(
           {.stream = {rank, is_error}, .bytes = streams.outputs[is_error]->freeze().bytes});
   }
-  const auto saved = SavedOutput::of(context_.spec, context_.self, tree_.ending()->job_exit);
-  saver_.emplace(context_.loop)
-      .run(
-          [saved, chunks = std::move(chunks), label = context_.spec.label,
-           count = context_.spec.rank_count()] {
-            const auto texts = print_to_texts(chunks, label, count);
-            return saved.write(texts[0], texts[1]);
-          },
-          [this, saved](const Result<>& written) {
-            if (!written)
-              return log_warning("output: stays in memory: {}", written.error().message);
-            log_warning("output: saved for `ferry attach` in {}.out and .err", saved.stem);
-            ranks_.clear();
-            check_settled();
-          });
+  if (!saver_) saver_.emplace(context_.loop);
+  saver_->run(
+      [saved, chunks = std::move(chunks), label = context_.spec.label,
+       count = context_.spec.rank_count()] {
+        const auto texts = print_to_texts(chunks, label, count);
+        return saved.write(texts[0], texts[1]);
+      },
+      [this, stem = saved.stem, done = std::move(done)](const Result<>& written) {
+        is_saved_ |= written.has_value();
+        written ? log_warning("output: saved for `ferry attach` in {}.out and .err", stem)
+                : log_warning("output: cannot be saved: {}", written.error().message);
+        done();
+      });
 }
 
 void Output::give_up() {

@@ -4,6 +4,7 @@
 #include "agent/context.h"
 #include "agent/output/input_pipe.h"
 #include "agent/output/output_pipe.h"
+#include "agent/output/saved_output.h"
 #include "agent/output/spool_limit.h"
 #include "agent/tree/tree.h"
 #include "net/worker.h"
@@ -35,6 +36,9 @@ class Output {
   // Whether the launcher has everything. `on_settled` is called whenever that becomes true.
   bool settled() const;
   void on_settled(net::Task task);
+  // For an agent that must quit after the job's end: leaves the output of its ranks in $FERRY_HOME,
+  // unless a launcher is attached. Without any output, only the last agent leaves the status.
+  void save_before_quitting(const std::set<Rank>& ranks, bool is_last, net::Task done);
   // A rank that is stopped cannot finish its line, so that line is no prompt.
   void ask_whether_stopped(std::function<bool(Rank)> is_stopped) {
     is_stopped_ = std::move(is_stopped);
@@ -83,6 +87,7 @@ class Output {
   void tick();
   void reroute();
   void save_if_abandoned();
+  void save(const SavedOutput& saved, net::Task done);
   void give_up();
   void check_settled();
 
@@ -98,10 +103,11 @@ class Output {
   std::function<bool(Rank)> is_stopped_ = [](Rank) { return false; };
   net::Timer tick_;
   net::Timer notice_;
-  std::optional<net::Worker> saver_;  // from the one attempt to save the output on
+  std::optional<net::Worker> saver_;  // from the first attempt to save the output on
   std::uint64_t ticks_ = 0;
   bool was_settled_ = true;
   bool given_up_ = false;
+  bool is_saved_ = false;
 };
 
 }  // namespace ferry::agent

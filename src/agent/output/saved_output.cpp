@@ -7,6 +7,7 @@
 #include "base/directories.h"
 #include "base/fd.h"
 #include "base/json.h"
+#include "image/files/sync.h"
 #include "protocol/output/printer.h"
 
 namespace ferry::agent {
@@ -26,7 +27,9 @@ Result<SavedOutput> read_description(std::filesystem::path path) try {
                      json.at("id"),
                      json.at("node"),
                      {json.at("status"), json.at("reason")},
-                     std::chrono::seconds(json.at("expiry").get<std::int64_t>())};
+                     std::chrono::seconds(json.at("expiry").get<std::int64_t>()),
+                     json.value("ranks", std::set<Rank>()),
+                     json.value("owed_ranks", std::set<Rank>())};
 } catch (const Json::exception& error) {
   return fail("{}", error.what());
 }
@@ -53,8 +56,11 @@ Result<> SavedOutput::write(const std::string& output, const std::string& errors
                      {"node", node},
                      {"status", job_exit.exit_status},
                      {"reason", job_exit.reason},
-                     {"expiry", expiry / 1s}};
-  return replace_file(stem + ".json", to_line(json));
+                     {"expiry", expiry / 1s},
+                     {"ranks", ranks},
+                     {"owed_ranks", owed_ranks}};
+  FERRY_TRY(replace_file(stem + ".json", to_line(json)));
+  return image::sync_files({stem + ".out", stem + ".err", stem + ".json", directory()});
 }
 
 void SavedOutput::remove() const {

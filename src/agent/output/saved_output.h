@@ -1,6 +1,8 @@
-// The output and the status that a node has left in $FERRY_HOME/output, since its job ended while
-// it was cut off. Each node leaves NAME.out and NAME.err, and then NAME.json.
+// The output and the status that a node has left in $FERRY_HOME/output, since it was cut off when
+// its job ended, or was shut down afterwards. It leaves NAME.out and NAME.err, and then NAME.json.
 #pragma once
+
+#include <set>
 
 #include "base/result.h"
 #include "protocol/output/messages.h"
@@ -13,7 +15,9 @@ struct SavedOutput {
   std::string job_id;
   std::string node;
   protocol::JobExit job_exit;
-  Duration expiry{};  // in Unix time
+  Duration expiry{};          // in Unix time
+  std::set<Rank> ranks;       // whose output this is
+  std::set<Rank> owed_ranks;  // on all nodes: those whose output the job's status waits for
 
   static SavedOutput of(const protocol::JobSpec& spec, NodeId node, protocol::JobExit job_exit);
 

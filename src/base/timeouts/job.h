@@ -65,6 +65,8 @@ constexpr Duration last_processes = 5s;
 // How long an agent that must quit waits for a launcher to take its output. Without this it would
 // wait a day.
 constexpr Duration agent_quit = 10s;
+// How long it then waits for $FERRY_HOME to take that output. A shutdown allows a service 90 s.
+constexpr Duration output_save = 30s;
 // How long to try to tell an agent that no job will come. An agent that is not told exits later by
 // itself.
 constexpr Duration agent_dismissal = 3s;
