@@ -105,6 +105,22 @@ Result<Gather> plan_question(const Options& options, const Record& record) {
   return question;
 }
 
+// A store names the machine that its files have left, and the user its successor. What that
+// machine itself may still hold is not given up.
+void add_predecessors_of_gone(const Record& record, const StoreEntries& open, Gather& question) {
+  for (const protocol::NodeSpec& node : record.nodes) {
+    if (!question.is_gone(node.name)) continue;
+    for (const protocol::FormerMachine& machine : node.former) {
+      const auto has_had_place = [&](const protocol::NodeSpec& other) {
+        return protocol::find_node_or_successor(std::span(&other, 1), machine.name).has_value();
+      };
+      if (std::ranges::count_if(record.nodes, has_had_place) == 1 &&
+          std::ranges::count(open, machine.name, &StoreEntry::holder) == 0)
+        question.gone_nodes.push_back(machine.name);
+    }
+  }
+}
+
 // With --host, the stores of other nodes and of running jobs are none of this command's business.
 StoreTable in_scope(const StoreTable& stores, const Gather& question,
                     const std::set<std::string>& named) {
@@ -180,6 +196,7 @@ Result<bool> recover(const Options& options, const RecordedJob& job) {
     if (options.names_nodes()) named.insert(node.name);
   }
   StoreTable stores = in_scope(FERRY_TRY(agent::home::read_stores(question.job)), question, named);
+  add_predecessors_of_gone(record, stores.open(), setting.question);
   setting.question.heirs = find_heirs(record, setting, stores.all());
   const Gathering::Reports reports = FERRY_TRY(gather_from_all(setting, stores, named));
   stores = in_scope(stores, question, named);

@@ -135,6 +135,7 @@ void add(const Outcome& outcome, std::string holder, Detail detail, Verdict& ver
     verdict.is_complete = false;
     return verdict.lines.push_back(describe_trouble(outcome, holder));
   }
+  const std::string& home = outcome.successor.empty() ? outcome.first_node : outcome.successor;
   if (outcome.is_deferred) {
     // The job keeps its status, but `ferry recover` has not done its work.
     if (detail == Detail::all) verdict.is_complete = false;
@@ -142,16 +143,15 @@ void add(const Outcome& outcome, std::string holder, Detail detail, Verdict& ver
         "{0} is gone, and another job on {1} uses the names of its local files, so those stay in "
         "{2}; "
         "run `ferry recover` if {0} answers again, or with --gone {0} once that job has ended",
-        outcome.first_node, holder, fmt::join(outcome.copies, " and ")));
+        home, holder, fmt::join(outcome.copies, " and ")));
   }
   const bool is_settled = outcome.kind == Outcome::Kind::settled;
   if (!outcome.refuge.empty()) holder = outcome.refuge;
   if (is_settled) verdict.heirs[outcome.first_node] = holder;
-  const std::string& home = outcome.successor.empty() ? outcome.first_node : outcome.successor;
   if (is_settled && summary.path_count > 0) {
     verdict.lines.push_back(
-        fmt::format("{} is gone, so its local files are now on {}, under their own names: {}",
-                    outcome.first_node, holder, list_paths(summary)));
+        fmt::format("{} is gone, so its local files are now on {}, under their own names: {}", home,
+                    holder, list_paths(summary)));
   } else if (!is_settled && !outcome.successor.empty() && summary.path_count > 0) {
     verdict.lines.push_back(fmt::format("{} was replaced, so its local files are now on {}: {}",
                                         outcome.first_node, outcome.successor,
@@ -167,7 +167,7 @@ void add(const Outcome& outcome, std::string holder, Detail detail, Verdict& ver
     verdict.lines.push_back(fmt::format(
         "if {0} is only cut off, its local files are outdated; run `ferry recover` when it answers "
         "again, or `ferry recover --gone {0}` to remove the copy that {1} keeps for it",
-        outcome.first_node, holder));
+        home, holder));
   }
   add_conflicts(summary, is_settled ? holder : home, verdict);
   // The files of a node that only stands in for the first one are no copies of the group's.
