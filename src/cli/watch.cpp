@@ -3,6 +3,7 @@
 #include <csignal>
 #include <thread>
 
+#include "agent/home/launch_note.h"
 #include "base/refusal.h"
 #include "base/timeouts/rejoin.h"
 #include "cli/job_signals.h"
@@ -54,6 +55,7 @@ void follow_replacements(std::uint64_t count, Contact& contact, protocol::JobSpe
     protocol::ledger::take_later_machines(current->nodes, spec.nodes);
   protocol::ledger::take_later_machines(spec.nodes, contact.nodes);
   agent::update_contact(contact);
+  agent::home::update_launch_note(spec.id, spec.nodes);
 }
 
 struct Options {

@@ -20,6 +20,13 @@ void remove_launch_note(JobId job);
 // host had the note.
 bool strike_from_launch_note(JobId job, const std::vector<NodeId>& nodes);
 
+// Gives the note, if there is one, the machines that have replaced some of its own.
+void update_launch_note(JobId job, const std::vector<protocol::NodeSpec>& nodes);
+
+// For a holder whose log has not reached this host. Returns whether the note had to be made anew.
+Result<bool> add_to_launch_note(const Record& record, NodeId holder);
+
+// Each has the later machines of the job's contact and records too.
 std::vector<LaunchNote> read_launch_notes();
 
 }  // namespace ferry::agent::home

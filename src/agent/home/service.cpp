@@ -80,9 +80,11 @@ void Service::begin_job(const protocol::JobSpec& spec, NodeId self, const Author
     });
   }
   if (from_launch && needs_launch_note(spec)) {
-    net::Worker(loop_).run([id = spec.id, self, has_own_records = job.has_own_records] {
-      *has_own_records = !strike_from_launch_note(id, {self});
-    });
+    net::Worker(loop_).run(
+        [id = spec.id, self, has_own_records = job.has_own_records, log = job.log] {
+          *has_own_records = !strike_from_launch_note(id, {self});
+          if (!*has_own_records) log->note_home_of_launch();
+        });
   }
   note_nodes(spec);
 }
@@ -259,7 +261,8 @@ Inbox::OnDone Service::answer_to(const CallerPointer& caller) {
   return [this, job = caller->brought.job, ranks = caller->brought.ranks,
           weak = std::weak_ptr(caller)](Result<Summary> summary) {
     if (summary && knows(job)) summary->is_at_risk = jobs_.at(job).is_at_risk;
-    if (summary && knows(job) && *jobs_.at(job).has_own_records)
+    if (summary && knows(job) &&
+        (*jobs_.at(job).has_own_records || jobs_.at(job).log->has_restored_launch_note()))
       note_receipt(*jobs_.at(job).log, ranks, *summary);
     if (const CallerPointer sender = weak.lock())
       sender->line->send(summary ? Message(Applied{*summary}) : Refused{summary.error().message});

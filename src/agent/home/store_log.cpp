@@ -6,6 +6,7 @@
 #include <algorithm>
 
 #include "agent/contact.h"
+#include "agent/home/launch_note.h"
 #include "agent/home/returns_directory.h"
 #include "base/catching.h"
 #include "base/directories.h"
@@ -171,11 +172,27 @@ void StoreLog::write_backlog() {
   written_.notify_all();
 }
 
+// A holder logs its copy before the commit. If that is not here, it has another $FERRY_HOME or
+// cannot write, and without a launcher nothing else would lead a command to this log.
+Result<> StoreLog::point_to_holder(const StoreEntry& copy) {
+  if (!has_home_of_launch_ || copy.holder == writer_ || copy.stage != StoreStage::live) return {};
+  const StoreEntries logged =
+      read_store_log(record_path(job_, copy.holder, store_log_extension)).value_or(StoreEntries());
+  if (std::ranges::count(logged, copy.copy, &StoreEntry::copy) > 0) return {};
+  std::unique_lock lock(mutex_);
+  const Record record = record_.value_or(Record());
+  lock.unlock();
+  const auto holder = protocol::find_node_or_successor(record.nodes, copy.holder);
+  if (holder && FERRY_TRY(add_to_launch_note(record, *holder))) has_restored_launch_note_ = true;
+  return {};
+}
+
 // A node's log outlasts its record, for a command that has not heard of its receipts. The log may
 // also list the stores of an earlier agent.
 Result<> StoreLog::write(const StoreEntries& entries, const std::optional<Record>& record,
                          bool is_idle) {
   FERRY_TRY(append_store_log(job_, writer_, entries));
+  for (const StoreEntry& entry : entries) FERRY_TRY(point_to_holder(entry));
   if (record) return write_record(*record, writer_);
   if (is_idle && !std::exchange(has_swept_, true)) remove_expired_logs(writer_);
   if (!is_idle || std::ranges::count(entries, writer_, &StoreEntry::holder) == 0) return {};

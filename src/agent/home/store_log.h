@@ -2,6 +2,7 @@
 // Each line is an entry, and lines are only appended. The logs of all writers make one StoreTable.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <memory>
 #include <mutex>
@@ -29,6 +30,10 @@ class StoreLog : public std::enable_shared_from_this<StoreLog> {
   void note(const StoreEntries& entries);   // even without any, it repeats a write that has failed
   void learn(const StoreEntries& entries);  // those that are in some log already
 
+  // This writer has the $FERRY_HOME of the launch, where commands must learn of each holder.
+  void note_home_of_launch() { has_home_of_launch_ = true; }
+  bool has_restored_launch_note() const { return has_restored_launch_note_; }
+
   // Waits until what has been noted is on the disk, unless that disk fails or hangs.
   void flush();
   bool is_written() const;  // the record, and all that has been noted
@@ -47,9 +52,12 @@ class StoreLog : public std::enable_shared_from_this<StoreLog> {
   void start_writing();
   void write_backlog();
   Result<> write(const StoreEntries& entries, const std::optional<Record>& record, bool is_idle);
+  Result<> point_to_holder(const StoreEntry& copy);
 
   const JobId job_;
   const std::string writer_;
+  std::atomic<bool> has_home_of_launch_ = false;
+  std::atomic<bool> has_restored_launch_note_ = false;
   bool has_swept_ = false;    // only the writing thread uses it
   mutable std::mutex mutex_;  // for all below
   std::condition_variable written_;

@@ -102,6 +102,18 @@ std::vector<NodeId> nodes_among(const FirstHosts& first, const Record& record) {
   return nodes;
 }
 
+// Those whose places these hosts have had.
+std::vector<NodeId> successors_of(const FirstHosts& first, const Record& record) {
+  std::vector<NodeId> nodes;
+  for (NodeId node = 0; node < record.nodes.size(); ++node) {
+    if (std::ranges::any_of(record.nodes[node].former, [&](const auto& machine) {
+          return first.names.contains(machine.name) || first.ips.contains(machine.name);
+        }))
+      nodes.push_back(node);
+  }
+  return nodes;
+}
+
 Result<> refuse(const std::string& node, const Record& record, const StoreEntry& store) {
   return fail(
       "{0} {4} when job {1} ended, so its local files may be outdated; `ferry recover --job {3}` "
@@ -268,8 +280,12 @@ Result<bool> ask_for_receipts(JobOnRecord& job, const std::vector<NodeId>& nodes
 Result<> complete_record(JobOnRecord& job, const FirstHosts& first) {
   if (!job.unheard) return {};
   std::vector<NodeId> nodes = nodes_among(first, job.record);
-  if (check_against(job, first))
-    std::erase_if(nodes, [&](NodeId node) { return std::ranges::count(*job.unheard, node) == 0; });
+  std::ranges::copy(successors_of(first, job.record), std::back_inserter(nodes));
+  const auto is_heard = [&](NodeId node) {  // a successor lacks the log of its place
+    return job.record.nodes[node].former.empty() ? std::ranges::count(*job.unheard, node) == 0
+                                                 : job.unheard->empty();
+  };
+  if (check_against(job, first)) std::erase_if(nodes, is_heard);
   if (nodes.empty() || FERRY_TRY(ask_for_receipts(job, nodes))) return {};
   const JobState state = state_of_job(job.record.job, job.stores);
   if (state == JobState::running || is_suspended(job.record.job, job.record.nodes[nodes[0]].name))

@@ -11,6 +11,7 @@
 #include "cli/launch/plan.h"
 #include "cli/other_release.h"
 #include "cli/reach.h"
+#include "protocol/ledger/entries.h"
 #include "scheduler/allocation.h"
 #include "scheduler/cluster.h"
 
@@ -85,6 +86,7 @@ std::vector<Result<RecordedJob>> read_recorded_jobs() {
     auto known = std::ranges::find_if(
         jobs, [&](const auto& job) { return job && job->record.job == note.record.job; });
     if (known == jobs.end()) known = jobs.insert(known, RecordedJob{note.record});
+    protocol::ledger::take_later_machines(note.record.nodes, (*known)->record.nodes);
     (*known)->unheard = note.unheard_first_nodes;
   }
   return jobs;

@@ -2,6 +2,7 @@
 
 #include <algorithm>
 
+#include "agent/home/launch_note.h"
 #include "cli/launch/launchers.h"
 #include "cli/launch/own_host.h"
 #include "cli/launch/ssh_alias.h"
@@ -104,6 +105,7 @@ Result<> enter_machine(Contact& contact, NodeId node, NodeSpec machine,
   }
   contact.nodes[node] = std::move(machine);
   agent::update_contact(contact);
+  agent::home::update_launch_note(contact.credentials.job, contact.nodes);
   return {};
 }
 
