@@ -187,7 +187,7 @@ Result<bool> account_for_first_nodes(const RecordedJob& job, const CallSetting& 
 }
 
 // All nodes are asked, since they may not share this host's records. Returns whether all is well.
-Result<bool> recover(const Options& options, const RecordedJob& job) {
+Result<bool> recover(const Options& options, RecordedJob job) {
   const Record& record = job.record;
   const Gather question = FERRY_TRY(plan_question(options, record));
   CallSetting setting = FERRY_TRY(plan_calls(job, options.launch, question));
@@ -199,6 +199,7 @@ Result<bool> recover(const Options& options, const RecordedJob& job) {
   add_predecessors_of_gone(record, stores.open(), setting.question);
   setting.question.heirs = find_heirs(record, setting, stores.all());
   const Gathering::Reports reports = FERRY_TRY(gather_from_all(setting, stores, named));
+  learn_machines(job, reports);
   stores = in_scope(stores, question, named);
   const Verdict verdict = judge(reports, stores, Detail::all);
   for (const std::string& line : verdict.lines) say("{}", line);

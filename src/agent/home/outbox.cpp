@@ -177,6 +177,7 @@ void Outbox::begin_round() {
                    log_of(job, round.self)->learn(known);
                  for (const SightedStore& sighted : findings->stores) take_in(sighted);
                  take_in(findings->conflicts);
+                 machines_ = findings->machines;
                  queue_items();
                });
 }

@@ -44,6 +44,7 @@ class Outbox {
   // Of that job, or of all.
   std::vector<Outcome> outcomes(std::optional<JobId> job) const;
   StoreEntries entries(std::optional<JobId> job) const;
+  const std::vector<protocol::NodeSpec>& machines() const { return machines_; }
   void forget_done(std::optional<JobId> job);
 
   bool is_busy() const { return !rounds_.empty(); }
@@ -99,6 +100,7 @@ class Outbox {
   Inbox& inbox_;
   std::function<image::home::Tenure(JobId)> tenure_of_;
   std::map<JobId, std::shared_ptr<StoreLog>> logs_;
+  std::vector<protocol::NodeSpec> machines_;  // as the last round has found them on record
   std::list<Item> items_;
   std::deque<Round> rounds_;                      // the first is under way
   std::deque<Item*> queue_;                       // the rest of that round

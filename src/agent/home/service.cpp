@@ -284,7 +284,8 @@ void Service::gather(const CallerPointer& caller, const Gather& question) {
                [this, weak = std::weak_ptr(caller), job = question.job](const Result<>& searched) {
                  if (const CallerPointer asker = weak.lock()) {
                    asker->line->send(
-                       searched ? Message(Gathered{outbox_.outcomes(job), outbox_.entries(job)})
+                       searched ? Message(Gathered{outbox_.outcomes(job), outbox_.entries(job),
+                                                   outbox_.machines()})
                                 : Refused{searched.error().message});
                  }
                  on_change_();

@@ -33,6 +33,12 @@ StoreTable read_table(const Search& search) {
   return table;
 }
 
+std::vector<protocol::NodeSpec> read_machines(const Search& search) {
+  if (!search.gather.job) return {};
+  const std::string path = record_path(*search.gather.job, search.self, record_extension);
+  return local::in_time([path] { return read_record(path); }).value_or(Record()).nodes;
+}
+
 SightedStore sight_absent(const StoreEntry& entry) {
   if (entry.is_whole_copy()) return {entry, Sighting::absent, "none is found on its disks"};
   if (entry.disk == 0 || entry.disk == local::disk_of(entry.path))
@@ -134,6 +140,7 @@ Result<Findings> search_stores(const Search& search) {
       findings.stores.push_back(sight(entry));
   }
   if (search.covers_disks) {
+    findings.machines = read_machines(search);
     if (search.gather.job) findings.conflicts = read_conflict_note(*search.gather.job, search.self);
     for (const auto& path :
          FERRY_TRY(local::find_stores(scope_of_search(search.gather.directories)))) {

@@ -29,6 +29,7 @@ struct Findings {
   std::map<JobId, StoreEntries> on_record;
   std::vector<SightedStore> stores;
   std::vector<protocol::home::Outcome> conflicts;  // see conflict_note.h
+  std::vector<protocol::NodeSpec> machines;        // as in Gathered
 };
 
 Result<Findings> search_stores(const Search& search);  // blocks

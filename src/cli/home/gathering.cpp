@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "cli/reach.h"
+#include "protocol/ledger/entries.h"
 #include "scheduler/queue.h"
 
 namespace ferry::cli {
@@ -27,7 +28,28 @@ Gathering::Gathering(net::Loop& loop, CallSetting setting, StoreTable& stores,
       done_(std::move(done)),
       next_step_(loop) {
   for (const NodeId holder : holders_) reports_.push_back({setting_.spec.nodes.at(holder).name});
-  call(holders_, [this] { ask_holders([this] { call_first_nodes(); }); });
+  ask_first(holders_);
+}
+
+void Gathering::ask_first(const std::vector<NodeId>& nodes) {
+  call(nodes, [this, nodes] { ask_holders(nodes, [this] { follow_replacements(); }); });
+}
+
+// A job with no launcher may have got machines of which only its nodes know.
+void Gathering::follow_replacements() {
+  std::vector<protocol::NodeSpec> machines = setting_.spec.nodes;
+  for (const HolderReport& report : reports_)
+    protocol::ledger::take_later_machines(report.machines, machines);
+  std::vector<NodeId> unasked;
+  for (NodeId node = 0; node < machines.size(); ++node) {
+    if (!protocol::ledger::apply({node, machines[node]}, setting_.spec.nodes)) continue;
+    calls_.erase(node);
+    const auto holder = std::ranges::find(holders_, node);
+    if (holder == holders_.end()) continue;
+    reports_[holder - holders_.begin()] = {.holder = machines[node].name, .machines = machines};
+    unasked.push_back(node);
+  }
+  unasked.empty() ? call_first_nodes() : ask_first(unasked);
 }
 
 void Gathering::call_first_nodes() {
@@ -37,7 +59,7 @@ void Gathering::call_first_nodes() {
   if (nodes.empty() || setting_.only_asks) return finish();
   choose_refuges();
   for (const auto& [holder, refuge] : refuges_) nodes.push_back(refuge);
-  call(nodes, [this] { ask_holders([this] { finish(); }); });
+  call(nodes, [this] { ask_holders(holders_, [this] { finish(); }); });
 }
 
 // A holder outside the allocation needs some node inside, even if no heir is left for it.
@@ -131,11 +153,12 @@ void Gathering::call_more() {
   finish_step();
 }
 
-void Gathering::ask_holders(net::Task then) {
+void Gathering::ask_holders(const std::vector<NodeId>& nodes, net::Task then) {
   then_ = std::move(then);
   std::map<std::string, StoreEntries> by_holder;
   for (const StoreEntry& entry : stores_.all()) by_holder[entry.holder].push_back(entry);
   for (std::size_t index = 0; index < holders_.size(); ++index) {
+    if (std::ranges::count(nodes, holders_[index]) == 0) continue;
     HolderReport& report = reports_[index];
     Gather gather = question_for(report);
     gather.stores = by_holder[report.holder];
@@ -146,6 +169,7 @@ void Gathering::ask_holders(net::Task then) {
       report.has_answered |= answer.has_value();
       if (answer) stores_.merge(answer->stores);
       if (answer) report.outcomes = std::move(answer->outcomes);
+      if (answer && report.machines.empty()) report.machines = std::move(answer->machines);
       if (!answer) report.failure = answer.error().message;
       --awaited_;
       finish_step();

@@ -21,7 +21,9 @@ class Gathering {
  private:
   void call(const std::vector<NodeId>& nodes, net::Task then);
   void call_more();
-  void ask_holders(net::Task then);
+  void ask_holders(const std::vector<NodeId>& nodes, net::Task then);
+  void ask_first(const std::vector<NodeId>& nodes);
+  void follow_replacements();
   void finish_step();
   std::vector<NodeId> first_nodes_of(const protocol::home::HolderReport& report) const;
   void call_first_nodes();
@@ -31,7 +33,7 @@ class Gathering {
   void finish();
 
   net::Loop& loop_;
-  const CallSetting setting_;
+  CallSetting setting_;  // only its machines change
   protocol::home::StoreTable& stores_;
   std::vector<NodeId> holders_;
   std::set<std::string> must_answer_;

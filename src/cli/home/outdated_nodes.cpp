@@ -237,6 +237,7 @@ Result<> ask_nodes(JobOnRecord& job, JobState state) {
   const CallSetting setting = FERRY_TRY(plan_mere_question(job));
   const Gathering::Reports reports = FERRY_TRY(gather_from_all(setting, job.stores, {}));
   say_losses(reports);
+  learn_machines(job, reports);
   if (state != JobState::over) return {};
   FERRY_TRY(agent::home::update_records(record.job, job.stores.all()));
   return note_answers(record, still_unheard(job, reports), job.stores);

@@ -92,6 +92,17 @@ std::vector<Result<RecordedJob>> read_recorded_jobs() {
   return jobs;
 }
 
+void learn_machines(RecordedJob& job, const Gathering::Reports& reports) {
+  bool has_learned = false;
+  for (const protocol::home::HolderReport& report : reports)
+    has_learned |= protocol::ledger::take_later_machines(report.machines, job.record.nodes);
+  if (!has_learned) return;
+  agent::home::update_launch_note(job.record.job, job.record.nodes);
+  for (const agent::home::LaunchNote& note : agent::home::read_launch_notes()) {
+    if (note.record.job == job.record.job) job.unheard = note.unheard_first_nodes;
+  }
+}
+
 std::vector<NodeId> still_unheard(const RecordedJob& job, const Gathering::Reports& reports) {
   std::vector<NodeId> nodes = job.unheard.value_or(std::vector<NodeId>());
   std::erase_if(nodes, [&](NodeId node) { return reports.at(node).has_answered; });

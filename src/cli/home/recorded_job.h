@@ -21,6 +21,9 @@ std::vector<Result<RecordedJob>> read_recorded_jobs();
 Result<CallSetting> plan_calls(const RecordedJob& job, const RunOptions& given,
                                protocol::home::Gather question);
 
+// Takes over the later machines that its nodes have named, also into its launch note.
+void learn_machines(RecordedJob& job, const Gathering::Reports& reports);
+
 // For a job with a launch note, once the logs have what its nodes have answered.
 Result<> note_answers(const agent::home::Record& record, const std::vector<NodeId>& unheard,
                       const agent::home::StoreTable& stores);

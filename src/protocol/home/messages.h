@@ -166,6 +166,7 @@ struct Gather {
 struct Gathered {
   std::vector<Outcome> outcomes;
   std::vector<StoreEntry> stores;  // what the node has on record now
+  std::vector<NodeSpec> machines;  // the job's nodes, if it has its own record of them
 };
 
 // What to look for on a first node that later jobs have been free to use. All paths are absolute.

@@ -11,6 +11,7 @@ struct HolderReport {
   std::optional<std::string> failure;  // why the node could not be asked
   std::vector<Outcome> outcomes;
   bool has_answered = false;
+  std::vector<NodeSpec> machines;  // as in Gathered
 };
 
 struct Verdict {
