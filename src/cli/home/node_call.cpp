@@ -33,7 +33,10 @@ NodeCall::NodeCall(net::Loop& loop, const CallSetting& setting, NodeId node, net
       soon_(loop) {
   soon_.after(0s, [this] {
     if (!setting_.has_agents) return probe({"it has no agent"});
-    dial([this](const Error& error) { probe(error); });
+    dial([this](const Error& error) {
+      has_timed_out_ = error.error_number == ETIMEDOUT;
+      probe(error);
+    });
   });
 }
 
@@ -141,6 +144,7 @@ void NodeCall::hear(Message message) {
 
 void NodeCall::lose_line(const Error& error) {
   node_.reason = error.message;
+  has_timed_out_ |= error.error_number == ETIMEDOUT;
   line_.reset();
   if (on_answer_) std::exchange(on_answer_, nullptr)(fail("{}", node_.reason));
 }
