@@ -11,6 +11,7 @@
 #include "cli/launch/plan.h"
 #include "cli/other_release.h"
 #include "cli/reach.h"
+#include "protocol/ledger/entries.h"
 #include "scheduler/allocation.h"
 #include "scheduler/cluster.h"
 
@@ -85,9 +86,21 @@ std::vector<Result<RecordedJob>> read_recorded_jobs() {
     auto known = std::ranges::find_if(
         jobs, [&](const auto& job) { return job && job->record.job == note.record.job; });
     if (known == jobs.end()) known = jobs.insert(known, RecordedJob{note.record});
+    protocol::ledger::take_later_machines(note.record.nodes, (*known)->record.nodes);
     (*known)->unheard = note.unheard_first_nodes;
   }
   return jobs;
+}
+
+void learn_machines(RecordedJob& job, const Gathering::Reports& reports) {
+  bool has_learned = false;
+  for (const protocol::home::HolderReport& report : reports)
+    has_learned |= protocol::ledger::take_later_machines(report.machines, job.record.nodes);
+  if (!has_learned) return;
+  agent::home::update_launch_note(job.record.job, job.record.nodes);
+  for (const agent::home::LaunchNote& note : agent::home::read_launch_notes()) {
+    if (note.record.job == job.record.job) job.unheard = note.unheard_first_nodes;
+  }
 }
 
 std::vector<NodeId> still_unheard(const RecordedJob& job, const Gathering::Reports& reports) {
