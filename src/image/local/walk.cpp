@@ -72,13 +72,10 @@ class Walker {
     if (!names && has_vanished(errno)) return {};
     if (!names && errno == EACCES && directory.is_shared) return add_entered(directory);
     if (!names) return refuse_unreadable(shown, rules_.accepted);
-    // The user can have made no file in another's directory that it may not write.
-    const bool only_directories =
-        directory.is_shared && !rules_.is_store && !may(opened.get(), ".", W_OK) && errno != EROFS;
     const bool has_excluded = with_excluded_.contains(directory.path);
     directory.entries.reserve(names->size());
     for (const Name& name : *names) {
-      if (is_own_name(name.text) || (only_directories && !name.may_be_directory) ||
+      if (is_own_name(name.text) ||
           (has_excluded && rules_.excluded.contains(joined(directory.path, name.text))))
         continue;
       FERRY_TRY(add(opened.get(), name.text, directory));
