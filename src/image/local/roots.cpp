@@ -185,11 +185,22 @@ class RootFinder {
     }
     const Fd directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
     const auto names = directory ? list_names(directory.get()) : std::nullopt;
-    if (!names) return is_system || has_vanished(errno) ? Result<>() : check_hides_nothing(path);
+    if (!names && has_vanished(errno)) return {};
+    if (!names) return is_system ? look_at_known_names(path) : check_hides_nothing(path);
     const bool looks_at_files = may_hold_users_files(path);
     for (const Name& name : *names) {
       if ((name.may_be_directory || looks_at_files) && !is_own_name(name.text))
         FERRY_TRY(look_at(joined(path, name.text), is_system));
+    }
+    return {};
+  }
+
+  // The way to each of the job's directories leads on through one that cannot be listed.
+  Result<> look_at_known_names(const std::string& directory) {
+    for (std::string path : roots_.work_directories) {
+      if (path == directory || !is_within(path, directory)) continue;
+      while (directory_of(path) != directory) path = directory_of(path);
+      FERRY_TRY(look_at(path, true));
     }
     return {};
   }
