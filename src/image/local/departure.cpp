@@ -106,8 +106,23 @@ void enter(const std::string& path, WalkRules& rules) {
   for (std::string step = path; step != "."; step = directory_of(step)) rules.entered.insert(step);
 }
 
+// A job of root's that works in another user's tree has as much of it as that user's job would.
+void add_owners_directories(const std::string& working_directory, WalkRules& rules) {
+  if (geteuid() != 0 || !is_within(working_directory, rules.root)) return;
+  const WorkingAt working(rules.root);
+  const auto owner_of = [](const std::string& path) {
+    return status_at(AT_FDCWD, path).value_or(Status()).owner;
+  };
+  const uid_t owner = owner_of(working_directory);
+  for (std::string path = working_directory; path != rules.root;) {
+    path = directory_of(path);
+    if (owner_of(path) != owner) return;
+    rules.work_directories.insert(relative_to(path, rules.root));
+  }
+}
+
 WalkRules rules_for_real(const std::string& root, const Sources& sources, const Mounts& mounts) {
-  WalkRules rules{.root = root, .searches_others = geteuid() != 0};
+  WalkRules rules{.root = root, .searches_others = true};
   for (const std::string& path : sources.left_out) {
     if (path != root && is_within(path, root)) rules.excluded.insert(relative_to(path, root));
   }
@@ -120,6 +135,8 @@ WalkRules rules_for_real(const std::string& root, const Sources& sources, const 
     rules.work_directories.insert(relative_to(path, root));
     enter(relative_to(path, root), rules);
   }
+  if (sources.source_of(sources.roots.working_directory) == sources.source_of(root))
+    add_owners_directories(sources.roots.working_directory, rules);
   return rules;
 }
 

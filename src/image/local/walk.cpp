@@ -127,6 +127,7 @@ class Walker {
   }
 
   // Other users' directories, unless the user has something in them or may make something there.
+  // Root may do that everywhere, so it counts for nothing.
   void drop_strangers(Tree& tree) const {
     std::set<std::string> dropped;
     for (auto directory = tree.rbegin(); directory != tree.rend(); ++directory) {
@@ -136,7 +137,7 @@ class Walker {
       });
       if (directory->entries.empty() && directory->status.owner != user_ &&
           directory->path != "." && !rules_.entered.contains(directory->path) &&
-          !may(top_, directory->path, W_OK))
+          (user_ == 0 || !may(top_, directory->path, W_OK)))
         dropped.insert(directory->path);
     }
     std::erase_if(tree, [&](const Directory& each) { return dropped.contains(each.path); });
