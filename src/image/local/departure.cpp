@@ -226,6 +226,7 @@ Result<Sources> open_sources(const Scope& scope, const Store* store, const Disks
     source.rules =
         is_stored ? rules_for(*source.stored) : rules_for_real(source.path, sources, here.mounts);
     source.rules.accepted = scope.accepted;
+    source.rules.job_began = arrived;
     source.first_mount = FERRY_TRY(first_mount_of(source, here.mounts));
   }
   return sources;
@@ -252,7 +253,12 @@ Result<Tree> walk_source(Source& source, TableRoom& room) {
   Tree tree = FERRY_TRY(walk(source.top.get(), source.rules, &room));
   if (std::exchange(source.rules.searches_others, false)) {
     for (const Directory& directory : tree) {
-      if (directory.is_shared) enter(directory.path, source.rules);
+      if (!directory.is_shared) continue;
+      enter(directory.path, source.rules);
+      for (const Entry& entry : directory.entries) {
+        if (entry.status.owner != geteuid())
+          enter(joined(directory.path, entry.name), source.rules);
+      }
     }
   }
   return tree;

@@ -119,11 +119,23 @@ class Walker {
     if (status.owner == user_) return !directory.is_shared || !is_ticket_name(name);
     const bool is_directory = S_ISDIR(status.mode);
     if (is_directory && rules_.entered.contains(joined(directory.path, name))) return true;
+    if (directory.is_shared && is_staged_for_job(opened, name, status, directory)) return true;
     if (directory.is_shared && !(is_directory && rules_.searches_others)) return false;
     if (directory.is_shared) return may(opened, name, R_OK | X_OK);
     // What the job can use but nobody can copy is taken too, and so refuses the move.
     return S_ISLNK(status.mode) || may(opened, name, X_OK) ||
            (!is_directory && (may(opened, name, R_OK) || may(opened, name, W_OK)));
+  }
+
+  // The destination's own would be a mount point, which the job could not replace or remove.
+  bool is_staged_for_job(int opened, const std::string& name, const Status& status,
+                         const Directory& directory) const {
+    if (status.owner != 0 || !S_ISREG(status.mode) || (directory.status.mode & S_ISVTX) != 0)
+      return false;
+    const bool is_used = status.times.changed >= rules_.job_began ||
+                         (rules_.searches_others && status.accessed >= rules_.job_began) ||
+                         rules_.entered.contains(joined(directory.path, name));
+    return is_used && may(opened, ".", W_OK) && may(opened, name, R_OK);
   }
 
   // Other users' directories, unless the user has something in them or may make something there.

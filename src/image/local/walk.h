@@ -37,6 +37,9 @@ struct WalkRules {
   std::set<std::string> entered;           // are walked, whoever owns them
   // Whether to look for the user's files in other users' directories that are not `entered`.
   bool searches_others = false;
+  // Root's files in a shared directory where the user may replace them are taken if they have
+  // changed since this Unix time, or, with `searches_others`, have been read.
+  Duration job_began = Duration::max();
   bool is_store = false;  // all travels, and the directories in `entered` are the shared ones
   AcceptedLosses accepted;
 };
