@@ -1,6 +1,8 @@
 // What Ranks keeps for one rank. Only for its own source files.
 #pragma once
 
+#include <set>
+
 #include "agent/hosting/exec_watch.h"
 #include "agent/hosting/rank_socket.h"
 #include "agent/hosting/ranks.h"
@@ -28,6 +30,8 @@ struct Ranks::Hosted {
   std::optional<net::Timer> next_look;  // at the processes that outlive the first
   Instant waits_until = never;          // for those, once the rank's output has no writer
   Instant failed_at = never;            // if the first process has failed by itself
+  std::optional<net::Worker> search;    // for what a moved rank has written outside its store
+  std::set<std::string> written_outside;
   bool terminated = false;
   bool killed = false;
 

@@ -3,8 +3,11 @@
 #include <poll.h>
 #include <sys/wait.h>
 
+#include <ranges>
+
 #include "agent/hosting/endings.h"
 #include "agent/hosting/hosted.h"
+#include "agent/local_scope.h"
 #include "base/log.h"
 #include "base/timeouts/file_systems.h"
 #include "base/timeouts/job.h"
@@ -12,6 +15,7 @@
 #include "image/files/exited_files.h"
 #include "image/files/written_file_systems.h"
 #include "image/keeper/pid_range.h"
+#include "image/local/outside_roots.h"
 #include "image/parts/raw_listings.h"
 
 namespace ferry::agent {
@@ -23,6 +27,20 @@ namespace {
 bool ends_alone(const protocol::MpiProgram& program, int wait_status) {
   if (wait_status == image::keeper::wait_status_of_pid_overrun) return false;
   return WIFEXITED(wait_status) ? program.may_fail_alone : program.may_die_alone;
+}
+
+std::string notice_of_written(const std::string& rank, const std::set<std::string>& paths) {
+  constexpr std::size_t named_max = 20;
+  std::string text = fmt::format(
+      "ferry: {} has succeeded, but the job has written files on that node after a move, in no "
+      "directory that goes home. Copy them from there, and next time name their directory with "
+      "--local-dir, or with --same-everywhere if they are of no use\n",
+      rank);
+  for (const std::string& path : paths | std::views::take(named_max))
+    text += fmt::format("ferry:   {}\n", path);
+  if (paths.size() > named_max)
+    text += fmt::format("ferry:   and {} more\n", paths.size() - named_max);
+  return text;
 }
 
 }  // namespace
@@ -115,6 +133,26 @@ bool Ranks::must_wait(Rank rank, Hosted& hosted) const {
   return Clock::now() < hosted.waits_until;
 }
 
+// The watch does not tell ranks apart, and what a node's first ranks write there is in its place.
+bool Ranks::begin_search(Rank rank, Hosted& hosted) {
+  const auto store = hosted.process->store();
+  if (hosted.search || !store || !store->left_host() ||
+      std::ranges::count(context_.spec.first_nodes, context_.self) > 0)
+    return false;
+  hosted.search.emplace(context_.loop);
+  hosted.next_look->after(timeouts::file_system_hang, [this, rank] { end_if_over(rank); });
+  hosted.search->run(
+      [store, scope = local_scope(context_, rank, {}, {})] {
+        return image::local::written_outside(*store, scope);
+      },
+      [this, rank, &hosted](Result<std::set<std::string>> paths) {
+        if (!paths) log_warning("rank {}: {}", rank, paths.error().message);
+        hosted.written_outside = std::move(paths).value_or(std::set<std::string>());
+        hosted.next_look->after({}, [this, rank] { end_if_over(rank); });
+      });
+  return true;
+}
+
 void Ranks::end_if_over(Rank rank) {
   // The rank's last messages decide what its exit means, so they are read after these looks.
   const bool waits = must_wait(rank, *alive(rank));
@@ -131,6 +169,7 @@ void Ranks::end_if_over(Rank rank) {
     return hosted->next_look->after(timeouts::rank_end_poll_interval,
                                     [this, rank] { end_if_over(rank); });
   }
+  if (!job_exit && !ending_ && begin_search(rank, *hosted)) return;
   protocol::RankReport report = hosted->report;
   report.exited = !ending_;
   if (report.exited && job_exit) report.exit_status = job_exit->exit_status;
@@ -141,6 +180,12 @@ void Ranks::end_if_over(Rank rank) {
     warning += "ferry: " + job_exit->reason + "\n";
   if (!AcceptedLosses{context_.spec.accepted}.has(Loss::listing_order))
     warning += image::warning_of_raw_listings(describe(rank), hosted->process->keeper_pid());
+  std::erase_if(hosted->written_outside,
+                [&](const std::string& path) { return !named_files_.insert(path).second; });
+  if (!hosted->written_outside.empty()) {
+    warning += notice_of_written(describe(rank), hosted->written_outside);
+    if (report.exited) report.exit_status = protocol::exit_stopped_by_ferry;
+  }
   ++departures_;
   await_cleanup(rank, hosted->process->keeper_pid());
   if (Fd notes = image::hold_notes(hosted->process->keeper_pid()))

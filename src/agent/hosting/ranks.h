@@ -4,6 +4,7 @@
 
 #include <deque>
 #include <map>
+#include <set>
 
 #include "agent/context.h"
 #include "agent/hosting/cpus.h"
@@ -109,6 +110,7 @@ class Ranks {
   void note_end_of_mpi(Rank rank);
   void on_first_exit(Rank rank);
   bool must_wait(Rank rank, Hosted& hosted) const;
+  bool begin_search(Rank rank, Hosted& hosted);
   void end_if_over(Rank rank);
   void await_cleanup(Rank rank, int keeper_pid);
   void terminate_all();
@@ -124,6 +126,7 @@ class Ranks {
   std::map<Rank, std::unique_ptr<Hosted>> hosted_;
   std::map<Rank, std::shared_ptr<const Fd>> notes_of_exited_;
   std::map<Rank, std::unique_ptr<Cleanup>> cleanups_;
+  std::set<std::string> named_files_;  // that moved ranks have written outside their stores
   std::uint64_t departures_ = 0;
   std::deque<Rank> unstarted_;
   protocol::Seating seating_;

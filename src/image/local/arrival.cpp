@@ -338,6 +338,7 @@ Result<> Arrival::receive(Stream& stream, const OnNewStore& on_new_store) {
   FERRY_TRY(check_no_name_returns(all));
   if (!state.plan) state.look_at_roots(all);
   Plan plan = state.without_passed_over(all);
+  if (plan.left_host) remember_kernel(plan.left_host->disks);
   if (state.plan && plan.roots.size() != state.roots.size())
     return fail("the source has changed its roots");
   FERRY_TRY(check_roots_suit(plan));
@@ -412,7 +413,7 @@ std::shared_ptr<Store> Arrival::commit() {
   std::vector<HeldRoot> held;
   for (NewRoot& root : state_->roots) held.push_back(root.hand_over());
   return std::make_shared<Store>(std::move(held), state_->plan->working_directories, state_->empty,
-                                 state_->for_next_host);
+                                 state_->for_next_host, state_->plan->left_host);
 }
 
 }  // namespace ferry::image::local

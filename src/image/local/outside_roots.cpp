@@ -59,6 +59,35 @@ Result<> OutsideRoots::check() {
   return {};
 }
 
+Result<std::set<std::string>> OutsideRoots::written_files() {
+  report_ = FERRY_TRY(scope_.system_changes->collect());
+  std::set<std::string> files;
+  for (const std::string& path : report_.changed) add_written(path, files);
+  return files;
+}
+
+// What is in /run and /dev is the node's state, and no result.
+void OutsideRoots::add_written(const std::string& path, std::set<std::string>& files) const {
+  if (is_within_any(path, std::array{"/run", "/dev"}) || is_in_cache(path) || !is_left_behind(path))
+    return;
+  const Status status = status_at(AT_FDCWD, path).value_or(Status());
+  if (S_ISREG(status.mode) && status.size > 0 && status.times.changed >= since_) files.insert(path);
+  if (!S_ISDIR(status.mode)) return;
+  for (const std::string& name : sorted_names_in(path)) {
+    if (!points_.contains(joined(path, name))) add_written(joined(path, name), files);
+  }
+}
+
+Result<std::set<std::string>> written_outside(const Store& store, const Scope& scope) {
+  const Disks here = FERRY_TRY(describe_disks());
+  const LeftHost& left = store.left_host().value();
+  std::set<std::string> staying = staying_paths(scope, here.mounts);
+  staying.insert(left.staying.begin(), left.staying.end());
+  return OutsideRoots(scope, here, left.disks, std::move(staying),
+                      store.roots().front().record.activated)
+      .written_files();
+}
+
 // A bind mount may show a root at a second path.
 bool OutsideRoots::is_left_behind(const std::string& path) const {
   std::string point = path;

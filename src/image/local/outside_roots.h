@@ -23,7 +23,11 @@ class OutsideRoots {
   // The directories in which a new cache of Python's may hide the time of a removal.
   std::vector<KnownNames> beside_new_caches() const;
 
+  // The files with contents that the job is known to have written, and that still exist.
+  Result<std::set<std::string>> written_files();
+
  private:
+  void add_written(const std::string& path, std::set<std::string>& files) const;
   bool is_left_behind(const std::string& path) const;
   Result<> scan(const std::string& path);
   Result<> scan_entries(const std::string& directory, bool descends);
@@ -44,6 +48,9 @@ class OutsideRoots {
   Fd events_;
   std::multimap<int, std::string> watches_;  // -1 for the directories that could get none
 };
+
+// Those that moved ranks have written on this host, and that will not go home with their store.
+Result<std::set<std::string>> written_outside(const Store& store, const Scope& scope);
 
 // At the destination: refuses if it has a name in one of those directories that the source lacks.
 Result<> check_no_name_returns(const Plan& plan);

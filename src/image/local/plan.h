@@ -9,6 +9,7 @@
 
 #include "image/local/canary.h"
 #include "image/local/roots.h"
+#include "image/local/store.h"
 
 namespace ferry::image::local {
 
@@ -63,6 +64,7 @@ struct Plan {
   std::vector<KnownNames> beside_new_caches;  // see check_no_name_returns()
   std::vector<std::string> may_be_served;
   std::vector<FirstInput> first_inputs;
+  std::optional<LeftHost> left_host;  // for a job of root's
 };
 
 }  // namespace ferry::image::local

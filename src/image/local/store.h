@@ -7,6 +7,7 @@
 #include <memory>
 #include <mutex>
 
+#include "image/local/disks.h"
 #include "image/local/record.h"
 #include "image/local/scope.h"
 
@@ -23,16 +24,23 @@ struct HeldRoot {
   std::vector<Fd> locks;
 };
 
+// What tells which of this host's files outside the store differ from those that the ranks knew.
+struct LeftHost {
+  Disks disks;
+  std::vector<std::string> staying;  // see staying_paths()
+};
+
 // The ranks that came together share one. Destroying it leaves the files on the disk.
 class Store {
  public:
   Store(std::vector<HeldRoot> roots, std::vector<std::string> working_directories,
         std::shared_ptr<const EmptyCopies> empty = {},
-        std::shared_ptr<const PassedOver> passed_over = {});
+        std::shared_ptr<const PassedOver> passed_over = {}, std::optional<LeftHost> left_host = {});
   ~Store();
 
   // These ask no disk.
   const PassedOver* passed_over() const { return passed_over_.get(); }  // may be null
+  const std::optional<LeftHost>& left_host() const { return left_host_; }
   const std::vector<StoredRoot>& roots() const { return roots_; }
   std::string host_path(const std::string& path) const;  // of what the ranks see at `path`
 
@@ -56,6 +64,7 @@ class Store {
   std::vector<std::string> working_directories_;
   std::shared_ptr<const EmptyCopies> empty_;  // null if nobody has watched
   std::shared_ptr<const PassedOver> passed_over_;
+  std::optional<LeftHost> left_host_;
   std::mutex mutex_;  // for `watch_`
   std::unique_ptr<StoreWatch> watch_;
 };

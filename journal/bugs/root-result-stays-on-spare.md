@@ -1,0 +1,15 @@
+# A result that a job of root's wrote outside its roots after a move stayed on the spare, with status 0
+
+**Symptom.** A job worked in `/data/run` on the system disk, was drained, and at its end copied its result to `/data/results`. The first node lacked it, and nothing named the spare's file.
+
+**Cause.** Only a departure read what `ferry-watch` had noted.
+
+**Fix.** When a moved rank has succeeded, its agent reads those notes. It names each file with contents that the job has written outside the store, and gives the rank the status 125. The other ranks run on, and the store goes home as ever. The last plan of a move carries the source's mounts and the paths that stay, so that a shared disk or a declared directory does not count. The file is not brought home: no store has its earlier state, so a return could not tell whose version to keep.
+
+**Cost.** A message between agents has a new field. Such a job ends with 125 also if the file is only a log, or if its first node is gone.
+
+**Test.** `process/root-writes-result-after-move`. `process/root-leaves-no-result-on-spare` shows what does not count.
+
+**Found by.** An independent tester (a model).
+
+**Still open.** Nothing is said where the kernel does not tell the job's changes from the daemons', as in an unprivileged container, or on a node where ranks of the job began. Nor is anything said of a removal, of an empty file, or of an ordinary user's single file outside the roots.
