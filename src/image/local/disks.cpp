@@ -3,8 +3,6 @@
 #include <fcntl.h>
 #include <unistd.h>
 
-#include <set>
-
 #include "base/random.h"
 #include "image/local/paths.h"
 #include "image/proc.h"
@@ -62,11 +60,17 @@ Place place_of(const std::string& path, const Mounts& mounts) {
   return {mount->device, joined(mount->root, relative_to(path, mount->point))};
 }
 
-std::vector<std::string> unshared_points(const Disks& here, const Disks& other) {
+std::set<std::string> dividing_points(const Disks& here, const Disks& other) {
   std::set<std::string> points;
   for (const Mount& mount : here.mounts) points.insert(mount.point);
+  if (!is_on_this_kernel(other)) return points;
+  for (const Mount& mount : other.mounts) points.insert(mount.point);
+  return points;
+}
+
+std::vector<std::string> unshared_points(const Disks& here, const Disks& other) {
+  std::set<std::string> points = dividing_points(here, other);
   if (is_on_this_kernel(other)) {
-    for (const Mount& mount : other.mounts) points.insert(mount.point);
     std::erase_if(points, [&](const std::string& point) {
       return place_of(point, here.mounts) == place_of(point, other.mounts);
     });

@@ -1,6 +1,8 @@
 // Which of a host's disks another host sees too. This asks no disk, so a hung one does no harm.
 #pragma once
 
+#include <set>
+
 #include "image/files/mounts.h"
 
 namespace ferry::image::local {
@@ -29,7 +31,11 @@ struct Place {
 };
 Place place_of(const std::string& path, const Mounts& mounts);
 
-// The mount points, of either host, at which the two hosts see different directories.
+// This host's mount points, and the other's if it is on this kernel. Another machine shares no
+// disk, so its mounts divide nothing here.
+std::set<std::string> dividing_points(const Disks& here, const Disks& other);
+
+// Those of them at which the two hosts see different directories.
 std::vector<std::string> unshared_points(const Disks& here, const Disks& other);
 
 }  // namespace ferry::image::local

@@ -30,11 +30,10 @@ OutsideRoots::OutsideRoots(const Scope& scope, const Disks& here, const Disks& o
                            std::set<std::string> settled, Duration since)
     : scope_(scope),
       mounts_(here.mounts),
+      points_(dividing_points(here, other)),
       unshared_(unshared_points(here, other)),
       settled_(std::move(settled)),
       since_(since) {
-  for (const Mount& mount : here.mounts) points_.insert(mount.point);
-  for (const Mount& mount : other.mounts) points_.insert(mount.point);
   for (const std::string& path : settled_) settled_places_.push_back(place_of(path, mounts_));
 }
 

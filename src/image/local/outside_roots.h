@@ -37,7 +37,7 @@ class OutsideRoots {
 
   const Scope& scope_;
   Mounts mounts_;
-  std::set<std::string> points_;       // both hosts'
+  std::set<std::string> points_;       // see dividing_points()
   std::vector<std::string> unshared_;  // sorted
   std::set<std::string> settled_;
   std::vector<Place> settled_places_;

@@ -80,8 +80,7 @@ class RootFinder {
   RootFinder(const Scope& scope, const Disks& here, const Disks& other)
       : scope_(scope), mounts_(here.mounts), unshared_(unshared_points(here, other)) {
     for (const Mount& mount : here.mounts) points_.insert(mount.point);
-    all_points_ = points_;
-    for (const Mount& mount : other.mounts) all_points_.insert(mount.point);
+    all_points_ = dividing_points(here, other);
   }
 
   Result<Roots> find(const std::vector<StoredRoot>& stored) {
@@ -315,7 +314,7 @@ class RootFinder {
   std::vector<std::string> unshared_;  // sorted
   bool is_root_user_ = geteuid() == 0;
   std::set<std::string> points_;      // this host's
-  std::set<std::string> all_points_;  // both hosts'
+  std::set<std::string> all_points_;  // see dividing_points()
   std::set<std::string> declared_;
   std::set<std::string> stored_;
   std::set<std::string> bound_;
