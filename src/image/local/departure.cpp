@@ -215,7 +215,9 @@ Result<Sources> open_sources(const Scope& scope, const Store* store, const Disks
   sources.left_out = sources.roots.staying;
   for (const StoredRoot& root : stored)
     sources.left_out.insert(root.record.left_out.begin(), root.record.left_out.end());
-  for (const Mount& mount : here.mounts) sources.left_out.insert(mount.point);
+  for (const Mount& mount : here.mounts) {
+    if (!is_covered(mount.point, stored)) sources.left_out.insert(mount.point);
+  }
   for (const Source& source : sources.all) sources.left_out.insert(source.path);
   for (Source& source : sources.all) {
     const WorkingAt working(source.path);

@@ -92,7 +92,7 @@ class RootFinder {
     }
     FERRY_TRY(find_all(stored));
     for (const std::string& path : found_) {
-      if (!is_part_of_another(path)) roots_.paths.push_back(path);
+      if (!is_part_of_another(path) && !is_covered(path, stored)) roots_.paths.push_back(path);
     }
     find_aliases();
     if (is_root_user_) find_aliases_in_system();
@@ -327,6 +327,15 @@ class RootFinder {
 Result<Roots> find_roots(const Scope& scope, const Disks& here, const Disks& other,
                          const std::vector<StoredRoot>& stored) {
   return RootFinder(scope, here, other).find(stored);
+}
+
+bool is_covered(const std::string& path, const std::vector<StoredRoot>& stored) {
+  std::string original = path;
+  for (const StoredRoot& root : stored) original = original_of(original, root.record.aliases);
+  const StoredRoot* const root = root_of(original, stored);
+  return root != nullptr && std::ranges::none_of(root->shown_paths, [&](const auto& shown) {
+           return is_within(original, shown.second);
+         });
 }
 
 // A part of a declared directory may be mounted where the job works, as /mnt/tmp at /tmp. That part

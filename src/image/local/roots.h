@@ -27,6 +27,9 @@ struct Roots {
 Result<Roots> find_roots(const Scope& scope, const Disks& here, const Disks& other,
                          const std::vector<StoredRoot>& stored = {});
 
+// Whether a copy hides this host's own directory at that path from the ranks.
+bool is_covered(const std::string& path, const std::vector<StoredRoot>& stored);
+
 // What each host has for itself, though it is the user's and may lie in a root: credentials,
 // ferry's own files, and what is the same everywhere.
 std::set<std::string> staying_paths(const Scope& scope, const Mounts& mounts);
