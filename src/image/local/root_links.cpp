@@ -32,6 +32,10 @@ void add_links_on_way_to(const std::string& path, const Mounts& mounts,
 std::vector<RootLink> find_links_to(const std::string& root, const Scope& scope,
                                     const Mounts& mounts) {
   FilePaths ways = list_directory("/").value_or(FilePaths());
+  for (const char* const directory : {"/mnt", "/opt", "/srv", "/usr/local", "/var"}) {
+    if (is_on_local_disk(directory, mounts) && link_target_at(AT_FDCWD, directory).empty())
+      std::ranges::move(list_directory(directory).value_or(FilePaths()), std::back_inserter(ways));
+  }
   ways.insert(ways.end(), scope.declared.local.begin(), scope.declared.local.end());
   ways.insert(ways.end(),
               {scope.working_directory, scope.temporary_directory, scope.home_directory});

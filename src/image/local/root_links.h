@@ -6,7 +6,8 @@
 
 namespace ferry::image::local {
 
-// On the root's first node: those in "/", and those on the way to the job's directories.
+// On the root's first node: those in "/" and where else sites put them, and those on the way to the
+// job's directories.
 std::vector<RootLink> find_links_to(const std::string& root, const Scope& scope,
                                     const Mounts& mounts);
 

@@ -1,0 +1,13 @@
+# After a stay on a spare that reaches a root by a link, a group cannot move on
+
+**Symptom.** `/scratch` was a link to `/big/scratch` on the first spare. Each later move was refused with "cannot mount /big/scratch at the destination".
+
+**Cause.** The link's target stays an alias of the root, and a later destination mounts on it without making it.
+
+**Fix.** None has been tried. Making that directory on the destination should let the move go on.
+
+**Cost.** None.
+
+**Test.** `returns/linked-spare-bars-later-moves`, which is expected to fail.
+
+**Found by.** An independent tester (a model).
