@@ -4,12 +4,12 @@
 
 **Cause.** Only a departure read what `ferry-watch` had noted.
 
-**Fix.** When a moved rank has succeeded, its agent reads those notes. It names each file with contents that the job has written outside the store, and gives the rank the status 125. The other ranks run on, and the store goes home as ever. The last plan of a move carries the source's mounts and the paths that stay, so that a shared disk or a declared directory does not count. The file is not brought home: no store has its earlier state, so a return could not tell whose version to keep.
+**Fix.** When a moved rank has succeeded, its agent reads those notes. It names each file with contents that the job has written outside the store, and gives the rank the status 125. The other ranks run on, and the store goes home as ever. The last plan of a move carries the source's mounts and the paths that stay, so that a shared disk or a declared directory does not count. For an ordinary user, the plan lists the writable files outside the roots, and those count that the user owns and that have changed since the arrival. The file is not brought home: no store has its earlier state, so a return could not tell whose version to keep.
 
 **Cost.** A message between agents has a new field. Such a job ends with 125 also if the file is only a log, or if its first node is gone.
 
-**Test.** `process/root-writes-result-after-move`. `process/root-leaves-no-result-on-spare` shows what does not count.
+**Test.** `process/root-writes-result-after-move`, `returns/users-single-file-beside-root`. `process/root-leaves-no-result-on-spare` shows what does not count.
 
 **Found by.** An independent tester (a model).
 
-**Still open.** Nothing is said where the kernel does not tell the job's changes from the daemons', as in an unprivileged container, or on a node where ranks of the job began. Nor is anything said of a removal, of an empty file, or of an ordinary user's single file outside the roots.
+**Still open.** Nothing is said where the kernel does not tell the job's changes from the daemons', as in an unprivileged container, or on a node where ranks of the job began. Nor is anything said of a removal or an empty file, or if the group has no root at all, and so no store (`returns/users-single-file-written-after-move`).

@@ -479,9 +479,11 @@ struct Departure::State {
     }
     add_passed_over(store.get(), *sources, plan.roots);
     plan.left_out.assign(sources->left_out.begin(), sources->left_out.end());
-    if (is_last && scope.system_changes && !scope.accepted.has(Loss::local_files)) {
+    const std::vector<std::string>& writable = sources->roots.writable_outside;
+    if (is_last && (scope.system_changes || !writable.empty()) &&
+        !scope.accepted.has(Loss::local_files)) {
       const std::set<std::string>& staying = sources->roots.staying;
-      plan.left_host = {FERRY_TRY(describe_disks()), {staying.begin(), staying.end()}};
+      plan.left_host = {FERRY_TRY(describe_disks()), {staying.begin(), staying.end()}, writable};
     }
     plan.credential_directories = credential_directories(scope, sources->mounts);
     for (const std::string& path : scope.declared.same_everywhere) {

@@ -24,6 +24,10 @@ std::vector<std::string> sorted_names_in(const std::string& directory) {
   return names;
 }
 
+bool has_new_contents(const Status& status, Duration since) {
+  return S_ISREG(status.mode) && status.size > 0 && status.times.changed >= since;
+}
+
 }  // namespace
 
 OutsideRoots::OutsideRoots(const Scope& scope, const Disks& here, const Disks& other,
@@ -70,7 +74,7 @@ void OutsideRoots::add_written(const std::string& path, std::set<std::string>& f
   if (is_within_any(path, std::array{"/run", "/dev"}) || is_in_cache(path) || !is_left_behind(path))
     return;
   const Status status = status_at(AT_FDCWD, path).value_or(Status());
-  if (S_ISREG(status.mode) && status.size > 0 && status.times.changed >= since_) files.insert(path);
+  if (has_new_contents(status, since_)) files.insert(path);
   if (!S_ISDIR(status.mode)) return;
   for (const std::string& name : sorted_names_in(path)) {
     if (!points_.contains(joined(path, name))) add_written(joined(path, name), files);
@@ -78,13 +82,22 @@ void OutsideRoots::add_written(const std::string& path, std::set<std::string>& f
 }
 
 Result<std::set<std::string>> written_outside(const Store& store, const Scope& scope) {
-  const Disks here = FERRY_TRY(describe_disks());
   const LeftHost& left = store.left_host().value();
+  const Duration since = store.roots().front().record.activated;
+  const Disks here = FERRY_TRY(describe_disks());
+  if (!scope.system_changes) {
+    // Nothing tells who has written a file, so only the user's own count.
+    std::set<std::string> files(left.writable_outside.begin(), left.writable_outside.end());
+    std::erase_if(files, [&](const std::string& path) {
+      if (!is_on_local_disk(path, here.mounts)) return true;
+      const Status status = status_at(AT_FDCWD, path).value_or(Status());
+      return status.owner != geteuid() || !has_new_contents(status, since);
+    });
+    return files;
+  }
   std::set<std::string> staying = staying_paths(scope, here.mounts);
   staying.insert(left.staying.begin(), left.staying.end());
-  return OutsideRoots(scope, here, left.disks, std::move(staying),
-                      store.roots().front().record.activated)
-      .written_files();
+  return OutsideRoots(scope, here, left.disks, std::move(staying), since).written_files();
 }
 
 // A bind mount may show a root at a second path.

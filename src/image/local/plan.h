@@ -64,7 +64,7 @@ struct Plan {
   std::vector<KnownNames> beside_new_caches;  // see check_no_name_returns()
   std::vector<std::string> may_be_served;
   std::vector<FirstInput> first_inputs;
-  std::optional<LeftHost> left_host;  // for a job of root's
+  std::optional<LeftHost> left_host;  // in the last plan, if the ranks may write outside the roots
 };
 
 }  // namespace ferry::image::local

@@ -27,7 +27,8 @@ struct HeldRoot {
 // What tells which of this host's files outside the store differ from those that the ranks knew.
 struct LeftHost {
   Disks disks;
-  std::vector<std::string> staying;  // see staying_paths()
+  std::vector<std::string> staying;           // see staying_paths()
+  std::vector<std::string> writable_outside;  // see Roots
 };
 
 // The ranks that came together share one. Destroying it leaves the files on the disk.
