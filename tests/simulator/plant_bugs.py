@@ -160,6 +160,12 @@ SCRIPTED_BUGS = [
      "root_broadcast.replaced = state_.table.replaced().latest();", ""),
     ("a new agent leaves on a word that was meant for the old one", "src/protocol/tree/member.cpp",
      "if (replaced.incarnation == state_.self.incarnation) step_down();", "step_down();"),
+    ("any agent of a node answers for the one that took a rank", "src/protocol/tree/job_monitor.cpp",
+     "absence.taker && may_be_newer(", "false && may_be_newer("),
+    ("a roll call covers ranks that go missing after it", "src/protocol/tree/root_role.cpp",
+     " || !std::ranges::includes(suspected_, absences)", ""),
+    ("the answer to a new machine's probe goes to the old one", "src/protocol/tree/search.cpp",
+     "if (probe.replacement) state_.merge(*probe.replacement);", ""),
 ]
 
 # These lose no rank by themselves, so only the promises of storms.cpp show them.

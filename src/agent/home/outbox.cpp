@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <ranges>
 
+#include "agent/home/conflict_note.h"
 #include "agent/home/real_path_users.h"
 #include "agent/home/receipts.h"
 #include "agent/home/returns_directory.h"
@@ -175,6 +176,7 @@ void Outbox::begin_round() {
                  for (const auto& [job, known] : findings->on_record)
                    log_of(job, round.self)->learn(known);
                  for (const SightedStore& sighted : findings->stores) take_in(sighted);
+                 take_in(findings->conflicts);
                  queue_items();
                });
 }
@@ -223,6 +225,21 @@ void Outbox::take_in(const SightedStore& sighted) {
     items_.push_back(
         {{is_lost ? Kind::lost : kind, entry.job, entry.first_node, trouble, {entry.tree()}}});
   }
+}
+
+// The agent that has noted them may be this one.
+void Outbox::take_in(const std::vector<Outcome>& conflicts) {
+  if (!jobs_with_conflicts().empty()) return;
+  for (const Outcome& outcome : conflicts) items_.push_back({outcome});
+}
+
+std::set<JobId> Outbox::jobs_with_conflicts() const {
+  std::set<JobId> jobs;
+  for (const Outcome& outcome : outcomes(rounds_.front().gather.job)) {
+    if (outcome.kind == Kind::returned && outcome.summary.has_other_in_place)
+      jobs.insert(outcome.job);
+  }
+  return jobs;
 }
 
 Waivers Outbox::waivers_for(const StoreEntry& entry) const {
@@ -275,6 +292,11 @@ void Outbox::take_next() {
 
 // The command may remove the logs as soon as it has the answer.
 void Outbox::flush_logs() {
+  const Round& round = rounds_.front();
+  if (round.is_abandoned && !round.is_abandoned() && !round.gather.precedes_launcher) {
+    for (const JobId job : jobs_with_conflicts())
+      worker().run([job, self = round.self] { remove_conflict_note(job, self); });
+  }
   worker().run(
       [logs = logs_]() -> Result<> {
         for (const auto& [job, log] : logs) log->flush();
@@ -324,20 +346,28 @@ void Outbox::split(Item& item) {
 }
 
 void Outbox::verify(Item& item) {
+  if (item.was_awaited && step_for(item) != StoreStep::verify) return deliver(item);
+  worker().run([parcel = item.parcel]() -> Result<Traces> { return traces_of(*parcel); },
+               [this, &item](const Result<Traces>& traces) {
+                 if (!traces) return keep(item, Kind::failed, traces.error().message);
+                 ask_first_node(item, *traces);
+               });
+}
+
+void Outbox::ask_first_node(Item& item, const Traces& traces) {
   const bool is_kept = step_for(item) == StoreStep::verify;
-  if (item.was_awaited && !is_kept) return deliver(item);
   const FirstNode& to = *first_node_of(item);
   const auto go_on = [this, &item](const Result<Summary>& answer) {
     next_.after(0s, [this, &item, answer] { deliver_if_needed(item, answer); });
   };
-  if (to.name == rounds_.front().self) return inbox_.look_for(traces_of(*item.parcel), go_on);
+  if (to.name == rounds_.front().self) return inbox_.look_for(traces, go_on);
   if (to.state != FirstNode::State::serving) {
     if (!is_kept) return deliver(item);
     if (!rounds_.front().gather.drops_copies) return drop(item);
     return keep(item, Kind::waiting, "it cannot say whether it still has them: " + to.reason);
   }
   shipment_.emplace(loop_, worker(), rounds_.front().authority, to,
-                    Bring{.job = item.outcome.job, .traces = traces_of(*item.parcel)}, item.parcel,
+                    Bring{.job = item.outcome.job, .traces = traces}, item.parcel,
                     net::Packets::usual, go_on);
 }
 
@@ -345,13 +375,27 @@ void Outbox::deliver_if_needed(Item& item, const Result<Summary>& answer) {
   const StoreEntry entry = item.entry();
   const Waivers waivers = waivers_for(entry);
   if (step_for(item) == StoreStep::verify) {
-    if (answer && !is_needed_again(entry, answer->has_lost_files, waivers)) return drop(item);
+    if (answer && !is_needed_again(entry, answer->has_lost_files, waivers))
+      return leave_kept(item, *answer);
     item.outcome.is_needed_again = true;
   }
   if (!answer && !waivers.first_node_is_gone)
     return keep(item, Kind::failed, answer.error().message);
   if (answer) item.parcel = std::make_shared<Parcel>(sparing(*item.parcel, answer->written_again));
   deliver(item);
+}
+
+// A delivery might bring back a restart file that the user has removed, so a doubt is only told.
+void Outbox::leave_kept(Item& item, const Summary& answer) {
+  if (answer.emptied_root.empty()) {
+    worker().run([parcel = item.parcel, answer] { save_whereabouts(*parcel, answer); });
+  } else {
+    Outcome& doubt = items_.emplace_back(Item{item.outcome}).outcome;
+    doubt.kind = Kind::in_doubt;
+    doubt.reason = answer.emptied_root;
+    doubt.is_needed_again = true;
+  }
+  drop(item);
 }
 
 // A node that is up but cannot be reached has nothing outdated if the group has changed nothing. It
@@ -377,11 +421,13 @@ void Outbox::deliver(Item& item) {
   settle(item, to.name, is_interim ? Receipt::interim : Receipt::lasting);
 }
 
+// An equal file too shows that the other job may work in that directory.
 void Outbox::settle(Item& item, const std::string& first_node, Receipt receipt) {
   worker().run(
       [parcel = item.parcel, job = item.outcome.job]() -> Result<bool> {
         return !parcel->front().is_settled && std::ranges::any_of(*parcel, [job](const auto& root) {
-          return clashes_with_running_job(root.stored.record.root, root.versions.after, job);
+          return clashes_with_running_job(root.stored.record.root, root.versions.after, job,
+                                          EqualFile::clashes);
         });
       },
       [this, &item, first_node, receipt](const Result<bool>& clashes) {
@@ -409,10 +455,12 @@ void Outbox::take_here(Item& item, const std::string& first_node, Kind kind, Rec
   image::home::Tenure tenure = tenure_of_(job);
   if (kind != Kind::returned)
     tenure = {.site = Site::foreign, .is_heir = round.gather.is_heir(round.self)};
-  if (tenure.site != Site::kept) tenure.work_directories = round.gather.directories;
-  inbox_.take(round.self,
-              {job, first_node, tenure, history_prefix({job, item.is_only_copy}, round.self)},
-              item.parcel, std::bind_front(&Outbox::conclude, this, std::ref(item), kind, receipt));
+  if (tenure.site == Site::foreign) tenure.work_directories = round.gather.directories;
+  Inbox::Address address{job, first_node, tenure,
+                         history_prefix({job, item.is_only_copy}, round.self)};
+  address.keeps_store = receipt == Receipt::interim;
+  inbox_.take(round.self, std::move(address), item.parcel,
+              std::bind_front(&Outbox::conclude, this, std::ref(item), kind, receipt));
 }
 
 void Outbox::ship(Item& item, const FirstNode& to, const std::string& gone_node) {
@@ -472,6 +520,12 @@ void Outbox::conclude(Item& item, Kind kind, Receipt receipt, const Result<Summa
   log_info("files: those of {} have their real names {}: {} written, {} removed, {} in conflict",
            item.outcome.first_node, kind == Kind::settled ? "here" : "there", summary->written,
            summary->removed, summary->conflict_count);
+  if (summary->has_other_in_place && kind == Kind::returned && !round.looks_up) {
+    Outcome unheard = item.outcome;
+    unheard.kind = kind;
+    unheard.summary = *summary;
+    worker().run([self = round.self, unheard] { add_to_conflict_note(self, unheard); });
+  }
   const StoreEntry entry = item.entry();
   const bool stays =
       summary->needs_store ||
@@ -479,6 +533,8 @@ void Outbox::conclude(Item& item, Kind kind, Receipt receipt, const Result<Summa
            ? stays_as_second_copy(entry, summary->is_at_risk || item.is_at_risk, waivers_for(entry))
            : summary->is_at_risk);
   if (stays && receipt == Receipt::lasting) receipt = Receipt::at_risk;
+  if (stays && kind == Kind::returned)
+    worker().run([parcel = item.parcel, summary] { save_whereabouts(*parcel, *summary); });
   if (summary->needs_store) note_only_versions(*item.log, *item.parcel);
   worker().run([nameless = still_nameless(*item.parcel, receipt, *summary)] {
     prepare_to_wait(nameless, true);
@@ -491,22 +547,28 @@ void Outbox::conclude(Item& item, Kind kind, Receipt receipt, const Result<Summa
                [this, &item, kind, receipt, summary = *summary](const Result<>& done) {
                  if (!done) log_warning("files: a store is left: {}", done.error().message);
                  const bool stays_owed = stage_after(receipt) == StoreStage::settled;
+                 item.outcome.kind = kind;
                  if (!stays_owed) add_lost_files(item);
                  item = {item.outcome, item.roots};
-                 item.outcome.kind = kind;
                  item.outcome.summary = summary;
                  item.outcome.keeps_store = stays_owed;
                  take_next();
                });
 }
 
+// If the files stay under their names here, the user may write them.
 void Outbox::add_lost_files(const Item& item) {
-  for (const image::home::SurveyedRoot& root : *item.parcel) {
-    if (root.lost_file.empty()) continue;
+  const auto add = [&](const std::string& file, const char* fate) {
+    if (file.empty()) return;
     items_.push_back({{Kind::lost, item.outcome.job, item.outcome.first_node,
-                       "files such as " + root.lost_file +
-                           " have been removed since the job ended. The rest is back, and what the "
-                           "job has removed is kept under other names"}});
+                       fmt::format("files such as {} have been {} since the job ended. The rest is "
+                                   "back, and what the job has removed is kept under other names",
+                                   file, fate)}});
+  };
+  for (const image::home::SurveyedRoot& root : *item.parcel) {
+    add(root.lost_file, "removed");
+    if (item.outcome.kind == Kind::returned || !item.outcome.refuge.empty())
+      add(root.overwritten_file, "overwritten");
   }
 }
 

@@ -56,22 +56,6 @@ bool Planning::is_in_work_directory(const std::string& path) const {
   });
 }
 
-bool Planning::is_apart_from_job(const std::string& path) const {
-  if (!given.knows_work_directories || is_in_work_directory(path)) return false;
-  if (!used_directories) {
-    used_directories.emplace();
-    for (const auto& [name, state] : versions.after) {
-      const FileState* first = find(versions.before, name);
-      if (first == nullptr || (!is_directory(&state) && !is_unchanged(*first, state)))
-        used_directories->insert(local::directory_of(name));
-    }
-    for (const auto& [name, state] : versions.before) {
-      if (!versions.after.contains(name)) used_directories->insert(local::directory_of(name));
-    }
-  }
-  return !used_directories->contains(local::directory_of(path));
-}
-
 bool Planning::has_only_grown(const Slot& slot) const {
   return slot.file && slot.holds_original() && slot.file->modified >= slot.before->modified &&
          real.starts_with(slot.real_path, *slot.before);
@@ -108,13 +92,16 @@ Result<Plan> make_plan(const Versions& versions, const Circumstances& circumstan
     FERRY_TRY(plan_times_of_directories(planning));
   }
   planning.plan.steps = planning.tree.take_steps();
-  if (!versions.has_had_receipt || planning.site == Site::foreign ||
-      std::ranges::none_of(planning.plan.steps, takes_something_away))
+  if (!versions.has_had_receipt || planning.site == Site::foreign) return std::move(planning.plan);
+  if (std::ranges::none_of(planning.plan.steps, takes_something_away)) {
+    FERRY_TRY(close_exposed_files(planning));
     return std::move(planning.plan);
+  }
   Planning additions{versions, circumstances, real};
   additions.plan.unsaved = std::move(planning.plan.unsaved);
   FERRY_TRY(plan_only_additions(additions));
   additions.plan.steps = additions.tree.take_steps();
+  FERRY_TRY(close_exposed_files(additions));
   return std::move(additions.plan);
 }
 
