@@ -106,8 +106,23 @@ void enter(const std::string& path, WalkRules& rules) {
   for (std::string step = path; step != "."; step = directory_of(step)) rules.entered.insert(step);
 }
 
+// A job of root's that works in another user's tree has as much of it as that user's job would.
+void add_owners_directories(const std::string& working_directory, WalkRules& rules) {
+  if (geteuid() != 0 || !is_within(working_directory, rules.root)) return;
+  const WorkingAt working(rules.root);
+  const auto owner_of = [](const std::string& path) {
+    return status_at(AT_FDCWD, path).value_or(Status()).owner;
+  };
+  const uid_t owner = owner_of(working_directory);
+  for (std::string path = working_directory; path != rules.root;) {
+    path = directory_of(path);
+    if (owner_of(path) != owner) return;
+    rules.work_directories.insert(relative_to(path, rules.root));
+  }
+}
+
 WalkRules rules_for_real(const std::string& root, const Sources& sources, const Mounts& mounts) {
-  WalkRules rules{.root = root, .searches_others = geteuid() != 0};
+  WalkRules rules{.root = root, .searches_others = true};
   for (const std::string& path : sources.left_out) {
     if (path != root && is_within(path, root)) rules.excluded.insert(relative_to(path, root));
   }
@@ -120,6 +135,8 @@ WalkRules rules_for_real(const std::string& root, const Sources& sources, const 
     rules.work_directories.insert(relative_to(path, root));
     enter(relative_to(path, root), rules);
   }
+  if (sources.source_of(sources.roots.working_directory) == sources.source_of(root))
+    add_owners_directories(sources.roots.working_directory, rules);
   return rules;
 }
 
@@ -198,7 +215,9 @@ Result<Sources> open_sources(const Scope& scope, const Store* store, const Disks
   sources.left_out = sources.roots.staying;
   for (const StoredRoot& root : stored)
     sources.left_out.insert(root.record.left_out.begin(), root.record.left_out.end());
-  for (const Mount& mount : here.mounts) sources.left_out.insert(mount.point);
+  for (const Mount& mount : here.mounts) {
+    if (!is_covered(mount.point, stored)) sources.left_out.insert(mount.point);
+  }
   for (const Source& source : sources.all) sources.left_out.insert(source.path);
   for (Source& source : sources.all) {
     const WorkingAt working(source.path);
@@ -209,6 +228,7 @@ Result<Sources> open_sources(const Scope& scope, const Store* store, const Disks
     source.rules =
         is_stored ? rules_for(*source.stored) : rules_for_real(source.path, sources, here.mounts);
     source.rules.accepted = scope.accepted;
+    source.rules.job_began = arrived;
     source.first_mount = FERRY_TRY(first_mount_of(source, here.mounts));
   }
   return sources;
@@ -235,7 +255,12 @@ Result<Tree> walk_source(Source& source, TableRoom& room) {
   Tree tree = FERRY_TRY(walk(source.top.get(), source.rules, &room));
   if (std::exchange(source.rules.searches_others, false)) {
     for (const Directory& directory : tree) {
-      if (directory.is_shared) enter(directory.path, source.rules);
+      if (!directory.is_shared) continue;
+      enter(directory.path, source.rules);
+      for (const Entry& entry : directory.entries) {
+        if (entry.status.owner != geteuid())
+          enter(joined(directory.path, entry.name), source.rules);
+      }
     }
   }
   return tree;
@@ -455,6 +480,12 @@ struct Departure::State {
     }
     add_passed_over(store.get(), *sources, plan.roots);
     plan.left_out.assign(sources->left_out.begin(), sources->left_out.end());
+    const std::vector<std::string>& writable = sources->roots.writable_outside;
+    if (is_last && (scope.system_changes || !writable.empty()) &&
+        !scope.accepted.has(Loss::local_files)) {
+      const std::set<std::string>& staying = sources->roots.staying;
+      plan.left_host = {FERRY_TRY(describe_disks()), {staying.begin(), staying.end()}, writable};
+    }
     plan.credential_directories = credential_directories(scope, sources->mounts);
     for (const std::string& path : scope.declared.same_everywhere) {
       if (is_on_local_disk(path, sources->mounts) && status_at(AT_FDCWD, path))

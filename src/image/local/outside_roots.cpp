@@ -24,17 +24,20 @@ std::vector<std::string> sorted_names_in(const std::string& directory) {
   return names;
 }
 
+bool has_new_contents(const Status& status, Duration since) {
+  return S_ISREG(status.mode) && status.size > 0 && status.times.changed >= since;
+}
+
 }  // namespace
 
 OutsideRoots::OutsideRoots(const Scope& scope, const Disks& here, const Disks& other,
                            std::set<std::string> settled, Duration since)
     : scope_(scope),
       mounts_(here.mounts),
+      points_(dividing_points(here, other)),
       unshared_(unshared_points(here, other)),
       settled_(std::move(settled)),
       since_(since) {
-  for (const Mount& mount : here.mounts) points_.insert(mount.point);
-  for (const Mount& mount : other.mounts) points_.insert(mount.point);
   for (const std::string& path : settled_) settled_places_.push_back(place_of(path, mounts_));
 }
 
@@ -57,6 +60,44 @@ Result<> OutsideRoots::check() {
     if (is_left_behind(point) && scanned_.insert(point).second) FERRY_TRY(scan(point));
   }
   return {};
+}
+
+Result<std::set<std::string>> OutsideRoots::written_files() {
+  report_ = FERRY_TRY(scope_.system_changes->collect());
+  std::set<std::string> files;
+  for (const std::string& path : report_.changed) add_written(path, files);
+  return files;
+}
+
+// What is in /run and /dev is the node's state, and no result.
+void OutsideRoots::add_written(const std::string& path, std::set<std::string>& files) const {
+  if (is_within_any(path, std::array{"/run", "/dev"}) || is_in_cache(path) || !is_left_behind(path))
+    return;
+  const Status status = status_at(AT_FDCWD, path).value_or(Status());
+  if (has_new_contents(status, since_)) files.insert(path);
+  if (!S_ISDIR(status.mode)) return;
+  for (const std::string& name : sorted_names_in(path)) {
+    if (!points_.contains(joined(path, name))) add_written(joined(path, name), files);
+  }
+}
+
+Result<std::set<std::string>> written_outside(const Store& store, const Scope& scope) {
+  const LeftHost& left = store.left_host().value();
+  const Duration since = store.roots().front().record.activated;
+  const Disks here = FERRY_TRY(describe_disks());
+  if (!scope.system_changes) {
+    // Nothing tells who has written a file, so only the user's own count.
+    std::set<std::string> files(left.writable_outside.begin(), left.writable_outside.end());
+    std::erase_if(files, [&](const std::string& path) {
+      if (!is_on_local_disk(path, here.mounts)) return true;
+      const Status status = status_at(AT_FDCWD, path).value_or(Status());
+      return status.owner != geteuid() || !has_new_contents(status, since);
+    });
+    return files;
+  }
+  std::set<std::string> staying = staying_paths(scope, here.mounts);
+  staying.insert(left.staying.begin(), left.staying.end());
+  return OutsideRoots(scope, here, left.disks, std::move(staying), since).written_files();
 }
 
 // A bind mount may show a root at a second path.

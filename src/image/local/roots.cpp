@@ -80,8 +80,7 @@ class RootFinder {
   RootFinder(const Scope& scope, const Disks& here, const Disks& other)
       : scope_(scope), mounts_(here.mounts), unshared_(unshared_points(here, other)) {
     for (const Mount& mount : here.mounts) points_.insert(mount.point);
-    all_points_ = points_;
-    for (const Mount& mount : other.mounts) all_points_.insert(mount.point);
+    all_points_ = dividing_points(here, other);
   }
 
   Result<Roots> find(const std::vector<StoredRoot>& stored) {
@@ -93,7 +92,7 @@ class RootFinder {
     }
     FERRY_TRY(find_all(stored));
     for (const std::string& path : found_) {
-      if (!is_part_of_another(path)) roots_.paths.push_back(path);
+      if (!is_part_of_another(path) && !is_covered(path, stored)) roots_.paths.push_back(path);
     }
     find_aliases();
     if (is_root_user_) find_aliases_in_system();
@@ -185,11 +184,22 @@ class RootFinder {
     }
     const Fd directory(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
     const auto names = directory ? list_names(directory.get()) : std::nullopt;
-    if (!names) return is_system || has_vanished(errno) ? Result<>() : check_hides_nothing(path);
+    if (!names && has_vanished(errno)) return {};
+    if (!names) return is_system ? look_at_known_names(path) : check_hides_nothing(path);
     const bool looks_at_files = may_hold_users_files(path);
     for (const Name& name : *names) {
       if ((name.may_be_directory || looks_at_files) && !is_own_name(name.text))
         FERRY_TRY(look_at(joined(path, name.text), is_system));
+    }
+    return {};
+  }
+
+  // The way to each of the job's directories leads on through one that cannot be listed.
+  Result<> look_at_known_names(const std::string& directory) {
+    for (std::string path : roots_.work_directories) {
+      if (path == directory || !is_within(path, directory)) continue;
+      while (directory_of(path) != directory) path = directory_of(path);
+      FERRY_TRY(look_at(path, true));
     }
     return {};
   }
@@ -304,7 +314,7 @@ class RootFinder {
   std::vector<std::string> unshared_;  // sorted
   bool is_root_user_ = geteuid() == 0;
   std::set<std::string> points_;      // this host's
-  std::set<std::string> all_points_;  // both hosts'
+  std::set<std::string> all_points_;  // see dividing_points()
   std::set<std::string> declared_;
   std::set<std::string> stored_;
   std::set<std::string> bound_;
@@ -317,6 +327,15 @@ class RootFinder {
 Result<Roots> find_roots(const Scope& scope, const Disks& here, const Disks& other,
                          const std::vector<StoredRoot>& stored) {
   return RootFinder(scope, here, other).find(stored);
+}
+
+bool is_covered(const std::string& path, const std::vector<StoredRoot>& stored) {
+  std::string original = path;
+  for (const StoredRoot& root : stored) original = original_of(original, root.record.aliases);
+  const StoredRoot* const root = root_of(original, stored);
+  return root != nullptr && std::ranges::none_of(root->shown_paths, [&](const auto& shown) {
+           return is_within(original, shown.second);
+         });
 }
 
 // A part of a declared directory may be mounted where the job works, as /mnt/tmp at /tmp. That part

@@ -72,13 +72,10 @@ class Walker {
     if (!names && has_vanished(errno)) return {};
     if (!names && errno == EACCES && directory.is_shared) return add_entered(directory);
     if (!names) return refuse_unreadable(shown, rules_.accepted);
-    // The user can have made no file in another's directory that it may not write.
-    const bool only_directories =
-        directory.is_shared && !rules_.is_store && !may(opened.get(), ".", W_OK) && errno != EROFS;
     const bool has_excluded = with_excluded_.contains(directory.path);
     directory.entries.reserve(names->size());
     for (const Name& name : *names) {
-      if (is_own_name(name.text) || (only_directories && !name.may_be_directory) ||
+      if (is_own_name(name.text) ||
           (has_excluded && rules_.excluded.contains(joined(directory.path, name.text))))
         continue;
       FERRY_TRY(add(opened.get(), name.text, directory));
@@ -122,6 +119,7 @@ class Walker {
     if (status.owner == user_) return !directory.is_shared || !is_ticket_name(name);
     const bool is_directory = S_ISDIR(status.mode);
     if (is_directory && rules_.entered.contains(joined(directory.path, name))) return true;
+    if (directory.is_shared && is_staged_for_job(opened, name, status, directory)) return true;
     if (directory.is_shared && !(is_directory && rules_.searches_others)) return false;
     if (directory.is_shared) return may(opened, name, R_OK | X_OK);
     // What the job can use but nobody can copy is taken too, and so refuses the move.
@@ -129,7 +127,19 @@ class Walker {
            (!is_directory && (may(opened, name, R_OK) || may(opened, name, W_OK)));
   }
 
+  // The destination's own would be a mount point, which the job could not replace or remove.
+  bool is_staged_for_job(int opened, const std::string& name, const Status& status,
+                         const Directory& directory) const {
+    if (status.owner != 0 || !S_ISREG(status.mode) || (directory.status.mode & S_ISVTX) != 0)
+      return false;
+    const bool is_used = status.times.changed >= rules_.job_began ||
+                         (rules_.searches_others && status.accessed >= rules_.job_began) ||
+                         rules_.entered.contains(joined(directory.path, name));
+    return is_used && may(opened, ".", W_OK) && may(opened, name, R_OK);
+  }
+
   // Other users' directories, unless the user has something in them or may make something there.
+  // Root may do that everywhere, so it counts for nothing.
   void drop_strangers(Tree& tree) const {
     std::set<std::string> dropped;
     for (auto directory = tree.rbegin(); directory != tree.rend(); ++directory) {
@@ -139,7 +149,7 @@ class Walker {
       });
       if (directory->entries.empty() && directory->status.owner != user_ &&
           directory->path != "." && !rules_.entered.contains(directory->path) &&
-          !may(top_, directory->path, W_OK))
+          (user_ == 0 || !may(top_, directory->path, W_OK)))
         dropped.insert(directory->path);
     }
     std::erase_if(tree, [&](const Directory& each) { return dropped.contains(each.path); });
