@@ -124,8 +124,9 @@ void Daemon::time_out_after(Duration timeout, const char* what) {
 void Daemon::shut_down(int signal_number) {
   log_info("agent got SIG{}", sigabbrev_np(signal_number));
   lifetime_ = Lifetime::one_job;
-  must_quit_ = true;
+  is_quitting_ = true;
   if (job_) return job_->quit(signal_number);
+  must_quit_ = true;
   become_idle();
 }
 
@@ -441,6 +442,13 @@ void Daemon::become_idle() {
     home_.end_job(last_job_);
   }
   is_done_ = lifetime_ == Lifetime::one_job;
+  // The machine may go when this agent does, and the launcher may be about to fetch its files.
+  if (is_quitting_) {
+    quit_after_.after(timeouts::agent_quit, [this] {
+      must_quit_ = true;
+      stop_if_done();
+    });
+  }
   stop_if_done();
 }
 

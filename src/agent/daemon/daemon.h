@@ -86,7 +86,8 @@ class Daemon {
   home::Service home_;
   std::unique_ptr<Job> job_;
   bool is_done_ = false;  // with its one job, or with waiting for one
-  bool must_quit_ = false;
+  bool is_quitting_ = false;
+  bool must_quit_ = false;  // even if files wait to go home
   JobId last_job_ = 0;
   Instant last_job_ended_;
   // For the nodes that were hung or cut off when these jobs ended. The latest endings_max.
@@ -95,6 +96,7 @@ class Daemon {
   std::optional<StandingDrainSocket> drain_socket_;
   HostDuty return_duty_;
   net::Timer idle_after_;
+  net::Timer quit_after_{loop_};
   net::Pending echo_;
   net::Listener listener_;
 };
