@@ -312,7 +312,9 @@ int run(Options& options) {
   options.job.log_directory = log_options->directory;
   Result<Plan> plan = plan_job(options);
   if (!plan) return give_up(exit_bad_usage, plan.error());
-  if (const Result<> set_up = mpi::set_up_environments(plan->spec); !set_up) {
+  const bool is_open_mpis =
+      options.job.dialect == Dialect::open_mpi_4 || options.job.dialect == Dialect::open_mpi_5;
+  if (const Result<> set_up = mpi::set_up_environments(plan->spec, is_open_mpis); !set_up) {
     return give_up(protocol::exit_stopped_by_ferry, set_up.error());
   }
   if (const Result<> current = check_up_to_date(plan->spec); !current)

@@ -47,6 +47,8 @@ void add_other_preloads(std::vector<std::string>& environment) {
   auto dropped = split(std::getenv(protocol::added_names_variable) ?: "", ":");
   dropped.insert(dropped.end(), {protocol::added_names_variable, protocol::batch_job_variable,
                                  scratch_variable, "LD_PRELOAD"});
+  // The new job's own PMIx server has set both.
+  if (std::getenv("PMIX_NAMESPACE") != nullptr) std::erase(dropped, "PMIX_RANK");
   const std::string prefix = protocol::former_value_prefix;
   std::vector<std::string> environment;
   for (const std::string& entry : own_environment()) {

@@ -87,6 +87,7 @@ Values values_for(const protocol::JobSpec& spec, const protocol::Part& part, Ran
   set(values, {protocol::kept_release_variable}, copy_of_installation());
   set(values, {protocol::link_variable}, spec.native ? "tcp" : spec.link);
   set(values, {protocol::rank_variable, "OMPI_COMM_WORLD_RANK", "PMI_RANK"}, rank);
+  if (find_value(part, "PMIX_RANK")) set(values, {"PMIX_RANK"}, rank);
   set(values, {protocol::size_variable, "OMPI_COMM_WORLD_SIZE", "OMPI_UNIVERSE_SIZE", "PMI_SIZE"},
       spec.rank_count());
   set(values, {protocol::first_node_variable}, node);

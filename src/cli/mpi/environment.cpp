@@ -68,12 +68,15 @@ void record_changes(const Variables& former, Variables& variables) {
 }
 
 Result<std::vector<std::string>> rank_environment(const protocol::JobSpec& spec,
-                                                  const protocol::Part& part, Duration began) {
+                                                  const protocol::Part& part, Duration began,
+                                                  bool gives_pmix_rank) {
   Variables variables(part.environment);
   // Left by a launcher that started ferry itself; MPI would try to join that launcher's job.
   for (const char* prefix : {"PMI_", "PMIX_", protocol::native_placement_variable}) {
     variables.remove_prefixed(prefix);
   }
+  // The agent fills in the number. Without PMIX_NAMESPACE, no library looks for a server.
+  if (gives_pmix_rank) variables.require("PMIX_RANK", "0");
   FERRY_TRY(preload_library(variables));
   variables.require(protocol::time_origin_variable, std::to_string(began.count()));
   if (spec.native) {
@@ -98,13 +101,13 @@ bool picks_a_transport(std::string_view name) {
 
 }  // namespace
 
-Result<> set_up_environments(protocol::JobSpec& spec) {
+Result<> set_up_environments(protocol::JobSpec& spec, bool gives_pmix_rank) {
   std::set<std::pair<std::uint32_t, std::string>> programs;
   for (const auto& program : spec.programs) programs.emplace(program.part, program.arguments[0]);
   for (const auto& [part, name] : programs) FERRY_TRY(refuse_static_mpi(spec.parts[part], name));
   const Duration began = unix_time();
   for (protocol::Part& part : spec.parts)
-    part.environment = FERRY_TRY(rank_environment(spec, part, began));
+    part.environment = FERRY_TRY(rank_environment(spec, part, began, gives_pmix_rank));
   return {};
 }
 

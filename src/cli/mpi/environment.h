@@ -12,7 +12,8 @@ namespace ferry::cli::mpi {
 
 // For a spec that is complete and still has the user's environment. Fails for a program or a
 // setting that ferry cannot carry. A program that does not exist is left for the agents to report.
-Result<> set_up_environments(protocol::JobSpec& spec);
+// Only Open MPI's launchers give PMIX_RANK, and an MPICH that runs alone refuses to start with it.
+Result<> set_up_environments(protocol::JobSpec& spec, bool gives_pmix_rank = false);
 
 // Whether an assignment that the user has made for a part has no effect, now that the part is set
 // up.
