@@ -78,6 +78,8 @@ Result<protocol::Part> describe_part(const RunOptions& options, const PartOption
   assignments.insert(assignments.end(), part.exports.begin(), part.exports.end());
   mpi::Variables variables(assignments);
   if (options.dialect == Dialect::srun) describe_step(spec, part, variables);
+  // As under Hydra, so that a Fortran program's log is whole when the job is stopped.
+  if (options.dialect == Dialect::hydra) variables.suggest("GFORTRAN_UNBUFFERED_PRECONNECTED", "y");
   if (variables.find("SLURM_JOB_ID")) name_fixed_variables(options, part, variables);
 
   std::error_code error;
