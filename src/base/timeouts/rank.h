@@ -113,5 +113,7 @@ constexpr Duration freeze_answer_holds = 10s;
 // How long a rank that has aborted waits for the agent to end it. Exiting first would look like a
 // crash.
 constexpr Duration abort_exit = 10s;
+// How long an abort waits for the rank's streams to be written out. A pipe may have no reader.
+constexpr Duration abort_flush = 2s;
 
 }  // namespace ferry::timeouts

@@ -5,9 +5,12 @@
 
 #include <array>
 #include <atomic>
+#include <cstdio>
 #include <cstdlib>
+#include <future>
 
 #include "base/fd.h"
+#include "base/timeouts/rank.h"
 #include "image/guest/next.h"
 #include "protocol/mpi_variables.h"
 #include "rank/background_thread.h"
@@ -18,6 +21,7 @@
 #include "rank/pmi/placement.h"
 #include "rank/pmi/start_up.h"
 #include "rank/pmi/store.h"
+#include "rank/symbols.h"
 
 namespace ferry::rank::pmi {
 namespace {
@@ -33,7 +37,22 @@ std::string answer_get(const std::string& key) {
   return fmt::format("get_result rc=0 msg=success value={}", *value);
 }
 
+// MPICH's abort ends in exit(), which writes out the streams of C and the units of gfortran. A
+// stream whose reader is stuck must not keep the job from ending.
+void flush_as_exit_does() {
+  const auto flush_units = find_next<void(const int*)>("_gfortran_flush_i4");
+  const auto flushed = std::make_shared<std::promise<void>>();
+  const std::future<void> end = flushed->get_future();
+  start_background_thread([flush_units, flushed] {
+    fcloseall();  // in glibc, the same code as in exit(); it closes no descriptor
+    if (flush_units != nullptr) flush_units(nullptr);
+    flushed->set_value();
+  }).detach();
+  end.wait_for(timeouts::abort_flush);
+}
+
 [[noreturn]] void handle_abort(std::string_view line) noexcept {
+  flush_as_exit_does();
   abort_job(std::atoi(field(line, "exitcode").c_str()));
 }
 
