@@ -96,8 +96,8 @@ void declare(Syntax& syntax, LaunchLine& line, const OptionTable& table, Spellin
     if (option.help != nullptr) syntax.describe(option.names, option.values, option.help);
   }
   syntax.filter([=, &line](Syntax::Words words, const auto& own_options) -> Result<Syntax::Words> {
-    line.unread.assign(defaults.begin(), defaults.end());
-    line.unread.insert(line.unread.end(), words.begin(), words.end());
+    line.defaults = defaults;
+    line.unread.assign(words.begin(), words.end());
     FERRY_TRY(read_launch_line(table, spelling, own_options, line));
     FERRY_TRY(settle_dialect(spelling, line));
     return line.own_words;

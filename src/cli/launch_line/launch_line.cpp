@@ -33,6 +33,15 @@ class Reader {
     return {};
   }
 
+  // A variable may be left from another MPI, so it does not tell whose line this is.
+  Result<> read_defaults() {
+    auto words = std::exchange(line_.unread, {line_.defaults.begin(), line_.defaults.end()});
+    FERRY_TRY(read_part());
+    line_.origins.clear();
+    line_.unread = std::move(words);
+    return {};
+  }
+
  private:
   std::string take() {
     std::string word = std::move(line_.unread.front());
@@ -160,6 +169,7 @@ Result<> read_launch_line(const OptionTable& table, Spelling spelling,
   Reader reader(table, spelling, own_options, line);
   for (;;) {
     line.job.parts.push_back(line.new_part);
+    if (line.job.parts.size() == 1) FERRY_TRY(reader.read_defaults());
     const bool had_part_file = !line.part_file.empty();
     FERRY_TRY(reader.read_part());
     if (!had_part_file && !line.part_file.empty()) {

@@ -25,6 +25,7 @@ struct LaunchLine {
   std::string export_delimiter;
   bool shows_map = false;
   std::uint64_t time_limit_seconds = 0;  // of srun's last --time; 0 is none
+  std::vector<std::string> defaults;     // the options that variables stand for
   std::deque<std::string> unread;
   PartOptions new_part;  // what each later part begins as
 

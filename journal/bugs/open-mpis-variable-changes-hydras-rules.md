@@ -1,0 +1,13 @@
+# A variable of Open MPI changes Hydra's rules
+
+**Symptom.** With `OMPI_MCA_rmaps_base_oversubscribe` exported and MPICH on `PATH`, the `mpiexec` stand-in started 3 ranks for Hydra's 1, or refused the line.
+
+**Cause.** Such variables became `--mca` words in front of the line, and so counted when ferry chose whose line it is.
+
+**Fix.** They are read before the line, and take no part in that choice. Their values still apply under Hydra's rules, though Hydra ignores them.
+
+**Cost.** None.
+
+**Test.** `mpi/open-mpis-variable-changes-hydras-rules`.
+
+**Found by.** An independent tester (a model).
