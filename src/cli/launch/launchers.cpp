@@ -89,6 +89,11 @@ std::vector<AgentCommand> stand_in_commands(std::span<const Host> hosts,
   return commands;
 }
 
+// With or without the domain. The same name in another domain is another host.
+bool is_own_name(const std::string& name) {
+  return (own_host_name() + ".").starts_with(name + ".");
+}
+
 std::vector<AgentCommand> ssh_commands(std::span<Host> hosts, const AgentOptions& agents) {
   const bool all_loopback =
       std::ranges::all_of(hosts, [](const Host& host) { return is_loopback(host.address.host); });
@@ -97,7 +102,7 @@ std::vector<AgentCommand> ssh_commands(std::span<Host> hosts, const AgentOptions
     Host& host = hosts[node];
     // To the other nodes, "localhost" would mean themselves.
     if (is_loopback(host.address.host) && !all_loopback) host.address.host = own_host_name();
-    if (all_loopback || host.address.host == own_host_name()) {
+    if (all_loopback || is_own_name(host.address.host)) {
       const char* listen_host = all_loopback ? "127.0.0.1" : "0.0.0.0";
       commands.push_back(
           {AgentCommand::Kind::agent, agent_arguments({listen_host}, host.name, agents), {node}});
