@@ -64,7 +64,9 @@ int Foreground::follow() {
 
 // SIGHUP is not caught, so that the loss of the terminal ends only the launcher.
 net::Signals Foreground::catch_signals(net::Loop& loop, std::function<void(int)> handle) {
-  return {loop, {SIGINT, SIGTERM, SIGUSR1, SIGUSR2, SIGTSTP, SIGCONT}, std::move(handle)};
+  return {loop,
+          {SIGINT, SIGTERM, SIGUSR1, SIGUSR2, SIGALRM, SIGXCPU, SIGTSTP, SIGCONT},
+          std::move(handle)};
 }
 
 void Foreground::take_signal(int number) {

@@ -140,7 +140,8 @@ Signals::Signals(Loop& loop, std::initializer_list<int> numbers, std::function<v
     : state_(new State{asio::signal_set(loop.state().context), std::move(handle)}) {
   for (const int number : numbers) {
     state_->set.add(number);
-    if (number == SIGUSR1 || number == SIGUSR2) sigaddset(&state_->meant_for_job, number);
+    if (number == SIGUSR1 || number == SIGUSR2 || number == SIGALRM || number == SIGXCPU)
+      sigaddset(&state_->meant_for_job, number);
   }
   State::wait(state_);
 }

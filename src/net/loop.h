@@ -63,8 +63,8 @@ class Watch {
   std::shared_ptr<State> state_;
 };
 
-// Handles signals on the loop. The destructor blocks SIGUSR1 and SIGUSR2 permanently, so the object
-// should live until the process ends.
+// Handles signals on the loop. The destructor blocks those that warn a job, such as SIGUSR1,
+// permanently, so the object should live until the process ends.
 class Signals {
  public:
   Signals(Loop& loop, std::initializer_list<int> numbers, std::function<void(int)> handle);
