@@ -60,6 +60,11 @@ void follow_open_mpi_5(RunOptions& job) {
 
 void follow_intel(RunOptions& job) {
   job.is_intel = true;
+  // Its -wdir holds until a later part gives another.
+  for (std::size_t index = 1; index < job.parts.size(); ++index) {
+    std::string& directory = job.parts[index].working_directory;
+    if (directory.empty()) directory = job.parts[index - 1].working_directory;
+  }
   const char* text = std::getenv("I_MPI_PERHOST");
   const auto per_host = parse_number<std::uint32_t>(text != nullptr ? text : "");
   if (per_host.value_or(0) == 0 || job.parts.front().is_machine_file) return;
@@ -91,8 +96,8 @@ void declare(Syntax& syntax, LaunchLine& line, const OptionTable& table, Spellin
     if (option.help != nullptr) syntax.describe(option.names, option.values, option.help);
   }
   syntax.filter([=, &line](Syntax::Words words, const auto& own_options) -> Result<Syntax::Words> {
-    line.unread.assign(defaults.begin(), defaults.end());
-    line.unread.insert(line.unread.end(), words.begin(), words.end());
+    line.defaults = defaults;
+    line.unread.assign(words.begin(), words.end());
     FERRY_TRY(read_launch_line(table, spelling, own_options, line));
     FERRY_TRY(settle_dialect(spelling, line));
     return line.own_words;
