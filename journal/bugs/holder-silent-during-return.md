@@ -6,6 +6,8 @@
 
 **Fix.** After a success, the first launcher says that it waits, and asks a silent holder of a used store again until the node timeout has passed.
 
+**Failed attempt.** At first only a timeout counted as silence. If the cut ended just after a call had failed with "no route", a second agent found the store locked, and the wait ended: 4 runs of 8.
+
 **Cost.** If that holder is gone for good, status 125 comes a node timeout later. An interrupt ends the wait.
 
 **Still open.** `ferry attach` asks once, since the job may have ended long ago. So does a launcher whose job has a node outside its Slurm allocation, since heirs are chosen for all holders at once.
