@@ -118,6 +118,8 @@ Gather Gathering::question_for(const HolderReport& report) const {
 }
 
 void Gathering::finish() {
+  for (std::size_t index = 0; index < holders_.size(); ++index)
+    reports_[index].is_silent = calls_.at(holders_[index]).may_be_cut_off();
   give_up_silent_holders(reports_, setting_.question, stores_);
   std::erase_if(must_answer_, [this](const auto& node) { return setting_.question.is_gone(node); });
   done_(without_harmless_trouble(std::move(reports_), stores_, must_answer_));

@@ -55,6 +55,18 @@ bool is_on_record(const protocol::JobSpec& spec, const StoreTable& stores,
   return false;
 }
 
+// A holder tells of a return or a loss only once, so such a report is not replaced.
+bool is_worth_waiting_for(const HolderReport& report, const StoreTable& stores) {
+  const auto is_final = [](const Outcome& each) {
+    return each.is_done() || each.kind == Outcome::Kind::lost;
+  };
+  return report.is_silent && std::ranges::none_of(report.outcomes, is_final) &&
+         std::ranges::any_of(stores.owed(), [&](const StoreEntry& store) {
+           return store.holder == report.holder && store.was_used &&
+                  store.stage != StoreStage::arriving && store.stage != StoreStage::settled;
+         });
+}
+
 }  // namespace
 
 Homecoming::Homecoming(net::Loop& loop, const protocol::JobSpec& spec,
@@ -104,7 +116,7 @@ int Homecoming::finish(int job_status) {
   const auto on_record = in_time([job = spec_.id] { return agent::home::read_stores(job); });
   StoreTable stores = on_record.value_or(StoreTable());
   stores.merge(reported);
-  Verdict verdict = gather(stores);
+  Verdict verdict = gather(stores, job_status == 0 && !has_predecessor_);
   note_refilled_nodes(spec_, stores.all());
   for (const std::string& line : verdict.lines) say("{}", line);
   const Result<> updated = on_record.and_then([&](const StoreTable&) {
@@ -124,7 +136,7 @@ std::set<std::string> Homecoming::nodes_with_news() const {
   return nodes;
 }
 
-Verdict Homecoming::gather(StoreTable& stores) {
+Verdict Homecoming::gather(StoreTable& stores, bool waits_out_silence) {
   std::set<std::string> names = nodes_with_news();
   for (const StoreEntry& store : stores.open()) {
     if (store.stage != StoreStage::kept) names.insert(store.holder);
@@ -134,19 +146,56 @@ Verdict Homecoming::gather(StoreTable& stores) {
     if (names.contains(spec_.nodes[node].name)) holders.push_back(node);
   }
   if (holders.empty()) return judge({}, stores, Detail::surprises);
-  std::optional<Gathering::Reports> reports;
   const CallSetting calls = setting();
+  std::optional<Gathering::Reports> reports = ask(holders, calls, stores);
+  if (reports && waits_out_silence) wait_for_silent_holders(*reports, stores);
+  if (!reports)
+    return {{"stopped waiting for the job's local files; `ferry recover` brings them back"}, false};
+  Verdict verdict = judge(*reports, stores, Detail::surprises);
+  note_homecoming(spec_.agents, verdict.heirs, calls.question.heirs);
+  return verdict;
+}
+
+// Nothing if it is interrupted.
+std::optional<Gathering::Reports> Homecoming::ask(const std::vector<NodeId>& holders,
+                                                  const CallSetting& calls, StoreTable& stores) {
+  std::optional<Gathering::Reports> reports;
   const Gathering gathering(loop_, calls, stores, holders, nodes_with_news(),
                             [&](Gathering::Reports all) {
                               reports = std::move(all);
                               loop_.stop();
                             });
   while (!reports && !is_interrupted_) loop_.run();
-  if (!reports)
-    return {{"stopped waiting for the job's local files; `ferry recover` brings them back"}, false};
-  Verdict verdict = judge(*reports, stores, Detail::surprises);
-  note_homecoming(spec_.agents, verdict.heirs, calls.question.heirs);
-  return verdict;
+  return reports;
+}
+
+// Heirs are chosen for all holders at once, so none is asked again once a node has left the
+// allocation.
+void Homecoming::wait_for_silent_holders(Gathering::Reports& reports, StoreTable& stores) {
+  const Instant limit = Clock::now() + spec_.node_timeout;
+  for (bool is_first = true; Clock::now() < limit; is_first = false) {
+    std::vector<HolderReport*> silent;
+    std::vector<NodeId> holders;
+    for (HolderReport& report : reports) {
+      if (!is_worth_waiting_for(report, stores)) continue;
+      silent.push_back(&report);
+      holders.push_back(protocol::find_node_or_successor(spec_.nodes, report.holder).value());
+    }
+    if (silent.empty()) return;
+    const CallSetting calls = setting();
+    if (!calls.outside.empty()) return;
+    if (is_first)
+      say("{} has the job's local files and is silent; waiting up to {:g} s", silent[0]->holder,
+          to_seconds(spec_.node_timeout));
+    net::Timer pause(loop_);
+    pause.after(timeouts::home_beat, [this] { loop_.stop(); });
+    if (!is_interrupted_) loop_.run();
+    pause.cancel();
+    std::optional<Gathering::Reports> later = ask(holders, calls, stores);
+    if (!later) return;
+    for (std::size_t index = 0; index < silent.size(); ++index)
+      *silent[index] = std::move(later->at(index));
+  }
 }
 
 void Homecoming::interrupt() {

@@ -25,7 +25,10 @@ class Homecoming {
   CallSetting setting() const;
   void note_reports();
   std::set<std::string> nodes_with_news() const;
-  protocol::home::Verdict gather(agent::home::StoreTable& stores);
+  protocol::home::Verdict gather(agent::home::StoreTable& stores, bool waits_out_silence);
+  std::optional<Gathering::Reports> ask(const std::vector<NodeId>& holders,
+                                        const CallSetting& calls, agent::home::StoreTable& stores);
+  void wait_for_silent_holders(Gathering::Reports& reports, agent::home::StoreTable& stores);
 
   net::Loop& loop_;
   const protocol::JobSpec& spec_;

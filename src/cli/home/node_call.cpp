@@ -20,6 +20,11 @@ using protocol::Launcher;
 
 constexpr int ssh_unconnected = 255;  // any other exit status is the remote command's
 
+bool is_silence(const Error& error) {
+  const int number = error.error_number;
+  return number == ETIMEDOUT || number == EHOSTUNREACH || number == ENETUNREACH;
+}
+
 }  // namespace
 
 NodeCall::NodeCall(net::Loop& loop, const CallSetting& setting, NodeId node, net::Task done)
@@ -33,7 +38,10 @@ NodeCall::NodeCall(net::Loop& loop, const CallSetting& setting, NodeId node, net
       soon_(loop) {
   soon_.after(0s, [this] {
     if (!setting_.has_agents) return probe({"it has no agent"});
-    dial([this](const Error& error) { probe(error); });
+    dial([this](const Error& error) {
+      has_met_silence_ = is_silence(error);
+      probe(error);
+    });
   });
 }
 
@@ -141,6 +149,7 @@ void NodeCall::hear(Message message) {
 
 void NodeCall::lose_line(const Error& error) {
   node_.reason = error.message;
+  has_met_silence_ |= is_silence(error);
   line_.reset();
   if (on_answer_) std::exchange(on_answer_, nullptr)(fail("{}", node_.reason));
 }

@@ -28,6 +28,7 @@ class NodeCall {
   ~NodeCall();
 
   const protocol::home::FirstNode& node() const { return node_; }
+  bool may_be_cut_off() const { return has_met_silence_ || is_silent_; }
 
   // One question at a time. `done` is never called from within.
   void ask(const protocol::home::Gather& gather, std::function<void(Answer)> done);
@@ -48,8 +49,9 @@ class NodeCall {
   NodeId id_;
   net::Task done_;
   protocol::home::FirstNode node_;
-  bool is_up_ = false;      // its kernel or its shell has answered
-  bool is_silent_ = false;  // to the probe
+  bool is_up_ = false;            // its kernel or its shell has answered
+  bool is_silent_ = false;        // to the probe
+  bool has_met_silence_ = false;  // in the call to the listed port, or on the line
   AgentCommand command_;
   std::vector<protocol::NodeSpec> announced_;
   std::optional<AgentStart> start_;
