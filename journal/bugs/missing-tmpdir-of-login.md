@@ -7,7 +7,7 @@
 **Fix.** The agent makes the directory, as that daemon does. Until it can write there, ranks get no `TMPDIR` from it.
 At first it only left the variable out. A wrapper's `mkdir -p "$TMPDIR"; cd "$TMPDIR"` then stayed in the shared directory (`returns/wrapper-makes-tmpdir-of-login`).
 
-**Cost.** An agent that starts before that disk is mounted can leave an empty directory under the mount point.
+**Cost.** The first job makes it. Made at the agent's start, it lay under a disk that was mounted later (`returns/tmpdir-made-under-late-mount`).
 
 **Test.** `returns/missing-tmpdir-of-login`.
 

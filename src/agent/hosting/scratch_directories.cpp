@@ -19,7 +19,10 @@ namespace fs = std::filesystem;
 
 // It is chosen once, as the agent starts. Later the event loop must not wait for that disk.
 const std::string& temporary_directory() {
-  static const std::string directory = tmpdir_of_node().empty() ? "/tmp" : tmpdir_of_node();
+  static const std::string directory = [] {
+    const char* chosen = std::getenv("TMPDIR");
+    return chosen != nullptr && *chosen == '/' && access(chosen, W_OK) == 0 ? chosen : "/tmp";
+  }();
   return directory;
 }
 
