@@ -8,6 +8,6 @@
 
 **Cost.** A field in a message. Input that is staged in turn outside those directories is still taken for another model's; `--local-dir` declares it.
 
-**Test.** `sites/heir-keeps-later-staged-input`.
+**Test.** `sites/heir-keeps-later-staged-input`. The first fix missed a working directory behind a symbolic link (`sites/heir-keeps-input-behind-link`). The heir now follows that, and so waits if its file server stalls.
 
 **Found by.** An independent tester (a model).

@@ -1,6 +1,7 @@
 #include "image/home/parcel.h"
 
 #include <algorithm>
+#include <filesystem>
 
 #include "base/log.h"
 #include "image/home/history_file.h"
@@ -255,7 +256,9 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
                               fmt::format("ferry-{:08x}", address.job >> 32),
                               history,
                               own_output};
-  for (const std::string& given : address.tenure.work_directories) {
+  for (std::string given : address.tenure.work_directories) {
+    if (std::error_code failed; address.tenure.is_heir && !local::is_within(given, record.root))
+      given = std::filesystem::weakly_canonical(given, failed);
     if (local::is_within(given, record.root))
       circumstances.work_directories.push_back(local::relative_to(given, record.root));
   }
