@@ -1,0 +1,13 @@
+# A file that a staying rank writes through a mapping counts as a conflict
+
+**Symptom.** One of two independent ranks moved. The other went on storing into its mapped file, and the job soon ended, with 125. The outdated duplicate was called the job's version. The right one kept the name.
+
+**Cause.** A store to a page that is already dirty sets no time. Other bytes under the same times count as a bad disk, unless a writer still has the file open.
+
+**Fix.** None has been tried. A drain mostly hides it, since its sync cleans the pages. The departure would have to record that the file was mapped.
+
+**Cost.** None.
+
+**Test.** `returns/staying-rank-stores-to-mapping`, an expected failure.
+
+**Found by.** An independent tester (a model).
