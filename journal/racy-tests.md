@@ -101,3 +101,8 @@ With a pause of 0.2 s before the kill, the agents brought the files home in 2 of
 In 48 of those runs the drain was put off by up to 5.5 s to provoke that, and it did not show.
 
 `mpi/twin-waits-for-file-request` made 501 moves, with up to eight jobs on four CPUs. The longest freeze was 2.9 s of the 5 allowed, so [its earlier fix](bugs/slow-twin-falls-behind.md) stands.
+
+## A set-up that needs its CPU
+
+`records/dry-run-loses-its-keeper` watches a log, and must stop an agent within one round trip. Beside four busy loops on three CPUs it missed that moment in 6 of 20 runs, and on quiet CPUs in none of 28.
+It now runs with `nice -n -20`, and passed 20 of 20 under that load. The case is unchanged.
