@@ -28,6 +28,17 @@ bool has_new_contents(const Status& status, Duration since) {
   return S_ISREG(status.mode) && status.size > 0 && status.times.changed >= since;
 }
 
+// This host may serve what the other has mounted. A bare mount point has had no names.
+bool may_serve(const std::string& point, const Mounts& here, Duration since) {
+  if (point == "/" || !is_on_local_disk(point, here)) return false;
+  return std::ranges::any_of(sorted_names_in(point), [&](const std::string& name) {
+    const std::string path = joined(point, name);
+    if (!is_on_local_disk(path, here)) return false;
+    const FileTimes times = status_at(AT_FDCWD, path).value_or(Status()).times;
+    return (times.born != Duration() ? times.born : times.changed) < since;
+  });
+}
+
 }  // namespace
 
 OutsideRoots::OutsideRoots(const Scope& scope, const Disks& here, const Disks& other,
@@ -97,6 +108,11 @@ Result<std::set<std::string>> written_outside(const Store& store, const Scope& s
   }
   std::set<std::string> staying = staying_paths(scope, here.mounts);
   staying.insert(left.staying.begin(), left.staying.end());
+  for (const Mount& mount : left.disks.mounts) {
+    if (!is_on_local_disk(mount.point, left.disks.mounts) &&
+        may_serve(mount.point, here.mounts, since))
+      staying.insert(mount.point);
+  }
   return OutsideRoots(scope, here, left.disks, std::move(staying), since).written_files();
 }
 
