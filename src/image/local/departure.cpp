@@ -402,29 +402,62 @@ struct Departure::State {
   }
 
   // Those in which this host sees a store that the destination has just made.
-  Result<std::vector<std::string>> receive_served_roots(Stream& stream) const {
+  Result<std::vector<std::string>> receive_served_roots(
+      Stream& stream, const std::vector<std::string>& points = {}) const {
     std::vector<std::string> served;
     for (const std::string& path : FERRY_TRY(receive_message<std::vector<std::string>>(stream))) {
       const Source* const source = sources->source_of(path);
-      if (source != nullptr && source->stored == nullptr && status_at(AT_FDCWD, path))
+      const auto point = std::ranges::find_if(
+          points, [&](const std::string& each) { return is_within(path, each); });
+      const bool is_in_root = source != nullptr && source->stored == nullptr;
+      if ((!is_in_root && point == points.end()) || !status_at(AT_FDCWD, path)) continue;
+      if (point != points.end()) served.push_back(*point);
+      if (is_in_root && (point == points.end() || is_within(source->path, *point)))
         served.push_back(source->path);
     }
     return served;
+  }
+
+  // The destination's mounts of a server, where this host has a plain directory without mounts.
+  std::vector<std::string> points_over_plain_directories(const Disks& destination) const {
+    std::vector<std::string> points;
+    for (const Mount& mount : destination.mounts) {
+      const auto is_below = [&](const Mount& other) { return is_within(other.point, mount.point); };
+      if (!is_on_local_disk(mount.point, destination.mounts) && mount.is_writable &&
+          (is_fuse(mount) || !network_mounts({mount}).empty()) &&
+          is_on_local_disk(mount.point, sources->mounts) &&
+          std::ranges::none_of(sources->mounts, is_below) &&
+          std::ranges::count_if(destination.mounts, is_below) == 1 &&
+          sources->source_of(mount.point) == nullptr && status_at(AT_FDCWD, mount.point))
+        points.push_back(mount.point);
+    }
+    return points;
   }
 
   // A root that this host serves to the destination stays, or the ranks would get a private copy of
   // what all other nodes share.
   Result<> choose_sources(Stream& stream) {
     const auto destination = FERRY_TRY(receive_message<Disks>(stream));
-    sources = FERRY_TRY(open_sources(scope, store.get(), destination, arrived()));
+    Result<Sources> found = open_sources(scope, store.get(), destination, arrived());
+    if (!found && found.error().loss != Loss::local_files) return tl::unexpected(found.error());
+    // The reason for that refusal may lie in what is served.
+    Scope lenient = scope;
+    lenient.accepted.names.emplace_back(name_of(Loss::local_files));
+    const bool is_refused = !found;
+    if (is_refused) found = open_sources(lenient, store.get(), destination, arrived());
+    sources = FERRY_TRY(std::move(found));
+    const std::vector<std::string> points = points_over_plain_directories(destination);
     Plan question{.may_be_served = sources->roots.paths};
     std::erase_if(question.may_be_served, [&](const std::string& path) {
       return is_on_local_disk(path, destination.mounts);
     });
-    if (question.may_be_served.empty()) return {};
-    FERRY_TRY(send_message(stream, question));
-    const std::vector<std::string> served = FERRY_TRY(receive_served_roots(stream));
-    if (served.empty()) return {};
+    std::ranges::copy(points, std::back_inserter(question.may_be_served));
+    std::vector<std::string> served;
+    if (!question.may_be_served.empty()) {
+      FERRY_TRY(send_message(stream, question));
+      served = FERRY_TRY(receive_served_roots(stream, points));
+    }
+    if (served.empty() && !is_refused) return {};
     without_served = scope;
     std::ranges::copy(served, std::back_inserter(without_served.declared.same_everywhere));
     std::erase_if(without_served.declared.local, [&](const std::string& path) {
