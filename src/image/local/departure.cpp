@@ -250,9 +250,30 @@ void add_passed_over(const Store* store, const Sources& sources, std::vector<Roo
   std::ranges::stable_sort(roots, {}, &RootPlan::path);
 }
 
+// Each name that stays in a shared directory takes a mount at the destination. So root carries a
+// crowded directory of another user's whole. Returns whether there is one.
+bool take_crowded_directories(Source& source, const Tree& tree) {
+  constexpr std::size_t names_max = 1000;
+  if (geteuid() != 0 || !source.rules.searches_others) return false;
+  bool has_taken = false;
+  for (const Directory& directory : tree) {
+    if (!directory.is_shared || directory.path == "." || (directory.status.mode & S_ISVTX) != 0)
+      continue;
+    const Fd opened = open_below(source.top.get(), directory.path, O_RDONLY | O_DIRECTORY);
+    const auto names = list_names(opened.get());
+    if (!names || names->size() <= directory.entries.size() + names_max) continue;
+    source.rules.work_directories.insert(directory.path);
+    enter(directory.path, source.rules);
+    has_taken = true;
+  }
+  return has_taken;
+}
+
 // Other users' directories are searched only once.
 Result<Tree> walk_source(Source& source, TableRoom& room) {
   Tree tree = FERRY_TRY(walk(source.top.get(), source.rules, &room));
+  if (take_crowded_directories(source, tree))
+    tree = FERRY_TRY(walk(source.top.get(), source.rules, &room));
   if (std::exchange(source.rules.searches_others, false)) {
     for (const Directory& directory : tree) {
       if (!directory.is_shared) continue;

@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "base/hang_watch.h"
+#include "image/local/change_records.h"
 #include "image/local/credentials.h"
 #include "image/local/parallel.h"
 #include "image/local/paths.h"
@@ -116,6 +117,7 @@ class Walker {
   bool is_taken(int opened, const std::string& name, const Status& status,
                 const Directory& directory) const {
     if (rules_.is_store) return true;
+    if (user_ == 0 && directory.is_shared && name == python_cache) return false;
     if (status.owner == user_) return !directory.is_shared || !is_ticket_name(name);
     const bool is_directory = S_ISDIR(status.mode);
     if (is_directory && rules_.entered.contains(joined(directory.path, name))) return true;
