@@ -1,0 +1,13 @@
+# A daemon's log refused an ordinary user's drain
+
+**Symptom.** Root appended to a file in a directory with the mode 777 that only the first node had. The job never touched it, and its drain was refused.
+
+**Cause.** Since 1b2cd018 any change to a file of root's there counted as the job's use.
+
+**Fix.** A change counts only if the user may write the file, or the directory's names have changed.
+
+**Cost.** A read by another program still counts.
+
+**Test.** `returns/daemons-log-refuses-move`.
+
+**Found by.** An independent tester (a model).
