@@ -42,6 +42,8 @@ bool takes_name(const Planning& planning, const std::string& path, const Slot& s
   if (is_version(here, find(given.earlier.written, path))) return after.modified > here.modified;
   if (planning.site != Site::foreign) return is_stale(planning, slot, after);
   if (is_version(here, find(given.own_output, path))) return false;
+  // The copy of another user's file that the job has not changed is no output.
+  if (!planning.owns(here) && is_version(after, slot.before)) return false;
   // A newer file outside the job's own directories is more likely another model's.
   if (is_heirs_input(planning, slot, after) &&
       (here.modified <= after.modified || planning.is_in_work_directory(path)))
