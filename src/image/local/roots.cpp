@@ -81,6 +81,10 @@ class RootFinder {
       : scope_(scope), mounts_(here.mounts), unshared_(unshared_points(here, other)) {
     for (const Mount& mount : here.mounts) points_.insert(mount.point);
     all_points_ = dividing_points(here, other);
+    for (const Mount& mount : other.mounts) {
+      if (mount.is_writable && is_on_local_disk(mount.point, other.mounts))
+        other_disks_.insert(mount.point);
+    }
   }
 
   Result<Roots> find(const std::vector<StoredRoot>& stored) {
@@ -125,6 +129,13 @@ class RootFinder {
     for (const char* path : standard_roots) named.insert(resolved(path, mounts_));
     if (!scope_.home_directory.empty()) named.insert(resolved(scope_.home_directory, mounts_));
     for (const std::string& path : named) FERRY_TRY(start_at(path, true));
+    // Nothing watches such a disk there, so what root wrote beside its directory would be lost.
+    for (const std::string& point : is_root_user_ ? other_disks_ : std::set<std::string>()) {
+      const auto is_below = [&](const std::string& path) {
+        return is_within(path, point) && found_.contains(path);
+      };
+      if (std::ranges::any_of(roots_.work_directories, is_below)) FERRY_TRY(start_at(point, false));
+    }
     for (const std::string& point : unshared_) {
       if (!is_within_any(point, unsearched_directories)) FERRY_TRY(start_at(point, false));
     }
@@ -313,8 +324,9 @@ class RootFinder {
   const Mounts& mounts_;
   std::vector<std::string> unshared_;  // sorted
   bool is_root_user_ = geteuid() == 0;
-  std::set<std::string> points_;      // this host's
-  std::set<std::string> all_points_;  // see dividing_points()
+  std::set<std::string> points_;       // this host's
+  std::set<std::string> all_points_;   // see dividing_points()
+  std::set<std::string> other_disks_;  // the other host's local mount points
   std::set<std::string> declared_;
   std::set<std::string> stored_;
   std::set<std::string> bound_;
