@@ -13,6 +13,21 @@ namespace {
 
 namespace fs = std::filesystem;
 
+// Follows each link on the way itself, and stops before a file server.
+bool ends_on_local_disk(const fs::path& path, const Mounts& mounts, int links_left = 40) {
+  fs::path step;
+  for (auto name = path.begin(); name != path.end(); ++name) {
+    step = (step / *name).lexically_normal();
+    if (!is_on_local_disk(step, mounts)) return false;
+    const std::string target = link_target_at(AT_FDCWD, step);
+    if (target.empty()) continue;
+    fs::path next = step.parent_path() / target;
+    while (++name != path.end()) next /= *name;
+    return links_left > 0 && ends_on_local_disk(next, mounts, links_left - 1);
+  }
+  return true;
+}
+
 // A file server is not asked, since it may hang.
 void add_links_on_way_to(const std::string& path, const Mounts& mounts,
                          std::set<std::string>& links) {
@@ -22,7 +37,7 @@ void add_links_on_way_to(const std::string& path, const Mounts& mounts,
     if (!is_on_local_disk(step, mounts)) return;
     const std::string target = link_target_at(AT_FDCWD, step);
     if (target.empty()) continue;
-    if (!is_on_local_disk((step.parent_path() / target).lexically_normal(), mounts)) return;
+    if (!ends_on_local_disk(step, mounts)) return;
     links.insert(step);
   }
 }
