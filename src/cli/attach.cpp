@@ -89,6 +89,11 @@ Result<std::optional<int>> take_saved_output(const std::string& job, bool is_all
   for (const agent::SavedOutput& saved : agent::SavedOutput::find_all()) {
     const bool is_named = job.empty() || job == saved.job_name || job == saved.job_id;
     if (first ? saved.job_id != first->job_id : !is_named) continue;
+    if (!first && !saved.is_meant_by(job)) {
+      say("`ferry attach --job {}` prints what node {} has saved of an earlier job {}",
+          saved.job_id, saved.node, saved.job_name);
+      continue;
+    }
     if (!first) first = saved;
     say("job {} has ended, and node {} was cut off or shut down; its last output follows",
         saved.job_name, saved.node);

@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "agent/output/saved_output.h"
 #include "agent/tree/time_limit.h"
 #include "base/loss.h"
 #include "base/text.h"
@@ -27,6 +28,7 @@
 #include "cli/seconds.h"
 #include "cli/status/parting.h"
 #include "cli/subcommands.h"
+#include "image/local/in_time.h"
 #include "net/interfaces.h"
 #include "scheduler/allocation.h"
 #include "scheduler/needed_nodes.h"
@@ -292,6 +294,10 @@ int launch_and_follow(const Options& options, Plan plan, EventLog log, net::Task
   scheduler::warn_of_needed_nodes(launch.spec().nodes);
   warn_of_launchers_host(launch.spec());
   warn_of_fuse(launch.spec());
+  std::ignore = image::local::in_time([name = launch.spec().name] {
+    agent::SavedOutput::note_launch(name);
+    return Result<>();
+  });
   launch.start_watch();
   if (options.detach) {
     say("job {0} has started; `ferry attach --job {0}` takes up its input and output",

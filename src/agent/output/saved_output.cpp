@@ -64,7 +64,20 @@ Result<> SavedOutput::write(const std::string& output, const std::string& errors
 }
 
 void SavedOutput::remove() const {
-  for (const char* suffix : {".json", ".out", ".err"}) unlink((stem + suffix).c_str());
+  for (const char* suffix : {".json", ".out", ".err", ".not-last", ".renamed"})
+    unlink((stem + suffix).c_str());
+}
+
+void SavedOutput::note_launch(const std::string& name) {
+  for (const SavedOutput& saved : find_all()) {
+    std::ignore = replace_file(saved.stem + ".not-last", "");
+    if (saved.job_name == name) std::ignore = replace_file(saved.stem + ".renamed", "");
+  }
+}
+
+bool SavedOutput::is_meant_by(const std::string& job) const {
+  const auto has = [this](const char* mark) { return access((stem + mark).c_str(), F_OK) == 0; };
+  return job == job_id || (job.empty() ? !has(".not-last") : job == job_name && !has(".renamed"));
 }
 
 std::vector<SavedOutput> SavedOutput::find_all() {

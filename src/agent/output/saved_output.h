@@ -24,6 +24,9 @@ struct SavedOutput {
   // These use the disk.
   Result<> write(const std::string& output, const std::string& errors) const;
   void remove() const;
+  // From now on, that name stands for a later job, and so does no name at all.
+  static void note_launch(const std::string& name);
+  bool is_meant_by(const std::string& job) const;
   static std::vector<SavedOutput> find_all();  // the latest first; removes those that have expired
 };
 
