@@ -173,7 +173,7 @@ std::optional<Gathering::Reports> Homecoming::ask(const std::vector<NodeId>& hol
 // allocation.
 void Homecoming::wait_for_silent_holders(Gathering::Reports& reports, StoreTable& stores) {
   const Instant limit = Clock::now() + spec_.node_timeout;
-  for (bool is_first = true; Clock::now() < limit; is_first = false) {
+  for (bool is_first = true; !is_hurried_ && Clock::now() < limit; is_first = false) {
     std::vector<HolderReport*> silent;
     std::vector<NodeId> holders;
     for (HolderReport& report : reports) {

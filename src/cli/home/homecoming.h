@@ -20,6 +20,7 @@ class Homecoming {
 
   // From a handler: ends finish() at once.
   void interrupt();
+  void stop_waiting_for_silent() { is_hurried_ = true; }
 
  private:
   CallSetting setting() const;
@@ -40,6 +41,7 @@ class Homecoming {
   net::Timer record_timer_;
   agent::home::StoreTable written_;  // what `log_` is known to have put on record
   bool is_interrupted_ = false;
+  bool is_hurried_ = false;
 };
 
 }  // namespace ferry::cli

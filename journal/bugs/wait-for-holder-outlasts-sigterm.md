@@ -1,0 +1,13 @@
+# A launcher that waited for a silent holder ignored SIGTERM
+
+**Symptom.** The holder went off during the return. The launcher waited for the node timeout, even after SIGTERM or Ctrl-C.
+
+**Cause.** Only a second signal interrupted the return, and so a05fd2d6's wait.
+
+**Fix.** Any interrupt ends the wait for a silent holder. A return under way goes on.
+
+**Cost.** None.
+
+**Test.** `returns/wait-for-holder-outlasts-sigterm`.
+
+**Found by.** An independent tester (a model).
