@@ -115,13 +115,26 @@ Result<std::optional<int>> take_saved_output(const std::string& job, bool is_all
   return status == 0 ? protocol::exit_stopped_by_ferry : status;
 }
 
+bool is_wholly_saved(JobId job) {
+  std::set<Rank> ranks, owed;
+  for (const agent::SavedOutput& saved : agent::SavedOutput::find_all()) {
+    if (saved.job_id != agent::format_job_id(job)) continue;
+    ranks.insert(saved.ranks.begin(), saved.ranks.end());
+    owed.insert(saved.owed_ranks.begin(), saved.owed_ranks.end());
+  }
+  return !owed.empty() && std::ranges::includes(ranks, owed);
+}
+
 Result<int> attach_by_name(const Options& options) {
   const Result<Contact> contact = find_job(options.job);
   Result<int> outcome = contact.and_then([&](const Contact& job) { return attach(job, options); });
   if (!outcome && outcome.error().kind != ErrorKind::job_not_running) return outcome;
+  // A node that had no rank may not know how the job has ended.
+  const bool prefers_saved =
+      outcome == protocol::exit_stopped_by_ferry && is_wholly_saved(contact->credentials.job);
   const std::optional<int> saved_status = FERRY_TRY(take_saved_output(
       outcome ? agent::format_job_id(contact->credentials.job) : options.job, !outcome));
-  return outcome || !saved_status ? outcome : *saved_status;
+  return (outcome && !prefers_saved) || !saved_status ? outcome : *saved_status;
 }
 
 }  // namespace
