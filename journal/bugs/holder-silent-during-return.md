@@ -13,6 +13,6 @@
 **Still open.** `ferry attach` asks once, since the job may have ended long ago. So does a launcher whose job has a node outside its Slurm allocation, since heirs are chosen for all holders at once.
 Both exit 125 and lose nothing. The wait takes the node timeout of the launch, even after `ferry set`.
 
-**Test.** `returns/holder-silent-during-return` and `returns/holder-paused-during-return`. `returns/holder-lost-during-return` guards the limit.
+**Test.** `returns/holder-silent-during-return`, `returns/cut-heals-during-call-to-holder` and `returns/holder-paused-during-return`. `returns/holder-lost-during-return` guards the limit.
 
 **Found by.** An independent tester (a model).
