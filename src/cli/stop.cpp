@@ -39,9 +39,20 @@ bool launcher_brings_files(const Contact& contact) {
   return stores && !stores->owed().empty() && has_launcher_here(contact.credentials.job);
 }
 
+// One whose disk is full leaves without the output.
+bool lacks_launcher(const Contact& contact) {
+  const auto overview = inquire(contact);
+  return overview && !overview->attended && overview->facts.ending &&
+         !overview->facts.ending->was_taken;
+}
+
 Result<int> await_end(const Contact& contact, const Contact& hosts, bool has_other_launcher) {
   const Instant limit = Clock::now() + timeouts::stop;
   while (any_agent_answers(contact) || !is_over(hosts)) {
+    if (has_other_launcher && lacks_launcher(contact)) {
+      has_other_launcher = false;
+      FERRY_TRY(attach(contact, {}));
+    }
     if (Clock::now() > limit) {
       return fail("job {} is stopping, but not all its agents have gone; see `ferry status`",
                   contact.name);
