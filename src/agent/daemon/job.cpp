@@ -469,7 +469,9 @@ struct Job::Parts {
   }
 
   // A node that has given up may not know how the job has ended.
-  void save_and_finish() {
+  void save_and_finish(Instant limit = Clock::now() + timeouts::agent_quit / 2) {
+    if (!moves.close_rescue() && Clock::now() < limit)
+      return quit_deadline.after(timeouts::output_tick, [this, limit] { save_and_finish(limit); });
     std::set<Rank> kept;
     for (const protocol::RankReport& report : ranks.reports()) kept.insert(report.rank);
     for (const Rank rank : moves.rescued_ranks()) kept.erase(rank);

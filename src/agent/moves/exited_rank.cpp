@@ -91,6 +91,8 @@ void OutputRescue::advance() {
   if (sender_ && !sender_->was_accepted()) ++refusals_;
   sender_.reset();
   if (move_context_.output.settled()) return;
+  // The agent saves the rest. A copy that is still under way then would be printed twice.
+  if (is_closing_) return;
   // A launcher has the first part of the agent's time. Its own reader may be taking nothing.
   if (move_context_.tree.toward_launcher() && Clock::now() < began_ + timeouts::agent_quit / 4)
     return;

@@ -64,6 +64,11 @@ class OutputRescue {
  public:
   explicit OutputRescue(MoveContext& move_context);
   const std::set<Rank>& copied() const { return copied_; }
+  // Begins no more copies. Returns whether the last has ended.
+  bool close() {
+    is_closing_ = true;
+    return !sender_;
+  }
 
  private:
   void advance();
@@ -71,6 +76,7 @@ class OutputRescue {
   MoveContext& move_context_;
   const Instant began_ = Clock::now();
   ExitedFiles no_files_;
+  bool is_closing_ = false;
   std::set<Rank> copied_;
   Rank rank_ = 0;  // of the sender
   std::uint32_t refusals_ = 0;

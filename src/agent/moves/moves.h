@@ -52,6 +52,7 @@ class Moves {
 
   // After end(), for an agent that is about to exit.
   void rescue_output();
+  bool close_rescue() { return !output_rescue_ || output_rescue_->close(); }
   std::set<Rank> rescued_ranks() const {
     return output_rescue_ ? output_rescue_->copied() : std::set<Rank>();
   }
