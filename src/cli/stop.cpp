@@ -70,7 +70,7 @@ Result<int> await_end(const Contact& contact, const Contact& hosts, bool has_oth
 Result<int> stop(const std::string& job) {
   const Contact contact = FERRY_TRY(find_job(job));
   const auto overview = FERRY_TRY(inquire(contact));
-  const protocol::StopRequest request{{128 + SIGTERM, "the job was stopped by `ferry stop`"}};
+  const protocol::StopRequest request{{128 + SIGTERM, protocol::reason_of_stop_command}};
   FERRY_TRY(ask_in_touch(contact, overview, net::Topic::stop, encode(request)));
   // The agents stay until somebody has taken the output, which a suspended launcher cannot.
   const bool has_other_launcher = overview.attended && !is_suspended(overview.facts);

@@ -137,6 +137,7 @@ struct JobExit {
 };
 
 constexpr std::int32_t exit_stopped_by_ferry = 125;
+constexpr const char* reason_of_stop_command = "the job was stopped by `ferry stop`";
 constexpr std::int32_t exit_program_missing = 127;
 
 }  // namespace ferry::protocol

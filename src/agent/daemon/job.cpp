@@ -393,6 +393,7 @@ struct Job::Parts {
     if (drain_on_sigterm) finish_soon();
     note_risk();
     moves.end();
+    if (is_stopped_by_command() && ranks.is_in_grace()) ranks.grant_grace(default_grace_end);
     ranks.end_all();
     if (drain_on_sigterm) moves.rescue_output();
     leave_if_finished();
@@ -422,15 +423,22 @@ struct Job::Parts {
     if (number != SIGTERM || !ranks.is_in_grace()) ranks.signal_all(number);
   }
 
+  // Slurm's SIGTERM may have been a mere warning, and `ferry stop` does not wait for long.
+  bool is_stopped_by_command() const {
+    return tree.ending() && tree.ending()->job_exit.reason == protocol::reason_of_stop_command;
+  }
+
   // Few ranks need the site's KillWait, so only their agents trouble Slurm's controller for it.
   void grant_kill_wait() {
     const Instant now = Clock::now();
-    ranks.grant_grace(now + timeouts::slurm_kill_wait);
+    default_grace_end = now + timeouts::slurm_kill_wait;
+    ranks.grant_grace(default_grace_end);
     kill_wait_timer.after(timeouts::slurm_kill_wait / 3, [this, now] {
       if (!ranks.any_alive()) return;
       kill_wait_question =
           scheduler::settings()(context.loop, [this, now](Result<scheduler::Settings> settings) {
-            if (settings && settings->kill_wait > timeouts::slurm_kill_wait)
+            if (settings && settings->kill_wait > timeouts::slurm_kill_wait &&
+                !is_stopped_by_command())
               ranks.grant_grace(now + settings->kill_wait);
           });
     });
@@ -541,6 +549,7 @@ struct Job::Parts {
   net::Timer time_limit{context.loop};
   net::Timer kill_wait_timer{context.loop};
   net::Pending kill_wait_question;
+  Instant default_grace_end;
   const Instant joined_at = Clock::now();
 };
 
