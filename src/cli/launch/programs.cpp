@@ -5,6 +5,8 @@
 #include <algorithm>
 #include <filesystem>
 #include <map>
+#include <set>
+#include <span>
 
 #include "base/codec.h"
 #include "base/fd.h"
@@ -130,13 +132,37 @@ Result<std::uint32_t> add_multi_prog(protocol::JobSpec& spec, const protocol::Pr
   return lines;
 }
 
+// Intel's proxy on each node stays in a part's directory until a part on that node gives another.
+Result<> inherit_directory(PartOptions& part, std::span<const NodeId> nodes,
+                           std::map<NodeId, std::string>& last_on) {
+  if (part.working_directory.empty()) {
+    std::set<std::string> found;
+    for (const NodeId node : nodes) found.insert(last_on[node]);
+    if (found.size() > 1) {
+      return fail(
+          "under Intel's rules the ranks of {} would start in different directories, since an "
+          "earlier part's -wdir holds only on that part's nodes; give this part a -wdir",
+          part.command.front());
+    }
+    if (!found.empty()) part.working_directory = *found.begin();
+  }
+  for (const NodeId node : nodes) last_on[node] = part.working_directory;
+  return {};
+}
+
 }  // namespace
 
 Result<> describe_programs(const RunOptions& options, const Mapping& mapping,
                            protocol::JobSpec& spec) {
   std::uint32_t applications = 0;
+  std::map<NodeId, std::string> last_directories;
   for (std::uint32_t index = 0; index < options.parts.size(); ++index) {
-    const PartOptions& part = options.parts[index];
+    PartOptions part = options.parts[index];
+    if (options.is_intel) {
+      const auto nodes = std::span(mapping.first_nodes)
+                             .subspan(spec.rank_programs.size(), mapping.part_sizes[index]);
+      FERRY_TRY(inherit_directory(part, nodes, last_directories));
+    }
     spec.parts.push_back(FERRY_TRY(describe_part(options, part, spec)));
     const protocol::Program program{part.command, index, applications};
     if (part.is_multi_prog) {

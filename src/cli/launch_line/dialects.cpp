@@ -60,11 +60,6 @@ void follow_open_mpi_5(RunOptions& job) {
 
 void follow_intel(RunOptions& job) {
   job.is_intel = true;
-  // Its -wdir holds until a later part gives another.
-  for (std::size_t index = 1; index < job.parts.size(); ++index) {
-    std::string& directory = job.parts[index].working_directory;
-    if (directory.empty()) directory = job.parts[index - 1].working_directory;
-  }
   const char* text = std::getenv("I_MPI_PERHOST");
   const auto per_host = parse_number<std::uint32_t>(text != nullptr ? text : "");
   if (per_host.value_or(0) == 0 || job.parts.front().is_machine_file) return;
