@@ -39,16 +39,18 @@ std::string answer_get(const std::string& key) {
 
 // MPICH's abort ends in exit(), which writes out the streams of C and the units of gfortran. A
 // stream whose reader is stuck must not keep the job from ending.
-void flush_as_exit_does() {
+void flush_as_exit_does() try {
   const auto flush_units = find_next<void(const int*)>("_gfortran_flush_i4");
   const auto flushed = std::make_shared<std::promise<void>>();
   const std::future<void> end = flushed->get_future();
-  start_background_thread([flush_units, flushed] {
+  start_thread_without_signals([flush_units, flushed] {
     fcloseall();  // in glibc, the same code as in exit(); it closes no descriptor
     if (flush_units != nullptr) flush_units(nullptr);
     flushed->set_value();
   }).detach();
   end.wait_for(timeouts::abort_flush);
+} catch (const std::exception&) {
+  // No memory or no thread is left, which is a common reason to abort. The code must get out.
 }
 
 [[noreturn]] void handle_abort(std::string_view line) noexcept {
