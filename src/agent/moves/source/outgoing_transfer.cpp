@@ -110,7 +110,12 @@ std::vector<OutgoingTransfer::Attempt> OutgoingTransfer::take_attempts() {
 }
 
 void OutgoingTransfer::perform(Action& action) {
-  note_milestone();
+  // The log says that the commit begins only once the consent is out.
+  const bool is_vote = (std::holds_alternative<move::Send>(action) ||
+                        std::holds_alternative<protocol::transfer::Send>(action)) &&
+                       machine().move().phase() == protocol::MovePhase::commit &&
+                       machine().move().outcome().reason.empty() && !machine().move().done();
+  if (!is_vote) note_milestone();
   std::visit([this](auto& kind) { act(kind); }, action);
 }
 
