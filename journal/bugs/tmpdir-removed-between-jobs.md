@@ -2,7 +2,7 @@
 
 **Symptom.** A cleaner removes that directory between two jobs. Each later job that has no `TMPDIR` inherits one that does not exist.
 
-**Cause.** The agent stops looking once the directory has been there, so that its event loop never waits for that disk.
+**Cause.** An agent that has found the directory at its start does not look again, so that its event loop never waits for that disk.
 
 **Fix.** None. A look at each rank's start passed this case, but lets a stalled disk block the agent and the jobs that it serves. It would have to be made by a worker.
 

@@ -4,7 +4,6 @@
 #include <sys/file.h>
 #include <unistd.h>
 
-#include <atomic>
 #include <filesystem>
 
 #include "base/fd.h"
@@ -19,10 +18,8 @@ namespace fs = std::filesystem;
 
 // It is chosen once, as the agent starts. Later the event loop must not wait for that disk.
 const std::string& temporary_directory() {
-  static const std::string directory = [] {
-    const char* chosen = std::getenv("TMPDIR");
-    return chosen != nullptr && *chosen == '/' && access(chosen, W_OK) == 0 ? chosen : "/tmp";
-  }();
+  static const std::string directory =
+      access(tmpdir_of_node().c_str(), W_OK) == 0 ? tmpdir_of_node() : "/tmp";
   return directory;
 }
 
@@ -54,16 +51,15 @@ void remove_if_orphaned(const fs::path& path) {
 }  // namespace
 
 std::string tmpdir_of_node() {
-  // Its disk may be mounted late. Once it has been there, the event loop must not wait for it.
-  static std::atomic<bool> is_usable;
   const char* chosen = std::getenv("TMPDIR");
-  if (!is_usable && chosen != nullptr && *chosen == '/') {
-    std::error_code ignored;  // mpirun's daemon makes it too
-    if (fs::create_directories(chosen, ignored))
-      fs::permissions(chosen, fs::perms::owner_all, ignored);
-    is_usable = access(chosen, W_OK) == 0;
-  }
-  return is_usable && chosen != nullptr ? chosen : "";
+  return chosen != nullptr && *chosen == '/' ? chosen : "";
+}
+
+void make_tmpdir_of_node() {
+  if (temporary_directory() == tmpdir_of_node()) return;
+  std::error_code ignored;
+  if (fs::create_directories(tmpdir_of_node(), ignored))
+    fs::permissions(tmpdir_of_node(), fs::perms::owner_all, ignored);
 }
 
 std::string name_scratch_directory() {

@@ -6,8 +6,10 @@
 
 namespace ferry::agent {
 
-// The agent's own TMPDIR. Empty until it has one that it can write.
+// The agent's own TMPDIR. Empty if it has none.
 std::string tmpdir_of_node();
+// As mpirun's daemon does. It asks the disk only if the agent has started without that directory.
+void make_tmpdir_of_node();
 
 std::string name_scratch_directory();
 
