@@ -4,10 +4,11 @@
 
 **Cause.** Only the job's own home was searched for credentials. 0670d2fc made more of other users' trees travel.
 
-**Fix.** Root's walk takes no entry of another user's that has a credential's name.
+**Fix.** None. 2733173a tried this: Root's walk takes no entry of another user's that has a credential's name.
+But a project's `.docker` or `.npmrc` then vanished from the moved rank's view without a word (`returns/roots-job-loses-project-files`, `returns/roots-job-loses-users-settings`). That is worse, so it is undone.
 
-**Cost.** A moved rank of root's does not see that entry.
+**Cost.** None.
 
-**Test.** `returns/roots-job-carries-users-keys`.
+**Test.** `returns/roots-job-carries-users-keys`, an expected failure.
 
 **Found by.** An independent tester (a model).

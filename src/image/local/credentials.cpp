@@ -112,13 +112,6 @@ bool is_ticket_name(std::string_view name) {
          name == fmt::format("x509up_u{}", geteuid());
 }
 
-bool looks_like_credential(std::string_view path) {
-  return std::ranges::any_of(credentials, [&](std::string_view name) {
-    return path.size() > name.size() && path.ends_with(name) &&
-           path[path.size() - name.size() - 1] == '/';
-  });
-}
-
 std::vector<std::string> read_first_credentials(const StoredRoot& root) {
   using Paths = std::vector<std::string>;
   return decode<Paths>(as_bytes(read_file(root.file("secrets")).value_or(""))).value_or(Paths());

@@ -16,9 +16,6 @@ std::vector<std::string> credentials_named_in(const std::vector<std::string>& en
 // Of a Kerberos cache or a grid proxy of this user's. sshd and PAM append a random suffix.
 bool is_ticket_name(std::string_view name);
 
-// Whether it ends as a credential below a home directory does.
-bool looks_like_credential(std::string_view path);
-
 // The paths in the root at which its first node would have credentials. What the job makes there in
 // a copy is that host's own, as it would be if the host had had one. Empty for a store of release
 // 0.2.

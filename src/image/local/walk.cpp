@@ -123,8 +123,6 @@ class Walker {
     if (is_directory && rules_.entered.contains(joined(directory.path, name))) return true;
     if (directory.is_shared && is_staged_for_job(opened, name, status, directory)) return true;
     if (directory.is_shared && !(is_directory && rules_.searches_others)) return false;
-    if (user_ == 0 && looks_like_credential(joined(rules_.root, joined(directory.path, name))))
-      return false;
     if (directory.is_shared) return may(opened, name, R_OK | X_OK);
     // What the job can use but nobody can copy is taken too, and so refuses the move.
     return S_ISLNK(status.mode) || may(opened, name, X_OK) ||
