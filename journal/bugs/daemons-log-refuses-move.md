@@ -4,10 +4,11 @@
 
 **Cause.** Since 1b2cd018 any change to a file of root's there counted as the job's use.
 
-**Fix.** A change counts only if the user may write the file, or the directory's names have changed.
+**Fix.** None. b068eaad tried this: A change counts only if the user may write the file, or the directory's names have changed.
+But input that root had rewritten in place then stayed behind, and the rank read the spare's old version (`returns/staged-input-rewritten-before-drain`). That is worse, so it is undone.
 
-**Cost.** A read by another program still counts.
+**Cost.** None.
 
-**Test.** `returns/daemons-log-refuses-move`.
+**Test.** `returns/daemons-log-refuses-move`, an expected failure.
 
 **Found by.** An independent tester (a model).

@@ -134,10 +134,7 @@ class Walker {
                          const Directory& directory) const {
     if (status.owner != 0 || !S_ISREG(status.mode) || (directory.status.mode & S_ISVTX) != 0)
       return false;
-    // The job can have changed a file that it may not write only by renaming it.
-    const bool may_have_changed =
-        directory.status.times.modified >= rules_.job_began || may(opened, name, W_OK);
-    const bool is_used = (status.times.changed >= rules_.job_began && may_have_changed) ||
+    const bool is_used = status.times.changed >= rules_.job_began ||
                          (rules_.searches_others && status.accessed >= rules_.job_began) ||
                          rules_.entered.contains(joined(directory.path, name));
     return is_used && may(opened, ".", W_OK) && may(opened, name, R_OK);
