@@ -4,10 +4,11 @@
 
 **Cause.** Since a1ce13aa any new time of change counted.
 
-**Fix.** A file does not count if it was last modified before the job, and was there before the arrival.
+**Fix.** None. 715f5800 tried this: A file does not count if it was last modified before the job, and was there before the arrival.
+But a `cp -p` onto that file then stayed on the spare without a word (`returns/single-file-gets-old-contents`). That is worse, so it is undone.
 
-**Cost.** A `cp -p` of an old file onto it goes unnamed. Another program's write still gives 125.
+**Cost.** None.
 
-**Test.** `returns/bystander-changes-single-file`.
+**Test.** `returns/bystander-changes-single-file`, an expected failure.
 
 **Found by.** An independent tester (a model).

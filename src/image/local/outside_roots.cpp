@@ -102,10 +102,7 @@ Result<std::set<std::string>> written_outside(const Store& store, const Scope& s
     std::erase_if(files, [&](const std::string& path) {
       if (!is_on_local_disk(path, here.mounts)) return true;
       const Status status = status_at(AT_FDCWD, path).value_or(Status());
-      // A new mode or label sets only the time of change. `cp -p` brings the time of a result.
-      const bool is_old =
-          status.times.modified < store.roots().front().record.started && status.times.born < since;
-      return status.owner != geteuid() || is_old || !has_new_contents(status, since);
+      return status.owner != geteuid() || !has_new_contents(status, since);
     });
     return files;
   }
