@@ -4,7 +4,7 @@
 
 **Cause.** fdb47ed9 went by that one variable.
 
-**Fix.** There is no refusal while `OMPI_UNIVERSE_SIZE` is set.
+**Fix.** There is no refusal while `OMPI_COMM_WORLD_SIZE` is set. At first that was `OMPI_UNIVERSE_SIZE`, which some farms leave to their tools, so these joined the job again (`mpi/serial-tool-keeps-some-variables`).
 
 **Cost.** None.
 

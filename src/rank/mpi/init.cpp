@@ -81,7 +81,7 @@ void refuse_tool_that_should_be_alone(std::string_view version) {
   const char* const variable = is_open_mpi ? "OMPI_COMM_WORLD_RANK" : "PMI_FD";
   if (std::getenv(variable) != nullptr || Endpoint::instance().size() == 1) return;
   // A wrapper may hide only the rank, from a library that would act on it.
-  if (is_open_mpi && std::getenv("OMPI_UNIVERSE_SIZE") != nullptr) return;
+  if (is_open_mpi && std::getenv("OMPI_COMM_WORLD_SIZE") != nullptr) return;
   pmi::refuse(fmt::format(
       "a program has started MPI without {}, as if to run alone, but under ferry it would join the "
       "job; use a build of it without MPI, or keep the launcher's variables (see docs/mpi.md)",
