@@ -440,6 +440,7 @@ struct Departure::State {
   }
 
   // The destination's mounts of a server, where this host has a plain directory without mounts.
+  // An empty one is a mere mount point, and its server may hang.
   std::vector<std::string> points_over_plain_directories(const Disks& destination) const {
     std::vector<std::string> points;
     for (const Mount& mount : destination.mounts) {
@@ -449,7 +450,8 @@ struct Departure::State {
           is_on_local_disk(mount.point, sources->mounts) &&
           std::ranges::none_of(sources->mounts, is_below) &&
           std::ranges::count_if(destination.mounts, is_below) == 1 &&
-          sources->source_of(mount.point) == nullptr && status_at(AT_FDCWD, mount.point))
+          sources->source_of(mount.point) == nullptr &&
+          !list_directory(mount.point).value_or(FilePaths()).empty())
         points.push_back(mount.point);
     }
     return points;
