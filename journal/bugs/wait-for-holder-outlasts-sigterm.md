@@ -4,7 +4,7 @@
 
 **Cause.** Only a second signal interrupted the return, and so a05fd2d6's wait.
 
-**Fix.** Any interrupt ends the wait for a silent holder. A return under way goes on.
+**Fix.** Any interrupt ends the wait for a silent holder. A return under way goes on. At first a signal that was only passed on to the ranks counted too, so a job that outlived it did not wait (`returns/interrupt-ends-later-wait-for-holder`).
 
 **Cost.** None.
 

@@ -117,10 +117,10 @@ void Foreground::pass_on(int number) {
 
 void Foreground::interrupt(int number) {
   if (job_exit_) hurry();
-  homecoming_.stop_waiting_for_silent();
   if (std::exchange(passes_interrupt_on_, false) && !job_exit_ && console_.sees_every_rank())
     return pass_on(number);
   if (passed_on_ && Clock::now() <= *passed_on_ + timeouts::repeated_interrupt) return;
+  homecoming_.stop_waiting_for_silent();
   if (!interrupted_) {
     interrupted_ = Clock::now();
     console_.stop_job(job_exit_of_signal(number));
