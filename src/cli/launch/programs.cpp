@@ -146,7 +146,9 @@ Result<> inherit_directory(PartOptions& part, std::span<const NodeId> nodes,
     }
     if (!found.empty()) part.working_directory = *found.begin();
   }
-  for (const NodeId node : nodes) last_on[node] = part.working_directory;
+  std::error_code unknown;
+  const bool is_present = std::filesystem::equivalent(part.working_directory, ".", unknown);
+  for (const NodeId node : nodes) last_on[node] = is_present ? "" : part.working_directory;
   return {};
 }
 
