@@ -8,6 +8,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "agent/home/returns_directory.h"
 #include "agent/output/saved_output.h"
 #include "base/refusal.h"
 #include "base/spawn.h"
@@ -81,6 +82,14 @@ Result<int> follow(const Contact& contact, const AttachOptions& options, net::Ta
   return exit_status;
 }
 
+bool has_files_away(const std::string& job_id) {
+  const auto stores = agent::home::read_stores(std::nullopt);
+  return stores && std::ranges::any_of(stores->owed(), [&](const auto& store) {
+           return agent::format_job_id(store.job) == job_id && store.was_used &&
+                  store.stage != protocol::home::StoreStage::settled;
+         });
+}
+
 // Prints what nodes have saved of the last job with that name or id, and returns its status.
 // `is_all` says that no agent has given this command any of the job's output.
 Result<std::optional<int>> take_saved_output(const std::string& job, bool is_all) {
@@ -106,7 +115,11 @@ Result<std::optional<int>> take_saved_output(const std::string& job, bool is_all
   }
   if (!first) return std::nullopt;
   if (!first->job_exit.reason.empty()) say("{}", first->job_exit.reason);
-  const int status = first->job_exit.exit_status;
+  int status = first->job_exit.exit_status;
+  if (has_files_away(first->job_id)) {
+    say("the job's local files may not be at home; `ferry recover` brings them back");
+    if (status == 0) status = protocol::exit_stopped_by_ferry;
+  }
   for (const Rank rank : printed) first->owed_ranks.erase(rank);
   if (!is_all || first->owed_ranks.empty()) return status;
   say("the last output of rank {} may be missing; if its node has another $FERRY_HOME, run `ferry "
