@@ -11,3 +11,5 @@
 **Test.** `returns/roots-job-beside-users-data`.
 
 **Found by.** An independent tester (a model).
+
+**Still open.** Such a directory travels even if the job does not use it, and can fill the spare (`returns/roots-job-carries-crowded-input`).

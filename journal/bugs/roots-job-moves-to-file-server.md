@@ -11,3 +11,5 @@
 **Test.** `returns/roots-job-moves-to-file-server`.
 
 **Found by.** An independent tester (a model).
+
+**Still open.** An old file in a bare mount point makes the spare count as the server, so a result there is not named (`returns/roots-result-under-first-nodes-mount`). That takes `--accept` for the missing mount, and the false 125 took only plain use, so the fix stays.

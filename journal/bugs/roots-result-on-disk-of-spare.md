@@ -11,3 +11,5 @@
 **Test.** `returns/roots-result-on-disk-of-spare`.
 
 **Found by.** An independent tester (a model).
+
+**Still open.** Nor is one whose second spare has that disk (`returns/roots-result-on-unrelated-disk-of-spare`, `returns/roots-result-on-disk-of-second-spare`). Both need a watch on the spare's own disks, which has not been tried.

@@ -11,3 +11,5 @@
 **Test.** `control/saved-status-behind-drained-node`.
 
 **Found by.** An independent tester (a model).
+
+**Still open.** With two drained nodes on, the command waits for the node timeout before it looks at what is saved (`control/saved-status-behind-two-drained-nodes`).
