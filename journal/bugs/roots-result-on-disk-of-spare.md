@@ -12,4 +12,4 @@
 
 **Found by.** An independent tester (a model).
 
-**Still open.** Nor is one whose second spare has that disk (`returns/roots-result-on-unrelated-disk-of-spare`, `returns/roots-result-on-disk-of-second-spare`). Both need a watch on the spare's own disks, which has not been tried.
+**Still open.** That job is not told, and nor is one whose second spare has that disk (`returns/roots-result-on-unrelated-disk-of-spare`, `returns/roots-result-on-disk-of-second-spare`). Both need a watch on the spare's own disks, which has not been tried.
