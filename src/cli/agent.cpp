@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <thread>
 
 #include "agent/boot.h"
 #include "agent/contact.h"
@@ -14,6 +15,7 @@
 #include "agent/local_scope.h"
 #include "agent/root_key.h"
 #include "base/installation.h"
+#include "base/timeouts/job.h"
 #include "cli/job_signals.h"
 #include "cli/launch/key_request.h"
 #include "cli/launch/launchers.h"
@@ -79,7 +81,13 @@ Result<net::AgentKey> read_agent_key(const Options& options) {
 // The job knows a node by its port, so two agents of one node never run on one host.
 Result<Fd> listen(const Options& options, const net::Address& address) {
   Result<Fd> socket = net::listen_on(address);
-  if (socket || options.rejoin.empty() || socket.error().error_number != EADDRINUSE) return socket;
+  const auto is_taken = [&] { return !socket && socket.error().error_number == EADDRINUSE; };
+  const Instant limit = Clock::now() + timeouts::port_of_killed_agent;
+  while (is_taken() && !options.one_job && Clock::now() < limit) {
+    std::this_thread::sleep_for(timeouts::rank_end_poll_interval);
+    socket = net::listen_on(address);
+  }
+  if (!is_taken() || options.rejoin.empty()) return socket;
   return fail(
       "the node's port {0} is in use, perhaps by its last agent; `ss -tanp sport = {0}` names the "
       "process to resume or end",

@@ -67,6 +67,8 @@ constexpr Duration last_processes = 5s;
 constexpr Duration agent_quit = 10s;
 // How long it then waits for $FERRY_HOME to take that output. A shutdown allows a service 90 s.
 constexpr Duration output_save = 30s;
+// How long a standing agent waits for its port. A killed one has it until its last thread has gone.
+constexpr Duration port_of_killed_agent = 3s;
 // How long to try to tell an agent that no job will come. An agent that is not told exits later by
 // itself.
 constexpr Duration agent_dismissal = 3s;
