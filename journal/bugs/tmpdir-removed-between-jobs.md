@@ -8,6 +8,6 @@
 
 **Cost.** None.
 
-**Test.** `returns/tmpdir-removed-between-jobs`, an expected failure.
+**Test.** `returns/old-tmpdir-removed-between-jobs`, an expected failure. `returns/tmpdir-removed-between-jobs`, whose agents start without the directory, passes.
 
 **Found by.** An independent tester (a model).
