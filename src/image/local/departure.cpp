@@ -443,7 +443,10 @@ struct Departure::State {
   // An empty one is a mere mount point, and its server may hang.
   std::vector<std::string> points_over_plain_directories(const Disks& destination) const {
     std::vector<std::string> points;
+    const std::set<std::string> known = dividing_points({.mounts = sources->mounts}, destination);
     for (const Mount& mount : destination.mounts) {
+      if (known.contains(mount.point) || is_within_any(mount.point, sources->roots.staying))
+        continue;
       const auto is_below = [&](const Mount& other) { return is_within(other.point, mount.point); };
       if (!is_on_local_disk(mount.point, destination.mounts) && mount.is_writable &&
           (is_fuse(mount) || !network_mounts({mount}).empty()) &&

@@ -51,6 +51,7 @@ void flush_as_exit_does() try {
   end.wait_for(timeouts::abort_flush);
 } catch (const std::exception&) {
   // No memory or no thread is left, which is a common reason to abort. The code must get out.
+  return;
 }
 
 [[noreturn]] void handle_abort(std::string_view line) noexcept {
