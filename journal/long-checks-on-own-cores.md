@@ -35,6 +35,7 @@ With those three fixes, at 78e0a083, seeds 0 to 999,999 and rolls 0 to 19,999 al
 | `tests/nine_days/run`, on ten cores | c713657a | **Passed:** 100 reclaims, 36 reboots, 112 moves. 1,203 rounds of LAMMPS equal `mpirun`'s, and all stayed level | 20 min |
 | `tests/promises/run --jobs 4 --seed 94000`, on eight cores | 8b113963 | All 125 scenarios, under four MPIs: 1,731 moves, 1,410 faults and 6,176,444 messages. **Two jobs broke a check** | 23 min |
 | `tests/applications -n 4`, on eight cores | d14f2c17 | 61 of 62 passed. [The roll under Slurm brought no files home](bugs/roll-under-slurm-calls-all-nodes-gone.md) | 25 min |
+| The same | 59665a5d | 61 of 62 passed, with no refusal. That roll now ends with 125, and is an expected failure | 26 min |
 
 - **`--seed 94110 caches`, P8:** a move by replay took 61 control messages for 3 channels. [That is known](bugs/messages-in-long-freeze.md) for moves that wait for twins. This one was not traced.
 - **`--seed 94078 forest`, P86:** a launcher was replaced during a cut. It had not exited 1.3 s after the cut ended, and the driver killed it. Whether it would have is not known.
