@@ -1,5 +1,7 @@
 # Input that a spare only lends
 
+Release 0.3.0 worked this way. Declared input [is now read-only](read-only-input.md), and this code has gone.
+
 ## The problem
 
 A moved rank sees the spare's own `--same-everywhere` directory through a mount. Its `rm -rf case` deleted the spare's input, failed on the mount point with `EBUSY`, and left the first node's input.

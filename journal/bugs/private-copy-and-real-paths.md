@@ -10,7 +10,7 @@
 
 **Cause.** The group has a private copy. Paths that stay behind are mounts in it.
 
-**Fix.** The first is [fixed](spares-input-removed.md). [The second](link-to-input-fails.md) and the others are open. Two earlier ways to keep the spare's input failed:
+**Fix.** The first two cannot occur, since such input [is read-only from the launch](../read-only-input.md). The others are open. Two earlier ways to keep the spare's input failed:
 
 - **A read-only mount** was built, in `prepare_binds`. The spare kept its input, but `rm -rf` failed with `EROFS`, and so did a moved rank that writes a cache beside its input, which the manual allows. It was taken out.
 - **An overlay** on the spare's input was tried by hand, in a user namespace. The input stayed, and `rm -rf` still failed with `EBUSY`. Renaming a directory in it now failed with `EXDEV`. Its upper layer would also be an only copy that no move carries.

@@ -4,10 +4,12 @@
 
 **Cause.** `ln -f` makes a link and renames it. A rename between two names of one file does nothing, but its target was noted as [the rank's own link](removal-of-lent-input-differs.md).
 
-**Fix.** The target is noted only if the old name is gone.
+**Fix.** Such input [is now read-only from the launch](../read-only-input.md), so nothing is lent, and no move changes what a call does.
+
+**Before that.** The target is noted only if the old name is gone.
 
 **Cost.** Two more system calls for a rename of such a link, and one more request if the rename did nothing.
 
-**Test.** `home/same-everywhere-link-made-again`.
+**Test.** `home/same-everywhere-is-read-only`, its variants, and `home/undeclared-input-can-be-changed`.
 
 **Found by.** An independent tester (a model).

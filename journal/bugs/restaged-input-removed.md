@@ -11,6 +11,6 @@ A wider fix (c2091068) was undone. It kept each file with another identity or ti
 
 **Cost.** `--same-everywhere` input that was staged after the launch stays too.
 
-**Test.** `home/restaged-input-removed`, `home/restaged-same-everywhere-removed`.
+**Test.** `home/restaged-input-removed`.
 
 **Found by.** An independent tester (a model).

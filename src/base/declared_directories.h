@@ -9,7 +9,7 @@ namespace ferry {
 // All paths are absolute.
 struct DeclaredDirectories {
   std::vector<std::string> local;            // on each node's own disk, so they travel
-  std::vector<std::string> same_everywhere;  // equal on all nodes, so they stay
+  std::vector<std::string> same_everywhere;  // equal on all nodes, so they stay, read-only
 
   // A drain's declarations add to the job's.
   void add(const DeclaredDirectories& more) {

@@ -25,11 +25,13 @@ void declare_directory_options(Syntax& syntax, DeclaredDirectories& given) {
   // the search finds an ordinary user's. Give it when a refusal asks. See journal/local-store.md.
   syntax.option("--local-dir", "DIR", given.local,
                 "This directory is on each node's own disk, and travels with the ranks");
-  // Saves the time and room for that directory's files. None by default, since what the job writes
-  // there is lost in a move. Give it for large input that every node has. See
-  // journal/local-store.md.
-  syntax.option("--same-everywhere", "DIR", given.same_everywhere,
-                "This directory is equal on all nodes, or the job does not use it, so it stays");
+  // Saves the time and room for that directory's files. None by default, since the ranks can no
+  // longer write there. Give it for large input that every node has. See
+  // journal/read-only-input.md.
+  syntax.option(
+      "--same-everywhere", "DIR", given.same_everywhere,
+      "This directory is equal on all nodes, or the job does not use it. It stays behind, "
+      "and the ranks can only read it");
 }
 
 Result<DeclaredDirectories> checked_directories(DeclaredDirectories given) {

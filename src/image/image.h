@@ -61,6 +61,8 @@ struct HostNeeds {
   Limits limits;
   Mounts network_mounts;
   UsableIpc ipc;
+  DeclaredDirectories read_only;
+  DeclaredDirectories named;  // for this move, and on the source's own disks
 };
 
 struct FileNeeds {

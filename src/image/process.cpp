@@ -14,6 +14,7 @@
 #include "image/files/nfs_writers.h"
 #include "image/files/notes.h"
 #include "image/files/sharers.h"
+#include "image/local/read_only_input.h"
 #include "image/proc.h"
 #include "image/process_state.h"
 #include "image/threads/clocks.h"
@@ -68,6 +69,14 @@ int find_host_pid(int keeper_pid, int own_pid) {
 
 }  // namespace
 
+Result<keeper::Covers> Process::State::plan_covers() {
+  if (read_only.same_everywhere.empty()) return keeper::Covers();
+  const Mounts mounts = FERRY_TRY(local::describe_disks()).mounts;
+  keeper::Covers covers = local::plan_covers(read_only, mounts);
+  std::ranges::move(local::mounts_of(covers, mounts), std::back_inserter(first_mounts));
+  return covers;
+}
+
 Result<std::unique_ptr<Process>> Process::start(const Launch& launch,
                                                 HostResources host_resources) {
   if (launch.arguments.empty()) return fail("there is no program to run");
@@ -84,6 +93,8 @@ Result<std::unique_ptr<Process>> Process::start(const Launch& launch,
   if (launch.movable) {
     orders.identity = first_identity(launch);
     state->identity = *orders.identity;
+    local::add_local_input(state->read_only, launch.read_only, state->first_mounts);
+    orders.covers = FERRY_TRY(state->plan_covers());
   } else {
     state->identity = fail("it was not started as movable");
   }

@@ -39,7 +39,8 @@ struct Process::State {
   std::vector<ExternalFdMark> external_fds;
   std::vector<int> cpus;
   CpuNeeds cpu;
-  Mounts first_mounts;  // those that the host has given it
+  Mounts first_mounts;            // those that the host has given it
+  DeclaredDirectories read_only;  // by the launch, and by each drain so far
   Keys first_keys = inherited_keys();
   std::shared_ptr<local::Store> store;
   CarriedSoftware software;
@@ -56,6 +57,9 @@ struct Process::State {
   // By the pid that the rank sees. The source passes on these too, as late signals.
   std::map<std::int32_t, PendingSignals> signals_before_arrival;
   std::uint64_t keepers_signals_at_arrival = 0;  // see pending_signal_set()
+
+  // Plans `read_only` for a keeper on this host, and adds the result to `first_mounts`.
+  Result<keeper::Covers> plan_covers();
 
   // A rank that moves outside a transfer makes its own.
   std::shared_ptr<HostSurvey> host_survey() const {

@@ -34,7 +34,7 @@ std::string notice_of_written(const std::string& rank, const std::set<std::strin
   std::string text = fmt::format(
       "ferry: {} has succeeded, but the job has written files on that node after a move, in no "
       "directory that goes home. Copy them from there, and next time name their directory with "
-      "--local-dir, or with --same-everywhere if they are of no use\n",
+      "--local-dir, or give --accept local-files if they are of no use\n",
       rank);
   for (const std::string& path : paths | std::views::take(named_max))
     text += fmt::format("ferry:   {}\n", path);

@@ -69,7 +69,9 @@ image::Launch launch_for(const protocol::JobSpec& spec, Rank rank, const protoco
           .index = rank,
           .count = spec.rank_count(),
           .seat = keepers_seat(spec, rank, seat),
-          .movable = !spec.native};
+          .movable = !spec.native,
+          .read_only = AcceptedLosses{spec.accepted}.has(Loss::local_files) ? DeclaredDirectories()
+                                                                            : spec.declared};
 }
 
 }  // namespace

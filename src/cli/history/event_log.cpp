@@ -45,7 +45,8 @@ void EventLog::add(const protocol::history::Event& event) {
     say("{} (no message is lost; `ferry history` lists all such nodes)", describe_entry(entry));
   } else if (note->kind == protocol::history::Note::Kind::local_files) {
     if (std::exchange(has_told_local_files_, true)) return;
-    say("{}; --same-everywhere DIR leaves out what every node has, or the job does not use",
+    say("{}; --same-everywhere DIR leaves out what every node has, or the job does not use, "
+        "and makes it read-only",
         describe_entry(entry));
   } else if (note->kind == protocol::history::Note::Kind::long_drain) {
     if (std::exchange(has_told_long_drain_, true)) return;

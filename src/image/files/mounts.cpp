@@ -106,7 +106,7 @@ Mounts parse_mounts(std::string_view mountinfo) {
     // An overlay without an upper layer, as a container's root, can be mounted "rw" all the same.
     const bool is_image = dash[1] == "overlay" && words.back().starts_with("ro,");
     mounts.push_back({unescape(words[4]), std::string(dash[1]), std::string(words[2]),
-                      std::string(root), words[5].starts_with("rw") && !is_image});
+                      unescape(root), words[5].starts_with("rw") && !is_image});
   }
   return mounts;
 }

@@ -18,7 +18,6 @@
 #include "image/guest/coordination.h"
 #include "image/guest/descriptors_of_file.h"
 #include "image/guest/kept_errno.h"
-#include "image/guest/lent_input.h"
 #include "image/guest/next.h"
 #include "image/guest/notes.h"
 #include "image/guest/process_calls.h"
@@ -128,29 +127,11 @@ int removing(int directory, const char* name, Remove remove) {
   return result;
 }
 
-template <class Remove>
-int unlinking(int directory, const char* name, std::optional<int> flags, Remove remove) {
-  return removing(directory, name, [&] {
-    const std::optional<int> result = remove_lent_input(directory, name, flags);
-    return result ? *result : remove();
-  });
-}
-
 template <class Rename>
 int renaming(int old_directory, const char* old_name, int directory, const char* name,
              Rename rename) {
   const FreshPath fresh(directory, name);
-  const bool is_own_link = is_noted_link_in_input(old_directory, old_name);
-  const int result = removing(old_directory, old_name, rename);
-  // A rename between two names of one file leaves both, and the target may be the host's.
-  if (result == 0 && is_own_link && !is_noted_link_in_input(old_directory, old_name))
-    note_link_in_input(directory, name);
-  return result;
-}
-
-int finish_link(int result, int directory, const char* name) {
-  if (result == 0) note_link_in_input(directory, name);
-  return result;
+  return removing(old_directory, old_name, rename);
 }
 
 }  // namespace
@@ -222,7 +203,7 @@ int fclose(FILE* stream) {
 int link(const char* old_name, const char* name) noexcept {
   const FreshPath fresh_old(old_name);
   const FreshPath fresh(name);
-  return finish_link(FERRY_NEXT(link)(old_name, name), AT_FDCWD, name);
+  return FERRY_NEXT(link)(old_name, name);
 }
 
 int linkat(int old_directory, const char* old_name, int directory, const char* name,
@@ -230,8 +211,7 @@ int linkat(int old_directory, const char* old_name, int directory, const char* n
   const FreshPath fresh_old(old_directory, old_name);
   const FreshPath fresh(directory, name);
   return naming(old_directory, old_name, flags, [&] {
-    return finish_link(FERRY_NEXT(linkat)(old_directory, old_name, directory, name, flags),
-                       directory, name);
+    return FERRY_NEXT(linkat)(old_directory, old_name, directory, name, flags);
   });
 }
 
@@ -258,20 +238,19 @@ int renameat2(int old_directory, const char* old_name, int directory, const char
 }
 
 int unlink(const char* name) noexcept {
-  return unlinking(AT_FDCWD, name, 0, [&] { return FERRY_NEXT(unlink)(name); });
+  return removing(AT_FDCWD, name, [&] { return FERRY_NEXT(unlink)(name); });
 }
 
 int unlinkat(int directory, const char* name, int flags) noexcept {
-  return unlinking(directory, name, flags,
-                   [&] { return FERRY_NEXT(unlinkat)(directory, name, flags); });
+  return removing(directory, name, [&] { return FERRY_NEXT(unlinkat)(directory, name, flags); });
 }
 
 int remove(const char* name) noexcept {
-  return unlinking(AT_FDCWD, name, {}, [&] { return FERRY_NEXT(remove)(name); });
+  return removing(AT_FDCWD, name, [&] { return FERRY_NEXT(remove)(name); });
 }
 
 int rmdir(const char* name) noexcept {
-  return unlinking(AT_FDCWD, name, AT_REMOVEDIR, [&] { return FERRY_NEXT(rmdir)(name); });
+  return removing(AT_FDCWD, name, [&] { return FERRY_NEXT(rmdir)(name); });
 }
 }
 #pragma GCC visibility pop

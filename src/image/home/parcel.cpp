@@ -9,7 +9,6 @@
 #include "image/home/news.h"
 #include "image/home/store_marks.h"
 #include "image/local/changes.h"
-#include "image/local/loans.h"
 #include "image/local/paths.h"
 #include "image/local/readable_copy.h"
 #include "image/local/staging.h"
@@ -76,7 +75,6 @@ Result<> send_versions(Stream& stream, const Versions& versions) {
   FERRY_TRY(send_long(stream, versions.has_changes));
   FERRY_TRY(send_long(stream, versions.is_whole));
   FERRY_TRY(send_long(stream, versions.has_had_receipt));
-  FERRY_TRY(send_long(stream, versions.cleared));
   return send_long(stream, versions.first_mount);
 }
 
@@ -89,7 +87,6 @@ Result<Versions> receive_versions(Stream& stream) {
   versions.has_changes = FERRY_TRY(receive_long<bool>(stream));
   versions.is_whole = FERRY_TRY(receive_long<bool>(stream));
   versions.has_had_receipt = FERRY_TRY(receive_long<bool>(stream));
-  versions.cleared = FERRY_TRY(receive_long<std::vector<std::string>>(stream));
   versions.first_mount = FERRY_TRY(receive_long<std::string>(stream));
   return versions;
 }
@@ -153,8 +150,6 @@ Result<SurveyedRoot> survey_root(const local::StoredRoot& stored) {
                    std::move(found.details)};
   root.versions.has_changes = root.has_changes;
   root.versions.is_whole = root.lost_file.empty() && root.overwritten_file.empty();
-  for (const std::string& path : local::cleared_paths(stored))
-    root.versions.cleared.push_back(local::relative_to(path, stored.record.root));
   root.versions.first_mount = FERRY_TRY(local::read_first_mount(stored));
   return root;
 }

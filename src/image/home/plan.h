@@ -20,8 +20,7 @@ struct Versions {
   std::string first_mount;     // see read_first_mount()
   bool has_changes = true;
   bool is_whole = true;  // or else a file that the group has removed may be the last of a lost one
-  bool has_had_receipt = false;      // so the first node's files may be later ones, however alike
-  std::vector<std::string> cleared;  // see loans.h; relative to the root
+  bool has_had_receipt = false;  // so the first node's files may be later ones, however alike
 };
 
 enum class Site : std::uint8_t {

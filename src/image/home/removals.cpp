@@ -135,8 +135,6 @@ Result<> plan_removals(Planning& planning) {
     planning.plan.history.changed.insert(path);
     Slot& slot = *FERRY_TRY(planning.tree.slot(path));
     if (!planning.may_change_names_in(*slot.parent)) continue;
-    if (planning.site == Site::foreign && local::is_within_any(path, planning.versions.cleared))
-      continue;
     FERRY_TRY(is_directory(slot.before) ? remove_directory(planning, slot)
                                         : remove_file(planning, path, slot));
   }

@@ -10,6 +10,7 @@
 
 #include "base/result.h"
 #include "base/time.h"
+#include "image/keeper/covers.h"
 #include "image/keeper/pid_range.h"
 
 namespace ferry::image::keeper {
@@ -55,6 +56,7 @@ struct Orders {
   std::uint64_t descriptor_limit = 0;    // for a program
   std::optional<std::uint32_t> umask;    // likewise
   std::vector<std::string> fuse_mounts;  // see mount_use.h
+  Covers covers;
 };
 
 // ---- Later, from the host.

@@ -31,17 +31,14 @@ enum class OwnerCall : std::uint32_t {
   set_acl,  // the request has it
   send_signal,
   connect,  // the file is a socket, and the request has a path in another rank's scratch directory
-  read_process,   // the request has the name of a file in /proc/PID, and the reply its contents
-  remove_input,   // the file is a directory; see input_removal.h
-  note_own_link,  // likewise
-  is_own_link,
+  read_process,  // the request has the name of a file in /proc/PID, and the reply its contents
 };
 
 // Its data follow it in one packet, which carries the file's descriptor.
 struct OwnerRequest {
   OwnerCall call = OwnerCall::list_groups;
   std::uint32_t argument = 0;  // the group, the pid, or an index into `acl_names`
-  std::int32_t flags = 0;      // of setxattr or unlinkat, or the signal
+  std::int32_t flags = 0;      // of setxattr, or the signal
 };
 
 // A result or a negated errno. Its data follow it in one packet.

@@ -15,7 +15,6 @@
 #include <cstring>
 
 #include "base/packet.h"
-#include "image/keeper/input_removal.h"
 #include "image/keeper/node_processes.h"
 #include "image/keeper/owner_requests.h"
 
@@ -63,16 +62,8 @@ OwnerReply execute(const OwnerRequest& request, int file, Bytes& data,
       std::ranges::copy(std::as_bytes(std::span(groups)), std::back_inserter(data));
       return std::ssize(groups);
     }
-    case OwnerCall::remove_input: {
-      const Result<bool> removed = remove_input(file, std::string(as_text(given)), request.flags);
-      return removed ? OwnerReply{*removed} : -removed.error().error_number;
-    }
     case OwnerCall::get_group:
       return get_group(file);
-    case OwnerCall::note_own_link:
-      return OwnerReply{note_own_link(file, std::string(as_text(given)))};
-    case OwnerCall::is_own_link:
-      return OwnerReply{is_own_link(file, std::string(as_text(given)))};
     case OwnerCall::set_group:
       return or_errno(fchownat(file, "", -1, request.argument, AT_EMPTY_PATH));
     case OwnerCall::get_acl: {

@@ -14,7 +14,6 @@
 #include "image/local/disk_room.h"
 #include "image/local/empty_copies.h"
 #include "image/local/left_stores.h"
-#include "image/local/loans.h"
 #include "image/local/new_root.h"
 #include "image/local/outside_roots.h"
 #include "image/local/passed_over.h"
@@ -106,7 +105,6 @@ struct Arrival::State {
   std::shared_ptr<PassedOver> for_next_host = std::make_shared<PassedOver>();
   std::set<std::string> not_for_next_host;  // see stands_alone()
   std::optional<std::vector<Bind>> binds;
-  std::vector<Loan> loans;
   std::set<std::string> warnings;
   std::uint64_t memory_bytes = 0;
   std::shared_ptr<EmptyCopies> empty = std::make_shared<EmptyCopies>();
@@ -281,30 +279,6 @@ struct Arrival::State {
     binds.emplace();
     for (NewRoot& root : roots) FERRY_TRY(follow_own_links(root.stored(), mounts));
     for (const auto& [path, view] : views) binds->insert(binds->end(), view.begin(), view.end());
-    return lend_inputs(mounts);
-  }
-
-  Result<> lend_inputs(const Mounts& mounts) {
-    std::set<std::string> inputs;
-    for (const auto* paths : {&plan->same_everywhere, &scope.declared.same_everywhere}) {
-      for (const std::string& path : *paths) {
-        if (is_on_local_disk(path, mounts)) inputs.insert({path, real_path_of(path)});
-      }
-    }
-    for (NewRoot& root : roots) {
-      const WorkingAt working(root.stored().record.root);
-      std::ranges::move(FERRY_TRY(prepare_loans(root.stored(), *binds, inputs, mounts)),
-                        std::back_inserter(loans));
-      root.stored().first_inputs = plan->first_inputs;
-    }
-    // A store on a disk still leads to its annexes after a reboot.
-    const auto lasting = std::ranges::min_element(roots, {}, [&](NewRoot& root) {
-      const Record& record = root.stored().record;
-      return std::pair(type_at(record.root, mounts) == "tmpfs", record.was_unused);
-    });
-    if (lasting == roots.end()) return {};
-    std::ranges::move(FERRY_TRY(prepare_outside_loans(lasting->stored(), *binds, loans, mounts)),
-                      std::back_inserter(loans));
     return {};
   }
 
@@ -371,8 +345,7 @@ Result<> Arrival::sync() {
 }
 
 Result<> Arrival::mount_for(int pid) {
-  if (state_->binds) FERRY_TRY(bind_for(pid, *state_->binds));
-  return note_loans(pid, state_->loans);
+  return state_->binds ? bind_for(pid, *state_->binds) : Result<>();
 }
 
 std::vector<std::string> Arrival::roots() const {

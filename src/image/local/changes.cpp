@@ -3,7 +3,6 @@
 #include <fcntl.h>
 
 #include "image/local/blocks.h"
-#include "image/local/loans.h"
 #include "image/local/parallel.h"
 #include "image/local/paths.h"
 #include "image/local/readable_copy.h"
@@ -134,7 +133,6 @@ Result<Comparison> compare_with_origin(const StoredRoot& root) {
   FERRY_TRY(check_intact(root));
   const std::optional<Originals> originals = FERRY_TRY(Originals::read(root));
   Comparison found{FERRY_TRY(read_origin(root))};
-  found.origin.merge(cleared_states(root));
   for (auto& [path, status, state, detail] : FERRY_TRY(read_present_files(root))) {
     found.now[path] = state;
     detail.original = originals ? originals->of(path, identity_of(state)) : Identity();

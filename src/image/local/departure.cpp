@@ -1,7 +1,6 @@
 #include "image/local/departure.h"
 
 #include <fcntl.h>
-#include <sys/mman.h>
 #include <unistd.h>
 
 #include "base/hang_watch.h"
@@ -9,7 +8,6 @@
 #include "image/files/nameless.h"
 #include "image/local/canary.h"
 #include "image/local/credentials.h"
-#include "image/local/loans.h"
 #include "image/local/outside_roots.h"
 #include "image/local/passed_over.h"
 #include "image/local/paths.h"
@@ -361,13 +359,8 @@ void sample_listings(const std::string& root, const Tree& tree,
   }
 }
 
-Result<> send_states(Stream& stream, const std::string& path, const FileStates& more = {}) {
-  std::string text = FERRY_TRY(read_file(path));
-  if (!more.empty()) {
-    const Fd pieces(memfd_create("states", MFD_CLOEXEC));
-    FERRY_TRY(append_states(pieces.get(), as_changes(more)));
-    text += FERRY_TRY(read_file(path_to(pieces.get())));
-  }
+Result<> send_states(Stream& stream, const std::string& path) {
+  const std::string text = FERRY_TRY(read_file(path));
   for (ByteView rest = as_bytes(text);;) {
     const ByteView piece = rest.first(std::min(rest.size(), block_bytes_max));
     FERRY_TRY(send_block(stream, piece));
@@ -501,7 +494,6 @@ struct Departure::State {
       plan = {source.path, record.home_node, record.left_home, record.generation + 1,
               record.started};
       plan.renamed = find_renamed(*source.stored, tree);
-      plan.cleared = cleared_paths(*source.stored);
     }
     for (const Directory& directory : tree) {
       if (!directory.is_shared) continue;
@@ -550,7 +542,6 @@ struct Departure::State {
       if (is_on_local_disk(path, sources->mounts) && status_at(AT_FDCWD, path))
         plan.same_everywhere.push_back(path);
     }
-    plan.first_inputs = first_inputs(sources->all.front().stored, plan.same_everywhere);
     const std::set<std::string> working = working_directories_of(pids, sources->roots);
     plan.working_directories.assign(working.begin(), working.end());
     return plan;
@@ -595,7 +586,7 @@ struct Departure::State {
         options.originals = FERRY_TRY(Originals::read(*source.stored)).value_or(Originals());
       source.sender.emplace(source.top.get(), std::move(options));
       if (const StoredRoot* const stored = source.stored) {
-        FERRY_TRY(send_states(stream, stored->file("origin"), cleared_states(*stored)));
+        FERRY_TRY(send_states(stream, stored->file("origin")));
         FERRY_TRY(send_states(stream, stored->file("baseline")));
       }
     }
@@ -636,7 +627,7 @@ struct Departure::State {
     // The destination's mount may have been silent at first, or lie behind a symbolic link.
     const std::vector<std::string> served = FERRY_TRY(receive_served_roots(stream));
     if (served.empty()) return {};
-    return fail("its node serves {0} to the destination; give --same-everywhere {0}",
+    return fail("its node serves {0} to the destination; give the drain --same-everywhere {0}",
                 served.front());
   }
 

@@ -33,7 +33,8 @@ Result<> refuse_root(const std::string& root) {
   const int number = errno == ENOENT ? EACCES : errno;
   return tl::unexpected(Error{
       fmt::format("its node has files in {0}, and the destination cannot store them there: {1}; "
-                  "let the user write in that directory, or give --same-everywhere {0}",
+                  "let the user write in that directory, or give --same-everywhere {0} if the job "
+                  "only reads it",
                   root, std::strerror(number)),
       number});
 }
@@ -56,7 +57,6 @@ NewRoot::NewRoot(const Scope& scope, const RootPlan& plan) : first_mount_(plan.f
                    plan.left_home, plan.generation, plan.started}};
   held_.stored.is_on_first_node = plan.home_node == scope.node;
   held_.stored.links = plan.links;
-  held_.stored.cleared_earlier = plan.cleared;
 }
 
 NewRoot::~NewRoot() {

@@ -45,7 +45,6 @@ struct RootPlan {
   OldestTimes oldest;
   std::vector<KnownNames> known_names;
   std::vector<RenamedPath> renamed;  // sorted
-  std::vector<std::string> cleared;  // see loans.h
   std::vector<RootLink> links;
   std::vector<std::string> credentials;  // see read_first_credentials()
   std::string program;     // the path of one that the job can execute there, if there is any
@@ -66,7 +65,6 @@ struct Plan {
   AcceptedLosses accepted;
   std::vector<KnownNames> beside_new_caches;  // see check_no_name_returns()
   std::vector<std::string> may_be_served;
-  std::vector<FirstInput> first_inputs;
   std::optional<LeftHost> left_host;  // in the last plan, if the ranks may write outside the roots
 };
 

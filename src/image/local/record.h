@@ -12,7 +12,7 @@
 //                          passed    the state of each stop file in the copy, if there has been one
 //                          canary    as old as the oldest file, so a cleaner takes it too
 //                          decoys    the files that have a NAME.decoy.ENDING; see decoys.h
-//                          lent      this host's input that the ranks have removed; see loans.h
+//                          lent      only in a store of release 0.3; see loans.h
 #pragma once
 
 #include <array>
@@ -78,12 +78,6 @@ struct RootLink {
   std::string target;  // without links
 };
 
-// Input that is the same everywhere. A host that sees the first node's own directory lends nothing.
-struct FirstInput {
-  std::string path;
-  std::string identity;
-};
-
 std::string original_of(const std::string& path, const std::vector<Alias>& aliases);
 
 struct Record {
@@ -113,8 +107,6 @@ struct StoredRoot {
   // These are known only to the agent that has made the store.
   bool is_on_first_node = false;
   std::vector<RootLink> links;
-  std::vector<std::string> cleared_earlier;        // see loans.h
-  std::vector<FirstInput> first_inputs;            // of all roots
   std::map<Placeholder, std::string> shown_paths;  // the real path that each of these shows
 
   std::string file(const char* name) const { return directory + '/' + name; }

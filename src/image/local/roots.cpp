@@ -41,29 +41,6 @@ bool may(const std::string& path, int rights) {
   return faccessat(AT_FDCWD, path.c_str(), rights, AT_EACCESS) == 0;
 }
 
-// A path that starts on a file server is left as it is, since that server may hang.
-std::string resolved(const std::string& path, const Mounts& mounts) {
-  std::error_code error;
-  const std::string plain = std::filesystem::path(path).lexically_normal();
-  std::string real = plain;
-  if (is_on_local_disk(plain, mounts)) real = std::filesystem::weakly_canonical(plain, error);
-  if (error) real = plain;
-  if (real.size() > 1 && real.ends_with('/')) real.pop_back();
-  return real;
-}
-
-// The paths that show the same file or directory, through bind mounts. `path` is among them.
-std::set<std::string> all_paths_to(const std::string& path, const Mounts& mounts) {
-  std::set<std::string> paths{path};
-  const Place place = place_of(path, mounts);
-  for (const Mount& mount : mounts) {
-    if (mount.device != place.device || !is_within(place.path, mount.root)) continue;
-    const std::string other = joined(mount.point, relative_to(place.path, mount.root));
-    if (place_of(other, mounts) == place) paths.insert(other);
-  }
-  return paths;
-}
-
 // The mount points that show a part of it.
 std::set<std::string> mounts_of_parts(const std::string& path, const Mounts& mounts) {
   std::set<std::string> points;
@@ -244,7 +221,8 @@ class RootFinder {
     return scope_.accepted.check(
         Loss::local_files,
         "the user may enter {0} but not list it, so ferry cannot find the files in it; name the "
-        "job's directory there with --local-dir, or give --same-everywhere {0}",
+        "job's directory there with --local-dir, or give --same-everywhere {0} if the job "
+        "writes nothing there",
         path);
   }
 
@@ -341,6 +319,27 @@ Result<Roots> find_roots(const Scope& scope, const Disks& here, const Disks& oth
   return RootFinder(scope, here, other).find(stored);
 }
 
+std::string resolved(const std::string& path, const Mounts& mounts) {
+  std::error_code error;
+  const std::string plain = std::filesystem::path(path).lexically_normal();
+  std::string real = plain;
+  if (is_on_local_disk(plain, mounts)) real = std::filesystem::weakly_canonical(plain, error);
+  if (error) real = plain;
+  if (real.size() > 1 && real.ends_with('/')) real.pop_back();
+  return real;
+}
+
+std::set<std::string> all_paths_to(const std::string& path, const Mounts& mounts) {
+  std::set<std::string> paths{path};
+  const Place place = place_of(path, mounts);
+  for (const Mount& mount : mounts) {
+    if (mount.device != place.device || !is_within(place.path, mount.root)) continue;
+    const std::string other = joined(mount.point, relative_to(place.path, mount.root));
+    if (place_of(other, mounts) == place) paths.insert(other);
+  }
+  return paths;
+}
+
 bool is_covered(const std::string& path, const std::vector<StoredRoot>& stored) {
   std::string original = path;
   for (const StoredRoot& root : stored) original = original_of(original, root.record.aliases);
@@ -398,7 +397,7 @@ Result<> refuse_changed_outside(const std::string& path, const AcceptedLosses& a
       Loss::local_files,
       "{0} on its node's own disk has changed during the job, or on a tmpfs may have, and is in no "
       "directory that travels; {1}give --same-everywhere {0} if the job does "
-      "not use it",
+      "not write it",
       path, geteuid() == 0 ? "name its directory with --local-dir, or " : "");
 }
 

@@ -27,6 +27,13 @@ struct Roots {
 Result<Roots> find_roots(const Scope& scope, const Disks& here, const Disks& other,
                          const std::vector<StoredRoot>& stored = {});
 
+// Without symbolic links. A path that starts on a file server is left as it is, since that server
+// may hang.
+std::string resolved(const std::string& path, const Mounts& mounts);
+
+// The paths that show the same file or directory, through bind mounts. `path` is among them.
+std::set<std::string> all_paths_to(const std::string& path, const Mounts& mounts);
+
 // Whether a copy hides this host's own directory at that path from the ranks.
 bool is_covered(const std::string& path, const std::vector<StoredRoot>& stored);
 

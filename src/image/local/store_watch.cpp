@@ -11,7 +11,6 @@
 #include "image/local/canary.h"
 #include "image/local/decoys.h"
 #include "image/local/empty_copies.h"
-#include "image/local/loans.h"
 #include "image/local/stop_files.h"
 
 namespace ferry::image::local {
@@ -35,7 +34,6 @@ class StoreWatch::Watcher {
     }
     Instant renewal = Clock::now() + timeouts::canary_renewal_interval;
     while (!is_ending_ && is_intact()) {
-      give_back_cleared();
       for_each_event(events_.get(), [&](const Event& event) {
         for (StopFiles& each : stop_files) each.note(event);
       });
@@ -49,9 +47,7 @@ class StoreWatch::Watcher {
       }
       wait();
     }
-    if (!must_review_) return;
-    for (const StoredRoot& root : roots_) std::ignore = give_back(root);  // the store may be kept
-    if (!is_intact()) return;
+    if (!must_review_ || !is_intact()) return;
     for (StopFiles& each : stop_files) each.review_passed();
   }
 
@@ -67,14 +63,6 @@ class StoreWatch::Watcher {
   void wait() const {
     std::array<pollfd, 2> sources{{{events_.get(), POLLIN}, {wake_.get(), POLLIN}}};
     poll(sources.data(), sources.size(), timeouts::store_check_interval / 1ms);
-  }
-
-  void give_back_cleared() {
-    for (const StoredRoot& root : roots_) {
-      for (const std::string& path : cleared_paths(root)) {
-        if (!given_back_.contains(path) && give_back(root, path)) given_back_.insert(path);
-      }
-    }
   }
 
   bool is_intact() {
@@ -95,7 +83,6 @@ class StoreWatch::Watcher {
   Store::OnDamage on_damage_;
   Fd events_{inotify_init1(IN_NONBLOCK | IN_CLOEXEC)};
   Fd wake_{eventfd(0, EFD_CLOEXEC)};
-  std::set<std::string> given_back_;
   std::atomic<bool> is_ending_ = false;
   std::atomic<bool> must_review_ = false;
 };

@@ -96,6 +96,15 @@ struct BindFailure {
   int error_number = 0;
 };
 
+// A store may lie in input that is read-only, if a later drain has named a directory above it.
+bool set_access(int tree, const Bind& bind) {
+  const bool is_in_store = bind.from.find(store_prefix) != bind.from.npos;
+  mount_attr access{};
+  (bind.is_read_only ? access.attr_set : access.attr_clr) = MOUNT_ATTR_RDONLY;
+  return (!bind.is_read_only && !is_in_store) ||
+         mount_setattr(tree, "", AT_EMPTY_PATH, &access, sizeof access) == 0;
+}
+
 // Runs in the child of a process with threads, so it allocates nothing. All sources are taken
 // first, since the first bind hides them. Another user's entry may have gone meanwhile.
 BindFailure make_binds(int user, int mounts, const std::vector<Bind>& binds,
@@ -109,10 +118,7 @@ BindFailure make_binds(int user, int mounts, const std::vector<Bind>& binds,
   for (std::size_t index = 0; index < binds.size(); ++index) {
     trees[index] = open_tree(AT_FDCWD, binds[index].from.c_str(), flags);
     if (trees[index] < 0 && !is_harmless(index)) return {index, errno};
-    mount_attr read_only{.attr_set = MOUNT_ATTR_RDONLY};
-    if (binds[index].is_read_only &&
-        mount_setattr(trees[index], "", AT_EMPTY_PATH, &read_only, sizeof read_only) != 0)
-      return {index, errno};
+    if (trees[index] >= 0 && !set_access(trees[index], binds[index])) return {index, errno};
   }
   for (std::size_t index = 0; index < binds.size(); ++index) {
     if (trees[index] >= 0 &&
@@ -155,8 +161,7 @@ Result<std::vector<Bind>> prepare_view(StoredRoot& root, const RootPlan& plan,
   }
   for (const std::string& path : left_out) {
     if (path == top || !is_within(path, top) ||
-        std::ranges::count(plan.renamed, path, &RenamedPath::real) > 0 ||
-        is_within_any(path, plan.cleared))
+        std::ranges::count(plan.renamed, path, &RenamedPath::real) > 0)
       continue;
     if (inner_roots.contains(path)) FERRY_TRY(maker.show_way_to(path));
     FERRY_TRY(maker.show_own(path));
@@ -181,8 +186,6 @@ std::vector<RenamedPath> find_renamed(const StoredRoot& root, const Tree& tree) 
 Result<> check_view(const StoredRoot& root, const RootPlan& earlier_plan, const RootPlan& plan) {
   if (plan.renamed != earlier_plan.renamed)
     return fail_transient("a directory in {} was renamed during the move", root.record.root);
-  if (plan.cleared != earlier_plan.cleared)
-    return fail_transient("input in {} was removed during the move", root.record.root);
   const std::vector<KnownNames>& before = earlier_plan.known_names;
   for (const auto& [directory, names] : plan.known_names) {
     const auto earlier = std::ranges::find(before, directory, &KnownNames::directory);

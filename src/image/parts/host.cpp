@@ -7,6 +7,7 @@
 #include "base/refusal.h"
 #include "image/arriving_rank.h"
 #include "image/leaving_rank.h"
+#include "image/local/read_only_input.h"
 #include "image/parts/list.h"
 #include "image/proc.h"
 #include "image/properties/compare.h"
@@ -69,6 +70,10 @@ class HostSource : public SourcePart {
     HostNeeds host{.ipc = find_usable_ipc()};
     host.inherited = FERRY_TRY(read_inherited_properties(keeper_pid));
     host.network_mounts = network_mounts(FERRY_TRY(read_mounts(keeper_pid)));
+    host.read_only = rank().process.read_only;
+    if (rank().local_files && !found.accepted.has(Loss::local_files))
+      local::add_local_input(host.named, rank().local_files->declared(),
+                             FERRY_TRY(read_mounts(getpid())));
     host.lineage = FERRY_TRY(lineage_of(found, rank().process.identity->pid));
     for (const InspectedProcess& each : found.processes)
       FERRY_TRY(look_at_running(each.member,
@@ -87,6 +92,8 @@ class HostDestination : public DestinationPart {
     if (!rank().host.cpu_warning.empty()) process.warnings.insert(rank().host.cpu_warning);
     process.cpus = rank().host.cpus;
     process.first_mounts = FERRY_TRY(read_mounts(getpid()));
+    process.read_only = needs.read_only;
+    local::add_local_input(process.read_only, needs.named, process.first_mounts);
     FERRY_TRY(with_context("at the destination", start_keeper(needs.lineage)));
     return check_host(needs, process);
   }
@@ -109,9 +116,10 @@ class HostDestination : public DestinationPart {
                        .system_changes = rank().host.system_changes,
                        .watches_fuse = rank().host.watches_fuse};
     bare.external_fds.push_back({0, std::move(theirs)});
-    process.kept =
-        FERRY_TRY(Kept::start({.identity = *process.identity}, bare,
-                              exec_settings_for(lineage.front().mmap_base, hard_stack_limit())));
+    keeper::Orders orders{.identity = *process.identity};
+    orders.covers = FERRY_TRY(process.plan_covers());
+    process.kept = FERRY_TRY(Kept::start(
+        std::move(orders), bare, exec_settings_for(lineage.front().mmap_base, hard_stack_limit())));
     adjust_kill_order(process.kept->pid(), first_to_be_killed);
     return rank().tracer.run(
         [&, &socket = ours] { return rank().tree.start(lineage, std::move(socket)); });

@@ -51,6 +51,8 @@ class LocalFiles {
   // parts/raw_listings.h.
   Result<> try_listings(Stream& stream, ByteView disks, const std::string& program) const;
 
+  const DeclaredDirectories& declared() const { return declared_; }
+
   // Whether the user has said that every node has its own.
   bool is_same_everywhere(const std::string& path) const;
 

@@ -1,3 +1,3 @@
-# MUST MOVE: as same-everywhere-own-mount, but the input lies in no root that travels.
-INPUT=$PWD/input
-. "$CASES/same-everywhere-own-mount.sh"
+# MUST MOVE: as same-everywhere-is-read-only, but the input lies in no root that travels.
+INPUT=../input MOUNTS='mkdir -p ../input; mount -t tmpfs input ../input'
+. "$CASES/same-everywhere-is-read-only.sh"

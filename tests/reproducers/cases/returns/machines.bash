@@ -3,6 +3,8 @@
 . "$CASES/site.bash"
 SHARED=()
 for top in /*/; do [[ -L ${top%/} || $top == /var/ || $top == /scratch/ ]] || SHARED+=(--same-everywhere "${top%/}"); done
+# Those directories are read-only for the ranks, except for /run.
+mount -t tmpfs -o mode=1777 run /run && ORDERS=/run/orders || skip "cannot mount /run"
 mkdir "$SCRATCH/new-root"
 become_machine() {
   local new=$SCRATCH/new-root top
@@ -28,6 +30,7 @@ become_machine() {
 make_machines() {
   local node
   make_site "$1"
+  chown $OWNER "$ORDERS"
   for node in ${HOSTS//,/ }; do
     inside $node env "SCRATCH=$SCRATCH" bash -ec "$(declare -f become_machine); become_machine" || skip "needs pivot_root"
   done

@@ -1,0 +1,33 @@
+#include "image/keeper/covers.h"
+
+#include <fcntl.h>
+#include <sys/mount.h>
+
+#include "base/fd.h"
+
+namespace ferry::image::keeper {
+namespace {
+
+// The rank cannot write what is missing, out of its reach or on a disk that has failed.
+Fd open_point(const std::string& path) {
+  return Fd(open(path.c_str(), O_PATH | O_CLOEXEC));
+}
+
+}  // namespace
+
+Result<> make_covers(const Covers& covers) {
+  for (const std::string& path : covers.new_points) {
+    if (mount(path.c_str(), path.c_str(), nullptr, MS_BIND | MS_REC, nullptr) == 0) continue;
+    const auto error = fail_errno("cannot mount {} on itself", path);
+    if (open_point(path)) return error;
+  }
+  for (const std::string& path : covers.read_only) {
+    const Fd point = open_point(path);
+    mount_attr read_only{.attr_set = MOUNT_ATTR_RDONLY};
+    if (point && mount_setattr(point.get(), "", AT_EMPTY_PATH, &read_only, sizeof read_only) != 0)
+      return fail_errno("cannot make {} read-only, as --same-everywhere asks", path);
+  }
+  return {};
+}
+
+}  // namespace ferry::image::keeper
