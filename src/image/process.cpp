@@ -69,12 +69,12 @@ int find_host_pid(int keeper_pid, int own_pid) {
 
 }  // namespace
 
-Result<keeper::Covers> Process::State::plan_covers() {
-  if (read_only.same_everywhere.empty()) return keeper::Covers();
+Result<keeper::ReadOnlyMounts> Process::State::plan_read_only() {
+  if (read_only.same_everywhere.empty()) return keeper::ReadOnlyMounts();
   const Mounts mounts = FERRY_TRY(local::describe_disks()).mounts;
-  keeper::Covers covers = local::plan_covers(read_only, mounts);
-  std::ranges::move(local::mounts_of(covers, mounts), std::back_inserter(first_mounts));
-  return covers;
+  keeper::ReadOnlyMounts planned = local::plan_read_only(read_only, mounts);
+  std::ranges::move(local::mounts_of(planned, mounts), std::back_inserter(first_mounts));
+  return planned;
 }
 
 Result<std::unique_ptr<Process>> Process::start(const Launch& launch,
@@ -94,7 +94,7 @@ Result<std::unique_ptr<Process>> Process::start(const Launch& launch,
     orders.identity = first_identity(launch);
     state->identity = *orders.identity;
     local::add_local_input(state->read_only, launch.read_only, state->first_mounts);
-    orders.covers = FERRY_TRY(state->plan_covers());
+    orders.read_only = FERRY_TRY(state->plan_read_only());
   } else {
     state->identity = fail("it was not started as movable");
   }

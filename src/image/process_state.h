@@ -59,7 +59,7 @@ struct Process::State {
   std::uint64_t keepers_signals_at_arrival = 0;  // see pending_signal_set()
 
   // Plans `read_only` for a keeper on this host, and adds the result to `first_mounts`.
-  Result<keeper::Covers> plan_covers();
+  Result<keeper::ReadOnlyMounts> plan_read_only();
 
   // A rank that moves outside a transfer makes its own.
   std::shared_ptr<HostSurvey> host_survey() const {

@@ -163,7 +163,7 @@ class Keeper {
     turn.write_end.reset();
     FERRY_TRY(read_to_end(turn.read_end.get()));  // so that the reports are in order
     FERRY_TRY(start_probe_target());
-    FERRY_TRY(set_up_namespaces(*orders_.identity, orders_.covers));
+    FERRY_TRY(set_up_namespaces(*orders_.identity, orders_.read_only));
     FERRY_TRY(publish_owner_service(owner_service_));
     FERRY_TRY(publish_host_name(*orders_.identity));
     pid_range_ = take_pid_range(*orders_.identity, FERRY_TRY(read_pid_max()));

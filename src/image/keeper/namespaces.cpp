@@ -121,12 +121,12 @@ Result<> make_namespaces(const Identity& identity) {
                            offset_line(CLOCK_BOOTTIME, identity.clocks.boottime));
 }
 
-Result<> set_up_namespaces(const Identity& identity, const Covers& covers) {
+Result<> set_up_namespaces(const Identity& identity, const ReadOnlyMounts& planned) {
   // As a slave mount, it still sees what the automounter mounts later.
   if (mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr) != 0) {
     return fail_errno("cannot make mounts private");
   }
-  FERRY_TRY(make_covers(covers));
+  FERRY_TRY(make_read_only(planned));
   const unsigned long flags = MS_NOSUID | MS_NODEV | MS_NOEXEC | access_time_flags();
   if (mount("proc", "/proc", "proc", flags, nullptr) != 0) return fail_errno("cannot mount /proc");
   FERRY_TRY(mount_in_new_tree(identity.scratch_path));

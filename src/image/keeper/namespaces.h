@@ -9,6 +9,6 @@ namespace ferry::image::keeper {
 Result<> make_namespaces(const Identity& identity);
 
 // Call this in that child.
-Result<> set_up_namespaces(const Identity& identity, const Covers& covers);
+Result<> set_up_namespaces(const Identity& identity, const ReadOnlyMounts& planned);
 
 }  // namespace ferry::image::keeper

@@ -10,8 +10,8 @@
 
 #include "base/result.h"
 #include "base/time.h"
-#include "image/keeper/covers.h"
 #include "image/keeper/pid_range.h"
+#include "image/keeper/read_only_mounts.h"
 
 namespace ferry::image::keeper {
 
@@ -56,7 +56,7 @@ struct Orders {
   std::uint64_t descriptor_limit = 0;    // for a program
   std::optional<std::uint32_t> umask;    // likewise
   std::vector<std::string> fuse_mounts;  // see mount_use.h
-  Covers covers;
+  ReadOnlyMounts read_only;
 };
 
 // ---- Later, from the host.

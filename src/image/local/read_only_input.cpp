@@ -45,9 +45,9 @@ void add_local_input(DeclaredDirectories& read_only, const DeclaredDirectories& 
   }
 }
 
-keeper::Covers plan_covers(const DeclaredDirectories& declared, const Mounts& mounts) {
-  keeper::Covers covers;
-  if (declared.same_everywhere.empty()) return covers;
+keeper::ReadOnlyMounts plan_read_only(const DeclaredDirectories& declared, const Mounts& mounts) {
+  keeper::ReadOnlyMounts planned;
+  if (declared.same_everywhere.empty()) return planned;
   const std::map<std::string, bool> paths = resolve_declared(declared, mounts);
   const auto can_close = [&](const std::string& path) {
     return is_on_local_disk(path, mounts) && mount_at(path, mounts)->is_writable &&
@@ -57,23 +57,23 @@ keeper::Covers plan_covers(const DeclaredDirectories& declared, const Mounts& mo
     if (!can_close(path) || mount_at(path, mounts)->point == path ||
         is_input == is_declared_input(directory_of(path), paths))
       continue;
-    covers.new_points.push_back(path);
-    if (is_input) covers.read_only.push_back(path);
+    planned.new_points.push_back(path);
+    if (is_input) planned.closed.push_back(path);
   }
   for (const Mount& mount : mounts) {
     if (can_close(mount.point) && is_declared_input(mount.point, paths))
-      covers.read_only.push_back(mount.point);
+      planned.closed.push_back(mount.point);
   }
-  return covers;
+  return planned;
 }
 
-Mounts mounts_of(const keeper::Covers& covers, const Mounts& mounts) {
+Mounts mounts_of(const keeper::ReadOnlyMounts& planned, const Mounts& mounts) {
   Mounts gained;
-  for (const auto* points : {&covers.new_points, &covers.read_only}) {
+  for (const auto* points : {&planned.new_points, &planned.closed}) {
     for (const std::string& point : *points) {
       const Place place = place_of(point, mounts);
       gained.push_back({point, std::string(type_at(point, mounts)), place.device, place.path,
-                        points == &covers.new_points});
+                        points == &planned.new_points});
     }
   }
   return gained;

@@ -4,7 +4,7 @@
 
 #include "base/declared_directories.h"
 #include "image/files/mounts.h"
-#include "image/keeper/covers.h"
+#include "image/keeper/read_only_mounts.h"
 
 namespace ferry::image::local {
 
@@ -14,9 +14,9 @@ void add_local_input(DeclaredDirectories& read_only, const DeclaredDirectories& 
                      const Mounts& mounts);
 
 // `mounts` are the host's that no other covers. The nearest declaration above a path counts.
-keeper::Covers plan_covers(const DeclaredDirectories& declared, const Mounts& mounts);
+keeper::ReadOnlyMounts plan_read_only(const DeclaredDirectories& declared, const Mounts& mounts);
 
 // What the rank's table of mounts gains by them.
-Mounts mounts_of(const keeper::Covers& covers, const Mounts& mounts);
+Mounts mounts_of(const keeper::ReadOnlyMounts& planned, const Mounts& mounts);
 
 }  // namespace ferry::image::local

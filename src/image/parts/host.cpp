@@ -117,7 +117,7 @@ class HostDestination : public DestinationPart {
                        .watches_fuse = rank().host.watches_fuse};
     bare.external_fds.push_back({0, std::move(theirs)});
     keeper::Orders orders{.identity = *process.identity};
-    orders.covers = FERRY_TRY(process.plan_covers());
+    orders.read_only = FERRY_TRY(process.plan_read_only());
     process.kept = FERRY_TRY(Kept::start(
         std::move(orders), bare, exec_settings_for(lineage.front().mmap_base, hard_stack_limit())));
     adjust_kill_order(process.kept->pid(), first_to_be_killed);

@@ -8,12 +8,12 @@
 
 namespace ferry::image::keeper {
 
-struct Covers {
+struct ReadOnlyMounts {
   std::vector<std::string> new_points;  // each is mounted on itself, before those below it
-  std::vector<std::string> read_only;   // mount points; the mounts below them stay as they are
+  std::vector<std::string> closed;      // mount points; the mounts below them stay as they are
 };
 
 // In the rank's mount namespace, once its mounts no longer propagate to the host's.
-Result<> make_covers(const Covers& covers);
+Result<> make_read_only(const ReadOnlyMounts& planned);
 
 }  // namespace ferry::image::keeper

@@ -1,4 +1,4 @@
-#include "image/keeper/covers.h"
+#include "image/keeper/read_only_mounts.h"
 
 #include <fcntl.h>
 #include <sys/mount.h>
@@ -15,13 +15,13 @@ Fd open_point(const std::string& path) {
 
 }  // namespace
 
-Result<> make_covers(const Covers& covers) {
-  for (const std::string& path : covers.new_points) {
+Result<> make_read_only(const ReadOnlyMounts& planned) {
+  for (const std::string& path : planned.new_points) {
     if (mount(path.c_str(), path.c_str(), nullptr, MS_BIND | MS_REC, nullptr) == 0) continue;
     const auto error = fail_errno("cannot mount {} on itself", path);
     if (open_point(path)) return error;
   }
-  for (const std::string& path : covers.read_only) {
+  for (const std::string& path : planned.closed) {
     const Fd point = open_point(path);
     mount_attr read_only{.attr_set = MOUNT_ATTR_RDONLY};
     if (point && mount_setattr(point.get(), "", AT_EMPTY_PATH, &read_only, sizeof read_only) != 0)
