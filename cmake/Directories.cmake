@@ -5,6 +5,28 @@ function(ferry_precompile target)
     <thread> <variant> <vector> <fmt/format.h> <tl/expected.hpp> ${ARGN})
 endfunction()
 
+# Compiles the target's sources in batches, since most of a source's time goes into what its neighbours
+# include too. A batch has only sources of one directory, whose private names must therefore differ.
+# Any further arguments are sources to compile alone: those with <linux/tcp.h>, which clashes with the
+# C library's header. See journal/unity-builds.md.
+function(ferry_compile_in_batches target)
+  set_property(SOURCE ${ARGN} PROPERTY SKIP_UNITY_BUILD_INCLUSION ON)
+  set(batch_size 12)
+  get_target_property(sources ${target} SOURCES)
+  list(FILTER sources INCLUDE REGEX "\\.cpp$")
+  foreach(source ${sources})
+    cmake_path(ABSOLUTE_PATH source)
+    cmake_path(RELATIVE_PATH source)
+    cmake_path(GET source PARENT_PATH directory)
+    string(MAKE_C_IDENTIFIER "${directory}" directory)
+    list(LENGTH seen_${directory} earlier)
+    list(APPEND seen_${directory} ${source})
+    math(EXPR batch "${earlier} / ${batch_size}")
+    set_property(SOURCE ${source} PROPERTY UNITY_GROUP ${directory}${batch})
+  endforeach()
+  set_target_properties(${target} PROPERTIES UNITY_BUILD ON UNITY_BUILD_MODE GROUP)
+endfunction()
+
 # A directory is a library: ferry_library(NAME [USES targets...] [EXCEPT regex] [PRECOMPILE headers...])
 # builds every .cpp at or below the current directory into ferry_NAME. Only the sanitized builds
 # precompile those headers: clang is slow at them, and elsewhere each edit would rebuild too much.

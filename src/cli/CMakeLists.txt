@@ -1,4 +1,5 @@
 ferry_library(cli USES ferry_agent EXCEPT "^main.cpp$" PRECOMPILE <cli/reach.h>)
+ferry_compile_in_batches(ferry_cli)
 
 # spdlog is compiled in from its headers, like fmt, so that nodes need neither installed.
 find_package(spdlog 1.10 REQUIRED)

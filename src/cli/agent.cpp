@@ -28,7 +28,7 @@
 namespace ferry::cli {
 namespace {
 
-struct Options {
+struct AgentArguments {
   std::string listen = fmt::format("0.0.0.0:{}", default_agent_port);
   std::string key_file;
   std::string name;
@@ -47,11 +47,11 @@ struct Options {
 };
 
 // srun gives every agent the same arguments.
-std::string node_name(const Options& options) {
+std::string node_name(const AgentArguments& options) {
   return options.name.empty() && options.one_job ? scheduler::own_node_name() : options.name;
 }
 
-Result<net::Key> read_key(const Options& options) {
+Result<net::Key> read_key(const AgentArguments& options) {
   net::Key secret;
   if (!options.munged_secret.empty())
     secret = FERRY_TRY(scheduler::unmunge(options.munged_secret, options.munge_socket));
@@ -64,7 +64,7 @@ Result<net::Key> read_key(const Options& options) {
   return net::Key::from_hex(as_text(digits));
 }
 
-Result<net::AgentKey> read_agent_key(const Options& options) {
+Result<net::AgentKey> read_agent_key(const AgentArguments& options) {
   net::AgentKey key{FERRY_TRY(read_key(options))};
   if (options.rejoin.empty()) return key;
   key.permit_digest = options.permit_digest;
@@ -79,7 +79,7 @@ Result<net::AgentKey> read_agent_key(const Options& options) {
 }
 
 // The job knows a node by its port, so two agents of one node never run on one host.
-Result<Fd> listen(const Options& options, const net::Address& address) {
+Result<Fd> listen(const AgentArguments& options, const net::Address& address) {
   Result<Fd> socket = net::listen_on(address);
   const auto is_taken = [&] { return !socket && socket.error().error_number == EADDRINUSE; };
   const Instant limit = Clock::now() + timeouts::port_of_killed_agent;
@@ -95,7 +95,7 @@ Result<Fd> listen(const Options& options, const net::Address& address) {
 }
 
 // Fails if the process that started this agent has gone, because no job will then come.
-Result<> tell_launcher(const Options& options, std::uint16_t port) {
+Result<> tell_launcher(const AgentArguments& options, std::uint16_t port) {
   const std::string line = fmt::format("{} {} {}\n", agent_announcement, node_name(options), port);
   FERRY_TRY(write_all(STDOUT_FILENO, as_bytes(line)));
   const Fd nothing = FERRY_TRY(open_file("/dev/null", O_RDWR));
@@ -104,13 +104,13 @@ Result<> tell_launcher(const Options& options, std::uint16_t port) {
   return {};
 }
 
-Result<> announce(const Options& options, const net::Address& address) {
+Result<> announce(const AgentArguments& options, const net::Address& address) {
   if (options.one_job) return tell_launcher(options, address.port);
   say("agent listening on {}", net::to_string(address));
   return {};
 }
 
-Result<int> serve(const Options& options) {
+Result<int> serve(const AgentArguments& options) {
   FERRY_TRY(agent::switch_to_release(options.release));
   if (!options.command.empty()) {
     const std::vector<std::string> words = FERRY_TRY(split_shell_words(options.command));
@@ -162,7 +162,7 @@ Result<int> serve(const Options& options) {
 }  // namespace
 
 Action declare_agent(Syntax& syntax) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<AgentArguments>();
   syntax.option("--listen", "HOST:PORT", options->listen, "Where to listen (default 0.0.0.0:7600)");
   syntax.option(
       "--key", "FILE", options->key_file,

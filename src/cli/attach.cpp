@@ -21,7 +21,7 @@
 namespace ferry::cli {
 namespace {
 
-struct Options : AttachOptions {
+struct AttachArguments : AttachOptions {
   std::string job;
 };
 
@@ -138,7 +138,7 @@ bool is_wholly_saved(JobId job) {
   return !owed.empty() && std::ranges::includes(ranks, owed);
 }
 
-Result<int> attach_by_name(const Options& options) {
+Result<int> attach_by_name(const AttachArguments& options) {
   const Result<Contact> contact = find_job(options.job);
   Result<int> outcome = contact.and_then([&](const Contact& job) { return attach(job, options); });
   if (!outcome && outcome.error().kind != ErrorKind::job_not_running) return outcome;
@@ -160,7 +160,7 @@ Result<int> attach(const Contact& contact, const AttachOptions& options) {
 }
 
 Action declare_attach(Syntax& syntax) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<AttachArguments>();
   syntax.job_option(options->job);
   // These two show whose line it is; no gain in speed. Off, as under mpirun, since they change the
   // output. Turn one on to debug. No journal entry.

@@ -19,7 +19,7 @@ std::vector<NodeId> find_sources(const protocol::tree::Overview& overview) {
   return nodes;
 }
 
-Result<int> run(const MoveArguments& options) {
+Result<int> run_cancel(const MoveArguments& options) {
   Summary summary(options.json);
   if (const Result<> usage = options.check_here(); !usage)
     return give_up(exit_bad_usage, usage.error());
@@ -50,7 +50,7 @@ Action declare_cancel(Syntax& syntax) {
                   "Only the moves that leave these nodes (default all)");
   options->declare_here(syntax);
   options->declare_basics(syntax);
-  return [options] { return run(*options); };
+  return [options] { return run_cancel(*options); };
 }
 
 }  // namespace ferry::cli

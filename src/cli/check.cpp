@@ -15,7 +15,7 @@ namespace {
 
 using image::Finding;
 
-struct Options {
+struct CheckArguments {
   std::string job;
   bool json = false;
 };
@@ -61,7 +61,7 @@ void print_table(bool ok, const std::vector<Finding>& findings) {
   fmt::print("This host {} run and move ranks.\n", ok ? "can" : "cannot yet");
 }
 
-int run(const Options& options) {
+int run(const CheckArguments& options) {
   std::vector<Finding> findings = image::check_host();
   findings.insert(findings.begin(), check_installation());
   findings.push_back(check_rdma());
@@ -74,7 +74,7 @@ int run(const Options& options) {
 }  // namespace
 
 Action declare_check(Syntax& syntax) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<CheckArguments>();
   syntax.option("--job", "NAME", options->job, "Ignored: the answer holds for every job");
   // A stable form for scripts; no gain in speed. Off, since people read the text. No journal entry.
   syntax.flag("--json", options->json, "Print the findings for scripts");

@@ -7,7 +7,7 @@
 namespace ferry::cli {
 namespace {
 
-struct Options {
+struct HistoryArguments {
   HistorySource source;
   bool json = false;
   bool json_lines = false;
@@ -55,7 +55,7 @@ std::string as_json_lines(const History& history) {
 }  // namespace
 
 Action declare_history(Syntax& syntax) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<HistoryArguments>();
   options->source.declare(syntax);
   // These two are stable forms for scripts; no gain in speed. Off, since people read the table.
   // Turn on the second to save a log for --event-log. journal/history.md is on the events.

@@ -103,7 +103,7 @@ Result<std::set<Rank>> parse_ranks(std::span<const std::string> words) {
   return ranks;
 }
 
-Result<int> run(const MoveArguments& options) {
+Result<int> run_move(const MoveArguments& options) {
   Summary summary(options.json);
   auto move_options = options.move_options("ferry move");
   const auto ranks = parse_ranks(options.operands);
@@ -131,7 +131,7 @@ Action declare_move(Syntax& syntax) {
   syntax.option("--to", "NODE", options->to, "Where to; required");
   options->declare_move_options(syntax);
   options->declare_basics(syntax);
-  return [options] { return run(*options); };
+  return [options] { return run_move(*options); };
 }
 
 }  // namespace ferry::cli

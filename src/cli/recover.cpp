@@ -23,7 +23,7 @@ namespace {
 using agent::home::Record;
 using namespace protocol::home;
 
-struct Options {
+struct RecoverArguments {
   std::string job;
   RunOptions launch{.parts = {PartOptions{}}};
   std::vector<std::string> gone;
@@ -36,7 +36,7 @@ struct Options {
 };
 
 // Its id is 0, which stands for all jobs.
-Result<Record> record_from_options(const Options& options) {
+Result<Record> record_from_options(const RecoverArguments& options) {
   if (!options.job.empty()) return fail("--host and --hostfile find all jobs; drop --job");
   const Nodes nodes = FERRY_TRY(find_nodes_of_job(options.launch, {}));
   Record record{.agents = FERRY_TRY(describe_agents(options.launch, nodes.launcher, 0))};
@@ -88,7 +88,7 @@ std::vector<JobId> running_jobs() {
   return jobs;
 }
 
-Result<Gather> plan_question(const Options& options, const Record& record) {
+Result<Gather> plan_question(const RecoverArguments& options, const Record& record) {
   Gather question{.drops_copies = options.drops_copies};
   if (record.job != 0) question.job = record.job;
   if (record.job == 0) question.running_jobs = running_jobs();
@@ -187,7 +187,7 @@ Result<bool> account_for_first_nodes(const RecordedJob& job, const CallSetting& 
 }
 
 // All nodes are asked, since they may not share this host's records. Returns whether all is well.
-Result<bool> recover(const Options& options, RecordedJob job) {
+Result<bool> recover(const RecoverArguments& options, RecordedJob job) {
   const Record& record = job.record;
   const Gather question = FERRY_TRY(plan_question(options, record));
   CallSetting setting = FERRY_TRY(plan_calls(job, options.launch, question));
@@ -216,7 +216,7 @@ Result<bool> recover(const Options& options, RecordedJob job) {
 
 // Their holders may be off. The agents that still serve a job tell for themselves. Returns whether
 // there are none.
-bool say_noted_conflicts(const Options& options, const std::vector<RecordedJob>& jobs) {
+bool say_noted_conflicts(const RecoverArguments& options, const std::vector<RecordedJob>& jobs) {
   std::vector<Outcome> noted = agent::home::read_conflict_notes();
   std::erase_if(noted, [&](const Outcome& outcome) {
     const auto job = std::ranges::find(jobs, outcome.job,
@@ -230,7 +230,7 @@ bool say_noted_conflicts(const Options& options, const std::vector<RecordedJob>&
   return noted.empty();
 }
 
-Result<int> run(const Options& options) {
+Result<int> run(const RecoverArguments& options) {
   bool all_well = true;
   std::vector<RecordedJob> jobs;
   if (options.names_nodes()) {
@@ -262,7 +262,7 @@ Result<int> run(const Options& options) {
 }  // namespace
 
 Action declare_recover(Syntax& syntax) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<RecoverArguments>();
   RunOptions& launch = options->launch;
   syntax.option("--job", "NAME", options->job, "Only this job (default all that have ended)");
   syntax.option(

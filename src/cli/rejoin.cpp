@@ -17,12 +17,12 @@
 namespace ferry::cli {
 namespace {
 
-struct Options : MoveArguments {
+struct RejoinArguments : MoveArguments {
   bool foreground = false;
   std::string replaced;
 };
 
-Result<NodeId> find_own_node(const Contact& contact, const Options& options) {
+Result<NodeId> find_own_node(const Contact& contact, const RejoinArguments& options) {
   if (!options.operands.empty()) {
     const std::vector<NodeId> nodes = FERRY_TRY(find_nodes(contact, options.operands));
     if (nodes.size() == 1) return nodes.front();
@@ -39,7 +39,7 @@ Result<NodeId> find_own_node(const Contact& contact, const Options& options) {
       contact.name, host);
 }
 
-Result<Host> describe_this_host(const Options& options) {
+Result<Host> describe_this_host(const RejoinArguments& options) {
   if (options.operands.size() > 1)
     return fail("give this host one name, not {}", options.operands.size());
   std::string name =
@@ -47,14 +47,14 @@ Result<Host> describe_this_host(const Options& options) {
   return parse_one_host(name.empty() ? own_host_name() : name, Ports::none);
 }
 
-Result<NodeId> find_place(const Contact& contact, const Options& options) {
+Result<NodeId> find_place(const Contact& contact, const RejoinArguments& options) {
   const Host host = FERRY_TRY(describe_this_host(options));
   if (const auto taken = find_earlier_success(contact, options.replaced, host)) return *taken;
   return find_one_node(contact, options.replaced);
 }
 
 Result<pid_t> start_agent(const protocol::JobSpec& spec, const Contact& contact, NodeId node,
-                          const Options& options, Introduce introduce = {}) {
+                          const RejoinArguments& options, Introduce introduce = {}) {
   if (spec.native) return fail("the job was started with --native, so its ranks cannot move");
   const bool as_child = options.foreground || scheduler::in_allocation();
   AgentCommand command{as_child ? AgentCommand::Kind::agent : AgentCommand::Kind::messenger,
@@ -67,7 +67,8 @@ Result<pid_t> start_agent(const protocol::JobSpec& spec, const Contact& contact,
   });
 }
 
-Result<pid_t> take_place(Contact& contact, NodeId node, const Host& host, const Options& options) {
+Result<pid_t> take_place(Contact& contact, NodeId node, const Host& host,
+                         const RejoinArguments& options) {
   const protocol::JobSpec spec = FERRY_TRY(plan_replacement(contact, node, host));
   return start_agent(spec, contact, node, options,
                      std::bind_front(enter_machine, std::ref(contact), node, spec.nodes[node]));
@@ -89,7 +90,7 @@ Result<int> wait_for_agent(pid_t pid) {
   return status == 0 ? 0 : exit_failure;
 }
 
-Result<int> run(const Options& options) {
+Result<int> run(const RejoinArguments& options) {
   Summary summary(options.json);
   auto contact = find_job(options.job);
   if (!contact) return summary.print_failure(contact.error());
@@ -125,7 +126,7 @@ Result<int> run(const Options& options) {
 }  // namespace
 
 Action declare_rejoin(Syntax& syntax) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<RejoinArguments>();
   syntax.operands("NODE", options->operands, Syntax::Need::optional,
                   "The job's name for this host (default Slurm's, or the host's own)");
   // Lets a supervisor watch the agent; no gain in speed. Off, since the command would not return.

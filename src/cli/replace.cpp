@@ -93,7 +93,7 @@ Result<> bring_in(Contact& contact, const JobSpec& current, NodeId node, const H
   return {};
 }
 
-Result<int> run(const MoveArguments& options) {
+Result<int> run_replace(const MoveArguments& options) {
   if (options.operands.size() != 2)
     return give_up(exit_bad_usage,
                    {"name the node that has left, and the machine that takes its place"});
@@ -131,7 +131,7 @@ Action declare_replace(Syntax& syntax) {
       "NODE", options->operands, Syntax::Need::required,
       "OLD NEW: a drained node or a lost spare, and the machine, as [USER@]HOST[:SLOTS]");
   options->declare_basics(syntax);
-  return [options] { return run(*options); };
+  return [options] { return run_replace(*options); };
 }
 
 }  // namespace ferry::cli

@@ -21,7 +21,7 @@ namespace {
 namespace roll = protocol::roll;
 using Words = std::vector<std::string>;
 
-struct Options : MoveArguments {
+struct RollArguments : MoveArguments {
   std::string command;
   std::string name;
   std::optional<std::uint32_t> at_once;
@@ -34,7 +34,7 @@ struct Options : MoveArguments {
   std::string turn;
 };
 
-Result<> check_usage(const Options& options) {
+Result<> check_usage(const RollArguments& options) {
   if (options.command.empty()) return fail("give the command for each node with --exec");
   if (options.at_once == 0U) return fail("--at-once takes 1 or more, not 0");
   if (options.must_reboot && (options.grace_seconds || options.stay_on))
@@ -45,7 +45,7 @@ Result<> check_usage(const Options& options) {
   return {};
 }
 
-Words drain_options(const Options& options) {
+Words drain_options(const RollArguments& options) {
   Words words = {"--reason=ferry roll", "--method=" + options.method};
   if (options.bandwidth) words.push_back("--bandwidth=" + *options.bandwidth);
   if (options.oversubscribe) words.emplace_back("--oversubscribe");
@@ -75,7 +75,7 @@ Result<std::vector<NodeId>> order_all_nodes(JobLink& job) {
   return roll::order_all_nodes(FERRY_TRY(job.await_view()).nodes, last);
 }
 
-Result<roll::Settings> plan(const Options& options, const Contact& contact,
+Result<roll::Settings> plan(const RollArguments& options, const Contact& contact,
                             protocol::Launcher launcher, std::vector<NodeId> all_nodes) {
   roll::Settings settings{
       .roll = image::digest_of(as_bytes(options.name.empty() ? options.command : options.name)),
@@ -110,7 +110,7 @@ struct Outcome {
   bool has_done_any = false;  // in this run
 };
 
-int print(const Outcome& outcome, const Options& options, Instant began) {
+int print(const Outcome& outcome, const RollArguments& options, Instant began) {
   std::string text;
   if (options.json) {
     text = to_line({{"ok", outcome.failures.empty()},
@@ -149,7 +149,7 @@ void leave_out_needed_nodes(const Contact& contact, std::vector<NodeId>& nodes, 
   }
 }
 
-Outcome roll_nodes(JobLink& job, roll::Settings settings, const Options& options) {
+Outcome roll_nodes(JobLink& job, roll::Settings settings, const RollArguments& options) {
   Outcome outcome;
   if (!options.stay_on) leave_out_needed_nodes(job.contact(), settings.nodes, outcome);
   explain_interrupts_by("drains and commands that have begun go on; repeat this command to resume");
@@ -181,7 +181,7 @@ Result<> check_none_is_closed(JobLink& job, const roll::Settings& settings) {
       compress_hostlist(names));
 }
 
-Result<int> run_turn(JobLink& job, const Options& options) {
+Result<int> run_turn(JobLink& job, const RollArguments& options) {
   const auto term = parse_number<protocol::ledger::Term>(options.turn, 16);
   if (!term || options.operands.size() != 1)
     return give_up(exit_bad_usage, {"--turn is for `ferry roll` itself; drop it"});
@@ -190,7 +190,7 @@ Result<int> run_turn(JobLink& job, const Options& options) {
   return 0;
 }
 
-Result<int> run(const Options& options, Instant began) {
+Result<int> run(const RollArguments& options, Instant began) {
   JobLink job(FERRY_TRY(find_job(options.job)));
   if (!options.turn.empty()) return run_turn(job, options);
   const protocol::JobSpec spec = FERRY_TRY(fetch_spec(job.contact()));
@@ -204,7 +204,7 @@ Result<int> run(const Options& options, Instant began) {
   return print(roll_nodes(job, *settings, options), options, began);
 }
 
-void declare_waits(Syntax& syntax, Options& options) {
+void declare_waits(Syntax& syntax, RollArguments& options) {
   // Keeps a node drained through a reboot that begins late; no gain in speed. Off, since a command
   // that reboots nothing would stop the roll. Turn it on if every node reboots. See
   // journal/roll.md.
@@ -215,7 +215,7 @@ void declare_waits(Syntax& syntax, Options& options) {
                 "Stop if a node is not back this long after its command (default 1800)");
 }
 
-void declare_drains(Syntax& syntax, Options& options) {
+void declare_drains(Syntax& syntax, RollArguments& options) {
   syntax.option("--bandwidth", "RATE", options.bandwidth, "As for 'ferry drain'");
   syntax.option("--method", "NAME", options.method, "As for 'ferry drain'");
   // These two are off for the reasons that moves/options.cpp gives.
@@ -230,7 +230,7 @@ void declare_drains(Syntax& syntax, Options& options) {
 }  // namespace
 
 Action declare_roll(Syntax& syntax) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<RollArguments>();
   syntax.operands("NODE", options->operands, Syntax::Need::optional,
                   "The nodes, in the order of their turns (default all, the empty ones first)");
   syntax.option("--exec", "COMMAND", options->command,

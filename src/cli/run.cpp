@@ -38,7 +38,7 @@ namespace {
 
 constexpr off_t detached_input_bytes_max = mebibyte;
 
-struct Options : LaunchLine {
+struct RunArguments : LaunchLine {
   bool detach = false;
   std::string input = "0";
   std::string link = "auto";
@@ -96,7 +96,7 @@ void declare_ranks(Syntax& syntax, RunOptions& job) {
   syntax.flag("--native", job.native, "Use MPI's own transports, with no migration");
 }
 
-void declare_auto_drain_config(Syntax& syntax, Options& options) {
+void declare_auto_drain_config(Syntax& syntax, RunArguments& options) {
   // With a busy loop on one of 16 nodes, steps were back within 5% after 20 to 21 s. Off, since a
   // drain uses up a spare and stalls the job, and early rules drained nodes for no gain. Turn it on
   // for a long job with spares on shared nodes. See journal/slow-nodes.md.
@@ -130,7 +130,7 @@ void declare_auto_drain_config(Syntax& syntax, Options& options) {
                 "Where each agent that this starts writes NODE.log (default $FERRY_HOME/logs)");
 }
 
-Result<protocol::AutoDrainConfig> plan_auto_drain_config(const Options& options) {
+Result<protocol::AutoDrainConfig> plan_auto_drain_config(const RunArguments& options) {
   protocol::AutoDrainConfig auto_drain_config = options.auto_drain_config;
   if (options.job.native &&
       (auto_drain_config.auto_drain || !auto_drain_config.health_command.empty())) {
@@ -148,7 +148,7 @@ Result<protocol::AutoDrainConfig> plan_auto_drain_config(const Options& options)
   return auto_drain_config;
 }
 
-void declare_rejoin_config(Syntax& syntax, Options& options) {
+void declare_rejoin_config(Syntax& syntax, RunArguments& options) {
   // Lets the node's owner have it before the job ends; that gain was not measured. Off, since the
   // allocation shrinks for good, and later steps need `ferry slurm-env`. Turn it on where owners
   // reclaim nodes. See journal/returning-nodes.md.
@@ -169,7 +169,7 @@ void declare_rejoin_config(Syntax& syntax, Options& options) {
               "Leave ranks on a crowded node, even when another has room again");
 }
 
-Result<protocol::RejoinConfig> plan_rejoin_config(const Options& options, Launcher launcher) {
+Result<protocol::RejoinConfig> plan_rejoin_config(const RunArguments& options, Launcher launcher) {
   if (options.hand_back && launcher != Launcher::slurm) {
     return fail("--hand-back needs a job under sbatch or salloc; drop it");
   }
@@ -192,7 +192,7 @@ Result<protocol::RejoinConfig> plan_rejoin_config(const Options& options, Launch
   return config;
 }
 
-Result<std::vector<std::string>> plan_interfaces(const Options& options) {
+Result<std::vector<std::string>> plan_interfaces(const RunArguments& options) {
   if (options.job.native && !options.interfaces.empty())
     return fail("with --native, MPI chooses its own networks; drop it, or --interface");
   std::vector<std::string> patterns;
@@ -215,7 +215,7 @@ Result<std::optional<std::string>> input_of_detached_job() {
   return read_to_end(STDIN_FILENO);
 }
 
-Result<> plan_streams(const Options& options, protocol::JobSpec& spec) {
+Result<> plan_streams(const RunArguments& options, protocol::JobSpec& spec) {
   if (options.keep_seconds) {
     spec.unattended_timeout = FERRY_TRY(checked_seconds("--keep-output", *options.keep_seconds));
   }
@@ -230,7 +230,7 @@ Result<> plan_streams(const Options& options, protocol::JobSpec& spec) {
   return {};
 }
 
-Result<Plan> plan_job(const Options& options) {
+Result<Plan> plan_job(const RunArguments& options) {
   const std::string& name = options.job.job_name;
   if (!name.empty() && job_answers(name)) {
     return fail("a job named {} is running; give this one another name", name);
@@ -256,7 +256,7 @@ Result<Plan> plan_job(const Options& options) {
   return plan;
 }
 
-int follow(net::Loop& loop, const Options& options, Launch& launch, Foreground& foreground) {
+int follow(net::Loop& loop, const RunArguments& options, Launch& launch, Foreground& foreground) {
   Console& console = foreground.console();
   launch.agents().on_death([&](NodeId node) { console.agent_died(node); });
   net::Timer time_limit(loop);
@@ -275,7 +275,7 @@ int follow(net::Loop& loop, const Options& options, Launch& launch, Foreground& 
 }
 
 // `then` is left with what this process has to do once it is no launcher any more.
-int launch_and_follow(const Options& options, Plan plan, EventLog log, net::Task& then) {
+int launch_and_follow(const RunArguments& options, Plan plan, EventLog log, net::Task& then) {
   net::Loop loop;
   Launch launch(loop, std::move(plan));
   std::optional<Foreground> foreground;
@@ -312,7 +312,7 @@ int launch_and_follow(const Options& options, Plan plan, EventLog log, net::Task
   return exit_status;
 }
 
-int run(Options& options) {
+int run(RunArguments& options) {
   const Result<LogOptions> log_options = read_log_options(options.job.log_directory);
   if (!log_options) return give_up(exit_bad_usage, log_options.error());
   options.job.log_directory = log_options->directory;
@@ -348,7 +348,7 @@ int run(Options& options) {
 }
 
 Action declare_launch(Syntax& syntax, void (*declare_dialect)(Syntax&, LaunchLine&)) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<RunArguments>();
   declare_dialect(syntax, *options);
   declare_ranks(syntax, options->job);
   declare_nodes(syntax, options->job);

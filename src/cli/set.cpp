@@ -14,7 +14,7 @@ namespace {
 
 namespace tree = protocol::tree;
 
-struct Options {
+struct SetArguments {
   std::string job;
   bool json = false;
   std::vector<std::string> operands;
@@ -84,7 +84,7 @@ Result<> set_node_timeout(const Contact& contact, Duration length) {
   return {};
 }
 
-Result<int> run(const Options& options) {
+Result<int> run(const SetArguments& options) {
   const Result<Duration> length = parse_setting(options.operands);
   if (!length) return give_up(exit_bad_usage, length.error());
   Summary summary(options.json);
@@ -99,7 +99,7 @@ Result<int> run(const Options& options) {
 }  // namespace
 
 Action declare_set(Syntax& syntax) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<SetArguments>();
   syntax.operands("SETTING", options->operands, Syntax::Need::required,
                   "node-timeout SECONDS: how long a node with ranks may be silent");
   syntax.job_option(options->job);

@@ -16,7 +16,7 @@ namespace {
 
 constexpr std::string_view clear_screen = "\033[H\033[J";
 
-struct Options {
+struct StatusArguments {
   std::string job;
   bool json = false;
   bool watch = false;
@@ -24,12 +24,13 @@ struct Options {
 };
 
 std::string format_status(const Contact& contact, const protocol::tree::Overview& overview,
-                          const Options& options) {
+                          const StatusArguments& options) {
   return (options.json ? status_json : status_table)(contact, overview);
 }
 
 // A job that is out of reach may come back, so only one that is over ends the watch.
-Result<int> watch(Contact& contact, const Options& options, protocol::tree::Overview overview) {
+Result<int> watch(Contact& contact, const StatusArguments& options,
+                  protocol::tree::Overview overview) {
   const bool redraws = !options.json && isatty(STDOUT_FILENO) == 1;
   for (std::string shown;;) {
     const std::string text = format_status(contact, overview, options);
@@ -46,7 +47,7 @@ Result<int> watch(Contact& contact, const Options& options, protocol::tree::Over
   }
 }
 
-Result<int> show_status(const Options& options) {
+Result<int> show_status(const StatusArguments& options) {
   if (options.here && (options.watch || !options.job.empty()))
     return give_up(exit_bad_usage, {"--here takes no --job or --watch"});
   if (options.here) return show_host_status(options.json);
@@ -60,7 +61,7 @@ Result<int> show_status(const Options& options) {
 }  // namespace
 
 Action declare_status(Syntax& syntax) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<StatusArguments>();
   syntax.job_option(options->job);
   // These two change only what is shown; no gain in speed. Off, since most callers want one short
   // summary. Turn on the first in a script, and the second to follow a drain. No journal entry.

@@ -67,7 +67,7 @@ std::map<NodeId, move::Order> orders_to_open(const protocol::ledger::Ledger& led
   return orders;
 }
 
-Result<int> run(const MoveArguments& options) {
+Result<int> run_undrain(const MoveArguments& options) {
   Summary summary(options.json);
   if (const Result<> usage = options.check_here(); !usage)
     return give_up(exit_bad_usage, usage.error());
@@ -111,7 +111,7 @@ Action declare_undrain(Syntax& syntax) {
   options->declare_here(syntax);
   options->declare_holder(syntax);
   options->declare_basics(syntax);
-  return [options] { return run(*options); };
+  return [options] { return run_undrain(*options); };
 }
 
 }  // namespace ferry::cli

@@ -58,12 +58,12 @@ void follow_replacements(std::uint64_t count, Contact& contact, protocol::JobSpe
   agent::home::update_launch_note(spec.id, spec.nodes);
 }
 
-struct Options {
+struct WatchArguments {
   std::string job;
   bool stands_by = false;
 };
 
-Result<int> watch(const Options& options) {
+Result<int> watch(const WatchArguments& options) {
   ignore_signals_meant_for_job();
   Result<Contact> contact = await_job(options.job);
   Result<protocol::JobSpec> spec = contact.and_then(await_spec);
@@ -112,7 +112,7 @@ Result<int> watch(const Options& options) {
 }  // namespace
 
 Action declare_watch(Syntax& syntax) {
-  const auto options = std::make_shared<Options>();
+  const auto options = std::make_shared<WatchArguments>();
   syntax.job_option(options->job);
   // Keeps a job under Slurm to one watch; no gain in speed. Off, since the launcher's watch is the
   // one to keep. `ferry attach` turns it on. See journal/roll.md.

@@ -2,6 +2,7 @@ find_library(ZSTD zstd REQUIRED)
 find_library(XXHASH xxhash REQUIRED)
 find_library(SECCOMP seccomp REQUIRED)
 ferry_library(image USES ferry_base ${ZSTD} ${XXHASH} ${SECCOMP} EXCEPT "^(keeper|guest|loader_hook|unwrapped|cpuid|scanner)/")
+ferry_compile_in_batches(ferry_image descriptors/socket_state.cpp memory/compression_choice.cpp)
 
 # The scanner is bare machine code, which replay/scan.cpp includes and writes into a process.
 set(scanner_script ${CMAKE_CURRENT_SOURCE_DIR}/scanner/scanner.ld)

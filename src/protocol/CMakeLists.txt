@@ -1,1 +1,2 @@
 ferry_library(protocol USES ferry_base)
+ferry_compile_in_batches(ferry_protocol)

@@ -1,1 +1,2 @@
 ferry_library(scheduler USES ferry_net ferry_image)
+ferry_compile_in_batches(ferry_scheduler)

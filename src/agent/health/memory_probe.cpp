@@ -16,8 +16,8 @@ struct alignas(64) CacheLine {
 
 constexpr std::size_t probe_lines = 1024;
 constexpr std::size_t load_lines = 16 * probe_lines;
-constexpr std::size_t tries = 5;
-constexpr std::uint32_t threads_max = 256;
+constexpr std::size_t memory_tries = 5;
+constexpr std::uint32_t load_threads_max = 256;
 
 Duration time_reading(const std::vector<CacheLine>& lines) {
   for (const CacheLine& line : lines) _mm_clflush(&line);
@@ -43,14 +43,14 @@ void load_memory(const std::stop_token& stop) {
 // Takes the median, because a try may be interrupted, or may fall into a neighbour's short pause.
 double probe_memory() {
   const std::vector<CacheLine> lines(probe_lines);
-  std::array<Duration, tries> times;
+  std::array<Duration, memory_tries> times;
   for (Duration& time : times) time = time_reading(lines);
   std::ranges::sort(times);
-  return probe_lines * sizeof(CacheLine) / to_seconds(std::max(times[tries / 2], 1ns));
+  return probe_lines * sizeof(CacheLine) / to_seconds(std::max(times[memory_tries / 2], 1ns));
 }
 
 double probe_loaded_memory(std::uint32_t threads, Duration length) {
-  std::vector<std::jthread> load(std::min(threads, threads_max));
+  std::vector<std::jthread> load(std::min(threads, load_threads_max));
   for (std::jthread& thread : load) thread = std::jthread(load_memory);
   const Instant end = Clock::now() + length;
   double sum = probe_memory();

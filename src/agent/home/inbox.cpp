@@ -14,15 +14,15 @@ namespace {
 using namespace protocol::home;
 using image::home::Clash;
 using image::home::Plan;
-using Kind = image::home::Step::Kind;
+using StepKind = image::home::Step::Kind;
 
 void add_steps(const std::string& root, const Plan& plan, Summary& summary) {
   std::set<std::string> made;
   for (const image::home::Step& step : plan.steps) {
-    summary.removed += step.kind == Kind::remove ? 1 : 0;
-    summary.written += step.kind == Kind::put || step.kind == Kind::rewrite ? 1 : 0;
-    if (step.kind == Kind::make_directory) made.insert(step.path);
-    const bool is_new = step.kind == Kind::put || step.kind == Kind::make_directory;
+    summary.removed += step.kind == StepKind::remove ? 1 : 0;
+    summary.written += step.kind == StepKind::put || step.kind == StepKind::rewrite ? 1 : 0;
+    if (step.kind == StepKind::make_directory) made.insert(step.path);
+    const bool is_new = step.kind == StepKind::put || step.kind == StepKind::make_directory;
     if (!is_new || made.contains(image::local::directory_of(step.path))) continue;
     if (++summary.path_count <= named_files_max) summary.paths.push_back(root + "/" + step.path);
   }

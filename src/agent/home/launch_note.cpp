@@ -23,11 +23,11 @@ constexpr char first_node = 'f';
 constexpr char spare = 's';
 constexpr char struck = '-';
 
-constexpr const char* extension = ".nodes";
+constexpr const char* launch_extension = ".nodes";
 
 std::string path_of(JobId job) {
   return fmt::format("{}/launch-{}.{}{}", records_directory(), format_job_id(job), command_writer,
-                     extension);
+                     launch_extension);
 }
 
 bool is_all_struck(std::string_view text) {
@@ -90,7 +90,7 @@ Result<> write_launch_note(const protocol::JobSpec& spec) {
   std::string marks(spec.node_count(), spare);
   for (const NodeId node : spec.first_nodes) marks[node] = first_node;
   FERRY_TRY(write_note({marks, record_of(spec)}));
-  remove_expired_logs(command_writer, extension);
+  remove_expired_logs(command_writer, launch_extension);
   return {};
 }
 
@@ -123,7 +123,8 @@ Result<bool> add_to_launch_note(const Record& record, NodeId holder) {
 // The clients of a file server may each have missed another's byte, and so have left the note.
 std::vector<LaunchNote> read_launch_notes() {
   std::vector<LaunchNote> notes;
-  for (const std::string& path : list_files({}, extension).value_or(std::vector<std::string>())) {
+  for (const std::string& path :
+       list_files({}, launch_extension).value_or(std::vector<std::string>())) {
     std::optional<Marked> found = read_note(path);
     if (!found) continue;
     if (is_all_struck(found->marks)) {

@@ -202,7 +202,7 @@ void Service::note_first_nodes_at_risk(JobId id, std::set<std::string> nodes) {
 }
 
 void Service::adopt(std::shared_ptr<net::Connection> connection,
-                    const net::Credentials& credentials, const Hello& hello) {
+                    const net::Credentials& credentials, const protocol::home::Hello& hello) {
   if (const auto job = jobs_.find(credentials.job); job != jobs_.end()) {
     const std::string& self = job->second.nodes[job->second.self].name;
     if (hello.node != self)

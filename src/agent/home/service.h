@@ -41,7 +41,7 @@ class Service {
 
   // The caller has been checked, and has sent `hello`.
   void adopt(std::shared_ptr<net::Connection> connection, const net::Credentials& credentials,
-             const Hello& hello);
+             const protocol::home::Hello& hello);
 
   // Leaves a stream that is not for this service.
   void offer_stream(std::uint64_t ticket, std::unique_ptr<Stream>& stream);

@@ -15,7 +15,7 @@ using protocol::history::Note;
 constexpr const char* exited_rank_advice = "nothing is left to move";
 
 // The machine that had the node's place at that time.
-std::string node_name(Nodes nodes, NodeId node, Duration unix_time) {
+std::string node_name(NodeSpecs nodes, NodeId node, Duration unix_time) {
   if (node >= nodes.size()) return "unknown";
   for (const auto& [name, until] : nodes[node].former) {
     if (unix_time < until) return name;
@@ -24,7 +24,7 @@ std::string node_name(Nodes nodes, NodeId node, Duration unix_time) {
 }
 
 // This needs no clock, and so is right for a new machine's first event too.
-std::string name_of_origin(Nodes nodes, const protocol::history::Event& event) {
+std::string name_of_origin(NodeSpecs nodes, const protocol::history::Event& event) {
   const Generation generation = generation_of(event.origin);
   const bool is_replaced = event.node < nodes.size() && generation < nodes[event.node].generation();
   return is_replaced ? nodes[event.node].former[generation].name
@@ -104,7 +104,7 @@ Json make_entry(std::string_view job, Duration unix_time, std::string_view event
   return {{"time", to_seconds(unix_time)}, {"job", job}, {"event", event}};
 }
 
-Json make_entry(std::string_view job, Nodes nodes, const protocol::history::Event& event) {
+Json make_entry(std::string_view job, NodeSpecs nodes, const protocol::history::Event& event) {
   const auto* note = std::get_if<Note>(&event.content);
   Json entry = make_entry(job, event.unix_time, note != nullptr ? name_of(note->kind) : "move");
   entry["id"] = fmt::format("{:016x}-{}", event.origin, event.serial);
@@ -115,7 +115,7 @@ Json make_entry(std::string_view job, Nodes nodes, const protocol::history::Even
   return entry;
 }
 
-Json move_as_json(Nodes nodes, const move::Outcome& outcome, Duration unix_time) {
+Json move_as_json(NodeSpecs nodes, const move::Outcome& outcome, Duration unix_time) {
   const std::string from = node_name(nodes, outcome.source, unix_time);
   const std::string to =
       outcome.destination == outcome.source ? "" : node_name(nodes, outcome.destination, unix_time);

@@ -9,11 +9,11 @@
 
 namespace ferry::cli {
 
-using Nodes = std::span<const protocol::NodeSpec>;
+using NodeSpecs = std::span<const protocol::NodeSpec>;
 
 Json make_entry(std::string_view job, Duration unix_time, std::string_view event);
-Json make_entry(std::string_view job, Nodes nodes, const protocol::history::Event& event);
-Json move_as_json(Nodes nodes, const protocol::move::Outcome& outcome,
+Json make_entry(std::string_view job, NodeSpecs nodes, const protocol::history::Event& event);
+Json move_as_json(NodeSpecs nodes, const protocol::move::Outcome& outcome,
                   Duration unix_time = Duration::max());
 
 // These throw a Json::exception if a field is missing.

@@ -4,25 +4,22 @@
 
 #include "base/timeouts/network.h"
 #include "cli/launch/ssh_alias.h"
+#include "net/loopback.h"
 
 namespace ferry::cli {
 namespace {
 
 constexpr std::size_t lookups_max = 64;  // each may start an ssh
 
-bool is_loopback_ip(std::string_view ip) {
-  return ip.starts_with("127.") || ip == "::1";
-}
-
 // Debian gives a host's own name a loopback address, which would lead each other node to itself.
 void replace_loopback(std::vector<protocol::NodeSpec>& nodes) {
   const auto remote = std::ranges::find_if(nodes, [](const protocol::NodeSpec& node) {
-    return !node.address.ip_at_launch.empty() && !is_loopback_ip(node.address.ip_at_launch);
+    return !node.address.ip_at_launch.empty() && !net::is_loopback_ip(node.address.ip_at_launch);
   });
   if (remote == nodes.end()) return;
   const std::string own_ip = net::own_ip_towards(remote->address.ip_at_launch);
   for (protocol::NodeSpec& node : nodes) {
-    if (is_loopback_ip(node.address.ip_at_launch)) node.address.ip_at_launch = own_ip;
+    if (net::is_loopback_ip(node.address.ip_at_launch)) node.address.ip_at_launch = own_ip;
   }
 }
 

@@ -7,7 +7,7 @@ namespace ferry::cli {
 namespace {
 
 constexpr Duration period = timeouts::offer_wait / 4;
-constexpr std::size_t at_once_max = 64;
+constexpr std::size_t reminders_at_once_max = 64;
 
 }  // namespace
 
@@ -25,7 +25,7 @@ Reminders::Reminders(net::Loop& loop, const std::vector<protocol::NodeSpec>& nod
 }
 
 void Reminders::remind_more() {
-  for (; next_node_ < nodes_.size() && calls_.size() < at_once_max; ++next_node_) {
+  for (; next_node_ < nodes_.size() && calls_.size() < reminders_at_once_max; ++next_node_) {
     const protocol::Address& address = nodes_[next_node_].address;
     if (address.port == 0 || calls_.contains(next_node_)) continue;
     calls_[next_node_] = agent::request(loop_, address, credentials_, protocol::Stay{}, period,

@@ -116,7 +116,7 @@ Result<DirectoryPtr> open_held_directory(const HeldDirectory& held, const FileLi
   return here;
 }
 
-Result<Finding> decide(const File& file, const FileList& list, DirectoryTree& tree) {
+Result<FileFinding> decide(const File& file, const FileList& list, DirectoryTree& tree) {
   if (is_unlinked(file.path)) return with_another_name(file.path);
   const std::string name = last_name_of(file.path);
   const Result<DirectoryPtr> directory = tree.open(parent_of(file.path));
@@ -132,9 +132,9 @@ Result<Finding> decide(const File& file, const FileList& list, DirectoryTree& tr
     FERRY_TRY((*directory)->trusted);
     FERRY_TRY(tree.check_owner(file.path, named));
   }
-  if (is_same) return Finding{FileDecision::same_file, std::move(here)};
+  if (is_same) return FileFinding{FileDecision::same_file, std::move(here)};
   const FileDecision decision = FERRY_TRY(decide_on_other_file(file, here));
-  return Finding{decision, std::move(here)};
+  return FileFinding{decision, std::move(here)};
 }
 
 }  // namespace ferry::image

@@ -40,7 +40,7 @@ enum class FileDecision : std::uint8_t {
   nameless,         // it travels by itself
 };
 
-struct Finding {
+struct FileFinding {
   FileDecision decision = FileDecision::same_file;
   DirectoryEntry entry;  // what is here under the name
 };
@@ -48,7 +48,7 @@ struct Finding {
 tl::unexpected<Error> different_file(const File& file);
 
 // For a named file that is not carried. An error if this host lacks it, or has a different one.
-Result<Finding> decide(const File& file, const FileList& list, DirectoryTree& tree);
+Result<FileFinding> decide(const File& file, const FileList& list, DirectoryTree& tree);
 
 bool is_same_file(const File& file, const std::string& source_boot_id, int descriptor,
                   const struct stat& here);

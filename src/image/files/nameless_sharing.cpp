@@ -17,7 +17,7 @@
 namespace ferry::image {
 namespace {
 
-constexpr std::string_view deleted_mark = " (deleted)";
+constexpr std::string_view deleted_suffix = " (deleted)";
 
 std::string name_of_inode(std::uint64_t inode) {
   return fmt::format("inode {}", inode);
@@ -123,8 +123,8 @@ Result<> check_nameless_mappings(int pid, const std::vector<File>& files, std::s
                                  const AcceptedLosses& accepted) {
   if (accepted.has(Loss::nameless_files)) return {};
   for (const File& file : files) {
-    if (file.kind != FileKind::shared_memory || !file.path.ends_with(deleted_mark)) continue;
-    const std::string name = file.path.substr(0, file.path.size() - deleted_mark.size());
+    if (file.kind != FileKind::shared_memory || !file.path.ends_with(deleted_suffix)) continue;
+    const std::string name = file.path.substr(0, file.path.size() - deleted_suffix.size());
     const Inode inode{file.device, file.stamp.inode};
     if (is_system_path(name, false) || is_cache(name) || nameless.contains(inode)) continue;
     if (may_have_a_name(pid, file)) {

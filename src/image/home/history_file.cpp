@@ -19,21 +19,21 @@ namespace {
 constexpr int history_format = 1;
 
 template <class Value>
-struct Named {
+struct NamedValue {
   std::string path;
   Value value;
 };
 
 template <class Value>
-std::vector<Named<Value>> to_list(const std::map<std::string, Value>& values) {
-  std::vector<Named<Value>> list;
+std::vector<NamedValue<Value>> to_list(const std::map<std::string, Value>& values) {
+  std::vector<NamedValue<Value>> list;
   list.reserve(values.size());
   for (const auto& [path, value] : values) list.push_back({path, value});
   return list;
 }
 
 template <class Value>
-std::map<std::string, Value> to_map(const std::vector<Named<Value>>& list) {
+std::map<std::string, Value> to_map(const std::vector<NamedValue<Value>>& list) {
   std::map<std::string, Value> values;
   for (const auto& [path, value] : list) values.emplace_hint(values.end(), path, value);
   return values;
@@ -41,11 +41,11 @@ std::map<std::string, Value> to_map(const std::vector<Named<Value>>& list) {
 
 struct SavedHistory {
   std::vector<std::string> changed;
-  std::vector<Named<FileState>> written;
-  std::vector<Named<FileState>> restored;
-  std::vector<Named<FileState>> named;
+  std::vector<NamedValue<FileState>> written;
+  std::vector<NamedValue<FileState>> restored;
+  std::vector<NamedValue<FileState>> named;
   std::vector<local::Ledger::Line> ledger;
-  std::vector<Named<Duration>> directories;
+  std::vector<NamedValue<Duration>> directories;
 };
 
 Result<> replace_durably(const std::string& path, ByteView bytes) {

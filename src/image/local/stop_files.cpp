@@ -18,7 +18,7 @@ constexpr std::uint64_t stop_file_bytes_max = 4 * kibibyte;
 constexpr std::size_t stop_files_max = 256;
 
 // The file `name` of a directory, whose descriptor may be missing.
-struct Place {
+struct StopFilePlace {
   Fd directory;
   std::string name;
 
@@ -44,13 +44,13 @@ struct Place {
   }
 };
 
-Place place_below(const std::string& top, const std::string& path) {
+StopFilePlace place_below(const std::string& top, const std::string& path) {
   const Fd opened(open(top.c_str(), O_PATH | O_DIRECTORY | O_CLOEXEC));
   return {opened ? open_below(opened.get(), directory_of(path), O_PATH | O_DIRECTORY) : Fd(),
           last_name_of(path)};
 }
 
-bool is_same_version(const Status& one, const Status& other) {
+bool is_same_stop_file(const Status& one, const Status& other) {
   return one.id == other.id && one.size == other.size && one.times == other.times;
 }
 
@@ -159,14 +159,14 @@ void StopFiles::review_passed() {
 
 // Whether the copy is still there, and still not the group's.
 bool StopFiles::review(const std::string& path, const FileState& passed) {
-  const Place copy = place_below(root_.tree(), path);
+  const StopFilePlace copy = place_below(root_.tree(), path);
   const std::optional<Status> now = copy.status();
   if (!now && !has_vanished(errno)) return true;
   if (now && (now->size != passed.size || now->times.modified != passed.modified)) return false;
   if (!originals_.contains(path)) return now.has_value();
-  const Place real = place_below(root_.record.root, path);
+  const StopFilePlace real = place_below(root_.record.root, path);
   const std::optional<Status> original = real.status();
-  if (original && is_same_version(*original, originals_.at(path))) {
+  if (original && is_same_stop_file(*original, originals_.at(path))) {
     // On any other node it may hold another program's data. It is passed on again at its next
     // write.
     if (!now && (root_.is_on_first_node || (original->size == 0 && !real.is_open()))) real.remove();
@@ -210,7 +210,7 @@ Result<> StopFiles::put_copy(const std::string& path, int original, const Status
     return fail_errno("cannot make {}", draft);
   passed_[path] = FERRY_TRY(read_state(draft)).value_or(FileState());
   FERRY_TRY(write_passed(root_, passed_));
-  const Place copy = place_below(root_.tree(), path);
+  const StopFilePlace copy = place_below(root_.tree(), path);
   if (naming == Naming::renamed ? copy.rename_from(draft) : copy.create_from(draft)) return {};
   return fail_errno("cannot put it in {}", root_.tree());
 }

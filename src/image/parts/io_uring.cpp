@@ -18,7 +18,7 @@
 namespace ferry::image {
 namespace {
 
-constexpr std::string_view link_name = "anon_inode:[io_uring]";
+constexpr std::string_view ring_link_name = "anon_inode:[io_uring]";
 
 struct Rings {
   std::vector<std::pair<std::uint64_t, IdleRing>> by_inode;
@@ -31,7 +31,7 @@ class IoUringSource : public SourcePart {
 
   Result<Claim> claim_descriptor(const Inspection& found, const TreeMember&,
                                  const FdInfo& seen) override {
-    if (seen.name != link_name) return {};
+    if (seen.name != ring_link_name) return {};
     FERRY_TRY(check_ring(seen.info));
     if (found.purpose == Purpose::status) {
       const Fd ring = FERRY_TRY(borrow(seen.pidfd, seen.number));
@@ -47,7 +47,7 @@ class IoUringSource : public SourcePart {
   // Descriptors are claimed before mappings.
   Result<Claim> claim_mapping(const Inspection& found, const TreeMember& member,
                               const SmapsEntry& entry) override {
-    if (entry.name != link_name) return {};
+    if (entry.name != ring_link_name) return {};
     if (!is_stopped(found)) return Claim::leave_out();
     if (!holders_[entry.inode].contains(member.host_pid))
       return fail("it has mapped an io_uring, and has closed its descriptor");
@@ -69,7 +69,7 @@ class IoUringSource : public SourcePart {
     holders_.clear();
     mappings_.clear();
     bool is_busy = false;
-    for (const auto& ring : borrow_all(rank().freezer.tree().host_pids(), link_name))
+    for (const auto& ring : borrow_all(rank().freezer.tree().host_pids(), ring_link_name))
       is_busy |= has_requests_under_way(FERRY_TRY(read_own_fdinfo(ring.file.get())));
     return requests_.may_stop(is_busy);
   }

@@ -16,17 +16,24 @@ namespace {
 // Not a timeout: a call that waits for longer is continued without a limit.
 constexpr Duration as_good_as_for_ever = 24h * 365;
 
-enum class Form { milliseconds, timespec, updated_timespec, updated_timeval, of_socket, of_ring };
+enum class TimeoutForm {
+  milliseconds,
+  timespec,
+  updated_timespec,
+  updated_timeval,
+  of_socket,
+  of_ring
+};
 
 struct Timeout {
   unsigned long long Registers::* argument;
-  Form form;
+  TimeoutForm form;
   unsigned long long Registers::* remainder =
       nullptr;  // where the kernel may have stored the remaining time
 
-  bool is_copied() const { return form == Form::timespec || form == Form::of_ring; }
+  bool is_copied() const { return form == TimeoutForm::timespec || form == TimeoutForm::of_ring; }
   bool updated_in_place() const {
-    return form == Form::updated_timespec || form == Form::updated_timeval;
+    return form == TimeoutForm::updated_timespec || form == TimeoutForm::updated_timeval;
   }
 };
 
@@ -44,37 +51,37 @@ bool sleeps_for_cpu_time(const Registers& registers) {
 std::optional<Timeout> relative_timeout_of(const Registers& registers) {
   switch (registers.orig_rax) {
     case SYS_poll:
-      return Timeout{&Registers::rdx, Form::milliseconds};
+      return Timeout{&Registers::rdx, TimeoutForm::milliseconds};
     case SYS_epoll_wait:
     case SYS_epoll_pwait:
-      return Timeout{&Registers::r10, Form::milliseconds};
+      return Timeout{&Registers::r10, TimeoutForm::milliseconds};
     case SYS_epoll_pwait2:
     case SYS_semtimedop:
-      return Timeout{&Registers::r10, Form::timespec};
+      return Timeout{&Registers::r10, TimeoutForm::timespec};
     case SYS_rt_sigtimedwait:
-      return Timeout{&Registers::rdx, Form::timespec};
+      return Timeout{&Registers::rdx, TimeoutForm::timespec};
     case SYS_nanosleep:
-      return Timeout{&Registers::rdi, Form::timespec, &Registers::rsi};
+      return Timeout{&Registers::rdi, TimeoutForm::timespec, &Registers::rsi};
     case SYS_clock_nanosleep:
       if ((registers.rsi & TIMER_ABSTIME) != 0 || sleeps_for_cpu_time(registers))
         return std::nullopt;
-      return Timeout{&Registers::rdx, Form::timespec, &Registers::r10};
+      return Timeout{&Registers::rdx, TimeoutForm::timespec, &Registers::r10};
     case SYS_futex:
       if ((static_cast<int>(registers.rsi) & FUTEX_CMD_MASK) != FUTEX_WAIT) return std::nullopt;
-      return Timeout{&Registers::r10, Form::timespec};
+      return Timeout{&Registers::r10, TimeoutForm::timespec};
     case SYS_ppoll:
-      return Timeout{&Registers::rdx, Form::updated_timespec};
+      return Timeout{&Registers::rdx, TimeoutForm::updated_timespec};
     case SYS_pselect6:
-      return Timeout{&Registers::r8, Form::updated_timespec};
+      return Timeout{&Registers::r8, TimeoutForm::updated_timespec};
     case SYS_select:
-      return Timeout{&Registers::r8, Form::updated_timeval};
+      return Timeout{&Registers::r8, TimeoutForm::updated_timeval};
     case SYS_recvfrom:
-      return Timeout{&Registers::r10, Form::of_socket};
+      return Timeout{&Registers::r10, TimeoutForm::of_socket};
     case SYS_recvmsg:
-      return Timeout{&Registers::rdx, Form::of_socket};
+      return Timeout{&Registers::rdx, TimeoutForm::of_socket};
     case SYS_io_uring_enter:
       if (!has_relative_ring_timeout(registers.r10)) return std::nullopt;
-      return Timeout{&Registers::r8, Form::of_ring};
+      return Timeout{&Registers::r8, TimeoutForm::of_ring};
     default:
       return std::nullopt;
   }
@@ -99,15 +106,16 @@ Result<Duration> receive_timeout(int pidfd, int number) {
 Result<Duration> time_left(const RemoteMemory& memory, const Registers& registers,
                            const Timeout& timeout, Duration slept) {
   std::uint64_t argument = registers.*timeout.argument;
-  if (timeout.form == Form::of_ring)
+  if (timeout.form == TimeoutForm::of_ring)
     argument = FERRY_TRY(memory.load<io_uring_getevents_arg>(argument)).ts;
-  if (timeout.form == Form::updated_timeval) return load_duration<timeval>(memory, argument);
-  if (timeout.form == Form::updated_timespec) return load_duration<timespec>(memory, argument);
+  if (timeout.form == TimeoutForm::updated_timeval) return load_duration<timeval>(memory, argument);
+  if (timeout.form == TimeoutForm::updated_timespec)
+    return load_duration<timespec>(memory, argument);
   if (timeout.remainder != nullptr && registers.*timeout.remainder != 0) {
     return load_duration<timespec>(memory, registers.*timeout.remainder);
   }
   const int milliseconds = static_cast<int>(argument);
-  const Duration whole = timeout.form != Form::milliseconds
+  const Duration whole = timeout.form != TimeoutForm::milliseconds
                              ? FERRY_TRY(load_duration<timespec>(memory, argument))
                          : milliseconds < 0 ? as_good_as_for_ever
                                             : milliseconds * 1ms;
@@ -147,7 +155,7 @@ Result<std::optional<Duration>> fix_deadline(const StoppedCall& call, const Stop
     const Duration deadline = FERRY_TRY(memory.load<Trampoline>(registers.rbx)).deadline;
     if (deadline != Duration::max()) return deadline;
   }
-  const Duration left = FERRY_TRY(timeout->form == Form::of_socket
+  const Duration left = FERRY_TRY(timeout->form == TimeoutForm::of_socket
                                       ? receive_timeout(pidfd, static_cast<int>(registers.rdi))
                                       : time_left(memory, registers, *timeout, stop.slept));
   if (left == as_good_as_for_ever) return std::nullopt;
@@ -160,8 +168,8 @@ bool has_hidden_deadline(const Registers& registers) {
   const std::optional<Timeout> timeout = relative_timeout_of(registers);
   if (!timeout) return false;
   const std::uint64_t argument = registers.*timeout->argument;
-  return timeout->form == Form::milliseconds ? static_cast<int>(argument) > 0
-                                             : timeout->is_copied() && argument != 0;
+  return timeout->form == TimeoutForm::milliseconds ? static_cast<int>(argument) > 0
+                                                    : timeout->is_copied() && argument != 0;
 }
 
 Result<> set_time_left(const RemoteMemory& memory, Registers& registers, Duration left) {
@@ -170,20 +178,20 @@ Result<> set_time_left(const RemoteMemory& memory, Registers& registers, Duratio
   auto& argument = registers.*timeout->argument;
   left = std::max(left, Duration::zero());
   switch (timeout->form) {
-    case Form::milliseconds:
+    case TimeoutForm::milliseconds:
       argument = std::chrono::ceil<std::chrono::milliseconds>(left).count();
       return {};
-    case Form::of_socket:  // the timeout is the socket's, so it applies whole or not at all
+    case TimeoutForm::of_socket:  // the timeout is the socket's, so it applies whole or not at all
       if (left == 0s) argument |= MSG_DONTWAIT;
       return {};
-    case Form::updated_timeval:
+    case TimeoutForm::updated_timeval:
       return memory.store(argument, to_timeval(left));
-    case Form::of_ring:
+    case TimeoutForm::of_ring:
       return set_ring_timeout(memory, registers, left);
-    case Form::timespec:
+    case TimeoutForm::timespec:
       argument = registers.rbx + offsetof(Trampoline, time_left);
       break;
-    case Form::updated_timespec:
+    case TimeoutForm::updated_timespec:
       break;
   }
   return memory.store(argument, to_timespec(left));

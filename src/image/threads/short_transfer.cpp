@@ -52,7 +52,7 @@ constexpr auto transfers = std::to_array<Transfer>({
     {SYS_copy_file_range, Action::copy, Form::count, nullptr, &Registers::rdx, &Registers::r8},
 });
 
-std::uint64_t size_of(const Buffers& buffers) {
+std::uint64_t total_size_of(const Buffers& buffers) {
   std::uint64_t bytes = 0;
   for (const Range& buffer : buffers) bytes += buffer.size;
   return std::min(bytes, call_bytes_max);
@@ -135,7 +135,7 @@ class EndedTransfer {
   }
 
   Buffers rest_of(const Buffers& buffers, std::uint64_t done) const {
-    const std::uint64_t due = bytes_due(size_of(buffers));
+    const std::uint64_t due = bytes_due(total_size_of(buffers));
     return done < due ? part_of(buffers, done, due - done) : Buffers();
   }
 
@@ -224,8 +224,9 @@ class EndedTransfer {
 
   // As if the trampoline itself had made a call for that one message.
   Result<> finish_message_first(std::uint64_t done, const Buffers& rest) {
-    FERRY_TRY(call_.trampolines.enter(
-        registers_, [&](Trampoline& record) { record.message_bytes = done + size_of(rest); }));
+    FERRY_TRY(call_.trampolines.enter(registers_, [&](Trampoline& record) {
+      record.message_bytes = done + total_size_of(rest);
+    }));
     registers_.rip += stub::after_message - stub::after_trampoline_call;
     registers_.rax = done;
     return continue_as_message(rest);

@@ -17,7 +17,7 @@ constexpr auto exact = Checkpointer::Tracking::if_possible;
 //
 // A fixed buffer of io_uring stands in for a card's: the kernel pins it, and fills it without a
 // fault. Only a child keeps the ring, so nothing in the process tells of the pin.
-const std::string script = R"(
+const std::string tracked_script = R"(
 import random, resource, struct
 NUMBERS.update(ring_setup=425, ring_enter=426, ring_register=427, vm_write=311, munlock=150)
 FREE, DONTFORK, DOFORK, MERGEABLE, HUGE, WIPE, KEEP, PAGEOUT, COLLAPSE = 8, 10, 11, 12, 14, 18, 19, 21, 25
@@ -157,7 +157,7 @@ class ExactTracking : public testing::Test {
     return attempt.unchanged_bytes;
   }
 
-  Hosted hosted = memory_script(script);
+  Hosted hosted = memory_script(tracked_script);
 };
 
 class GeneratedChanges : public ExactTracking, public testing::WithParamInterface<int> {};

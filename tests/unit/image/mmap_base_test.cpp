@@ -5,7 +5,7 @@ namespace ferry::image {
 namespace {
 
 // The mapping fits no hole.
-const std::string script = R"(
+const std::string mapping_script = R"(
 import ctypes, sys
 libc = ctypes.CDLL(None)
 libc.mmap.restype = libc.sbrk.restype = ctypes.c_long
@@ -40,8 +40,8 @@ INSTANTIATE_TEST_SUITE_P(
 
 TEST_P(NewMappings, GoWhereTheyWouldHaveGone) {
   const auto [name, wrapper, distance_max] = GetParam();
-  Hosted hosted =
-      Hosted::shell(fmt::format("set -e; {} python3 -uc '{}' {}", wrapper, script, distance_max));
+  Hosted hosted = Hosted::shell(
+      fmt::format("set -e; {} python3 -uc '{}' {}", wrapper, mapping_script, distance_max));
   ASSERT_EQ(hosted.read_line(), "ready");
   move(hosted);
   move(hosted);

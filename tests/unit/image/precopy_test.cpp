@@ -9,7 +9,7 @@ namespace {
 using Tracking = Checkpointer::Tracking;
 
 // Runs each line of its input, and prints a digest of its memory after it.
-const std::string script = R"(
+const std::string precopy_script = R"(
 import zlib
 M = 1 << 20
 libc = ctypes.CDLL(None)
@@ -55,7 +55,7 @@ class Precopy : public testing::TestWithParam<Tracking> {
     return bytes;
   }
 
-  Hosted hosted = python(script);
+  Hosted hosted = python(precopy_script);
 };
 
 INSTANTIATE_TEST_SUITE_P(NewAndOldKernels, Precopy,

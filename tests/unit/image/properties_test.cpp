@@ -28,7 +28,7 @@ std::string in_a_thread(const std::string& statements) {
       statements);
 }
 
-struct Case {
+struct PropertyCase {
   const char* name;
   std::string script;
   const char* reason;
@@ -36,7 +36,7 @@ struct Case {
   bool needs_root = true;
 };
 
-class LostProperty : public testing::TestWithParam<Case> {
+class LostProperty : public testing::TestWithParam<PropertyCase> {
   void SetUp() override {
     if (GetParam().needs_root && geteuid() != 0) GTEST_SKIP() << "only root can do this";
     if (GetParam().script.find(enter_landlock) != std::string::npos &&
@@ -48,18 +48,20 @@ class LostProperty : public testing::TestWithParam<Case> {
 INSTANTIATE_TEST_SUITE_P(
     Changed, LostProperty,
     testing::Values(
-        Case{"MountNamespace", "ok(c.unshare(0x20000))", "a mount namespace", "namespaces"},
-        Case{"NetworkNamespaceOfAThread", in_a_thread("ok(c.unshare(0x40000000))"),
-             "its own net namespace", "namespaces"},
-        Case{"Mount", "ok(c.mount(b'none', b'/mnt', b'tmpfs', 0, None))", "mounted /mnt", "mounts"},
-        Case{"Groups", "os.setgroups([4242])", "its Groups to '4242'", "credentials"},
-        Case{"BoundingSet", "ok(c.prctl(24, 13, 0, 0, 0))", "CapBnd", "confinement"},
-        Case{"Capabilities", "ok(c.capset(bytes.fromhex('2205082000000000'), bytes(24)))", "CapPrm",
-             "confinement"},
-        Case{"Landlock", enter_landlock, "Landlock", "confinement", false},
-        Case{"LandlockOfAThread", in_a_thread(enter_landlock), "Landlock", "confinement", false},
-        Case{"DirectoryOfAThread", in_a_thread("ok(c.unshare(0x200))"), "working directory",
-             "attributes", false}),
+        PropertyCase{"MountNamespace", "ok(c.unshare(0x20000))", "a mount namespace", "namespaces"},
+        PropertyCase{"NetworkNamespaceOfAThread", in_a_thread("ok(c.unshare(0x40000000))"),
+                     "its own net namespace", "namespaces"},
+        PropertyCase{"Mount", "ok(c.mount(b'none', b'/mnt', b'tmpfs', 0, None))", "mounted /mnt",
+                     "mounts"},
+        PropertyCase{"Groups", "os.setgroups([4242])", "its Groups to '4242'", "credentials"},
+        PropertyCase{"BoundingSet", "ok(c.prctl(24, 13, 0, 0, 0))", "CapBnd", "confinement"},
+        PropertyCase{"Capabilities", "ok(c.capset(bytes.fromhex('2205082000000000'), bytes(24)))",
+                     "CapPrm", "confinement"},
+        PropertyCase{"Landlock", enter_landlock, "Landlock", "confinement", false},
+        PropertyCase{"LandlockOfAThread", in_a_thread(enter_landlock), "Landlock", "confinement",
+                     false},
+        PropertyCase{"DirectoryOfAThread", in_a_thread("ok(c.unshare(0x200))"), "working directory",
+                     "attributes", false}),
     [](const auto& test) { return test.param.name; });
 
 TEST_P(LostProperty, RefusesTheMoveUnlessItIsAccepted) {

@@ -15,75 +15,77 @@ namespace {
 
 using testing::HasSubstr;
 
-const std::string runs_on = "\nready(); input(); print('runs on')";
+const std::string goes_on = "\nready(); input(); print('runs on')";
 
-struct Case {
+struct RefusalCase {
   const char* name;
   const char* script;
   const char* reason;
 };
 
-class Refusal : public testing::TestWithParam<Case> {};
+class Refusal : public testing::TestWithParam<RefusalCase> {};
 
 INSTANTIATE_TEST_SUITE_P(
     Holding, Refusal,
     testing::Values(
-        Case{"Listener", "s = socket.create_server(('127.0.0.1', 0))",
-             "foreign socket on 127.0.0.1"},
-        Case{"AbstractListener", "s = socket.socket(socket.AF_UNIX); s.bind(''); s.listen()",
-             "foreign socket"},
-        Case{
+        RefusalCase{"Listener", "s = socket.create_server(('127.0.0.1', 0))",
+                    "foreign socket on 127.0.0.1"},
+        RefusalCase{"AbstractListener", "s = socket.socket(socket.AF_UNIX); s.bind(''); s.listen()",
+                    "foreign socket"},
+        RefusalCase{
             "ListenerWithoutItsName",
             "p = os.environ['FERRY_SCRATCH'] + '/s'; s = socket.socket(socket.AF_UNIX); s.bind(p)\n"
             "s.listen(); os.remove(p); open(p, 'w').close()",
             "has been renamed, removed"},
-        Case{
+        RefusalCase{
             "ConnectionNotYetAccepted",
             "p = os.environ['FERRY_SCRATCH'] + '/s'; s = socket.socket(socket.AF_UNIX); s.bind(p)\n"
             "s.listen(); c = socket.socket(socket.AF_UNIX); c.connect(p)",
             "yet to accept a connection"},
-        Case{"Datagrams", "s = socket.socket(type=socket.SOCK_DGRAM); s.connect(('127.0.0.1', 9))",
-             "foreign socket to 127.0.0.1 port 9"},
-        Case{"ChildWithASocket",
-             "s = socket.create_server(('127.0.0.1', 0))\n"
-             "if os.fork() == 0: os.closerange(0, 3); signal.pause()\n"
-             "s.close()",
-             "its child process (python3"},
-        Case{"GroupWithoutLeader",
-             "if os.fork() == 0: os.setpgid(0, 0); os.system('sleep 1000 >/dev/null 2>&1 &'); "
-             "os._exit(0)\n"
-             "os.wait()",
-             "leader of its process group"},
-        Case{"Daemon",
-             "if os.fork() == 0: os.setsid(); os.system('sleep 1000 >/dev/null 2>&1 &'); "
-             "os._exit(0)\n"
-             "os.wait()",
-             "as a daemon is"},
-        Case{"ReportedEdgeOfDatagrams",
-             "a, b = socket.socketpair(type=socket.SOCK_DGRAM); b.send(b'x')\n"
-             "e = select.epoll(); e.register(a, select.EPOLLIN | select.EPOLLET); "
-             "e.poll()",
-             "--accept epoll-events"},
-        Case{"FiredOneShot",
-             "r, w = os.pipe(); os.write(w, b'x'); e = select.epoll()\n"
-             "e.register(r, select.EPOLLIN | select.EPOLLONESHOT); e.poll(); os.read(r, 1)",
-             "--accept epoll-events"},
-        Case{"Terminal", "os.close(os.openpty()[0])", "a terminal"},
-        Case{"NamedPipe",
-             "p = os.environ['FERRY_SCRATCH'] + '/p'; os.mkfifo(p); os.open(p, os.O_RDWR)",
-             "named pipe"},
-        Case{"SystemVMemory",
-             "c = ctypes.CDLL(None); i = c.shmget(0, 4096, 0o600); c.shmat(i, None, 0); "
-             "c.shmctl(i, 0, None)",
-             "System V"},
-        Case{"RemovedDirectory",
-             "p = os.environ['FERRY_SCRATCH'] + '/d'; os.makedirs(p + '/e')\n"
-             "os.chdir(p + '/e'); os.rmdir(p + '/e'); os.rmdir(p)",
-             "working directory"}),
+        RefusalCase{"Datagrams",
+                    "s = socket.socket(type=socket.SOCK_DGRAM); s.connect(('127.0.0.1', 9))",
+                    "foreign socket to 127.0.0.1 port 9"},
+        RefusalCase{"ChildWithASocket",
+                    "s = socket.create_server(('127.0.0.1', 0))\n"
+                    "if os.fork() == 0: os.closerange(0, 3); signal.pause()\n"
+                    "s.close()",
+                    "its child process (python3"},
+        RefusalCase{
+            "GroupWithoutLeader",
+            "if os.fork() == 0: os.setpgid(0, 0); os.system('sleep 1000 >/dev/null 2>&1 &'); "
+            "os._exit(0)\n"
+            "os.wait()",
+            "leader of its process group"},
+        RefusalCase{"Daemon",
+                    "if os.fork() == 0: os.setsid(); os.system('sleep 1000 >/dev/null 2>&1 &'); "
+                    "os._exit(0)\n"
+                    "os.wait()",
+                    "as a daemon is"},
+        RefusalCase{"ReportedEdgeOfDatagrams",
+                    "a, b = socket.socketpair(type=socket.SOCK_DGRAM); b.send(b'x')\n"
+                    "e = select.epoll(); e.register(a, select.EPOLLIN | select.EPOLLET); "
+                    "e.poll()",
+                    "--accept epoll-events"},
+        RefusalCase{"FiredOneShot",
+                    "r, w = os.pipe(); os.write(w, b'x'); e = select.epoll()\n"
+                    "e.register(r, select.EPOLLIN | select.EPOLLONESHOT); e.poll(); os.read(r, 1)",
+                    "--accept epoll-events"},
+        RefusalCase{"Terminal", "os.close(os.openpty()[0])", "a terminal"},
+        RefusalCase{"NamedPipe",
+                    "p = os.environ['FERRY_SCRATCH'] + '/p'; os.mkfifo(p); os.open(p, os.O_RDWR)",
+                    "named pipe"},
+        RefusalCase{"SystemVMemory",
+                    "c = ctypes.CDLL(None); i = c.shmget(0, 4096, 0o600); c.shmat(i, None, 0); "
+                    "c.shmctl(i, 0, None)",
+                    "System V"},
+        RefusalCase{"RemovedDirectory",
+                    "p = os.environ['FERRY_SCRATCH'] + '/d'; os.makedirs(p + '/e')\n"
+                    "os.chdir(p + '/e'); os.rmdir(p + '/e'); os.rmdir(p)",
+                    "working directory"}),
     [](const auto& test) { return test.param.name; });
 
 TEST_P(Refusal, BeforeTheFreezeAndAgainInIt) {
-  Hosted hosted = python(GetParam().script + runs_on);
+  Hosted hosted = python(GetParam().script + goes_on);
   Checkpointer checkpointer(*hosted.process);
   EXPECT_THAT(error_of(checkpointer.inspect()), HasSubstr(GetParam().reason));
   EXPECT_THAT(error_of(checkpointer.freeze()), HasSubstr(GetParam().reason));
@@ -92,47 +94,50 @@ TEST_P(Refusal, BeforeTheFreezeAndAgainInIt) {
 
 TEST_P(Refusal, ShowsInTheStatus) {
   ObstacleCheck check;
-  EXPECT_THAT(error_of(status_of(python(GetParam().script + runs_on), check)),
+  EXPECT_THAT(error_of(status_of(python(GetParam().script + goes_on), check)),
               HasSubstr(GetParam().reason));
 }
 
 // A glance sees none of these.
-class HiddenObstacle : public testing::TestWithParam<Case> {};
+class HiddenObstacle : public testing::TestWithParam<RefusalCase> {};
 
 INSTANTIATE_TEST_SUITE_P(
     Holding, HiddenObstacle,
     testing::Values(
-        Case{"Lease",
-             "f = open(path); fcntl.fcntl(f, fcntl.F_SETLEASE, fcntl.F_RDLCK); fcntl.fcntl(f, "
-             "fcntl.F_SETFL, 0)",
-             "its descriptor|a lease"},
-        Case{"LockThroughMapping",
-             "f = open(path); fcntl.flock(f, fcntl.LOCK_SH); map_file(f, 4096, 1, 2); f.close()",
-             "through a mapping alone"},
-        Case{"ChangedMappingOfDeletedFile",
-             "f = open(path); ctypes.memset(map_file(f, 4096, 3, 2), 1, 1); f.close()\n"
-             "os.remove(path)",
-             "--accept deleted-mappings"},
-        Case{"MappingPastTheEnd",
-             "f = open(path); map_file(f, 65536, 1, 2); f.close(); os.remove(path)",
-             "reaches past the end"},
-        Case{"MappingUnderAnotherName",
-             "f = open(path); map_file(f, 4096, 1, 1); f.close()\n"
-             "os.link(path, path + '2'); os.remove(path)",
-             "another name"},
-        Case{"WatchOfAClosedDescriptor",
-             "r, w = os.pipe(); e = select.epoll(); e.register(r); os.dup(r); os.close(r)",
-             "no longer descriptor"},
-        Case{"RobustMutex",
-             "m = ctypes.c_void_p(map_file(open(path, 'r+'), 4096, 3, 1)); a = ctypes.c_buffer(8)\n"
-             "c.pthread_mutexattr_setrobust(a, 1); c.pthread_mutex_init(m, a)\n"
-             "c.pthread_mutex_lock(m)",
-             "--accept robust-mutexes"},
-        Case{"ThreadWithItsOwnDirectory",
-             "done = threading.Event()\n"
-             "def run(): c.unshare(0x200); done.set(); time.sleep(1000)\n"
-             "threading.Thread(target=run, daemon=True).start(); done.wait()",
-             "a move cannot keep"}),
+        RefusalCase{
+            "Lease",
+            "f = open(path); fcntl.fcntl(f, fcntl.F_SETLEASE, fcntl.F_RDLCK); fcntl.fcntl(f, "
+            "fcntl.F_SETFL, 0)",
+            "its descriptor|a lease"},
+        RefusalCase{
+            "LockThroughMapping",
+            "f = open(path); fcntl.flock(f, fcntl.LOCK_SH); map_file(f, 4096, 1, 2); f.close()",
+            "through a mapping alone"},
+        RefusalCase{"ChangedMappingOfDeletedFile",
+                    "f = open(path); ctypes.memset(map_file(f, 4096, 3, 2), 1, 1); f.close()\n"
+                    "os.remove(path)",
+                    "--accept deleted-mappings"},
+        RefusalCase{"MappingPastTheEnd",
+                    "f = open(path); map_file(f, 65536, 1, 2); f.close(); os.remove(path)",
+                    "reaches past the end"},
+        RefusalCase{"MappingUnderAnotherName",
+                    "f = open(path); map_file(f, 4096, 1, 1); f.close()\n"
+                    "os.link(path, path + '2'); os.remove(path)",
+                    "another name"},
+        RefusalCase{"WatchOfAClosedDescriptor",
+                    "r, w = os.pipe(); e = select.epoll(); e.register(r); os.dup(r); os.close(r)",
+                    "no longer descriptor"},
+        RefusalCase{
+            "RobustMutex",
+            "m = ctypes.c_void_p(map_file(open(path, 'r+'), 4096, 3, 1)); a = ctypes.c_buffer(8)\n"
+            "c.pthread_mutexattr_setrobust(a, 1); c.pthread_mutex_init(m, a)\n"
+            "c.pthread_mutex_lock(m)",
+            "--accept robust-mutexes"},
+        RefusalCase{"ThreadWithItsOwnDirectory",
+                    "done = threading.Event()\n"
+                    "def run(): c.unshare(0x200); done.set(); time.sleep(1000)\n"
+                    "threading.Thread(target=run, daemon=True).start(); done.wait()",
+                    "a move cannot keep"}),
     [](const auto& test) { return test.param.name; });
 
 // Python's own mappings keep a descriptor.
@@ -148,7 +153,7 @@ TEST_P(HiddenObstacle, StatusDryRunAndMoveAgreeOnceItAppears) {
   const TemporaryDirectory directory;
   directory.write("file", std::string(4096, 'x'));
   Hosted hosted =
-      python(with_file_in(directory) + "ready(); input()\n" + GetParam().script + runs_on);
+      python(with_file_in(directory) + "ready(); input()\n" + GetParam().script + goes_on);
   ObstacleCheck check;
   for (int run = 0; run < 3; ++run) must(status_of(hosted, check));
   must(write_all(hosted.input.get(), as_bytes("\n")));
@@ -165,9 +170,9 @@ TEST(Status, AFileThatAnotherProcessWritesIsAnObstacleUntilThatEnds) {
   const TemporaryDirectory directory;
   directory.write("file", std::string(4096, 'x'));
   const Hosted reader =
-      python(with_file_in(directory) + "map_file(open(path), 4096, 1, 1)" + runs_on);
+      python(with_file_in(directory) + "map_file(open(path), 4096, 1, 1)" + goes_on);
   Hosted writer =
-      python(with_file_in(directory) + "map_file(open(path, 'r+'), 4096, 3, 1)" + runs_on);
+      python(with_file_in(directory) + "map_file(open(path, 'r+'), 4096, 3, 1)" + goes_on);
   ObstacleCheck check;
   EXPECT_THAT(error_of(status_of(reader, check)), HasSubstr("shares memory"));
   finish(writer);
@@ -176,7 +181,7 @@ TEST(Status, AFileThatAnotherProcessWritesIsAnObstacleUntilThatEnds) {
 }
 
 TEST(Status, APipeToAnOutsiderIsAnObstacle) {
-  Hosted hosted = python("r, w = os.pipe(); ready(); print(w); input(); os.close(w)" + runs_on);
+  Hosted hosted = python("r, w = os.pipe(); ready(); print(w); input(); os.close(w)" + goes_on);
   const Fd end = must(open_file(
       fmt::format("/proc/{}/fd/{}", hosted.process->pid(), hosted.read_line()), O_WRONLY));
   must(write_all(hosted.input.get(), as_bytes("\n")));
@@ -192,7 +197,7 @@ TEST(Status, ADaemonsMappedCacheIsAnObstacle) {
   const TemporaryDirectory directory(fmt::format("/run/lock/ferry-test-{:x}", random_number()));
   directory.write("file", std::string(4096, 'x'));
   const Hosted reader =
-      python(with_file_in(directory) + "map_file(open(path), 4096, 1, 1)" + runs_on);
+      python(with_file_in(directory) + "map_file(open(path), 4096, 1, 1)" + goes_on);
   std::filesystem::last_write_time(directory.path + "/file", std::chrono::file_clock::now() - 1h);
   ObstacleCheck before;
   must(status_of(reader, before));
@@ -208,7 +213,7 @@ TEST(Refusals, HaveAKindALossAndASide) {
       "e = select.epoll(); e.register(a, select.EPOLLIN | select.EPOLLET)\n"
       "if os.fork() == 0: signal.pause()\n"
       "e.close()" +
-      runs_on);
+      goes_on);
   const Result<Manifest> refused = Checkpointer(*hosted.process).inspect();
   ASSERT_TRUE(failed_as(refused, ErrorKind::child_process));
   EXPECT_EQ(refused.error().loss, Loss::epoll_events);
@@ -218,7 +223,7 @@ TEST(Refusals, HaveAKindALossAndASide) {
 
 TEST(Refusals, ChangedGroupId) {
   if (geteuid() != 0) GTEST_SKIP() << "only root can change it";
-  Hosted hosted = python("os.setegid(4242)" + runs_on);
+  Hosted hosted = python("os.setegid(4242)" + goes_on);
   EXPECT_THAT(error_of(Checkpointer(*hosted.process).inspect()), HasSubstr("changed its Gid"));
   EXPECT_EQ(finish(hosted), "runs on\n");
 }
@@ -231,20 +236,20 @@ TEST(Refusals, Gpu) {
     ASSERT_EQ(errno, EPERM);
     GTEST_SKIP() << "only root can make a device";
   }
-  Hosted hosted = python(fmt::format("os.open('{}', os.O_PATH){}", device, runs_on));
+  Hosted hosted = python(fmt::format("os.open('{}', os.O_PATH){}", device, goes_on));
   EXPECT_THAT(error_of(Checkpointer(*hosted.process).inspect()), HasSubstr("a GPU"));
 }
 
 TEST(Refusals, GuardInSharedMemory) {
   Hosted hosted = python(
-      "m = mmap.mmap(-1, 8192)\ntry: m.madvise(102, 0, 4096)\nexcept OSError: pass" + runs_on);
+      "m = mmap.mmap(-1, 8192)\ntry: m.madvise(102, 0, 4096)\nexcept OSError: pass" + goes_on);
   if (!kernel_shows_guards()) GTEST_SKIP() << "the kernel does not show guards";
   EXPECT_THAT(error_of(Checkpointer(*hosted.process).inspect()), HasSubstr("a guard at"));
   EXPECT_EQ(finish(hosted), "runs on\n");
 }
 
 TEST(Refusals, ReservedCpuTime) {
-  Hosted hosted = python(runs_on);
+  Hosted hosted = python(goes_on);
   const struct {
     std::uint32_t size = 48, policy = SCHED_DEADLINE;
     std::uint64_t flags = 0, priorities = 0;
@@ -266,7 +271,7 @@ TEST(Refusals, ProcessWithoutNamespaces) {
 
 template <class Needs>
 std::string refusal_if(std::string_view part, const std::function<void(Needs&)>& change) {
-  const Hosted hosted = python(runs_on);
+  const Hosted hosted = python(goes_on);
   Manifest manifest = must(Checkpointer(*hosted.process).inspect());
   auto requirements = must(decode<Requirements>(manifest.requirements));
   alter_section(requirements.sections, part, change);
@@ -289,7 +294,7 @@ TEST(Refusals, LesserCpu) {
 TEST(Refusals, LockThatAnotherProcessWaitsFor) {
   const TemporaryDirectory directory;
   const std::string lock = fmt::format("file = open('{}/lock', 'w')\n", directory.path);
-  Hosted holder = python(lock + "fcntl.flock(file, fcntl.LOCK_EX)" + runs_on);
+  Hosted holder = python(lock + "fcntl.flock(file, fcntl.LOCK_EX)" + goes_on);
   const Hosted waiter = python(lock + "ready(); fcntl.flock(file, fcntl.LOCK_EX)");
   await_in("/proc/locks", fmt::format("-> FLOCK  ADVISORY  WRITE {} ", waiter.process->pid()));
   EXPECT_THAT(error_of(Checkpointer(*holder.process).freeze()), HasSubstr("another process waits"));
@@ -300,7 +305,7 @@ TEST(Refusals, NoReleaseIfALockedFileChangedInTheGap) {
   const TemporaryDirectory directory;
   Hosted hosted = python(fmt::format(
       "file = open('{}/lock', 'w'); file.truncate(1); fcntl.lockf(file, fcntl.LOCK_EX){}",
-      directory.path, runs_on));
+      directory.path, goes_on));
   Move attempt(hosted);
   must(attempt.copy(Route()));
   directory.write("lock", "slipped in");

@@ -11,7 +11,7 @@ namespace ferry::image {
 namespace {
 
 // Three large mappings, of which two touch, and a small one.
-const std::string script = R"(
+const std::string smaps_script = R"(
 M, base = 1 << 20, 0x3000_0000_0000
 def call(name, *words): getattr(ctypes.CDLL(None), name)(*map(ctypes.c_long, words))
 def fill(at, size): call('mmap', base + at, size, 3, 0x32, -1, 0); ctypes.memset(base + at, 1, size)
@@ -62,7 +62,7 @@ class ProcessWithCursors : public testing::Test {
     return smaps;
   }
 
-  Hosted hosted = python(script);
+  Hosted hosted = python(smaps_script);
   int pid = hosted.process->pid();
   Result<DirtyTracker> tracker = fail("not started");
 };

@@ -26,9 +26,9 @@ RankProfiles equal_ranks(Rank count, double slack = 0, double log_bytes_per_seco
 }
 
 // Plays the planner's driver: each snapshot takes one copy time, and twins gain at a fixed rate.
-struct Drain {
-  explicit Drain(const RankProfiles& ranks, Method method = Method::automatic,
-                 std::uint32_t cpus = 8)
+struct PlannedDrain {
+  explicit PlannedDrain(const RankProfiles& ranks, Method method = Method::automatic,
+                        std::uint32_t cpus = 8)
       : planner(method, ranks, cpus, cpus > ranks.size()) {
     for (const auto& [rank, profile] : ranks) input.twins[rank] = {};
   }
@@ -48,12 +48,12 @@ struct Drain {
 
   void perform(const PlannerAction& action) {
     std::visit(Overloaded{[&](MeasureLink) { input.link_bytes_per_second = link_speed; },
-                          [&](const StartTwin& start) {
+                          [&](const StartTwin& twin_start) {
                             EXPECT_GE(now, snapshot_ends) << "two snapshots at once";
                             snapshot_ends = now + snapshot_time;
-                            input.twins.at(start.rank).stage = Stage::starting;
-                            rates.push_back(start.plan.bytes_per_second);
-                            started.push_back(start.rank);
+                            input.twins.at(twin_start.rank).stage = Stage::starting;
+                            rates.push_back(twin_start.plan.bytes_per_second);
+                            started.push_back(twin_start.rank);
                           },
                           [&](const EndReplay& end) { limits[end.rank] = end.limits; },
                           [&](const Explanation& it) { log += it.text + "\n"; }},
@@ -83,7 +83,7 @@ struct Drain {
 };
 
 TEST(Planner, LeavesOneRankWithoutATwinAndDoesNotWaitIfThereIsNoSlack) {
-  Drain drain(equal_ranks(4));
+  PlannedDrain drain(equal_ranks(4));
   EXPECT_LT(drain.run(), 3 * copy_time + 500ms);
   EXPECT_THAT(drain.started, ElementsAre(2, 1, 0));
   EXPECT_EQ(drain.limits.size(), 3);
@@ -91,7 +91,7 @@ TEST(Planner, LeavesOneRankWithoutATwinAndDoesNotWaitIfThereIsNoSlack) {
 }
 
 TEST(Planner, GivesEveryRankWithSlackATwinAndWaitsUntilAllAreLevel) {
-  Drain drain(equal_ranks(4, 0.25));
+  PlannedDrain drain(equal_ranks(4, 0.25));
   drain.gain_per_step = 33ms;
   drain.run();
   EXPECT_EQ(drain.started.size(), 4);
@@ -99,13 +99,13 @@ TEST(Planner, GivesEveryRankWithSlackATwinAndWaitsUntilAllAreLevel) {
 }
 
 TEST(Planner, StopsWaitingForTwinsThatDoNotCatchUp) {
-  Drain drain(equal_ranks(4, 0.25));
+  PlannedDrain drain(equal_ranks(4, 0.25));
   EXPECT_LT(drain.run(), 4 * copy_time + 3s);
   EXPECT_THAT(drain.log, HasSubstr("do not catch up"));
 }
 
 TEST(Planner, FreezesBeforeASlowTwinHasFallenFarBehind) {
-  Drain drain(equal_ranks(1), Method::replay);
+  PlannedDrain drain(equal_ranks(1), Method::replay);
   drain.first_lag = 50ms;
   drain.gain_per_step = -80ms;
   drain.run();
@@ -114,7 +114,7 @@ TEST(Planner, FreezesBeforeASlowTwinHasFallenFarBehind) {
 }
 
 TEST(Planner, WaitsForATwinThatFallsALittleBehindAtFirst) {
-  Drain drain(equal_ranks(1), Method::replay);
+  PlannedDrain drain(equal_ranks(1), Method::replay);
   drain.gain_per_step = -100ms;
   while (drain.input.twins.at(0).lag < copy_time + 500ms) ASSERT_FALSE(drain.step());
   drain.gain_per_step = 100ms;
@@ -123,24 +123,24 @@ TEST(Planner, WaitsForATwinThatFallsALittleBehindAtFirst) {
 }
 
 TEST(Planner, AddsTheLastTwinIfTheOthersCatchUpUnexpectedly) {
-  Drain drain(equal_ranks(4));
+  PlannedDrain drain(equal_ranks(4));
   drain.gain_per_step = 100ms;
   drain.run();
   EXPECT_THAT(drain.started, ElementsAre(2, 1, 0, 3));
 }
 
 TEST(Planner, GivesALoneRankATwinOnlyIfItHasSlack) {
-  Drain busy(equal_ranks(1));
+  PlannedDrain busy(equal_ranks(1));
   busy.run();
   EXPECT_THAT(busy.started, IsEmpty());
   EXPECT_FALSE(busy.input.link_bytes_per_second);
-  Drain waiting(equal_ranks(1, 0.3));
+  PlannedDrain waiting(equal_ranks(1, 0.3));
   waiting.run();
   EXPECT_THAT(waiting.started, ElementsAre(0));
 }
 
 TEST(Planner, StartsNoTwinIfTheLogsWouldFillTheLink) {
-  Drain drain(equal_ranks(4, 0, 250e6));
+  PlannedDrain drain(equal_ranks(4, 0, 250e6));
   drain.run();
   EXPECT_THAT(drain.started, IsEmpty());
   EXPECT_THAT(drain.log, HasSubstr("no room for logs"));
@@ -149,7 +149,7 @@ TEST(Planner, StartsNoTwinIfTheLogsWouldFillTheLink) {
 TEST(Planner, StartsNoTwinBesideARankThatTakesMostOfTheFreeze) {
   RankProfiles ranks = equal_ranks(2);
   ranks[1].dirty_bytes /= 20;
-  Drain drain(ranks);
+  PlannedDrain drain(ranks);
   drain.run();
   EXPECT_THAT(drain.started, IsEmpty());
 }
@@ -157,7 +157,7 @@ TEST(Planner, StartsNoTwinBesideARankThatTakesMostOfTheFreeze) {
 TEST(Planner, FreezesTheRankThatNoTwinCanFollowAndReplaysTheRest) {
   RankProfiles ranks = equal_ranks(4);
   ranks[1].replay_obstacle = "threads";
-  Drain drain(ranks);
+  PlannedDrain drain(ranks);
   drain.run();
   EXPECT_THAT(drain.started, ElementsAre(3, 2, 0));
 }
@@ -165,14 +165,14 @@ TEST(Planner, FreezesTheRankThatNoTwinCanFollowAndReplaysTheRest) {
 TEST(Planner, ForcesNoTwinOnARankWithoutALane) {
   RankProfiles ranks = equal_ranks(3);
   ranks[2].has_lane_for_twin = false;
-  Drain drain(ranks, Method::replay);
+  PlannedDrain drain(ranks, Method::replay);
   drain.run();
   EXPECT_THAT(drain.started, ElementsAre(0, 1));
 }
 
 TEST(Planner, StartsNoTwinWithoutMemoryForTheLogAndTheReserve) {
   for (const Method method : {Method::automatic, Method::replay}) {
-    Drain drain(equal_ranks(4), method);
+    PlannedDrain drain(equal_ranks(4), method);
     drain.input.free_memory_bytes = [] { return 260 * mebibyte; };
     drain.run();
     EXPECT_THAT(drain.started, IsEmpty());
@@ -181,14 +181,14 @@ TEST(Planner, StartsNoTwinWithoutMemoryForTheLogAndTheReserve) {
 }
 
 std::vector<move::TwinPlan> first_plans(Rank ranks, std::uint64_t free_bytes) {
-  Drain drain(equal_ranks(ranks), Method::automatic, ranks + 1);
+  PlannedDrain drain(equal_ranks(ranks), Method::automatic, ranks + 1);
   drain.input.free_memory_bytes = [=] { return free_bytes; };
   drain.step();
   drain.planner.advance(drain.input, drain.now);
   std::vector<move::TwinPlan> plans;
   std::uint64_t needed = 256 * mebibyte;
   for (const PlannerAction& action : drain.planner.take_actions()) {
-    if (const auto* start = std::get_if<StartTwin>(&action)) plans.push_back(start->plan);
+    if (const auto* twin_start = std::get_if<StartTwin>(&action)) plans.push_back(twin_start->plan);
   }
   for (const move::TwinPlan& plan : plans) needed += plan.buffer_bytes + plan.log_bytes;
   EXPECT_LE(needed, free_bytes);
@@ -208,7 +208,7 @@ TEST(Planner, TakesSeveralSnapshotsOfManyRanksAtOnceIfTheyFit) {
 }
 
 TEST(Planner, StartsNoMoreTwinsAfterTheFirstHasFailed) {
-  Drain drain(equal_ranks(4));
+  PlannedDrain drain(equal_ranks(4));
   drain.stage_reached = Stage::failed;
   drain.run();
   EXPECT_EQ(drain.started.size(), 1);
@@ -216,7 +216,7 @@ TEST(Planner, StartsNoMoreTwinsAfterTheFirstHasFailed) {
 
 TEST(Planner, AlwaysLeavesTimeToCopyEveryRank) {
   for (Duration timeout = 6s; timeout < 30s; timeout += 500ms) {
-    Drain drain(equal_ranks(4, 0.2));
+    PlannedDrain drain(equal_ranks(4, 0.2));
     drain.gain_per_step = 15ms;
     drain.input.due = Instant() + timeout;
     const Duration until_freeze = drain.run();
@@ -229,7 +229,7 @@ TEST(Planner, AlwaysLeavesTimeToCopyEveryRank) {
 }
 
 TEST(Planner, KeepsTheTwinsRunningWhileOtherMovesAreNotReady) {
-  Drain drain(equal_ranks(4));
+  PlannedDrain drain(equal_ranks(4));
   drain.input.must_wait = true;
   for (int step = 0; step < 100; ++step) EXPECT_FALSE(drain.step());
   EXPECT_THAT(drain.limits, IsEmpty());
@@ -239,7 +239,7 @@ TEST(Planner, KeepsTheTwinsRunningWhileOtherMovesAreNotReady) {
 }
 
 TEST(Planner, GoesOnWhenTheMoveThatMeasuresTheLinkEnds) {
-  Drain drain(equal_ranks(4));
+  PlannedDrain drain(equal_ranks(4));
   drain.step();
   drain.input.link_bytes_per_second.reset();
   drain.input.twins.erase(0);
@@ -248,14 +248,14 @@ TEST(Planner, GoesOnWhenTheMoveThatMeasuresTheLinkEnds) {
 }
 
 TEST(Planner, LeavesAVerySlowNodeAtOnce) {
-  Drain drain(equal_ranks(4));
+  PlannedDrain drain(equal_ranks(4));
   drain.input.pace.slowdown = 0.75;
   EXPECT_EQ(drain.run(), 100ms);
   EXPECT_THAT(drain.log, HasSubstr("no replay: the job loses 75%"));
 }
 
 TEST(Planner, DoesNotWaitForTwinsOnASlowNode) {
-  Drain drain(equal_ranks(4, 0.25));
+  PlannedDrain drain(equal_ranks(4, 0.25));
   drain.input.pace.slowdown = 0.3;
   drain.gain_per_step = 20ms;
   EXPECT_LT(drain.run(), 4 * copy_time + 500ms);
@@ -263,11 +263,11 @@ TEST(Planner, DoesNotWaitForTwinsOnASlowNode) {
 }
 
 TEST(Planner, CountsTheCpuTimeOfSendingOnAFullNode) {
-  Drain cheap(equal_ranks(4), Method::automatic, 4);
+  PlannedDrain cheap(equal_ranks(4), Method::automatic, 4);
   cheap.input.cpu_seconds_per_byte = 0.4e-9;
   cheap.run();
   EXPECT_EQ(cheap.started.size(), 3);
-  Drain dear(equal_ranks(4), Method::automatic, 4);
+  PlannedDrain dear(equal_ranks(4), Method::automatic, 4);
   dear.input.cpu_seconds_per_byte = 2e-9;
   dear.run();
   EXPECT_THAT(dear.started, IsEmpty());
@@ -276,13 +276,13 @@ TEST(Planner, CountsTheCpuTimeOfSendingOnAFullNode) {
 TEST(Planner, StartsNoMoreTwinsOnceASnapshotHasCostMoreThanItsCopy) {
   RankProfiles ranks = equal_ranks(4);
   for (auto& [rank, profile] : ranks) profile.memory_bytes = state_bytes;
-  Drain dear(ranks, Method::automatic, 4);
+  PlannedDrain dear(ranks, Method::automatic, 4);
   dear.computed_beside_snapshot = 30ms;
   dear.snapshot_time = 2 * copy_time;
   dear.run();
   EXPECT_EQ(dear.started.size(), 1);
   EXPECT_THAT(dear.log, HasSubstr("would cost the job more"));
-  Drain bearable(ranks, Method::automatic, 4);
+  PlannedDrain bearable(ranks, Method::automatic, 4);
   bearable.computed_beside_snapshot = 50ms;
   bearable.run();
   EXPECT_EQ(bearable.started.size(), 3);
@@ -292,33 +292,33 @@ TEST(Planner, WaitsLongerForALateTwinIfItsCopyWouldTakeLong) {
   RankProfiles ranks = equal_ranks(4);
   for (auto& [rank, profile] : ranks)
     profile.dirty_bytes = profile.snapshot_bytes = 15 * state_bytes;
-  Drain drain(ranks);
+  PlannedDrain drain(ranks);
   drain.run();
   EXPECT_GT(drain.limits.at(0).twin, 7s);
 }
 
 TEST(Planner, ObeysTheMethod) {
-  Drain forced(equal_ranks(1), Method::replay);
+  PlannedDrain forced(equal_ranks(1), Method::replay);
   forced.run();
   EXPECT_THAT(forced.started, ElementsAre(0));
-  Drain forbidden(equal_ranks(4), Method::precopy);
+  PlannedDrain forbidden(equal_ranks(4), Method::precopy);
   forbidden.run();
   EXPECT_THAT(forbidden.started, IsEmpty());
 }
 
 TEST(Planner, LeavesRoomOnTheLinkForFrequentMessages) {
   RankProfiles ranks = equal_ranks(4, 0, 40e6);
-  Drain quiet(ranks);
+  PlannedDrain quiet(ranks);
   quiet.run();
   EXPECT_THAT(quiet.rates, ElementsAre(0, 0, 0));
   for (auto& [rank, profile] : ranks) profile.completions_per_second = 40'000;
-  Drain busy(ranks);
+  PlannedDrain busy(ranks);
   busy.run();
   EXPECT_THAT(busy.rates, ElementsAre(902'500'000, 902'500'000, 902'500'000));
 }
 
 TEST(Planner, BeginsEachStallWhenOtherNodesAllowIt) {
-  Drain drain(equal_ranks(4));
+  PlannedDrain drain(equal_ranks(4));
   std::uint32_t allowed = 1;
   drain.input.may_stall = [&](std::uint32_t stall, Instant) { return stall <= allowed; };
   const auto steps_without_freeze = [&] {
