@@ -67,7 +67,7 @@ bool has_followed_rename(const Mount& mount, const Mounts& before, const Mounts&
   return std::ranges::any_of(before, [&](const Mount& old) {
     return old.device == mount.device && old.root == mount.root &&
            last_name_of(old.point) == last_name_of(mount.point) &&
-           std::ranges::count(now, old) == 0;
+           std::ranges::count(now, old) < std::ranges::count(before, old);
   });
 }
 

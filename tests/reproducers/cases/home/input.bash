@@ -1,6 +1,6 @@
 # As steps.bash, with equal input on each node, and the ways in which a job may change it.
 #   stage_input       makes $INPUT on all disks, after $MOUNTS has run there
-#   for_each_change   calls its argument with each of those ways, as a step
+#   try_each_change   the rank tries each of those ways, as a step
 #   must_keep_input   fails unless those nodes have their input as it was staged
 . "$CASES/steps.bash"
 INPUT=${INPUT:-case/input}
@@ -27,10 +27,12 @@ must_keep_input() {
   done
 }
 
-for_each_change() {
+try() { rank "bash -c ${1@Q}; true"; }
+
+try_each_change() {
   local step other_user=
   [[ -n ${AS_USER:-} ]] || other_user="setpriv --reuid 65534 --regid 65534 --clear-groups"
-  while read -r step; do "$1" "$step"; done <<END
+  while read -r step; do try "$step"; done <<END
 echo more >>$INPUT/a; cat $INPUT/a
 cp -al $INPUT links; ls links; rm -rf links
 cp -a $INPUT copies; cat copies/grid; rm -rf copies

@@ -4,11 +4,10 @@
 stage_input
 rank "echo 1 >log; touch $INPUT/lock && rm $INPUT/lock"
 STAGED[1]=$(list_input 1)
-try() { rank "$1; true"; }
 move_on --same-everywhere "$PWD/disk/$INPUT"
 control || mount --bind -o ro "disk/$INPUT" "disk/$INPUT"
 for named in "" "$PWD/disk" ""; do
-  control || for_each_change try
+  control || try_each_change
   rank 'echo 2 >>log'
   move_on ${named:+--same-everywhere "$named"}
 done

@@ -4,11 +4,10 @@
 stage_input
 RUN_OPTIONS+=(--same-everywhere "$(realpath "disk/$INPUT")")
 PLAIN_VIEW="mount --rbind $INPUT $INPUT; for point in $INPUT ${BELOW:-}; do mount -o remount,bind,ro \$point; done"
-try() { rank "$1; true"; }
-for_each_change try
+try_each_change
 for _ in 1 2 3; do
   move_on
-  for_each_change try
+  try_each_change
 done
 job_ends
 grep -q 'Read-only file system' "$SCRATCH/right.log" || fail "set-up: the plain shell could write"

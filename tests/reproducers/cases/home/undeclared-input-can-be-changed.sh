@@ -3,10 +3,9 @@
 DISK_SIZE=20M
 . "$CASES/input.bash"
 stage_input
-try() { rank "$1; true"; }
 rank true
 move_on
-for_each_change try
+try_each_change
 rank 'head -c 12M /dev/zero >out; wc -c <out; rm out'
 move_on
 rank 'ls case'
