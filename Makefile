@@ -84,12 +84,15 @@ test: everything
 	@scripts/run-stages $(BUILD)
 	@echo "make test took $$(($$(date +%s) - $(began))) s"
 
-# The system tests and the reproducers, in one queue. They mostly wait, but in bursts each needs several CPUs.
-WORKERS ?= $$(($$(nproc) < 16 ? $$(nproc) / 3 + 1 : $$(nproc) + 2))
-.PHONY: jobs
+# The system tests and the reproducers, as many at once as the CPUs bear.
+side_by_side = FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest -c tests/system/pytest.ini --rootdir tests --side-by-side
+.PHONY: jobs open-bugs
 jobs: everything
-	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest -c tests/system/pytest.ini --rootdir tests \
-		tests/system tests/reproducers -n $(WORKERS)
+	$(side_by_side) tests/system tests/reproducers -m "not xfail"
+
+# Those that are expected to fail. One that passes fails this target.
+open-bugs: everything
+	$(side_by_side) tests/system tests/reproducers -m xfail
 
 unit: everything
 	ctest --test-dir $(BUILD) --output-on-failure -j $$(nproc)
@@ -119,11 +122,11 @@ plant-bugs: everything
 	FERRY_BUILD=$(BUILD) tests/differential/plant-bugs
 
 system: everything
-	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest tests/system -n $$(($$(nproc) / 3 + 1))
+	$(side_by_side) tests/system
 
 # REPRODUCERS takes pytest's options: make reproducers REPRODUCERS="-k disks/"
 reproducers: everything
-	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest tests/reproducers -n $$(($$(nproc) / 3 + 1)) $(REPRODUCERS)
+	$(side_by_side) tests/reproducers $(REPRODUCERS)
 
 # Each worker boots guests of its own, and its tests share them.
 lab: everything

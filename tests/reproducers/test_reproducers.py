@@ -1,20 +1,16 @@
 """Runs each case in cases/, and holds its verdict against the list in open-bugs."""
 
-import contextlib
 import os
 import subprocess
 from pathlib import Path
 
 import pytest
 
-from harness.claims import a_stuck_process
 from harness.other_mpis import PACKAGES, OtherMpi
-from harness.paths import BUILD
+from harness.paths import BUILD, logs_of_failure
 
 HERE = Path(__file__).parent
 CASES = sorted(f"{path.parent.name}/{path.stem}" for path in HERE.glob("cases/*/*.sh"))
-# Their set-up must act between two steps of ferry's, so other tests must not take its CPU.
-NEED_THE_CPU = {"records/dry-run-loses-its-keeper"}
 
 
 class BugShown(Exception):
@@ -56,10 +52,9 @@ def test_every_open_bug_has_a_case():
 def test_case(case):
     if os.geteuid() != 0:
         pytest.skip("a case's namespaces need root")
-    priority = ["nice", "-n", "-20"] if case in NEED_THE_CPU else []
-    with a_stuck_process() if "stuck-stranger" in case else contextlib.nullcontext():
-        run = subprocess.run([*priority, HERE / "run", case], capture_output=True, text=True, errors="replace",
-                             env=os.environ | {"FERRY": str(BUILD / "bin/ferry"), "VERBOSE": "1"})
+    settings = {"FERRY": str(BUILD / "bin/ferry"), "VERBOSE": "1", "KEEP": str(logs_of_failure(case))}
+    run = subprocess.run([HERE / "run", case], capture_output=True, text=True, errors="replace",
+                         env=os.environ | settings)
     print(run.stdout, run.stderr)
     verdict = run.stdout.partition("\n")[0]
     if verdict.startswith("skip "):

@@ -13,11 +13,8 @@ from harness.paths import SCRATCH_MOUNT
 from harness.standing import StandingAgents
 
 
-def pytest_configure(config):
-    config.pluginmanager.import_plugin("harness.longest_first")
-
-
-def pytest_addoption(parser):
+def pytest_addoption(parser, pluginmanager):
+    pluginmanager.import_plugin("harness.queues")
     parser.addoption("--whole-matrix", action="store_true", help="every case of the fault matrix")
     parser.addoption("--file-jobs", type=int, default=12, help="jobs of generated file operations, a seed each")
     parser.addoption("--first-file-seed", type=int, default=0, help="the seed of the first of those")

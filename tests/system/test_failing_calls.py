@@ -13,7 +13,8 @@ from faults.failing_calls import Call, FailingCalls
 from harness import program, wait_until
 
 SHARDS = 32
-SHARDS_IN_SAMPLE = 4
+# The shape, the shard and the number of shards.
+SAMPLE = [*(("alone", shard, 8) for shard in range(8)), ("tree", 0, 8), ("tree", 4, 8), ("twin", 0, 16), ("twin", 8, 16)]
 WRAPPERS = {"alone": [], "tree": ["bash", "-c", 'set -o pipefail; "$@" | cat', "-"], "twin": []}
 
 
@@ -69,9 +70,8 @@ def calls_of_one_move(trial, whole):
 
 
 def pytest_generate_tests(metafunc):
-    shards = SHARDS if metafunc.config.getoption("whole_matrix") else SHARDS_IN_SAMPLE
-    cases = [(shape, shard, shards) for shape in WRAPPERS for shard in range(shards)]
-    metafunc.parametrize("shape, shard, shards", cases if shards == SHARDS else [*cases[:shards + 1], ("twin", 0, 2 * shards)])
+    whole = [(shape, shard, SHARDS) for shape in WRAPPERS for shard in range(SHARDS)]
+    metafunc.parametrize("shape, shard, shards", whole if metafunc.config.getoption("whole_matrix") else SAMPLE)
 
 
 def test_no_failing_call_harms_the_rank(ferry, cluster, shape, shard, shards, record_property):

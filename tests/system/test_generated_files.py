@@ -12,7 +12,6 @@ from pathlib import Path
 import pytest
 
 from harness import program
-from harness.claims import no_stuck_process
 
 ROUNDS, RANKS = 5, 4
 RANKS_PROGRAM, STATIC_PROGRAM = program("file_ops/ranks"), program("file_ops/static")
@@ -90,8 +89,6 @@ class Run:
 
 
 def test_files_are_those_of_an_undisturbed_run(ferry, cluster, seed):
-    if not ferry.unprivileged:
-        ferry.own(no_stuck_process())
     dice = random.Random(seed)
     nodes = cluster(4, slots=RANKS, **{"private_directory" if seed % 3 == 2 else "disk_directory": ferry.directory})
 

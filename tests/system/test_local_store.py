@@ -6,7 +6,6 @@ from typing import Any
 import pytest
 
 from harness import Cluster, HoldPoints
-from harness.claims import no_stuck_process
 from harness.disks import Disk
 from harness.ferry import NOBODY
 from harness.processes import wait_until
@@ -169,7 +168,6 @@ def test_a_dry_run_finds_that_the_destination_has_no_home_directory(ferry: Any, 
 
 
 def test_a_removed_file_that_is_mapped_and_open_twice_stays_one_file(nodes: Nodes) -> None:
-    nodes.ferry.own(no_stuck_process())
     ranks = nodes.ranks()
     ranks.must(0, "import mmap; one, two = (os.open('file', os.O_RDWR | os.O_CREAT) for _ in range(2))\n"
                   "os.write(one, b'abc'); view = mmap.mmap(two, 3); os.remove('file')")

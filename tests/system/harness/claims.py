@@ -6,8 +6,6 @@ import os
 import struct
 from collections.abc import Iterable, Iterator
 
-STUCK_PROCESSES = 1 << 20  # above the number of any core
-
 
 @contextlib.contextmanager
 def _claimed(kind: int, numbers: Iterable[int]) -> Iterator[None]:
@@ -21,13 +19,3 @@ def _claimed(kind: int, numbers: Iterable[int]) -> Iterator[None]:
 def own_cores(cores: Iterable[int]) -> contextlib.AbstractContextManager[None]:
     """For a test that needs these cores, or overloads them."""
     return _claimed(fcntl.F_WRLCK, cores)
-
-
-def a_stuck_process() -> contextlib.AbstractContextManager[None]:
-    """For a test that makes a process whose mappings nobody can read."""
-    return _claimed(fcntl.F_WRLCK, [STUCK_PROCESSES])
-
-
-def no_stuck_process() -> contextlib.AbstractContextManager[None]:
-    """Root's agents see every process of the machine, and wait for a stuck one."""
-    return _claimed(fcntl.F_RDLCK, [STUCK_PROCESSES])

@@ -130,6 +130,13 @@ class Ferry:
                  for path in sorted(self.home.glob("logs/*.log")) if path.is_file()]
         return "\n".join("\n    ".join([command, *text[-lines:]]) for command, text in said if text)
 
+    def keep_logs(self, directory):
+        for logs, name in (self._logs, "commands"), (self.home / "logs", "agents"):
+            (directory / name).mkdir(parents=True, exist_ok=True)
+            for path in filter(Path.is_file, logs.glob("*")):
+                shutil.copy(path, directory / name)
+        print(f"The whole logs are in {directory}.")
+
     def execute(self, *command, input=None, timeout=TIMEOUT_SECONDS, **options):
         """Any program, to its end."""
         with tempfile.TemporaryFile() as stdin:

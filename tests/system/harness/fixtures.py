@@ -3,6 +3,7 @@
 import pytest
 
 from .ferry import DAEMON, NOBODY, SYS, Ferry
+from .paths import logs_of_failure
 
 FAILED = pytest.StashKey[bool]()
 
@@ -14,11 +15,12 @@ def pytest_runtest_makereport(item):
 
 
 def use_and_close(request, instance, *others):
-    """The body of a `ferry` fixture. After a failure it prints the transcripts of all."""
+    """The body of a `ferry` fixture. After a failure it prints the transcripts of all, and keeps the logs."""
     yield instance
     failed = FAILED in request.node.stash
     if failed:
         print(*(each.transcript() for each in (instance, *others)), sep="\n")
+        instance.keep_logs(logs_of_failure(request.node.name))
     instance.close(check=not failed)
 
 

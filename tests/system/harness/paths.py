@@ -1,10 +1,17 @@
 import os
+import re
+import time
 from pathlib import Path
 
 SOURCE = Path(__file__).resolve().parents[3]
 BUILD = SOURCE / os.environ.get("FERRY_BUILD", "build")
 FERRY = BUILD / "bin/ferry"
 SCRATCH_MOUNT = Path("/var/local/ferry-tmp")
+
+
+def logs_of_failure(test_name):
+    """A new place for each failure, so that a second run keeps the logs of the first."""
+    return BUILD / "failures" / f"{time.strftime('%FT%H%M%S')}-{re.sub('[^A-Za-z0-9_-]+', '.', test_name)[:150]}"
 
 
 def example(name):
