@@ -10,6 +10,7 @@ from pathlib import Path
 
 from checker import Checker
 from checker.forgeries import forge
+from checker.messages import faults_of_reference
 from checker.record import Record
 from recorder.driver import RECORDS
 from recorder.job import Job
@@ -19,6 +20,9 @@ from recorder.lab import ROOT, shell
 def judge(directory, forged=None):
     """`forged` names the forgeries that need no further try; None means all."""
     record = Record(directory)
+    errors = [event["text"] for event in record.of("driver-error")]
+    if faults := faults_of_reference(record.reference_facts):
+        return {"errors": faults + errors}
     checker = Checker(record)
     sound = checker.status is not None and not checker.broken
     return {
@@ -27,7 +31,7 @@ def judge(directory, forged=None):
         "totals": checker.totals,
         "reasons": checker.reasons,
         "status": checker.status,
-        "errors": [event["text"] for event in record.of("driver-error")],
+        "errors": errors,
         "forgeries": forge(record, forged) if sound and forged is not None else {},
     }
 

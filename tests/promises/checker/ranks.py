@@ -7,6 +7,7 @@ from recorder.actors.common import hash_of
 from recorder.driver import input_bytes
 
 from .base import NEVER, Checks, first_difference, logged_at
+from .messages import messages_by_pair
 
 PROMISE_OF_VALUE = {
     "group": 2,
@@ -46,12 +47,8 @@ def promise_of_constant(kind: str) -> int:
 
 class Ranks(Checks):
     def check_messages(self):
-        sent, received = defaultdict(list), defaultdict(list)
+        sent, received = messages_by_pair(self.record.facts)
         for rank, facts in enumerate(self.record.facts):
-            for kind, lists in ("S", sent), ("R", received):
-                for line in facts[kind]:
-                    lane, peer, message = line.split(" ", 2)
-                    lists[(lane, rank, int(peer)) if kind == "S" else (lane, int(peer), rank)].append(message)
             self.hold(5, not facts["X"], f"rank {rank}: {facts['X'][:1]}", len(facts["S"]))
         for pair in sent.keys() | received.keys():
             difference = first_difference(received[pair], sent[pair], self.complete)
