@@ -34,7 +34,7 @@ try_each_change() {
   [[ -n ${AS_USER:-} ]] || other_user="setpriv --reuid 65534 --regid 65534 --clear-groups"
   while read -r step; do try "$step"; done <<END
 echo more >>$INPUT/a; cat $INPUT/a
-cp -al $INPUT links; ls links; rm -rf links
+cp -al $INPUT links 2>&1 | sort; ls links; rm -rf links
 cp -a $INPUT copies; cat copies/grid; rm -rf copies
 ln $INPUT/forcing.nc $INPUT/lock && rm $INPUT/lock
 (cd $INPUT; ln forcing.nc draft && mv draft lock; ln -f forcing.nc current; rm lock current; ls)
