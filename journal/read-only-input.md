@@ -20,7 +20,7 @@ All have one cause: the C library's wrappers do not see every call, and a file t
 
 ## How it works
 
-The host plans mounts from the declarations (`local/read_only_input.h`), and each keeper makes them before its first process starts. DIR is mounted on itself, and `mount_setattr` closes it and each local mount below it.
+The host plans mounts from the declarations (`src/image/read_only_input.h`), and each keeper makes them before its first process starts. DIR is mounted on itself, and `mount_setattr` closes it and each local mount below it.
 The mounts of a store are cloned from that view later, so they stay closed if the ranks rename a directory above DIR. The list moves with the rank, and a drain adds to it.
 
 | Stays writable | Why |

@@ -14,9 +14,9 @@
 #include "image/files/nfs_writers.h"
 #include "image/files/notes.h"
 #include "image/files/sharers.h"
-#include "image/local/read_only_input.h"
 #include "image/proc.h"
 #include "image/process_state.h"
+#include "image/read_only_input.h"
 #include "image/threads/clocks.h"
 #include "image/threads/signals.h"
 
@@ -72,8 +72,8 @@ int find_host_pid(int keeper_pid, int own_pid) {
 Result<keeper::ReadOnlyMounts> Process::State::plan_read_only() {
   if (read_only.same_everywhere.empty()) return keeper::ReadOnlyMounts();
   const Mounts mounts = FERRY_TRY(local::describe_disks()).mounts;
-  keeper::ReadOnlyMounts planned = local::plan_read_only(read_only, mounts);
-  std::ranges::move(local::mounts_of(planned, mounts), std::back_inserter(first_mounts));
+  keeper::ReadOnlyMounts planned = image::plan_read_only(read_only, mounts);
+  std::ranges::move(mounts_of(planned, mounts), std::back_inserter(first_mounts));
   return planned;
 }
 
@@ -93,7 +93,7 @@ Result<std::unique_ptr<Process>> Process::start(const Launch& launch,
   if (launch.movable) {
     orders.identity = first_identity(launch);
     state->identity = *orders.identity;
-    local::add_local_input(state->read_only, launch.read_only, state->first_mounts);
+    add_local_input(state->read_only, launch.read_only, state->first_mounts);
     orders.read_only = FERRY_TRY(state->plan_read_only());
   } else {
     state->identity = fail("it was not started as movable");

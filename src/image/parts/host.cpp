@@ -7,10 +7,10 @@
 #include "base/refusal.h"
 #include "image/arriving_rank.h"
 #include "image/leaving_rank.h"
-#include "image/local/read_only_input.h"
 #include "image/parts/list.h"
 #include "image/proc.h"
 #include "image/properties/compare.h"
+#include "image/read_only_input.h"
 
 namespace ferry::image {
 namespace {
@@ -72,8 +72,7 @@ class HostSource : public SourcePart {
     host.network_mounts = network_mounts(FERRY_TRY(read_mounts(keeper_pid)));
     host.read_only = rank().process.read_only;
     if (rank().local_files && !found.accepted.has(Loss::local_files))
-      local::add_local_input(host.named, rank().local_files->declared(),
-                             FERRY_TRY(read_mounts(getpid())));
+      add_local_input(host.named, rank().local_files->declared(), FERRY_TRY(read_mounts(getpid())));
     host.lineage = FERRY_TRY(lineage_of(found, rank().process.identity->pid));
     for (const InspectedProcess& each : found.processes)
       FERRY_TRY(look_at_running(each.member,
@@ -93,7 +92,7 @@ class HostDestination : public DestinationPart {
     process.cpus = rank().host.cpus;
     process.first_mounts = FERRY_TRY(read_mounts(getpid()));
     process.read_only = needs.read_only;
-    local::add_local_input(process.read_only, needs.named, process.first_mounts);
+    add_local_input(process.read_only, needs.named, process.first_mounts);
     FERRY_TRY(with_context("at the destination", start_keeper(needs.lineage)));
     return check_host(needs, process);
   }

@@ -1,11 +1,11 @@
-#include "image/local/read_only_input.h"
+#include "image/read_only_input.h"
 
 #include <map>
 
 #include "image/local/paths.h"
 #include "image/local/roots.h"
 
-namespace ferry::image::local {
+namespace ferry::image {
 namespace {
 
 // These hold no input, and the C library and the node's services need their sockets and locks.
@@ -19,14 +19,15 @@ std::map<std::string, bool> resolve_declared(const DeclaredDirectories& declared
                                              const Mounts& mounts) {
   std::map<std::string, bool> paths;
   for (const std::string& path : declared.same_everywhere) {
-    for (const std::string& each : all_paths_to(resolved(path, mounts), mounts)) paths[each] = true;
+    for (const std::string& each : local::all_paths_to(local::resolved(path, mounts), mounts))
+      paths[each] = true;
   }
-  for (const std::string& path : declared.local) paths[resolved(path, mounts)] = false;
+  for (const std::string& path : declared.local) paths[local::resolved(path, mounts)] = false;
   return paths;
 }
 
 bool is_declared_input(std::string path, const std::map<std::string, bool>& declared) {
-  while (path != "/" && !declared.contains(path)) path = directory_of(path);
+  while (path != "/" && !declared.contains(path)) path = local::directory_of(path);
   const auto nearest = declared.find(path);
   return nearest != declared.end() && nearest->second;
 }
@@ -40,7 +41,7 @@ void add_local_input(DeclaredDirectories& read_only, const DeclaredDirectories& 
   }
   for (const std::string& path : more.same_everywhere) {
     if (std::ranges::count(read_only.same_everywhere, path) == 0 &&
-        is_on_local_disk(resolved(path, mounts), mounts))
+        is_on_local_disk(local::resolved(path, mounts), mounts))
       read_only.same_everywhere.push_back(path);
   }
 }
@@ -55,7 +56,7 @@ keeper::ReadOnlyMounts plan_read_only(const DeclaredDirectories& declared, const
   };
   for (const auto& [path, is_input] : paths) {
     if (!can_close(path) || mount_at(path, mounts)->point == path ||
-        is_input == is_declared_input(directory_of(path), paths))
+        is_input == is_declared_input(local::directory_of(path), paths))
       continue;
     planned.new_points.push_back(path);
     if (is_input) planned.closed.push_back(path);
@@ -71,7 +72,7 @@ Mounts mounts_of(const keeper::ReadOnlyMounts& planned, const Mounts& mounts) {
   Mounts gained;
   for (const auto* points : {&planned.new_points, &planned.closed}) {
     for (const std::string& point : *points) {
-      const Place place = place_of(point, mounts);
+      const local::Place place = local::place_of(point, mounts);
       gained.push_back({point, std::string(type_at(point, mounts)), place.device, place.path,
                         points == &planned.new_points});
     }
@@ -79,4 +80,4 @@ Mounts mounts_of(const keeper::ReadOnlyMounts& planned, const Mounts& mounts) {
   return gained;
 }
 
-}  // namespace ferry::image::local
+}  // namespace ferry::image

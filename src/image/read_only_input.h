@@ -6,7 +6,7 @@
 #include "image/files/mounts.h"
 #include "image/keeper/read_only_mounts.h"
 
-namespace ferry::image::local {
+namespace ferry::image {
 
 // Adds what is new, but no input that this host has from a file server. All nodes see each change
 // there, so it stays writable on the server too.
@@ -19,4 +19,4 @@ keeper::ReadOnlyMounts plan_read_only(const DeclaredDirectories& declared, const
 // What the rank's table of mounts gains by them.
 Mounts mounts_of(const keeper::ReadOnlyMounts& planned, const Mounts& mounts);
 
-}  // namespace ferry::image::local
+}  // namespace ferry::image
