@@ -4,10 +4,10 @@
 
 **Cause.** For root the named directory itself is the root, and its copy is mounted on it.
 
-**Fix.** None. The directory above would have to be the root, and would bring along whatever else it has. `--local-dir /data` does that.
+**Fix.** [The highest directory of root's own above it](../roots-of-root.md) is the root. A top directory, and one in another user's or in the system's, is still its own root.
 
-**Cost.** None.
+**Cost.** All else in that directory travels too.
 
-**Test.** `process/root-removes-its-working-directory`, which is expected to fail.
+**Test.** `process/root-removes-its-working-directory`, `returns/roots-job-carries-only-its-top-directory`.
 
 **Found by.** An independent tester (a model).

@@ -12,4 +12,6 @@
 
 **Found by.** An independent tester (a model).
 
-**Still open.** In any other tree of another user's, a file of that user's that root has changed in place stays behind. So does one that root first writes there after the drain's first walk.
+**Later.** In any other tree of another user's, a file of that user's that root had changed in place stayed behind. [The watch now notes such files](../roots-of-root.md), and they refuse the move (`returns/root-rewrites-strangers-file`).
+
+**Still open.** They are missed on a disk that cannot be watched, as in an unprivileged container.

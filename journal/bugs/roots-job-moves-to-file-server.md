@@ -12,4 +12,4 @@
 
 **Found by.** An independent tester (a model).
 
-**Still open.** An old file in a bare mount point makes the spare count as the server, so a result there is not named (`returns/roots-result-under-first-nodes-mount`). That takes `--accept` for the missing mount, and the false 125 took only plain use, so the fix stays.
+**Later.** An old file in a bare mount point made the spare count as the server, so a result there was not named. [A trial store](../roots-of-root.md) now tells the two apart, in place of that guess (`returns/roots-result-under-first-nodes-mount`).

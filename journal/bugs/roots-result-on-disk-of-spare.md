@@ -12,4 +12,4 @@
 
 **Found by.** An independent tester (a model).
 
-**Still open.** That job is not told, and nor is one whose second spare has that disk (`returns/roots-result-on-unrelated-disk-of-spare`, `returns/roots-result-on-disk-of-second-spare`). Both need a watch on the spare's own disks, which has not been tried.
+**Later.** That job was not told, and nor was one whose second spare had that disk. Now [every local disk is watched, and the directory above a working directory is the root on any spare](../roots-of-root.md) (`returns/roots-result-on-unrelated-disk-of-spare`, `returns/roots-result-on-disk-of-second-spare`, `returns/roots-result-on-disk-of-passed-spare`).

@@ -23,9 +23,17 @@ struct Context {
   Incarnation incarnation = 0;
   bool on_tunnel = false;  // then no message of a rank may take another way
   std::shared_ptr<home::StoreLog> store_log;
-  std::shared_ptr<image::local::SystemChanges> system_changes =
+  // What this node's own ranks write on it is in its place, so the others have a watch apart.
+  std::shared_ptr<image::local::SystemChanges> own_changes =
+      std::make_shared<image::local::SystemChanges>();
+  std::shared_ptr<image::local::SystemChanges> arrivals_changes =
       std::make_shared<image::local::SystemChanges>();
   image::Mounts first_mounts = image::read_mounts(getpid()).value_or(image::Mounts());
+
+  bool is_first_node_of(Rank rank) const { return spec.first_nodes[rank] == self; }
+  const auto& changes_of(Rank rank) const {
+    return is_first_node_of(rank) ? own_changes : arrivals_changes;
+  }
 };
 
 }  // namespace ferry::agent

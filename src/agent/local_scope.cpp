@@ -81,7 +81,8 @@ image::local::Scope local_scope(const Context& context, Rank rank, Duration star
   if (scope.temporary_directory.empty()) scope.temporary_directory = tmpdir_of_node();
   add_other_programs(spec, rank, scope);
   if (const char* home = std::getenv("HOME")) add_home(home, scope);
-  if (geteuid() == 0) scope.system_changes = context.system_changes;
+  if (geteuid() == 0) scope.system_changes = context.changes_of(rank);
+  scope.is_first_node = context.is_first_node_of(rank);
   if (const std::string home = absolute(ferry_home());
       !image::local::is_within(part.working_directory, home))
     scope.own_paths.push_back(home);

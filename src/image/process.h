@@ -48,7 +48,7 @@ struct Launch {
   std::uint32_t count = 1;  // of the job's processes, which divide the other pids among them
   std::optional<keeper::Seat> seat;  // chooses its share of them; by default `index` does
   bool movable = true;               // false: a plain child process, in no namespace
-  DeclaredDirectories read_only;     // see local/read_only_input.h
+  DeclaredDirectories read_only;     // see read_only_input.h
 };
 
 // Kills the process and its descendants when it is destroyed, and when the host dies.

@@ -158,7 +158,7 @@ def launch(options: Options) -> None:
     start("job", "sh", "-c", '"$@"; echo $? > exit-status', "sh",
           PROGRAMS / "ferry", "run", "--launcher", "none", "--hostfile", "hosts", "--common-cpu",
           "--spares", spares, "-n", options.ranks, "--bind-to", "none", "--notice", options.notice,
-          "--same-everywhere", RECORDS, "--event-log", "events.jsonl",
+          "--same-everywhere", RECORDS, "--accept", "local-files", "--event-log", "events.jsonl",
           PROGRAMS / "traffic", *program, "--until", "/nonexistent", "--step-times", "steps",
           "--timed-rank", options.ranks - 1)
     wait_for("the first step", step_ends, options, needs="job")

@@ -7,6 +7,7 @@
 #include "agent/hosting/rank_socket.h"
 #include "agent/hosting/ranks.h"
 #include "agent/hosting/signal_queue.h"
+#include "net/file_worker.h"
 
 namespace ferry::agent {
 
@@ -26,12 +27,14 @@ struct Ranks::Hosted {
   Fd mpi_exit_notice;
   std::optional<net::Watch> mpi_exit_watch;
   std::optional<ExecWatch> mpi_exec_watch;
-  bool has_mpi_process_ended = false;   // whatever the stage
-  std::optional<net::Timer> next_look;  // at the processes that outlive the first
-  Instant waits_until = never;          // for those, once the rank's output has no writer
-  Instant failed_at = never;            // if the first process has failed by itself
-  std::optional<net::Worker> search;    // for what a moved rank has written outside its store
+  bool has_mpi_process_ended = false;     // whatever the stage
+  std::optional<net::Timer> next_look;    // at the processes that outlive the first
+  Instant waits_until = never;            // for those, once the rank's output has no writer
+  Instant failed_at = never;              // if the first process has failed by itself
+  std::optional<net::FileWorker> search;  // for what a moved rank has written outside its store
+  bool is_searching = false;
   std::set<std::string> written_outside;
+  std::string search_warning;
   bool terminated = false;
   bool killed = false;
 

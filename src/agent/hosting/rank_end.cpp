@@ -133,21 +133,30 @@ bool Ranks::must_wait(Rank rank, Hosted& hosted) const {
   return Clock::now() < hosted.waits_until;
 }
 
-// The watch does not tell ranks apart, and what a node's first ranks write there is in its place.
+// What a rank writes on its first node is in its place. A walk takes long, so it is left to the
+// last rank of a store.
 bool Ranks::begin_search(Rank rank, Hosted& hosted) {
   const auto store = hosted.process->store();
-  if (hosted.search || !store || !store->left_host() ||
-      std::ranges::count(context_.spec.first_nodes, context_.self) > 0)
-    return false;
+  if (hosted.search) return hosted.is_searching;
+  if (!store || !store->left_host() || context_.is_first_node_of(rank)) return false;
+  const bool is_last = std::ranges::none_of(hosted_, [&](const auto& each) {
+    const Hosted& other = *each.second;
+    return other.process && other.process->store() == store && !other.search && &other != &hosted;
+  });
   hosted.search.emplace(context_.loop);
-  hosted.next_look->after(timeouts::file_system_hang, [this, rank] { end_if_over(rank); });
+  hosted.is_searching = true;
   hosted.search->run(
-      [store, scope = local_scope(context_, rank, {}, {})] {
-        return image::local::written_outside(*store, scope);
+      [store, is_last, scope = local_scope(context_, rank, {}, {})] {
+        using image::local::Unwatched;
+        return written_outside(*store, scope, is_last ? Unwatched::walked : Unwatched::skipped);
       },
       [this, rank, &hosted](Result<std::set<std::string>> paths) {
-        if (!paths) log_warning("rank {}: {}", rank, paths.error().message);
+        if (!paths)
+          hosted.search_warning =
+              fmt::format("ferry: warning: {} may have left files on that node: {}\n",
+                          describe(rank), paths.error().message);
         hosted.written_outside = std::move(paths).value_or(std::set<std::string>());
+        hosted.is_searching = false;
         hosted.next_look->after({}, [this, rank] { end_if_over(rank); });
       });
   return true;
@@ -180,6 +189,7 @@ void Ranks::end_if_over(Rank rank) {
     warning += "ferry: " + job_exit->reason + "\n";
   if (!AcceptedLosses{context_.spec.accepted}.has(Loss::listing_order))
     warning += image::warning_of_raw_listings(describe(rank), hosted->process->keeper_pid());
+  warning += hosted->search_warning;
   std::erase_if(hosted->written_outside,
                 [&](const std::string& path) { return !named_files_.insert(path).second; });
   if (!hosted->written_outside.empty()) {

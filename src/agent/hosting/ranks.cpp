@@ -134,7 +134,7 @@ Result<std::pair<image::HostResources, HostEnds>> Ranks::make_host_resources(Ran
   image::HostResources host_resources{.cpus = claim.cpus,
                                       .scratch_directory = name_scratch_directory()};
   if (has_several_hosts(context_.spec)) {
-    if (geteuid() == 0) host_resources.system_changes = context_.system_changes;
+    if (geteuid() == 0) host_resources.system_changes = context_.changes_of(rank);
     host_resources.watches_fuse =
         std::ranges::count(context_.spec.accepted, name_of(Loss::fuse)) == 0;
   }

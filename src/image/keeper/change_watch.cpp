@@ -24,6 +24,7 @@
 #include "image/keeper/orders.h"
 #include "image/local/change_records.h"
 #include "image/local/paths.h"
+#include "image/local/store_name.h"
 
 namespace ferry::image::keeper {
 namespace {
@@ -77,6 +78,7 @@ class ChangeWatch {
   void record_events();
   void record(const fanotify_event_info_fid& event);
   void record(const std::string& directory, const std::string& name);
+  void record_foreign(const std::string& directory, const std::string& path);
   void append(local::ChangeRecord kind, const std::string& path) const;
 
   Fd mount_table_{open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC)};
@@ -84,7 +86,8 @@ class ChangeWatch {
   Fd records_;
   std::multimap<std::uint64_t, Watched> points_;  // by the id of their file system
   std::set<std::string> recorded_;
-  std::map<std::string, int> names_recorded_;  // by directory
+  std::map<std::string, int> names_recorded_;             // by directory
+  std::map<std::string, std::set<std::string>> foreign_;  // likewise
 };
 
 ChangeWatch::ChangeWatch(const std::vector<std::string>& mount_points, Fd records)
@@ -204,7 +207,8 @@ void ChangeWatch::record(const fanotify_event_info_fid& event) {
 
 void ChangeWatch::record(const std::string& directory, const std::string& name) {
   std::string path = local::joined(directory, name);
-  if (local::is_in_cache(path)) return;
+  if (local::is_in_cache(path) || path.find(local::store_prefix) != path.npos) return;
+  record_foreign(directory, path);
   for (std::string above = path;; above = local::directory_of(above)) {
     if (recorded_.contains(above)) return;
     if (above == local::directory_of(above)) break;
@@ -212,6 +216,16 @@ void ChangeWatch::record(const std::string& directory, const std::string& name) 
   if (++names_recorded_[directory] > names_of_a_directory_max) path = directory;
   recorded_.insert(path);
   append(local::ChangeRecord::changed, path);
+}
+
+// Such a file may stay behind though its directory travels, so a record above it does not do.
+void ChangeWatch::record_foreign(const std::string& directory, const std::string& path) {
+  struct stat file{};
+  if (lstat(path.c_str(), &file) != 0 || !S_ISREG(file.st_mode) || file.st_uid == 0) return;
+  std::set<std::string>& known = foreign_[directory];
+  if (std::ssize(known) > names_of_a_directory_max || !known.insert(path).second) return;
+  append(local::ChangeRecord::foreign,
+         std::ssize(known) > names_of_a_directory_max ? directory : path);
 }
 
 void ChangeWatch::append(local::ChangeRecord kind, const std::string& path) const {

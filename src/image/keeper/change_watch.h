@@ -1,6 +1,6 @@
 // Root may write anywhere, and so do the node's daemons. fanotify tells the two apart: it names a
 // process, even one that has ended, by its pid in the reader's namespace. So the watch is the init
-// of a pid namespace that holds a host's keepers of one job, and reads 0 for everybody else.
+// of a pid namespace that holds the keepers that it watches, and reads 0 for everybody else.
 #pragma once
 
 #include <string>

@@ -1,4 +1,4 @@
-// Makes a part of a rank's view read-only. The host plans it; see local/read_only_input.h.
+// Makes a part of a rank's view read-only. The host plans it; see image/read_only_input.h.
 #pragma once
 
 #include <string>

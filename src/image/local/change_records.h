@@ -1,4 +1,4 @@
-// What the watch of a job of root's tells its host about changes in the system's directories. It
+// What the watch of a job of root's tells its host about changes on the local disks. It
 // appends records to one file in memory: a kind, a path and a zero byte.
 //
 // The host's first packet has that file and the read end of a pipe, the lease. The reply has the
@@ -15,6 +15,7 @@ constexpr std::string_view watch_argument = "watch";
 
 enum class ChangeRecord : char {
   changed = 'c',    // the rank has changed this file, or something below this directory
+  foreign = 'f',    // likewise for a file of another user's, or for some in this directory
   unwatched = 'u',  // the kernel does not tell what the rank changes on the mount at this point
   watched = 'w',    // from now on it does, and no earlier change there has been missed
 };

@@ -8,6 +8,7 @@
 #include "image/files/nameless.h"
 #include "image/local/canary.h"
 #include "image/local/credentials.h"
+#include "image/local/mounted_directories.h"
 #include "image/local/outside_roots.h"
 #include "image/local/passed_over.h"
 #include "image/local/paths.h"
@@ -378,6 +379,7 @@ struct Departure::State {
   Scope without_served;            // `sources` may refer to it
   std::optional<Sources> sources;  // from the first pass on
   std::stop_source cut;
+  MountedDirectories mounted;
 
   // When the ranks began to see this host's disks.
   Duration arrived() const {
@@ -416,10 +418,10 @@ struct Departure::State {
   }
 
   // Those in which this host sees a store that the destination has just made.
-  Result<std::vector<std::string>> receive_served_roots(
-      Stream& stream, const std::vector<std::string>& points = {}) const {
+  std::vector<std::string> served_roots(const std::vector<std::string>& stores,
+                                        const std::vector<std::string>& points = {}) const {
     std::vector<std::string> served;
-    for (const std::string& path : FERRY_TRY(receive_message<std::vector<std::string>>(stream))) {
+    for (const std::string& path : stores) {
       const Source* const source = sources->source_of(path);
       const auto point = std::ranges::find_if(
           points, [&](const std::string& each) { return is_within(path, each); });
@@ -471,10 +473,14 @@ struct Departure::State {
       return is_on_local_disk(path, destination.mounts);
     });
     std::ranges::copy(points, std::back_inserter(question.may_be_served));
+    if (scope.system_changes) mounted = MountedDirectories(sources->mounts, destination.mounts);
+    std::ranges::copy(mounted.points(), std::back_inserter(question.may_be_served));
     std::vector<std::string> served;
     if (!question.may_be_served.empty()) {
       FERRY_TRY(send_message(stream, question));
-      served = FERRY_TRY(receive_served_roots(stream, points));
+      auto trials = FERRY_TRY(receive_message<std::vector<std::string>>(stream));
+      mounted.take_trials(trials);
+      served = served_roots(trials, points);
     }
     if (served.empty() && !is_refused) return {};
     without_served = scope;
@@ -534,7 +540,8 @@ struct Departure::State {
     const std::vector<std::string>& writable = sources->roots.writable_outside;
     if (is_last && (scope.system_changes || !writable.empty()) &&
         !scope.accepted.has(Loss::local_files)) {
-      const std::set<std::string>& staying = sources->roots.staying;
+      std::set<std::string> staying = sources->roots.staying;
+      staying.merge(mounted.served());
       plan.left_host = {FERRY_TRY(describe_disks()), {staying.begin(), staying.end()}, writable};
     }
     plan.credential_directories = credential_directories(scope, sources->mounts);
@@ -545,6 +552,24 @@ struct Departure::State {
     const std::set<std::string> working = working_directories_of(pids, sources->roots);
     plan.working_directories.assign(working.begin(), working.end());
     return plan;
+  }
+
+  // For a job of root's. A spare's own disk is a root too, but its files go home to that spare.
+  Result<> check_none_left_behind(const Sources& found, const std::vector<Tree>& trees) const {
+    if (!scope.system_changes || scope.accepted.has(Loss::local_files)) return {};
+    for (std::size_t index = 0; index < trees.size(); ++index) {
+      const Source& source = found.all[index];
+      if (source.stored == nullptr)
+        FERRY_TRY(found.outside->check_foreign(source.rules, trees[index]));
+    }
+    if (!store || !store->left_host() || scope.is_first_node) return {};
+    for (const std::string& path : FERRY_TRY(written_outside(*store, scope, Unwatched::skipped))) {
+      const Source* const source = found.source_of(path);
+      if (source != nullptr &&
+          (source->stored != nullptr || !is_within_any(path, found.roots.work_directories)))
+        return refuse_changed_outside(path, scope.accepted);
+    }
+    return {};
   }
 
   Result<Ledger> ledger_of(const Source& source) const {
@@ -612,6 +637,7 @@ struct Departure::State {
       FERRY_TRY(room.add_ledger(source.ledger, source.path));
       trees.push_back(FERRY_TRY(walk_source(source, room)));
     }
+    FERRY_TRY(check_none_left_behind(*sources, trees));
     if (!is_last) FERRY_TRY(check_count(trees));
     const Plan plan = FERRY_TRY(plan_for(trees, pids, is_last));
     FERRY_TRY(send_message(stream, plan));
@@ -625,7 +651,8 @@ struct Departure::State {
     }
     if (is_last || trees.empty()) return {};
     // The destination's mount may have been silent at first, or lie behind a symbolic link.
-    const std::vector<std::string> served = FERRY_TRY(receive_served_roots(stream));
+    const std::vector<std::string> served =
+        served_roots(FERRY_TRY(receive_message<std::vector<std::string>>(stream)));
     if (served.empty()) return {};
     return fail("its node serves {0} to the destination; give the drain --same-everywhere {0}",
                 served.front());
@@ -737,6 +764,7 @@ Result<Estimate> Departure::inspect(const Disks& destination) const {
     sample_listings(source.path, trees.back(), estimate.listings);
     if (estimate.files > files_before) by_size.emplace(bytes, source.path);
   }
+  FERRY_TRY(state_->check_none_left_behind(sources, trees));
   FERRY_TRY(check_count(trees));
   for (const auto& [bytes, path] : by_size) estimate.roots.push_back(path);
   estimate.walk = Clock::now() - start;

@@ -8,7 +8,7 @@
 #include "image/local/change_records.h"
 #include "image/local/events.h"
 #include "image/local/paths.h"
-#include "image/local/walk.h"
+#include "image/local/root_links.h"
 
 namespace ferry::image::local {
 namespace {
@@ -28,15 +28,20 @@ bool has_new_contents(const Status& status, Duration since) {
   return S_ISREG(status.mode) && status.size > 0 && status.times.changed >= since;
 }
 
-// This host may serve what the other has mounted. A bare mount point has had no names.
-bool may_serve(const std::string& point, const Mounts& here, Duration since) {
-  if (point == "/" || !is_on_local_disk(point, here)) return false;
-  return std::ranges::any_of(sorted_names_in(point), [&](const std::string& name) {
-    const std::string path = joined(point, name);
-    if (!is_on_local_disk(path, here)) return false;
-    const FileTimes times = status_at(AT_FDCWD, path).value_or(Status()).times;
-    return (times.born != Duration() ? times.born : times.changed) < since;
-  });
+// The nearest directory above `path` that the walk has kept.
+const Directory* nearest_in(const std::map<std::string_view, const Directory*>& directories,
+                            std::string path) {
+  do path = directory_of(path);
+  while (path != "." && !directories.contains(path));
+  return directories.at(path);
+}
+
+// A record of a directory stands for the files in it.
+std::vector<std::string> files_of_record(const std::string& path) {
+  if (!S_ISDIR(status_at(AT_FDCWD, path).value_or(Status()).mode)) return {path};
+  std::vector<std::string> files = sorted_names_in(path);
+  for (std::string& file : files) file = joined(path, file);
+  return files;
 }
 
 }  // namespace
@@ -73,26 +78,56 @@ Result<> OutsideRoots::check() {
   return {};
 }
 
-Result<std::set<std::string>> OutsideRoots::written_files() {
+Result<> OutsideRoots::check_foreign(const WalkRules& rules, const Tree& tree) const {
+  if (report_.foreign.empty()) return {};
+  std::map<std::string_view, const Directory*> directories;
+  for (const Directory& directory : tree) directories[directory.path] = &directory;
+  const WorkingAt working(rules.root);
+  for (const std::string& record : report_.foreign) {
+    if (!is_within(record, rules.root)) continue;
+    for (const std::string& path : files_of_record(record)) {
+      const std::string below = relative_to(path, rules.root);
+      const Directory& nearest = *nearest_in(directories, below);
+      if (!nearest.is_shared || is_within_any(below, rules.excluded)) continue;
+      const Status status = status_at(AT_FDCWD, path).value_or(Status());
+      if (S_ISREG(status.mode) && status.owner != 0 && status.times.changed >= since_)
+        return refuse_changed_outside(path, scope_.accepted);
+    }
+  }
+  return {};
+}
+
+Result<std::set<std::string>> OutsideRoots::written_files(Unwatched unwatched,
+                                                          const std::vector<StoredRoot>& stored) {
   report_ = FERRY_TRY(scope_.system_changes->collect());
   std::set<std::string> files;
-  for (const std::string& path : report_.changed) add_written(path, files);
+  for (const std::string& path : report_.changed) FERRY_TRY(add_written(path, files));
+  if (unwatched == Unwatched::skipped) return files;
+  for (const StoredRoot& root : stored)
+    settled_places_.push_back(place_of(real_path_of(root.record.root), mounts_));
+  for (const std::string& point : writable_local_points(mounts_)) {
+    if (!report_.watched.contains(point)) FERRY_TRY(add_written(point, files));
+  }
   return files;
 }
 
 // What is in /run and /dev is the node's state, and no result.
-void OutsideRoots::add_written(const std::string& path, std::set<std::string>& files) const {
+Result<> OutsideRoots::add_written(const std::string& path, std::set<std::string>& files) const {
   if (is_within_any(path, std::array{"/run", "/dev"}) || is_in_cache(path) || !is_left_behind(path))
-    return;
+    return {};
+  const WorkingAt working(path);
   const Status status = status_at(AT_FDCWD, path).value_or(Status());
   if (has_new_contents(status, since_)) files.insert(path);
-  if (!S_ISDIR(status.mode)) return;
+  if (!S_ISDIR(status.mode)) return {};
+  FERRY_TRY(check_not_abandoned());
   for (const std::string& name : sorted_names_in(path)) {
-    if (!points_.contains(joined(path, name))) add_written(joined(path, name), files);
+    if (!points_.contains(joined(path, name))) FERRY_TRY(add_written(joined(path, name), files));
   }
+  return {};
 }
 
-Result<std::set<std::string>> written_outside(const Store& store, const Scope& scope) {
+Result<std::set<std::string>> written_outside(const Store& store, const Scope& scope,
+                                              Unwatched unwatched) {
   const LeftHost& left = store.left_host().value();
   const Duration since = store.roots().front().record.activated;
   const Disks here = FERRY_TRY(describe_disks());
@@ -108,12 +143,8 @@ Result<std::set<std::string>> written_outside(const Store& store, const Scope& s
   }
   std::set<std::string> staying = staying_paths(scope, here.mounts);
   staying.insert(left.staying.begin(), left.staying.end());
-  for (const Mount& mount : left.disks.mounts) {
-    if (!is_on_local_disk(mount.point, left.disks.mounts) &&
-        may_serve(mount.point, here.mounts, since))
-      staying.insert(mount.point);
-  }
-  return OutsideRoots(scope, here, left.disks, std::move(staying), since).written_files();
+  return OutsideRoots(scope, here, left.disks, std::move(staying), since)
+      .written_files(unwatched, store.roots());
 }
 
 // A bind mount may show a root at a second path.

@@ -8,8 +8,12 @@
 #include "image/local/roots.h"
 #include "image/local/status.h"
 #include "image/local/system_changes.h"
+#include "image/local/walk.h"
 
 namespace ferry::image::local {
+
+// What is done about a disk on which the kernel has not told the job's changes from others'.
+enum class Unwatched : std::uint8_t { skipped, walked };
 
 class OutsideRoots {
  public:
@@ -20,14 +24,20 @@ class OutsideRoots {
   // Only the first call walks. Later ones look at the directories that have changed since.
   Result<> check();
 
+  // After check() and then a walk of a real root: refuses to leave behind another user's file in it
+  // that the job has changed.
+  Result<> check_foreign(const WalkRules& rules, const Tree& tree) const;
+
   // The directories in which a new cache of Python's may hide the time of a removal.
   std::vector<KnownNames> beside_new_caches() const;
 
-  // The files with contents that the job is known to have written, and that still exist.
-  Result<std::set<std::string>> written_files();
+  // The files with contents that the job has written, and that still exist. A walk leaves out the
+  // `stored` roots, and takes every other change for the job's.
+  Result<std::set<std::string>> written_files(Unwatched unwatched,
+                                              const std::vector<StoredRoot>& stored);
 
  private:
-  void add_written(const std::string& path, std::set<std::string>& files) const;
+  Result<> add_written(const std::string& path, std::set<std::string>& files) const;
   bool is_left_behind(const std::string& path) const;
   Result<> scan(const std::string& path);
   Result<> scan_entries(const std::string& directory, bool descends);
@@ -50,7 +60,8 @@ class OutsideRoots {
 };
 
 // Those that moved ranks have written on this host, and that will not go home with their store.
-Result<std::set<std::string>> written_outside(const Store& store, const Scope& scope);
+Result<std::set<std::string>> written_outside(const Store& store, const Scope& scope,
+                                              Unwatched unwatched);
 
 // At the destination: refuses if it has a name in one of those directories that the source lacks.
 Result<> check_no_name_returns(const Plan& plan);

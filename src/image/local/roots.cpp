@@ -27,6 +27,13 @@ bool is_the_systems(std::string_view path) {
   return is_within_any(path, system_directories) && !is_within_any(path, standard_roots);
 }
 
+bool is_system_top(std::string_view path) {
+  return path == "/" || std::ranges::count(system_directories, path) > 0;
+}
+
+// It is root's, but what is in it is not.
+constexpr std::string_view homes_directory = "/home";
+
 // Where an administrator may have given the user a single file. The others hold only programs.
 constexpr std::array system_data_directories{"/etc", "/opt", "/usr/local", "/var"};
 // Other programs fill the user's files in these at any time.
@@ -58,10 +65,6 @@ class RootFinder {
       : scope_(scope), mounts_(here.mounts), unshared_(unshared_points(here, other)) {
     for (const Mount& mount : here.mounts) points_.insert(mount.point);
     all_points_ = dividing_points(here, other);
-    for (const Mount& mount : other.mounts) {
-      if (mount.is_writable && is_on_local_disk(mount.point, other.mounts))
-        other_disks_.insert(mount.point);
-    }
   }
 
   Result<Roots> find(const std::vector<StoredRoot>& stored) {
@@ -105,14 +108,10 @@ class RootFinder {
     std::set<std::string> named = roots_.work_directories;
     for (const char* path : standard_roots) named.insert(resolved(path, mounts_));
     if (!scope_.home_directory.empty()) named.insert(resolved(scope_.home_directory, mounts_));
-    for (const std::string& path : named) FERRY_TRY(start_at(path, true));
-    // Nothing watches such a disk there, so what root wrote beside its directory would be lost.
-    for (const std::string& point : is_root_user_ ? other_disks_ : std::set<std::string>()) {
-      const auto is_below = [&](const std::string& path) {
-        return is_within(path, point) && found_.contains(path);
-      };
-      if (std::ranges::any_of(roots_.work_directories, is_below)) FERRY_TRY(start_at(point, false));
+    for (const std::string& path : roots_.work_directories) {
+      if (is_root_user_ && !declared_.contains(path)) named.insert(widened(path));
     }
+    for (const std::string& path : named) FERRY_TRY(start_at(path, true));
     for (const std::string& point : unshared_) {
       if (!is_within_any(point, unsearched_directories)) FERRY_TRY(start_at(point, false));
     }
@@ -122,6 +121,23 @@ class RootFinder {
         FERRY_TRY(start_at(path, false));
     }
     return {};
+  }
+
+  // The highest directory above root's `path` that is root's own, as an ordinary user's root is.
+  // In the system's directories, only a disk of its own is taken for the job's.
+  std::string widened(const std::string& path) const {
+    std::string top = path;
+    if (!is_own_disk(path) || !is_unshared(path) || stays(path)) return path;
+    while (!all_points_.contains(top) && !declared_.contains(top)) {
+      const std::string above = directory_of(top);
+      const WorkingAt working(above);
+      const std::optional<Status> status = status_at(AT_FDCWD, above);
+      if (is_system_top(above) || above == homes_directory || stays(above) || !status ||
+          status->owner != 0)
+        break;
+      top = above;
+    }
+    return is_the_systems(top) && !points_.contains(top) ? path : top;
   }
 
   bool is_own_disk(const std::string& path) const {
@@ -154,12 +170,11 @@ class RootFinder {
     if (!status) return check_is_absent(path);
     if (!S_ISDIR(status->mode)) return {};
     roots_.searched.push_back(path);
-    const bool is_system_top = path == "/" || std::ranges::count(system_directories, path) > 0;
-    if (is_root_user_ && !is_system_top && (is_named || !is_the_systems(path))) {
+    if (is_root_user_ && !is_system_top(path) && (is_named || !is_the_systems(path))) {
       found_.insert(path);
       return {};
     }
-    return is_root_user_ || (is_named && is_system_top) ? Result<>() : search(path, *status);
+    return is_root_user_ || (is_named && is_system_top(path)) ? Result<>() : search(path, *status);
   }
 
   Result<> search(const std::string& path, const Status& status) {
@@ -302,9 +317,8 @@ class RootFinder {
   const Mounts& mounts_;
   std::vector<std::string> unshared_;  // sorted
   bool is_root_user_ = geteuid() == 0;
-  std::set<std::string> points_;       // this host's
-  std::set<std::string> all_points_;   // see dividing_points()
-  std::set<std::string> other_disks_;  // the other host's local mount points
+  std::set<std::string> points_;      // this host's
+  std::set<std::string> all_points_;  // see dividing_points()
   std::set<std::string> declared_;
   std::set<std::string> stored_;
   std::set<std::string> bound_;
@@ -375,14 +389,19 @@ std::vector<std::string> credential_directories(const Scope& scope, const Mounts
   return directories;
 }
 
-std::vector<std::string> system_mount_points(const Mounts& mounts) {
+std::vector<std::string> writable_local_points(const Mounts& mounts) {
   std::vector<std::string> points;
   for (const Mount& mount : mounts) {
-    if (mount.is_writable && (mount.point == "/" || is_the_systems(mount.point)) &&
-        !is_within_any(mount.point, std::array{"/proc", "/sys"}) &&
+    if (mount.is_writable && !is_within_any(mount.point, std::array{"/proc", "/sys"}) &&
         (is_on_local_disk(mount.point, mounts) || mount.type == "devtmpfs"))
       points.push_back(mount.point);
   }
+  return points;
+}
+
+std::vector<std::string> system_mount_points(const Mounts& mounts) {
+  std::vector<std::string> points = writable_local_points(mounts);
+  std::erase_if(points, [](const auto& point) { return point != "/" && !is_the_systems(point); });
   return points;
 }
 

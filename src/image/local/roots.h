@@ -44,6 +44,8 @@ std::set<std::string> staying_paths(const Scope& scope, const Mounts& mounts);
 // The directories of credentials that this host has on its own disks.
 std::vector<std::string> credential_directories(const Scope& scope, const Mounts& mounts);
 
+std::vector<std::string> writable_local_points(const Mounts& mounts);
+
 // The mounts on which root's job can change what is in none of its roots.
 std::vector<std::string> system_mount_points(const Mounts& mounts);
 

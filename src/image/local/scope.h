@@ -44,6 +44,7 @@ struct Scope {
   std::function<std::uint64_t()> free_memory;       // limits a source's tables, if it is set
   std::shared_ptr<Ledgers> departures;  // from this host's real paths, if there can be several
   std::shared_ptr<SystemChanges> system_changes;  // for a source
+  bool is_first_node = false;                     // of the group
   Mounts first_mounts;                            // this host's, when it joined the job
   std::uint64_t copy = 0;       // for a destination: the source's name for what it sends
   OnStoreEvent on_store_event;  // likewise, if it is set

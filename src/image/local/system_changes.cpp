@@ -84,7 +84,7 @@ Result<std::shared_ptr<const SystemChanges::Watch>> SystemChanges::watch() {
   const std::scoped_lock alone(starting_);
   if (auto running = watch_.lock()) return running;
   const Mounts mounts = FERRY_TRY(describe_disks()).mounts;
-  std::vector<std::string> points = system_mount_points(mounts);
+  std::vector<std::string> points = writable_local_points(mounts);
   std::vector<std::string> arguments{keeper_program(), std::string(watch_argument)};
   arguments.insert(arguments.end(), points.begin(), points.end());
   const Fd records = FERRY_TRY(open_records());
@@ -167,6 +167,8 @@ Result<SystemChanges::Report> SystemChanges::collect() {
   for (std::string record; std::getline(records, record, '\0') && !records.eof();) {
     if (ChangeRecord{record[0]} == ChangeRecord::changed) {
       report.changed.insert(record.substr(1));
+    } else if (ChangeRecord{record[0]} == ChangeRecord::foreign) {
+      report.foreign.insert(record.substr(1));
     } else if (ChangeRecord{record[0]} == ChangeRecord::unwatched) {
       report.watched.erase(record.substr(1));
     } else if (has_always_watched) {

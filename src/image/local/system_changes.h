@@ -1,4 +1,4 @@
-// What the ranks of one job of root's have changed on this host's system disks, as its watch
+// What some ranks of a job of root's have changed on this host's disks, as their watch
 // reports it. It outlasts the ranks. Any thread may call it.
 #pragma once
 
@@ -21,6 +21,7 @@ class SystemChanges {
  public:
   struct Report {
     std::set<std::string> changed;  // each stands for all below it too
+    std::set<std::string> foreign;  // see ChangeRecord
     std::set<std::string> watched;  // the mount points on which no change can have been missed
     std::map<Duration, Duration> absences;  // from when until when the job had no process here
 

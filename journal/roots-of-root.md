@@ -1,0 +1,50 @@
+# What a job of root's writes outside its roots
+
+## The problem
+
+Root may write anywhere, so its roots are named directories and mounts, and `ferry-watch` notes what it changes elsewhere. Six ways round that left a result behind with status 0, or failed a healthy job:
+
+| Hole | Cause |
+|---|---|
+| A disk that only the spare has | Only the system's disks were watched |
+| Another user's file in a root such as `/tmp` | All below a root was taken to travel |
+| An unprivileged container | At a rank's end, nothing stood in for the watch |
+| A spare on which other ranks of the job began | One watch served all ranks, so none was asked |
+| A bare mount point with an old file | An old file was taken to show that the spare is the server |
+| `mv run done` gave `EBUSY` | The working directory was itself the root |
+
+## The options
+
+| Option | Why not |
+|---|---|
+| Make every top directory a root, unless it is the system's | Every drain would carry `/home`, `/srv` and each data set on the system disk, used or not, with other users' keys. The machine that runs the tests has several such trees. Only reasoned about |
+| Make the spare's other disks read-only | `/scratch` may be a plain directory at home and a disk on the spare. A job that first writes there after a move would fail. A prototype failed three cases so |
+| Carry the top directory, and show the spare's own for all in it but the job's directories | It takes a mount for each entry, and the job cannot replace a file that is a mount. Only reasoned about |
+| A watch for each group | With `--independent-ranks` that is one for each rank, and each slows every write on the node. Only reasoned about |
+| **Widen only the job's own directories, and watch every local disk** | Chosen |
+
+## How it works
+
+- The root of a working directory or `TMPDIR` is the highest directory above it that root owns, as for any user. It is never `/` or `/home`. In the system's directories it is widened only to a mount.
+- The watch marks every writable local disk. It notes other users' files apart, since one record for a busy `/tmp` would make each bystander's file there the job's. After the walk, such a file in a shared directory refuses the move.
+- A node has two watches at most: one for the ranks that began there, whose files are in their place, and one for all others.
+- Where a disk is not watched, the last rank of a store walks it at its end. Every new file counts then, as at a departure.
+- If the source mounts a server where the destination has a plain directory, the destination makes a trial store there. Only if the source sees it is the destination the server.
+- A spare's own disk becomes a root at the next move, and goes home to that spare. So a file that the job has written there refuses that move, unless `--local-dir` names it.
+
+## Wrong guesses
+
+- A watch on the spare's disks looked enough for the first hole. But a second drain took that disk for a root, and its result went "home" to the spare with status 0 (`returns/roots-result-on-disk-of-passed-spare`).
+- The search at a rank's end gave up after 20 s, in silence. A walk of a cold container image can take longer. It now ends only if a call hangs, and says so.
+
+## Cost
+
+COST
+
+A job that works in `/data/jobs/run` now carries `/data`, if root owns it. `--same-everywhere` leaves out what it only reads there, and `--local-dir` for the working directory itself keeps the old root.
+
+## What is left
+
+- A result outside the roots is named, with status 125, but not brought home. No store has its earlier state.
+- Root cannot rename or remove its working directory after a move if that is still the root: a top directory, or one in another user's directory or in the system's.
+- Where the kernel does not tell who has made a change, as in a container, another user's file that root rewrites in a shared root is missed. To count every such file would refuse a move for each bystander's.
