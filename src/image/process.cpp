@@ -181,6 +181,10 @@ std::function<std::set<std::string>()> Process::finder_of_written_paths() const 
   };
 }
 
+const std::optional<local::LeftHost>& Process::left_host() const {
+  return state_->left_host;
+}
+
 std::shared_ptr<local::Store> Process::store() const {
   return state_->store;
 }

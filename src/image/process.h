@@ -90,6 +90,7 @@ class Process {
 
   // The copy of its local files that it has come with. Null if it sees this host's real paths.
   std::shared_ptr<local::Store> store() const;
+  const std::optional<local::LeftHost>& left_host() const;  // also if it has come with no files
 
   std::shared_ptr<GroupMemoryHoldings> group_memory() const;  // never null
 

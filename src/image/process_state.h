@@ -43,6 +43,7 @@ struct Process::State {
   DeclaredDirectories read_only;  // by the launch, and by each drain so far
   Keys first_keys = inherited_keys();
   std::shared_ptr<local::Store> store;
+  std::optional<local::LeftHost> left_host;
   CarriedSoftware software;
   const std::shared_ptr<GroupMemoryHoldings> group_memory = std::make_shared<GroupMemoryHoldings>();
   std::set<Inode> replacements;  // files with which other machines have replaced files that it uses

@@ -136,19 +136,25 @@ bool Ranks::must_wait(Rank rank, Hosted& hosted) const {
 // What a rank writes on its first node is in its place. A walk takes long, so it is left to the
 // last rank of a store.
 bool Ranks::begin_search(Rank rank, Hosted& hosted) {
-  const auto store = hosted.process->store();
   if (hosted.search) return hosted.is_searching;
-  if (!store || !store->left_host() || context_.is_first_node_of(rank)) return false;
+  const auto must_search = [&](const Hosted& each) {
+    return each.process && each.process->left_host() && !each.search &&
+           !context_.is_first_node_of(each.report.rank);
+  };
+  if (!must_search(hosted)) return false;
+  const auto store = hosted.process->store();
   const bool is_last = std::ranges::none_of(hosted_, [&](const auto& each) {
-    const Hosted& other = *each.second;
-    return other.process && other.process->store() == store && !other.search && &other != &hosted;
+    return each.first != rank && must_search(*each.second) &&
+           each.second->process->store() == store;
   });
   hosted.search.emplace(context_.loop);
   hosted.is_searching = true;
   hosted.search->run(
-      [store, is_last, scope = local_scope(context_, rank, {}, {})] {
+      [left = *hosted.process->left_host(), store, is_last,
+       scope = local_scope(context_, rank, {}, {})] {
         using image::local::Unwatched;
-        return written_outside(*store, scope, is_last ? Unwatched::walked : Unwatched::skipped);
+        return written_outside(left, store.get(), scope,
+                               is_last ? Unwatched::walked : Unwatched::skipped);
       },
       [this, rank, &hosted](Result<std::set<std::string>> paths) {
         if (!paths)

@@ -58,6 +58,11 @@ Result<> LocalCopy::activate() {
   return *activated_;
 }
 
+std::optional<local::LeftHost> LocalCopy::left_host() {
+  const std::scoped_lock lock(mutex_);
+  return arrival_.left_host();
+}
+
 std::shared_ptr<local::Store> LocalCopy::commit() {
   const std::scoped_lock lock(mutex_);
   if (!store_) store_ = arrival_.commit();

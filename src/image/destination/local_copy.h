@@ -27,6 +27,7 @@ class LocalCopy {
   Result<> sync();
   Result<> activate();
   std::shared_ptr<local::Store> commit();
+  std::optional<local::LeftHost> left_host();
 
   std::shared_ptr<OwnRules> own_rules() const { return own_rules_; }
 

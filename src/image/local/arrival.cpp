@@ -10,6 +10,7 @@
 #include "base/log.h"
 #include "base/random.h"
 #include "image/files/nameless.h"
+#include "image/local/closed_view.h"
 #include "image/local/credentials.h"
 #include "image/local/disk_room.h"
 #include "image/local/empty_copies.h"
@@ -344,7 +345,11 @@ Result<> Arrival::sync() {
   return {};
 }
 
+// What the ranks write on their first node is in its place.
 Result<> Arrival::mount_for(int pid) {
+  const std::optional<Plan>& plan = state_->plan;
+  if (plan && plan->view && !state_->scope.is_first_node)
+    FERRY_TRY(close_view(pid, *plan->view, state_->scope));
   return state_->binds ? bind_for(pid, *state_->binds) : Result<>();
 }
 
@@ -364,12 +369,17 @@ std::vector<CopiedFile> Arrival::copied_files() const {
   return files;
 }
 
+const std::optional<LeftHost>& Arrival::left_host() const {
+  return state_->plan->left_host;
+}
+
 const std::set<std::string>& Arrival::warnings() const {
   return state_->warnings;
 }
 
 Result<> Arrival::activate() {
   FERRY_CHECK(is_complete());
+  if (state_->plan->left_host) state_->plan->left_host->arrived = file_time_now();
   state_->tell(StoreEvent::activating, state_->stored_roots());
   for (NewRoot& root : state_->roots) {
     FERRY_TRY(root.activate());

@@ -45,6 +45,7 @@ class Arrival {
 
   // After activate(), once a rank may have run. Asks no disk. Null if nothing has travelled.
   std::shared_ptr<Store> commit();
+  const std::optional<LeftHost>& left_host() const;  // likewise after activate()
 
  private:
   struct State;

@@ -473,7 +473,7 @@ struct Departure::State {
       return is_on_local_disk(path, destination.mounts);
     });
     std::ranges::copy(points, std::back_inserter(question.may_be_served));
-    if (scope.system_changes) mounted = MountedDirectories(sources->mounts, destination.mounts);
+    mounted = MountedDirectories(sources->mounts, destination.mounts);
     std::ranges::copy(mounted.points(), std::back_inserter(question.may_be_served));
     std::vector<std::string> served;
     if (!question.may_be_served.empty()) {
@@ -524,10 +524,30 @@ struct Departure::State {
     return plan;
   }
 
+  Result<ViewPlan> plan_view() const {
+    const Roots& roots = sources->roots;
+    ViewPlan view{FERRY_TRY(describe_disks()), roots.writable_outside};
+    view.open.insert(view.open.end(), roots.staying.begin(), roots.staying.end());
+    for (const Mount& mount : sources->mounts) {
+      if (!is_on_local_disk(mount.point, sources->mounts) && !mounted.is_bare(mount.point))
+        view.open.push_back(mount.point);
+    }
+    return view;
+  }
+
   Result<Plan> plan_for(const std::vector<Tree>& trees, std::span<const int> pids,
                         bool is_last) const {
     Plan plan{.is_last = is_last, .aliases = sources->roots.aliases, .accepted = scope.accepted};
     plan.beside_new_caches = sources->outside->beside_new_caches();
+    if (geteuid() != 0 && !scope.accepted.has(Loss::local_files))
+      plan.view = FERRY_TRY(plan_view());
+    const std::vector<std::string>& writable = sources->roots.writable_outside;
+    if (is_last && (scope.system_changes || !writable.empty()) &&
+        !scope.accepted.has(Loss::local_files)) {
+      std::set<std::string> staying = sources->roots.staying;
+      staying.merge(mounted.served());
+      plan.left_host = {FERRY_TRY(describe_disks()), {staying.begin(), staying.end()}, writable};
+    }
     if (trees.empty()) return plan;
     for (std::size_t index = 0; index < trees.size(); ++index) {
       const Source& source = sources->all[index];
@@ -537,13 +557,6 @@ struct Departure::State {
     }
     add_passed_over(store.get(), *sources, plan.roots);
     plan.left_out.assign(sources->left_out.begin(), sources->left_out.end());
-    const std::vector<std::string>& writable = sources->roots.writable_outside;
-    if (is_last && (scope.system_changes || !writable.empty()) &&
-        !scope.accepted.has(Loss::local_files)) {
-      std::set<std::string> staying = sources->roots.staying;
-      staying.merge(mounted.served());
-      plan.left_host = {FERRY_TRY(describe_disks()), {staying.begin(), staying.end()}, writable};
-    }
     plan.credential_directories = credential_directories(scope, sources->mounts);
     for (const std::string& path : scope.declared.same_everywhere) {
       if (is_on_local_disk(path, sources->mounts) && status_at(AT_FDCWD, path))
@@ -563,7 +576,8 @@ struct Departure::State {
         FERRY_TRY(found.outside->check_foreign(source.rules, trees[index]));
     }
     if (!store || !store->left_host() || scope.is_first_node) return {};
-    for (const std::string& path : FERRY_TRY(written_outside(*store, scope, Unwatched::skipped))) {
+    for (const std::string& path :
+         FERRY_TRY(written_outside(*store->left_host(), store.get(), scope, Unwatched::skipped))) {
       const Source* const source = found.source_of(path);
       if (source != nullptr &&
           (source->stored != nullptr || !is_within_any(path, found.roots.work_directories)))

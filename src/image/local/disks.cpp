@@ -32,6 +32,8 @@ bool is_on_this_kernel(const Disks& other) {
          lock.l_type == F_RDLCK && lock.l_len == 1;
 }
 
+}  // namespace
+
 // The kernel lists mounts in the order of their making, but "/" may come at any place.
 Mounts without_covered(const Mounts& all) {
   Mounts visible;
@@ -43,8 +45,6 @@ Mounts without_covered(const Mounts& all) {
   }
   return visible;
 }
-
-}  // namespace
 
 Result<Disks> describe_disks() {
   return Disks{boot_id(), lock_offset(), without_covered(FERRY_TRY(read_mounts(getpid())))};

@@ -14,6 +14,8 @@ struct Disks {
   Mounts mounts;                  // those that no other covers
 };
 
+Mounts without_covered(const Mounts& all);
+
 // A container may be shown a boot id of its own. So this process also keeps a lock on one byte of
 // "/", which only a host on the same kernel can see.
 Result<Disks> describe_disks();

@@ -2,8 +2,8 @@
 
 #include <unistd.h>
 
+#include "image/local/in_time.h"
 #include "image/local/paths.h"
-#include "image/local/unused_disks.h"
 
 namespace ferry::image::local {
 
@@ -19,7 +19,11 @@ void MountedDirectories::take_trials(std::vector<std::string>& trials) {
   std::erase_if(trials, [&](const std::string& trial) {
     const std::string point = directory_of(trial);
     if (std::ranges::count(points_, point) == 0) return false;
-    if (works_in_time([trial] { return access(trial.c_str(), F_OK) == 0; })) served_.insert(point);
+    const Result<bool> is_seen = in_time([trial]() -> Result<bool> {
+      if (access(trial.c_str(), F_OK) == 0) return true;
+      return errno == ENOENT ? Result<bool>(false) : fail_errno("cannot look for {}", trial);
+    });
+    if (is_seen) (*is_seen ? served_ : bare_).insert(point);
     return true;
   });
 }

@@ -20,9 +20,13 @@ class MountedDirectories {
   // In which the source has seen its trial store.
   std::set<std::string> served() const { return served_; }
 
+  // Whether the source's server has answered that it lacks the trial store.
+  bool is_bare(const std::string& point) const { return bare_.contains(point); }
+
  private:
   std::vector<std::string> points_;
   std::set<std::string> served_;
+  std::set<std::string> bare_;
 };
 
 }  // namespace ferry::image::local

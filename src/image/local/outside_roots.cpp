@@ -97,13 +97,13 @@ Result<> OutsideRoots::check_foreign(const WalkRules& rules, const Tree& tree) c
   return {};
 }
 
-Result<std::set<std::string>> OutsideRoots::written_files(Unwatched unwatched,
-                                                          const std::vector<StoredRoot>& stored) {
+Result<std::set<std::string>> OutsideRoots::written_files(Unwatched unwatched, const Store* store) {
   report_ = FERRY_TRY(scope_.system_changes->collect());
   std::set<std::string> files;
   for (const std::string& path : report_.changed) FERRY_TRY(add_written(path, files));
   if (unwatched == Unwatched::skipped) return files;
-  for (const StoredRoot& root : stored)
+  for (const StoredRoot& root :
+       store != nullptr ? std::span(store->roots()) : std::span<const StoredRoot>())
     settled_places_.push_back(place_of(real_path_of(root.record.root), mounts_));
   for (const std::string& point : writable_local_points(mounts_)) {
     if (!report_.watched.contains(point)) FERRY_TRY(add_written(point, files));
@@ -126,10 +126,9 @@ Result<> OutsideRoots::add_written(const std::string& path, std::set<std::string
   return {};
 }
 
-Result<std::set<std::string>> written_outside(const Store& store, const Scope& scope,
-                                              Unwatched unwatched) {
-  const LeftHost& left = store.left_host().value();
-  const Duration since = store.roots().front().record.activated;
+Result<std::set<std::string>> written_outside(const LeftHost& left, const Store* store,
+                                              const Scope& scope, Unwatched unwatched) {
+  const Duration since = left.arrived;
   const Disks here = FERRY_TRY(describe_disks());
   if (!scope.system_changes) {
     // Nothing tells who has written a file, so only the user's own count.
@@ -144,7 +143,7 @@ Result<std::set<std::string>> written_outside(const Store& store, const Scope& s
   std::set<std::string> staying = staying_paths(scope, here.mounts);
   staying.insert(left.staying.begin(), left.staying.end());
   return OutsideRoots(scope, here, left.disks, std::move(staying), since)
-      .written_files(unwatched, store.roots());
+      .written_files(unwatched, store);
 }
 
 // A bind mount may show a root at a second path.

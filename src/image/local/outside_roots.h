@@ -32,9 +32,8 @@ class OutsideRoots {
   std::vector<KnownNames> beside_new_caches() const;
 
   // The files with contents that the job has written, and that still exist. A walk leaves out the
-  // `stored` roots, and takes every other change for the job's.
-  Result<std::set<std::string>> written_files(Unwatched unwatched,
-                                              const std::vector<StoredRoot>& stored);
+  // roots of the `store`, and takes every other change for the job's.
+  Result<std::set<std::string>> written_files(Unwatched unwatched, const Store* store);
 
  private:
   Result<> add_written(const std::string& path, std::set<std::string>& files) const;
@@ -59,9 +58,10 @@ class OutsideRoots {
   std::multimap<int, std::string> watches_;  // -1 for the directories that could get none
 };
 
-// Those that moved ranks have written on this host, and that will not go home with their store.
-Result<std::set<std::string>> written_outside(const Store& store, const Scope& scope,
-                                              Unwatched unwatched);
+// Those that moved ranks have written on this host, and that will not go home with their `store`,
+// which is null if they have none.
+Result<std::set<std::string>> written_outside(const LeftHost& left, const Store* store,
+                                              const Scope& scope, Unwatched unwatched);
 
 // At the destination: refuses if it has a name in one of those directories that the source lacks.
 Result<> check_no_name_returns(const Plan& plan);

@@ -54,6 +54,12 @@ struct RootPlan {
   std::string first_mount;          // see read_first_mount()
 };
 
+// See closed_view.h.
+struct ViewPlan {
+  Disks disks;
+  std::vector<std::string> open;  // what stays by rule, or may not be the destination's alone
+};
+
 struct Plan {
   bool is_last = false;
   std::vector<RootPlan> roots;  // the same in every pass
@@ -65,6 +71,7 @@ struct Plan {
   AcceptedLosses accepted;
   std::vector<KnownNames> beside_new_caches;  // see check_no_name_returns()
   std::vector<std::string> may_be_served;
+  std::optional<ViewPlan> view;       // none if the ranks' view is to stay open
   std::optional<LeftHost> left_host;  // in the last plan, if the ranks may write outside the roots
 };
 

@@ -29,6 +29,7 @@ struct LeftHost {
   Disks disks;
   std::vector<std::string> staying;           // see staying_paths()
   std::vector<std::string> writable_outside;  // see Roots
+  Duration arrived{};  // when the ranks left it, by the clock of this host's files
 };
 
 // The ranks that came together share one. Destroying it leaves the files on the disk.

@@ -105,6 +105,13 @@ bool set_access(int tree, const Bind& bind) {
          mount_setattr(tree, "", AT_EMPTY_PATH, &access, sizeof access) == 0;
 }
 
+// The ranks cannot write what is out of their reach.
+bool close_mount(const std::string& point) {
+  const Fd opened(open(point.c_str(), O_PATH | O_CLOEXEC));
+  mount_attr access{.attr_set = MOUNT_ATTR_RDONLY};
+  return !opened || mount_setattr(opened.get(), "", AT_EMPTY_PATH, &access, sizeof access) == 0;
+}
+
 // Runs in the child of a process with threads, so it allocates nothing. All sources are taken
 // first, since the first bind hides them. Another user's entry may have gone meanwhile.
 BindFailure make_binds(int user, int mounts, const std::vector<Bind>& binds,
@@ -116,11 +123,14 @@ BindFailure make_binds(int user, int mounts, const std::vector<Bind>& binds,
     return errno == ENOENT && binds[index].from == binds[index].to;
   };
   for (std::size_t index = 0; index < binds.size(); ++index) {
+    trees[index] = -1;
+    if (binds[index].from.empty()) continue;
     trees[index] = open_tree(AT_FDCWD, binds[index].from.c_str(), flags);
     if (trees[index] < 0 && !is_harmless(index)) return {index, errno};
     if (trees[index] >= 0 && !set_access(trees[index], binds[index])) return {index, errno};
   }
   for (std::size_t index = 0; index < binds.size(); ++index) {
+    if (binds[index].from.empty() && !close_mount(binds[index].to)) return {index, errno};
     if (trees[index] >= 0 &&
         move_mount(trees[index], "", AT_FDCWD, binds[index].to.c_str(),
                    MOVE_MOUNT_F_EMPTY_PATH |

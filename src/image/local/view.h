@@ -8,7 +8,8 @@
 
 namespace ferry::image::local {
 
-// `from` is what the host sees, and `to` what the ranks see after the binds before it.
+// `from` is what the host sees, and `to` what the ranks see after the binds before it. Without
+// `from`, the mount at `to` becomes read-only.
 struct Bind {
   std::string from;
   std::string to;

@@ -102,7 +102,9 @@ class LocalFilesDestination : public DestinationPart {
   Result<> publish() override { return copy_ ? copy_->activate() : Result<>(); }
 
   void keep() override {
-    if (copy_) rank().process->store = copy_->commit();
+    if (!copy_) return;
+    rank().process->store = copy_->commit();
+    rank().process->left_host = copy_->left_host();
   }
 
  private:
