@@ -7,7 +7,7 @@
 // continues.
 //
 //   source.PHASE         before each phase; source.commit is before the consent is sent
-//   source.files         before the local files are sent, or tried in a dry run
+//   departure.files      before the local files are sent, or tried in a dry run
 //   source.grant         before its grant is sent
 //   destination.prepare  before the booking
 //   destination.copy     before it reads anything (it has no step in flush or freeze)

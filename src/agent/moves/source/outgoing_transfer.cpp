@@ -236,7 +236,7 @@ std::string OutgoingTransfer::subject() const {
 std::string_view OutgoingTransfer::hold_point_before(const Action& action) const {
   return std::visit(Overloaded{
                         [](Source::Work work) { return hold_point_of(work.step); },
-                        [](Source::SendCargo) { return "source.files"; },
+                        [](Source::SendCargo) { return "departure.files"; },
                         [](Source::Replay) { return "source.replay"; },
                         [](Source::Poll poll) { return poll.is_frozen ? "source.copy" : ""; },
                         [](const Source::Retire&) { return "source.resume"; },
