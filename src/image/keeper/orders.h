@@ -11,6 +11,7 @@
 #include "base/result.h"
 #include "base/time.h"
 #include "image/keeper/pid_range.h"
+#include "image/keeper/read_only_mounts.h"
 
 namespace ferry::image::keeper {
 
@@ -55,6 +56,7 @@ struct Orders {
   std::uint64_t descriptor_limit = 0;    // for a program
   std::optional<std::uint32_t> umask;    // likewise
   std::vector<std::string> fuse_mounts;  // see mount_use.h
+  ReadOnlyMounts read_only;
 };
 
 // ---- Later, from the host.
