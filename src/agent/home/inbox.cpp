@@ -42,7 +42,7 @@ void add_clash(const std::string& root, const Clash& clash, Summary& summary) {
 void add_notes(const std::string& root, const Plan& plan, Summary& summary) {
   const auto note = [&](Conflict::Kind kind, const std::string& path) {
     ++summary.conflict_count;
-    summary.conflicts.push_back({kind, root + "/" + path, ""});
+    summary.conflicts.push_back({kind, image::local::joined(root, path), ""});
   };
   if (!plan.saved_in.empty()) note(Conflict::Kind::saved, plan.saved_in);
   if (!plan.restored.empty()) note(Conflict::Kind::restored, plan.restored.front());

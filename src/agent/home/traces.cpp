@@ -139,7 +139,7 @@ void look_for(const Traces::File& file, const std::map<std::string, bool>& direc
 Traces traces_of(const image::home::Parcel& parcel) {
   Traces traces;
   for (const image::home::SurveyedRoot& root : parcel) {
-    const std::string& top = root.stored.record.root;
+    const std::string top = root.stored.top();
     const auto known = read_file(root.stored.file(whereabouts_file)).and_then([](const auto& text) {
       return decode<Whereabouts>(as_bytes(text));
     });

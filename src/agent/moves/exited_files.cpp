@@ -19,11 +19,11 @@ Result<std::string> find_only_copy(const image::local::Scope& scope, const Store
   for (const image::local::StoredRoot& root : store->roots()) {
     if (store->can_do_without(root)) continue;
     const auto changes = FERRY_TRY(image::local::compare_with_origin(root)).changed_paths();
-    if (!changes.empty()) return root.record.root + "/" + changes.back();
+    if (!changes.empty()) return root.top() + "/" + changes.back();
     // The first node has given no receipt for what was written there, and may have lost it.
     for (const auto& [path, state] : FERRY_TRY(image::local::read_origin(root))) {
       if (S_ISREG(state.mode) && state.size > 0 && state.changed >= root.record.started)
-        return root.record.root + "/" + path;
+        return root.top() + "/" + path;
     }
   }
   return "";

@@ -64,7 +64,7 @@ std::vector<protocol::StoreReport> LocalStores::reports() const {
     if (places.try_emplace(store, all.size()).second) {
       all.emplace_back();
       for (const image::local::StoredRoot& root : store->roots())
-        all.back().copies.push_back({root.record.root, root.tree()});
+        all.back().copies.push_back({root.record.root, root.host_path(root.record.root)});
     }
     all[places.at(store)].ranks.push_back(rank);
   }

@@ -29,7 +29,7 @@ Result<> tell_neighbours(const local::StoredRoot& stored, const Versions& versio
   const local::Record& own = stored.record;
   for (const std::string& directory : local::stores_in(own.root)) {
     const Result<local::StoredRoot> other = local::read_stored_root(directory);
-    if (!other || other->record.job == own.job || other->record.home_node != own.home_node)
+    if (!other || other->record.root != own.root || other->record.job == own.job || other->record.home_node != own.home_node)
       continue;
     if (const Result<> told = tell(*other, versions); !told && !is_missing(told)) return told;
   }

@@ -73,6 +73,7 @@ Result<> send_versions(Stream& stream, const Versions& versions) {
   FERRY_TRY(send_map(stream, versions.after));
   FERRY_TRY(send_long(stream, versions.ledger.lines()));
   FERRY_TRY(send_map(stream, versions.details));
+  FERRY_TRY(send_long(stream, versions.is_file));
   FERRY_TRY(send_long(stream, versions.has_changes));
   FERRY_TRY(send_long(stream, versions.is_whole));
   FERRY_TRY(send_long(stream, versions.has_had_receipt));
@@ -86,6 +87,7 @@ Result<Versions> receive_versions(Stream& stream) {
   versions.ledger =
       local::Ledger(FERRY_TRY(receive_long<std::vector<local::Ledger::Line>>(stream)));
   versions.details = FERRY_TRY(receive_map<local::FileDetail>(stream));
+  versions.is_file = FERRY_TRY(receive_long<bool>(stream));
   versions.has_changes = FERRY_TRY(receive_long<bool>(stream));
   versions.is_whole = FERRY_TRY(receive_long<bool>(stream));
   versions.has_had_receipt = FERRY_TRY(receive_long<bool>(stream));
@@ -151,6 +153,7 @@ Result<SurveyedRoot> survey_root(const local::StoredRoot& stored) {
   ledger.merge(ledger.news_from(present));
   root.versions = {std::move(found.origin), std::move(found.now), std::move(ledger),
                    std::move(found.details)};
+  root.versions.is_file = stored.is_file;
   root.versions.has_changes = root.has_changes;
   root.versions.is_whole = root.lost_file.empty() && root.overwritten_file.empty();
   for (const std::string& path : local::cleared_paths(stored))
@@ -174,6 +177,8 @@ Result<Parcel> survey(const std::vector<local::StoredRoot>& roots) {
   Parcel parcel;
   for (const local::StoredRoot& stored : roots) {
     SurveyedRoot root = FERRY_TRY(survey_root(stored));
+    // This host could give its empty directories no names.
+    if (stored.lies_outside() && stored.record.was_unused && !root.has_changes) continue;
     if (root.has_changes || root.versions.before.size() > 1 ||
         !root.versions.ledger.lines().empty())
       parcel.push_back(std::move(root));

@@ -18,6 +18,7 @@ struct Versions {
   local::Ledger ledger;        // up to `after`
   local::FileDetails details;  // of `after`
   std::string first_mount;     // see read_first_mount()
+  bool is_file = false;        // see StoredRoot
   bool has_changes = true;
   bool is_whole = true;  // or else a file that the group has removed may be the last of a lost one
   bool has_had_receipt = false;      // so the first node's files may be later ones, however alike

@@ -12,6 +12,7 @@
 #include "image/home/apply.h"
 #include "image/home/open_way.h"
 #include "image/home/own_copies.h"
+#include "image/home/single_file.h"
 #include "image/local/tree_sender.h"
 #include "image/wire.h"
 
@@ -247,6 +248,7 @@ Result<Applied> carry_out(const Plan& plan, const RealFiles& real, const Supply&
 // A disk that fails, and on which nothing is known to be outdated, is like a node that is silent.
 Result<Plan> merge_into(const std::string& root, const Versions& versions,
                         const Circumstances& circumstances, const Supply& supply) {
+  if (versions.is_file) return merge_single_file(root, versions, circumstances, supply);
   const bool has_output = std::ranges::any_of(versions.before, [&](const auto& entry) {
     return !S_ISDIR(entry.second.mode) && entry.second.changed >= circumstances.job_started;
   });

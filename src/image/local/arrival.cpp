@@ -8,8 +8,8 @@
 #include "base/check.h"
 #include "base/hang_watch.h"
 #include "base/log.h"
-#include "base/random.h"
 #include "image/files/nameless.h"
+#include "image/local/covers.h"
 #include "image/local/credentials.h"
 #include "image/local/disk_room.h"
 #include "image/local/empty_copies.h"
@@ -17,7 +17,6 @@
 #include "image/local/loans.h"
 #include "image/local/new_root.h"
 #include "image/local/outside_roots.h"
-#include "image/local/passed_over.h"
 #include "image/local/paths.h"
 #include "image/local/root_links.h"
 #include "image/local/table_room.h"
@@ -38,17 +37,6 @@ Result<Fd> open_nearest(const std::string& path) {
   return is_missing(opened) && path != "/" ? open_nearest(directory_of(path)) : std::move(opened);
 }
 
-// The name is one that the next arrival removes.
-std::string trial_store_in(const std::string& root) {
-  return fmt::format("{}/{}{:016x}", root, store_prefix, random_number());
-}
-
-bool can_store_in(const std::string& root) {
-  const std::string trial = trial_store_in(root);
-  if (mkdir(trial.c_str(), 0) == 0) return rmdir(trial.c_str()) == 0;
-  return errno == ENOENT && geteuid() == 0;
-}
-
 // The source has looked for the trial stores once its next plan comes.
 Result<Plan> receive_plan(Stream& stream) {
   Result<Plan> plan = receive_message<Plan>(stream);
@@ -65,34 +53,21 @@ Result<Plan> receive_plan(Stream& stream) {
   return plan;
 }
 
-Result<> check_roots_suit(const Plan& plan) {
-  for (const RootPlan& root : plan.roots) {
-    const WorkingAt working(root.path);
-    FERRY_TRY(check_links(root, plan.accepted));
-    if (const RootPlan* const other = find_overlapping(root, plan.roots))
-      return fail(
-          "its files are in {} and in {}, and at the destination a link leads from one into the "
-          "other; leave one out with --same-everywhere",
-          root.path, other->path);
-    const Fd directory = FERRY_TRY(open_nearest(root.path));
-    if (root.program.empty() || nameless_needs_at(path_to(directory.get())).executable) continue;
-    FERRY_TRY(plan.accepted.check(
-        Loss::mounts, "it has the program {}, and the destination has that disk mounted noexec",
-        root.program));
-  }
-  return {};
-}
-
-// A root is sent on without its aliases, and would hide what is left out of it.
-bool stands_alone(const std::string& root, const Plan& plan) {
-  const auto shows_it = [&](const Alias& alias) {
-    return is_within(alias.original, root) || is_within(alias.path, root);
-  };
-  const auto is_below = [&](const std::string& path) {
-    return path != root && is_within(path, root);
-  };
-  return std::ranges::none_of(plan.aliases, shows_it) &&
-         std::ranges::none_of(plan.left_out, is_below);
+Result<> check_root_suits(const RootPlan& root, const StoreSite& site, const Plan& plan) {
+  if (site.is_hidden) return {};
+  const WorkingAt working(root.path);
+  FERRY_TRY(check_links(root, plan.accepted));
+  if (const RootPlan* const other = find_overlapping(root, plan.roots))
+    return fail(
+        "its files are in {} and in {}, and at the destination a link leads from one into the "
+        "other; leave one out with --same-everywhere",
+        root.path, other->path);
+  const Fd directory = FERRY_TRY(open_nearest(site.directory));
+  if (root.is_unused || !root.may_execute || nameless_needs_at(path_to(directory.get())).executable)
+    return {};
+  return plan.accepted.check(
+      Loss::mounts, "it may run programs from {}, and the destination has {} mounted noexec",
+      root.path, site.directory);
 }
 
 }  // namespace
@@ -100,11 +75,9 @@ bool stands_alone(const std::string& root, const Plan& plan) {
 struct Arrival::State {
   Scope scope;
   std::function<std::uint64_t()> free_memory;
-  std::optional<Plan> plan;           // of the last pass
-  std::list<NewRoot> roots;           // one for each of the plan's, but for those in `passed_over`
-  std::set<std::string> passed_over;  // unused roots that this host cannot store
-  std::shared_ptr<PassedOver> for_next_host = std::make_shared<PassedOver>();
-  std::set<std::string> not_for_next_host;  // see stands_alone()
+  std::optional<Plan> plan;      // of the last pass
+  std::vector<StoreSite> sites;  // one for each of the plan's roots
+  std::list<NewRoot> roots;      // likewise
   std::optional<std::vector<Bind>> binds;
   std::vector<Loan> loans;
   std::set<std::string> warnings;
@@ -132,47 +105,45 @@ struct Arrival::State {
   }
 
   // What earlier arrivals have left goes before the room is measured.
-  void look_at_roots(const Plan& first) {
-    for (const RootPlan& root : first.roots) {
-      if (root.is_unused && !works_in_time([root, all = first.roots] {
-            return find_overlapping(root, all) == nullptr && can_store_in(root.path);
-          })) {
-        log_info("{} cannot be written here; the job has no files in it", root.path);
-        passed_over.insert(root.path);
-      } else {
-        remove_unfinished_stores(root.path);
-      }
-    }
+  Result<> look_at_roots(const Plan& first) {
+    if (first.roots.empty()) return {};
+    sites = FERRY_TRY(choose_sites(first, scope, SiteProbe::trial_store));
+    for (const StoreSite& site : sites) remove_unfinished_stores(site.directory);
+    return {};
   }
 
-  Plan without_passed_over(Plan all) const {
-    std::erase_if(all.roots, [&](const RootPlan& root) { return passed_over.contains(root.path); });
-    std::erase_if(all.aliases,
-                  [&](const Alias& alias) { return is_within_any(alias.original, passed_over); });
-    return all;
+  Result<> check_roots_suit(const Plan& next) const {
+    if (next.roots.size() != sites.size()) return fail("the source has changed its roots");
+    for (std::size_t index = 0; const RootPlan& root : next.roots) {
+      const StoreSite& site = sites[index++];
+      if (site.is_hidden && !root.is_unused)
+        return fail_transient("it has begun to use {}, which the destination lacks", root.path);
+      FERRY_TRY(check_root_suits(root, site, next));
+    }
+    return {};
   }
 
   Result<> add_root(const RootPlan& wanted, const std::vector<Alias>& aliases,
                     const OnNewStore& on_new_store) {
-    NewRoot& root = roots.emplace_back(scope, wanted);
+    const StoreSite& site = sites[roots.size()];
+    NewRoot& root = roots.emplace_back(scope, wanted, site);
     root.stored().record.was_unused = wanted.is_empty;
     std::vector<std::string> paths{wanted.path};
     for (const Alias& alias : aliases) {
       if (is_within(alias.original, wanted.path)) paths.push_back(alias.path);
     }
+    if (!site.cover.empty()) paths.push_back(site.cover);
+    if (site.is_hidden) paths.clear();
+    if (root.stored().lies_outside() && !wanted.is_unused && !wanted.is_file)
+      warnings.insert(fmt::format("the user cannot write {} at the destination, so its copy is in {}",
+                                  wanted.path, site.directory));
     if (on_new_store) on_new_store(root.stored().directory, std::move(paths));
     return root.create();
   }
 
-  Result<> receive_roots(Stream& stream, const Plan& all) {
-    auto next = roots.begin();
-    for (const RootPlan& root : all.roots) {
-      if (passed_over.contains(root.path) && !stands_alone(root.path, all))
-        not_for_next_host.insert(root.path);
-      FERRY_TRY(passed_over.contains(root.path)
-                    ? for_next_host->roots[root.path].receive(stream, root, !plan)
-                    : (next++)->receive(stream, root, {all.accepted, warnings}));
-    }
+  Result<> receive_roots(Stream& stream, const Plan& next) {
+    for (std::size_t index = 0; NewRoot & root : roots)
+      FERRY_TRY(root.receive(stream, next.roots[index++], {next.accepted, warnings}));
     return {};
   }
 
@@ -193,10 +164,11 @@ struct Arrival::State {
     for (std::size_t index = 0; index < next.roots.size(); ++index) {
       const RootPlan& now = next.roots[index];
       const RootPlan before = plan ? plan->roots[index] : RootPlan();
-      Fd directory = FERRY_TRY(open_nearest(now.path));
+      const std::string& site = sites[index].directory;
+      Fd directory = FERRY_TRY(open_nearest(site));
       if (is_in_memory(directory.get())) in_memory += now.bytes;
       const std::uint64_t device = status_at(directory.get(), "").value_or(Status()).id.device;
-      Need& need = needs.try_emplace(device, Need{std::move(directory), now.path}).first->second;
+      Need& need = needs.try_emplace(device, Need{std::move(directory), site}).first->second;
       need.bytes += now.bytes - std::min(now.bytes, before.bytes);
       new_files += now.files - std::min(now.files, before.files);
       need.files += now.files - std::min(now.files, before.files) + (plan ? 0 : inodes_of_a_store);
@@ -219,12 +191,15 @@ struct Arrival::State {
   }
 
   // The mounts are made after the first pass, and would not show a file that a later one made anew.
-  Result<> check_aliases() {
+  Result<> check_bound_files() {
     for (NewRoot& root : roots) {
-      for (const Alias& alias : root.stored().record.aliases) {
-        const Status now =
-            status_at(AT_FDCWD, root.stored().host_path(alias.original)).value_or(Status());
-        if (S_ISREG(now.mode) && aliased.try_emplace(alias.path, now.id).first->second != now.id)
+      const StoredRoot& stored = root.stored();
+      std::vector<Alias> bound = stored.record.aliases;
+      if (stored.is_file) bound.push_back({stored.record.root, stored.record.root});
+      for (const Alias& alias : bound) {
+        const Status now = status_at(AT_FDCWD, stored.host_path(alias.original)).value_or(Status());
+        if ((stored.is_file && !S_ISREG(now.mode)) ||
+            (S_ISREG(now.mode) && aliased.try_emplace(alias.path, now.id).first->second != now.id))
           return fail_transient("{} was replaced during the move", alias.original);
       }
     }
@@ -242,7 +217,9 @@ struct Arrival::State {
 
   Result<> prepare_binds() {
     std::set<std::string> inner_roots;
-    for (const RootPlan& root : plan->roots) inner_roots.insert(root.path);
+    for (NewRoot& root : roots) {
+      if (!root.stored().is_hidden) inner_roots.insert(root.stored().record.root);
+    }
     for (const Alias& alias : plan->aliases) inner_roots.insert(alias.path);
     const Mounts mounts = FERRY_TRY(describe_disks()).mounts;
     std::set<std::string> left_out = staying_paths(scope, mounts);
@@ -255,13 +232,17 @@ struct Arrival::State {
       StoredRoot& stored = root.stored();
       std::ranges::copy_if(plan->left_out, std::back_inserter(stored.record.left_out),
                            [&](const auto& path) { return is_within(path, stored.record.root); });
-      FERRY_TRY(write_first_credentials(stored, plan->roots[index].credentials));
+      const RootPlan& wanted = plan->roots[index++];
+      FERRY_TRY(write_first_credentials(stored, wanted.credentials));
+      if (stored.is_file)
+        views[wanted.path] = {{stored.host_path(wanted.path), wanted.path}};
+      if (stored.is_file || stored.is_hidden) continue;
       for (const std::string& path : plan->credential_directories) {
         // Or else the job would make it in the copy, and that would go home over the real one.
         if (is_within(path, stored.record.root)) FERRY_TRY(root.make_missing(path));
       }
       views[stored.record.root] =
-          FERRY_TRY(prepare_view(stored, plan->roots[index++], left_out, inner_roots));
+          FERRY_TRY(prepare_view(stored, wanted, left_out, inner_roots));
     }
     for (const Alias& alias : plan->aliases) {
       const auto root = std::find_if(roots.rbegin(), roots.rend(), [&](NewRoot& each) {
@@ -270,7 +251,8 @@ struct Arrival::State {
       if (root == roots.rend()) return fail("the source has sent no root for {}", alias.path);
       StoredRoot& stored = root->stored();
       stored.record.aliases.push_back(alias);
-      views[alias.path] = {{joined(stored.tree(), relative_to(alias.original, stored.record.root)),
+      if (stored.is_hidden) continue;
+      views[alias.path] = {{stored.host_path(alias.original),
                             alias.path, alias.is_read_only}};
       for (const Bind& own : views[stored.record.root]) {
         if (own.from == own.to && is_within(own.to, alias.original))
@@ -278,7 +260,7 @@ struct Arrival::State {
               {own.from, joined(alias.path, relative_to(own.to, alias.original))});
       }
     }
-    binds.emplace();
+    binds = FERRY_TRY(prepare_covers());
     for (NewRoot& root : roots) FERRY_TRY(follow_own_links(root.stored(), mounts));
     for (const auto& [path, view] : views) binds->insert(binds->end(), view.begin(), view.end());
     return lend_inputs(mounts);
@@ -308,8 +290,21 @@ struct Arrival::State {
     return {};
   }
 
+  Result<std::vector<Bind>> prepare_covers() {
+    std::map<std::string, std::vector<const StoredRoot*>> missing;
+    for (std::size_t index = 0; NewRoot & root : roots) {
+      if (const std::string& cover = sites[index++].cover; !cover.empty())
+        missing[cover].push_back(&root.stored());
+    }
+    std::vector<Bind> all;
+    for (const auto& [directory, below] : missing)
+      std::ranges::move(FERRY_TRY(prepare_cover(directory, below)), std::back_inserter(all));
+    return all;
+  }
+
   // The kernel will name the ranks' files by the real path, so later hosts must show that too.
   Result<> follow_own_links(StoredRoot& stored, const Mounts& mounts) {
+    if (stored.is_hidden) return {};
     const std::string real = real_path_of(stored.record.root);
     if (real == stored.record.root) return {};
     if (std::ranges::count(stored.record.aliases, real, &Alias::path) == 0)
@@ -334,26 +329,23 @@ Result<> Arrival::receive(Stream& stream, const OnNewStore& on_new_store) {
     const Disks here = FERRY_TRY(describe_disks());
     FERRY_TRY(send_message(stream, here));
   }
-  const Plan all = FERRY_TRY(receive_plan(stream));
-  FERRY_TRY(check_no_name_returns(all));
-  if (!state.plan) state.look_at_roots(all);
-  Plan plan = state.without_passed_over(all);
+  Plan plan = FERRY_TRY(receive_plan(stream));
+  FERRY_TRY(check_no_name_returns(plan));
+  if (!state.plan) FERRY_TRY(state.look_at_roots(plan));
   if (plan.left_host) remember_kernel(plan.left_host->disks);
-  if (state.plan && plan.roots.size() != state.roots.size())
-    return fail("the source has changed its roots");
-  FERRY_TRY(check_roots_suit(plan));
+  FERRY_TRY(state.check_roots_suit(plan));
   DiskRoom room;
   FERRY_TRY(state.check_room_for(plan, room));
   for (std::size_t index = state.roots.size(); index < plan.roots.size(); ++index)
     FERRY_TRY(state.add_root(plan.roots[index], plan.aliases, on_new_store));
   if (!state.plan) state.tell(StoreEvent::made, state.stored_roots());
-  FERRY_TRY(state.receive_roots(stream, all));
+  FERRY_TRY(state.receive_roots(stream, plan));
   room.mark_filled();
   if (state.plan) FERRY_TRY(state.check_views(plan));
   state.plan = std::move(plan);
-  if (all.roots.empty()) return {};
+  if (state.roots.empty()) return {};
   if (!state.binds) FERRY_TRY(state.prepare_binds());
-  FERRY_TRY(state.check_aliases());
+  FERRY_TRY(state.check_bound_files());
   if (is_complete()) return {};
   FERRY_TRY(sync());
   std::vector<std::string> directories;
@@ -387,7 +379,11 @@ std::uint64_t Arrival::memory_bytes() const {
 
 std::vector<CopiedFile> Arrival::copied_files() const {
   std::vector<CopiedFile> files;
-  for (const NewRoot& root : state_->roots) root.receiver().add_copied_files(files);
+  for (NewRoot& root : state_->roots) {
+    const auto top = std::ssize(files);
+    root.receiver().add_copied_files(files);
+    if (root.stored().is_file) files.erase(files.begin() + top);  // the ranks see the real directory
+  }
   return files;
 }
 
@@ -408,12 +404,10 @@ Result<> Arrival::activate() {
 std::shared_ptr<Store> Arrival::commit() {
   if (state_->roots.empty()) return nullptr;
   state_->is_committed = true;
-  for (const std::string& path : state_->not_for_next_host)
-    state_->for_next_host->roots.erase(path);
   std::vector<HeldRoot> held;
   for (NewRoot& root : state_->roots) held.push_back(root.hand_over());
   return std::make_shared<Store>(std::move(held), state_->plan->working_directories, state_->empty,
-                                 state_->for_next_host, state_->plan->left_host);
+                                 state_->plan->left_host);
 }
 
 }  // namespace ferry::image::local

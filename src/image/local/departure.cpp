@@ -4,6 +4,8 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <ranges>
+
 #include "base/hang_watch.h"
 #include "base/log.h"
 #include "image/files/nameless.h"
@@ -11,7 +13,6 @@
 #include "image/local/credentials.h"
 #include "image/local/loans.h"
 #include "image/local/outside_roots.h"
-#include "image/local/passed_over.h"
 #include "image/local/paths.h"
 #include "image/local/plan.h"
 #include "image/local/root_links.h"
@@ -28,6 +29,7 @@ namespace {
 struct Source {
   std::string path;
   const StoredRoot* stored = nullptr;
+  bool is_file = false;  // so `top` is its directory
   Fd top;
   WalkRules rules;
   std::string first_mount;  // see read_first_mount()
@@ -163,29 +165,36 @@ void undo_remounts(const Scope& scope, Mounts& mounts) {
   }
 }
 
-// A root that this host has passed over, and still cannot write, belongs to its first node, unless
-// the ranks have written there meanwhile.
-void leave_out_passed_over(const Store* store, Sources& sources, Duration arrived) {
-  if (store == nullptr || store->passed_over() == nullptr) return;
-  Roots& roots = sources.roots;
-  const auto has_new_file = [&](const std::string& path) {
-    const Fd top = open_file(path, O_PATH | O_DIRECTORY).value_or(Fd());
-    const Tree tree =
-        walk(top.get(), rules_for_real(path, sources, sources.mounts)).value_or(Tree());
-    return std::ranges::any_of(tree, [&](const Directory& directory) {
-      return std::ranges::any_of(directory.entries, [&](const Entry& entry) {
-        return entry.status.times.changed >= arrived && !is_own_name(entry.name);
-      });
-    });
-  };
-  std::erase_if(roots.paths, [&](const std::string& path) {
-    const auto shows_it = [&](const Alias& alias) { return is_within(alias.original, path); };
+// A readable file that the user may change is a root by itself. Each takes a store and its syncs in
+// the freeze, so only those that were changed last do.
+void take_single_files(Sources& sources) {
+  constexpr std::size_t single_files_max = 64;
+  std::multimap<Duration, std::string, std::greater<>> by_change;
+  for (const std::string& path : sources.roots.writable_outside) {
     const WorkingAt working(path);
-    return store->passed_over()->roots.contains(path) &&
-           std::ranges::none_of(roots.aliases, shows_it) &&
-           faccessat(AT_FDCWD, path.c_str(), W_OK, AT_EACCESS) != 0 && errno == EROFS &&
-           !has_new_file(path);
-  });
+    if (faccessat(AT_FDCWD, path.c_str(), R_OK, AT_EACCESS) == 0)
+      by_change.emplace(status_at(AT_FDCWD, path).value_or(Status()).times.changed, path);
+  }
+  for (const auto& [changed, path] : by_change | std::views::take(single_files_max)) {
+    if (std::erase(sources.roots.writable_outside, path) > 0)
+      sources.all.push_back({.path = path, .is_file = true});
+  }
+}
+
+// The ranks have seen something else at its path, which travels in its place if they could write it.
+bool is_superseded(const StoredRoot& root, const Roots& real, const std::vector<StoredRoot>& shown) {
+  const std::string& path = root.record.root;
+  const auto overlaps = [&](const std::string& other) {
+    return is_within(other, path) || is_within(path, other);
+  };
+  return root.is_hidden && (is_covered(path, shown) || std::ranges::any_of(real.paths, overlaps) ||
+                            std::ranges::any_of(real.aliases, overlaps, &Alias::path));
+}
+
+WalkRules rules_for(const Source& source, const Sources& sources) {
+  if (source.stored != nullptr) return rules_for(*source.stored);
+  if (source.is_file) return {.root = directory_of(source.path), .only = last_name_of(source.path)};
+  return rules_for_real(source.path, sources, sources.mounts);
 }
 
 Result<Sources> open_sources(const Scope& scope, const Store* store, const Disks& destination,
@@ -195,17 +204,20 @@ Result<Sources> open_sources(const Scope& scope, const Store* store, const Disks
   Disks here = FERRY_TRY(describe_disks());
   undo_remounts(scope, here.mounts);
   if (scope.unused_disks) scope.unused_disks->leave_out_failed(here);
-  Sources sources{FERRY_TRY(find_roots(scope, here, destination, stored))};
+  std::vector<StoredRoot> shown = stored;
+  std::erase_if(shown, std::mem_fn(&StoredRoot::is_hidden));
+  Sources sources{FERRY_TRY(find_roots(scope, here, destination, shown))};
   sources.mounts = here.mounts;
-  leave_out_passed_over(store, sources, arrived);
+  if (store == nullptr) take_single_files(sources);
   for (const std::string& path : sources.roots.paths) sources.all.push_back({path});
   for (const StoredRoot& root : stored) {
+    if (is_superseded(root, sources.roots, shown)) continue;
     if (store->can_do_without(root)) {
       log_warning("{} does not answer, and is left out; the job has no files there", root.tree());
       sources.failed.push_back(&root);
       continue;
     }
-    sources.all.push_back({root.record.root, &root});
+    sources.all.push_back({root.record.root, &root, root.is_file});
     for (const Alias& alias : root.record.aliases) sources.roots.aliases.push_back(alias);
   }
   sources.outside =
@@ -216,38 +228,21 @@ Result<Sources> open_sources(const Scope& scope, const Store* store, const Disks
   for (const StoredRoot& root : stored)
     sources.left_out.insert(root.record.left_out.begin(), root.record.left_out.end());
   for (const Mount& mount : here.mounts) {
-    if (!is_covered(mount.point, stored)) sources.left_out.insert(mount.point);
+    if (!is_covered(mount.point, shown)) sources.left_out.insert(mount.point);
   }
   for (const Source& source : sources.all) sources.left_out.insert(source.path);
   for (Source& source : sources.all) {
     const WorkingAt working(source.path);
     const bool is_stored = source.stored != nullptr;
     if (is_stored) FERRY_TRY(check_intact(*source.stored));
-    source.top =
-        FERRY_TRY(open_file(is_stored ? source.stored->tree() : source.path, O_PATH | O_DIRECTORY));
-    source.rules =
-        is_stored ? rules_for(*source.stored) : rules_for_real(source.path, sources, here.mounts);
+    source.rules = rules_for(source, sources);
+    source.top = FERRY_TRY(
+        open_file(is_stored ? source.stored->tree() : source.rules.root, O_PATH | O_DIRECTORY));
     source.rules.accepted = scope.accepted;
     source.rules.job_began = arrived;
     source.first_mount = FERRY_TRY(first_mount_of(source, here.mounts));
   }
   return sources;
-}
-
-// Those that this host has passed over, unless the ranks have come to see another root there.
-void add_passed_over(const Store* store, const Sources& sources, std::vector<RootPlan>& roots) {
-  if (store == nullptr || store->passed_over() == nullptr) return;
-  for (const auto& entry : store->passed_over()->roots) {
-    const std::string& path = entry.first;
-    const auto is_below = [&](const auto& other) { return is_within(other.path, path); };
-    if (std::ranges::none_of(sources.all, is_below) &&
-        std::ranges::none_of(sources.roots.aliases, is_below) &&
-        original_of(path, sources.roots.aliases) == path &&
-        !is_within_any(path, sources.roots.staying) &&
-        (sources.source_of(path) == nullptr || sources.left_out.contains(path)))
-      roots.push_back(entry.second.plan());
-  }
-  std::ranges::stable_sort(roots, {}, &RootPlan::path);
 }
 
 // Each name that stays in a shared directory takes a mount at the destination. So root carries a
@@ -511,11 +506,9 @@ struct Departure::State {
     }
     plan.links = links_to(source);
     plan.credentials = first_credentials_in(source);
-    const bool may_execute = nameless_needs_at(path_to(source.top.get())).executable;
-    for_each_file(tree, [&](const Directory& directory, const Entry& entry) {
-      if (may_execute && plan.program.empty() && S_ISREG(entry.status.mode) &&
-          (entry.status.mode & S_IXUSR) != 0)
-        plan.program = joined(source.path, joined(directory.path, entry.name));
+    plan.may_execute = nameless_needs_at(path_to(source.top.get())).executable;
+    plan.is_file = source.is_file;
+    for_each_file(tree, [&](const Directory&, const Entry& entry) {
       plan.bytes += room_for(entry.status);
       ++plan.files;
     });
@@ -537,7 +530,6 @@ struct Departure::State {
       if (source.stored != nullptr)
         plan.roots.back().passed = as_changes(FERRY_TRY(read_passed(*source.stored)));
     }
-    add_passed_over(store.get(), *sources, plan.roots);
     plan.left_out.assign(sources->left_out.begin(), sources->left_out.end());
     const std::vector<std::string>& writable = sources->roots.writable_outside;
     if (is_last && (scope.system_changes || !writable.empty()) &&
@@ -590,7 +582,7 @@ struct Departure::State {
   Result<> send_root(Stream& stream, Source& source, Tree tree, const Writers& writers,
                      bool is_last) const {
     if (!source.sender) {
-      TreeSender::Options options{source.path, arrived(), scope.accepted};
+      TreeSender::Options options{source.rules.root, arrived(), scope.accepted};
       if (source.stored != nullptr)
         options.originals = FERRY_TRY(Originals::read(*source.stored)).value_or(Originals());
       source.sender.emplace(source.top.get(), std::move(options));
@@ -607,8 +599,7 @@ struct Departure::State {
 
   Result<> send_pass(Stream& stream, std::span<const int> pids, bool is_last) {
     TableRoom room(scope.free_memory, sources ? TableRoom::Pass::later : TableRoom::Pass::first);
-    const bool is_first = !sources;
-    if (is_first) FERRY_TRY(choose_sources(stream));
+    if (!sources) FERRY_TRY(choose_sources(stream));
     FERRY_TRY(check_unchanged(sources->roots.writable_outside, sources->mounts, arrived(),
                               scope.accepted));
     FERRY_TRY(sources->outside->check());
@@ -624,14 +615,8 @@ struct Departure::State {
     if (!is_last) FERRY_TRY(check_count(trees));
     const Plan plan = FERRY_TRY(plan_for(trees, pids, is_last));
     FERRY_TRY(send_message(stream, plan));
-    for (std::size_t index = 0; const RootPlan& root : plan.roots) {
-      if (index == trees.size() || sources->all[index].path != root.path) {
-        FERRY_TRY(store->passed_over()->roots.at(root.path).send(stream, is_first));
-        continue;
-      }
+    for (std::size_t index = 0; index < trees.size(); ++index)
       FERRY_TRY(send_root(stream, sources->all[index], std::move(trees[index]), writers, is_last));
-      ++index;
-    }
     if (is_last || trees.empty()) return {};
     // The destination's mount may have been silent at first, or lie behind a symbolic link.
     const std::vector<std::string> served = FERRY_TRY(receive_served_roots(stream));
@@ -690,7 +675,7 @@ struct Departure::State {
     std::uint64_t bytes = 0;
     Result<> movable;
     for_each_file(tree, [&](const Directory& directory, const Entry& entry) {
-      const auto path = [&] { return joined(source.path, joined(directory.path, entry.name)); };
+      const auto path = [&] { return joined(source.rules.root, joined(directory.path, entry.name)); };
       const Status& status = entry.status;
       bytes += std::min(room_for(status), status.size);
       ++estimate.files;
@@ -742,7 +727,7 @@ Result<Estimate> Departure::inspect(const Disks& destination) const {
       estimate.root_with_removal = source.path;
     estimate.usage.push_back({source.path,
                               {bytes, estimate.files - files_before},
-                              state_->is_unused_root(sources, source, trees.back())});
+                              state_->is_unused_root(sources, source, trees.back()), source.is_file, source.first_mount});
     sample_listings(source.path, trees.back(), estimate.listings);
     if (estimate.files > files_before) by_size.emplace(bytes, source.path);
   }
@@ -777,7 +762,7 @@ bool Departure::carries(const std::string& seen_path) const {
   const std::string path = original_of(seen_path, state_->sources->roots.aliases);
   const Source* const source = state_->sources->source_of(seen_path);
   return source != nullptr && source->sender &&
-         source->sender->has_sent(relative_to(path, source->path));
+         source->sender->has_sent(relative_to(path, source->rules.root));
 }
 
 std::uint64_t Departure::sent_bytes() const {

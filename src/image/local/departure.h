@@ -15,7 +15,10 @@ namespace ferry::image::local {
 struct RootUsage {
   std::string root;
   Usage usage;
-  bool is_unused = false;  // see RootPlan
+  // See RootPlan.
+  bool is_unused = false;
+  bool is_file = false;
+  std::string first_mount;
 };
 
 // Some names of one directory, in the order of the source's kernel.

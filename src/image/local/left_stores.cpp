@@ -137,7 +137,7 @@ Result<> check_intact(const StoredRoot& root) {
     return fail(
         "the job's copy of {} is damaged, so its files may be incomplete: {}: {}; keep cleaners "
         "and epilogs out of {}/{}*",
-        root.record.root, root.file(name), std::strerror(errno), root.record.root, store_prefix);
+        root.record.root, root.file(name), std::strerror(errno), directory_of(root.directory), store_prefix);
   }
   return {};
 }

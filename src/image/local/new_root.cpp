@@ -6,7 +6,6 @@
 
 #include "base/hang_watch.h"
 #include "base/log.h"
-#include "base/random.h"
 #include "image/local/decoys.h"
 #include "image/local/paths.h"
 #include "image/wire.h"
@@ -28,32 +27,15 @@ Result<> receive_file(Stream& stream, int file) {
   }
 }
 
-// After a call has failed.
-Result<> refuse_root(const std::string& root) {
-  const int number = errno == ENOENT ? EACCES : errno;
-  return tl::unexpected(Error{
-      fmt::format("its node has files in {0}, and the destination cannot store them there: {1}; "
-                  "let the user write in that directory, or give --same-everywhere {0}",
-                  root, std::strerror(number)),
-      number});
-}
-
 }  // namespace
 
-Result<> check_may_store_in(const std::string& root) {
-  const WorkingAt working(root);
-  for (std::string path = root; faccessat(AT_FDCWD, path.c_str(), W_OK | X_OK, AT_EACCESS) != 0;
-       path = directory_of(path)) {
-    if (errno != ENOENT || path == directory_of(path)) return refuse_root(root);
-  }
-  return {};
-}
-
-NewRoot::NewRoot(const Scope& scope, const RootPlan& plan) : first_mount_(plan.first_mount) {
-  const std::string name = fmt::format("{}{:016x}", store_prefix, random_number());
-  held_.stored = {joined(plan.path, name),
+NewRoot::NewRoot(const Scope& scope, const RootPlan& plan, const StoreSite& site)
+    : first_mount_(plan.first_mount) {
+  held_.stored = {trial_store_in(site.directory),
                   {scope.job, scope.job_name, scope.group, plan.path, plan.home_node,
                    plan.left_home, plan.generation, plan.started}};
+  held_.stored.is_file = plan.is_file;
+  held_.stored.is_hidden = site.is_hidden;
   held_.stored.is_on_first_node = plan.home_node == scope.node;
   held_.stored.links = plan.links;
   held_.stored.cleared_earlier = plan.cleared;
@@ -81,14 +63,14 @@ Result<> NewRoot::create() {
   const std::string& directory = stored().directory;
   const WorkingAt working(root);
   must_remove_ = true;
-  FERRY_TRY(make_missing(root));
+  FERRY_TRY(make_missing(directory_of(directory)));
   if (mkdir(directory.c_str(), S_IRWXU) != 0 || chmod(directory.c_str(), S_IRWXU) != 0) {
-    return refuse_root(root);
+    return refuse_root(root, errno);
   }
   held_.locks.push_back(FERRY_TRY(open_file(directory, O_RDONLY | O_DIRECTORY | O_NOFOLLOW)));
   directory_ = held_.locks.back().get();
   FERRY_TRY(make_files());
-  receiver_ = FERRY_TRY(TreeReceiver::create(directory, root));
+  receiver_ = FERRY_TRY(TreeReceiver::create(directory, stored().top()));
   if (flock(directory_, LOCK_EX) == 0 && fchmod(directory_, S_IWUSR | S_IXUSR) == 0) return {};
   return fail_errno("cannot lock {}", directory);
 }

@@ -4,20 +4,18 @@
 
 #include "image/local/plan.h"
 #include "image/local/store.h"
+#include "image/local/store_sites.h"
 #include "image/local/tree_receiver.h"
 
 namespace ferry::image::local {
 
-// For a dry run: what NewRoot::create() would say of the user's rights. It makes nothing.
-Result<> check_may_store_in(const std::string& root);
-
 class NewRoot {
  public:
-  NewRoot(const Scope& scope, const RootPlan& plan);
+  NewRoot(const Scope& scope, const RootPlan& plan, const StoreSite& site);
   NewRoot(const NewRoot&) = delete;
   ~NewRoot();
 
-  // Makes the root too, if this host lacks it.
+  // Makes the root too, if this host lacks it and the store is to lie in it.
   Result<> create();
 
   // A real directory of this host. It goes with the store, if it is empty then.

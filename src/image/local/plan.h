@@ -48,8 +48,9 @@ struct RootPlan {
   std::vector<std::string> cleared;  // see loans.h
   std::vector<RootLink> links;
   std::vector<std::string> credentials;  // see read_first_credentials()
-  std::string program;     // the path of one that the job can execute there, if there is any
-  bool is_unused = false;  // so a destination that cannot store it may show its own instead
+  bool may_execute = false;  // its disk is not mounted noexec
+  bool is_file = false;      // see StoredRoot
+  bool is_unused = false;  // so a destination that cannot mount its copy may show its own instead
   bool is_empty = false;   // likewise, but names may have come and gone at its top
   std::vector<StateChange> passed;  // see read_passed()
   std::string first_mount;          // see read_first_mount()

@@ -61,8 +61,16 @@ std::string original_of(const std::string& path, const std::vector<Alias>& alias
   return path;
 }
 
+std::string StoredRoot::top() const {
+  return is_file ? directory_of(record.root) : record.root;
+}
+
+bool StoredRoot::lies_outside() const {
+  return directory_of(directory) != record.root;
+}
+
 std::string StoredRoot::host_path(const std::string& path) const {
-  return joined(tree(), relative_to(path, record.root));
+  return joined(tree(), relative_to(path, top()));
 }
 
 const StoredRoot* root_of(const std::string& path, const std::vector<StoredRoot>& roots) {
@@ -77,13 +85,17 @@ Result<StoredRoot> read_stored_root(const std::string& directory) {
   const std::string path = directory + "/record";
   const std::string text = FERRY_TRY(read_file(path));
   ByteView rest = as_bytes(text);
-  return StoredRoot{directory, FERRY_TRY(take_piece<Record>(rest, path))};
+  StoredRoot root{directory, FERRY_TRY(take_piece<Record>(rest, path))};
+  // Release 0.3 and earlier ones wrote only the first piece.
+  if (!rest.empty()) root.is_file = FERRY_TRY(take_piece<bool>(rest, path));
+  return root;
 }
 
 Result<> write_record(const StoredRoot& root, int directory) {
   const std::string draft = root.file(unfinished_mark);
   const Fd file = FERRY_TRY(open_file(draft, O_WRONLY));
   FERRY_TRY(write_piece(file.get(), encode(root.record)));
+  FERRY_TRY(write_piece(file.get(), encode(root.is_file)));
   if (fsync(file.get()) != 0 || renameat(directory, unfinished_mark, directory, "record") != 0 ||
       fsync(directory) != 0)
     return fail_errno("cannot write out {}/record", root.directory);

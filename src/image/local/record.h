@@ -1,4 +1,5 @@
-// What a store keeps on its disk beside the copy. A store has one directory in each root:
+// What a store keeps on its disk beside the copy. A store has one directory for each root, which
+// lies in that root if it can; see store_sites.h.
 //
 //     ROOT/.ferry-store-ID/tree      the copy, which the ranks see at ROOT
 //                          record    a Record, once the store may be the only copy
@@ -9,6 +10,7 @@
 //                          arrived   the state of its copy here, when that was made
 //                          ids       from the second move on: its identity on the first node
 //                          mount     the mount point of the root's disk on the first node
+//                          cover     see covers.h
 //                          passed    the state of each stop file in the copy, if there has been one
 //                          canary    as old as the oldest file, so a cleaner takes it too
 //                          decoys    the files that have a NAME.decoy.ENDING; see decoys.h
@@ -107,11 +109,13 @@ struct Record {
 
 // One root of a store.
 struct StoredRoot {
-  std::string directory;  // ROOT/.ferry-store-ID
+  std::string directory;  // SITE/.ferry-store-ID
   Record record;
+  bool is_file = false;  // the root is one file, and the only entry of the tree
   std::shared_ptr<Ledgers> departures = std::make_shared<Ledgers>();  // from this copy
   // These are known only to the agent that has made the store.
   bool is_on_first_node = false;
+  bool is_hidden = false;  // the root is unused, and its copy cannot be mounted on this host
   std::vector<RootLink> links;
   std::vector<std::string> cleared_earlier;        // see loans.h
   std::vector<FirstInput> first_inputs;            // of all roots
@@ -119,6 +123,8 @@ struct StoredRoot {
 
   std::string file(const char* name) const { return directory + '/' + name; }
   std::string tree() const { return file("tree"); }
+  std::string top() const;  // the directory of which the tree is a copy
+  bool lies_outside() const;
   std::string host_path(const std::string& path) const;  // of a path in the root
 };
 

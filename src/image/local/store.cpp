@@ -10,10 +10,9 @@ namespace ferry::image::local {
 
 Store::Store(std::vector<HeldRoot> roots, std::vector<std::string> working_directories,
              std::shared_ptr<const EmptyCopies> empty,
-             std::shared_ptr<const PassedOver> passed_over, std::optional<LeftHost> left_host)
+             std::optional<LeftHost> left_host)
     : working_directories_(std::move(working_directories)),
       empty_(std::move(empty)),
-      passed_over_(std::move(passed_over)),
       left_host_(std::move(left_host)) {
   for (HeldRoot& root : roots) {
     roots_.push_back(std::move(root.stored));

@@ -15,7 +15,6 @@ namespace ferry::image::local {
 
 class EmptyCopies;
 class StoreWatch;
-struct PassedOver;
 
 // A stored root, and the locks that tell cleaners and other hosts on this machine that it is in
 // use.
@@ -36,11 +35,10 @@ class Store {
  public:
   Store(std::vector<HeldRoot> roots, std::vector<std::string> working_directories,
         std::shared_ptr<const EmptyCopies> empty = {},
-        std::shared_ptr<const PassedOver> passed_over = {}, std::optional<LeftHost> left_host = {});
+        std::optional<LeftHost> left_host = {});
   ~Store();
 
   // These ask no disk.
-  const PassedOver* passed_over() const { return passed_over_.get(); }  // may be null
   const std::optional<LeftHost>& left_host() const { return left_host_; }
   const std::vector<StoredRoot>& roots() const { return roots_; }
   std::string host_path(const std::string& path) const;  // of what the ranks see at `path`
@@ -64,7 +62,6 @@ class Store {
   std::vector<Fd> locks_;
   std::vector<std::string> working_directories_;
   std::shared_ptr<const EmptyCopies> empty_;  // null if nobody has watched
-  std::shared_ptr<const PassedOver> passed_over_;
   std::optional<LeftHost> left_host_;
   std::mutex mutex_;  // for `watch_`
   std::unique_ptr<StoreWatch> watch_;

@@ -1,12 +1,16 @@
 // The names of ferry's own directories. The preloaded library hides those of stores in listings.
 #pragma once
 
+#include <array>
 #include <string_view>
 
 namespace ferry::image::local {
 
 constexpr std::string_view store_prefix = ".ferry-store-";
 constexpr std::string_view scratch_prefix = "ferry-scratch-";  // of a rank without namespaces
+
+// Where every user may make a store, or a directory that serves one.
+inline constexpr std::array standard_sites{"/var/tmp", "/tmp", "/dev/shm"};
 
 constexpr std::size_t id_digits = 16;
 

@@ -31,7 +31,7 @@ class Walker {
   Result<Tree> run() const {
     const std::optional<Status> status = status_at(top_, "");
     if (!status) return fail_errno("cannot read {}", rules_.root);
-    Tree tree{{".", *status, is_shared(".", *status, true)}};
+    Tree tree{{".", *status, is_shared(".", *status, rules_.only.empty())}};
     for (std::size_t first = 0; first < tree.size();) {
       const std::size_t end = tree.size();
       FERRY_TRY(for_each_in_parallel(end - first, [&](auto at) { return fill(tree[first + at]); }));
@@ -62,6 +62,7 @@ class Walker {
   Result<> fill(Directory& directory) const {
     const std::string shown = joined(rules_.root, directory.path);
     const WorkingAt working(shown);
+    if (!rules_.only.empty() && directory.path == ".") return add(top_, rules_.only, directory);
     const Fd opened = open_below(top_, directory.path, O_RDONLY | O_DIRECTORY);
     Result<> fits;
     const auto has_room = [&](std::size_t count) {
@@ -171,7 +172,7 @@ WalkRules rules_for(const StoredRoot& root) {
   std::set<std::string> credentials;
   for (const std::string& path : read_first_credentials(root))
     credentials.insert(relative_to(path, record.root));
-  return {.root = record.root,
+  return {.root = root.top(),
           .excluded = std::move(credentials),
           .placeholders = {record.placeholders.begin(), record.placeholders.end()},
           .entered = {record.shared_directories.begin(), record.shared_directories.end()},

@@ -31,6 +31,7 @@ using Tree = std::vector<Directory>;
 // All paths are below the root.
 struct WalkRules {
   std::string root;  // for messages
+  std::string only;  // if it is set, the one entry at the top that counts
   std::set<std::string> excluded;
   std::set<Placeholder> placeholders;
   std::set<std::string> work_directories;  // the job's, which are shared only if they are sticky

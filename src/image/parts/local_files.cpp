@@ -4,7 +4,7 @@
 #include "image/arriving_rank.h"
 #include "image/destination/local_copy.h"
 #include "image/leaving_rank.h"
-#include "image/local/new_root.h"
+#include "image/local/store_sites.h"
 #include "image/parts/list.h"
 #include "image/parts/raw_listings.h"
 
@@ -12,13 +12,20 @@ namespace ferry::image {
 namespace {
 
 Result<SpaceBooking> book_local_files(std::span<const local::RootUsage> roots,
-                                      const Kept& restore_target, std::uint64_t free_memory_bytes) {
+                                      const local::Scope& scope, const Kept& restore_target,
+                                      std::uint64_t free_memory_bytes) {
+  local::Plan plan;
+  for (const local::RootUsage& root : roots) {
+    plan.roots.push_back({.path = root.root, .is_file = root.is_file, .is_unused = root.is_unused,
+                          .first_mount = root.first_mount});
+  }
+  const auto sites = FERRY_TRY(local::choose_sites(plan, scope, local::SiteProbe::rights_only));
   DirectoryTree tree(restore_target.pid(), {});
   SpaceNeeds needs;
-  for (const auto& [root, usage, is_unused] : roots) {
-    std::string path = root;
+  for (std::size_t index = 0; index < roots.size(); ++index) {
+    std::string path = sites[index].directory;
     while (path != "/" && is_missing(tree.open(path))) path = parent_of(path);
-    needs.add(FERRY_TRY(tree.open(path)), usage);
+    needs.add(FERRY_TRY(tree.open(path)), roots[index].usage);
   }
   SpaceBooking booking = FERRY_TRY(needs.book());
   if (booking.memory_bytes <= free_memory_bytes) return booking;
@@ -64,11 +71,8 @@ class LocalFilesDestination : public DestinationPart {
   Result<> receive_ahead(ByteView section, Streams streams) override {
     const auto stage = FERRY_TRY(decode<LocalStage>(section));
     if (const auto* trial = std::get_if<LocalTrial>(&stage)) {
-      for (const local::RootUsage& root : trial->roots) {
-        if (!root.is_unused) FERRY_TRY(local::check_may_store_in(root.root));
-      }
       trial_space_ =
-          FERRY_TRY(book_local_files(trial->roots, *rank().process->kept, rank().room_for_files));
+          FERRY_TRY(book_local_files(trial->roots, rank().host.local_scope, *rank().process->kept, rank().room_for_files));
       return send_message(*streams.front(), true);
     }
     if (const auto* listings = std::get_if<LocalListings>(&stage)) {

@@ -34,7 +34,7 @@ std::string describe(const Conflict& conflict, const std::string& node) {
     case Conflict::Kind::left_in_store:
       return fmt::format(
           "some changes stay in the job's copy, such as {}: {} lacks the room for a spare version, "
-          "does not let the user make them, or has changed the same attributes. `ferry recover` "
+          "does not let the user make them, or has changed the same thing. `ferry recover` "
           "tries again until that copy is removed by hand",
           conflict.path, node);
     case Conflict::Kind::disk_fails:

@@ -1,0 +1,75 @@
+#include "image/local/covers.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <filesystem>
+
+#include "base/hang_watch.h"
+#include "image/local/paths.h"
+#include "image/local/root_links.h"
+#include "image/proc.h"
+
+namespace ferry::image::local {
+namespace {
+
+// Each takes a mount in each rank.
+constexpr std::size_t covered_names_max = 4096;
+
+std::optional<std::vector<Name>> names_to_cover(const std::string& directory) {
+  const Fd opened(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  return list_names(opened.get(), [](std::size_t count) { return count <= covered_names_max; });
+}
+
+Result<> make_mount_point(const std::string& path, bool is_directory) {
+  std::error_code shows_below;
+  std::filesystem::create_directories(directory_of(path), shows_below);
+  const int made = is_directory ? mkdir(path.c_str(), ACCESSPERMS) : mknod(path.c_str(), S_IFREG, 0);
+  return made == 0 ? Result<>() : fail_errno("cannot make {}", path);
+}
+
+// A file server that is mounted there is not asked.
+Result<> show_in_cover(const std::string& real, const std::string& twin, std::vector<Bind>& binds) {
+  struct statx found{};
+  constexpr int flags = AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | AT_STATX_DONT_SYNC;
+  if (status_at(AT_FDCWD, twin) || statx(AT_FDCWD, real.c_str(), flags, STATX_TYPE, &found) != 0)
+    return {};
+  if (S_ISLNK(found.stx_mode)) {
+    if (symlink(link_target_at(AT_FDCWD, real).c_str(), twin.c_str()) == 0) return {};
+    return fail_errno("cannot make {}", twin);
+  }
+  binds.push_back({real, real});
+  return make_mount_point(twin, S_ISDIR(found.stx_mode));
+}
+
+}  // namespace
+
+std::optional<std::string> find_coverable_above(const std::string& path, const Mounts& mounts) {
+  if (!is_on_local_disk(path, mounts)) return std::nullopt;
+  std::string nearest = directory_of(path);
+  while (nearest != "/" && !S_ISDIR(status_at(AT_FDCWD, nearest).value_or(Status()).mode))
+    nearest = directory_of(nearest);
+  if (nearest == "/" || !names_to_cover(nearest)) return std::nullopt;
+  return nearest;
+}
+
+Result<std::vector<Bind>> prepare_cover(const std::string& directory,
+                                        const std::vector<const StoredRoot*>& roots) {
+  const WorkingAt working(directory);
+  const std::string cover = roots.front()->file("cover");
+  const std::optional<std::vector<Name>> names = names_to_cover(directory);
+  if (!names) return fail_errno("cannot list {}", directory);
+  for (const StoredRoot* root : roots) {
+    const std::string real = real_path_of(root->record.root);
+    if (!is_within(real, directory)) return fail_transient("{} has changed", root->record.root);
+    FERRY_TRY(make_mount_point(joined(cover, relative_to(real, directory)), !root->is_file));
+  }
+  std::vector<Bind> binds{{.from = cover, .to = directory, .is_read_only = true}};
+  for (const Name& name : *names) {
+    if (!is_own_name(name.text))
+      FERRY_TRY(show_in_cover(joined(directory, name.text), joined(cover, name.text), binds));
+  }
+  return binds;
+}
+
+}  // namespace ferry::image::local
