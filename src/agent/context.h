@@ -3,7 +3,7 @@
 
 #include <unistd.h>
 
-#include "image/files/mounts.h"
+#include "agent/mount_watch.h"
 #include "image/local/system_changes.h"
 #include "net/mesh.h"
 #include "protocol/job_spec.h"
@@ -25,7 +25,7 @@ struct Context {
   std::shared_ptr<home::StoreLog> store_log;
   std::shared_ptr<image::local::SystemChanges> system_changes =
       std::make_shared<image::local::SystemChanges>();
-  image::Mounts first_mounts = image::read_mounts(getpid()).value_or(image::Mounts());
+  MountWatch mount_watch{loop};
 };
 
 }  // namespace ferry::agent

@@ -35,6 +35,15 @@ void add_home(const std::string& home, image::local::Scope& scope) {
   if (home.starts_with('/') && home != scope.home_directory) scope.other_homes.push_back(home);
 }
 
+// As in SCRATCH=/scratch/17, or --output=/scratch/17/log.
+void add_known_paths(const std::vector<std::string>& texts, image::local::Scope& scope) {
+  for (const std::string& text : texts) {
+    const std::string value = text.starts_with('/') ? text : text.substr(text.find('=') + 1);
+    if (value.starts_with('/'))
+      scope.known_paths.insert(std::filesystem::path(value).lexically_normal());
+  }
+}
+
 // The group's files move as one, in the scope of any of its ranks.
 void add_other_programs(const protocol::JobSpec& spec, Rank rank, image::local::Scope& scope) {
   if (spec.parts.size() == 1) return;
@@ -77,7 +86,9 @@ image::local::Scope local_scope(const Context& context, Rank rank, Duration star
                             .declared = spec.declared,
                             .accepted = accepted,
                             .free_memory = memory_gauge(context),
-                            .first_mounts = context.first_mounts};
+                            .remounts = context.mount_watch.remounts()};
+  add_known_paths(part.environment, scope);
+  add_known_paths(spec.program_of(rank).arguments, scope);
   if (scope.temporary_directory.empty()) scope.temporary_directory = tmpdir_of_node();
   add_other_programs(spec, rank, scope);
   if (const char* home = std::getenv("HOME")) add_home(home, scope);

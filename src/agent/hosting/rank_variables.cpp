@@ -78,10 +78,7 @@ Values values_for(const protocol::JobSpec& spec, const protocol::Part& part, Ran
   Values values;
   if (!spec.agents.prefix.empty()) add_search_paths_of_agent(part, values);
   // Ranks inherit it from mpirun's daemon too. A site may have set it because /tmp is small.
-  if (find_value(part, "TMPDIR").value_or("").empty() && !tmpdir_of_node().empty()) {
-    make_tmpdir_of_node();
-    set(values, {"TMPDIR"}, tmpdir_of_node());
-  }
+  if (inherits_tmpdir(part)) set(values, {"TMPDIR"}, tmpdir_of_node());
   add_pointer_directory(spec.declared, values);
   set(values, {protocol::application_variable}, spec.program_of(rank).application);
   set(values, {protocol::agent_socket_variable}, agent_socket_number);
@@ -111,6 +108,10 @@ Values values_for(const protocol::JobSpec& spec, const protocol::Part& part, Ran
 }
 
 }  // namespace
+
+bool inherits_tmpdir(const protocol::Part& part) {
+  return find_value(part, "TMPDIR").value_or("").empty() && !tmpdir_of_node().empty();
+}
 
 protocol::Part part_on_this_node(const protocol::JobSpec& spec, Rank rank) {
   protocol::Part part = spec.part_of(rank);

@@ -94,7 +94,14 @@ void Ranks::start_first_ranks() {
     hosted_[rank] = std::make_unique<Hosted>(protocol::RankReport{.rank = rank});
     unstarted_.push_back(rank);
   }
-  start_some();
+  const auto needs_tmpdir = [&](Rank rank) {
+    return inherits_tmpdir(part_on_this_node(context_.spec, rank));
+  };
+  if (std::ranges::any_of(unstarted_, needs_tmpdir)) {
+    exec_worker_.run([] { return make_tmpdir_of_node(); }, [this](const Result<>&) { start_some(); });
+  } else {
+    start_some();
+  }
   // Calls to the ranks that have not started yet must wait for them, and not be sent elsewhere.
   for (const Rank rank : unstarted_) handlers_.on_change(rank);
 }

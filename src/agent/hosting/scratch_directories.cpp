@@ -10,6 +10,7 @@
 #include "base/random.h"
 #include "image/files/file.h"
 #include "image/local/store_name.h"
+#include "image/local/unused_disks.h"
 
 namespace ferry::agent {
 namespace {
@@ -55,11 +56,13 @@ std::string tmpdir_of_node() {
   return chosen != nullptr && *chosen == '/' ? chosen : "";
 }
 
-void make_tmpdir_of_node() {
-  if (temporary_directory() == tmpdir_of_node()) return;
-  std::error_code ignored;
-  if (fs::create_directories(tmpdir_of_node(), ignored))
-    fs::permissions(tmpdir_of_node(), fs::perms::owner_all, ignored);
+Result<> make_tmpdir_of_node() {
+  image::local::works_in_time([path = tmpdir_of_node()] {
+    std::error_code ignored;
+    if (fs::create_directories(path, ignored)) fs::permissions(path, fs::perms::owner_all, ignored);
+    return true;
+  });
+  return {};
 }
 
 std::string name_scratch_directory() {

@@ -4,12 +4,14 @@
 
 #include <string>
 
+#include "base/result.h"
+
 namespace ferry::agent {
 
 // The agent's own TMPDIR. Empty if it has none.
 std::string tmpdir_of_node();
-// As mpirun's daemon does. It asks the disk only if the agent has started without that directory.
-void make_tmpdir_of_node();
+// As mpirun's daemon does. It waits for that disk for a few seconds at most.
+Result<> make_tmpdir_of_node();
 
 std::string name_scratch_directory();
 

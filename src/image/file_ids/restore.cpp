@@ -101,16 +101,19 @@ Result<std::vector<IdPair>> match_files(const std::vector<Guest>& guests, const 
   return matches;
 }
 
-// The copies come first, so the rules for their file systems are the same for all ranks.
+// The copies come first, so the rules for their file systems are the same for all ranks. New
+// files get the device of the first on their disk, which should be where the ranks work.
 std::vector<IdPair> with_copies(const GroupFiles& group, const IdMap& at_source,
                                 const std::vector<IdPair>& known) {
   std::vector<IdPair> pairs;
   pairs.reserve(group.copied.size() + known.size());
+  std::ptrdiff_t working = 0;
   for (const local::CopiedFile& file : group.copied) {
     FileTimes times =
         to_virtual(file.times, file.source, false, at_source.files, at_source.arrived);
     times.modified = file.copy_modified;
     pairs.push_back({at_source.to_virtual(file.source), file.source, file.copy, false, times});
+    if (file.is_working_directory) std::swap(*(pairs.begin() + working++), pairs.back());
   }
   pairs.insert(pairs.end(), known.begin(), known.end());
   return pairs;

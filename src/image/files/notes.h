@@ -64,6 +64,10 @@ inline bool is_network_note(std::string_view name) {
 // host's own.
 constexpr std::string_view served_note_suffix = ".served";
 
+// For local/departure.h: a name in a local directory that the user cannot list, at or below which
+// the process has opened a file for writing.
+constexpr std::string_view unlisted_note_suffix = ".unlisted";
+
 // Programs recreate cache files, and every node has its own under the same names.
 inline bool is_cache(std::string_view path) {
   return path.find("/__pycache__") != path.npos || path.find("/.cache/") != path.npos;

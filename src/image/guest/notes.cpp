@@ -13,6 +13,7 @@
 #include "image/guest/locate.h"
 #include "image/guest/network_notes.h"
 #include "image/guest/state.h"
+#include "image/guest/unlisted_notes.h"
 
 // System calls are made directly wherever this library has taken the C library's name.
 namespace ferry::image {
@@ -38,7 +39,10 @@ void note_open_for_write(int descriptor, int flags) {
   const KeptErrno kept;
   Path path;
   struct stat status{};
-  if (!find_on_network(descriptor, path, status)) return;
+  if (!find_on_network(descriptor, path, status)) {
+    if (S_ISREG(status.st_mode) && status.st_nlink > 0) note_if_unlisted(descriptor);
+    return;
+  }
   refresh_status(descriptor, status);
   note_file_system(path, status.st_dev);
   const bool only_allows = (flags & (O_ACCMODE | O_TRUNC | O_APPEND | O_EXCL)) == O_RDWR;

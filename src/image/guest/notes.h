@@ -6,7 +6,7 @@
 
 namespace ferry::image {
 
-// These leave no note for a file on the host's own disks.
+// For a file on the host's own disks these leave no note, but see unlisted_notes.h.
 void note_use(int descriptor);  // after any open
 void note_open_for_write(int descriptor, int flags);
 

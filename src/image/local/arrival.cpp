@@ -379,11 +379,17 @@ std::uint64_t Arrival::memory_bytes() const {
 
 std::vector<CopiedFile> Arrival::copied_files() const {
   std::vector<CopiedFile> files;
-  for (NewRoot& root : state_->roots) {
-    const auto top = std::ssize(files);
-    root.receiver().add_copied_files(files);
-    if (root.stored().is_file) files.erase(files.begin() + top);  // the ranks see the real directory
+  // New files get the device of the first on their disk, so a root's own store comes first.
+  for (const bool lies_outside : {false, true}) {
+    for (NewRoot& root : state_->roots) {
+      if (root.stored().lies_outside() != lies_outside) continue;
+      const auto top = std::ssize(files);
+      root.receiver().add_copied_files(files);
+      if (root.stored().is_file) files.erase(files.begin() + top);  // its directory is the real one
+    }
   }
+  for (CopiedFile& file : files)
+    file.is_working_directory = std::ranges::binary_search(state_->plan->working_directories, file.path);
   return files;
 }
 

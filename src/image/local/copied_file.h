@@ -11,6 +11,7 @@ struct CopiedFile {
   FileId copy;
   Duration copy_modified{};
   std::string path;  // as the ranks see it
+  bool is_working_directory = false;
 };
 
 }  // namespace ferry::image::local

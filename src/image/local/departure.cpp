@@ -9,12 +9,16 @@
 #include "base/hang_watch.h"
 #include "base/log.h"
 #include "image/files/nameless.h"
+#include "image/files/noted.h"
+#include "image/files/notes.h"
 #include "image/local/canary.h"
 #include "image/local/credentials.h"
 #include "image/local/loans.h"
+#include "image/local/outside_mappers.h"
 #include "image/local/outside_roots.h"
 #include "image/local/paths.h"
 #include "image/local/plan.h"
+#include "image/local/remounts.h"
 #include "image/local/root_links.h"
 #include "image/local/tree_sender.h"
 #include "image/local/unused_disks.h"
@@ -60,6 +64,7 @@ struct Sources {
   std::vector<Source> all;  // each comes before those below it
   std::set<std::string> left_out;
   Mounts mounts;
+  std::vector<RootLink> links;
   std::vector<const StoredRoot*> failed;  // and empty, so the ranks will see the destination's own
 
   // The innermost that has what the ranks see at that path, or null.
@@ -106,6 +111,17 @@ Result<> check_aliases(const Roots& roots, std::span<const int> pids,
 
 void enter(const std::string& path, WalkRules& rules) {
   for (std::string step = path; step != "."; step = directory_of(step)) rules.entered.insert(step);
+}
+
+void add_known_paths(const std::set<std::string>& paths, WalkRules& rules) {
+  for (std::string path : paths) {
+    for (; path != rules.root && is_within(path, rules.root); path = directory_of(path)) {
+      if (const std::string below = relative_to(path, rules.root);
+          !path.ends_with('/') && !is_within_any(below, rules.excluded) &&
+          !is_own_name(last_name_of(path)))
+        rules.known.insert(below);
+    }
+  }
 }
 
 // A job of root's that works in another user's tree has as much of it as that user's job would.
@@ -155,16 +171,6 @@ Result<std::string> first_mount_of(const Source& source, const Mounts& mounts) {
   return mount == nullptr || is_in_memory(source.top.get()) ? "" : mount->point;
 }
 
-// An operator remounts a failing disk read-only before the drain. The job's files are still on it.
-void undo_remounts(const Scope& scope, Mounts& mounts) {
-  for (Mount& mount : mounts) {
-    if (mount.is_writable) continue;
-    Mount before = mount;
-    before.is_writable = true;
-    mount.is_writable = std::ranges::count(scope.first_mounts, before) > 0;
-  }
-}
-
 // A readable file that the user may change is a root by itself. Each takes a store and its syncs in
 // the freeze, so only those that were changed last do.
 void take_single_files(Sources& sources) {
@@ -202,7 +208,7 @@ Result<Sources> open_sources(const Scope& scope, const Store* store, const Disks
   static const std::vector<StoredRoot> none;
   const std::vector<StoredRoot>& stored = store != nullptr ? store->roots() : none;
   Disks here = FERRY_TRY(describe_disks());
-  undo_remounts(scope, here.mounts);
+  if (scope.remounts) scope.remounts->undo(here.mounts);
   if (scope.unused_disks) scope.unused_disks->leave_out_failed(here);
   std::vector<StoredRoot> shown = stored;
   std::erase_if(shown, std::mem_fn(&StoredRoot::is_hidden));
@@ -238,6 +244,7 @@ Result<Sources> open_sources(const Scope& scope, const Store* store, const Disks
     source.rules = rules_for(source, sources);
     source.top = FERRY_TRY(
         open_file(is_stored ? source.stored->tree() : source.rules.root, O_PATH | O_DIRECTORY));
+    if (!is_stored && !source.is_file) add_known_paths(scope.known_paths, source.rules);
     source.rules.accepted = scope.accepted;
     source.rules.job_began = arrived;
     source.first_mount = FERRY_TRY(first_mount_of(source, here.mounts));
@@ -411,9 +418,11 @@ struct Departure::State {
   // A link within a root travels with that.
   std::vector<RootLink> links_to(const Source& source) const {
     if (source.stored != nullptr) return source.stored->links;
-    std::vector<RootLink> links = find_links_to(source.path, scope, sources->mounts);
-    std::erase_if(links,
-                  [&](const RootLink& link) { return sources->source_of(link.path) != nullptr; });
+    std::vector<RootLink> links = sources->links;
+    std::erase_if(links, [&](const RootLink& link) {
+      return !(is_within(link.target, source.path) || is_within(source.path, link.target)) ||
+             link.target == "/" || sources->source_of(link.path) != nullptr;
+    });
     return links;
   }
 
@@ -597,9 +606,45 @@ struct Departure::State {
     return source.stored != nullptr ? check_intact(*source.stored) : Result<>();
   }
 
+  // The first pass chooses the roots, and searches other users' directories.
+  Result<> take_unlisted_names(std::span<const int> pids) {
+    for (const int pid : pids) {
+      for (const std::string& path : noted_paths(pid, {unlisted_note_suffix})) {
+        if (scope.known_paths.insert(path).second && sources)
+          return fail_transient("it has begun to use {} during the move", path);
+      }
+    }
+    return {};
+  }
+
+  // The user's other programs map files in a home directory, and in one like /tmp.
+  Result<> check_mappers(const std::vector<Tree>& trees) const {
+    std::set<std::string> own = sources->roots.work_directories;
+    std::erase_if(own, [&](const std::string& path) {
+      const Source* const source = sources->source_of(path);
+      return source == nullptr || source->stored != nullptr || is_within(scope.home_directory, path);
+    });
+    const auto is_the_jobs = [&](const std::string& seen_path, std::uint64_t inode) {
+      const std::string path = original_of(seen_path, sources->roots.aliases);
+      const Source* const source = sources->source_of(path);
+      if (source == nullptr || source->stored != nullptr || !is_within_any(path, own)) return false;
+      const Tree& tree = trees[source - sources->all.data()];
+      const auto directory = std::ranges::find(
+          tree, directory_of(relative_to(path, source->rules.root)), &Directory::path);
+      return directory != tree.end() && !directory->is_shared &&
+             std::ranges::any_of(directory->entries,
+                                 [&](const Entry& entry) { return entry.status.id.inode == inode; });
+    };
+    return own.empty() ? Result<>() : check_no_outside_mapper(is_the_jobs, scope.accepted);
+  }
+
   Result<> send_pass(Stream& stream, std::span<const int> pids, bool is_last) {
     TableRoom room(scope.free_memory, sources ? TableRoom::Pass::later : TableRoom::Pass::first);
-    if (!sources) FERRY_TRY(choose_sources(stream));
+    const bool is_first = !sources;
+    FERRY_TRY(take_unlisted_names(pids));
+    if (is_first) FERRY_TRY(choose_sources(stream));
+    if (is_first && !sources->roots.paths.empty())
+      sources->links = find_links(sources->roots.links, scope, sources->mounts);
     FERRY_TRY(check_unchanged(sources->roots.writable_outside, sources->mounts, arrived(),
                               scope.accepted));
     FERRY_TRY(sources->outside->check());
@@ -613,6 +658,7 @@ struct Departure::State {
       trees.push_back(FERRY_TRY(walk_source(source, room)));
     }
     if (!is_last) FERRY_TRY(check_count(trees));
+    if (is_first) FERRY_TRY(check_mappers(trees));
     const Plan plan = FERRY_TRY(plan_for(trees, pids, is_last));
     FERRY_TRY(send_message(stream, plan));
     for (std::size_t index = 0; index < trees.size(); ++index)

@@ -44,23 +44,22 @@ void add_links_on_way_to(const std::string& path, const Mounts& mounts,
 
 }  // namespace
 
-std::vector<RootLink> find_links_to(const std::string& root, const Scope& scope,
-                                    const Mounts& mounts) {
+std::vector<RootLink> find_links(const std::vector<std::string>& met, const Scope& scope,
+                                 const Mounts& mounts) {
   FilePaths ways = list_directory("/").value_or(FilePaths());
   for (const char* const directory : {"/mnt", "/opt", "/srv", "/usr/local", "/var"}) {
     if (is_on_local_disk(directory, mounts) && link_target_at(AT_FDCWD, directory).empty())
       std::ranges::move(list_directory(directory).value_or(FilePaths()), std::back_inserter(ways));
   }
+  ways.insert(ways.end(), met.begin(), met.end());
   ways.insert(ways.end(), scope.declared.local.begin(), scope.declared.local.end());
   ways.insert(ways.end(),
               {scope.working_directory, scope.temporary_directory, scope.home_directory});
   std::set<std::string> paths;
   for (const fs::path& way : ways) add_links_on_way_to(way, mounts, paths);
   std::vector<RootLink> links;
-  for (const std::string& path : paths) {
-    const std::string target = real_path_of(path);
-    if (is_within(target, root) || is_within(root, target)) links.push_back({path, target});
-  }
+  links.reserve(paths.size());
+  for (const std::string& path : paths) links.push_back({path, real_path_of(path)});
   return links;
 }
 

@@ -6,10 +6,10 @@
 
 namespace ferry::image::local {
 
-// On the root's first node: those in "/" and where else sites put them, and those on the way to the
-// job's directories.
-std::vector<RootLink> find_links_to(const std::string& root, const Scope& scope,
-                                    const Mounts& mounts);
+// On a first node: those that the search for roots has `met`, those in "/" and where else sites put
+// them, and those on the way to the job's directories.
+std::vector<RootLink> find_links(const std::vector<std::string>& met, const Scope& scope,
+                                 const Mounts& mounts);
 
 // At the destination: fails if one of them leads elsewhere.
 Result<> check_links(const RootPlan& root, const AcceptedLosses& accepted);

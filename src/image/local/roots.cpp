@@ -207,11 +207,15 @@ class RootFinder {
 
   // The way to each of the job's directories leads on through one that cannot be listed.
   Result<> look_at_known_names(const std::string& directory) {
-    for (std::string path : roots_.work_directories) {
-      if (path == directory || !is_within(path, directory)) continue;
-      while (directory_of(path) != directory) path = directory_of(path);
-      FERRY_TRY(look_at(path, true));
+    std::set<std::string> entries;
+    for (const auto* paths : {&std::as_const(roots_.work_directories), &scope_.known_paths}) {
+      for (std::string path : *paths) {
+        if (path == directory || !is_within(path, directory)) continue;
+        while (directory_of(path) != directory) path = directory_of(path);
+        entries.insert(path);
+      }
     }
+    for (const std::string& path : entries) FERRY_TRY(look_at(path, true));
     return {};
   }
 
@@ -222,6 +226,8 @@ class RootFinder {
     const std::optional<Status> status = status_at(AT_FDCWD, path);
     if (!status) return is_system ? Result<>() : check_is_absent(path);
     if (S_ISDIR(status->mode)) return search(path, *status);
+    if (S_ISLNK(status->mode) && (status->owner == 0 || status->owner == geteuid()))
+      roots_.links.push_back(path);
     // A system's file that everybody may write, such as a daemon's log, was not given to the user.
     const bool is_everybodys =
         is_system && (status->mode & S_IWOTH) != 0 && status->owner != geteuid();
@@ -237,10 +243,11 @@ class RootFinder {
                                                   : refuse_unreadable(path, scope_.accepted);
   }
 
-  Result<> check_hides_nothing(const std::string& path) const {
+  Result<> check_hides_nothing(const std::string& path) {
     if (errno != EACCES) return check_is_absent(path);
     const auto is_below = [&](const std::string& other) { return is_within(other, path); };
-    if (!may(path, X_OK) || std::ranges::any_of(declared_, is_below)) return {};
+    if (!may(path, X_OK)) return {};
+    if (std::ranges::any_of(declared_, is_below)) return look_at_known_names(path);
     return scope_.accepted.check(
         Loss::local_files,
         "the user may enter {0} but not list it, so ferry cannot find the files in it; name the "

@@ -17,6 +17,7 @@ struct Roots {
   // What an ordinary user may change outside the roots. It does not travel.
   // For root, see outside_roots.h.
   std::vector<std::string> writable_outside;
+  std::vector<std::string> links;          // symbolic ones of root's or the user's, outside the roots
   std::set<std::string> staying;           // see staying_paths()
   std::set<std::string> work_directories;  // the job's, without symbolic links
   std::string working_directory;           // the one among them in which the job was started

@@ -3,6 +3,7 @@
 
 #include <functional>
 #include <memory>
+#include <set>
 #include <string>
 #include <vector>
 
@@ -14,6 +15,7 @@
 namespace ferry::image::local {
 
 class Ledgers;
+class Remounts;
 class SystemChanges;
 class UnusedDisks;
 struct StoredRoot;
@@ -44,7 +46,9 @@ struct Scope {
   std::function<std::uint64_t()> free_memory;       // limits a source's tables, if it is set
   std::shared_ptr<Ledgers> departures;  // from this host's real paths, if there can be several
   std::shared_ptr<SystemChanges> system_changes;  // for a source
-  Mounts first_mounts;                            // this host's, when it joined the job
+  std::shared_ptr<const Remounts> remounts;       // likewise
+  // Paths that the job is known to name. They lead through directories that cannot be listed.
+  std::set<std::string> known_paths;
   std::uint64_t copy = 0;       // for a destination: the source's name for what it sends
   OnStoreEvent on_store_event;  // likewise, if it is set
 };

@@ -87,7 +87,9 @@ class Walker {
 
   Result<> add_entered(Directory& directory) const {
     const Fd opened = open_below(top_, directory.path, O_PATH | O_DIRECTORY);
-    for (const std::string& path : rules_.entered) {
+    std::set<std::string> paths = rules_.entered;
+    paths.insert(rules_.known.begin(), rules_.known.end());
+    for (const std::string& path : paths) {
       if (path != "." && directory_of(path) == directory.path)
         FERRY_TRY(add(opened.get(), last_name_of(path), directory));
     }
@@ -124,7 +126,10 @@ class Walker {
     if (is_directory && rules_.entered.contains(joined(directory.path, name))) return true;
     if (directory.is_shared && is_staged_for_job(opened, name, status, directory)) return true;
     if (directory.is_shared && !(is_directory && rules_.searches_others)) return false;
-    if (directory.is_shared) return may(opened, name, R_OK | X_OK);
+    if (directory.is_shared) {
+      return may(opened, name,
+                 rules_.known.contains(joined(directory.path, name)) ? X_OK : R_OK | X_OK);
+    }
     // What the job can use but nobody can copy is taken too, and so refuses the move.
     return S_ISLNK(status.mode) || may(opened, name, X_OK) ||
            (!is_directory && (may(opened, name, R_OK) || may(opened, name, W_OK)));
