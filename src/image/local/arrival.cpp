@@ -134,7 +134,7 @@ struct Arrival::State {
     }
     if (!site.cover.empty()) paths.push_back(site.cover);
     if (site.is_hidden) paths.clear();
-    if (root.stored().lies_outside() && !wanted.is_unused && !wanted.is_file)
+    if (site.is_makeshift && !wanted.is_unused && !wanted.is_file)
       warnings.insert(fmt::format("the user cannot write {} at the destination, so its copy is in {}",
                                   wanted.path, site.directory));
     if (on_new_store) on_new_store(root.stored().directory, std::move(paths));

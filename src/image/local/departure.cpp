@@ -618,8 +618,9 @@ struct Departure::State {
   }
 
   // The user's other programs map files in a home directory, and in one like /tmp.
-  Result<> check_mappers(const std::vector<Tree>& trees) const {
-    std::set<std::string> own = sources->roots.work_directories;
+  Result<> check_mappers(const std::vector<Tree>& trees, std::span<const int> pids) const {
+    std::set<std::string> own = working_directories_of(pids, sources->roots);
+    own.insert(sources->roots.work_directories.begin(), sources->roots.work_directories.end());
     std::erase_if(own, [&](const std::string& path) {
       const Source* const source = sources->source_of(path);
       return source == nullptr || source->stored != nullptr || is_within(scope.home_directory, path);
@@ -658,7 +659,7 @@ struct Departure::State {
       trees.push_back(FERRY_TRY(walk_source(source, room)));
     }
     if (!is_last) FERRY_TRY(check_count(trees));
-    if (is_first) FERRY_TRY(check_mappers(trees));
+    if (is_first) FERRY_TRY(check_mappers(trees, pids));
     const Plan plan = FERRY_TRY(plan_for(trees, pids, is_last));
     FERRY_TRY(send_message(stream, plan));
     for (std::size_t index = 0; index < trees.size(); ++index)

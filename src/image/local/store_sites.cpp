@@ -51,12 +51,14 @@ class SiteChooser {
   Result<std::vector<StoreSite>> choose() {
     std::vector<StoreSite> sites(plan_.roots.size());
     for (std::size_t index = 0; index < sites.size(); ++index) {
-      if (!can_hold_its_store(plan_.roots[index])) continue;
-      sites[index].directory = plan_.roots[index].path;
-      usable_roots_.push_back(plan_.roots[index].path);
+      const RootPlan& root = plan_.roots[index];
+      if (!can_hold_its_store(root)) continue;
+      sites[index].directory = root.path;
+      if (!is_under_bare_mount_point(root)) usable_roots_.push_back(root.path);
     }
-    for (std::size_t index = 0; index < sites.size(); ++index) {
-      if (sites[index].directory.empty()) sites[index] = FERRY_TRY(outside(plan_.roots[index]));
+    for (std::size_t index = 0; StoreSite & site : sites) {
+      const RootPlan& root = plan_.roots[index++];
+      site = site.directory.empty() ? FERRY_TRY(outside(root)) : beside(root).value_or(site);
     }
     return sites;
   }
@@ -72,6 +74,38 @@ class SiteChooser {
     });
   }
 
+  // The first node has a disk there, and this host may yet mount one.
+  bool is_under_bare_mount_point(const RootPlan& root) const {
+    const std::string& point = root.first_mount;
+    if (point.empty() || std::ranges::count(mounts_, point, &Mount::point) > 0) return false;
+    const WorkingAt working(point);
+    const Fd directory(open(point.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+    const auto names = list_names(directory.get());
+    return names && names->empty() && is_on_local_disk(point, mounts_);
+  }
+
+  // Another place on the root's own disk, if that is better. A late mount would hide a store in the
+  // root, and on the first node the job's script may read the whole root, as tar does.
+  std::optional<StoreSite> beside(const RootPlan& root) const {
+    const WorkingAt working(root.path);
+    const Mount* const disk = mount_at(real_path_of(root.path), mounts_);
+    const auto is_on_disk = [&](const std::string& path) {
+      return !is_within(path, root.path) && !is_absent(path) &&
+             mount_at(real_path_of(path), mounts_) == disk;
+    };
+    const std::string lasting = standard_sites.front();
+    const bool has_lasting = std::ranges::count(usable_roots_, lasting) > 0 && is_on_disk(lasting);
+    if (!is_under_bare_mount_point(root)) {
+      const bool is_at_home = root.home_node == scope_.node && !is_absent(root.path);
+      return is_at_home && has_lasting ? std::optional(StoreSite{lasting}) : std::nullopt;
+    }
+    const std::optional<std::string> cover = cover_for(root);
+    if (!cover) return std::nullopt;
+    const std::vector<std::string> others = has_lasting ? std::vector{lasting} : usual_directories();
+    const auto found = std::ranges::find_if(others, is_on_disk);
+    return found != others.end() ? std::optional(StoreSite{*found, *cover}) : std::nullopt;
+  }
+
   Result<StoreSite> outside(const RootPlan& root) const {
     const WorkingAt working(root.path);
     StoreSite site{best_of(usable_roots_, root)};
@@ -83,6 +117,7 @@ class SiteChooser {
     }
     site.cover = cover.value_or("");
     site.is_hidden = !cover;
+    site.is_makeshift = true;
     return site;
   }
 

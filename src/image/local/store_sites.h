@@ -1,5 +1,5 @@
 // Chooses where a destination keeps the copy of each root. That is the root itself, unless the user
-// cannot write there or the root is a single file.
+// cannot write there, the root is a single file, or its disk has a better place.
 #pragma once
 
 #include "image/local/plan.h"
@@ -11,6 +11,7 @@ struct StoreSite {
   // If this host lacks the root, the nearest directory that it has; see covers.h.
   std::string cover;
   bool is_hidden = false;  // see StoredRoot
+  bool is_makeshift = false;  // the root cannot hold its store, which may be on another disk
 };
 
 enum class SiteProbe : bool { rights_only, trial_store };
