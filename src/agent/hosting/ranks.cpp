@@ -69,7 +69,9 @@ image::Launch launch_for(const protocol::JobSpec& spec, Rank rank, const protoco
           .index = rank,
           .count = spec.rank_count(),
           .seat = keepers_seat(spec, rank, seat),
-          .movable = !spec.native};
+          .movable = !spec.native,
+          .read_only = AcceptedLosses{spec.accepted}.has(Loss::local_files) ? DeclaredDirectories()
+                                                                            : spec.declared};
 }
 
 }  // namespace
@@ -98,7 +100,8 @@ void Ranks::start_first_ranks() {
     return inherits_tmpdir(part_on_this_node(context_.spec, rank));
   };
   if (std::ranges::any_of(unstarted_, needs_tmpdir)) {
-    exec_worker_.run([] { return make_tmpdir_of_node(); }, [this](const Result<>&) { start_some(); });
+    exec_worker_.run([] { return make_tmpdir_of_node(); },
+                     [this](const Result<>&) { start_some(); });
   } else {
     start_some();
   }

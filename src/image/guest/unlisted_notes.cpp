@@ -34,8 +34,9 @@ void note_if_unlisted(int descriptor) {
   if (known[key % known.size()] == key) return;
   const std::string_view name = path.view().substr(0, end_of_unlisted_name(path.view()));
   if (!name.empty()) {
-    write_note(ShortPath().append("{}/{:x}{}", notes_directory, note_hash(name), unlisted_note_suffix),
-               Path().append("{}", name));
+    write_note(
+        ShortPath().append("{}/{:x}{}", notes_directory, note_hash(name), unlisted_note_suffix),
+        Path().append("{}", name));
   }
   if (name != path.view()) known[key % known.size()] = key;
 }

@@ -66,7 +66,11 @@ Result<Plan> merge_single_file(const std::string& path, const Versions& versions
   if (is_changed && is_first_node && !versions.has_had_receipt) {
     const RealFiles real = FERRY_TRY(RealFiles::open(local::directory_of(path)));
     const Metadata& metadata = versions.details.at(name).metadata;
-    plan.steps = {{lacks_contents ? Step::Kind::rewrite : Step::Kind::adjust, name, name, here, {},
+    plan.steps = {{lacks_contents ? Step::Kind::rewrite : Step::Kind::adjust,
+                   name,
+                   name,
+                   here,
+                   {},
                    changed_properties(before, after, metadata, here, real.user())}};
     FERRY_TRY(take_step(plan.steps.front(), real, supply));
     plan.history.changed.insert(name);

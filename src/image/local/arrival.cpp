@@ -14,7 +14,6 @@
 #include "image/local/disk_room.h"
 #include "image/local/empty_copies.h"
 #include "image/local/left_stores.h"
-#include "image/local/loans.h"
 #include "image/local/new_root.h"
 #include "image/local/outside_roots.h"
 #include "image/local/paths.h"
@@ -79,7 +78,6 @@ struct Arrival::State {
   std::vector<StoreSite> sites;  // one for each of the plan's roots
   std::list<NewRoot> roots;      // likewise
   std::optional<std::vector<Bind>> binds;
-  std::vector<Loan> loans;
   std::set<std::string> warnings;
   std::uint64_t memory_bytes = 0;
   std::shared_ptr<EmptyCopies> empty = std::make_shared<EmptyCopies>();
@@ -135,8 +133,9 @@ struct Arrival::State {
     if (!site.cover.empty()) paths.push_back(site.cover);
     if (site.is_hidden) paths.clear();
     if (site.is_makeshift && !wanted.is_unused && !wanted.is_file)
-      warnings.insert(fmt::format("the user cannot write {} at the destination, so its copy is in {}",
-                                  wanted.path, site.directory));
+      warnings.insert(
+          fmt::format("the user cannot write {} at the destination, so its copy is in {}",
+                      wanted.path, site.directory));
     if (on_new_store) on_new_store(root.stored().directory, std::move(paths));
     return root.create();
   }
@@ -234,15 +233,13 @@ struct Arrival::State {
                            [&](const auto& path) { return is_within(path, stored.record.root); });
       const RootPlan& wanted = plan->roots[index++];
       FERRY_TRY(write_first_credentials(stored, wanted.credentials));
-      if (stored.is_file)
-        views[wanted.path] = {{stored.host_path(wanted.path), wanted.path}};
+      if (stored.is_file) views[wanted.path] = {{stored.host_path(wanted.path), wanted.path}};
       if (stored.is_file || stored.is_hidden) continue;
       for (const std::string& path : plan->credential_directories) {
         // Or else the job would make it in the copy, and that would go home over the real one.
         if (is_within(path, stored.record.root)) FERRY_TRY(root.make_missing(path));
       }
-      views[stored.record.root] =
-          FERRY_TRY(prepare_view(stored, wanted, left_out, inner_roots));
+      views[stored.record.root] = FERRY_TRY(prepare_view(stored, wanted, left_out, inner_roots));
     }
     for (const Alias& alias : plan->aliases) {
       const auto root = std::find_if(roots.rbegin(), roots.rend(), [&](NewRoot& each) {
@@ -252,8 +249,7 @@ struct Arrival::State {
       StoredRoot& stored = root->stored();
       stored.record.aliases.push_back(alias);
       if (stored.is_hidden) continue;
-      views[alias.path] = {{stored.host_path(alias.original),
-                            alias.path, alias.is_read_only}};
+      views[alias.path] = {{stored.host_path(alias.original), alias.path, alias.is_read_only}};
       for (const Bind& own : views[stored.record.root]) {
         if (own.from == own.to && is_within(own.to, alias.original))
           views[alias.path].push_back(
@@ -263,30 +259,6 @@ struct Arrival::State {
     binds = FERRY_TRY(prepare_covers());
     for (NewRoot& root : roots) FERRY_TRY(follow_own_links(root.stored(), mounts));
     for (const auto& [path, view] : views) binds->insert(binds->end(), view.begin(), view.end());
-    return lend_inputs(mounts);
-  }
-
-  Result<> lend_inputs(const Mounts& mounts) {
-    std::set<std::string> inputs;
-    for (const auto* paths : {&plan->same_everywhere, &scope.declared.same_everywhere}) {
-      for (const std::string& path : *paths) {
-        if (is_on_local_disk(path, mounts)) inputs.insert({path, real_path_of(path)});
-      }
-    }
-    for (NewRoot& root : roots) {
-      const WorkingAt working(root.stored().record.root);
-      std::ranges::move(FERRY_TRY(prepare_loans(root.stored(), *binds, inputs, mounts)),
-                        std::back_inserter(loans));
-      root.stored().first_inputs = plan->first_inputs;
-    }
-    // A store on a disk still leads to its annexes after a reboot.
-    const auto lasting = std::ranges::min_element(roots, {}, [&](NewRoot& root) {
-      const Record& record = root.stored().record;
-      return std::pair(type_at(record.root, mounts) == "tmpfs", record.was_unused);
-    });
-    if (lasting == roots.end()) return {};
-    std::ranges::move(FERRY_TRY(prepare_outside_loans(lasting->stored(), *binds, loans, mounts)),
-                      std::back_inserter(loans));
     return {};
   }
 
@@ -363,8 +335,7 @@ Result<> Arrival::sync() {
 }
 
 Result<> Arrival::mount_for(int pid) {
-  if (state_->binds) FERRY_TRY(bind_for(pid, *state_->binds));
-  return note_loans(pid, state_->loans);
+  return state_->binds ? bind_for(pid, *state_->binds) : Result<>();
 }
 
 std::vector<std::string> Arrival::roots() const {
@@ -389,7 +360,8 @@ std::vector<CopiedFile> Arrival::copied_files() const {
     }
   }
   for (CopiedFile& file : files)
-    file.is_working_directory = std::ranges::binary_search(state_->plan->working_directories, file.path);
+    file.is_working_directory =
+        std::ranges::binary_search(state_->plan->working_directories, file.path);
   return files;
 }
 

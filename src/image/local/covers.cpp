@@ -24,7 +24,8 @@ std::optional<std::vector<Name>> names_to_cover(const std::string& directory) {
 Result<> make_mount_point(const std::string& path, bool is_directory) {
   std::error_code shows_below;
   std::filesystem::create_directories(directory_of(path), shows_below);
-  const int made = is_directory ? mkdir(path.c_str(), ACCESSPERMS) : mknod(path.c_str(), S_IFREG, 0);
+  const int made =
+      is_directory ? mkdir(path.c_str(), ACCESSPERMS) : mknod(path.c_str(), S_IFREG, 0);
   return made == 0 ? Result<>() : fail_errno("cannot make {}", path);
 }
 

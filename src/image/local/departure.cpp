@@ -1,7 +1,6 @@
 #include "image/local/departure.h"
 
 #include <fcntl.h>
-#include <sys/mman.h>
 #include <unistd.h>
 
 #include <ranges>
@@ -13,7 +12,6 @@
 #include "image/files/notes.h"
 #include "image/local/canary.h"
 #include "image/local/credentials.h"
-#include "image/local/loans.h"
 #include "image/local/outside_mappers.h"
 #include "image/local/outside_roots.h"
 #include "image/local/paths.h"
@@ -187,8 +185,10 @@ void take_single_files(Sources& sources) {
   }
 }
 
-// The ranks have seen something else at its path, which travels in its place if they could write it.
-bool is_superseded(const StoredRoot& root, const Roots& real, const std::vector<StoredRoot>& shown) {
+// The ranks have seen something else at its path, which travels in its place if they could write
+// it.
+bool is_superseded(const StoredRoot& root, const Roots& real,
+                   const std::vector<StoredRoot>& shown) {
   const std::string& path = root.record.root;
   const auto overlaps = [&](const std::string& other) {
     return is_within(other, path) || is_within(path, other);
@@ -363,13 +363,8 @@ void sample_listings(const std::string& root, const Tree& tree,
   }
 }
 
-Result<> send_states(Stream& stream, const std::string& path, const FileStates& more = {}) {
-  std::string text = FERRY_TRY(read_file(path));
-  if (!more.empty()) {
-    const Fd pieces(memfd_create("states", MFD_CLOEXEC));
-    FERRY_TRY(append_states(pieces.get(), as_changes(more)));
-    text += FERRY_TRY(read_file(path_to(pieces.get())));
-  }
+Result<> send_states(Stream& stream, const std::string& path) {
+  const std::string text = FERRY_TRY(read_file(path));
   for (ByteView rest = as_bytes(text);;) {
     const ByteView piece = rest.first(std::min(rest.size(), block_bytes_max));
     FERRY_TRY(send_block(stream, piece));
@@ -505,7 +500,6 @@ struct Departure::State {
       plan = {source.path, record.home_node, record.left_home, record.generation + 1,
               record.started};
       plan.renamed = find_renamed(*source.stored, tree);
-      plan.cleared = cleared_paths(*source.stored);
     }
     for (const Directory& directory : tree) {
       if (!directory.is_shared) continue;
@@ -551,7 +545,6 @@ struct Departure::State {
       if (is_on_local_disk(path, sources->mounts) && status_at(AT_FDCWD, path))
         plan.same_everywhere.push_back(path);
     }
-    plan.first_inputs = first_inputs(sources->all.front().stored, plan.same_everywhere);
     const std::set<std::string> working = working_directories_of(pids, sources->roots);
     plan.working_directories.assign(working.begin(), working.end());
     return plan;
@@ -592,11 +585,14 @@ struct Departure::State {
                      bool is_last) const {
     if (!source.sender) {
       TreeSender::Options options{source.rules.root, arrived(), scope.accepted};
+      // It is written in place at home, and so keeps the owner and group that the site has given
+      // it.
+      if (source.is_file) options.job_started = Duration::max();
       if (source.stored != nullptr)
         options.originals = FERRY_TRY(Originals::read(*source.stored)).value_or(Originals());
       source.sender.emplace(source.top.get(), std::move(options));
       if (const StoredRoot* const stored = source.stored) {
-        FERRY_TRY(send_states(stream, stored->file("origin"), cleared_states(*stored)));
+        FERRY_TRY(send_states(stream, stored->file("origin")));
         FERRY_TRY(send_states(stream, stored->file("baseline")));
       }
     }
@@ -623,7 +619,8 @@ struct Departure::State {
     own.insert(sources->roots.work_directories.begin(), sources->roots.work_directories.end());
     std::erase_if(own, [&](const std::string& path) {
       const Source* const source = sources->source_of(path);
-      return source == nullptr || source->stored != nullptr || is_within(scope.home_directory, path);
+      return source == nullptr || source->stored != nullptr ||
+             is_within(scope.home_directory, path);
     });
     const auto is_the_jobs = [&](const std::string& seen_path, std::uint64_t inode) {
       const std::string path = original_of(seen_path, sources->roots.aliases);
@@ -633,8 +630,9 @@ struct Departure::State {
       const auto directory = std::ranges::find(
           tree, directory_of(relative_to(path, source->rules.root)), &Directory::path);
       return directory != tree.end() && !directory->is_shared &&
-             std::ranges::any_of(directory->entries,
-                                 [&](const Entry& entry) { return entry.status.id.inode == inode; });
+             std::ranges::any_of(directory->entries, [&](const Entry& entry) {
+               return entry.status.id.inode == inode;
+             });
     };
     return own.empty() ? Result<>() : check_no_outside_mapper(is_the_jobs, scope.accepted);
   }
@@ -668,7 +666,7 @@ struct Departure::State {
     // The destination's mount may have been silent at first, or lie behind a symbolic link.
     const std::vector<std::string> served = FERRY_TRY(receive_served_roots(stream));
     if (served.empty()) return {};
-    return fail("its node serves {0} to the destination; give --same-everywhere {0}",
+    return fail("its node serves {0} to the destination; give the drain --same-everywhere {0}",
                 served.front());
   }
 
@@ -722,7 +720,9 @@ struct Departure::State {
     std::uint64_t bytes = 0;
     Result<> movable;
     for_each_file(tree, [&](const Directory& directory, const Entry& entry) {
-      const auto path = [&] { return joined(source.rules.root, joined(directory.path, entry.name)); };
+      const auto path = [&] {
+        return joined(source.rules.root, joined(directory.path, entry.name));
+      };
       const Status& status = entry.status;
       bytes += std::min(room_for(status), status.size);
       ++estimate.files;
@@ -733,7 +733,7 @@ struct Departure::State {
         errno = EACCES;
         movable = refuse_unreadable(path(), scope.accepted);
       }
-      if (movable && !can_have_group(status, tree.front().status)) {
+      if (movable && !source.is_file && !can_have_group(status, tree.front().status)) {
         movable = scope.accepted.check(Loss::file_attributes,
                                        "{} has the group {}, which its copy cannot have", path(),
                                        status.group);
@@ -774,7 +774,9 @@ Result<Estimate> Departure::inspect(const Disks& destination) const {
       estimate.root_with_removal = source.path;
     estimate.usage.push_back({source.path,
                               {bytes, estimate.files - files_before},
-                              state_->is_unused_root(sources, source, trees.back()), source.is_file, source.first_mount});
+                              state_->is_unused_root(sources, source, trees.back()),
+                              source.is_file,
+                              source.first_mount});
     sample_listings(source.path, trees.back(), estimate.listings);
     if (estimate.files > files_before) by_size.emplace(bytes, source.path);
   }

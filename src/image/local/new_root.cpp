@@ -38,7 +38,6 @@ NewRoot::NewRoot(const Scope& scope, const RootPlan& plan, const StoreSite& site
   held_.stored.is_hidden = site.is_hidden;
   held_.stored.is_on_first_node = plan.home_node == scope.node;
   held_.stored.links = plan.links;
-  held_.stored.cleared_earlier = plan.cleared;
 }
 
 NewRoot::~NewRoot() {

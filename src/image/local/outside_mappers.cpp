@@ -14,7 +14,8 @@ namespace {
 
 // Only a keeper's namespace has that mount. The table is read without asking any disk.
 bool belongs_to_a_rank(int pid) {
-  return std::ranges::count(read_mounts(pid).value_or(Mounts()), notes_directory, &Mount::point) > 0;
+  return std::ranges::count(read_mounts(pid).value_or(Mounts()), notes_directory, &Mount::point) >
+         0;
 }
 
 }  // namespace

@@ -45,11 +45,10 @@ struct RootPlan {
   OldestTimes oldest;
   std::vector<KnownNames> known_names;
   std::vector<RenamedPath> renamed;  // sorted
-  std::vector<std::string> cleared;  // see loans.h
   std::vector<RootLink> links;
   std::vector<std::string> credentials;  // see read_first_credentials()
-  bool may_execute = false;  // its disk is not mounted noexec
-  bool is_file = false;      // see StoredRoot
+  bool may_execute = false;              // its disk is not mounted noexec
+  bool is_file = false;                  // see StoredRoot
   bool is_unused = false;  // so a destination that cannot mount its copy may show its own instead
   bool is_empty = false;   // likewise, but names may have come and gone at its top
   std::vector<StateChange> passed;  // see read_passed()
@@ -67,7 +66,6 @@ struct Plan {
   AcceptedLosses accepted;
   std::vector<KnownNames> beside_new_caches;  // see check_no_name_returns()
   std::vector<std::string> may_be_served;
-  std::vector<FirstInput> first_inputs;
   std::optional<LeftHost> left_host;  // in the last plan, if the ranks may write outside the roots
 };
 

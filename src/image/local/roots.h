@@ -17,8 +17,8 @@ struct Roots {
   // What an ordinary user may change outside the roots. It does not travel.
   // For root, see outside_roots.h.
   std::vector<std::string> writable_outside;
-  std::vector<std::string> links;          // symbolic ones of root's or the user's, outside the roots
-  std::set<std::string> staying;           // see staying_paths()
+  std::vector<std::string> links;  // symbolic ones of root's or the user's, outside the roots
+  std::set<std::string> staying;   // see staying_paths()
   std::set<std::string> work_directories;  // the job's, without symbolic links
   std::string working_directory;           // the one among them in which the job was started
 };
@@ -27,6 +27,13 @@ struct Roots {
 // they are not among the result. An error names a directory that could hide a root.
 Result<Roots> find_roots(const Scope& scope, const Disks& here, const Disks& other,
                          const std::vector<StoredRoot>& stored = {});
+
+// Without symbolic links. A path that starts on a file server is left as it is, since that server
+// may hang.
+std::string resolved(const std::string& path, const Mounts& mounts);
+
+// The paths that show the same file or directory, through bind mounts. `path` is among them.
+std::set<std::string> all_paths_to(const std::string& path, const Mounts& mounts);
 
 // Whether a copy hides this host's own directory at that path from the ranks.
 bool is_covered(const std::string& path, const std::vector<StoredRoot>& stored);

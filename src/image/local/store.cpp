@@ -9,8 +9,7 @@
 namespace ferry::image::local {
 
 Store::Store(std::vector<HeldRoot> roots, std::vector<std::string> working_directories,
-             std::shared_ptr<const EmptyCopies> empty,
-             std::optional<LeftHost> left_host)
+             std::shared_ptr<const EmptyCopies> empty, std::optional<LeftHost> left_host)
     : working_directories_(std::move(working_directories)),
       empty_(std::move(empty)),
       left_host_(std::move(left_host)) {

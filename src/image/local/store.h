@@ -34,8 +34,7 @@ struct LeftHost {
 class Store {
  public:
   Store(std::vector<HeldRoot> roots, std::vector<std::string> working_directories,
-        std::shared_ptr<const EmptyCopies> empty = {},
-        std::optional<LeftHost> left_host = {});
+        std::shared_ptr<const EmptyCopies> empty = {}, std::optional<LeftHost> left_host = {});
   ~Store();
 
   // These ask no disk.

@@ -19,8 +19,8 @@ namespace {
 
 // Zero if the user may make names in the directory, or may make it.
 int refusal_of_names_in(const std::string& directory) {
-  for (std::string path = directory; faccessat(AT_FDCWD, path.c_str(), W_OK | X_OK, AT_EACCESS) != 0;
-       path = directory_of(path)) {
+  for (std::string path = directory;
+       faccessat(AT_FDCWD, path.c_str(), W_OK | X_OK, AT_EACCESS) != 0; path = directory_of(path)) {
     if (errno != ENOENT || path == directory_of(path)) return errno;
   }
   return 0;
@@ -101,7 +101,8 @@ class SiteChooser {
     }
     const std::optional<std::string> cover = cover_for(root);
     if (!cover) return std::nullopt;
-    const std::vector<std::string> others = has_lasting ? std::vector{lasting} : usual_directories();
+    const std::vector<std::string> others =
+        has_lasting ? std::vector{lasting} : usual_directories();
     const auto found = std::ranges::find_if(others, is_on_disk);
     return found != others.end() ? std::optional(StoreSite{*found, *cover}) : std::nullopt;
   }
@@ -194,7 +195,8 @@ Result<> refuse_root(const std::string& root, int error_number) {
   const int number = error_number == ENOENT ? EACCES : error_number;
   return tl::unexpected(Error{
       fmt::format("its node has files in {0}, and the destination cannot store them there: {1}; "
-                  "let the user write in that directory, or give --same-everywhere {0}",
+                  "let the user write in that directory, or give --same-everywhere {0} if the job "
+                  "only reads it",
                   root, std::strerror(number)),
       number});
 }

@@ -10,7 +10,7 @@ struct StoreSite {
   std::string directory;  // in which the store is made
   // If this host lacks the root, the nearest directory that it has; see covers.h.
   std::string cover;
-  bool is_hidden = false;  // see StoredRoot
+  bool is_hidden = false;     // see StoredRoot
   bool is_makeshift = false;  // the root cannot hold its store, which may be on another disk
 };
 

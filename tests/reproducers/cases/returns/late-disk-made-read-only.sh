@@ -1,5 +1,6 @@
 # A disk is mounted while the job runs, and the rank writes its restart file there. The operator remounts it read-only, and drains the node. The spare has a staged file.
 # Rule (local-files.md): the files travel. In a control run the disk stays writable.
+AS_USER=1
 . "$CASES/site.bash"
 make_site 2
 on $N1 'echo "day 0" >restart'

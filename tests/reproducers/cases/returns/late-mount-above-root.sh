@@ -3,7 +3,7 @@
 AS_USER=1
 . "$CASES/site.bash"
 make_site 2
-for node in $N0 $N1; do inside $node sh -ec "cd '$DISK'; chown 0:0 .; install -d -o $OWNER user; echo 'day 0' >user/restart; chown $OWNER user/restart"; done
+for node in $N0 $N1; do inside $node sh -ec "cd '$DISK'; chown 0:0 .; install -d -o $OWNER -g $OWNER user; echo 'day 0' >user/restart; chown $OWNER:$OWNER user/restart"; done
 control || unmount_disk $N1
 inside $N1 mount --make-rshared /
 WORK=$DISK/user start_job -n 1 --spares 1 --rejoin manual
