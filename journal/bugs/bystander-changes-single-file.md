@@ -4,11 +4,10 @@
 
 **Cause.** Since a1ce13aa any new time of change counted.
 
-**Fix.** None. 715f5800 tried this: A file does not count if it was last modified before the job, and was there before the arrival.
-But a `cp -p` onto that file then stayed on the spare without a word (`returns/single-file-gets-old-contents`). That is worse, so it is undone.
+**Fix.** The file travels, in a store [outside its root](../stores-outside-roots.md), so the ranks have their own copy. 715f5800 had tried to judge by times, but a `cp -p` onto that file then stayed on the spare without a word (`returns/single-file-gets-old-contents`).
 
-**Cost.** None.
+**Cost.** Such files take room and time in a drain.
 
-**Test.** `returns/bystander-changes-single-file`, an expected failure.
+**Test.** `returns/bystander-changes-single-file`.
 
 **Found by.** An independent tester (a model).

@@ -4,10 +4,10 @@
 
 **Cause.** Only open and mapped files are checked for other writers.
 
-**Fix.** None. To check every file that travels [would let any other job in the same directory bar a drain](../store-in-a-move.md), as by its segments in `/dev/shm`.
+**Fix.** The first pass refuses the move if a process of the user's that is no rank has a writable shared mapping of a travelling file in the job's working or declared directories. To check every file that travels [would let any other job bar a drain](../store-in-a-move.md), as by its segments in `/dev/shm`, and so would an editor in a home directory. There, and for a mapping that is made later, no fix is possible: a drained node has no duty, so it cannot pass the stores on.
 
-**Cost.** None.
+**Cost.** One read of the maps of each of the user's other processes, in the first pass. The ranks may never read the file that refuses their move.
 
-**Test.** `home/closed-file-mapped-at-home`, which is expected to fail.
+**Test.** `home/closed-file-mapped-at-home`.
 
 **Found by.** An independent tester (a model).

@@ -4,10 +4,10 @@
 
 **Cause.** Only a mount that is writable at the time of the move could hold roots.
 
-**Fix.** The agent notes its mounts when it joins the job, and one that was writable then still counts. In a directory that users share, `EROFS` is not taken for a lack of rights.
+**Fix.** The agent follows its mount table, and a mount that has ever been writable during the job still counts. At first it noted the table only when it joined the job, and missed a disk that was mounted later. To count every new read-only mount was rejected, since a backup that an operator mounts would travel. In a directory that users share, `EROFS` is not taken for a lack of rights.
 
-**Cost.** A disk that is mounted only after the node has joined the job, and then remounted, is still missed.
+**Cost.** Two descriptors for each job, and a read of the table at each change.
 
-**Test.** `returns/drain-of-read-only-disk` and `returns/drain-of-read-only-shared-disk`.
+**Test.** `returns/drain-of-read-only-disk`, `returns/drain-of-read-only-shared-disk` and `returns/late-disk-made-read-only`.
 
 **Found by.** An independent tester (a model).

@@ -4,11 +4,10 @@
 
 **Cause.** A root with no file counted as unused, whatever had happened in its top directory. A destination passes over such a root if it cannot write it.
 
-**Fix.** A root counts as used once a name has come or gone at its top since the ranks began to see it. The move is then refused by name. A directory that all may write is exempt, and so is a change that the arrival of a store explains.
-A root that the ranks first use after the move still vanishes. Nothing tells it from one that they never use, and a refusal of both would bar every second allocation at a site with `/scratch/$SLURM_JOB_ID`. The store would have to lie outside its root, which has not been tried.
+**Fix.** The root gets a store [outside its root](../stores-outside-roots.md), and the ranks see it in a cover. Where no cover is possible, as directly below `/`, a root that the job uses refuses the move. It counts as used once a name has come or gone at its top since the ranks began to see it. A directory that all may write is exempt, and so is a change that the arrival of a store explains.
 
-**Cost.** A change by another of the user's processes counts too, and so does a store that has come and gone. A destination that cannot write that root then refuses the move, and the loss of its empty store is reported.
+**Cost.** Without a cover, a root that the ranks first use after the move still vanishes. Nothing tells it from one that they never use.
 
-**Test.** `returns/empty-root-vanishes`, `returns/empty-root-used-on-a-spare`, `returns/untouched-root-that-spare-lacks`. `sites/empty-scratch-vanishes` is expected to fail.
+**Test.** `returns/empty-root-vanishes`, `returns/empty-root-used-on-a-spare`, `returns/untouched-root-that-spare-lacks` and `sites/empty-scratch-vanishes`.
 
 **Found by.** An independent tester (a model).

@@ -4,10 +4,10 @@
 
 **Cause.** Since d46c8cfa the spare sends that root on, but not its aliases or the paths that are left out of it.
 
-**Fix.** The spare does not send on a root that has either.
+**Fix.** At first the spare did not send on a root that had either, which then lost its first node. Now the root gets a whole store [outside its root](../stores-outside-roots.md).
 
-**Cost.** Such a root loses its first node, as before d46c8cfa. What the ranks write there stays on their node.
+**Cost.** An empty store on another disk.
 
-**Test.** `returns/passed-over-root-loses-bind-mount` and `returns/passed-over-root-hides-input`.
+**Test.** `returns/passed-over-root-loses-bind-mount`, `returns/passed-over-root-hides-input` and `returns/empty-root-used-on-read-only-spare`.
 
 **Found by.** An independent tester (a model).

@@ -4,10 +4,10 @@
 
 **Cause.** The first spare threw away what it was sent of that root, so the next move knew nothing of it.
 
-**Fix.** The spare keeps the root's plan and steps in memory, and sends them with the next move.
+**Fix.** The spare first kept the root's plan and steps in memory. That still dropped the root if the group had no store at all there, or if the disk became writable later. Now the root gets a store [outside its root](../stores-outside-roots.md).
 
-**Cost.** The steps of at most 64 empty directories. A root is still dropped if the group has no store at all on that spare, and gets the spare as its first node if it has become writable there.
+**Cost.** An empty store on another disk.
 
-**Test.** `returns/root-passed-over-by-a-spare`.
+**Test.** `returns/root-passed-over-by-a-spare` and `returns/empty-root-used-on-read-only-spare`.
 
 **Found by.** An independent tester (a model).

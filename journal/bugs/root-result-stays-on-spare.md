@@ -12,4 +12,4 @@
 
 **Found by.** An independent tester (a model).
 
-**Still open.** Nothing is said where the kernel does not tell the job's changes from the daemons', as in an unprivileged container, or on a node where ranks of the job began. Nor is anything said of a removal or an empty file, or if the group has no root at all, and so no store (`returns/users-single-file-written-after-move`).
+**Still open.** Nothing is said where the kernel does not tell the job's changes from the daemons', as in an unprivileged container, or on a node where ranks of the job began. Nor is anything said of a removal or an empty file. An ordinary user's single files now [travel](../stores-outside-roots.md).

@@ -4,10 +4,10 @@
 
 **Cause.** A copy has the flags of the destination's mount, and nobody compared them.
 
-**Fix.** A root that holds an executable file refuses such a destination, by the name `mounts`.
+**Fix.** A root that the job uses refuses such a destination, by the name `mounts`. At first only one that held an executable file did.
 
-**Cost.** A program that the rank first makes after the move still fails. To refuse for an empty `/tmp` too would cost drains that do no harm.
+**Cost.** A program that the rank first makes after the move, in a root that was unused, still fails. To refuse for an empty `/tmp` too would cost drains that do no harm.
 
-**Test.** `sites/spare-is-mounted-noexec`.
+**Test.** `sites/spare-is-mounted-noexec` and `sites/program-built-for-noexec-spare`.
 
 **Found by.** An independent tester (a model).

@@ -4,10 +4,10 @@
 
 **Cause.** An agent that has found the directory at its start does not look again, so that its event loop never waits for that disk.
 
-**Fix.** None. A look at each rank's start passed this case, but lets a stalled disk block the agent and the jobs that it serves. It would have to be made by a worker.
+**Fix.** A worker makes the directory before a job's first ranks start. A look at each rank's start had passed the case too, but let a stalled disk block the agent and the jobs that it serves.
 
-**Cost.** None.
+**Cost.** If that disk stalls, the ranks start 5 s later.
 
-**Test.** `returns/old-tmpdir-removed-between-jobs`, an expected failure. `returns/tmpdir-removed-between-jobs`, whose agents start without the directory, passes.
+**Test.** `returns/old-tmpdir-removed-between-jobs` and `returns/tmpdir-removed-between-jobs`.
 
 **Found by.** An independent tester (a model).

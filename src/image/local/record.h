@@ -1,7 +1,7 @@
 // What a store keeps on its disk beside the copy. A store has one directory for each root, which
 // lies in that root if it can; see store_sites.h.
 //
-//     ROOT/.ferry-store-ID/tree      the copy, which the ranks see at ROOT
+//     SITE/.ferry-store-ID/tree      the copy, which the ranks see at ROOT
 //                          record    a Record, once the store may be the only copy
 //                          lock      locked while an agent uses the store
 //                          origin    each file's state as it left its first node

@@ -30,13 +30,13 @@ struct RankEpoch {
   auto operator<=>(const RankEpoch&) const = default;
 };
 
-// A move makes one copy for the ranks that share their files, and a copy has a store in each root.
+// A move makes one copy for the ranks that share their files, and a copy has a store for each root.
 // An entry without a path is about the whole copy, which is all that the source can name.
 struct StoreEntry {
   JobId job = 0;
   std::string holder;
   std::uint64_t copy = 0;  // zero if it was on no record, or on one of ferry 0.2
-  std::string path;        // ROOT/.ferry-store-ID
+  std::string path;        // SITE/.ferry-store-ID
   std::string first_node;
   StoreStage stage = StoreStage::arriving;
   std::vector<RankEpoch> ranks;  // of a whole copy: those that have committed to it, sorted
