@@ -14,4 +14,4 @@
 
 **Later.** Nothing was said in an unprivileged container, or on a node where ranks of the job began. [A walk and a second watch](../roots-of-root.md) end both (`process/root-writes-result-in-container`, `returns/roots-result-on-busy-node`).
 
-**Still open.** Nothing is said of a removal or an empty file, or if the group has no root at all, and so no store (`returns/users-single-file-written-after-move`).
+**Still open.** Nothing is said of a removal or an empty file.

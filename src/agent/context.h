@@ -3,7 +3,7 @@
 
 #include <unistd.h>
 
-#include "image/files/mounts.h"
+#include "agent/mount_watch.h"
 #include "image/local/system_changes.h"
 #include "net/mesh.h"
 #include "protocol/job_spec.h"
@@ -28,7 +28,7 @@ struct Context {
       std::make_shared<image::local::SystemChanges>();
   std::shared_ptr<image::local::SystemChanges> arrivals_changes =
       std::make_shared<image::local::SystemChanges>();
-  image::Mounts first_mounts = image::read_mounts(getpid()).value_or(image::Mounts());
+  MountWatch mount_watch{loop};
 
   bool is_first_node_of(Rank rank) const { return spec.first_nodes[rank] == self; }
   const auto& changes_of(Rank rank) const {
