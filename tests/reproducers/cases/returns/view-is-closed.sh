@@ -4,7 +4,7 @@ AS_USER=1
 . "$CASES/machines.bash"
 make_machines 2
 inside $N1 sh -ec 'mkdir -m 777 /var/disk /var/plain; mount -t tmpfs own /var/disk; install -m 666 /dev/null /var/tmp/colleagues'
-for node in $N0 $N1; do inside $node install -d -o $OWNER /scratch/me /scratch/me/.ssh; done
+for node in $N0 $N1; do inside $node install -d -o $OWNER -g $OWNER /scratch/me /scratch/me/.ssh; done
 WORK=/scratch/me start_job -n 1 --spares 1 -x HOME=/scratch/me "${SHARED[@]}" ${MORE:-}
 rank 0 'echo "day 9" >log'
 control || must_drain $N0
