@@ -179,8 +179,9 @@ def test_nameless_files_avoid_a_directory_that_would_hinder_them(ferry, hosts, h
         f"mount -t tmpfs -o mode=777,{hindrance} private {ferry.directory}")
     job = start_consumer(ferry, hosts, "true", NAMELESS_FILES)
     consume(ferry, job)
-    assert "linkat cannot name it" in refusal(job, "host1")
-    consume_and_return(ferry, job, "host1", "--accept", "nameless-files")
+    mounts = ["--accept", "mounts"] if hindrance == "noexec" else []
+    assert "linkat cannot name it" in refusal(job, "host1", *mounts)
+    consume_and_return(ferry, job, "host1", "--accept", "nameless-files", *mounts)
 
 
 def test_a_closed_file_does_not_replace_a_strangers(ferry, hosts):

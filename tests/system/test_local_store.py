@@ -160,7 +160,8 @@ def lacking_home(ferry: Any, mode: int) -> tuple[Nodes, Any]:
     nodes = ferry.own(Nodes(ferry))
     homes = ferry.make_directory(ferry.root / "homes")
     for name in nodes.names:
-        nodes.admin(name, f"mount -t tmpfs -o mode={755 if name == 'host0' else mode} homes {homes}; mkdir {homes}/other")
+        nodes.admin(name, f"mount -t tmpfs -o mode={755 if name == 'host0' else mode} homes {homes}")
+        nodes.admin(name, f"mkdir {homes}/other")
     nodes.admin("host0", f"mkdir {homes}/me; touch {homes}/me/notes; chown -R {NOBODY}:{NOBODY} {homes}/me")
     return nodes, homes
 
@@ -246,18 +247,18 @@ def test_a_directory_that_could_hide_a_root_is_refused_until_it_is_declared(ferr
     ranks.finish()
 
 
-def test_a_changed_file_outside_the_roots_is_refused(ferry, namespaces):
+def test_a_changed_file_outside_the_roots_is_refused_if_it_cannot_be_read(ferry, namespaces):
     nodes = ferry.own(Nodes(ferry))
     if not ferry.unprivileged:
         pytest.skip("each mount is a root for root")
-    nodes.admin("host0", f"cd {nodes.scratch}; chmod 755 .; touch counter; chmod 666 counter")
+    nodes.admin("host0", f"cd {nodes.scratch}; chmod 755 .; touch counter; chmod 622 counter")
     ranks = nodes.ranks()
     shell(ranks, f"echo 1 >{nodes.scratch}/counter")
     assert f"{nodes.scratch}/counter on its node's own disk has changed" in refusal(ranks)
     ranks.finish()
 
 
-def test_a_store_through_a_mapping_outside_the_roots_is_refused(ferry, namespaces):
+def test_a_store_through_a_mapping_outside_the_roots_travels(ferry, namespaces):
     nodes = ferry.own(Nodes(ferry))
     if not ferry.unprivileged:
         pytest.skip("each mount is a root for root")
@@ -265,8 +266,10 @@ def test_a_store_through_a_mapping_outside_the_roots_is_refused(ferry, namespace
     ranks = nodes.ranks()
     store = 'import mmap; f = open("counter", "r+"); mmap.mmap(f.fileno(), 1)[0] += 1'
     assert shell(ranks, f"cd {nodes.scratch}; /usr/bin/python3 -c '{store}'; cat counter") == "1"
-    assert f"{nodes.scratch}/counter on its node's own disk has changed" in refusal(ranks)
+    ranks.job.drain("host0", "--to", "host2")
+    assert shell(ranks, f"cd {nodes.scratch}; /usr/bin/python3 -c '{store}'; cat counter") == "2"
     ranks.finish()
+    assert nodes.admin("host0", f"cd {nodes.scratch}; cat counter; stat -c '%u %a' counter") == "2\n0 666\n"
 
 
 @pytest.mark.parametrize("spare_has_directory", [False, True])
