@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include "image/files/mounts.h"
 #include "image/files/notes.h"
 #include "image/files/others_maps.h"
 #include "image/local/status.h"
