@@ -39,7 +39,7 @@ Root may write anywhere, so its roots are named directories and mounts, and `fer
 
 ## Cost
 
-COST
+Writes on all local disks now make events. A rank that wrote 100,000 blocks of 4 KiB to `/dev/shm` used 0.20 to 0.23 s of system time before, and 0.22 to 0.29 s after (six runs each, on a busy machine). Jobs of ordinary users cost nothing.
 
 A job that works in `/data/jobs/run` now carries `/data`, if root owns it. `--same-everywhere` leaves out what it only reads there, and `--local-dir` for the working directory itself keeps the old root.
 
