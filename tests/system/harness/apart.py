@@ -41,6 +41,8 @@ def _in_own_namespaces(work):
     def as_init():
         _check(LIBC.mount(None, b"/", None, RECURSIVE | PRIVATE, None))
         _check(LIBC.mount(b"proc", b"/proc", b"proc", 0, None))
+        # MPIs name their shared memory by pids, and all tests have the same pids.
+        _check(LIBC.mount(b"shm", b"/dev/shm", b"tmpfs", 0, None))
         worker = _fork(work)
         while os.wait()[0] != worker:  # it reaps the orphans, and so counts their CPU time
             pass
