@@ -27,14 +27,15 @@ The mounts of a store are cloned from that view later, so they stay closed if th
 |---|---|
 | A file server's mount in DIR, or DIR itself if it was on one when it was named | All nodes see the change. A refusal advises the option for a directory that the source serves, and the rank may return to that server |
 | A `--local-dir` in DIR, and files that have already travelled | They are in a store |
-| `/run`, and `/dev` but for `/dev/shm` | They are the node's state. The C library and the node's services need them |
+| `/run` and `/dev`, unless DIR lies within `/dev/shm` | They are the node's state. MPI, the C library and the node's services need them |
 | All of DIR, with `--accept local-files` | The user has said that what is written there may stay on each node |
 
-`/dev/shm` and `/tmp` get no exception. A job that declares one and writes there lost those files in a move, without a message.
+`/tmp` gets no exception. A job that declared it and wrote there lost those files in a move, without a message.
 
 ## Wrong guesses
 
 - `mount_setattr` with `AT_RECURSIVE` looked enough. But `--same-everywhere /` would have closed the home directory on its file server.
+- `/dev/shm` was closed like any other directory at first, and the cases passed, all under Open MPI. MPICH then failed in `MPI_Init`, while Intel MPI and Open MPI 5 did not (`mpi/mpich-beside-declared-shm`).
 - The tests used the option for directories that their stand-in machines really share, and wrote there. The launch cannot tell those from equal directories, as it knows only one node. Those tests now use `/run`, or name a `--local-dir`.
 
 ## Cost

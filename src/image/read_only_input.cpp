@@ -9,9 +9,10 @@ namespace ferry::image {
 namespace {
 
 // These hold no input, and the C library and the node's services need their sockets and locks.
+// MPICH cannot start unless it can make files at the top of /dev/shm.
 bool is_state_of_node(std::string_view path) {
-  return is_within_any(path, std::array{"/proc", "/sys", "/run"}) ||
-         (is_within(path, "/dev") && !is_within(path, "/dev/shm"));
+  return is_within_any(path, std::array{"/proc", "/sys", "/run", "/dev"}) &&
+         !path.starts_with("/dev/shm/");
 }
 
 // Whether each declared path is input. A bind mount may show it at further paths.
@@ -27,9 +28,10 @@ std::map<std::string, bool> resolve_declared(const DeclaredDirectories& declared
 }
 
 bool is_declared_input(std::string path, const std::map<std::string, bool>& declared) {
-  while (path != "/" && !declared.contains(path)) path = local::directory_of(path);
+  while (path != "/" && !declared.contains(path) && !is_state_of_node(path))
+    path = local::directory_of(path);
   const auto nearest = declared.find(path);
-  return nearest != declared.end() && nearest->second;
+  return nearest != declared.end() && nearest->second && !is_state_of_node(path);
 }
 
 }  // namespace
