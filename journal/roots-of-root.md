@@ -47,4 +47,4 @@ A job that works in `/data/jobs/run` now carries `/data`, if root owns it. `--sa
 
 - A result outside the roots is named, with status 125, but not brought home. No store has its earlier state.
 - Root cannot rename or remove its working directory after a move if that is still the root: a top directory, or one in another user's directory or in the system's.
-- Where the kernel does not tell who has made a change, as in a container, another user's file that root rewrites in a shared root is missed. To count every such file would refuse a move for each bystander's.
+- Where the kernel does not tell who has made a change, as in a container, a bystander's change in `/tmp` refuses root's move as the job's would. Both leave the same traces.

@@ -12,6 +12,4 @@
 
 **Found by.** An independent tester (a model).
 
-**Later.** In any other tree of another user's, a file of that user's that root had changed in place stayed behind. [The watch now notes such files](../roots-of-root.md), and they refuse the move (`returns/root-rewrites-strangers-file`).
-
-**Still open.** They are missed on a disk that cannot be watched, as in an unprivileged container.
+**Later.** In any other tree of another user's, a file of that user's that root had changed in place stayed behind. [The watch now notes such files](../roots-of-root.md), and they refuse the move (`returns/root-rewrites-strangers-file`). On a disk that cannot be watched, every such file counts that has changed during the job (`returns/root-rewrites-file-on-unwatched-disk`).

@@ -28,12 +28,23 @@ bool has_new_contents(const Status& status, Duration since) {
   return S_ISREG(status.mode) && status.size > 0 && status.times.changed >= since;
 }
 
-// The nearest directory above `path` that the walk has kept.
-const Directory* nearest_in(const std::map<std::string_view, const Directory*>& directories,
-                            std::string path) {
-  do path = directory_of(path);
-  while (path != "." && !directories.contains(path));
-  return directories.at(path);
+using Directories = std::map<std::string_view, const Directory*>;  // of a walk, by their paths
+
+// Whether the walk has taken only the user's own entries of that directory, or has left it out.
+bool is_shared(std::string directory, const Directories& walked) {
+  while (!walked.contains(directory)) directory = directory_of(directory);
+  return walked.at(directory)->is_shared;
+}
+
+void add_shared(const std::string& directory, const WalkRules& rules, const Directories& walked,
+                std::set<std::string>& found) {
+  const std::string path = joined(rules.root, directory);
+  if (rules.excluded.contains(directory) || !is_shared(directory, walked) ||
+      !S_ISDIR(status_at(AT_FDCWD, path).value_or(Status()).mode))
+    return;
+  found.insert(path);
+  for (const std::string& name : sorted_names_in(path))
+    add_shared(joined(directory, name), rules, walked, found);
 }
 
 // A record of a directory stands for the files in it.
@@ -78,23 +89,35 @@ Result<> OutsideRoots::check() {
   return {};
 }
 
+bool OutsideRoots::is_watched(const std::string& path) const {
+  const Mount* const mount = mount_at(path, mounts_);
+  return mount != nullptr && report_.watched.contains(mount->point);
+}
+
 Result<> OutsideRoots::check_foreign(const WalkRules& rules, const Tree& tree) const {
-  if (report_.foreign.empty()) return {};
-  std::map<std::string_view, const Directory*> directories;
-  for (const Directory& directory : tree) directories[directory.path] = &directory;
+  if (is_watched(rules.root) && report_.foreign.empty()) return {};
+  Directories walked;
+  for (const Directory& directory : tree) walked[directory.path] = &directory;
   const WorkingAt working(rules.root);
-  for (const std::string& record : report_.foreign) {
+  std::set<std::string> records = report_.foreign;
+  if (!is_watched(rules.root)) add_shared(".", rules, walked, records);
+  for (const std::string& record : records) {
     if (!is_within(record, rules.root)) continue;
     for (const std::string& path : files_of_record(record)) {
       const std::string below = relative_to(path, rules.root);
-      const Directory& nearest = *nearest_in(directories, below);
-      if (!nearest.is_shared || is_within_any(below, rules.excluded)) continue;
-      const Status status = status_at(AT_FDCWD, path).value_or(Status());
-      if (S_ISREG(status.mode) && status.owner != 0 && status.times.changed >= since_)
-        return refuse_changed_outside(path, scope_.accepted);
+      if (is_shared(directory_of(below), walked) && !is_within_any(below, rules.excluded))
+        FERRY_TRY(check_foreign_file(path));
     }
   }
   return {};
+}
+
+Result<> OutsideRoots::check_foreign_file(const std::string& path) const {
+  const Status status = status_at(AT_FDCWD, path).value_or(Status());
+  if (!S_ISREG(status.mode) || status.owner == 0 || status.times.changed < since_ ||
+      (report_.was_absent_at(status.times.changed) && !report_.foreign.contains(path)))
+    return {};
+  return refuse_changed_outside(path, scope_.accepted);
 }
 
 Result<std::set<std::string>> OutsideRoots::written_files(Unwatched unwatched, const Store* store) {
@@ -102,9 +125,15 @@ Result<std::set<std::string>> OutsideRoots::written_files(Unwatched unwatched, c
   std::set<std::string> files;
   for (const std::string& path : report_.changed) FERRY_TRY(add_written(path, files));
   if (unwatched == Unwatched::skipped) return files;
+  std::vector<Place> covered;
   for (const StoredRoot& root :
-       store != nullptr ? std::span(store->roots()) : std::span<const StoredRoot>())
-    settled_places_.push_back(place_of(real_path_of(root.record.root), mounts_));
+       store != nullptr ? std::span(store->roots()) : std::span<const StoredRoot>()) {
+    covered.push_back(place_of(real_path_of(root.record.root), mounts_));
+    for (const std::string& path : root.record.bound_directories) {
+      if (!is_watched(path)) FERRY_TRY(add_written(path, files));
+    }
+  }
+  std::ranges::move(covered, std::back_inserter(settled_places_));
   for (const std::string& point : writable_local_points(mounts_)) {
     if (!report_.watched.contains(point)) FERRY_TRY(add_written(point, files));
   }
@@ -232,9 +261,8 @@ Result<> check_no_name_returns(const Plan& plan) {
 // The watch reports that the job has had a file open for writing, and not whether it was mapped.
 bool OutsideRoots::may_hide_a_store(const std::string& path, const Status& status) const {
   if (!S_ISREG(status.mode) || status.size == 0 || !hides_stores(path, mounts_)) return false;
-  return report_.watched.contains(mount_at(path, mounts_)->point)
-             ? is_within_any(path, report_.changed)
-             : !scope_.system_changes->has_first_contents(path);
+  return is_watched(path) ? is_within_any(path, report_.changed)
+                          : !scope_.system_changes->has_first_contents(path);
 }
 
 }  // namespace ferry::image::local

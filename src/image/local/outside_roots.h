@@ -37,6 +37,8 @@ class OutsideRoots {
 
  private:
   Result<> add_written(const std::string& path, std::set<std::string>& files) const;
+  Result<> check_foreign_file(const std::string& path) const;
+  bool is_watched(const std::string& path) const;
   bool is_left_behind(const std::string& path) const;
   Result<> scan(const std::string& path);
   Result<> scan_entries(const std::string& directory, bool descends);
