@@ -1,5 +1,8 @@
 """As under mpirun, a pid names one process on a rank's node, and a move keeps what identifies it."""
 
+import os
+import re
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -12,10 +15,6 @@ SHELL = "result = subprocess.run({!r}, shell=True, capture_output=True, text=Tru
 LOOKS = ("kill -0 {0} && echo kill; test -d /proc/{0} && echo directory; "
          "cat /proc/{0}/comm; /usr/bin/python3 -c 'import psutil; print(psutil.pid_exists({0}))'")
 ALIVE, GONE = str(["kill", "directory", "sleep", "True"]), str(["False"])
-
-
-def open_bug(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 def scripted(ferry, start, *options):
@@ -36,7 +35,6 @@ def test_a_rank_sees_and_signals_its_neighbours_child_before_and_after_a_drain(f
     ranks.finish()
 
 
-@open_bug("a rank's /proc lists only its own processes")
 def test_ps_finds_a_neighbour(ferry):
     ranks = scripted(ferry, ferry.start, "--local", 1, "-n", 2)
     found = ranks.run(1, SHELL.format("ps -o comm= -p " + ranks.run(0, "result = os.getpid()")))
@@ -44,8 +42,58 @@ def test_ps_finds_a_neighbour(ferry):
     assert found == "['python3']"
 
 
-@pytest.mark.parametrize("user", ["nobody", pytest.param("root", marks=[
-    pytest.mark.privileged, open_bug("the loader preloads nothing into a set-group-ID program")])])
+@EITHER_USER
+def test_ps_lists_each_child_of_a_neighbour_once_before_and_after_a_drain(ferry, cluster, user):
+    ranks = scripted(ferry, cluster(2).start, "-n", 2, "--spares", 1)
+    parent = ranks.run(0, "result = os.getpid()")
+    child = ranks.run(0, "child = subprocess.Popen(['sleep', '600']); result = child.pid")
+    look = SHELL.format(f"ps -o pid=,comm= --ppid {parent}")
+    assert ranks.run(1, look) == str([child, "sleep"])
+    ranks.job.drain("host0")
+    assert ranks.run(1, look) == str([child, "sleep"])
+    ranks.must(0, "child.kill(); child.wait()")
+    assert ranks.run(1, look) == "[]"
+    ranks.finish()
+
+
+def test_ps_finds_a_process_of_the_host_and_its_owner_while_that_lives(ferry):
+    ranks = scripted(ferry, ferry.start, "--local", 1, "-n", 1)
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as owner:
+        look = SHELL.format(f"ps -o uid=,comm= -p {owner.pid}; stat -c %u /proc/{owner.pid}")
+        assert ranks.run(0, look) == str([str(os.getuid()), "cat", str(os.getuid())])
+    assert ranks.run(0, look) == "[]"
+    ranks.finish()
+
+
+# procps does so from 4.0.5 on.
+def test_a_neighbours_files_open_through_its_directory(ferry):
+    ranks = scripted(ferry, ferry.start, "--local", 2, "-n", 2, "--spares", 1)
+    child = ranks.run(0, "child = subprocess.Popen(['sleep', '600']); result = child.pid")
+    ranks.must(1, f"held = os.open('/proc/{child}', os.O_RDONLY | os.O_DIRECTORY)")
+    look = "with open(os.open('{}', os.O_RDONLY, dir_fd=held)) as file: result = file.read().strip()"
+    assert ranks.run(1, look.format("comm")) == "sleep"
+    ranks.job.drain("local0")
+    assert ranks.run(1, look.format("comm")) == "sleep"
+    assert ranks.run(1, look.format("environ")) == "PermissionError"
+    ranks.must(0, "child.kill(); child.wait()")
+    assert ranks.run(1, look.format("comm")) == "FileNotFoundError"
+    ranks.finish()
+
+
+def test_psutil_describes_every_listed_process_and_takes_no_stranger_for_a_child(ferry):
+    ranks = scripted(ferry, ferry.start, "--local", 1, "-n", 2)
+    neighbour = ranks.run(0, "result = os.getpid()")
+    found = ranks.run(1, f"""if True:
+        import psutil
+        child = psutil.Popen(['sleep', '600'])
+        pids = [each.info['pid'] for each in psutil.process_iter(['pid', 'name', 'cwd', 'num_fds', 'environ'])]
+        result = pids.count({neighbour}), psutil.Process().children(recursive=True) == [child]
+        child.kill()""")
+    assert found == "(1, True)"
+    ranks.finish()
+
+
+@EITHER_USER
 def test_a_rank_respects_the_dot_lock_of_a_process_of_its_host_while_that_lives(ferry, cluster, user):
     ranks = scripted(ferry, cluster(2).start, "-n", 1, "--spares", 1)
     attempt = SHELL.format("dotlockfile -p -r 0 lock && echo taken")
@@ -55,6 +103,24 @@ def test_a_rank_respects_the_dot_lock_of_a_process_of_its_host_while_that_lives(
     afterwards = ranks.run(0, attempt)
     ranks.finish()
     assert (while_it_lives, afterwards) == ("[]", "['taken']")
+
+
+@pytest.mark.privileged
+@pytest.mark.parametrize("user", ["root"])
+def test_roots_set_group_program_has_its_usual_groups_and_words_however_it_starts(ferry, user):
+    program = ferry.directory / "cat"
+    shutil.copy("/bin/cat", program)
+    os.chown(program, 0, 50)
+    program.chmod(0o2755)
+    words = [str(program), "/proc/self/status", "/proc/self/cmdline", "/proc/self/maps"]
+    starts = (words, ["sh", "-c", '"$@"; :', "sh", *words], ["env", f"PATH={ferry.directory}", "cat", *words[1:]],
+              ["/usr/bin/python3", "-c", "import os, sys; os.posix_spawn(sys.argv[1], sys.argv[1:], {}); os.wait()",
+               *words])
+    for start in starts:
+        outputs = subprocess.check_output(start, text=True), ferry.start("--local", 1, "-n", 1, *start).wait().ok().stdout
+        native, ranks = (re.findall(r"^(?:Name|Gid|Groups):.*|.*\0", output, re.MULTILINE) for output in outputs)
+        assert ranks == native and "Gid:\t0\t50\t50\t50" in ranks
+        assert "libferry.so" in outputs[1]
 
 
 def test_a_rank_cannot_signal_another_users_process(ferry):

@@ -1,7 +1,8 @@
 // Preloaded into the program: the C library's ways to list a directory or walk a tree, with virtual
 // inode numbers and without the stores of other ranks. A process is moved in the middle of a
 // listing only if both hosts see the directory.
-#include <dirent.h>
+#include "image/guest/directory_calls.h"
+
 #include <fts.h>
 #include <linux/magic.h>
 #include <sys/syscall.h>
@@ -15,6 +16,7 @@
 #include "image/guest/next.h"
 #include "image/guest/notes.h"
 #include "image/guest/ordered_listing.h"
+#include "image/guest/process_calls.h"
 #include "image/guest/state.h"
 #include "image/keeper/owner_requests.h"
 #include "image/keeper/process_stat.h"
@@ -51,12 +53,6 @@ Entry* translated(int directory, Entry* entry) {
   return entry;
 }
 
-// The parent of the rank's first process is a thread of the keeper, and /proc lists no threads.
-static_assert(keeper::shown_parent == 2);
-constinit dirent64 parent_entry{
-    .d_ino = 2, .d_reclen = offsetof(dirent64, d_name) + 2, .d_type = DT_DIR, .d_name = "2"};
-[[gnu::tls_model("initial-exec")]] constinit thread_local const DIR* listing_at_keeper = nullptr;
-
 bool is_ranks_proc(DIR* listing) {
   const KeptErrno kept;
   struct statfs disk{};
@@ -68,20 +64,26 @@ bool is_ranks_proc(DIR* listing) {
 // On x86-64 the two kinds of entry are one type under two names.
 dirent64* read_entry(DIR* listing) {
   static_assert(sizeof(dirent) == sizeof(dirent64));
-  if (listing == listing_at_keeper) {
-    listing_at_keeper = nullptr;
-    if (is_ranks_proc(listing)) return &parent_entry;
-  }
   dirent64* entry = FERRY_NEXT(readdir64)(listing);
   while (is_store(entry)) entry = FERRY_NEXT(readdir64)(listing);
-  if (entry != nullptr && std::strcmp(entry->d_name, "1") == 0 && is_ranks_proc(listing))
-    listing_at_keeper = listing;
   return entry != nullptr ? translated(dirfd(listing), entry) : nullptr;
 }
 
+// The parent of the rank's first process is a thread of the keeper, and /proc lists no threads.
+OrderedListing* list_node_processes(DIR* listing) {
+  std::vector<pid_t> pids = list_other_processes(dirfd(listing));
+  pids.push_back(keeper::shown_parent);
+  return OrderedListing::begin_processes(listing, read_entry, pids);
+}
+
 dirent64* next_entry(DIR* listing) {
-  OrderedListing* const ordered = OrderedListing::begin(listing, read_entry);
-  return ordered != nullptr ? ordered->next() : read_entry(listing);
+  if (OrderedListing* const ordered = OrderedListing::begin(listing, read_entry))
+    return ordered->next();
+  dirent64* const entry = read_entry(listing);
+  if (entry == nullptr || std::strcmp(entry->d_name, "1") != 0 || !is_ranks_proc(listing))
+    return entry;
+  OrderedListing* const processes = list_node_processes(listing);
+  return processes != nullptr ? processes->next() : entry;
 }
 
 template <class Entry>
@@ -92,7 +94,6 @@ Entry* copy_entry(const dirent64* entry, Entry* room) {
 }
 
 void end_listing(DIR* listing) {
-  if (listing == listing_at_keeper) listing_at_keeper = nullptr;
   DIR* const volatile unknown = listing;  // or the compiler trusts the header's `nonnull`
   if (unknown != nullptr) OrderedListing::end(listing);
 }
@@ -132,6 +133,10 @@ Entry* with_virtual_id(int options, Entry* entry) {
 }
 
 }  // namespace
+
+dirent64* ferry::image::with_known_inode(int directory, dirent64* entry) {
+  return translated(directory, entry);
+}
 
 #define FERRY_DIRECTORY_CALLS(size)                                                               \
   dirent##size* readdir##size(DIR* listing) {                                                     \

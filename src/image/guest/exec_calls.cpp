@@ -18,6 +18,7 @@
 #include "image/guest/next.h"
 #include "image/guest/peak_note.h"
 #include "image/guest/search_path.h"
+#include "image/unwrapped/real_group.h"
 
 namespace {
 
@@ -69,6 +70,17 @@ int preloaded(const char* path, const char* directories, Words environment, Star
   return start(mended);
 }
 
+// `start` gets a program, its words and its environment.
+template <class Start>
+int starting(const char* path, const char* directories, Words words, Words environment,
+             Start start) {
+  return ferry::image::with_roots_group(
+      path, directories, words, [&](const char* program, Words all) {
+        return preloaded(program, directories, environment,
+                         [&](Words mended) { return start(program, all, mended); });
+      });
+}
+
 // system() and popen() take no environment, and other threads may be using the process's own. So
 // if that lacks this library, the shell replaces itself by one that has it.
 template <class Start>
@@ -110,29 +122,28 @@ int with_arguments(const char* first, va_list rest, Start start) {
     return result;                                                                                 \
   }
 
-#define FERRY_SPAWN(name, directories)                                                     \
-  int name(pid_t* pid, const char* path, const posix_spawn_file_actions_t* actions,        \
-           const posix_spawnattr_t* attributes, Words words, Words environment) {          \
-    ferry::image::before_child();                                                          \
-    return preloaded(path, directories, environment, [&](Words mended) {                   \
-      pid_t own = 0;                                                                       \
-      pid_t* const child = pid != nullptr ? pid : &own;                                    \
-      const int error = FERRY_NEXT(name)(child, path, actions, attributes, words, mended); \
-      if (error == 0) ferry::image::check_child(*child);                                   \
-      return error;                                                                        \
-    });                                                                                    \
+#define FERRY_SPAWN(name, directories)                                                       \
+  int name(pid_t* pid, const char* path, const posix_spawn_file_actions_t* actions,          \
+           const posix_spawnattr_t* attributes, Words words, Words environment) {            \
+    ferry::image::before_child();                                                            \
+    return starting(                                                                         \
+        path, directories, words, environment, [&](auto file, Words all, Words mended) {     \
+          pid_t own = 0;                                                                     \
+          pid_t* const child = pid != nullptr ? pid : &own;                                  \
+          const int error = FERRY_NEXT(name)(child, file, actions, attributes, all, mended); \
+          if (error == 0) ferry::image::check_child(*child);                                 \
+          return error;                                                                      \
+        });                                                                                  \
   }
 
 #pragma GCC visibility push(default)
 
 int execve(const char* path, Words words, Words environment) noexcept {
-  return preloaded(path, nullptr, environment,
-                   [&](Words mended) { return FERRY_NEXT(execve)(path, words, mended); });
+  return starting(path, nullptr, words, environment, FERRY_NEXT(execve));
 }
 
 int execvpe(const char* path, Words words, Words environment) noexcept {
-  return preloaded(path, search_path(), environment,
-                   [&](Words mended) { return FERRY_NEXT(execvpe)(path, words, mended); });
+  return starting(path, search_path(), words, environment, FERRY_NEXT(execvpe));
 }
 
 int execv(const char* path, Words words) noexcept {

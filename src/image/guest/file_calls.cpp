@@ -80,7 +80,7 @@ int opening(int directory, const char* name, int flags, Open open) {
   const int descriptor = (flags & (O_TMPFILE | O_PATH)) == O_TMPFILE
                              ? opening_tmpfile((flags & O_EXCL) != 0, open, close)
                              : open();
-  if (descriptor < 0) return open_file_of_other_process(name, flags);
+  if (descriptor < 0) return open_file_of_other_process(name, flags, directory);
   note_opened(descriptor, flags);
   return descriptor;
 }

@@ -8,6 +8,7 @@
 #include "image/guest/affinity_calls.h"
 #include "image/guest/before_child.h"
 #include "image/guest/next.h"
+#include "image/unwrapped/go_libraries.h"
 
 namespace {
 
@@ -36,6 +37,7 @@ extern "C" [[gnu::used]] void* ferry_before_vfork() {
 int pthread_create(pthread_t* thread, const pthread_attr_t* attributes, void* (*start)(void*),
                    void* argument) noexcept {
   ferry::image::before_new_pid();
+  ferry::image::before_new_thread();
   const auto create = [&] {
     return FERRY_NEXT(pthread_create)(thread, attributes, start, argument);
   };

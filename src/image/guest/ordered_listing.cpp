@@ -4,6 +4,8 @@
 #include <unistd.h>
 
 #include <atomic>
+#include <charconv>
+#include <cstring>
 #include <ranges>
 
 #include "image/files/listing_order.h"
@@ -57,10 +59,31 @@ std::uint64_t hash_of_name(const dirent64* entry) {
   return note_hash(entry->d_name);
 }
 
+// Zero for an entry that is no process's.
+pid_t pid_in(const dirent64* entry) {
+  pid_t pid = 0;
+  std::from_chars(entry->d_name, entry->d_name + std::strlen(entry->d_name), pid);
+  return pid;
+}
+
+dirent64 entry_of_process(pid_t pid) {
+  constexpr std::size_t name_bytes = 13;  // with which the next entry is aligned
+  dirent64 entry{.d_ino = static_cast<ino64_t>(pid),
+                 .d_reclen = offsetof(dirent64, d_name) + name_bytes,
+                 .d_type = DT_DIR};
+  std::to_chars(entry.d_name, entry.d_name + name_bytes, pid);
+  return entry;
+}
+
+void append_entry(std::vector<char>& records, const dirent64& entry) {
+  const auto* const bytes = reinterpret_cast<const char*>(&entry);
+  records.insert(records.end(), bytes, bytes + entry.d_reclen);
+}
+
 }  // namespace
 
 OrderedListing* OrderedListing::of(DIR* listing) {
-  const auto* const slot = move_count() != 0 ? slot_of(listing) : nullptr;
+  const auto* const slot = slot_of(listing);
   OrderedListing* const found = slot != nullptr ? slot->load() : nullptr;
   return found != nullptr && found->listing_ == listing ? found : nullptr;
 }
@@ -75,18 +98,33 @@ OrderedListing* OrderedListing::begin(DIR* listing, Read read) {
     return id_of(status);
   });
   if (known.empty()) return nullptr;
+  OrderedListing* const made = read_whole(listing, read);
+  sort_as_known(std::span(made->entries_), known, hash_of_name);
+  return made;
+}
+
+OrderedListing* OrderedListing::begin_processes(DIR* listing, Read read,
+                                                std::span<const pid_t> more_pids) {
+  if (slot_of(listing) == nullptr) return nullptr;
+  FERRY_NEXT(rewinddir)(listing);
+  OrderedListing* const made = read_whole(listing, read, more_pids);
+  std::ranges::stable_sort(made->entries_, {}, pid_in);
+  made->position_ =
+      std::ranges::lower_bound(made->entries_, 1, {}, pid_in) - made->entries_.begin();
+  return made;
+}
+
+OrderedListing* OrderedListing::read_whole(DIR* listing, Read read,
+                                           std::span<const pid_t> more_pids) {
   auto* const made = new OrderedListing;
   made->listing_ = listing;
   std::vector<char>& records = made->records_;
-  while (const dirent64* const entry = read(listing)) {
-    const auto* const bytes = reinterpret_cast<const char*>(entry);
-    records.insert(records.end(), bytes, bytes + entry->d_reclen);
-  }
+  while (const dirent64* const entry = read(listing)) append_entry(records, *entry);
+  for (const pid_t pid : more_pids) append_entry(records, entry_of_process(pid));
   const std::size_t size = records.size();
   records.resize(size + sizeof(dirent64));  // programs copy the last entry at its full size too
   for (std::size_t offset = 0; offset < size; offset += made->entries_.back()->d_reclen)
     made->entries_.push_back(reinterpret_cast<dirent64*>(&records[offset]));
-  sort_as_known(std::span(made->entries_), known, hash_of_name);
   delete slot_of(listing)->exchange(made);
   return made;
 }

@@ -3,6 +3,7 @@
 
 #include <dirent.h>
 
+#include <span>
 #include <vector>
 
 #include "image/files/file_id.h"
@@ -19,6 +20,11 @@ class OrderedListing {
 
   // Likewise, but makes one if the listing is at its start and the directory has a known order.
   static OrderedListing* begin(DIR* listing, Read read);
+
+  // Makes one of the rank's /proc, with an entry for each of `more_pids`. It stands at the
+  // entry of process 1.
+  static OrderedListing* begin_processes(DIR* listing, Read read, std::span<const pid_t> more_pids);
+
   static void end(DIR* listing);
 
   dirent64* next();
@@ -26,6 +32,8 @@ class OrderedListing {
   void seek(long position) { position_ = position; }
 
  private:
+  static OrderedListing* read_whole(DIR* listing, Read read, std::span<const pid_t> more_pids = {});
+
   DIR* listing_ = nullptr;
   std::vector<char> records_;
   std::vector<dirent64*> entries_;  // into records_

@@ -60,8 +60,15 @@ using Name = const char*;
 int access(Name name, int mode) noexcept {
   const FreshPath fresh(name);
   const int result = FERRY_NEXT(access)(name, mode);
-  if (result == 0 || !ferry::image::is_directory_of_other_process(name)) return result;
+  if (result == 0 || !ferry::image::owner_of_other_process(name)) return result;
   return FERRY_NEXT(access)(ferry::image::own_process_directory, mode);
+}
+
+ssize_t readlink(Name name, char* room, size_t size) noexcept {
+  const FreshPath fresh(name);
+  const ssize_t result = FERRY_NEXT(readlink)(name, room, size);
+  if (result < 0) ferry::image::forbid_entry_of_other_process(name);
+  return result;
 }
 
 // clang-format off
@@ -72,7 +79,6 @@ FERRY_PATH_CALL(int, chdir, (Name name) noexcept, name)
 FERRY_PATH_CALL(int, mknod, (Name name, mode_t mode, dev_t device) noexcept, name, mode, device)
 FERRY_PATH_CALL(char*, canonicalize_file_name, (Name name) noexcept, name)
 FERRY_PATH_CALL(char*, __realpath_chk, (Name name, char* room, size_t size) noexcept, name, room, size)
-FERRY_PATH_CALL(ssize_t, readlink, (Name name, char* room, size_t size) noexcept, name, room, size)
 FERRY_PATH_CALL(ssize_t, __readlink_chk, (Name name, char* room, size_t size, size_t bound) noexcept, name, room, size, bound)
 FERRY_PATH_CALL(ssize_t, listxattr, (Name name, char* room, size_t size) noexcept, name, room, size)
 FERRY_PATH_CALL(ssize_t, llistxattr, (Name name, char* room, size_t size) noexcept, name, room, size)
@@ -113,6 +119,7 @@ DIR* opendir(Name name) {
   const FreshPath fresh(name);
   DIR* const listing = FERRY_NEXT(opendir)(name);
   if (listing != nullptr) ferry::image::note_use(dirfd(listing));
+  if (listing == nullptr) ferry::image::forbid_entry_of_other_process(name);
   return listing;
 }
 

@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 
 #include <csignal>
+#include <string>
 
 #include "image/guest/before_child.h"
 #include "image/guest/kept_errno.h"
@@ -44,13 +45,55 @@ std::optional<ProcessPath> parse_missing_path(const char* path) {
   return ProcessPath{pid, *rest == '/' ? rest + 1 : rest};
 }
 
-// Not inlined, so that only this rare call needs the room on the stack.
+// `directory` may be what copy_into_memory() has given for /proc/PID.
+std::optional<ProcessPath> parse_missing_entry(int directory, const char* name) {
+  if (errno != ENOTDIR || directory < 0) return parse_missing_path(name);
+  const KeptErrno kept;
+  constexpr std::string_view prefix = "/memfd:proc/";
+  std::array<char, 48> link{};
+  std::array<char, 48> target{};
+  fmt::format_to(link.data(), "/proc/thread-self/fd/{}", directory);
+  syscall(SYS_readlink, link.data(), target.data(), target.size() - 1);
+  if (!std::string_view(target.data()).starts_with(prefix)) return std::nullopt;
+  pid_t pid = 0;
+  const char* const rest = std::from_chars(&target[prefix.size()], &target.back(), pid).ptr;
+  return *rest == ' ' ? std::optional(ProcessPath{pid, name}) : std::nullopt;
+}
+
+using ProcessFile = std::array<char, keeper::process_file_bytes_max>;
+
+// The size, or a negated errno.
+long read_process(const ProcessPath& path, std::span<char> text) {
+  const KeptErrno kept;
+  return ask_about_process({OwnerCall::read_process, static_cast<std::uint32_t>(path.pid)},
+                           path.file, text);
+}
+
+// The line of a status has the real id, and then the effective one.
+unsigned effective_id(std::string_view status, std::string_view label) {
+  unsigned id = 0;
+  if (const std::size_t tab = status.find('\t', status.find(label) + label.size());
+      tab != status.npos)
+    std::from_chars(status.data() + tab + 1, status.data() + status.size(), id);
+  return id;
+}
+
+// These two are not inlined, so that only these rare calls need the room on the stack.
+[[gnu::noinline]] std::optional<ProcessOwner> read_owner(pid_t pid) {
+  ProcessFile text{};
+  const long size = read_process({pid, "status"}, text);
+  if (size < 0) return std::nullopt;
+  const std::string_view status(text.data(), size);
+  return ProcessOwner{effective_id(status, "\nUid:\t"), effective_id(status, "\nGid:\t")};
+}
+
 [[gnu::noinline]] int copy_into_memory(const ProcessPath& path, int flags) {
-  std::array<char, keeper::process_file_bytes_max> text{};
-  const long size = ask_about_process(
-      {OwnerCall::read_process, static_cast<std::uint32_t>(path.pid)}, path.file, text);
+  ProcessFile text{};
+  const long size = !path.file.empty() ? read_process(path, text) : read_owner(path.pid) ? 0 : -1;
   if (size < 0) return -1;
-  const int copy = memfd_create("proc", (flags & O_CLOEXEC) != 0 ? MFD_CLOEXEC : 0);
+  std::array<char, 32> name{};
+  fmt::format_to(name.data(), "proc/{}{}", path.pid, path.file.empty() ? "" : "/file");
+  const int copy = memfd_create(name.data(), (flags & O_CLOEXEC) != 0 ? MFD_CLOEXEC : 0);
   if (copy < 0 || syscall(SYS_pwrite64, copy, text.data(), size, 0L) == size) return copy;
   syscall(SYS_close, copy);
   return -1;
@@ -70,17 +113,42 @@ bool is_first_process() {
 
 }  // namespace
 
-bool is_directory_of_other_process(const char* path) {
+std::optional<ProcessOwner> owner_of_other_process(const char* path) {
   const std::optional<ProcessPath> parsed = parse_missing_path(path);
-  if (!parsed || !parsed->file.empty()) return false;
-  const long reply = signal_other_process(parsed->pid, 0);
-  return reply == 0 || reply == -EPERM;
+  return parsed && parsed->file.empty() ? read_owner(parsed->pid) : std::nullopt;
 }
 
-int open_file_of_other_process(const char* path, int flags) {
+int open_file_of_other_process(const char* path, int flags, int directory) {
+  const std::optional<ProcessPath> parsed = parse_missing_entry(directory, path);
+  if (!parsed) return -1;
+  const int copy = (flags & O_ACCMODE) == O_RDONLY ? copy_into_memory(*parsed, flags) : -1;
+  if (copy < 0) errno = read_owner(parsed->pid) ? EACCES : ENOENT;
+  return copy;
+}
+
+void forbid_entry_of_other_process(const char* path) {
   const std::optional<ProcessPath> parsed = parse_missing_path(path);
+  if (parsed && read_owner(parsed->pid)) errno = EACCES;
+}
+
+// If its parent's pid means one of the rank's processes here, it would pass for that one's child.
+std::vector<pid_t> list_other_processes(int proc) {
   const KeptErrno kept;
-  return parsed && (flags & O_ACCMODE) == O_RDONLY ? copy_into_memory(*parsed, flags) : -1;
+  const auto is_own = [proc](pid_t pid) {
+    return syscall(SYS_faccessat, proc, std::to_string(pid).c_str(), F_OK) == 0;
+  };
+  std::vector<pid_t> pids;
+  std::vector<keeper::ListedProcess> listed(keeper::listed_processes_max);
+  const std::span room(reinterpret_cast<char*>(listed.data()), std::span(listed).size_bytes());
+  for (std::uint32_t after = 0;; after = listed.back().pid) {
+    const long count = ask_about_process({OwnerCall::list_processes, after}, {}, room);
+    for (const auto [pid, parent] : std::span(listed).first(std::max(count, 0L))) {
+      if (!is_own(pid) && is_beyond_range(pid) &&
+          (parent <= keeper::shown_parent || !is_own(parent)))
+        pids.push_back(pid);
+    }
+    if (count < std::ssize(listed)) return pids;
+  }
 }
 
 }  // namespace ferry::image

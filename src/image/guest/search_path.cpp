@@ -2,40 +2,27 @@
 // own, which no wrapper sees.
 #include "image/guest/search_path.h"
 
-#include <alloca.h>
 #include <dlfcn.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
 #include <unistd.h>
 
-#include <algorithm>
-#include <climits>
 #include <cstring>
-#include <string_view>
 
 #include "image/guest/kept_errno.h"
 #include "image/guest/loader_search.h"
 #include "image/guest/next.h"
+#include "image/guest/path_search.h"
 #include "image/guest/state.h"
 #include "image/keeper/static_programs.h"
+#include "image/unwrapped/go_libraries.h"
 
 namespace ferry::image {
 namespace {
 
-// Calls `visit` with the name's path in that directory.
-template <class Visit>
-void visit_in(std::string_view directory, const char* name, Visit visit) {
-  const std::size_t bytes = directory.size() + std::strlen(name) + 2;
-  if (bytes > PATH_MAX) return;
-  auto* const path = static_cast<char*>(alloca(bytes));
-  char* end = std::ranges::copy(directory, path).out;
-  if (!directory.empty()) *end++ = '/';
-  stpcpy(end, name);
-  visit(path);
-}
-
 // The loader passes over some files, such as those for other CPUs, so all of that name count.
 void before_load(const char* name, void* caller) {
+  expect_new_libraries();
   if (move_count() == 0) return;
   const KeptErrno kept;
   Dl_info place{};
@@ -50,20 +37,12 @@ void before_load(const char* name, void* caller) {
 }  // namespace
 
 void before_search(const char* name, const char* directories, char* const* environment) {
-  if (directories == nullptr || std::strchr(name, '/') != nullptr)
-    return before_exec(name, environment);
   const KeptErrno kept;
-  bool is_found = false;
-  for (const char* next = directories; !is_found; ++next) {
-    const std::string_view directory(next, std::strcspn(next, ":"));
-    visit_in(directory, name, [&](const char* path) {
-      before_exec(path, environment);
-      struct stat status{};
-      is_found = keeper::is_executable_file(path, status);
-    });
-    next += directory.size();
-    if (*next == '\0') return;
-  }
+  search_for(name, directories, [&](const char* path) {
+    before_exec(path, environment);
+    struct stat status{};
+    return path == name || keeper::is_executable_file(path, status);
+  });
 }
 
 }  // namespace ferry::image

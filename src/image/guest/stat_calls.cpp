@@ -1,6 +1,8 @@
 // Preloaded into the program: the C library's stat functions, with virtual device and inode
 // numbers.
-#include <sys/stat.h>
+#include "image/guest/stat_calls.h"
+
+#include <utility>
 
 #include "base/hidden_rdma_devices.h"
 #include "image/guest/next.h"
@@ -68,12 +70,28 @@ Location location_at(int directory, const char* name, int flags) {
   return {directory, name, (flags & AT_SYMLINK_NOFOLLOW) == 0};
 }
 
-int describe_own_process(struct stat* status) {
-  return stat(own_process_directory, status);
+int describe_process(ProcessOwner owner, struct stat* status) {
+  const int result = stat(own_process_directory, status);
+  status->st_uid = owner.user;
+  status->st_gid = owner.group;
+  return result;
 }
 
-int describe_own_process(struct statx* status) {
-  return statx(AT_FDCWD, own_process_directory, 0, STATX_BASIC_STATS, status);
+int describe_process(ProcessOwner owner, struct statx* status) {
+  const int result = statx(AT_FDCWD, own_process_directory, 0, STATX_BASIC_STATS, status);
+  status->stx_uid = owner.user;
+  status->stx_gid = owner.group;
+  return result;
+}
+
+template <class Status>
+void translate(const Location& location, Status& status) {
+  gid_t& group = group_of(status);
+  group = true_group_of(location, group);
+  const FileTimes times = to_virtual(times_of(status), id_of(status), S_ISDIR(mode_of(status)));
+  if (times != times_of(status)) set_times(status, times);
+  set_id(status, to_virtual(id_of(status)));
+  record_seen(id_of(status), mode_of(status), location);
 }
 
 // Repeats the call if the process has moved meanwhile, because the answer is then from another
@@ -84,23 +102,25 @@ int translated(const Location& location, Status* status, Ask ask) {
   const FreshPath fresh(location.directory, location.name);
   for (;;) {
     const std::uint64_t moves = move_count();
+    const void* const outer = std::exchange(status_of_wrapper, status);
     const int result = ask();
-    if (result != 0 && is_directory_of_other_process(location.name))
-      return describe_own_process(status);
-    if (result == 0) {
-      gid_t& group = group_of(*status);
-      group = true_group_of(location, group);
-      const FileTimes times =
-          to_virtual(times_of(*status), id_of(*status), S_ISDIR(mode_of(*status)));
-      if (times != times_of(*status)) set_times(*status, times);
-      set_id(*status, to_virtual(id_of(*status)));
-      record_seen(id_of(*status), mode_of(*status), location);
-    }
+    status_of_wrapper = outer;
+    if (const auto owner = result != 0 ? owner_of_other_process(location.name) : std::nullopt)
+      return describe_process(*owner, status);
+    if (result == 0) translate(location, *status);
     if (move_count() == moves) return result;
   }
 }
 
 }  // namespace
+
+void ferry::image::show_as_known(const Location& location, struct stat& status) {
+  translate(location, status);
+}
+
+void ferry::image::show_as_known(const Location& location, struct statx& status) {
+  translate(location, status);
+}
 
 // Programs built before glibc 2.33 call the __xstat variants, whose first argument is always the
 // same.

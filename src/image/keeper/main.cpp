@@ -33,6 +33,7 @@
 #include "image/keeper/pid_counter.h"
 #include "image/keeper/probe_target.h"
 #include "image/keeper/range_booking.h"
+#include "image/keeper/set_group_programs.h"
 #include "image/keeper/start_times.h"
 #include "image/keeper/unfinished_stores.h"
 #include "image/local/change_records.h"
@@ -339,6 +340,12 @@ int main(int count, char** arguments) {
   prctl(PR_SET_NAME, "ferry-keeper");  // it may have been run by a descriptor's number
   if (count > 1 && arguments[1] == ferry::image::local::watch_argument)
     return watch_changes({arguments + 2, arguments + count}) ? 0 : 1;
+  if (count > 2 && arguments[1] == std::string_view(set_group_argument)) {
+    take_group_of(arguments[2]);
+    syscall(SYS_execve, arguments[2], arguments + 3, environ);  // the wrapper might come back here
+    perror(arguments[2]);
+    return 126;
+  }
   if (count == 3) {
     execute_again(arguments[0], {static_cast<std::uint32_t>(std::stoul(arguments[1])),
                                  std::stoull(arguments[2])});

@@ -14,6 +14,7 @@
 #include <functional>
 #include <map>
 #include <ranges>
+#include <set>
 #include <thread>
 
 #include "base/fd.h"
@@ -83,12 +84,35 @@ Result<> signal_hosts_own(int pid, int number) {
   return kill(pid, number) == 0 ? Result<>() : with_errno(errno);
 }
 
+std::optional<StatLine> stat_of(const std::string& root, int pid) {
+  return parse_stat_line(read_file(fmt::format("{}/proc/{}/stat", root, pid)).value_or(""));
+}
+
+// Empty for another user's process.
+std::string pid_namespace_of(int pid) {
+  std::error_code hidden;
+  return std::filesystem::read_symlink(fmt::format("/proc/{}/ns/pid", pid), hidden);
+}
+
+// A rank's processes count only under the pids that they know.
+std::vector<int> list_pids_outside_ranks() {
+  std::vector<int> pids = list_pids();
+  std::set<std::string> ranks;
+  for (const int pid : pids) {
+    if (is_own_keeper(pid) && has_link(fmt::format("/proc/{}/root", pid), job_path))
+      ranks.insert(pid_namespace_of(pid));
+  }
+  ranks.erase("");
+  std::erase_if(pids, [&](int pid) { return ranks.contains(pid_namespace_of(pid)); });
+  return pids;
+}
+
 }  // namespace
 
-std::vector<int> list_pids() {
+std::vector<int> list_pids(const std::string& root) {
   std::vector<int> pids;
   std::error_code error;
-  std::filesystem::directory_iterator entry("/proc", error);
+  std::filesystem::directory_iterator entry(root + "/proc", error);
   for (; !error && entry != decltype(entry)(); entry.increment(error)) {
     if (const int pid = std::atoi(entry->path().filename().c_str())) pids.push_back(pid);
   }
@@ -135,13 +159,52 @@ std::vector<std::string> NodeProcesses::roots_to_signal(int pid, int number) con
 }
 
 Result<std::string> NodeProcesses::read(int pid, std::string_view name) const {
-  if (std::ranges::count(public_files, name) == 0) return with_errno(EACCES);
-  const std::string path = fmt::format("/proc/{}/{}", pid, name);
-  for (const std::string& root : roots_of_ranks_with(path)) {
-    if (const auto text = read_file(root + path))
-      return name == "stat" ? translated_stat(*text, root) : *text;
+  while (const std::optional<std::string> root = root_of(pid)) {
+    if (std::ranges::count(public_files, name) == 0) return with_errno(EACCES);
+    const auto text = read_file(fmt::format("{}/proc/{}/{}", *root, pid, name));
+    if (text) return name == "stat" && !root->empty() ? translated_stat(*text, *root) : *text;
+    if (root_of(pid) == root) return text;  // otherwise it has just moved within this host
   }
-  return is_at_home() ? read_file(path) : with_errno(ENOENT);
+  return with_errno(ENOENT);
+}
+
+std::optional<std::string> NodeProcesses::root_of(int pid) const {
+  if (const auto listed = places_.find(pid); listed != places_.end()) {
+    const Place& place = listed->second;
+    const std::optional<StatLine> line = stat_of(place.root, pid);
+    if (line && line->start_ticks == place.start_ticks) return place.root;
+  }
+  const std::string path = fmt::format("/proc/{}", pid);
+  if (const auto roots = roots_of_ranks_with(path); !roots.empty()) return roots.front();
+  return is_at_home() && has_link("", path.c_str()) ? std::optional("") : std::nullopt;
+}
+
+std::vector<ListedProcess> NodeProcesses::list(int after) const {
+  if (after == 0) find_places();
+  std::vector<ListedProcess> listed;
+  for (auto next = places_.upper_bound(after);
+       next != places_.end() && listed.size() < listed_processes_max; ++next)
+    listed.push_back({next->first, next->second.parent});
+  return listed;
+}
+
+// The kernel's threads are children of the host's process 2. A rank would take them for its
+// siblings.
+void NodeProcesses::find_places() const {
+  places_.clear();
+  if (is_at_home()) {
+    for (const int pid : list_pids_outside_ranks()) add_place("", pid);
+    std::erase_if(places_, [](const auto& place) { return place.second.parent == shown_parent; });
+  }
+  const std::vector<std::string> roots = roots_of_ranks_with("/proc");
+  for (const std::string& root : std::views::reverse(roots)) {
+    for (const int pid : list_pids(root)) add_place(root, pid);
+  }
+}
+
+void NodeProcesses::add_place(const std::string& root, int pid) const {
+  if (const std::optional<StatLine> line = stat_of(root, pid))
+    places_[pid] = {root, line->parent, line->start_ticks};
 }
 
 // After a move within this host, the rank's old processes may still be there.

@@ -23,6 +23,13 @@ inline constexpr std::array acl_names{"system.posix_acl_access", "system.posix_a
 
 constexpr std::size_t process_file_bytes_max = 4096;
 
+struct ListedProcess {
+  std::int32_t pid = 0;
+  std::int32_t parent = 0;
+};
+
+constexpr std::size_t listed_processes_max = 1024;  // in one reply
+
 enum class OwnerCall : std::uint32_t {
   list_groups,  // the reply has them
   get_group,    // the result is the file's group, if it is one of the user's
@@ -30,6 +37,7 @@ enum class OwnerCall : std::uint32_t {
   get_acl,  // the reply has it
   set_acl,  // the request has it
   send_signal,
+  list_processes,  // the reply has ListedProcess records, for the pids after the argument
   connect,  // the file is a socket, and the request has a path in another rank's scratch directory
   read_process,   // the request has the name of a file in /proc/PID, and the reply its contents
   remove_input,   // the file is a directory; see input_removal.h

@@ -85,6 +85,11 @@ OwnerReply execute(const OwnerRequest& request, int file, Bytes& data,
       return or_errno(setxattr(path.c_str(), acl, given.data(), given.size(), request.flags));
     case OwnerCall::send_signal:
       return or_errno(processes.send_signal(static_cast<int>(request.argument), request.flags));
+    case OwnerCall::list_processes: {
+      const std::vector<ListedProcess> listed = processes.list(static_cast<int>(request.argument));
+      std::ranges::copy(std::as_bytes(std::span(listed)), std::back_inserter(data));
+      return std::ssize(listed);
+    }
     case OwnerCall::connect:
       return or_errno(processes.connect(file, std::string(as_text(given))));
     case OwnerCall::read_process: {

@@ -45,21 +45,27 @@ std::optional<Segment> find_segment(int file, const auto& is_wanted) {
 }
 
 // Go's runtime makes its system calls by itself, even in a dynamic program or in a library. Its
-// linker leaves a note.
+// linker leaves a note. `read` fills a record from an offset within the segment.
+bool is_go_note(const Elf64_Phdr& segment, const auto& read) {
+  const std::uint64_t step = segment.p_align == 8 ? 8 : 4;
+  const auto padded = [step](std::uint64_t size) { return (size + step - 1) / step * step; };
+  struct {
+    Elf64_Nhdr header;
+    std::array<char, 4> owner;
+  } note{};
+  for (std::uint64_t at = 0;
+       segment.p_type == PT_NOTE && at < segment.p_filesz && read(at, note);) {
+    if (note.header.n_namesz > 0 && note.owner == std::array<char, 4>{"Go"}) return true;
+    at += padded(sizeof note.header + note.header.n_namesz) + padded(note.header.n_descsz);
+  }
+  return false;
+}
+
 inline bool is_built_by_go(int file) {
   const auto has_its_note = [file](const Elf64_Phdr& segment) {
-    const std::uint64_t step = segment.p_align == 8 ? 8 : 4;
-    const auto padded = [step](std::uint64_t size) { return (size + step - 1) / step * step; };
-    struct {
-      Elf64_Nhdr header;
-      std::array<char, 4> owner;
-    } note{};
-    for (std::uint64_t at = 0; segment.p_type == PT_NOTE && at < segment.p_filesz &&
-                               read_record(file, segment.p_offset + at, note);) {
-      if (note.header.n_namesz > 0 && note.owner == std::array<char, 4>{"Go"}) return true;
-      at += padded(sizeof note.header + note.header.n_namesz) + padded(note.header.n_descsz);
-    }
-    return false;
+    return is_go_note(segment, [&](std::uint64_t offset, auto& record) {
+      return read_record(file, segment.p_offset + offset, record);
+    });
   };
   return find_segment(file, has_its_note).has_value();
 }

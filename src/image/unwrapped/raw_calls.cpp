@@ -11,12 +11,14 @@
 
 #include "image/guest/affinity_calls.h"
 #include "image/guest/before_child.h"
+#include "image/guest/directory_calls.h"
 #include "image/guest/kept_errno.h"
 #include "image/guest/next.h"
 #include "image/guest/note_text.h"
 #include "image/guest/notes.h"
 #include "image/guest/owner_calls.h"
 #include "image/guest/search_path.h"
+#include "image/guest/stat_calls.h"
 #include "image/guest/state.h"
 #include "image/keeper/process_stat.h"
 #include "image/keeper/static_programs.h"
@@ -66,15 +68,31 @@ long with_fresh_pages(long descriptor) {
   return descriptor;
 }
 
+template <class Status>
+long describe(long number, const Arguments& arguments, Location file, int status_index) {
+  auto* const status = reinterpret_cast<Status*>(arguments[status_index]);
+  const FreshPath fresh(file.directory, file.name);
+  for (;;) {
+    const std::uint64_t moves = move_count();
+    const long result = enter_kernel(number, arguments);
+    if (result == 0 && status != status_of_wrapper) show_as_known(file, *status);
+    if (move_count() == moves) return result;
+  }
+}
+
+// Both kinds of getdents begin a record as dirent64 does.
+long list(long number, const Arguments& arguments) {
+  const auto directory = static_cast<int>(arguments[0]);
+  note_raw_listing(directory);
+  const long size = enter_kernel(number, arguments);
+  for (long offset = 0; offset < size;)
+    offset +=
+        with_known_inode(directory, reinterpret_cast<dirent64*>(arguments[1] + offset))->d_reclen;
+  return size;
+}
+
 // Puts the user's other groups into the result of a call, as the wrappers do.
 struct Owners {
-  template <class Status>
-  long after_stat(long result, Location file, int status_index, gid_t Status::* field) const {
-    Status* const status = pointer<Status>(status_index);
-    if (result == 0) status->*field = true_group_of(file, status->*field);
-    return result;
-  }
-
   long after_chown(long result, Location file, int user_index) const {
     return finish_chown(static_cast<int>(result), file, arguments[user_index],
                         arguments[user_index + 1]);
@@ -132,13 +150,13 @@ long call_for_program(long number, const Arguments& arguments) {
     case SYS_openat: case SYS_openat2:
       return with_fresh_pages(call(path_at(0)));
     case SYS_stat: case SYS_lstat:
-      return owners.after_stat(call(path(0)), named, 1, &stat::st_gid);
+      return describe<struct stat>(number, arguments, named, 1);
     case SYS_fstat:
-      return owners.after_stat(call(), {file(0)}, 1, &stat::st_gid);
+      return describe<struct stat>(number, arguments, {file(0)}, 1);
     case SYS_newfstatat:
-      return owners.after_stat(call(path_at(0)), named_at(3), 2, &stat::st_gid);
+      return describe<struct stat>(number, arguments, named_at(3), 2);
     case SYS_statx:
-      return owners.after_stat(call(path_at(0)), named_at(2), 4, &statx::stx_gid);
+      return describe<struct statx>(number, arguments, named_at(2), 4);
     case SYS_chown: case SYS_lchown:
       return owners.after_chown(call(path(0)), named, 1);
     case SYS_fchown:
@@ -173,8 +191,7 @@ long call_for_program(long number, const Arguments& arguments) {
     case SYS_renameat: case SYS_renameat2: case SYS_linkat:
       return call(path_at(0), path_at(2));
     case SYS_getdents: case SYS_getdents64:
-      note_raw_listing(file(0));
-      return call();
+      return list(number, arguments);
     case SYS_execve:
       before_exec(text(0), words(2));
       return call();

@@ -1,5 +1,6 @@
 // Has the note of Go's linker and, like Go's runtime, makes its system calls by itself.
 #include <dirent.h>
+#include <pthread.h>
 #include <stdio.h>
 #include <string.h>
 #include <sys/syscall.h>
@@ -16,6 +17,18 @@ static long call(long number, long first, long second, long third) {
   return number;
 }
 
+#ifdef STARTS_RUNTIME
+static void* run(void* nothing) {
+  return nothing;
+}
+
+// A library of Go's starts the runtime in a thread of its own.
+__attribute__((constructor)) static void start_runtime(void) {
+  pthread_t thread;
+  pthread_create(&thread, NULL, run, NULL);
+}
+#endif
+
 int look(void) {
   return call(SYS_access, (long)"served/made", 0, 0) == 0;
 }
@@ -27,4 +40,5 @@ int main(int count, char** words) {
                          sizeof entries);
   for (char* at = (char*)entries; at < (char*)entries + size; at += ((struct dirent*)at)->d_reclen)
     puts(((struct dirent*)at)->d_name);
+  return 0;
 }
