@@ -99,6 +99,35 @@ std::optional<std::string> find_go_code(const FileList& list, const FileRestorer
   return std::nullopt;
 }
 
+std::optional<std::string> find_static_program(const TreeImage& image, const FileRestorer& files) {
+  for (const Image& process : image.processes) {
+    if (process.known_files || !process.mm_fields.executable) continue;
+    const FileIndex index = *process.mm_fields.executable;
+    const Result<Fd> file = files.open(index, O_RDONLY);
+    keeper::ProgramFile program;
+    if (struct stat status{}; file && fstat(file->get(), &status) == 0)
+      program.read(file->get(), status);
+    if (program.counts_as_static()) return image.files.files.at(index).path;
+  }
+  return std::nullopt;
+}
+
+// Such code may have any file's numbers in its memory, as du and tar have for hard links.
+Result<> guard_known_ids(const Process::State& rank, const TreeImage& image,
+                         const FileRestorer& files) {
+  if (rank.accepted.has(Loss::file_attributes)) return {};
+  std::optional<std::string> code = find_static_program(image, files);
+  if (!code) code = find_go_code(image.files, files);
+  if (!code) return {};
+  Result<> checked = rank.accepted.check(
+      Loss::file_attributes,
+      "it runs {}, which counts as a static program, and would find other inode numbers in the "
+      "local files that travel",
+      *code);
+  if (!checked) checked.error().transient = true;
+  return checked;
+}
+
 // The library revalidates a path before its use. A program's own `syscall` instructions go past it,
 // so what the rank has written is refreshed now. A static program must not run on an old cache.
 Result<> guard_against_old_cache(const Process::State& rank, const TreeImage& image,
@@ -145,9 +174,12 @@ class FileIdsDestination : public DestinationPart {
         restore_file_ids(*rank().process, memories(), *rank().files, rank().group, rank().image));
     FERRY_TRY(check_raw_listings(*rank().process, rank().group.copied,
                                  [&] { return find_go_code(rank().image.files, *rank().files); }));
-    const bool has_library = ids_.own_rules != nullptr;
-    if (!has_library) return {};
-    return guard_against_old_cache(*rank().process, rank().image, *rank().files, used_fuse_mounts_);
+    if (const bool has_library = ids_.own_rules != nullptr; has_library) {
+      FERRY_TRY(
+          guard_against_old_cache(*rank().process, rank().image, *rank().files, used_fuse_mounts_));
+    }
+    if (rank().group.copied.empty()) return {};
+    return guard_known_ids(*rank().process, rank().image, *rank().files);
   }
 
   // The rules were made from the files that the rebuilt processes have, and the kernel holds none.
