@@ -34,8 +34,9 @@ enum class OwnerCall : std::uint32_t {
   list_groups,  // the reply has them
   get_group,    // the result is the file's group, if it is one of the user's
   set_group,
-  get_acl,  // the reply has it
-  set_acl,  // the request has it
+  get_acl,         // the reply has it
+  set_acl,         // the request has it
+  drop_old_pages,  // see old_pages.h
   send_signal,
   list_processes,  // the reply has ListedProcess records, for the pids after the argument
   connect,  // the file is a socket, and the request has a path in another rank's scratch directory

@@ -17,6 +17,7 @@
 #include "base/packet.h"
 #include "image/keeper/input_removal.h"
 #include "image/keeper/node_processes.h"
+#include "image/keeper/old_pages.h"
 #include "image/keeper/owner_requests.h"
 
 namespace ferry::image::keeper {
@@ -83,6 +84,9 @@ OwnerReply execute(const OwnerRequest& request, int file, Bytes& data,
     }
     case OwnerCall::set_acl:
       return or_errno(setxattr(path.c_str(), acl, given.data(), given.size(), request.flags));
+    case OwnerCall::drop_old_pages:
+      drop_pages_kept_by_writers();
+      return 0;
     case OwnerCall::send_signal:
       return or_errno(processes.send_signal(static_cast<int>(request.argument), request.flags));
     case OwnerCall::list_processes: {

@@ -7,6 +7,7 @@
 
 #include "image/guest/kept_errno.h"
 #include "image/keeper/static_programs.h"
+#include "image/unwrapped/program_start.h"
 
 namespace ferry::image {
 namespace {
@@ -16,7 +17,7 @@ namespace {
 [[gnu::tls_model("initial-exec")]] constinit thread_local pid_t loading_process = 0;
 
 // The program itself has no name here, and was looked at before its exec.
-int note_if_built_by_go(dl_phdr_info* library, std::size_t, void*) {
+int find_go_library(dl_phdr_info* library, std::size_t, void* name) {
   const auto has_go_note = [library](const Elf64_Phdr& segment) {
     return keeper::is_go_note(segment, [&](std::uint64_t offset, auto& record) {
       if (offset + sizeof record > segment.p_filesz) return false;
@@ -25,15 +26,15 @@ int note_if_built_by_go(dl_phdr_info* library, std::size_t, void*) {
       return true;
     });
   };
-  if (*library->dlpi_name != '\0' &&
-      std::ranges::any_of(std::span(library->dlpi_phdr, library->dlpi_phnum), has_go_note))
-    keeper::note_raw_lister(library->dlpi_name);
-  return 0;
+  *static_cast<const char**>(name) = library->dlpi_name;
+  return *library->dlpi_name != '\0' &&
+         std::ranges::any_of(std::span(library->dlpi_phdr, library->dlpi_phnum), has_go_note);
 }
 
 [[gnu::constructor]] void note_go_libraries() {
   const KeptErrno kept;
-  dl_iterate_phdr(note_if_built_by_go, nullptr);
+  if (const char* name = nullptr; dl_iterate_phdr(find_go_library, &name) != 0)
+    before_static_program(name);
 }
 
 }  // namespace

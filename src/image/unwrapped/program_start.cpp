@@ -1,5 +1,7 @@
 // Part of the preloaded library: what must be done before an exec or a dlopen, since the kernel,
 // the loader and a static program pass no wrapper.
+#include "image/unwrapped/program_start.h"
+
 #include <sys/syscall.h>
 #include <unistd.h>
 
@@ -8,6 +10,7 @@
 #include "image/guest/descriptors_of_file.h"
 #include "image/guest/kept_errno.h"
 #include "image/guest/note_text.h"
+#include "image/guest/owner_calls.h"
 #include "image/guest/search_path.h"
 #include "image/guest/state.h"
 #include "image/keeper/static_programs.h"
@@ -18,14 +21,6 @@ namespace {
 
 bool may_see_old_cache() {
   return is_revalidating() && syscall(SYS_access, old_cache_path, F_OK) == 0;
-}
-
-// Code that passes no wrapper revalidates nothing, so it starts only once the old cache has
-// expired.
-void before_static_program(const char* path) {
-  keeper::note_raw_lister(path);
-  const timespec pause = to_timespec(timeouts::attribute_cache_margin);
-  while (may_see_old_cache()) syscall(SYS_nanosleep, &pause, nullptr);
 }
 
 void prepare(const char* path, char* const* environment, int interpreters_left) {
@@ -43,6 +38,16 @@ void prepare(const char* path, char* const* environment, int interpreters_left) 
 }
 
 }  // namespace
+
+// Code that passes no wrapper revalidates nothing, so it starts only once the old cache has
+// expired.
+void before_static_program(const char* path) {
+  keeper::note_raw_lister(path);
+  const timespec pause = to_timespec(timeouts::attribute_cache_margin);
+  while (may_see_old_cache()) syscall(SYS_nanosleep, &pause, nullptr);
+  if (syscall(SYS_access, old_cache_path, F_OK) == 0)
+    ask_about_process({keeper::OwnerCall::drop_old_pages});
+}
 
 void before_exec(const char* path, char* const* environment) {
   const KeptErrno kept;
