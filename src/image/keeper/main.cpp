@@ -22,7 +22,6 @@
 #include "base/overloaded.h"
 #include "base/packet.h"
 #include "base/timeouts/image.h"
-#include "image/keeper/call_filter.h"
 #include "image/keeper/change_watch.h"
 #include "image/keeper/child.h"
 #include "image/keeper/cpu_limits.h"
@@ -343,8 +342,6 @@ int main(int count, char** arguments) {
     return watch_changes({arguments + 2, arguments + count}) ? 0 : 1;
   if (count > 2 && arguments[1] == std::string_view(set_group_argument)) {
     take_group_of(arguments[2]);
-    if (struct stat status{}; stat(arguments[2], &status) == 0 && needs_call_filter(arguments[2], status))
-      std::ignore = install_call_filter();
     syscall(SYS_execve, arguments[2], arguments + 3, environ);  // the wrapper might come back here
     perror(arguments[2]);
     return 126;

@@ -37,7 +37,6 @@ enum class OwnerCall : std::uint32_t {
   get_acl,         // the reply has it
   set_acl,         // the request has it
   drop_old_pages,  // see old_pages.h
-  answer_calls,  // the file is a seccomp listener
   send_signal,
   list_processes,  // the reply has ListedProcess records, for the pids after the argument
   connect,  // the file is a socket, and the request has a path in another rank's scratch directory

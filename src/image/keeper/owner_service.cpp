@@ -13,10 +13,8 @@
 
 #include <algorithm>
 #include <cstring>
-#include <thread>
 
 #include "base/packet.h"
-#include "image/keeper/call_filter.h"
 #include "image/keeper/input_removal.h"
 #include "image/keeper/node_processes.h"
 #include "image/keeper/old_pages.h"
@@ -88,12 +86,6 @@ OwnerReply execute(const OwnerRequest& request, int file, Bytes& data,
       return or_errno(setxattr(path.c_str(), acl, given.data(), given.size(), request.flags));
     case OwnerCall::drop_old_pages:
       drop_pages_kept_by_writers();
-      return 0;
-    case OwnerCall::answer_calls:
-      std::thread([listener = Fd(dup(file)), processes] {
-        for (pollfd event{listener.get(), POLLIN}; poll(&event, 1, -1) > 0 && event.revents == POLLIN;)
-          answer_filtered_call(listener.get(), processes);
-      }).detach();
       return 0;
     case OwnerCall::send_signal:
       return or_errno(processes.send_signal(static_cast<int>(request.argument), request.flags));

@@ -11,7 +11,7 @@ namespace {
 
 const char* find_keeper() {
   Dl_info library{};
-  if (dladdr(reinterpret_cast<void*>(&find_keeper), &library) == 0)
+  if (geteuid() != 0 || dladdr(reinterpret_cast<void*>(&find_keeper), &library) == 0)
     return nullptr;
   static std::array<char, PATH_MAX> path{};
   const std::string_view own = library.dli_fname;

@@ -4,7 +4,6 @@
 #include <optional>
 
 #include "image/guest/path_search.h"
-#include "image/keeper/call_filter.h"
 #include "image/keeper/set_group_programs.h"
 
 namespace ferry::image {
@@ -15,14 +14,14 @@ const char* keeper_beside_library();  // null if it is not there
 // is on the stack, as the caller may be a child of vfork.
 template <class Start>
 int with_roots_group(const char* name, const char* directories, char* const* words, Start start) {
-  if (words == nullptr) return start(name, words);
+  if (geteuid() != 0 || words == nullptr) return start(name, words);
   std::optional<int> result;
   const int error_before = errno;
   search_for(name, directories, [&](const char* path) {
     struct stat status{};
     if (!keeper::is_executable_file(path, status)) return false;
     const char* const keeper =
-        keeper::changes_roots_group(path, status) || keeper::needs_call_filter(path, status) ? keeper_beside_library() : nullptr;
+        keeper::changes_roots_group(path, status) ? keeper_beside_library() : nullptr;
     if (keeper == nullptr) return true;
     std::size_t count = 0;
     while (words[count] != nullptr) ++count;
