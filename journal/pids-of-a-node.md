@@ -47,7 +47,7 @@ Two guesses were wrong. `ps -p PID` does not open `/proc/PID`, but lists `/proc`
 
 ## What is left
 
-- Static programs, Go, and root's set-ID programs see only their rank. So does a listing of `/proc`.
+- Static programs and Go see only their rank. Listings of `/proc` and root's set-group-ID programs [were mended later](pids-of-neighbours.md).
 - A rank that has left its first node takes that node's other processes for dead, and they take it for dead. Parted ranks do so of each other.
 - From outside, only a first process that has not moved answers to the pid that it knows.
 - A host whose own `pid_max` is large numbers its processes through the booked ranges too. A rank's range is chosen away from where the host counts at the launch, and that is all.

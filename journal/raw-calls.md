@@ -36,7 +36,7 @@ and the order for a program that first runs after the move.
 **No setting of the namespace can show the other groups.** To restore a pid takes a capability, which an ordinary user has only in a user namespace. Without `CAP_SETGID` outside it, `gid_map` takes one line,
 with the writer's own group (user_namespaces(7); [tried](static-programs.md#groups)). The kernel shows each unmapped group as 65534, and gives `EINVAL` for it.
 
-**So only answering each call from outside would do,** by a seccomp filter or a tracer. That needs no privilege, so the rest is not impossible. It is not built, because of what it would cost jobs that are healthy today:
+**So only answering each call from outside would do,** by a seccomp filter or a tracer. That needs no privilege, so the rest is not impossible. It was [built later, and removed](call-filter.md). These were the doubts beforehand:
 
 - For instructions in a dynamic program, nothing tells which rank needs it. Every rank would pay for it, at each call that names a file.
 - A filter needs `no_new_privs`, is inherited, and cannot be taken off. A static wrapper would pass it to the whole rank, and each move would have to build it and its listener anew.

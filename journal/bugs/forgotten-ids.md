@@ -15,8 +15,10 @@ while the records have them.
 **Cost.** The freeze of such a rank walks those directories once more, unless the destination sees them. Each file then takes 56 bytes in each of its processes. That holds for any
 rank that has started a child, and such a rank is refused if its local directories have over 250,000 files.
 
-**Test.** `limits/ids-of-long-path`, `ids-of-long-listing`, `ids-of-many-listings`, `ids-of-tree-walk`, `ids-of-ended-helper` and `ids-of-huge-listing`. `limits/ids-by-raw-call` is expected to fail.
+**Test.** `limits/ids-of-long-path`, `ids-of-long-listing`, `ids-of-many-listings`, `ids-of-tree-walk`, `ids-of-ended-helper` and `ids-of-huge-listing`.
 
 **Ended.** The walk gives all ranks one table for every local file. A move waits while a process without ferry's library has one open. A raw `stat` in a dynamic program remains a limit, since no call sets an inode number: [the node moves whole](../store-in-a-move.md). What is said above of notes and comparisons describes the code before that.
 
 **Found by.** Not recorded. It turned up while other bugs were being fixed and checked.
+
+**Raw calls.** `syscall()` now translates the numbers, and a running static program refuses the move (`limits/ids-by-raw-call`, `limits/ids-of-running-static-program`). The rest is [a limit](../call-filter.md#what-is-left-and-why).

@@ -20,3 +20,5 @@ They could keep the source's order only by recording every listing in full. To r
 **Found too late.** At first only the freeze found that refusal, since it compared the finished copy. Now the source sends up to 64 names of each root first, and the destination makes and lists them in a directory of its own.
 That costs such ranks one more walk. To refuse between any two ext4 disks would need no trial, but disks that are clones of one image share their seed. The freeze still compares all directories.
 A status has no destination, and expects one like its own node (`test_another_order_of_listings_is_refused_before_the_freeze`).
+
+**Go libraries, and later programs.** A library built by Go is now noted as it is loaded. The order for a program that first runs after a move is [a limit](../call-filter.md#what-is-left-and-why).

@@ -11,3 +11,5 @@
 **Test.** `apps/pid-lock-taken-for-stale`, `apps/pid-lock-of-script-broken`, `test_pids.py`.
 
 **Found by.** An independent tester (a model).
+
+**Later.** `ps -p` and root's set-group-ID programs [now see the owner too](../pids-of-neighbours.md). A static program still does not (`process/pid-lock-of-static-program`).

@@ -20,3 +20,5 @@ The first attempt (3bbecf12) harmed jobs that never moved. An independent tester
 **Test.** `apps/start-time-by-getdelim` and `apps/start-time-by-fscanf`.
 
 **Found by.** An independent tester (a model).
+
+**Left.** The remaining ways of reading are [a limit](../call-filter.md#what-is-left-and-why) (`limits/start-time-by-scanf`).

@@ -123,6 +123,17 @@ def test_roots_set_group_program_has_its_usual_groups_and_words_however_it_start
         assert "libferry.so" in outputs[1]
 
 
+def test_a_rank_and_a_process_that_it_has_left_take_each_other_for_dead(ferry, cluster):
+    ranks = scripted(ferry, cluster(2).start, "-n", 1, "--spares", 1)
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as outsider:
+        first_pid = Path(f"/proc/{ranks.job.rank(0)['pid']}")
+        ranks.must(0, f"os.kill({outsider.pid}, 0)")
+        ranks.job.drain("host0")
+        assert ranks.run(0, f"os.kill({outsider.pid}, 0)") == "ProcessLookupError"
+        ranks.job.wait_for(lambda: not first_pid.exists(), "the old process to end")
+    ranks.finish()
+
+
 def test_a_rank_cannot_signal_another_users_process(ferry):
     if not ferry.unprivileged:
         pytest.skip("needs a second user")

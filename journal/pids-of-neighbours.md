@@ -1,0 +1,50 @@
+# A neighbour's pid, for `ps` and for programs without the library
+
+With [one space of pids for a node](pids-of-a-node.md), `kill` finds a neighbour. But a live owner's lock file still looked stale to `ps -p`, which lists `/proc`, and to programs that lack ferry's library.
+Two tests showed it, and `process/pid-lock-of-static-program` now does too. Any design must still let a rank move alone, since a drain in waves will move a group's ranks at different times.
+
+## Options
+
+| Option | Found | |
+|---|---|---|
+| One pid namespace for each group | Tried in a small program, and not in ferry. A late process can join by `set_tid`. But a namespace has one counter: when both halves of a parted group had started 3 children, all 3 pids of the late half were taken. With a range for each half it joined | Not built. See below |
+| A placeholder in each rank's namespace for each of the node's processes | Tried in a small program. `kill` finds one, and it takes 0.2 ms to make. The host had 1,176 processes, and took 1.7 ms to list | No. A process that is newer than the last look seems dead, a signal reaches only the placeholder, and 192 ranks would need 36,672 for each other alone |
+| A seccomp filter on `kill` | Built, and it passed the case | No. It gives [`EINTR`](call-filter.md) |
+| A filter that calls every foreign pid alive | Only reasoned about | No. A dead owner's lock would never be broken |
+| **The library lists the node's processes** | | Kept |
+| **Root takes a program's group before its `exec`** | | Kept |
+
+## The listing
+
+When `readdir` meets the rank's process 1, it reads `/proc` whole and adds what the owner service lists. That replaced the special case for the keeper's second id.
+
+- A rank's processes are also the host's, under other pids. They are left out there, or a rank would find each child twice.
+- So is a process whose parent's pid means one of the rank's own. psutil's `children()` would return that stranger, and its caller might kill it. The kernel's threads have the parent 2, which is the keeper's id in a rank.
+- The service looked for a process by a search of all the host's. `ps` reads four files of each, so that would be quadratic. The service now remembers where its last listing found each, and checks that by the start time.
+- A listed process's other entries, such as `cwd`, give `EACCES`. psutil takes `ENOENT` there for an error.
+
+We had checked only Debian's procps 4.0.2. `strace` showed that a newer one opens `/proc/PID` and then its files by `openat`. The true directory would bar a move while it is open, so the library gives an empty memfd whose name has the pid.
+
+## Set-group-ID programs
+
+In an ordinary user's namespace the kernel ignores the bit, so these always had the library. In a rank of root's the `exec` changes the group, and the loader then preloads nothing.
+
+| Option | Why not |
+|---|---|
+| `/etc/ld.so.preload` in the rank's mounts | It needs an overlay on `/etc`, and would load ferry into set-user-ID programs that other users start |
+| Mount everything `nosuid` | The program would lose its group |
+| Run it by `ld.so` | It would have another name and `/proc/self/exe` |
+| Change the group in the wrapper | `posix_spawn` has no hook in the child, and its caller must keep its groups |
+| **Execute the keeper, which takes the group and executes the program** | Kept. The library's constructor gives the real group back |
+
+The program then has its usual ids, but not the loader's secure mode. That mode guards a program against its caller, who here is root.
+
+## What is left
+
+**A static program takes a neighbour for dead.** This is open, since a namespace for each group would end it, and also the hang at a mutex that inherits priority. It is no small change:
+44 source files name the keeper's pid, and a rank is defined as all that runs in its namespace. The keeper would become a subreaper under an init of the group, and each part of a parted group would need a range of pids that no part has used.
+It would do nothing for the lock of a process outside the job, which [stays a limit](call-filter.md#what-is-left-and-why) for static programs.
+
+**A lock across a move is a limit.** A pid names a process on one host. The outsider asks its own kernel, where the rank's process has ended, and ferry cannot leave a stand-in there, since a drained node may lose power.
+For the same reason the rank cannot ask that node about the outsider. No refusal can find such locks: a lock file is a file with a number in it, and the outsider may first write it after the move.
+`test_a_rank_and_a_process_that_it_has_left_take_each_other_for_dead` asserts both directions.
