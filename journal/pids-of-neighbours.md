@@ -19,8 +19,10 @@ Two tests showed it, and `process/pid-lock-of-static-program` now does too. Any 
 When `readdir` meets the rank's process 1, it reads `/proc` whole and adds what the owner service lists. That replaced the special case for the keeper's second id.
 
 - A rank's processes are also the host's, under other pids. They are left out there, or a rank would find each child twice.
-- So is a process whose parent's pid means one of the rank's own. psutil's `children()` would return that stranger, and its caller might kill it. The kernel's threads have the parent 2, which is the keeper's id in a rank.
+- So is a process whose parent's pid means one of the rank's own. psutil's `children()` would return that stranger, and its caller might kill it. The kernel's threads are left out too, since their parent 2 is the keeper's id in a rank. We first told them by that parent, which hid ordinary processes in a container.
 - The service looked for a process by a search of all the host's. `ps` reads four files of each, so that would be quadratic. The service now remembers where its last listing found each, and checks that by the start time.
+  That was not enough: on a busy host with 1,000 to 1,700 processes, `ps -e` took 16 to 30 s. Nine tenths went to searches for processes that had ended since the listing, at 20 ms each.
+  A search now skips the processes that an earlier one has found to be no keeper. With 700 processes it then took 0.25 to 0.36 s in three runs, and 0.17 s outside a rank.
 - A listed process's other entries, such as `cwd`, give `EACCES`. psutil takes `ENOENT` there for an error.
 
 We had checked only Debian's procps 4.0.2. `strace` showed that a newer one opens `/proc/PID` and then its files by `openat`. The true directory would bar a move while it is open, so the library gives an empty memfd whose name has the pid.

@@ -69,7 +69,8 @@ def test_ps_finds_a_process_of_the_host_and_its_owner_while_that_lives(ferry):
 def test_a_neighbours_files_open_through_its_directory(ferry):
     ranks = scripted(ferry, ferry.start, "--local", 2, "-n", 2, "--spares", 1)
     child = ranks.run(0, "child = subprocess.Popen(['sleep', '600']); result = child.pid")
-    ranks.must(1, f"held = os.open('/proc/{child}', os.O_RDONLY | os.O_DIRECTORY)")
+    ranks.must(1, f"proc = os.open('/proc', os.O_RDONLY); os.stat('{child}', dir_fd=proc)")
+    ranks.must(1, f"held = os.open('{child}', os.O_RDONLY | os.O_DIRECTORY, dir_fd=proc); os.close(proc)")
     look = "with open(os.open('{}', os.O_RDONLY, dir_fd=held)) as file: result = file.read().strip()"
     assert ranks.run(1, look.format("comm")) == "sleep"
     ranks.job.drain("local0")
@@ -78,6 +79,19 @@ def test_a_neighbours_files_open_through_its_directory(ferry):
     ranks.must(0, "child.kill(); child.wait()")
     assert ranks.run(1, look.format("comm")) == "FileNotFoundError"
     ranks.finish()
+
+
+def test_a_rank_moves_while_it_runs_ps_without_a_pause(ferry):
+    ranks = scripted(ferry, ferry.start, "--local", 2, "-n", 2, "--spares", 1)
+    parent = ranks.run(0, "result = os.getpid()")
+    script = f"until test -e enough; do ps -p {parent} >/dev/null && echo alive || echo dead; done"
+    ranks.must(1, f"looker = subprocess.Popen({script!r}, shell=True)")
+    for node in ["local1", "local0"] * 3:
+        ranks.job.wait_for_output("alive", ranks.job.stdout.count("alive") + 1)
+        ranks.job.move([0, 1], node)
+    (ferry.directory / "enough").touch()
+    assert ranks.run(1, "result = looker.wait()") == "0"
+    assert "dead" not in ranks.finish().stdout
 
 
 def test_psutil_describes_every_listed_process_and_takes_no_stranger_for_a_child(ferry):
@@ -127,7 +141,7 @@ def test_a_rank_and_a_process_that_it_has_left_take_each_other_for_dead(ferry, c
     ranks = scripted(ferry, cluster(2).start, "-n", 1, "--spares", 1)
     with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as outsider:
         first_pid = Path(f"/proc/{ranks.job.rank(0)['pid']}")
-        ranks.must(0, f"os.kill({outsider.pid}, 0)")
+        assert ranks.run(0, f"os.kill({outsider.pid}, 0)") in ("None", "PermissionError")
         ranks.job.drain("host0")
         assert ranks.run(0, f"os.kill({outsider.pid}, 0)") == "ProcessLookupError"
         ranks.job.wait_for(lambda: not first_pid.exists(), "the old process to end")

@@ -4,6 +4,7 @@
 #include <sys/mman.h>
 
 #include <csignal>
+#include <cstring>
 #include <string>
 
 #include "image/guest/before_child.h"
@@ -31,33 +32,38 @@ struct ProcessPath {
   std::string_view file;
 };
 
-// After ENOENT the kernel has read the path, so its address is good.
-std::optional<ProcessPath> parse_missing_path(const char* path) {
-  constexpr std::string_view prefix = "/proc/";
-  if (errno != ENOENT || path == nullptr) return std::nullopt;
-  const std::string_view text = path;
-  if (!text.starts_with(prefix)) return std::nullopt;
+// "PID" or "PID/FILE", if the rank's own namespace has no such process.
+std::optional<ProcessPath> parse_other_process(const char* path) {
   pid_t pid = 0;
-  const char* const rest = std::from_chars(path + prefix.size(), path + text.size(), pid).ptr;
+  const char* const rest = std::from_chars(path, path + std::strlen(path), pid).ptr;
   if (pid <= 0 || (*rest != '\0' && *rest != '/') || !is_beyond_range(pid)) return std::nullopt;
-  const KeptErrno kept;
   if (syscall(SYS_kill, pid, 0) == 0 || errno != ESRCH) return std::nullopt;
   return ProcessPath{pid, *rest == '/' ? rest + 1 : rest};
 }
 
-// `directory` may be what copy_into_memory() has given for /proc/PID.
-std::optional<ProcessPath> parse_missing_entry(int directory, const char* name) {
-  if (errno != ENOTDIR || directory < 0) return parse_missing_path(name);
-  const KeptErrno kept;
+// `directory` may be /proc, or what copy_into_memory() has given for /proc/PID.
+std::optional<ProcessPath> parse_entry_of(int directory, const char* name) {
   constexpr std::string_view prefix = "/memfd:proc/";
   std::array<char, 48> link{};
   std::array<char, 48> target{};
   fmt::format_to(link.data(), "/proc/thread-self/fd/{}", directory);
   syscall(SYS_readlink, link.data(), target.data(), target.size() - 1);
+  if (std::string_view(target.data()) == "/proc") return parse_other_process(name);
   if (!std::string_view(target.data()).starts_with(prefix)) return std::nullopt;
   pid_t pid = 0;
   const char* const rest = std::from_chars(&target[prefix.size()], &target.back(), pid).ptr;
   return *rest == ' ' ? std::optional(ProcessPath{pid, name}) : std::nullopt;
+}
+
+// After either error the kernel has read the path, so its address is good.
+std::optional<ProcessPath> parse_missing_path(int directory, const char* path) {
+  constexpr std::string_view prefix = "/proc/";
+  const int error = errno;
+  if ((error != ENOENT && error != ENOTDIR) || path == nullptr) return std::nullopt;
+  const KeptErrno kept;
+  if (std::string_view(path).starts_with(prefix)) return parse_other_process(path + prefix.size());
+  const bool may_be_entry = error == ENOTDIR ? *path != '/' : *path > '0' && *path <= '9';
+  return directory >= 0 && may_be_entry ? parse_entry_of(directory, path) : std::nullopt;
 }
 
 using ProcessFile = std::array<char, keeper::process_file_bytes_max>;
@@ -90,7 +96,7 @@ unsigned effective_id(std::string_view status, std::string_view label) {
 [[gnu::noinline]] int copy_into_memory(const ProcessPath& path, int flags) {
   ProcessFile text{};
   const long size = !path.file.empty() ? read_process(path, text) : read_owner(path.pid) ? 0 : -1;
-  if (size < 0) return -1;
+  if (size < 0) return errno = size == -EACCES ? EACCES : ENOENT, -1;
   std::array<char, 32> name{};
   fmt::format_to(name.data(), "proc/{}{}", path.pid, path.file.empty() ? "" : "/file");
   const int copy = memfd_create(name.data(), (flags & O_CLOEXEC) != 0 ? MFD_CLOEXEC : 0);
@@ -113,21 +119,18 @@ bool is_first_process() {
 
 }  // namespace
 
-std::optional<ProcessOwner> owner_of_other_process(const char* path) {
-  const std::optional<ProcessPath> parsed = parse_missing_path(path);
+std::optional<ProcessOwner> owner_of_other_process(const char* path, int directory) {
+  const std::optional<ProcessPath> parsed = parse_missing_path(directory, path);
   return parsed && parsed->file.empty() ? read_owner(parsed->pid) : std::nullopt;
 }
 
 int open_file_of_other_process(const char* path, int flags, int directory) {
-  const std::optional<ProcessPath> parsed = parse_missing_entry(directory, path);
-  if (!parsed) return -1;
-  const int copy = (flags & O_ACCMODE) == O_RDONLY ? copy_into_memory(*parsed, flags) : -1;
-  if (copy < 0) errno = read_owner(parsed->pid) ? EACCES : ENOENT;
-  return copy;
+  const std::optional<ProcessPath> parsed = parse_missing_path(directory, path);
+  return parsed && (flags & O_ACCMODE) == O_RDONLY ? copy_into_memory(*parsed, flags) : -1;
 }
 
 void forbid_entry_of_other_process(const char* path) {
-  const std::optional<ProcessPath> parsed = parse_missing_path(path);
+  const std::optional<ProcessPath> parsed = parse_missing_path(AT_FDCWD, path);
   if (parsed && read_owner(parsed->pid)) errno = EACCES;
 }
 

@@ -20,7 +20,7 @@ struct ProcessOwner {
 };
 
 // Nothing unless the path is /proc/PID of such a process.
-std::optional<ProcessOwner> owner_of_other_process(const char* path);
+std::optional<ProcessOwner> owner_of_other_process(const char* path, int directory = AT_FDCWD);
 
 // A copy of the file as it is now, or -1. For /proc/PID itself it is an empty file, which serves
 // only as the `directory` of a later call.

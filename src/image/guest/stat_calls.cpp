@@ -105,7 +105,8 @@ int translated(const Location& location, Status* status, Ask ask) {
     const void* const outer = std::exchange(status_of_wrapper, status);
     const int result = ask();
     status_of_wrapper = outer;
-    if (const auto owner = result != 0 ? owner_of_other_process(location.name) : std::nullopt)
+    if (const auto owner =
+            result != 0 ? owner_of_other_process(location.name, location.directory) : std::nullopt)
       return describe_process(*owner, status);
     if (result == 0) translate(location, *status);
     if (move_count() == moves) return result;

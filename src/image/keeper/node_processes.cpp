@@ -1,5 +1,6 @@
 #include "image/keeper/node_processes.h"
 
+#include <dirent.h>
 #include <fcntl.h>
 #include <sys/file.h>
 #include <sys/socket.h>
@@ -13,8 +14,10 @@
 #include <filesystem>
 #include <functional>
 #include <map>
+#include <memory>
 #include <ranges>
 #include <set>
+#include <sstream>
 #include <thread>
 
 #include "base/fd.h"
@@ -41,13 +44,31 @@ tl::unexpected<Error> with_errno(int number) {
   return tl::unexpected(Error{.error_number = number});
 }
 
-// Any user may give a process that name, and any root directory.
-bool is_own_keeper(int pid) {
-  const auto text_of = [&](const char* name) {
-    return read_file(fmt::format("/proc/{}/{}", pid, name)).value_or("");
-  };
-  return text_of("comm") == "ferry-keeper\n" &&
-         text_of("status").find(fmt::format("\nUid:\t{}\t", getuid())) != std::string::npos;
+// Any user may give a process that name, and any root directory. Nothing if it cannot be read.
+std::optional<bool> is_own_keeper(int pid) {
+  const Result<std::string> name = read_file(fmt::format("/proc/{}/comm", pid));
+  if (!name) return std::nullopt;
+  return *name == "ferry-keeper\n" &&
+         read_file(fmt::format("/proc/{}/status", pid))
+                 .value_or("")
+                 .find(fmt::format("\nUid:\t{}\t", getuid())) != std::string::npos;
+}
+
+// A namespace's init has the keeper's name from its birth, so no other process is looked at twice.
+// A new process with an old pid has a new inode.
+std::vector<int> list_own_keepers() {
+  static std::set<std::pair<int, ino_t>> others;
+  const auto known = std::exchange(others, {});
+  std::vector<int> keepers;
+  const std::unique_ptr<DIR, int (*)(DIR*)> listing(opendir("/proc"), closedir);
+  while (const dirent* const entry = listing ? readdir(listing.get()) : nullptr) {
+    const std::pair process(std::atoi(entry->d_name), entry->d_ino);
+    if (process.first == 0) continue;
+    const auto is_keeper = known.contains(process) ? false : is_own_keeper(process.first);
+    if (is_keeper == true) keepers.push_back(process.first);
+    if (is_keeper == false) others.insert(others.end(), process);
+  }
+  return keepers;
 }
 
 Result<> signal_through(const std::string& directory, int number) {
@@ -84,8 +105,8 @@ Result<> signal_hosts_own(int pid, int number) {
   return kill(pid, number) == 0 ? Result<>() : with_errno(errno);
 }
 
-std::optional<StatLine> stat_of(const std::string& root, int pid) {
-  return parse_stat_line(read_file(fmt::format("{}/proc/{}/stat", root, pid)).value_or(""));
+std::string stat_of(const std::string& root, int pid) {
+  return read_file(fmt::format("{}/proc/{}/stat", root, pid)).value_or("");
 }
 
 // Empty for another user's process.
@@ -98,9 +119,8 @@ std::string pid_namespace_of(int pid) {
 std::vector<int> list_pids_outside_ranks() {
   std::vector<int> pids = list_pids();
   std::set<std::string> ranks;
-  for (const int pid : pids) {
-    if (is_own_keeper(pid) && has_link(fmt::format("/proc/{}/root", pid), job_path))
-      ranks.insert(pid_namespace_of(pid));
+  for (const int pid : list_own_keepers()) {
+    if (has_link(fmt::format("/proc/{}/root", pid), job_path)) ranks.insert(pid_namespace_of(pid));
   }
   ranks.erase("");
   std::erase_if(pids, [&](int pid) { return ranks.contains(pid_namespace_of(pid)); });
@@ -171,7 +191,7 @@ Result<std::string> NodeProcesses::read(int pid, std::string_view name) const {
 std::optional<std::string> NodeProcesses::root_of(int pid) const {
   if (const auto listed = places_.find(pid); listed != places_.end()) {
     const Place& place = listed->second;
-    const std::optional<StatLine> line = stat_of(place.root, pid);
+    const std::optional<StatLine> line = parse_stat_line(stat_of(place.root, pid));
     if (line && line->start_ticks == place.start_ticks) return place.root;
   }
   const std::string path = fmt::format("/proc/{}", pid);
@@ -188,13 +208,10 @@ std::vector<ListedProcess> NodeProcesses::list(int after) const {
   return listed;
 }
 
-// The kernel's threads are children of the host's process 2. A rank would take them for its
-// siblings.
 void NodeProcesses::find_places() const {
   places_.clear();
   if (is_at_home()) {
     for (const int pid : list_pids_outside_ranks()) add_place("", pid);
-    std::erase_if(places_, [](const auto& place) { return place.second.parent == shown_parent; });
   }
   const std::vector<std::string> roots = roots_of_ranks_with("/proc");
   for (const std::string& root : std::views::reverse(roots)) {
@@ -202,9 +219,19 @@ void NodeProcesses::find_places() const {
   }
 }
 
+// The kernel's threads are children of the host's process 2, so a rank would take them for
+// siblings.
 void NodeProcesses::add_place(const std::string& root, int pid) const {
-  if (const std::optional<StatLine> line = stat_of(root, pid))
-    places_[pid] = {root, line->parent, line->start_ticks};
+  constexpr unsigned kernel_thread_flag = 0x200000;
+  const std::string text = stat_of(root, pid);
+  const std::optional<StatLine> line = parse_stat_line(text);
+  if (!line) return;
+  Place place{.root = root, .start_ticks = line->start_ticks};
+  std::istringstream fields(text.substr(line->parent_offset));
+  std::int64_t skipped = 0;
+  unsigned flags = 0;
+  fields >> place.parent >> skipped >> skipped >> skipped >> skipped >> flags;
+  if ((flags & kernel_thread_flag) == 0) places_[pid] = place;
 }
 
 // After a move within this host, the rank's old processes may still be there.
@@ -219,12 +246,11 @@ Result<> NodeProcesses::connect(int socket, const std::string& path) const {
 
 std::vector<std::string> NodeProcesses::roots_of_ranks_with(const std::string& path) const {
   std::multimap<std::pair<time_t, long>, std::string> by_age;
-  for (const int keeper : list_pids()) {
+  for (const int keeper : list_own_keepers()) {
     const std::string root = fmt::format("/proc/{}/root", keeper);
     std::error_code gone;
     struct stat link{};
-    if (is_own_keeper(keeper) &&
-        std::filesystem::read_symlink(root + host_name_path, gone) == '@' + host_name_ &&
+    if (std::filesystem::read_symlink(root + host_name_path, gone) == '@' + host_name_ &&
         std::filesystem::exists(root + path, gone) &&
         lstat((root + host_name_path).c_str(), &link) == 0)
       by_age.emplace(std::pair(-link.st_mtim.tv_sec, -link.st_mtim.tv_nsec), root);

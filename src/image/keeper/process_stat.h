@@ -28,7 +28,6 @@ constexpr int shown_parent = probe_target_id;
 
 struct StatLine {
   std::int32_t pid = 0;
-  std::int32_t parent = 0;
   std::size_t parent_offset = 0;
   std::size_t start_offset = 0;
   std::size_t start_end = 0;
@@ -49,7 +48,6 @@ inline std::optional<StatLine> parse_stat_line(std::string_view text) {
   for (int field = 2; field < start_field && space != text.npos; ++field)
     space = text.find(' ', space + 1);
   if (space == text.npos) return std::nullopt;
-  std::from_chars(text.data() + std::min(line.parent_offset, space), end, line.parent);
   line.start_offset = space + 1;
   line.start_end =
       std::from_chars(text.data() + line.start_offset, end, line.start_ticks).ptr - text.data();
