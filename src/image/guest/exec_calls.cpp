@@ -17,8 +17,8 @@
 #include "image/guest/before_child.h"
 #include "image/guest/next.h"
 #include "image/guest/peak_note.h"
+#include "image/guest/real_group.h"
 #include "image/guest/search_path.h"
-#include "image/unwrapped/real_group.h"
 
 namespace {
 

@@ -7,8 +7,8 @@
 
 #include "image/guest/affinity_calls.h"
 #include "image/guest/before_child.h"
+#include "image/guest/go_libraries.h"
 #include "image/guest/next.h"
-#include "image/unwrapped/go_libraries.h"
 
 namespace {
 

@@ -9,13 +9,13 @@
 
 #include <cstring>
 
+#include "image/guest/go_libraries.h"
 #include "image/guest/kept_errno.h"
 #include "image/guest/loader_search.h"
 #include "image/guest/next.h"
 #include "image/guest/path_search.h"
 #include "image/guest/state.h"
 #include "image/keeper/static_programs.h"
-#include "image/unwrapped/go_libraries.h"
 
 namespace ferry::image {
 namespace {

@@ -1,4 +1,4 @@
-#include "image/unwrapped/go_libraries.h"
+#include "image/guest/go_libraries.h"
 
 #include <link.h>
 

@@ -1,5 +1,5 @@
 // A library that Go has built passes no wrapper, and its process may have ended by the time of a
-// move. So it is noted as it is loaded, like a static program.
+// move. So it is noted as it is loaded, like a static program: see unwrapped/go_libraries.cpp.
 #pragma once
 
 namespace ferry::image {

@@ -1,4 +1,4 @@
-#include "image/unwrapped/real_group.h"
+#include "image/guest/real_group.h"
 
 #include <dlfcn.h>
 #include <fmt/format.h>
