@@ -131,7 +131,8 @@ def test_roots_set_group_program_has_its_usual_groups_and_words_however_it_start
               ["/usr/bin/python3", "-c", "import os, sys; os.posix_spawn(sys.argv[1], sys.argv[1:], {}); os.wait()",
                *words])
     for start in starts:
-        outputs = subprocess.check_output(start, text=True), ferry.start("--local", 1, "-n", 1, *start).wait().ok().stdout
+        job = ferry.start("--local", 1, "-n", 1, *start)
+        outputs = subprocess.check_output(start, text=True), job.wait().ok().stdout
         native, ranks = (re.findall(r"^(?:Name|Gid|Groups):.*|.*\0", output, re.MULTILINE) for output in outputs)
         assert ranks == native and "Gid:\t0\t50\t50\t50" in ranks
         assert "libferry.so" in outputs[1]
