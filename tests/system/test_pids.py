@@ -1,5 +1,8 @@
 """As under mpirun, a pid names one process on a rank's node, and a move keeps what identifies it."""
 
+import os
+import re
+import shutil
 import subprocess
 from pathlib import Path
 
@@ -12,10 +15,6 @@ SHELL = "result = subprocess.run({!r}, shell=True, capture_output=True, text=Tru
 LOOKS = ("kill -0 {0} && echo kill; test -d /proc/{0} && echo directory; "
          "cat /proc/{0}/comm; /usr/bin/python3 -c 'import psutil; print(psutil.pid_exists({0}))'")
 ALIVE, GONE = str(["kill", "directory", "sleep", "True"]), str(["False"])
-
-
-def open_bug(reason):
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 def scripted(ferry, start, *options):
@@ -36,7 +35,6 @@ def test_a_rank_sees_and_signals_its_neighbours_child_before_and_after_a_drain(f
     ranks.finish()
 
 
-@open_bug("a rank's /proc lists only its own processes")
 def test_ps_finds_a_neighbour(ferry):
     ranks = scripted(ferry, ferry.start, "--local", 1, "-n", 2)
     found = ranks.run(1, SHELL.format("ps -o comm= -p " + ranks.run(0, "result = os.getpid()")))
@@ -44,8 +42,72 @@ def test_ps_finds_a_neighbour(ferry):
     assert found == "['python3']"
 
 
-@pytest.mark.parametrize("user", ["nobody", pytest.param("root", marks=[
-    pytest.mark.privileged, open_bug("the loader preloads nothing into a set-group-ID program")])])
+@EITHER_USER
+def test_ps_lists_each_child_of_a_neighbour_once_before_and_after_a_drain(ferry, cluster, user):
+    ranks = scripted(ferry, cluster(2).start, "-n", 2, "--spares", 1)
+    parent = ranks.run(0, "result = os.getpid()")
+    child = ranks.run(0, "child = subprocess.Popen(['sleep', '600']); result = child.pid")
+    look = SHELL.format(f"ps -o pid=,comm= --ppid {parent}")
+    assert ranks.run(1, look) == str([child, "sleep"])
+    ranks.job.drain("host0")
+    assert ranks.run(1, look) == str([child, "sleep"])
+    ranks.must(0, "child.kill(); child.wait()")
+    assert ranks.run(1, look) == "[]"
+    ranks.finish()
+
+
+def test_ps_finds_a_process_of_the_host_and_its_owner_while_that_lives(ferry):
+    ranks = scripted(ferry, ferry.start, "--local", 1, "-n", 1)
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as owner:
+        look = SHELL.format(f"ps -o uid=,comm= -p {owner.pid}; stat -c %u /proc/{owner.pid}")
+        assert ranks.run(0, look) == str([str(os.getuid()), "cat", str(os.getuid())])
+    assert ranks.run(0, look) == "[]"
+    ranks.finish()
+
+
+# procps does so from 4.0.5 on.
+def test_a_neighbours_files_open_through_its_directory(ferry):
+    ranks = scripted(ferry, ferry.start, "--local", 2, "-n", 2, "--spares", 1)
+    child = ranks.run(0, "child = subprocess.Popen(['sleep', '600']); result = child.pid")
+    ranks.must(1, f"proc = os.open('/proc', os.O_RDONLY); os.stat('{child}', dir_fd=proc)")
+    ranks.must(1, f"held = os.open('{child}', os.O_RDONLY | os.O_DIRECTORY, dir_fd=proc); os.close(proc)")
+    look = "with open(os.open('{}', os.O_RDONLY, dir_fd=held)) as file: result = file.read().strip()"
+    assert ranks.run(1, look.format("comm")) == "sleep"
+    ranks.job.drain("local0")
+    assert ranks.run(1, look.format("comm")) == "sleep"
+    assert ranks.run(1, look.format("environ")) == "PermissionError"
+    ranks.must(0, "child.kill(); child.wait()")
+    assert ranks.run(1, look.format("comm")) == "FileNotFoundError"
+    ranks.finish()
+
+
+def test_a_rank_moves_while_it_runs_ps_without_a_pause(ferry):
+    ranks = scripted(ferry, ferry.start, "--local", 2, "-n", 2, "--spares", 1)
+    parent = ranks.run(0, "result = os.getpid()")
+    script = f"until test -e enough; do ps -p {parent} >/dev/null && echo alive || echo dead; done"
+    ranks.must(1, f"looker = subprocess.Popen({script!r}, shell=True)")
+    for node in ["local1", "local0"] * 3:
+        ranks.job.wait_for_output("alive", ranks.job.stdout.count("alive") + 1)
+        ranks.job.move([0, 1], node)
+    (ferry.directory / "enough").touch()
+    assert ranks.run(1, "result = looker.wait()") == "0"
+    assert "dead" not in ranks.finish().stdout
+
+
+def test_psutil_describes_every_listed_process_and_takes_no_stranger_for_a_child(ferry):
+    ranks = scripted(ferry, ferry.start, "--local", 1, "-n", 2)
+    neighbour = ranks.run(0, "result = os.getpid()")
+    found = ranks.run(1, f"""if True:
+        import psutil
+        child = psutil.Popen(['sleep', '600'])
+        pids = [each.info['pid'] for each in psutil.process_iter(['pid', 'name', 'cwd', 'num_fds', 'environ'])]
+        result = pids.count({neighbour}), psutil.Process().children(recursive=True) == [child]
+        child.kill()""")
+    assert found == "(1, True)"
+    ranks.finish()
+
+
+@EITHER_USER
 def test_a_rank_respects_the_dot_lock_of_a_process_of_its_host_while_that_lives(ferry, cluster, user):
     ranks = scripted(ferry, cluster(2).start, "-n", 1, "--spares", 1)
     attempt = SHELL.format("dotlockfile -p -r 0 lock && echo taken")
@@ -55,6 +117,36 @@ def test_a_rank_respects_the_dot_lock_of_a_process_of_its_host_while_that_lives(
     afterwards = ranks.run(0, attempt)
     ranks.finish()
     assert (while_it_lives, afterwards) == ("[]", "['taken']")
+
+
+@pytest.mark.privileged
+@pytest.mark.parametrize("user", ["root"])
+def test_roots_set_group_program_has_its_usual_groups_and_words_however_it_starts(ferry, user):
+    program = ferry.directory / "cat"
+    shutil.copy("/bin/cat", program)
+    os.chown(program, 0, 50)
+    program.chmod(0o2755)
+    words = [str(program), "/proc/self/status", "/proc/self/cmdline", "/proc/self/maps"]
+    starts = (words, ["sh", "-c", '"$@"; :', "sh", *words], ["env", f"PATH={ferry.directory}", "cat", *words[1:]],
+              ["/usr/bin/python3", "-c", "import os, sys; os.posix_spawn(sys.argv[1], sys.argv[1:], {}); os.wait()",
+               *words])
+    for start in starts:
+        job = ferry.start("--local", 1, "-n", 1, *start)
+        outputs = subprocess.check_output(start, text=True), job.wait().ok().stdout
+        native, ranks = (re.findall(r"^(?:Name|Gid|Groups):.*|.*\0", output, re.MULTILINE) for output in outputs)
+        assert ranks == native and "Gid:\t0\t50\t50\t50" in ranks
+        assert "libferry.so" in outputs[1]
+
+
+def test_a_rank_and_a_process_that_it_has_left_take_each_other_for_dead(ferry, cluster):
+    ranks = scripted(ferry, cluster(2).start, "-n", 1, "--spares", 1)
+    with subprocess.Popen(["cat"], stdin=subprocess.PIPE) as outsider:
+        first_pid = Path(f"/proc/{ranks.job.rank(0)['pid']}")
+        assert ranks.run(0, f"os.kill({outsider.pid}, 0)") in ("None", "PermissionError")
+        ranks.job.drain("host0")
+        assert ranks.run(0, f"os.kill({outsider.pid}, 0)") == "ProcessLookupError"
+        ranks.job.wait_for(lambda: not first_pid.exists(), "the old process to end")
+    ranks.finish()
 
 
 def test_a_rank_cannot_signal_another_users_process(ferry):
