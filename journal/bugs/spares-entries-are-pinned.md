@@ -4,10 +4,18 @@
 
 **Cause.** Each of the destination's own entries is shown by a bind mount that is made at the arrival. It keeps the old file, and nothing follows later names.
 
-**Fix.** None has been tried. The agent would have to watch those directories and mount anew in each rank.
+**Fix.** The store's thread watches the directories of such files, and gives each rank a new mount when one is replaced. Three ways were tried on the kernel, with a reader in a loop and 1,000 replacements:
 
-**Cost.** None.
+| Way | Result |
+|---|---|
+| Mount the new file on the old mount | `ENOENT`, since the old file has lost its name |
+| Unmount, then mount | 31,703 of 42,323 reads got the empty placeholder |
+| Mount beneath the old mount, then unmount that | All of 13,099 reads were right. It needs Linux 6.5 |
 
-**Test.** `returns/staged-input-renewed-on-spare`, which is expected to fail.
+**Cost.** An inotify instance for each store that shows such a file, and a short child for each rank at each replacement. The thread looks once a second, so that a busy `/tmp` does not wake it for each new name.
+
+**Test.** `returns/replaced-input-reaches-moved-rank`. `returns/staged-input-renewed-on-spare` is expected to fail.
+
+**Still open.** A name that is added later stays unseen. It would need a placeholder in the copy, on the store's record before a departure or a loss of power could take it for the job's file, and a mount in each rank for each file that any user makes in `/tmp`.
 
 **Found by.** An independent tester (a model).

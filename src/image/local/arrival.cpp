@@ -17,6 +17,7 @@
 #include "image/local/new_root.h"
 #include "image/local/outside_roots.h"
 #include "image/local/paths.h"
+#include "image/local/pinned_files.h"
 #include "image/local/root_links.h"
 #include "image/local/table_room.h"
 #include "image/local/tree_sender.h"
@@ -78,6 +79,7 @@ struct Arrival::State {
   std::vector<StoreSite> sites;  // one for each of the plan's roots
   std::list<NewRoot> roots;      // likewise
   std::optional<std::vector<Bind>> binds;
+  std::shared_ptr<PinnedFiles> pinned;  // among those
   std::set<std::string> warnings;
   std::uint64_t memory_bytes = 0;
   std::shared_ptr<EmptyCopies> empty = std::make_shared<EmptyCopies>();
@@ -259,6 +261,7 @@ struct Arrival::State {
     binds = FERRY_TRY(prepare_covers());
     for (NewRoot& root : roots) FERRY_TRY(follow_own_links(root.stored(), mounts));
     for (const auto& [path, view] : views) binds->insert(binds->end(), view.begin(), view.end());
+    pinned = std::make_shared<PinnedFiles>(*binds);
     return {};
   }
 
@@ -335,6 +338,7 @@ Result<> Arrival::sync() {
 }
 
 Result<> Arrival::mount_for(int pid) {
+  if (state_->pinned) state_->pinned->add_rank(pid);
   return state_->binds ? bind_for(pid, *state_->binds) : Result<>();
 }
 
@@ -385,7 +389,7 @@ std::shared_ptr<Store> Arrival::commit() {
   std::vector<HeldRoot> held;
   for (NewRoot& root : state_->roots) held.push_back(root.hand_over());
   return std::make_shared<Store>(std::move(held), state_->plan->working_directories, state_->empty,
-                                 state_->plan->left_host);
+                                 state_->plan->left_host, state_->pinned);
 }
 
 }  // namespace ferry::image::local

@@ -14,6 +14,7 @@
 namespace ferry::image::local {
 
 class EmptyCopies;
+class PinnedFiles;
 class StoreWatch;
 
 // A stored root, and the locks that tell cleaners and other hosts on this machine that it is in
@@ -34,7 +35,8 @@ struct LeftHost {
 class Store {
  public:
   Store(std::vector<HeldRoot> roots, std::vector<std::string> working_directories,
-        std::shared_ptr<const EmptyCopies> empty = {}, std::optional<LeftHost> left_host = {});
+        std::shared_ptr<const EmptyCopies> empty = {}, std::optional<LeftHost> left_host = {},
+        std::shared_ptr<PinnedFiles> pinned = {});
   ~Store();
 
   // These ask no disk.
@@ -62,7 +64,8 @@ class Store {
   std::vector<std::string> working_directories_;
   std::shared_ptr<const EmptyCopies> empty_;  // null if nobody has watched
   std::optional<LeftHost> left_host_;
-  std::mutex mutex_;  // for `watch_`
+  std::shared_ptr<PinnedFiles> pinned_;  // may be null
+  std::mutex mutex_;                     // for `watch_`
   std::unique_ptr<StoreWatch> watch_;
 };
 

@@ -11,6 +11,7 @@
 #include "image/local/canary.h"
 #include "image/local/decoys.h"
 #include "image/local/empty_copies.h"
+#include "image/local/pinned_files.h"
 #include "image/local/stop_files.h"
 
 namespace ferry::image::local {
@@ -18,10 +19,12 @@ namespace ferry::image::local {
 class StoreWatch::Watcher {
  public:
   Watcher(std::vector<StoredRoot> roots, std::vector<std::string> working_directories,
-          std::shared_ptr<const EmptyCopies> empty, Store::OnDamage on_damage)
+          std::shared_ptr<const EmptyCopies> empty, std::shared_ptr<PinnedFiles> pinned,
+          Store::OnDamage on_damage)
       : roots_(std::move(roots)),
         working_directories_(std::move(working_directories)),
         empty_(std::move(empty)),
+        pinned_(std::move(pinned)),
         on_damage_(std::move(on_damage)) {}
 
   void run() {
@@ -38,6 +41,7 @@ class StoreWatch::Watcher {
         for (StopFiles& each : stop_files) each.note(event);
       });
       for (StopFiles& each : stop_files) each.update();
+      if (pinned_) pinned_->renew();
       if (Clock::now() >= renewal) {
         for (const StoredRoot& root : roots_) {
           std::ignore = renew_canary(root);
@@ -79,6 +83,7 @@ class StoreWatch::Watcher {
   const std::vector<StoredRoot> roots_;
   const std::vector<std::string> working_directories_;
   const std::shared_ptr<const EmptyCopies> empty_;
+  const std::shared_ptr<PinnedFiles> pinned_;
   std::mutex mutex_;  // for `on_damage_`
   Store::OnDamage on_damage_;
   Fd events_{inotify_init1(IN_NONBLOCK | IN_CLOEXEC)};
@@ -88,9 +93,11 @@ class StoreWatch::Watcher {
 };
 
 StoreWatch::StoreWatch(std::vector<StoredRoot> roots, std::vector<std::string> working_directories,
-                       std::shared_ptr<const EmptyCopies> empty, Store::OnDamage on_damage)
+                       std::shared_ptr<const EmptyCopies> empty,
+                       std::shared_ptr<PinnedFiles> pinned, Store::OnDamage on_damage)
     : watcher_(std::make_shared<Watcher>(std::move(roots), std::move(working_directories),
-                                         std::move(empty), std::move(on_damage))),
+                                         std::move(empty), std::move(pinned),
+                                         std::move(on_damage))),
       thread_(start_thread_without_signals([watcher = watcher_] { watcher->run(); })) {}
 
 StoreWatch::~StoreWatch() {

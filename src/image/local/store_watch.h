@@ -1,5 +1,5 @@
 // A thread that serves a store while its ranks run. It passes on stop files, keeps the canary's
-// age, and looks out for damage.
+// age, renews the mounts of replaced files, and looks out for damage.
 #pragma once
 
 #include <thread>
@@ -11,7 +11,8 @@ namespace ferry::image::local {
 class StoreWatch {
  public:
   StoreWatch(std::vector<StoredRoot> roots, std::vector<std::string> working_directories,
-             std::shared_ptr<const EmptyCopies> empty, Store::OnDamage on_damage);
+             std::shared_ptr<const EmptyCopies> empty, std::shared_ptr<PinnedFiles> pinned,
+             Store::OnDamage on_damage);
   ~StoreWatch();  // asks no disk; `on_damage` is not called afterwards
 
   void stop();  // waits for the thread, which takes a last look at the stop files

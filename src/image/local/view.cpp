@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <sched.h>
 #include <sys/mount.h>
+#include <sys/statvfs.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -131,11 +132,81 @@ BindFailure make_binds(int user, int mounts, const std::vector<Bind>& binds,
   return {};
 }
 
+// The kernel mounts nothing on a file that has lost its name, and to unmount it first would show
+// the placeholder for a moment.
+bool replace_mount(int tree, const Bind& bind) {
+  constexpr unsigned beneath = 0x200;  // MOVE_MOUNT_BENEATH
+  struct statx old{};
+  struct stat now{};
+  struct statvfs mount{};
+  if (statx(AT_FDCWD, bind.to.c_str(), AT_SYMLINK_NOFOLLOW, STATX_INO, &old) != 0 ||
+      (old.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0 || fstat(tree, &now) != 0 ||
+      now.st_ino == old.stx_ino || statvfs(bind.to.c_str(), &mount) != 0)
+    return true;
+  mount_attr access{.attr_set = (mount.f_flag & ST_RDONLY) != 0 ? MOUNT_ATTR_RDONLY : 0U,
+                    .propagation = MS_PRIVATE};
+  return mount_setattr(tree, "", AT_EMPTY_PATH, &access, sizeof access) == 0 &&
+         move_mount(tree, "", AT_FDCWD, bind.to.c_str(), MOVE_MOUNT_F_EMPTY_PATH | beneath) == 0 &&
+         umount2(bind.to.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW) == 0;
+}
+
+// As make_binds(). The copy hides the sources from the ranks, so they are taken in a namespace of
+// this child's own.
+BindFailure replace_binds(int user, int mounts, const std::vector<Bind>& binds,
+                          std::vector<int>& trees) {
+  if ((user >= 0 && setns(user, CLONE_NEWUSER) != 0) || unshare(CLONE_NEWNS) != 0)
+    return {0, errno};
+  for (std::size_t index = 0; index < binds.size(); ++index)
+    trees[index] =
+        open_tree(AT_FDCWD, binds[index].from.c_str(), OPEN_TREE_CLONE | AT_SYMLINK_NOFOLLOW);
+  if (setns(mounts, CLONE_NEWNS) != 0) return {0, errno};
+  for (std::size_t index = 0; index < binds.size(); ++index) {
+    if (trees[index] >= 0 && !replace_mount(trees[index], binds[index])) return {index, errno};
+  }
+  return {};
+}
+
 // Empty if the process is in the same one as this.
 Result<Fd> open_namespace(int pid, const char* name) {
   const std::string path = proc_path(pid, name);
   if (FERRY_TRY(read_link(path)) == FERRY_TRY(read_link(proc_path(getpid(), name)))) return Fd();
   return open_file(path, O_RDONLY);
+}
+
+// Only a process with one thread can enter another's namespaces.
+Result<> mount_in_child(int pid, const std::vector<Bind>& binds, decltype(make_binds) make) {
+  if (binds.empty()) return {};
+  const Fd user = FERRY_TRY(open_namespace(pid, "ns/user"));
+  const Fd mounts = FERRY_TRY(open_namespace(pid, "ns/mnt"));
+  if (!mounts) return fail("the process has no mount namespace in which to show its files");
+  Pipe report = FERRY_TRY(make_pipe());
+  std::vector<int> trees(binds.size());
+  std::array kept{user.get(), mounts.get(), report.write_end.get()};
+  std::ranges::sort(kept);
+  const pid_t child = _Fork();
+  if (child < 0) return fail_errno("cannot start a process to mount {}", binds.front().to);
+  if (child == 0) {
+    // If it hangs in a file system, it must not keep the host's sockets and locks.
+    unsigned first = 0;
+    for (const int number : kept) {
+      if (number > static_cast<int>(first)) close_range(first, number - 1, 0);
+      first = number + 1;
+    }
+    close_range(first, ~0U, 0);
+    const BindFailure failure = make(user.get(), mounts.get(), binds, trees);
+    _exit(write(report.write_end.get(), &failure, sizeof failure) < 0 ? 1 : 0);
+  }
+  report.write_end.reset();
+  BindFailure failure{0, EINTR};
+  {
+    const WatchedThread watched(child);
+    std::ignore =
+        read_exactly(report.read_end.get(), std::as_writable_bytes(std::span(&failure, 1)));
+  }
+  waitpid(child, nullptr, 0);
+  errno = failure.error_number;
+  if (errno == 0) return {};
+  return fail_errno("cannot mount {} at the destination", binds[failure.index].to);
 }
 
 }  // namespace
@@ -203,40 +274,12 @@ Result<> check_view(const StoredRoot& root, const RootPlan& earlier_plan, const 
   return {};
 }
 
-// Only a process with one thread can enter another's namespaces.
 Result<> bind_for(int pid, const std::vector<Bind>& binds) {
-  if (binds.empty()) return {};
-  const Fd user = FERRY_TRY(open_namespace(pid, "ns/user"));
-  const Fd mounts = FERRY_TRY(open_namespace(pid, "ns/mnt"));
-  if (!mounts) return fail("the process has no mount namespace in which to show its files");
-  Pipe report = FERRY_TRY(make_pipe());
-  std::vector<int> trees(binds.size());
-  std::array kept{user.get(), mounts.get(), report.write_end.get()};
-  std::ranges::sort(kept);
-  const pid_t child = _Fork();
-  if (child < 0) return fail_errno("cannot start a process to mount {}", binds.front().to);
-  if (child == 0) {
-    // If it hangs in a file system, it must not keep the host's sockets and locks.
-    unsigned first = 0;
-    for (const int number : kept) {
-      if (number > static_cast<int>(first)) close_range(first, number - 1, 0);
-      first = number + 1;
-    }
-    close_range(first, ~0U, 0);
-    const BindFailure failure = make_binds(user.get(), mounts.get(), binds, trees);
-    _exit(write(report.write_end.get(), &failure, sizeof failure) < 0 ? 1 : 0);
-  }
-  report.write_end.reset();
-  BindFailure failure{0, EINTR};
-  {
-    const WatchedThread watched(child);
-    std::ignore =
-        read_exactly(report.read_end.get(), std::as_writable_bytes(std::span(&failure, 1)));
-  }
-  waitpid(child, nullptr, 0);
-  errno = failure.error_number;
-  if (errno == 0) return {};
-  return fail_errno("cannot mount {} at the destination", binds[failure.index].to);
+  return mount_in_child(pid, binds, make_binds);
+}
+
+Result<> rebind_for(int pid, const std::vector<Bind>& binds) {
+  return mount_in_child(pid, binds, replace_binds);
 }
 
 }  // namespace ferry::image::local

@@ -33,4 +33,8 @@ Result<> check_view(const StoredRoot& root, const RootPlan& earlier_plan, const 
 // In the mount namespace of that process.
 Result<> bind_for(int pid, const std::vector<Bind>& binds);
 
+// Likewise, for single files that have been replaced since. Each new mount takes the old one's
+// place all at once, which needs Linux 6.5.
+Result<> rebind_for(int pid, const std::vector<Bind>& binds);
+
 }  // namespace ferry::image::local
