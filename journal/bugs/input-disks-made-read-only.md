@@ -4,8 +4,8 @@
 
 **Cause.** Since 719399fc [such a disk travels](drain-of-read-only-disk.md), and the destination cannot store it.
 
-**Fix.** None yet, and none was built. To leave out a disk on which nothing has changed would hand the rank the spare's files even where they differ. A fix must compare them. The commit stays, since it ends a wrong answer.
+**Fix.** The copy lies [outside its root](../stores-outside-roots.md), on another disk. To leave out a disk on which nothing has changed would hand the rank the spare's files even where they differ.
 
-**Test.** `returns/input-disks-made-read-only`, which is expected to fail.
+**Test.** `returns/input-disks-made-read-only`.
 
 **Found by.** An independent tester (a model).

@@ -4,10 +4,10 @@
 
 **Cause.** [A name that has come or gone](empty-root-vanishes.md) counts as use. Only a store that is still there explains such a change.
 
-**Fix.** None has been tried. The agent would have to remember the time that its own removal has given the directory.
+**Fix.** The root still counts as used, but its store now lies [outside its root](../stores-outside-roots.md), so the spare need not make it. Where no cover is possible, the drain is still refused.
 
 **Cost.** None.
 
-**Test.** `returns/round-trip-makes-root-used`, an expected failure.
+**Test.** `returns/round-trip-makes-root-used`.
 
 **Found by.** An independent tester (a model).
