@@ -13,6 +13,7 @@
 #include "base/scratch_variable.h"
 #include "base/text.h"
 #include "image/keeper/owner_requests.h"
+#include "protocol/mpi_variables.h"
 #include "protocol/submitted_job.h"
 
 namespace ferry::rank {
@@ -32,6 +33,13 @@ bool is_in_other_job() {
          std::ranges::any_of(protocol::batch_job_names, is_new);
 }
 
+// ferry sets neither PMIX_NAMESPACE nor PMI_JOBID. A launcher that has done so has set the others.
+bool is_of_new_launcher(std::string_view name) {
+  if (name == protocol::pmix_server_variable) return false;
+  return (name.starts_with("PMIX_") && std::getenv("PMIX_NAMESPACE") != nullptr) ||
+         (name.starts_with("PMI_") && std::getenv("PMI_JOBID") != nullptr);
+}
+
 void add_other_preloads(std::vector<std::string>& environment) {
   std::vector<std::string_view> libraries = split(std::getenv("LD_PRELOAD") ?: "", ": ");
   std::erase_if(libraries, [](std::string_view path) { return path.ends_with("/libferry.so"); });
@@ -47,13 +55,13 @@ void add_other_preloads(std::vector<std::string>& environment) {
   auto dropped = split(std::getenv(protocol::added_names_variable) ?: "", ":");
   dropped.insert(dropped.end(), {protocol::added_names_variable, protocol::batch_job_variable,
                                  scratch_variable, "LD_PRELOAD"});
-  // The new job's own PMIx server has set both.
-  if (std::getenv("PMIX_NAMESPACE") != nullptr) std::erase(dropped, "PMIX_RANK");
   const std::string prefix = protocol::former_value_prefix;
   std::vector<std::string> environment;
   for (const std::string& entry : own_environment()) {
     const std::string name = entry.substr(0, entry.find('='));
-    if (std::ranges::count(dropped, name) == 0 && std::getenv((prefix + name).c_str()) == nullptr)
+    if (name.starts_with(prefix) && is_of_new_launcher(name.substr(prefix.size()))) continue;
+    if (is_of_new_launcher(name) ||
+        (std::ranges::count(dropped, name) == 0 && std::getenv((prefix + name).c_str()) == nullptr))
       environment.push_back(entry.substr(entry.starts_with(prefix) ? prefix.size() : 0));
   }
   add_other_preloads(environment);

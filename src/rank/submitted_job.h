@@ -1,4 +1,4 @@
-// A batch job that a rank has submitted is no part of that rank. See protocol/submitted_job.h.
+// A batch job or a step that a rank has submitted is no part of it. See protocol/submitted_job.h.
 #pragma once
 
 namespace ferry::rank {

@@ -50,10 +50,4 @@ void* find_next_symbol(const char* name) {
   return first;
 }
 
-void* find_private_stub(const char* library, const char* name) {
-  if (dlsym(RTLD_NEXT, name) != nullptr) return nullptr;
-  const Found found = find_in(library, name);
-  return found.is_beside_mpi ? nullptr : found.symbol;
-}
-
 }  // namespace ferry::rank

@@ -7,9 +7,6 @@ namespace ferry::rank {
 // loaded privately too, as Python loads MPI. Among those, one with a true MPI goes before a stub.
 void* find_next_symbol(const char* name);
 
-// If that library was loaded privately with a stub of MPI, the stub's definition. Or null.
-void* find_private_stub(const char* library, const char* name);
-
 template <class Type>
 Type* find_next(const char* name) {
   return reinterpret_cast<Type*>(find_next_symbol(name));

@@ -18,6 +18,7 @@ void use_ferry_as_launcher(const protocol::JobSpec& spec, Variables& variables) 
   variables.require(protocol::job_number_variable, std::to_string(spec.id & 0x7fff'7fff));
   variables.require("FLUX_PMI_LIBRARY_PATH", installed_file("libferry.so"));
   variables.require("OMPI_MCA_pmix", "flux");
+  variables.require(protocol::pmix_server_variable, "1");
   variables.remove_prefixed("OMPI_MCA_hwloc_base_binding_policy");  // or ranks would bind again
 }
 

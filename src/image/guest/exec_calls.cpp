@@ -15,9 +15,12 @@
 
 #include "base/shell_quoting.h"
 #include "image/guest/before_child.h"
+#include "image/guest/kept_errno.h"
 #include "image/guest/next.h"
 #include "image/guest/peak_note.h"
 #include "image/guest/search_path.h"
+
+extern "C" pid_t pidfd_getpid(int) noexcept;
 
 namespace {
 
@@ -36,6 +39,13 @@ const char* const own_path = find_own_path();
 // first process, which is the keeper's child, has a pid in no range.
 [[gnu::constructor]] void check_own_pid() {
   if (syscall(SYS_getppid) > 1) ferry::image::check_child(getpid());
+}
+
+void check_child_of(int pidfd) {
+  const ferry::image::KeptErrno kept;
+  const auto find_pid = FERRY_NEXT(pidfd_getpid);
+  if (const pid_t pid = find_pid != nullptr ? find_pid(pidfd) : 0; pid > 0)
+    ferry::image::check_child(pid);
 }
 
 const char* search_path() {
@@ -123,6 +133,18 @@ int with_arguments(const char* first, va_list rest, Start start) {
     });                                                                                    \
   }
 
+// These are of glibc 2.39. Under an older one they are hidden: see rank/mpi/absent_calls.h.
+#define FERRY_PIDFD_SPAWN(name, directories)                                                  \
+  extern "C" int name(int* pidfd, const char* path, const posix_spawn_file_actions_t* actions, \
+                      const posix_spawnattr_t* attributes, Words words, Words environment) {  \
+    ferry::image::before_child();                                                             \
+    return preloaded(path, directories, environment, [&](Words mended) {                      \
+      const int error = FERRY_NEXT(name)(pidfd, path, actions, attributes, words, mended);    \
+      if (error == 0 && pidfd != nullptr) check_child_of(*pidfd);                             \
+      return error;                                                                           \
+    });                                                                                       \
+  }
+
 #pragma GCC visibility push(default)
 
 int execve(const char* path, Words words, Words environment) noexcept {
@@ -148,6 +170,8 @@ FERRY_EXEC_LIST(execlp, execvpe, environ)
 FERRY_EXEC_LIST(execle, execve, va_arg(rest, Words))
 FERRY_SPAWN(posix_spawn, nullptr)
 FERRY_SPAWN(posix_spawnp, search_path())
+FERRY_PIDFD_SPAWN(pidfd_spawn, nullptr)
+FERRY_PIDFD_SPAWN(pidfd_spawnp, search_path())
 
 int system(const char* command) {
   return in_preloaded_shell(command, [](const char* line) {

@@ -3,6 +3,7 @@
 // variant must be wrapped.
 #undef _FORTIFY_SOURCE  // with it, the headers define some of these functions
 #include <fcntl.h>
+#include <linux/openat2.h>
 #include <stdio_ext.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
@@ -213,6 +214,14 @@ extern "C" {
 
 FERRY_OPENING_CALLS()
 FERRY_OPENING_CALLS(64)
+
+// This is of glibc 2.43. Under an older one it is hidden: see rank/mpi/absent_calls.h.
+int openat2(int directory, const char* path, const open_how* how, std::size_t size) {
+  const auto open = [&] { return FERRY_NEXT(openat2)(directory, path, how, size); };
+  if (path == nullptr || how == nullptr || size < sizeof *how) return open();
+  const std::size_t root = (how->resolve & RESOLVE_IN_ROOT) != 0 ? std::strspn(path, "/") : 0;
+  return opening(directory, path + root, static_cast<int>(how->flags), open);
+}
 
 int fclose(FILE* stream) {
   note_closing_stream(stream);

@@ -69,7 +69,11 @@ void before_search(const char* name, const char* directories, char* const* envir
 }  // namespace ferry::image
 
 extern "C" [[gnu::used]] void* ferry_before_dlopen(const char* name, void* caller) {
-  if (name != nullptr) ferry::image::before_load(name, caller);
+  if (name != nullptr) {
+    ferry::image::has_begun_a_load = true;
+    if (auto* const task = ferry::image::before_first_load.load()) task();
+    ferry::image::before_load(name, caller);
+  }
   return reinterpret_cast<void*>(FERRY_NEXT(dlopen));
 }
 

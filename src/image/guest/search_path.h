@@ -1,6 +1,12 @@
 #pragma once
 
+#include <atomic>
+
 namespace ferry::image {
+
+// Whether the process has called dlopen for a library, and what must be done before it does.
+inline constinit std::atomic<bool> has_begun_a_load = false;
+inline constinit std::atomic<void (*)()> before_first_load = nullptr;
 
 // Calls before_exec() for each path that a search of these directories, separated by colons, will
 // try for the name. A name with a slash is not searched for.

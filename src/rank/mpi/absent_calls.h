@@ -1,8 +1,12 @@
-// libferry.so wraps calls that older MPI libraries lack. A program that asks whether such a call
-// exists, by a weak symbol or by dlsym, must get the library's answer.
+// libferry.so wraps calls that older MPI libraries or C libraries lack. A program that asks whether
+// such a call exists, by a weak symbol or by dlsym, must get the library's answer.
 #pragma once
 
+#include <string_view>
+
 namespace ferry::rank::mpi {
+
+bool may_be_absent(std::string_view name);
 
 // A program may ask before MPI_Init, and a library in its constructor.
 void hide_absent_calls_at_start();
@@ -12,5 +16,8 @@ void hide_absent_calls_from_dlsym();
 
 // Call this once the MPI library is loaded.
 void hide_absent_calls();
+
+// From now on this process's calls of MPI, and MPI's calls of its launcher, go past libferry.so.
+void withdraw_mpi_wrappers();
 
 }  // namespace ferry::rank::mpi

@@ -2,8 +2,6 @@
 // so the scripts and children that inherit the preload are not disturbed. Fortran calls the PMPI
 // names.
 #include <fmt/core.h>
-#include <sys/syscall.h>
-#include <unistd.h>
 #include <unwind.h>
 
 #include <algorithm>
@@ -22,6 +20,7 @@
 #include "rank/mpi/collective_calls/lifetime.h"
 #include "rank/mpi/hidden_placement.h"
 #include "rank/mpi/libraries.h"
+#include "rank/mpi/lone_tool.h"
 #include "rank/mpi/mpich_waits.h"
 #include "rank/mpi/own_tmpdir.h"
 #include "rank/mpi/plain_hardware.h"
@@ -52,8 +51,7 @@ std::string name_in(const std::string& version) {
   std::replace(name.begin(), name.end(), '\t', ' ');
   const auto both_spaces = [](char left, char right) { return left == ' ' && right == ' '; };
   name.erase(std::unique(name.begin(), name.end(), both_spaces), name.end());
-  if (!name.empty()) return name;
-  return find_next_symbol("PMPI_Init") == nullptr ? "a stub without PMPI_Init" : "of unknown make";
+  return !name.empty() ? name : "of unknown make";
 }
 
 // Only the first call has an effect.
@@ -74,18 +72,10 @@ void serve_pmi(std::string_view version) {
   if (!version.starts_with("Open MPI")) pmi::serve_on_descriptor();
 }
 
-// A program takes its launcher's variables from a tool so that the tool runs alone. Here it would
-// join the job in the rank's place, and mix its data with that of the other ranks' tools.
-void refuse_tool_that_should_be_alone(std::string_view version) {
-  const bool is_open_mpi = version.starts_with("Open MPI");
-  const char* const variable = is_open_mpi ? "OMPI_COMM_WORLD_RANK" : "PMI_FD";
-  if (std::getenv(variable) != nullptr || Endpoint::instance().size() == 1) return;
-  // A wrapper may hide only the rank, from a library that would act on it.
-  if (is_open_mpi && std::getenv("OMPI_COMM_WORLD_SIZE") != nullptr) return;
-  pmi::refuse(fmt::format(
-      "a program has started MPI without {}, as if to run alone, but under ferry it would join the "
-      "job; use a build of it without MPI, or keep the launcher's variables (see docs/mpi.md)",
-      variable));
+// A serial tool may have a stub in place of MPI, as sequential MUMPS does. Every true MPI has the
+// profiling interface.
+bool is_the_rank() {
+  return find_next_symbol("PMPI_Init") != nullptr && !runs_alone(library_version());
 }
 
 template <class... Arguments>
@@ -124,7 +114,6 @@ int start_library(const char* name, Arguments... arguments) {
   auto* original = find_original<Arguments...>(name);
   if (std::exchange(wrapped, true)) return original(arguments...);
   const std::string version = library_version();
-  refuse_tool_that_should_be_alone(version);
   pmi::begin_start_up();
   prepare_library(version);
   serve_pmi(version);
@@ -154,16 +143,9 @@ int initialize(const char* name, Arguments... arguments) {
   return status;
 }
 
-// A serial tool may have a stub in place of MPI, as sequential MUMPS does. Every true MPI has the
-// profiling interface. A stub is still an error in the rank's own command, whose parent is
-// process 1.
-bool is_serial_tool() {
-  return find_next_symbol("PMPI_Init") == nullptr && syscall(SYS_getppid) != 1;
-}
-
 template <class... Arguments>
 int initialize_world(const char* name, Arguments... arguments) {
-  if (is_serial_tool()) return find_original<Arguments...>(name)(arguments...);
+  if (!is_the_rank()) return find_original<Arguments...>(name)(arguments...);
   const int status = initialize(name, arguments...);
   if (status != 0) return status;
   end_buffered_sends_at_finalize();
@@ -185,6 +167,8 @@ int finalize(const char* name) {
 }
 
 int open_session(const char* name, std::intptr_t info, std::intptr_t handler, void* session) {
+  if (!is_the_rank())
+    return find_original<std::intptr_t, std::intptr_t, void*>(name)(info, handler, session);
   has_sessions = true;
   Endpoint::keep_descriptors(false);
   const int status = initialize(name, info, handler, session);
@@ -195,7 +179,7 @@ int open_session(const char* name, std::intptr_t info, std::intptr_t handler, vo
 // The tool interface makes the library read its settings and list its components.
 int initialize_tools(const char* name, int required, int* provided) {
   auto* original = find_original<int, int*>(name);
-  prepare_library(library_version());
+  if (is_the_rank()) prepare_library(library_version());
   return original(required, provided);
 }
 

@@ -51,6 +51,17 @@ struct Object {
     return reinterpret_cast<Type*>(address < base ? base + address : address);
   }
 
+  std::vector<std::string_view> needed_names() const {
+    std::vector<std::string_view> names;
+    const auto dynamic = std::ranges::find(segments, PT_DYNAMIC, &Elf64_Phdr::p_type);
+    if (dynamic == segments.end()) return names;
+    const auto* each = reinterpret_cast<const Elf64_Dyn*>(base + dynamic->p_vaddr);
+    for (; each->d_tag != DT_NULL; ++each) {
+      if (each->d_tag == DT_NEEDED) names.emplace_back(table<const char>(DT_STRTAB) + each->d_un.d_val);
+    }
+    return names;
+  }
+
   bool defines(std::string_view name) const { return address_of(name) != 0; }
 
   // Of its own definition. Zero if there is none.
@@ -92,6 +103,15 @@ struct Object {
       if (const std::uintptr_t address = address_if_named(index, name)) return address;
       if ((buckets.data()[buckets.size() + index - hashes[1]] & 1) != 0) return 0;
     }
+  }
+
+  // Only the hash table tells where the symbols end: at the last one of its last chain.
+  std::span<Elf64_Sym> symbols_by_gnu_hash() const {
+    const auto* const hashes = table<const std::uint32_t>(DT_GNU_HASH);
+    const std::span buckets(hashes + 4 + 2 * std::size_t{hashes[2]}, hashes[0]);
+    std::uint32_t last = std::ranges::max(buckets);
+    while ((buckets.data()[buckets.size() + last - hashes[1]] & 1) == 0) ++last;
+    return {table<Elf64_Sym>(DT_SYMTAB), last + 1};
   }
 
   int protection_of(std::uintptr_t address) const {

@@ -18,10 +18,12 @@ constexpr std::uint64_t capabilities = FI_MSG | FI_TAGGED | FI_SEND | FI_RECV | 
                                        FI_READ | FI_WRITE | FI_REMOTE_READ | FI_REMOTE_WRITE;
 constexpr std::size_t queue_entries = 1 << 20;  // a hint only: no operation is ever refused
 
-// libfabric releases all of this with free().
+// libfabric releases all of this with free(). A newer one than these headers reads its own, longer
+// structs, in which zero means that a feature is absent. The longest of 2.8 has under 256 bytes.
 template <class T>
 T* released_by_libfabric(const T& value) {
-  void* memory = std::malloc(sizeof value);
+  constexpr std::size_t later_fields_bytes = 1024;
+  void* memory = std::calloc(1, sizeof value + later_fields_bytes);
   FERRY_CHECK(memory != nullptr);
   return new (memory) T(value);
 }

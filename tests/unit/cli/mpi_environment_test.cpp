@@ -31,7 +31,8 @@ TEST(MpiEnvironment, KeepsWhatTheUserPreloadsBehindItsOwn) {
 
 TEST(MpiEnvironment, ForgetsAnOuterLauncher) {
   const auto environment = environment_for({"PMIX_RANK=3", "FERRY_NATIVE_PLACEMENT=0*1"}, false);
-  EXPECT_THAT(environment, Not(Contains(StartsWith("PMIX_"))));
+  EXPECT_THAT(environment, Contains(StartsWith("PMIX_")).Times(1));
+  EXPECT_THAT(environment, Contains("PMIX_FERRY_SERVER=1"));
   EXPECT_THAT(environment, Not(Contains(StartsWith("FERRY_NATIVE_PLACEMENT"))));
 }
 
