@@ -36,8 +36,21 @@ None of the losing options was built.
 `stopped_calls.c` has a thread in each of 13 transfers on each of up to five kinds of descriptor, untouched and partly done, and in five waits with a mask.
 It runs under a move, a pre-copy, an aborted move and a dry run, and with stops in quick succession. Its first run found a wrong guess about `recvmmsg`.
 
+## Control messages
+
+When a stop ends a receive on a Unix socket that has some of its bytes, the kernel drops the sender's credentials, and overwrites `msg_controllen`. The tracer [reads that length before the stop](bugs/descriptor-within-awaited-bytes.md).
+
+| The call | Then |
+|---|---|
+| Sleeps in `recvmsg`, and the socket does not tell of senders | It is continued, with its room for descriptors |
+| Sleeps in `recvmsg` with `SO_PASSCRED` or its kin, or in `recvmmsg` with room for control messages | The stop waits 5 s for its end, and then refuses. Nothing shows whether it has any bytes yet |
+| Was not seen before the stop | It returns short, as after Ctrl-Z, and the descriptors stay in the socket |
+
+To wait for every `MSG_WAITALL` on a Unix socket is simpler, and would refuse programs that lose nothing today.
+We had taken the last row for an instant. But `/proc/PID/syscall` shows no call of a running thread, so it lasts as long as the call copies.
+The room cannot be recovered afterwards, and a guess could overrun the program's buffer. `recvmmsg` had been overlooked: its rest never had room, so it lost descriptors even when asleep.
+
 ## What is left
 
-- The kernel overwrites `msg_controllen` when `recvmsg` returns. The tracer [reads it before the stop](bugs/descriptor-within-awaited-bytes.md), but misses a call that begins after that look.
 - `splice` and `vmsplice` can return early, as they do whenever their pipe is short.
 - The timeout of a socket starts again for a send and for a plain `read`.

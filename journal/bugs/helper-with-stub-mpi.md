@@ -4,12 +4,11 @@
 
 **Cause.** The preloaded `MPI_Init` took any definition behind it for an MPI, so the tool tried to join the job as the rank.
 
-**Fix.** In a process without `PMPI_Init`, which every true MPI has, `MPI_Init` and `MPI_Finalize` go straight to the stub. A stub in the rank's own command is still refused, since each rank would run as a job of its own.
-That command is known by its parent, so a tool that replaces its wrapper by `exec`, or has lost its parent, is refused too.
+**Fix.** In a process without `PMPI_Init`, which every true MPI has, `MPI_Init` and `MPI_Finalize` go straight to the stub.
+At first a stub in the rank's own command was still refused, and with it a tool that replaced its wrapper by `exec`. [Both now run](../who-is-the-rank.md#stubs), as under `mpirun`.
 
 **Cost.** One lookup of a symbol.
 
-**Test.** `mpi/helper-with-stub-mpi`.
-`mpi/stub-tool-started-by-exec` is expected to fail.
+**Test.** `mpi/helper-with-stub-mpi`, `mpi/stub-tool-started-by-exec`, `mpi/stub-in-ranks-own-command` and `mpi/helper-asks-dlsym-for-mpi`.
 
 **Found by.** A tester of the MPI layer.

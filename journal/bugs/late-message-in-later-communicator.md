@@ -7,8 +7,10 @@
 **Fix.** None, and none was built. A barrier in `MPI_Comm_free` would hang programs whose ranks free at different times, as this case's do. A receiver that only waits for messages in flight misses one that is not yet sent.
 A number that is never used again would have to be chosen within the library.
 
+So this is a limit. MPI requires that a communicator has no message under way that nobody will receive. The stray message and a legal one of the later communicator have the same bytes, the same sender and the same time of arrival, so no layer below the library can deliver one and drop the other.
+
 **Cost.** None.
 
-**Test.** `mpi/late-message-in-later-communicator`, which is expected to fail.
+**Test.** `mpi/late-message-in-later-communicator` expects the stray message, and its control run gets it under `mpirun`.
 
 **Found by.** A review of the manual.

@@ -7,7 +7,9 @@ Under `mpirun` this hardly shows, since `PMIx_Group_construct` blocks until all 
 
 **Fix.** The transport keeps such a fragment until ob1 has the communicator. To block like `mpirun` would have stopped the rank's other messages, and would not have helped a rank that has another thread in MPI.
 
-**Still open.** Open MPI marks the communicator as ready a few instructions after ob1 has it. Another thread that polls just then can still lose the fragment. That gap is part of a longer one under `mpirun`, and no test has hit it.
+**What is left.** Open MPI marks the communicator as ready a few instructions after ob1 has it. Another thread that polls just then can still lose the fragment. That gap is part of a longer one under `mpirun`, and no test has hit it.
+That is a limit, since the race is the library's: under `mpirun` ob1 gets the fragment at any time in that gap, and under ferry only in its last instructions. So every order of events that hangs here hangs there too.
+ferry could narrow it further only by reading more of the communicator's private fields, and no test could show that it had.
 
 **Cost.** One flag is read in each poll. ferry relies on more of Open MPI 5's internals: that header, the table of communicators, and two entries of `mca_pml`.
 

@@ -4,10 +4,15 @@
 
 **Cause.** The watches were added in the order of `/proc`.
 
-**Fix.** The source reads the queue, and the destination adds the watches in its order. That is exact if all watches are level-triggered. With other kinds the queue is read only when an edge needs it, and those events go behind the rest.
+**Fix.** The source reads the queue, and the destination adds the watches in its order.
+At first that held only if all watches were level-triggered. Reading the queue takes the other kinds' events, and `EPOLL_CTL_MOD` puts those behind the level-triggered ones, which the kernel has queued again.
+So both ends now remove and add each watch that had an event, in the order read. The process reads its queue itself: to the agent a signalfd is never ready, and its look dropped that event.
+Where the queue cannot be read and put back, two ready files refuse the move.
 
-**Cost.** One `epoll_wait` for each epoll descriptor in the freeze.
+One place is not kept. The kernel leaves a watch in the queue after its file has stopped being ready, until the next `epoll_wait` drops it. No call shows such an entry, and the only one that reads the queue removes it.
 
-**Test.** `state/order-of-ready-events`.
+**Cost.** One batch of calls in the process for each epoll descriptor with several watches, at both ends, and a second if events must be put back.
+
+**Test.** `state/order-of-ready-events` and `state/order-of-mixed-events`.
 
 **Found by.** An independent tester (a model).

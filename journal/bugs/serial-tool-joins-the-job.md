@@ -4,11 +4,10 @@
 
 **Cause.** ferry's library takes a rank's identity from variables and a descriptor of its own, which the farm had left in place.
 
-**Fix.** `MPI_Init` stops a job of several ranks with 125 if `PMI_FD` is gone, or under Open MPI `OMPI_COMM_WORLD_RANK`.
+**Fix.** At first `MPI_Init` stopped such a job with 125, and missed a tool that lacked only `PMIX_*`. Now [the tool runs alone](../who-is-the-rank.md), past ferry's wrappers.
 
-**Cost.** Such a job does not run, though it does under `mpirun`. Running the tool alone needs an endpoint without an agent, which was not tried. For the same reason a tool
-fails if its rank has started MPI itself. A tool that lacks only `PMIX_*` still joins the job under Open MPI, since ferry sets no such variable whose absence it could see.
+**Cost.** One more variable in each rank. A rank may be unable to move while such a tool has sockets of its own.
 
-**Test.** `mpi/serial-tool-joins-the-job`. `mpi/serial-tool-of-a-rank-fails` is expected to fail.
+**Test.** `mpi/serial-tool-joins-the-job`, `mpi/serial-tool-of-a-rank-fails`, `mpi/tool-lacks-only-pmix` and `mpi/serial-tool-uses-wrapped-calls`.
 
 **Found by.** An independent tester (a model).

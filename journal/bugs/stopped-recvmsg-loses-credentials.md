@@ -6,11 +6,12 @@
 
 **Fix.** A rest that gets no byte reports no control message, so the call no longer names root as the sender.
 
-**Still open.** That call has no credentials, as in the last release. 162e74f9 kept those of the earlier bytes and put them back after the rest. It changed nothing, since there are none to keep.
+That call still had no credentials. 162e74f9 kept those of the earlier bytes and put them back after the rest. It changed nothing, since there are none to keep.
 `SO_PEERCRED` names who made the connection, who need not be the sender. To give the rest no room for control messages would lose descriptors too.
+So ferry [does not stop a thread in such a call](../stopped-calls.md#control-messages).
 
-**Cost.** None.
+**Cost.** A rank cannot move while a thread waits in one, even if no byte has come.
 
-**Test.** `state/stopped-recvmsg-names-no-false-sender`. `state/stopped-recvmsg-loses-credentials` is expected to fail.
+**Test.** `state/stopped-recvmsg-names-no-false-sender` and `state/stopped-recvmsg-loses-credentials`.
 
 **Found by.** An independent tester (a model).

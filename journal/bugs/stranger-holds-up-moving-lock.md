@@ -13,8 +13,8 @@
 | Mode 600 during the move | 100. An open descriptor keeps its rights |
 | A write lease during the move | 100. It gives `EAGAIN` while anybody else has the file open |
 
-Three more were only reasoned about. A limit on the wait can only end the job. To run on under a shared lock lets a true reader see half-written data. To refuse files that others can read would bar every HDF5 output of mode 644. The bug is open.
+Three more were only reasoned about. A limit on the wait can only end the job. To run on under a shared lock lets a true reader see half-written data. To refuse files that others can read would bar every HDF5 output of mode 644. The wait now has [a deadline](../lock-gap.md#the-deadline) all the same, since a job that stops says why and one that hangs does not.
 
-**Test.** `test_a_reader_that_waits_for_another_ranks_lock` is expected to fail.
+**Test.** `test_a_reader_that_waits_for_another_ranks_lock_stops_the_job_at_the_deadline`.
 
 **Found by.** Not recorded. The manual stated it as a limit.

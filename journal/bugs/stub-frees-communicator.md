@@ -6,13 +6,13 @@
 
 **Fix.** In a library that takes one of those two from a stub, the other wrapped calls are bound to it too. That is left out if the loader has bound any of the library's calls to a true MPI.
 
-**Still open.** A library that calls neither of the two is not looked at.
+That missed a library that calls neither of the two.
 
 Binding such a library to a stub among its own dependencies was tried (6ab0a13f), and undone. The loader searches the scope of the module that was opened, where a true MPI may come first.
-If all of the library's calls are wrapped, no binding shows that. An independent tester (a model) so got a wrong sum and status 0 (`mpi/stub-behind-modules-mpi`). A fix must search that module's scope.
+If all of the library's calls are wrapped, no binding shows that. An independent tester (a model) so got a wrong sum and status 0 (`mpi/stub-behind-modules-mpi`). ferry [now searches that module's scope](../who-is-the-rank.md#stubs), for every call.
 
 **Cost.** None.
 
-**Test.** `mpi/stub-frees-communicator`. `mpi/stub-without-init` is expected to fail.
+**Test.** `mpi/stub-frees-communicator` and `mpi/stub-without-init`.
 
 **Found by.** A tester of the MPI layer.

@@ -9,9 +9,9 @@ The agent maps the other cached pages for a moment, and must be alone on each.
 
 The first version also counted while the rank ran. A rank that kept mapping and closing files was then refused in one run of nine. So only the freeze and a dry run count, and `ferry status` does not.
 
-A lease would also tell, but only if it is set on the rank's own open file, where it changes the owner of signals and makes other opens wait. That was not built.
+A lease would also tell, but only if it is set on the rank's own open file, where it changes the owner of signals and makes other opens wait. That was not built at first.
 
-**Still open.** A process that has mapped a file but none of its pages [is missed](stuck-stranger-maps-untouched-page.md).
+That missed a process that has mapped a file but none of its pages, and [a lease now finds it](stuck-stranger-maps-untouched-page.md).
 
 **Cost.** Only beside a stuck process: each rank reads the host's mappings again, and the page tables of its files. The refusal stays if the stuck process is a rank of the job, for a mapped file on a file server or on hugetlbfs, and before Linux 5.14.
 For an ordinary user it also stays for a page that the job has mapped twice, another user's file, and a file that is mapped, removed and closed.

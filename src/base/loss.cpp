@@ -43,6 +43,8 @@ constexpr std::array table{
     Row{Loss::old_pages, "old-pages"},
     Row{Loss::connections, "connections"},
     Row{Loss::listing_order, "listing-order"},
+    Row{Loss::lock_gap, "lock-gap"},
+    Row{Loss::numa_nodes, "numa-nodes"},
 };
 
 // Earlier versions refused moves under these names. Scripts that give them keep working.

@@ -37,6 +37,8 @@ enum class Loss : std::uint8_t {
   old_pages,
   connections,
   listing_order,
+  lock_gap,
+  numa_nodes,
 };
 
 std::string_view name_of(Loss loss);

@@ -105,8 +105,9 @@ struct SharedFiles {
 struct LockNews {
   std::vector<std::string> written_by_other_ranks;  // a change in these files proves nothing
   Duration source_patience{};  // how long the source keeps its locks for the destination
-  std::atomic<bool> source_unlocked = false;  // may be set during Restorer::release()
-  std::atomic<bool> is_called_off = false;    // likewise; it then fails if it must wait
+  Duration reader_patience = Duration::max();  // how long a process outside the job may keep one
+  std::atomic<bool> source_unlocked = false;   // may be set during Restorer::release()
+  std::atomic<bool> is_called_off = false;     // likewise; it then fails if it must wait
 };
 
 class GroupMemoryDeparture;

@@ -8,8 +8,8 @@ constexpr const char* provider_name = "ferry";
 // A decimal number. Open MPI 4 reads it under this name.
 constexpr const char* job_number_variable = "FLUX_JOB_ID";
 
-// Stands for the variables that lead to mpirun's PMIx server. A program that takes all of those from
-// a tool, so that it runs alone, takes this one too.
+// Stands for the variables that lead to mpirun's PMIx server. A program that takes all of those
+// from a tool, so that it runs alone, takes this one too.
 constexpr const char* pmix_server_variable = "PMIX_FERRY_SERVER";
 
 // MPICH's PMI_FD, until libferry.so puts a real descriptor there.

@@ -12,6 +12,7 @@ constexpr const char* added_names_variable = "FERRY_ADDED_VARIABLES";
 constexpr const char* former_value_prefix = "FERRY_FORMER_";
 // Those of `batch_job_names` that the rank began with, each as ":NAME=value:".
 constexpr const char* batch_job_variable = "FERRY_BATCH_JOB";
-inline constexpr std::array batch_job_names{"SLURM_JOB_ID", "SLURM_STEP_ID", "PBS_JOBID", "LSB_JOBID"};
+inline constexpr std::array batch_job_names{"SLURM_JOB_ID", "SLURM_STEP_ID", "PBS_JOBID",
+                                            "LSB_JOBID"};
 
 }  // namespace ferry::protocol

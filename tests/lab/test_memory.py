@@ -8,12 +8,15 @@ from lab import Machine
 ON_SOCKET_1 = ["numactl", "--cpunodebind", 1, "--membind", 1]
 
 
-def move_once(ferry, hosts, name, wrapper=(), options=()):
-    """Returns the program's lines and the move's warning."""
+def move_once(ferry, hosts, name, wrapper=(), options=(), needs=None):
+    """Returns the program's lines and the move's warning. The move must be refused until it accepts `needs`."""
     request = ferry.root / "move-request"
     job = hosts.start("-n", 1, "--spares", 1, "--bind-to", "none", *wrapper, program(f"lab/{name}"),
                       env={"MOVE_REQUEST": request})
     wait_until(lambda: request.exists() or not job.is_running(), "a request to move")
+    if needs:
+        assert f"--accept {needs}" in job.wait_running().ferry("move", 0, "--to", "host1").stderr
+        options = [*options, "--accept", needs]
     moved = job.wait_running().ferry("move", "--json", 0, "--to", "host1", *options).ok()
     request.unlink()
     return job.wait().ok().stdout.splitlines(), moved.json()["moves"][0]["warning"]
@@ -45,9 +48,9 @@ def test_memory_follows_a_rank_to_the_other_socket(ferry, site):
     assert (lines[1], warning) == ("bind/1 default/0:0 default/0:0 interleave/3:50", "")
 
 
-def test_a_machine_with_one_node_warns(ferry, site):
+def test_a_machine_with_one_node_is_refused_unless_accepted_and_then_warns(ferry, site):
     hosts = site(Machine(), Machine(numa_nodes=1, megabytes_per_node=2048))
-    lines, warning = move_once(ferry, hosts, "numa_placement", ON_SOCKET_1)
+    lines, warning = move_once(ferry, hosts, "numa_placement", ON_SOCKET_1, needs="numa-nodes")
     assert lines[1] == "bind/1 default/0:0 default/0:0 interleave/1:0"
     assert "bind=1 is now bind=0" in warning and "interleave=0,1 is now interleave=0," in warning
 

@@ -11,10 +11,9 @@ from harness.steps import Steps
 from test_fault_matrix_of_groups import DESTINATION, PROGRAM, SOURCE, kill_new_process
 from test_locks import FLOCK, Locker
 
-pytestmark = pytest.mark.xfail(strict=True, raises=AssertionError,
-                               reason="commit-window: the source has already been told to give up its copy")
 
-
+@pytest.mark.xfail(strict=True, raises=AssertionError,
+                   reason="commit-window: the source has already been told to give up its copy")
 def test_the_death_of_a_lock_holders_new_process_costs_only_the_move(ferry):
     ranks = Locker(ferry)
     ranks.must(0, FLOCK)
@@ -26,7 +25,8 @@ def test_the_death_of_a_lock_holders_new_process_costs_only_the_move(ferry):
     ranks.check_lock_still_works()
 
 
-def test_the_death_of_a_companions_new_process_costs_only_the_move(ferry, hosts):
+def test_limit_the_death_of_a_companions_new_process_stops_the_job(ferry, hosts):
+    """The other may already run, so the old copies cannot both resume."""
     steps = Steps(ferry, hosts, *PROGRAM, ranks=2)
     steps.begin_next()
     hosts.holds.arm("destination.resume")
@@ -34,5 +34,5 @@ def test_the_death_of_a_companions_new_process_costs_only_the_move(ferry, hosts)
     kill_new_process(hosts, steps.job, hosts.holds.wait("destination.resume")["rank"])
     hosts.holds.release("destination.resume")
     drain.wait()
-    (ferry.root / "stop").touch()
-    steps.finish()
+    run = steps.job.wait()
+    assert run.status == 125 and "new process was killed" in run.stderr, run.stderr

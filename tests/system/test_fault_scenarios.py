@@ -186,13 +186,14 @@ def test_a_restore_target_that_is_killed_after_the_grant_costs_only_the_move(sta
     check_second_choice(scene, drain, "killed")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="commit-window: nobody can know whether the rank has run")
-def test_a_destination_that_dies_within_the_commit_costs_only_the_move(stage):
+def test_limit_a_destination_that_dies_within_the_commit_stops_the_job(stage):
+    """Nobody can know whether the rank has run there, so its old copy must not."""
     scene = stage(*LAYOUT, SHORT_TIMEOUT)
     scene.hold_at("destination.resume", *DRAIN)
     scene.nodes.power_off("host3")
-    scene.outlast_node_timeout(time.monotonic() + SHORT_TIMEOUT)
-    scene.finish()
+    run = scene.job.wait()
+    assert run.status == 125 and "host3" in run.stderr, run.stderr
+    scene.check_wreck()
 
 
 @pytest.mark.parametrize("options, reason", [([], "hard limit on virtual memory"),

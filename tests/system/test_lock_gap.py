@@ -1,6 +1,7 @@
 """What else may happen while a rank's exclusive lock is shared or free, or while the rank waits for a reader of its file."""
 
 import fcntl
+import os
 import subprocess
 import time
 
@@ -82,9 +83,9 @@ def test_a_process_that_may_only_read_cannot_take_the_lock_exclusively(ranks):
     ranks.check_lock_still_works()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="reader-of-two-files: the rank waits without limit")
-def test_a_reader_that_waits_for_another_ranks_lock(ranks):
-    """Without a move the reader would get neither lock, and rank 0 would run on."""
+def test_a_reader_that_waits_for_another_ranks_lock_stops_the_job_at_the_deadline(ferry):
+    """Without a move the reader would get neither lock. With one, it and the job would wait for each other for good."""
+    ranks = Locker(ferry, "--node-timeout", 4)
     ranks.must(0, FLOCK)
     ranks.must(1, FLOCK.replace("data", "other"))
     ranks.open_gap()
@@ -92,10 +93,23 @@ def test_a_reader_that_waits_for_another_ranks_lock(ranks):
         fcntl.flock(file, fcntl.LOCK_SH | fcntl.LOCK_NB)
         ranks.resume_destination()
         order = ranks.begin(0, "pass")
-        assert not can_read(ranks.data.with_name("other"), seconds=NODE_TIMEOUT)
-        has_run = ranks.is_done(order)
+        assert can_read(ranks.data.with_name("other"), seconds=120), "the job has not ended"
+        run = ranks.job.wait()
+    assert run.status == 125 and not ranks.is_done(order)
+    assert f"took a read lock on {ranks.data}" in run.stderr and "has kept it for 40 s" in run.stderr
+
+
+@pytest.mark.parametrize("held, is_refused", [(FLOCK, True), (WRITE_ONLY_LOCKF, True), (LOCKF, False)],
+                         ids=["flock", "write-only", "lockf"])
+def test_a_lock_that_can_be_free_does_not_move_while_an_outsider_has_its_file_open(ranks, held, is_refused):
+    ranks.must(0, held)
+    ranks.must(1, OPEN)
+    with ranks.data.open():
+        move = ranks.job.ferry("move", 0, "--to", "local3", "--timeout", 5)
+    assert move.status == is_refused, move.stderr
+    assert (f"which process {os.getpid()} outside the job has open" in move.stderr) == is_refused
+    ranks.job.move([0], "local4")
     ranks.finish()
-    assert has_run
 
 
 STRANGER = """
@@ -117,7 +131,8 @@ while not os.path.exists("enough"):
     (LOCKF, "lockf"),
     (OPEN + f"fcntl.fcntl(file, fcntl.F_OFD_SETLK, {RANGE})", "lockf"),
 ], ids=["flock", "lockf", "ofd"])
-def test_no_stranger_gets_the_lock_exclusively_while_it_changes_hosts(ferry, ranks, held, call):
+def test_no_stranger_gets_the_lock_exclusively_while_it_changes_hosts(ferry, held, call):
+    ranks = Locker(ferry, "--node-timeout", NODE_TIMEOUT, *["--accept", "lock-gap"] * (call == "flock"))
     ranks.must(0, held)
     stranger = ferry.spawn("/usr/bin/python3", "-c", STRANGER, call)
     stranger.wait_for_output("tries")

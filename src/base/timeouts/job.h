@@ -14,6 +14,9 @@ constexpr Duration given_time_max = 1'000'000'000s;
 // The most of the node timeout that is spent on a wait whose end costs no running rank. An agent
 // restarts, and a tree forms anew, in less.
 constexpr Duration brief_node_timeout_max = 60s;
+// A rank waits for a reader of its moved lock as long as the job would for a silent node, since
+// giving up stops the job. A short node timeout says nothing about readers, and counts this often.
+constexpr int lock_reader_node_timeouts = 10;
 // How often, in that time, a root that misses ranks asks whether Slurm has suspended them.
 constexpr int suspension_polls_per_brief_timeout = 6;
 // How long an ended job keeps output that no launcher has taken, so that its user can attach the

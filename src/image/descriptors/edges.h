@@ -8,11 +8,11 @@
 
 namespace ferry::image {
 
-// Fails if a move could repeat an event.
+// Fails if a move could repeat an event, or change their order.
 Result<> check_watches(int pidfd, const std::vector<Descriptor>& descriptors,
                        const AcceptedLosses& accepted);
 
-// Fills in Epoll::Watch::is_reported.
+// Fills in Epoll::Watch::is_reported, and sorts the watches as their events are queued.
 Result<> capture_edges(Tracee& frozen, int pidfd, std::vector<Descriptor>& descriptors);
 
 // Once all files have their contents.

@@ -168,14 +168,14 @@ void await_release_by_source(const LockNews& news, Instant began) {
 // Returns whether it had to wait for a reader, and calls `on_long_wait` before each burst. The host
 // limits the wait for a silent source.
 Result<bool> await_lock(Tracee& restore_target, const Remaining& wanted, const LockNews& news,
-                        const std::function<Result<>()>& on_long_wait) {
+                        const std::function<Result<>(const Lock&)>& on_long_wait) {
   const auto& [number, lock, before, is_shared] = wanted;
   const Instant began = Clock::now();
   bool has_met_reader = false;
   while (!news.is_called_off) {
     const bool should_be_free = news.source_unlocked;
     const bool is_long = has_met_reader && Clock::now() - began > timeouts::lock_reader_patience;
-    if (is_long) FERRY_TRY(on_long_wait());
+    if (is_long) FERRY_TRY(on_long_wait(lock));
     const bool is_in_vain =
         has_met_reader && !is_long && risks_shared_lock(wanted) && has_other_reader(lock);
     if (!is_in_vain &&
@@ -227,12 +227,19 @@ void LockHandover::share_remaining(Tracee& restore_target, const LockNews& news)
 }
 
 // A reader that keeps one file for long may be waiting for another, so the locks that are already
-// taken are then opened to readers, and taken again afterwards.
+// taken are then opened to readers, and taken again afterwards. One that waits for another rank's
+// lock never leaves, so the wait has an end.
 Result<std::string> LockHandover::await_all(Tracee& restore_target, const LockNews& news) const {
   const Instant began = Clock::now();
   std::deque<Remaining> wanted(remaining_.begin(), remaining_.end());
   std::vector<Remaining> taken;
-  const auto give_up_taken = [&]() -> Result<> {
+  const auto give_up_taken = [&](const Lock& awaited) -> Result<> {
+    if (Clock::now() - began > news.reader_patience) {
+      return fail(
+          "a process outside the job took a read lock on {} while the rank's lock passed between "
+          "hosts, and has kept it for {} s",
+          awaited.path, news.reader_patience / 1s);
+    }
     for (const Remaining& each : std::exchange(taken, {})) {
       FERRY_TRY(
           set_lock(restore_target, each.number, each.lock, each.is_shared ? F_RDLCK : F_UNLCK));

@@ -7,7 +7,8 @@
 // writes cannot hold a POSIX read lock, and its lock is free for a moment instead.
 //
 // The host keeps the other ranks out of this gap with a lock fence. Another process that takes the
-// lock for reading in the gap is waited for, and one that holds it for writing is detected.
+// lock for reading in the gap is waited for, up to a deadline, and one that holds it for writing is
+// detected.
 #pragma once
 
 #include <set>

@@ -203,6 +203,10 @@ Result<> RestoreTarget::open_descriptors(const Image& image, DescriptorSources s
 }
 
 Result<> RestoreTarget::restore_numa_policies(const Image& image, const NodeMap& node_map) {
+  for (const auto& thread : image.threads)
+    FERRY_TRY(check_nodes_remain(thread.numa_policy, node_map, process_.accepted));
+  for (const Mapping& mapping : image.resources.layout.mappings)
+    FERRY_TRY(check_nodes_remain(mapping.numa_policy, node_map, process_.accepted));
   PolicyRestorer policies(tracee_, node_map, image.resources.layout, process_.warnings);
   for (std::size_t i = 0; i < image.threads.size(); ++i)
     FERRY_TRY(policies.restore_thread(host_ids_[i], image.threads[i].numa_policy));

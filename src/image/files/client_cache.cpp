@@ -1,5 +1,8 @@
 #include "image/files/client_cache.h"
 
+#include <algorithm>
+
+#include "base/text.h"
 #include "base/timeouts/image.h"
 #include "image/files/names.h"
 #include "image/files/revalidate.h"
@@ -23,7 +26,26 @@ void drop_pages(const std::string& path) {
 }
 
 bool has_client_cache(std::string_view type) {
-  return type == "nfs" || type == "nfs4" || type == "fuse" || type.starts_with("fuse.");
+  return type == "nfs" || type == "nfs4" || type == "fuse" || type.starts_with("fuse.") ||
+         type == "beegfs";
+}
+
+// A FUSE mount does not show whether its server takes locks. Nor does one of BeeGFS, where by
+// default it does not.
+Coherence coherence_of(std::string_view mountinfo_line) {
+  const auto words =
+      words_of(mountinfo_line.substr(std::min(mountinfo_line.find(" - "), mountinfo_line.size())));
+  if (words.size() < 4) return {};  // such as "- nfs4 n0:/ rw,local_lock=none"
+  const std::string_view type = words[1];
+  const auto options = split(words[3], ",");
+  const auto keeps_locks = [](std::string_view option) {
+    return option == "localflock" ||
+           (option.starts_with("local_lock=") && option != "local_lock=none");
+  };
+  const bool has_cache = has_client_cache(type);
+  return {.of_writes = !has_cache,
+          .of_locks = !(has_cache && !type.starts_with("nfs")) &&
+                      std::ranges::none_of(options, keeps_locks)};
 }
 
 bool is_held_at_server(const File& file) {

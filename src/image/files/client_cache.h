@@ -12,6 +12,14 @@ namespace ferry::image {
 // `type` is that of a file system, as in /proc/mounts.
 bool has_client_cache(std::string_view type);
 
+// What holds between two hosts that have a mount, as it does between two processes of one.
+struct Coherence {
+  bool of_writes = true;  // neither overwrites the other's with its cache
+  bool of_locks = true;   // each one's lock excludes the other
+  bool operator==(const Coherence&) const = default;
+};
+Coherence coherence_of(std::string_view mountinfo_line);
+
 // Whether the process has this data file of a file server open or mapped.
 bool is_held_at_server(const File& file);
 

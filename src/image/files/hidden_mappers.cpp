@@ -9,8 +9,10 @@
 #include <mutex>
 #include <unordered_map>
 
+#include "image/borrow.h"
 #include "image/files/others_maps.h"
 #include "image/files/sharers.h"
+#include "image/files/sole_use.h"
 #include "image/proc.h"
 #include "image/trace/pagemap.h"
 #include "image/trace/smaps.h"
@@ -35,6 +37,16 @@ std::vector<SmapsEntry> mappings_of(const File& file, std::string_view maps) {
            (entry.device != file.device && entry.name != file.path);
   });
   return entries;
+}
+
+std::vector<int> descriptors_of_file(int pid, const File& file) {
+  std::vector<int> numbers = list_proc(pid, "fd").value_or(std::vector<int>());
+  std::erase_if(numbers, [&](int number) {
+    const std::string link = proc_path(pid, fmt::format("fd/{}", number));
+    return read_link(link).value_or("") != file.path ||
+           inode_at(link) != Inode{file.device, file.stamp.inode};
+  });
+  return numbers;
 }
 
 // Only root learns more than whether there are several.
@@ -120,16 +132,32 @@ std::string HiddenMappers::find_way_to(const File& file) const {
   const std::string own_space = pid_namespace_of(pid_);
   for (const auto& [pid, maps] : maps_) {
     if (pid_namespace_of(pid) != own_space) continue;
-    for (const int number : list_proc(pid, "fd").value_or(std::vector<int>())) {
-      std::string link = proc_path(pid, fmt::format("fd/{}", number));
-      if (read_link(link).value_or("") == file.path && inode_at(link) == inode) return link;
-    }
+    if (const std::vector<int> numbers = descriptors_of_file(pid, file); !numbers.empty())
+      return proc_path(pid, fmt::format("fd/{}", numbers.front()));
     for (const SmapsEntry& each : mappings_of(file, maps))
       way = proc_path(pid, fmt::format("map_files/{:x}-{:x}", each.range.start, each.range.end()));
   }
   return way;
 }
 
+// A lease through the rank's own descriptor does not count that one's open file.
+bool HiddenMappers::is_open_only_in_rank(const File& file, const std::string& way) const {
+  if (is_open_to_no_other(Fd(open(way.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC)),
+                          file.written ? Others::in_any_way : Others::writing))
+    return true;
+  const std::string own_space = pid_namespace_of(pid_);
+  for (const auto& [pid, maps] : maps_) {
+    if (pid_namespace_of(pid) != own_space) continue;
+    for (const int number : descriptors_of_file(pid, file)) {
+      const Result<Fd> held =
+          open_pidfd(pid).and_then([&](const Fd& pidfd) { return borrow(pidfd.get(), number); });
+      if (held && is_open_to_no_other(*held, Others::in_any_way)) return true;
+    }
+  }
+  return false;
+}
+
+// A lease misses a process to which the rank has passed its descriptor, so the pages count too.
 bool HiddenMappers::may_use(const File& file) const {
   // No outsider can open anonymous memory, and programs and libraries are only read.
   if (!file.path.starts_with('/') || file.path == "/dev/zero (deleted)") return false;
@@ -142,7 +170,9 @@ bool HiddenMappers::may_use(const File& file) const {
     for (const SmapsEntry& mapping : mappings_of(file, maps)) add_pages(pid, mapping, pages);
   }
   const auto has_hidden = [](const auto& page) { return page.second.all > page.second.shown; };
-  return std::ranges::any_of(pages, has_hidden) || !is_rest_unmapped(find_way_to(file), pages);
+  const std::string way = find_way_to(file);
+  return std::ranges::any_of(pages, has_hidden) || !is_rest_unmapped(way, pages) ||
+         !is_open_only_in_rank(file, way);
 }
 
 }  // namespace ferry::image

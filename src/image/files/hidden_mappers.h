@@ -1,5 +1,6 @@
 // A process that is stuck in the kernel does not show its mappings. But the kernel counts the
-// mappings of each page, so those that no other process explains can be found from the file's side.
+// mappings of each page, and the opens of each file. So those that no other process explains can be
+// found from the file's side.
 #pragma once
 
 #include <map>
@@ -14,11 +15,12 @@ class HiddenMappers {
   // Reads the mappings of all the host's processes that show them. `pid` is in the rank.
   explicit HiddenMappers(int pid);
 
-  // False only if none of the rest has a page of this file of the rank's mapped.
+  // False only if none of the rest has this file of the rank's mapped. The rank must be stopped.
   bool may_use(const File& file) const;
 
  private:
   std::string find_way_to(const File& file) const;
+  bool is_open_only_in_rank(const File& file, const std::string& way) const;
 
   int pid_;
   std::map<int, std::string> maps_;

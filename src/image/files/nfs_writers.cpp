@@ -24,26 +24,13 @@ struct NfsWrite {
   bool locked = false;  // with locks that the server knows of
 };
 
-bool contains(std::string_view text, std::string_view part) {
-  return text.find(part) != std::string_view::npos;
-}
-
-// The line of /proc/PID/mountinfo for a descriptor, if that is on NFS or FUSE.
-std::optional<std::string_view> caching_mount_of(std::string_view mounts, std::string_view fdinfo) {
+// Of a descriptor's mount, among those in /proc/PID/mountinfo.
+Coherence coherence_at(std::string_view mounts, std::string_view fdinfo) {
   const std::string start = fmt::format("{} ", value_after(fdinfo, "mnt_id"));
   for (const std::string_view mount : lines_of(mounts)) {
-    if (!mount.starts_with(start) || !contains(mount, " - ")) continue;
-    const auto words = words_of(mount.substr(mount.find(" - ")));
-    if (words.size() > 1 && has_client_cache(words[1])) return mount;
+    if (mount.starts_with(start)) return coherence_of(mount);
   }
-  return std::nullopt;
-}
-
-// With `nolock` or `local_lock`, a lock on NFS excludes only the processes of one host. A FUSE
-// mount does not show whether its server takes locks.
-bool has_local_locks(std::string_view mount) {
-  return contains(mount, " - fuse") ||
-         (contains(mount, ",local_lock=") && !contains(mount, ",local_lock=none"));
+  return {};
 }
 
 class NfsWrites {
@@ -79,18 +66,20 @@ class NfsWrites {
   void add(const std::string& path, const std::string& link, std::string_view fdinfo, int sync,
            bool write_only) {
     if (attributes_ == NfsAttributes::cached) sync = AT_STATX_DONT_SYNC;
-    const std::optional<std::string_view> mount = caching_mount_of(mounts_, fdinfo);
+    const Coherence coherence = coherence_at(mounts_, fdinfo);
     struct statx status{};
-    if (!mount || statx(AT_FDCWD, link.c_str(), sync, STATX_INO | STATX_MTIME, &status) != 0 ||
+    if (coherence == Coherence() ||
+        statx(AT_FDCWD, link.c_str(), sync, STATX_INO | STATX_MTIME, &status) != 0 ||
         has_coordinated(pid_, status.stx_ino, Coordination::mpi_io)) {
       return;
     }
+    const bool has_locked = has_coordinated(pid_, status.stx_ino, Coordination::locks);
+    if (coherence.of_writes && !has_locked) return;
     NfsWrite& write = files[{makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino}];
     write.path = path;
     write.modified = to_duration(timespec{status.stx_mtime.tv_sec, status.stx_mtime.tv_nsec});
     write.write_only |= write_only;
-    write.locked =
-        has_coordinated(pid_, status.stx_ino, Coordination::locks) && !has_local_locks(*mount);
+    write.locked = has_locked && coherence.of_locks;
   }
 
   int pid_;

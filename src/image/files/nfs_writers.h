@@ -1,6 +1,6 @@
-// Finds NFS or FUSE files that several processes on one host write. On one host they share one
-// cache. Two hosts would each write back whole pages, and each append at the end that it knows, so
-// they would overwrite each other's records.
+// Finds NFS, BeeGFS or FUSE files that several processes on one host write. On one host they share
+// one cache. Two hosts would each write back whole pages, and each append at the end that it knows,
+// so they would overwrite each other's records. So would they under locks that stay within a host.
 #pragma once
 
 #include <map>

@@ -134,15 +134,15 @@ int with_arguments(const char* first, va_list rest, Start start) {
   }
 
 // These are of glibc 2.39. Under an older one they are hidden: see rank/mpi/absent_calls.h.
-#define FERRY_PIDFD_SPAWN(name, directories)                                                  \
+#define FERRY_PIDFD_SPAWN(name, directories)                                                   \
   extern "C" int name(int* pidfd, const char* path, const posix_spawn_file_actions_t* actions, \
-                      const posix_spawnattr_t* attributes, Words words, Words environment) {  \
-    ferry::image::before_child();                                                             \
-    return preloaded(path, directories, environment, [&](Words mended) {                      \
-      const int error = FERRY_NEXT(name)(pidfd, path, actions, attributes, words, mended);    \
-      if (error == 0 && pidfd != nullptr) check_child_of(*pidfd);                             \
-      return error;                                                                           \
-    });                                                                                       \
+                      const posix_spawnattr_t* attributes, Words words, Words environment) {   \
+    ferry::image::before_child();                                                              \
+    return preloaded(path, directories, environment, [&](Words mended) {                       \
+      const int error = FERRY_NEXT(name)(pidfd, path, actions, attributes, words, mended);     \
+      if (error == 0 && pidfd != nullptr) check_child_of(*pidfd);                              \
+      return error;                                                                            \
+    });                                                                                        \
   }
 
 #pragma GCC visibility push(default)

@@ -77,8 +77,10 @@ void drop_outdated_pages(int descriptor) {
   const Revalidated done;
   const FileId pages = pages_of(status);
   if (done.contains(pages)) return;
+  constexpr long beegfs_magic = 0x1983'0326;
   if (struct statfs kind{}; fstatfs(descriptor, &kind) == 0 &&
-                            (kind.f_type == NFS_SUPER_MAGIC || kind.f_type == FUSE_SUPER_MAGIC))
+                            (kind.f_type == NFS_SUPER_MAGIC || kind.f_type == FUSE_SUPER_MAGIC ||
+                             kind.f_type == beegfs_magic))
     posix_fadvise(descriptor, 0, 0, POSIX_FADV_DONTNEED);
   done.insert(pages);
 }

@@ -65,4 +65,16 @@ TranslatedPolicy translate(const NumaPolicy& policy, const NodeMap& node_map) {
               std::ranges::includes(node_map.destination_nodes(), old_nodes)};
 }
 
+Result<> check_nodes_remain(const NumaPolicy& policy, const NodeMap& node_map,
+                            const AcceptedLosses& accepted) {
+  if (policy.nodes.empty() || (policy.mode & MPOL_F_RELATIVE_NODES) != 0 ||
+      std::ranges::includes(node_map.destination_nodes(), node_map.source_nodes()))
+    return {};
+  return accepted.check(Loss::numa_nodes,
+                        "it has the NUMA policy {}, and could fail to set another: it knows the "
+                        "NUMA nodes [{}], and the destination has [{}]",
+                        describe(policy), fmt::join(node_map.source_nodes(), ","),
+                        fmt::join(node_map.destination_nodes(), ","));
+}
+
 }  // namespace ferry::image

@@ -3,6 +3,7 @@
 
 #include <optional>
 
+#include "base/loss.h"
 #include "image/numa/topology.h"
 #include "image/trace/calls.h"
 
@@ -38,5 +39,10 @@ struct TranslatedPolicy {
   bool is_equivalent = true;  // if false, the destination lacks nodes for it
 };
 TranslatedPolicy translate(const NumaPolicy& policy, const NodeMap& node_map);
+
+// A program that has set a policy may set more, by the numbers of its earlier nodes. The kernel
+// refuses one that names only absent nodes.
+Result<> check_nodes_remain(const NumaPolicy& policy, const NodeMap& node_map,
+                            const AcceptedLosses& accepted);
 
 }  // namespace ferry::image

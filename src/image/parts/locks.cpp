@@ -5,6 +5,7 @@
 
 #include "base/timeouts/image.h"
 #include "image/arriving_rank.h"
+#include "image/descriptors/lock_gap.h"
 #include "image/files/notes.h"
 #include "image/leaving_rank.h"
 #include "image/lent_memfd.h"
@@ -57,7 +58,7 @@ class LocksSource : public SourcePart {
       if (found.is_for_status()) std::erase_if(mapped, is_ferrys_own);
       FERRY_TRY(member.explain(check_no_lock_through_mapping(member.host_pid, mapped, locking)));
     }
-    return {};
+    return found.is_for_status() ? Result<>() : check_outsiders(found);
   }
 
   void observe(std::span<const int> pids) override {
@@ -100,6 +101,20 @@ class LocksSource : public SourcePart {
   }
 
  private:
+  // The lock on a file that travels is taken on the copy, and so is never free.
+  Result<> check_outsiders(const Inspection& found) const {
+    const auto& local_files = rank().local_files;
+    for (const auto& [member, resources] : found.processes) {
+      for (const Descriptor& each : resources.descriptors) {
+        if (each.locks.empty() || (local_files && local_files->carries(each.locks.front().path)))
+          continue;
+        FERRY_TRY(member.explain(
+            check_no_outsider_at_gap(member.host_pid, each, *found.host, found.accepted)));
+      }
+    }
+    return {};
+  }
+
   // A look costs far less than a stop. Returns their number, if all have found only lasting locks.
   int give_chances_while_running() const {
     const std::vector<int> pids = rank().host_pids();

@@ -111,6 +111,11 @@ class EndedTransfer {
   bool reads() const { return transfer_.action == Action::read; }
   bool waits() const { return descriptor_.blocks && (flags_ & MSG_DONTWAIT) == 0; }
 
+  bool may_get_descriptors(const msghdr& message) const {
+    return reads() && message.msg_control != nullptr &&
+           option_of(descriptor_.socket.get(), SO_DOMAIN) == AF_UNIX;
+  }
+
   bool peeks_from_start() const {
     return reads() && (flags_ & MSG_PEEK) != 0 &&
            option_of(descriptor_.socket.get(), SO_PEEK_OFF) <= 0;
@@ -179,12 +184,15 @@ class EndedTransfer {
   }
 
   // A send's address and control messages went with the first byte. One that has begun raises no
-  // SIGPIPE. A receive may still get descriptors.
+  // SIGPIPE. A receive may still get descriptors. If its room for them is not known, it returns
+  // short, as it would after Ctrl-Z, and they wait in the socket.
   Result<> continue_as_message(const Buffers& rest) {
     msghdr message{.msg_iovlen = rest.size()};
     if (transfer_.number == SYS_recvmsg) {
       const auto own = FERRY_TRY(call_.memory.load<msghdr>(registers_.rsi));
-      message.msg_controllen = FERRY_TRY(call_.trampolines.control_room(registers_, own));
+      const auto room = FERRY_TRY(call_.trampolines.control_room(registers_, own));
+      if (!room && may_get_descriptors(own)) return {};
+      message.msg_controllen = room.value_or(0);
       if (message.msg_controllen > 0) message.msg_control = own.msg_control;
     }
     message.msg_iov = reinterpret_cast<iovec*>(FERRY_TRY(restart(rest)));
@@ -211,8 +219,9 @@ class EndedTransfer {
     const std::uint64_t left =
         (reads() ? given : std::min<unsigned>(given, UIO_MAXIOV)) - registers_.rax;
     const Address last = registers_.rsi + (registers_.rax - 1) * sizeof(mmsghdr);
-    const std::uint64_t last_bytes = FERRY_TRY(call_.memory.load<mmsghdr>(last)).msg_len;
+    const auto [last_message, last_bytes] = FERRY_TRY(call_.memory.load<mmsghdr>(last));
     const Buffers rest = rest_of(FERRY_TRY(read_message(last)), last_bytes);
+    if (!rest.empty() && may_get_descriptors(last_message)) return {};
     const bool has_more = left > 0 && waits() && (!reads() || receives_more());
     if (!has_more && rest.empty()) return {};
     FERRY_TRY(restart());

@@ -63,14 +63,15 @@ Result<Trampoline> Trampolines::make_record(Registers& registers, std::size_t si
   return record;
 }
 
-Result<std::uint64_t> Trampolines::control_room(const Registers& registers,
-                                                const msghdr& message) const {
+Result<std::optional<std::uint64_t>> Trampolines::control_room(const Registers& registers,
+                                                               const msghdr& message) const {
   if (on_trampoline(tracee_.memory(), registers)) {
     const auto record = FERRY_TRY(tracee_.memory().load<Trampoline>(registers.rbx));
     if (record.rsi != registers.rsi) return record.control_room;
   }
   const msghdr before = tracee_.awaited_message(registers.rsi);
-  return before.msg_control == message.msg_control ? before.msg_controllen : 0;
+  if (before.msg_control != message.msg_control) return std::nullopt;
+  return before.msg_controllen;
 }
 
 Result<Range> Trampolines::allocate(std::size_t size_bytes) {

@@ -56,8 +56,9 @@ class Trampolines {
     return tracee_.memory().store(registers.rbx, record);
   }
 
-  // For a recvmsg that has returned with this message, its msg_controllen before. Zero if unknown.
-  Result<std::uint64_t> control_room(const Registers& registers, const msghdr& message) const;
+  // For a recvmsg that has returned with this message, its msg_controllen before. Empty if unknown.
+  Result<std::optional<std::uint64_t>> control_room(const Registers& registers,
+                                                    const msghdr& message) const;
 
  private:
   Result<Trampoline> make_record(Registers& registers, std::size_t size_bytes);

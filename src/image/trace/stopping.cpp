@@ -8,6 +8,7 @@
 
 #include "base/timeouts/image.h"
 #include "image/proc.h"
+#include "image/trace/control_messages.h"
 #include "image/trace/signal_frames.h"
 #include "image/trace/tracee.h"
 #include "image/trace/vdso.h"
@@ -45,7 +46,7 @@ Result<> wait_a_little(int thread, Instant began) {
 // What the thread waits for, if it sleeps in a call that cannot be resumed after a stop.
 // A FUSE server would give its flush up, and close() cannot be made again. An io_uring's wait for
 // several completions also ends when a timeout request expires, which it would miss while stopped.
-std::optional<std::string_view> unbreakable_wait(int thread) {
+std::optional<std::string_view> unbreakable_wait(int pid, int thread) {
   const std::string call = read_proc(thread, "syscall").value_or("");
   const auto words = words_of(call);
   if (words.size() < 4) return std::nullopt;
@@ -58,11 +59,13 @@ std::optional<std::string_view> unbreakable_wait(int thread) {
   if ((number == SYS_io_getevents || number == SYS_io_pgetevents) &&
       leading_number(words[2], 16) > 1 && state_of(thread) == 'S')
     return "several completions of asynchronous I/O";
+  if (could_lose_control_messages(pid, words))
+    return "all bytes of a message on a Unix socket, and would lose its credentials or descriptors";
   return std::nullopt;
 }
 
-Result<> await_breakable_moment(int thread, Instant began) {
-  while (const auto awaited = unbreakable_wait(thread)) {
+Result<> await_breakable_moment(int pid, int thread, Instant began) {
+  while (const auto awaited = unbreakable_wait(pid, thread)) {
     if (Clock::now() - began > timeouts::blocked_thread_stop) {
       return fail("thread {} did not stop within {} s; it waits for {}", thread,
                   timeouts::blocked_thread_stop / 1s, *awaited);
@@ -170,8 +173,8 @@ Result<std::vector<int>> Tracee::seize_new_threads(Instant began) {
   for (const int thread : listed) {
     if (threads_.contains(thread)) continue;
     // Threads that are seized must be awaited first.
-    if (seized.empty()) FERRY_TRY(await_breakable_moment(thread, began));
-    if (!seized.empty() && unbreakable_wait(thread)) continue;
+    if (seized.empty()) FERRY_TRY(await_breakable_moment(pid_, thread, began));
+    if (!seized.empty() && unbreakable_wait(pid_, thread)) continue;
     if (const auto attached = trace(PTRACE_SEIZE, thread, 0L, options_)) {
       note_awaited_message(thread);
       std::ignore = trace(PTRACE_INTERRUPT, thread);  // if it has just ended, waitpid says so

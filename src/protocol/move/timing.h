@@ -26,6 +26,12 @@ struct Timing {
   Duration lock_sharing() const {
     return std::min<Duration>(node_timeout, timeouts::brief_node_timeout_max) / 2;
   }
+
+  // How long a moved rank waits for a process outside the job that has taken its lock for reading.
+  Duration lock_reader() const {
+    return std::max(node_timeout, std::min(timeouts::lock_reader_node_timeouts * node_timeout,
+                                           timeouts::default_node_timeout));
+  }
 };
 
 // When to repeat a message: soon at first, then at a quarter of that rate.

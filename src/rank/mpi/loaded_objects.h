@@ -57,7 +57,8 @@ struct Object {
     if (dynamic == segments.end()) return names;
     const auto* each = reinterpret_cast<const Elf64_Dyn*>(base + dynamic->p_vaddr);
     for (; each->d_tag != DT_NULL; ++each) {
-      if (each->d_tag == DT_NEEDED) names.emplace_back(table<const char>(DT_STRTAB) + each->d_un.d_val);
+      if (each->d_tag == DT_NEEDED)
+        names.emplace_back(table<const char>(DT_STRTAB) + each->d_un.d_val);
     }
     return names;
   }

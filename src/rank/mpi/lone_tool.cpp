@@ -22,7 +22,8 @@ bool lacks(const char* variable) {
 }
 
 bool has_ferry_added(std::string_view name) {
-  return std::ranges::count(split(std::getenv(protocol::added_names_variable) ?: "", ":"), name) > 0;
+  return std::ranges::count(split(std::getenv(protocol::added_names_variable) ?: "", ":"), name) >
+         0;
 }
 
 bool lacks_pmix_variables() {
@@ -49,7 +50,8 @@ bool has_lost_its_launcher(std::string_view version) {
 }
 
 bool is_setting_of_mpi(std::string_view name) {
-  constexpr std::array prefixes{"OMPI_", "PMI_", "PMIX_", "MPI_", "MPIR_", "I_MPI_", "FI_", "FLUX_"};
+  constexpr std::array prefixes{"OMPI_", "PMI_",   "PMIX_", "MPI_",
+                                "MPIR_", "I_MPI_", "FI_",   "FLUX_"};
   return std::ranges::any_of(prefixes, [&](const char* each) { return name.starts_with(each); });
 }
 

@@ -42,6 +42,19 @@ TEST(NumaPolicy, MissingNodesAreWarnedOf) {
   EXPECT_EQ(moved({MPOL_BIND, {0}}, on_socket_0, Topology()), "default?");
 }
 
+TEST(NumaPolicy, ARankThatHasSetOneNeedsEveryNodeThatItKnows) {
+  const NodeMap to_fewer(on_socket_0, one_node);
+  const Result<> refused = check_nodes_remain({MPOL_BIND, {0}}, to_fewer, {});
+  ASSERT_FALSE(refused);
+  EXPECT_THAT(refused.error().message, testing::HasSubstr("--accept numa-nodes"));
+  EXPECT_TRUE(check_nodes_remain({MPOL_BIND, {0}}, to_fewer, {{"numa-nodes"}}));
+  EXPECT_TRUE(check_nodes_remain({}, to_fewer, {}));
+  EXPECT_TRUE(check_nodes_remain({MPOL_LOCAL, {}}, to_fewer, {}));
+  EXPECT_TRUE(check_nodes_remain({MPOL_BIND | MPOL_F_RELATIVE_NODES, {1}}, to_fewer, {}));
+  EXPECT_TRUE(check_nodes_remain({MPOL_BIND, {1}}, NodeMap(on_socket_1, on_socket_0), {}));
+  EXPECT_TRUE(check_nodes_remain({MPOL_BIND, {0}}, NodeMap(one_node, on_socket_0), {}));
+}
+
 class NumaPolicies : public testing::TestWithParam<Copy> {};
 INSTANTIATE_TEST_SUITE_P(Copies, NumaPolicies, all_copies, testing::PrintToStringParamName());
 

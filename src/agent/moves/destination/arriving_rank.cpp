@@ -80,14 +80,15 @@ void ArrivingRank::receive(const std::shared_ptr<StreamPool>& pool, std::uint64_
   for (auto& stream : pool->stand_ins(work_.rank))
     work_.state->streams.push_back(metered(std::move(stream), meter_, node_.throttle));
   attempt(
-      [pool, rank = work_.rank, patience = node_.timing.lock_sharing(),
+      [pool, rank = work_.rank, timing = node_.timing,
        room = work_.finding.needs_local_files ? room_for_files : 0](State& state) -> Result<> {
         FERRY_TRY(state.restorer->receive(state.streams, room));
         state.used_bytes = private_memory_bytes(state.restorer->pid());
         state.agent_state = FERRY_TRY(read_encoded<AgentRankState>(*state.streams.front()));
         FERRY_TRY(pool->give_back(rank));
         state.lock_news.written_by_other_ranks = state.agent_state.written_by_other_ranks;
-        state.lock_news.source_patience = patience;
+        state.lock_news.source_patience = timing.lock_sharing();
+        state.lock_news.reader_patience = timing.lock_reader();
         return state.restorer->block_lock_calls(fence::inodes_of(state.agent_state.fences, rank));
       },
       [this] {

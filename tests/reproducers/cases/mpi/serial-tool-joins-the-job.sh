@@ -1,5 +1,5 @@
 # NO DRAIN: a Python task farm runs a tool that is linked with MPI, one case for each rank. As is usual, it takes the launcher's variables from the tool's environment, so that the tool runs alone.
-# Rule: each case has its own result, as under the MPI's own launcher, or the job stops with an error. WITH=intel or WITH=openmpi5 takes another MPI.
+# Rule: each case has its own result, as under the MPI's own launcher. WITH=intel or WITH=openmpi5 takes another MPI.
 . "$CASES/other_mpis.bash"
 build_with "${WITH:-mpich}"
 cat >farm.py <<'END'
@@ -10,5 +10,4 @@ print(f"case {case}: {int(subprocess.check_output(['./program', str(case)], env=
 END
 export OMPI_ALLOW_RUN_AS_ROOT=1 OMPI_ALLOW_RUN_AS_ROOT_CONFIRM=1 PRTE_MCA_rmaps_default_mapping_policy=:oversubscribe
 if control; then under_its_mpiexec -n 2 python3 farm.py; else launch 2 -n 2 python3 farm.py; fi
-((JOB_STATUS != 125)) || control || ok
 must_be_right "case 1: 5050" "case 2: 10100"

@@ -1,12 +1,13 @@
 # MUST NOT HARM: a rank holds a flock for its whole life, through a descriptor that can read. Outside the job, a monitor tries
-# a shared lock to see whether the job runs, and a second job tries the exclusive one. A control run has the drains, and no monitor.
-# Rule: the second job never gets the lock. KEEP=1 lets it keep what it gets, which stops the first job.
+# a shared lock to see whether the job runs, and a second job tries the exclusive one.
+# Rule: the second job never gets the lock. The drain is refused by name while they have the file open, and succeeds afterwards.
 build ../control/idle.c
 start -n 2 sh -c 'exec flock lock$FERRY_RANK ./program'
 outsider() {
   python3 -c '
 import fcntl, os, sys, time
 file, writes = open("lock1"), sys.argv[1] == "writer"
+open(sys.argv[1], "w").close()
 while not os.path.exists("enough"):
     try:
         fcntl.flock(file, (fcntl.LOCK_EX if writes else fcntl.LOCK_SH) | fcntl.LOCK_NB)
@@ -14,19 +15,21 @@ while not os.path.exists("enough"):
         continue
     if writes:
         open("taken", "w").close()
-    time.sleep(2 if writes and os.environ.get("KEEP") else 0 if writes else 0.002)
+    time.sleep(0 if writes else 0.002)
     fcntl.flock(file, fcntl.LOCK_UN)
     time.sleep(0.002)' "$1" &
   outsiders+=($!)
 }
 outsider writer
-control || outsider reader
-for _ in {1..60}; do
-  CONTROL=0 drain 1 && "$FERRY" undrain "$DRAINED" >/dev/null
-  [[ ! -e taken ]] && job_runs || break
-done
+outsider reader
+await 20 test -e writer -a -e reader || fail "set-up: the outsiders did not start"
+drain 1 --timeout 10
+control || grep -q 'lock1, which process .* outside the job has open.*--accept lock-gap' "$DRAINS" ||
+  fail "no refusal names the outsider: $(head -1 "$DRAINS")"
 touch enough
 wait "${outsiders[@]}"
+DRAIN_STATUS=0
+drain 1
 finish
-[[ ! -e taken ]] || fail "an outsider got the exclusive lock within $(grep -c 'moved from' "$DRAINS") moves; the job ended with $JOB_STATUS"
-must_not_harm "rank "{0,1}" "{begins,ends}
+[[ ! -e taken ]] || fail "an outsider got the exclusive lock"
+must_move "rank "{0,1}" "{begins,ends}

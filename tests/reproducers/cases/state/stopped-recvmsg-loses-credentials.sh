@@ -1,5 +1,5 @@
-# MUST MOVE: a recvmsg with MSG_WAITALL and SO_PASSCRED has half of its bytes when the rank moves. The sender then closes.
-# Rule: the call gives the credentials of the sender.
+# MUST NOT HARM: a recvmsg with MSG_WAITALL and SO_PASSCRED has half of its bytes when the node is drained. The sender then closes.
+# Rule: the drain is refused for that call, which gives the credentials of the sender.
 cat >job.py <<'END'
 import os, select, socket, struct, threading, time
 sender, receiver = socket.socketpair()
@@ -16,6 +16,7 @@ ids = struct.unpack("iII", controls[0][2])
 print(data.decode(), "from", "itself" if ids == (os.getpid(), os.getuid(), os.getgid()) else ids)
 END
 start -n 1 /usr/bin/python3 job.py
-drain 0 --method "${METHOD:-auto}"
+drain 0 --method "${METHOD:-auto}" --timeout 15
 finish
-must_move "half from itself"
+control || grep -q "would lose its credentials" "$DRAINS" || fail "no refusal names the call: $(head -1 "$DRAINS")"
+must_not_harm "half from itself"
