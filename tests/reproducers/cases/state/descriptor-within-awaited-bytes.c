@@ -11,9 +11,14 @@ static int ends[2];
 
 static void* receive(void* unused) {
   struct Rights rights;
-  struct msghdr message = {NULL, 0, &(struct iovec){(char[2]){0}, 2}, 1, &rights, sizeof rights};
-  const long count = recvmsg(ends[1], &message, MSG_WAITALL);
-  printf("rank %d: %ld bytes and %d descriptors\n", rank, count, message.msg_controllen > 0);
+  struct iovec bytes = {(char[2]){0}, 2};
+  struct mmsghdr message = {{NULL, 0, &bytes, 1, &rights, sizeof rights}};
+  if (getenv("BY_RECVMMSG"))
+    recvmmsg(ends[1], &message, 1, MSG_WAITALL, NULL);
+  else
+    message.msg_len = recvmsg(ends[1], &message.msg_hdr, MSG_WAITALL);
+  printf("rank %d: %u bytes and %d descriptors\n", rank, message.msg_len,
+         message.msg_hdr.msg_controllen > 0);
   return NULL;
 }
 
