@@ -1,13 +1,14 @@
 """What else may happen while a rank's exclusive lock is shared or free, or while the rank waits for a reader of its file."""
 
 import fcntl
-import os
+import signal
 import subprocess
 import time
 
 import pytest
 
 from harness import FERRY, HoldPoints
+from harness.processes import send_signal
 from harness.scripted_ranks import ScriptedRanks
 from test_locks import BUSY, FLOCK, LOCKF, OPEN, RANGE, WRITE_ONLY_LOCKF, Locker
 
@@ -101,13 +102,16 @@ def test_a_reader_that_waits_for_another_ranks_lock_stops_the_job_at_the_deadlin
 
 @pytest.mark.parametrize("held, is_refused", [(FLOCK, True), (WRITE_ONLY_LOCKF, True), (LOCKF, False)],
                          ids=["flock", "write-only", "lockf"])
-def test_a_lock_that_can_be_free_does_not_move_while_an_outsider_has_its_file_open(ranks, held, is_refused):
+def test_a_lock_that_can_be_free_does_not_move_while_an_outsider_has_its_file_open(ferry, ranks, held, is_refused):
     ranks.must(0, held)
     ranks.must(1, OPEN)
-    with ranks.data.open():
-        move = ranks.job.ferry("move", 0, "--to", "local3", "--timeout", 5)
+    outsider = ferry.spawn("sh", "-c", "exec 3<data; echo opened; exec sleep infinity")
+    outsider.wait_for_output("opened")
+    move = ranks.job.ferry("move", 0, "--to", "local3", "--timeout", 5)
     assert move.status == is_refused, move.stderr
-    assert (f"which process {os.getpid()} outside the job has open" in move.stderr) == is_refused
+    assert (f"which process {outsider.pid} outside the job has open" in move.stderr) == is_refused
+    send_signal([outsider.pid], signal.SIGKILL)
+    outsider.wait()
     ranks.job.move([0], "local4")
     ranks.finish()
 
