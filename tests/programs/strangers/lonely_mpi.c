@@ -5,6 +5,9 @@ int MPI_Init(int* argc, char*** argv) {
   return 0;
 }
 
+// Without this it would be a stub, which may run.
+int PMPI_Init(int* argc, char*** argv) __attribute__((alias("MPI_Init")));
+
 int MPI_Finalize(void) {
   return 0;
 }
