@@ -31,7 +31,7 @@ class Walker {
   Result<Tree> run() const {
     const std::optional<Status> status = status_at(top_, "");
     if (!status) return fail_errno("cannot read {}", rules_.root);
-    Tree tree{{".", *status, is_shared(".", *status, true)}};
+    Tree tree{{".", *status, is_shared(".", *status, rules_.only.empty())}};
     for (std::size_t first = 0; first < tree.size();) {
       const std::size_t end = tree.size();
       FERRY_TRY(for_each_in_parallel(end - first, [&](auto at) { return fill(tree[first + at]); }));
@@ -62,6 +62,7 @@ class Walker {
   Result<> fill(Directory& directory) const {
     const std::string shown = joined(rules_.root, directory.path);
     const WorkingAt working(shown);
+    if (!rules_.only.empty() && directory.path == ".") return add(top_, rules_.only, directory);
     const Fd opened = open_below(top_, directory.path, O_RDONLY | O_DIRECTORY);
     Result<> fits;
     const auto has_room = [&](std::size_t count) {
@@ -86,7 +87,9 @@ class Walker {
 
   Result<> add_entered(Directory& directory) const {
     const Fd opened = open_below(top_, directory.path, O_PATH | O_DIRECTORY);
-    for (const std::string& path : rules_.entered) {
+    std::set<std::string> paths = rules_.entered;
+    paths.insert(rules_.known.begin(), rules_.known.end());
+    for (const std::string& path : paths) {
       if (path != "." && directory_of(path) == directory.path)
         FERRY_TRY(add(opened.get(), last_name_of(path), directory));
     }
@@ -123,7 +126,10 @@ class Walker {
     if (is_directory && rules_.entered.contains(joined(directory.path, name))) return true;
     if (directory.is_shared && is_staged_for_job(opened, name, status, directory)) return true;
     if (directory.is_shared && !(is_directory && rules_.searches_others)) return false;
-    if (directory.is_shared) return may(opened, name, R_OK | X_OK);
+    if (directory.is_shared) {
+      return may(opened, name,
+                 rules_.known.contains(joined(directory.path, name)) ? X_OK : R_OK | X_OK);
+    }
     // What the job can use but nobody can copy is taken too, and so refuses the move.
     return S_ISLNK(status.mode) || may(opened, name, X_OK) ||
            (!is_directory && (may(opened, name, R_OK) || may(opened, name, W_OK)));
@@ -171,7 +177,7 @@ WalkRules rules_for(const StoredRoot& root) {
   std::set<std::string> credentials;
   for (const std::string& path : read_first_credentials(root))
     credentials.insert(relative_to(path, record.root));
-  return {.root = record.root,
+  return {.root = root.top(),
           .excluded = std::move(credentials),
           .placeholders = {record.placeholders.begin(), record.placeholders.end()},
           .entered = {record.shared_directories.begin(), record.shared_directories.end()},
