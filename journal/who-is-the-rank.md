@@ -47,7 +47,7 @@ A stub in the rank's own command used to be refused, because each rank then runs
 
 ## Calls that must seem absent
 
-A program that began without MPI finds no `MPI_Init` by `dlsym` until its first `dlopen`, which may bring one. Hiding all wrappers would cost two `mprotect` calls for each, in every shell; only the four that start MPI are hidden.
+A program that began without MPI finds no `MPI_Init` by `dlsym` until its first `dlopen`, which may bring one. One that can call `dlmopen` is left out, since that call passes no wrapper; the first version broke it. Hiding all wrappers would cost two `mprotect` calls for each, in every shell; only the four that start MPI are hidden.
 After a `dlopen` the program finds them, and one that then calls `MPI_Init` without an MPI is stopped by name.
 
 The same hiding serves `pidfd_spawn`, `pidfd_spawnp` and `openat2`, which only newer C libraries have. Rust's library asks whether `pidfd_spawnp` exists, so a wrapper that always showed would break it on older systems.

@@ -35,9 +35,9 @@ bool has_client_cache(std::string_view type) {
 Coherence coherence_of(std::string_view mountinfo_line) {
   const auto words =
       words_of(mountinfo_line.substr(std::min(mountinfo_line.find(" - "), mountinfo_line.size())));
-  if (words.size() < 4) return {};  // such as "- nfs4 n0:/ rw,local_lock=none"
+  if (words.size() < 3) return {};  // such as "- nfs4 n0:/ rw", where the source may be empty
   const std::string_view type = words[1];
-  const auto options = split(words[3], ",");
+  const auto options = split(words.back(), ",");
   const auto keeps_locks = [](std::string_view option) {
     return option == "localflock" ||
            (option.starts_with("local_lock=") && option != "local_lock=none");

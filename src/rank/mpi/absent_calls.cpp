@@ -126,6 +126,11 @@ bool may_be_absent(std::string_view name) {
   return is_mpi_name(name) || is_of_newer_c_library(name);
 }
 
+void expect_unseen_loads() {
+  image::has_begun_a_load = true;
+  show_starts();
+}
+
 void hide_absent_calls_from_dlsym() {
   hide_absent_from_program();
   hide_starts_until_a_load();

@@ -14,6 +14,9 @@ void hide_absent_calls_at_start();
 // The part of that which needs no heap, for a constructor that may ask dlsym.
 void hide_absent_calls_from_dlsym();
 
+// For a program that may load its MPI by dlmopen, which libferry.so does not wrap.
+void expect_unseen_loads();
+
 // Call this once the MPI library is loaded.
 void hide_absent_calls();
 

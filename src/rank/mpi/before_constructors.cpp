@@ -6,6 +6,7 @@
 #include <string_view>
 #include <utility>
 
+#include "image/guest/search_path.h"
 #include "protocol/mpi_variables.h"
 #include "rank/export.h"
 #include "rank/mpi/absent_calls.h"
@@ -56,6 +57,7 @@ FERRY_EXPORT void __gmon_start__() {
   leave_submitted_job();
   keep_to_release_of_job();
   const Object caller = object_at(__builtin_return_address(0));
+  if (!image::has_begun_a_load && calls(caller, "dlmopen")) expect_unseen_loads();
   if (!is_hidden && asks_whether_a_call_exists(caller)) hide_once();
   if (!is_hidden && calls(caller, "dlsym")) hide_absent_calls_from_dlsym();
   if (*caller.path == '\0') return hide_job_from_mpirun(caller);

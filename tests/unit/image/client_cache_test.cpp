@@ -25,6 +25,7 @@ TEST(Coherence, NfsAndFuseKeepTheirCachesWithinAHost) {
   EXPECT_EQ(holding_on("nfs4", "rw,vers=4.2,local_lock=none"), "locks");
   EXPECT_EQ(holding_on("nfs", "rw,vers=3,nolock,local_lock=all"), "");
   EXPECT_EQ(holding_on("fuse.sshfs", "rw,user_id=0"), "");
+  EXPECT_FALSE(coherence_of("90 29 0:52 / /work rw - fuse  rw,user_id=0").of_writes);
   EXPECT_EQ(holding_on("ext4", "rw"), "writeslocks");
 }
 
