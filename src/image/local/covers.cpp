@@ -6,6 +6,7 @@
 #include <filesystem>
 
 #include "base/hang_watch.h"
+#include "image/files/notes.h"
 #include "image/local/paths.h"
 #include "image/local/root_links.h"
 #include "image/proc.h"
@@ -69,6 +70,12 @@ Result<std::vector<Bind>> prepare_cover(const std::string& directory,
   for (const Name& name : *names) {
     if (!is_own_name(name.text))
       FERRY_TRY(show_in_cover(joined(directory, name.text), joined(cover, name.text), binds));
+  }
+  // Only the ranks' namespaces have these.
+  for (const std::string own : {scratch_mount, notes_directory, guest_mount}) {
+    if (directory_of(own) != directory || std::ranges::count(binds, own, &Bind::to) > 0) continue;
+    FERRY_TRY(make_mount_point(joined(cover, last_name_of(own)), true));
+    binds.push_back({own, own});
   }
   return binds;
 }
