@@ -24,6 +24,7 @@
 #include "cli/subcommands.h"
 #include "scheduler/allocation.h"
 #include "scheduler/munge.h"
+#include "scheduler/step_signals.h"
 
 namespace ferry::cli {
 namespace {
@@ -149,8 +150,11 @@ Result<int> serve(const Options& options) {
   net::Loop loop;
   agent::Daemon node(loop, std::move(socket), key,
                      options.one_job ? Lifetime::one_job : Lifetime::standing, name);
-  const net::Signals signals(loop, {SIGINT, SIGTERM}, [&](int number) { node.shut_down(number); });
-  const SignalsMeantForJob warnings(loop, [&](int number) { node.relay_signal(number); });
+  const std::set<pid_t> slurm = scheduler::senders_of_step_signals();
+  const AgentSignals signals(loop, [&](int number, pid_t sender) {
+    if (slurm.contains(sender)) node.take_step_signal(number);
+    if (number == SIGINT || number == SIGTERM) node.shut_down(number);
+  });
   // Announce only now, because the process that started this agent may signal it as soon as it
   // reads the line.
   if (!options.background) FERRY_TRY(announce(options, *address));

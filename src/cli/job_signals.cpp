@@ -18,10 +18,11 @@ std::vector<int> signals_meant_for_job() {
 }
 
 // The kernel queues a blocked signal even if it is ignored.
-Fd block_signals_meant_for_job() {
+Fd block_agent_signals() {
   sigset_t set;
   sigemptyset(&set);
   for (const int number : signals_meant_for_job()) sigaddset(&set, number);
+  for (const int number : {SIGINT, SIGTERM, SIGURG, SIGWINCH}) sigaddset(&set, number);
   pthread_sigmask(SIG_BLOCK, &set, nullptr);
   return Fd(signalfd(-1, &set, SFD_NONBLOCK | SFD_CLOEXEC));
 }
@@ -32,17 +33,18 @@ void ignore_signals_meant_for_job() {
   for (const int number : signals_meant_for_job()) std::ignore = std::signal(number, SIG_IGN);
 }
 
-SignalsMeantForJob::SignalsMeantForJob(net::Loop& loop, std::function<void(int)> handle)
-    : signals_(block_signals_meant_for_job()),
+AgentSignals::AgentSignals(net::Loop& loop, Handler handle)
+    : signals_(block_agent_signals()),
       watch_(loop, signals_.get()),
       handle_(std::move(handle)) {
   ignore_signals_meant_for_job();
   read_signals();
 }
 
-void SignalsMeantForJob::read_signals() {
+void AgentSignals::read_signals() {
   for (signalfd_siginfo signal{}; read(signals_.get(), &signal, sizeof signal) == sizeof signal;)
-    handle_(static_cast<int>(signal.ssi_signo));
+    handle_(static_cast<int>(signal.ssi_signo),
+ signal.ssi_code == SI_USER ? static_cast<pid_t>(signal.ssi_pid) : -1);
   watch_.when_readable([this] { read_signals(); });
 }
 

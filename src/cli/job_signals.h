@@ -1,5 +1,5 @@
-// Batch systems send a signal of the user's choice to every process of a job, as a warning that is
-// meant for the program.
+// Batch systems send a signal of the user's choice to a job, as a warning that is meant
+// for the program.
 #pragma once
 
 #include "base/fd.h"
@@ -11,17 +11,19 @@ namespace ferry::cli {
 // spawn() gives children the default actions again.
 void ignore_signals_meant_for_job();
 
-// Ignores them too, but tells of each on the loop.
-class SignalsMeantForJob {
+// Ignores them too, but tells of each on the loop, and also of SIGINT, SIGTERM, SIGURG and SIGWINCH.
+// The process's other threads must block them all.
+class AgentSignals {
  public:
-  SignalsMeantForJob(net::Loop& loop, std::function<void(int)> handle);
+  using Handler = std::function<void(int number, pid_t sender)>;  // -1 if no process has sent it
+  AgentSignals(net::Loop& loop, Handler handle);
 
  private:
   void read_signals();
 
   Fd signals_;
   net::Watch watch_;
-  std::function<void(int)> handle_;
+  Handler handle_;
 };
 
 }  // namespace ferry::cli

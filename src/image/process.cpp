@@ -218,15 +218,11 @@ Result<> Process::deliver(ByteView late_signals) {
   return {};
 }
 
-// The signal is inferred from those that agents have had, so it goes only where it has a handler.
 Result<> Process::deliver_to_all(int number) {
-  const std::uint64_t signal = std::uint64_t{1} << (number - 1);
+  const PendingSignals signal = as_signals_from_outside(std::uint64_t{1} << (number - 1));
   std::vector<LateSignals> all;
-  for (const TreeMember& member : FERRY_TRY(state_->list_tree())) {
-    const std::string status = read_proc(member.host_pid, "status").value_or("");
-    if ((leading_number(value_after(status, "SigCgt:"), 16) & signal) != 0)
-      all.push_back({member.node.pid, as_signals_from_outside(signal)});
-  }
+  for (const TreeMember& member : FERRY_TRY(state_->list_tree()))
+    all.push_back({member.node.pid, signal});
   return deliver(encode(all));
 }
 

@@ -67,7 +67,7 @@ class Process {
   bool is_ending() const;  // or has ended, with all its processes
   void send_signal(int number);
   Result<> deliver(ByteView late_signals);  // from Checkpointer::late_signals() on the last host
-  Result<> deliver_to_all(int number);      // likewise, for a signal that came after that call
+  Result<> deliver_to_all(int number);      // likewise, for one of Slurm's that it has missed
 
   void set_main_pid(int own_pid);  // the one that uses MPI, by the id that it sees
   void forget_main_pid();

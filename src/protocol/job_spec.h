@@ -153,6 +153,7 @@ struct JobSpec {
   bool native = false;
   bool independent_ranks = false;   // see group.h
   bool slurm_polls_memory = false;  // and kills a job whose resident sizes add up to over --mem
+  bool slurm_signals_every_process = false;  // of a step, and not only the agent
   std::string link = "auto";        // between nodes: auto, tcp or rdma
   LineLabel label = LineLabel::none;
   std::optional<std::string> input;  // the whole input of rank 0, unless the launchers read it

@@ -24,7 +24,6 @@ enum class Topic : std::uint8_t {
   late_signals,  // signals that arrived after a move took the image
   home,          // local files return to their first node
   transfer,      // source and destination
-  step_signals,  // Slurm's signals, for the nodes of other allocations
 };
 
 }  // namespace ferry::protocol

@@ -28,8 +28,8 @@ class Daemon {
 
   // Stops the loop, after Job::quit() has dealt with the job.
   void shut_down(int signal_number);
-  void relay_signal(int number) {
-    if (job_) job_->relay_signal(number);
+  void take_step_signal(int number) {
+    if (job_) job_->take_step_signal(number);
   }
 
  private:

@@ -16,7 +16,6 @@
 #include "agent/health/slow_node.h"
 #include "agent/hosting/boards.h"
 #include "agent/hosting/ranks.h"
-#include "agent/hosting/step_signal_relay.h"
 #include "agent/link_broker/link_broker.h"
 #include "agent/memory/node_memory.h"
 #include "agent/moves/moves.h"
@@ -88,7 +87,6 @@ struct Job::Parts {
         obstacle_watch(context, ranks, tree),
         health_command(context, tree, moves),
         suspension_watch(context, tree),
-        step_signals(context, ranks, tree),
         spreading(context, ranks, tree, moves),
         boards(context.loop, ranks),
         group_memory(ranks),
@@ -157,7 +155,9 @@ struct Job::Parts {
             .on_replaced = [this] { contact.remove(ContactPublisher::Removal::only_key, on_over); },
             .on_node_timeout = [this](Duration timeout) { use_node_timeout(timeout); },
             .on_new_machine = [this](const auto& replacement) { use_machine(replacement); },
-            .on_hold_news = [this](const auto& entry) { moves.hear_of_holds({entry}); }};
+            .on_hold_news = [this](const auto& entry) { moves.hear_of_holds({entry}); },
+            .own_step_signals = [this] { return ranks.step_signals().own(); },
+            .on_step_signals = [this](const auto& log) { take_step_signals(log); }};
   }
 
   void use_machine(const protocol::ledger::Replacement& replacement) {
@@ -418,9 +418,16 @@ struct Job::Parts {
     });
   }
 
-  // Slurm sends its SIGTERM to the launcher too, and the ranks have had that one.
+  // Slurm sends its SIGTERM to the launcher too, and the ranks get that one.
   void take_launchers_signal(int number) {
     if (number != SIGTERM || !ranks.is_in_grace()) ranks.signal_all(number);
+  }
+
+  // A node of a second allocation has had no SIGTERM itself.
+  void take_step_signals(const protocol::tree::StepSignalLog& log) {
+    const bool has_sigterm = log.sent.of(SIGTERM) > ranks.step_signals().numbered().of(SIGTERM);
+    if (has_sigterm && ranks.any_alive() && !ranks.is_in_grace()) grant_kill_wait();
+    ranks.step_signals().on_news(log);
   }
 
   // Slurm's SIGTERM may have been a mere warning, and `ferry stop` does not wait for long.
@@ -450,7 +457,7 @@ struct Job::Parts {
     if (ending) moves.rescue_output();
     if (ending) return finish_soon();
     if (signal_number == SIGTERM && !spec.native) return start_drain_on_sigterm();
-    if (is_under_slurm) return;  // the ranks have it too
+    if (is_under_slurm) return;  // it is meant for the ranks
     if (ranks.reports().empty()) return on_over();
     finish_soon();
     tree.stop_job({protocol::exit_stopped_by_ferry,
@@ -534,7 +541,6 @@ struct Job::Parts {
   ObstacleWatch obstacle_watch;
   HealthCommand health_command;
   SuspensionWatch suspension_watch;
-  StepSignalRelay step_signals;
   Spreading spreading;
   Boards boards;
   GroupMemoryRequests group_memory;
@@ -603,8 +609,9 @@ void Job::quit(int signal_number) {
   parts_->quit(signal_number);
 }
 
-void Job::relay_signal(int number) {
-  parts_->step_signals.on_signal(number);
+void Job::take_step_signal(int number) {
+  parts_->ranks.step_signals().on_own_signal(number);
+  parts_->tree.report_now();
 }
 
 void Job::adopt_node(NodeId caller, Incarnation incarnation,

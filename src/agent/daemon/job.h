@@ -35,7 +35,7 @@ class Job {
   // the job if the job has ranks here.
   void quit(int signal_number);
 
-  void relay_signal(int number);  // see StepSignalRelay
+  void take_step_signal(int number);  // see StepSignals
 
   void adopt_node(NodeId caller, Incarnation incarnation,
                   std::shared_ptr<net::Connection> connection);

@@ -53,7 +53,7 @@ void DrainOnSigterm::check() {
   if (has_duties()) last_duty_ = Clock::now();
   if (Clock::now() > last_duty_ + timeouts::empty_node_exit) return on_free_();
   if (tree_.hops_to_root() > 0 || (ranks_.reports().empty() && !moves_.holds_files())) return;
-  // Slurm signals the ranks too, perhaps only as a warning, and kills them when their time is up.
+  // The ranks get Slurm's signal, which may be a mere warning. It kills them when their time is up.
   if (spec_.agents.launcher == protocol::Launcher::slurm) return;
   const bool is_early = Clock::now() < signalled_at_ + tree_.timing().brief_timeout;
   const bool is_standing = spec_.agents.launcher == protocol::Launcher::none;

@@ -167,7 +167,6 @@ void Ranks::adopt(protocol::RankReport report, std::unique_ptr<image::Process> p
                           if (std::holds_alternative<protocol::Dial>(message)) hear_all(rank);
                         });
   hosted.signals.emplace(context_.loop, hosted.process);
-  missed_signals_.on_arrival(rank, report.epoch, hosted.process);
   hosted.exit_watch.emplace(context_.loop, hosted.process->exit_notice());
   hosted.exit_watch->when_readable([this, rank] { on_first_exit(rank); });
   if (has_mpi_process(report.stage)) watch_mpi_process(rank);
@@ -277,15 +276,23 @@ void Ranks::set_obstacle(Rank rank, std::string obstacle) {
   handlers_.on_change(rank);
 }
 
+void Ranks::signal(Rank rank, int number) {
+  if (Hosted* hosted = alive(rank)) hosted->signals->send(number);
+}
+
 void Ranks::signal_all(int number) {
   for (const auto& [rank, hosted] : hosted_) {
     if (hosted->process) hosted->signals->send(number);
   }
 }
 
-std::size_t Ranks::hold_signals(Rank rank) {
-  Hosted* hosted = alive(rank);
-  return hosted != nullptr ? hosted->signals->hold() : 0;
+void Ranks::hold_signals(Rank rank) {
+  if (Hosted* hosted = alive(rank)) hosted->signals->hold();
+}
+
+std::vector<int> Ranks::unsent_signals(Rank rank) const {
+  const Hosted* hosted = alive(rank);
+  return hosted != nullptr ? hosted->signals->unsent() : std::vector<int>();
 }
 
 void Ranks::release_signals(Rank rank, std::span<const int> missed) {

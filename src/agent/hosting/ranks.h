@@ -8,8 +8,8 @@
 
 #include "agent/context.h"
 #include "agent/hosting/cpus.h"
-#include "agent/hosting/missed_signals.h"
 #include "agent/hosting/preload_check.h"
+#include "agent/hosting/step_signals.h"
 #include "agent/output/output.h"
 #include "image/process.h"
 #include "net/worker.h"
@@ -57,7 +57,9 @@ class Ranks {
 
   void set_obstacle(Rank rank, std::string obstacle);  // for its report
 
+  void signal(Rank rank, int number);
   void signal_all(int number);
+  StepSignals& step_signals() { return step_signals_; }
 
   // When the job ends: gives the ranks a moment to end by themselves, then sends SIGTERM, then
   // SIGKILL.
@@ -83,9 +85,9 @@ class Ranks {
   std::uint64_t departures() const { return departures_; }
 
   // For a rank that moves: see SignalQueue.
-  std::size_t hold_signals(Rank rank);
+  void hold_signals(Rank rank);
+  std::vector<int> unsent_signals(Rank rank) const;
   void release_signals(Rank rank, std::span<const int> missed = {});
-  MissedSignals& missed_signals() { return missed_signals_; }
   void forget(Rank rank);  // the rank's move kills the copy here, which must not end the job
 
   // Arriving.
@@ -134,7 +136,7 @@ class Ranks {
   net::Timer next_start_;
   Instant grace_ends_at_;
   net::Timer next_signal_;
-  MissedSignals missed_signals_{context_};
+  StepSignals step_signals_{context_.spec, *this};
   PreloadCheck preload_check_;
   bool ending_ = false;
 };

@@ -16,10 +16,9 @@ void SignalQueue::send(int number) {
   if (!is_held_) send_queued();
 }
 
-std::size_t SignalQueue::hold() {
+void SignalQueue::hold() {
   is_held_ = true;
   next_try_.cancel();
-  return queued_.size();
 }
 
 void SignalQueue::release(std::span<const int> missed) {

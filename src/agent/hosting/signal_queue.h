@@ -17,8 +17,8 @@ class SignalQueue {
 
   void send(int number);
 
-  // Until release(), nothing is sent. Returns how many signals are still unsent.
-  std::size_t hold();
+  void hold();  // until release(), nothing is sent
+  std::vector<int> unsent() const { return {queued_.begin(), queued_.end()}; }
   bool is_held() const { return is_held_; }
   // `missed` are those that the job got while the rank was on its way here.
   void release(std::span<const int> missed);

@@ -12,6 +12,8 @@ struct AgentRankState {
   Bytes output;
   std::vector<LinkBroker::RankLocation> peers;
   Tree::SignalLog signals_seen;  // by the rank; its next host sends it the job's later ones
+  std::vector<int> signals_unsent;  // of those, and of the step signals
+  StepSignals::Counts step_signals_seen;
   std::vector<protocol::fence::Fence> fences;       // that the rank is behind
   std::vector<std::string> written_by_other_ranks;  // of the files that it has locked
   protocol::MpiProgram program;

@@ -153,10 +153,6 @@ void Moves::receive(NodeId, const move::SignalReceipt& receipt) {
   if (LeavingRank* leaving = find_leaving(receipt.move, receipt.rank)) leaving->on_receipt(receipt);
 }
 
-void Moves::receive(NodeId, const move::SignalAtSource& signal) {
-  move_context_.ranks.missed_signals().receive(signal);
-}
-
 OutgoingTransfer* Moves::find_outgoing(move::MoveId id) const {
   const auto found = move_context_.outgoing.find(id);
   return found != move_context_.outgoing.end() ? found->second : nullptr;

@@ -70,7 +70,6 @@ class Moves {
   void close_stray(NodeId from, move::MoveId id, const move::ToSource& message);
   void receive(NodeId from, const move::LateSignals& late);
   void receive(NodeId from, const move::SignalReceipt& receipt);
-  void receive(NodeId from, const move::SignalAtSource& signal);
   OutgoingTransfer* find_outgoing(move::MoveId id) const;
   LeavingRank* find_leaving(move::MoveId id, Rank rank) const;
   IncomingTransfer* find_incoming(move::MoveId id);

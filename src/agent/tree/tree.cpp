@@ -251,7 +251,8 @@ std::vector<int> Tree::catch_up(const SignalLog& seen) {
 }
 
 tree::Record Tree::sample() const {
-  tree::Record record{.report = handlers_.own_report(), .predecessors = predecessors_};
+  tree::Record record{.report = handlers_.own_report(), .predecessors = predecessors_,
+ .step_signals = handlers_.own_step_signals()};
   record.owes_output = std::ranges::any_of(record.report.ranks, [this](const auto& rank) {
     return (rank.exited || has_ended_) && output_.owes && output_.owes(rank.rank);
   });
@@ -268,6 +269,7 @@ void Tree::handle(const tree::Action& action) {
             log_info("job: signal {} goes to the ranks", signal.number);
             handlers_.on_signal(signal.number);
           },
+          [&](const tree::StepSignalled& news) { handlers_.on_step_signals(news.log); },
           [&](const tree::Ended& ended) {
             has_ended_ = true;
             log_end(ended.job_exit, has_given_up());

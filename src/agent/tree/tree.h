@@ -20,6 +20,8 @@ class Tree {
     std::function<void(Duration)> on_node_timeout;  // `ferry set` has changed it
     std::function<void(const protocol::ledger::Replacement&)> on_new_machine;  // of another node
     std::function<void(const protocol::ledger::Entry&)> on_hold_news;
+    std::function<std::optional<protocol::tree::SignalCounts>()> own_step_signals;
+    std::function<void(const protocol::tree::StepSignalLog&)> on_step_signals;
   };
 
   Tree(Context& context, std::vector<Incarnation> predecessors,
@@ -43,7 +45,6 @@ class Tree {
   void stop_job(protocol::JobExit job_exit);
   void order_stop(const protocol::JobExit& job_exit);
 
-  bool has_new_agents() const { return !membership_->table().replaced().latest().empty(); }
   bool sees_every_rank() const { return membership_->sees_every_rank(); }
   bool has_met_the_job() const { return membership_->has_been_in_tree(); }
   bool is_in_touch(NodeId node) const { return membership_->table().in_touch(node); }
@@ -93,7 +94,7 @@ class Tree {
   std::size_t hops_to_root() const { return membership_->hops_to_root(); }
 
   // A held rank gets no signals. The node that runs the rank next calls catch_up() with the log
-  // from when the hold began, before it adds the rank to its own ranks. It then sends the rank the
+  // from when it was frozen, before it adds the rank to its own ranks. It then sends the rank the
   // signals that catch_up() returns.
   using SignalLog = protocol::tree::SignalLog;
   const SignalLog& signals() const { return membership_->facts().signals; }

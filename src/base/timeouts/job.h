@@ -48,8 +48,6 @@ constexpr Duration held_signal_pause_max = 250ms;
 // Such signals are spread over this time at most. They wait as long again for a rank that blocks
 // them.
 constexpr Duration held_signals = 3s;
-// Between repeats of a batch system's signal to a node of another allocation.
-constexpr Duration relayed_signal_retry = 250ms;
 // How long after a rank Slurm may take to kill its agent too. The rank is then not to blame.
 constexpr Duration step_kill = 500ms;
 // The delay before SIGTERM when the job ends. If all ranks fail in the same way, the first must not

@@ -66,9 +66,6 @@ constexpr Duration hang_up_delay = 1s;
 constexpr Duration discard_poll_interval = 2ms;
 // Between repeats of signals that reached a rank's old node. The move ends only once they arrive.
 constexpr Duration late_signal_retry = 50ms;
-// How far apart one signal of a batch system can reach two nodes. Slurm retries a node that has not
-// answered in its MessageTimeout, which is 10 s by default.
-constexpr Duration job_signal_skew = 60s;
 // Between checks of whether a process has executed another program after MPI_Finalize. A move that
 // begins in between has to be repeated.
 constexpr Duration exec_check_interval = 100ms;

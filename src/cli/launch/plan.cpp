@@ -83,12 +83,14 @@ Result<> describe_job(const RunOptions& options, const Nodes& nodes, const Mappi
   if (options.node_timeout_seconds) {
     spec.node_timeout = FERRY_TRY(checked_seconds("--node-timeout", *options.node_timeout_seconds));
   }
-  if (nodes.launcher == Launcher::stand_in || options.native) return {};
+  if (nodes.launcher == Launcher::stand_in) return {};
   if (scheduler::in_allocation()) {
+    const auto settings = scheduler::ask(scheduler::settings()).value_or(scheduler::Settings());
+    spec.slurm_signals_every_process = settings.signals_every_process;
+    if (options.native) return {};
     scheduler::mark_needed_nodes(spec.nodes, options.assume_no_kill);
-    spec.slurm_polls_memory =
-        scheduler::ask(scheduler::settings()).value_or(scheduler::Settings()).polls_memory;
-  } else if (!options.assume_no_kill && scheduler::in_job_of_other_scheduler()) {
+    spec.slurm_polls_memory = settings.polls_memory;
+  } else if (!options.native && !options.assume_no_kill && scheduler::in_job_of_other_scheduler()) {
     for (protocol::NodeSpec& node : spec.nodes) node.under_other_scheduler = true;
   }
   return {};

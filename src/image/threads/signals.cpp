@@ -1,3 +1,4 @@
+#include "base/codec.h"
 #include "image/threads/signals.h"
 
 #include <unistd.h>
@@ -143,6 +144,14 @@ PendingSignals as_signals_from_outside(std::uint64_t set) {
     signals.push_back(std::bit_cast<PendingSignals::value_type>(signal));
   }
   return signals;
+}
+
+Bytes without_signals_from_outside(ByteView late_signals, std::uint64_t set) {
+  auto all = decode<std::vector<LateSignals>>(late_signals).value_or(std::vector<LateSignals>());
+  for (LateSignals& late : all)
+    late.signals = without_repeats(late.signals, as_signals_from_outside(set));
+  std::erase_if(all, [](const LateSignals& late) { return late.signals.empty(); });
+  return all.empty() ? Bytes() : encode(all);
 }
 
 Result<> send_signals(int pidfd, const PendingSignals& signals) {

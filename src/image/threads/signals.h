@@ -53,6 +53,9 @@ struct LateSignals {
   PendingSignals signals;
 };
 
+// Takes and returns an encoded vector of those, or nothing if there is none.
+Bytes without_signals_from_outside(ByteView late_signals, std::uint64_t set);
+
 // To a process that runs, as kill(2) or sigqueue(3) would send them.
 Result<> send_signals(int pidfd, const PendingSignals& signals);
 

@@ -21,14 +21,6 @@ struct SignalReceipt {
   bool delivered = false;  // false if the rank has exited or moved on
 };
 
-// All processes of the source have had a signal after the rank had left. It is sent once.
-struct SignalAtSource {
-  Rank rank = 0;
-  Epoch epoch = 0;  // the rank's epoch at the receiver
-  std::int32_t number = 0;
-  Duration age_max{};  // a signal that the receiver has had longer ago was another
-};
-
-using SignalMessage = std::variant<LateSignals, SignalReceipt, SignalAtSource>;
+using SignalMessage = std::variant<LateSignals, SignalReceipt>;
 
 }  // namespace ferry::protocol::move

@@ -12,6 +12,9 @@ struct Send {
 struct Signalled {
   int number = 0;
 };
+struct StepSignalled {  // whenever the log has grown
+  StepSignalLog log;
+};
 struct Ended {  // once: end the ranks, then call finish()
   JobExit job_exit;
 };
@@ -62,6 +65,6 @@ struct AwaitingOutput {  // to the launcher, once: see Ending::missing_output
 
 using Action = std::variant<Send, Signalled, Ended, Dismissed, Released, Superseded, Absent,
                             Answered, Retired, Rerouted, Learned, Disconnect, Inquire, Retimed,
-                            Waiting, AwaitingOutput, WaitOver, MachineReplaced, HoldNews>;
+                            Waiting, AwaitingOutput, WaitOver, MachineReplaced, HoldNews, StepSignalled>;
 
 }  // namespace ferry::protocol::tree

@@ -78,6 +78,7 @@ void MemberState::enter_own_record() {
 
 void MemberState::merge(const Facts& heard) {
   merge(heard.signals);
+  merge(heard.step_signals);
   merge(heard.node_timeout);
   facts.launched |= heard.launched;
   if (heard.launcher > facts.launcher) {
@@ -96,6 +97,12 @@ void MemberState::merge(const Facts& heard) {
 void MemberState::merge(const SignalLog& log) {
   for (const int number : log.since(facts.signals)) actions.emplace_back(Signalled{number});
   news_for_children |= facts.signals.merge(log);
+}
+
+void MemberState::merge(const StepSignalLog& log) {
+  if (!facts.step_signals.merge(log)) return;
+  news_for_children = true;
+  actions.emplace_back(StepSignalled{facts.step_signals});
 }
 
 void MemberState::merge(const NodeTimeout& node_timeout) {

@@ -49,6 +49,7 @@ struct MemberState {
   void enter_own_record();  // in the table, with the next version
   void merge(const Facts& heard);
   void merge(const SignalLog& log);
+  void merge(const StepSignalLog& log);
   void merge(const NodeTimeout& node_timeout);
   void merge(const history::Gossip& gossip, history::PeerVersions& neighbour);
   void merge(const ledger::News& news, ledger::Neighbour& neighbour);

@@ -8,6 +8,7 @@
 #include "protocol/ledger/ledger.h"
 #include "protocol/placement/request.h"
 #include "protocol/tree/signal_log.h"
+#include "protocol/tree/step_signals.h"
 #include "protocol/view.h"
 
 namespace ferry::protocol::tree {
@@ -37,6 +38,7 @@ struct Record {
   bool finished = false;     // the node has acted on the job's end, and only relays now
   bool in_touch = false;     // as the sender sees it
   std::vector<Incarnation> predecessors;  // the node's earlier agents, which this one replaces
+  std::optional<SignalCounts> step_signals;  // that the agent has had, if it is in a step of the job
 
   Identity identity() const { return {report.node, report.incarnation}; }
   bool operator==(const Record&) const = default;
@@ -92,6 +94,7 @@ struct Facts {
   bool launched = false;     // every node has been in touch, or its time to appear is over
   std::optional<Ending> ending;
   NodeTimeout node_timeout;
+  StepSignalLog step_signals;
 };
 
 // What the root tells everyone.

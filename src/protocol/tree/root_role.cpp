@@ -41,6 +41,7 @@ void RootRole::end_term() {
   job_monitor_.reset();
   death_suspected_at_.reset();
   held_.clear();
+  numbered_through_ = 0;
 }
 
 void RootRole::update(const std::vector<Identity>& dead) {
@@ -48,6 +49,7 @@ void RootRole::update(const std::vector<Identity>& dead) {
   job_monitor_->update(state_.now);
   if (job_monitor_->rank_table().exited() > exited) children_.replicate_table();
   job_monitor_->note_deaths(dead);
+  number_step_signals();
   if (!state_.facts.launched && job_monitor_->rank_table().complete() &&
       !job_monitor_->expects_anyone()) {
     state_.facts.launched = true;
@@ -61,6 +63,17 @@ void RootRole::update(const std::vector<Identity>& dead) {
   }
   call_roll_if_due();
   publish();
+}
+
+void RootRole::number_step_signals() {
+  if (state_.spec.agents.launcher != Launcher::slurm) return;
+  const bool is_whole = job_monitor_->rank_table().complete();
+  if (is_whole && numbered_through_ == state_.table.sequence()) return;
+  numbered_through_ = state_.table.sequence();
+  const bool is_transient = !is_whole && job_monitor_->term() < state_.timing.silence;
+  state_.merge(StepSignalLog{
+      count_job_signals(state_.table, is_transient),
+      is_whole ? find_settled(state_.table, state_.facts.step_signals.sent) : SignalCounts()});
 }
 
 // A launcher that keeps waiting has the scheduler to ask, which no firewall can make it doubt.

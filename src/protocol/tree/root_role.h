@@ -40,6 +40,7 @@ class RootRole {
     bool needs_roll_call = false;  // none has begun since the question came
   };
 
+  void number_step_signals();
   void publish();
   void call_roll();
   void call_roll_if_due();
@@ -66,6 +67,7 @@ class RootRole {
   bool heard_of_dismissal_ = false;  // from an agent that has left; implies an ending
   Instant unabandoned_at_;           // the last time at which the ending was not is_abandoned
   placement::Placer placer_;
+  std::uint64_t numbered_through_ = 0;  // the table's sequence at the last look for signals
   NodeId absentee_cursor_ = 0;  // the last node checked for absence; below the node count
 };
 

@@ -66,18 +66,6 @@ std::uint64_t SignalLog::count_of(Incarnation launcher) const {
   return known != series.end() ? known->count : 0;
 }
 
-SignalLog SignalLog::without_last(std::size_t unsent) const {
-  SignalLog rest = *this;
-  for (std::size_t index = series.size(); index-- > 0 && unsent > 0;) {
-    Series& each = rest.series[index];
-    const std::size_t dropped = std::min(unsent, each.latest.size());
-    each.latest.resize(each.latest.size() - dropped);
-    each.count -= dropped;
-    unsent -= dropped;
-  }
-  return rest;
-}
-
 std::vector<int> SignalLog::since(const SignalLog& seen) const {
   std::vector<int> numbers;
   for (const Series& each : series) {

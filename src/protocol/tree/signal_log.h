@@ -26,7 +26,6 @@ struct SignalLog {
   bool merge(const SignalLog& other);  // returns whether that had news
 
   std::uint64_t count_of(Incarnation launcher) const;
-  SignalLog without_last(std::size_t unsent) const;
   // The signals that `seen` lacks, but for a SIGSTOP or SIGCONT that would undo a later launcher's.
   std::vector<int> since(const SignalLog& seen) const;
   // The launcher that has stopped the ranks, as for Ctrl-Z, if none has continued them.

@@ -8,6 +8,7 @@
 #include "base/text.h"
 #include "scheduler/munge.h"
 #include "scheduler/slurm/commands.h"
+#include "scheduler/step_signals.h"
 
 namespace ferry::scheduler {
 namespace {
@@ -35,14 +36,20 @@ Question<ByNode<T>> field_of(std::span<const std::string> nodes, std::string_vie
   });
 }
 
-// From the line "KillWait = 30 sec".
-Duration kill_wait_in(std::string_view settings) {
+// From a line such as "KillWait = 30 sec".
+std::string_view setting_in(std::string_view settings, std::string_view name) {
   for (const std::string_view line : split(settings, "\n")) {
     const std::vector<std::string_view> words = split(line, " =");
-    if (words.size() >= 2 && words[0] == "KillWait")
-      return std::chrono::seconds(parse_number<std::uint16_t>(words[1]).value_or(0));
+    if (words.size() >= 2 && words[0] == name) return words[1];
   }
   return {};
+}
+
+Settings parse_settings(std::string_view text) {
+  const auto kill_wait = parse_number<std::uint16_t>(setting_in(text, "KillWait"));
+  return {has_any(split(text, " ,\n"), {"OverMemoryKill"}), munge_socket_in(text),
+          std::chrono::seconds(kill_wait.value_or(0)),
+          signals_every_process(setting_in(text, "ProctrackType"), read_cgroup_settings())};
 }
 
 }  // namespace
@@ -71,11 +78,7 @@ Question<ByNode<std::string>> addresses_of(std::span<const std::string> nodes) {
 }
 
 Question<Settings> settings() {
-  return read_as<Settings>(slurm::command({"scontrol", "show", "config"}),
-                           [](std::string_view text) {
-                             return Settings{has_any(split(text, " ,\n"), {"OverMemoryKill"}),
-                                             munge_socket_in(text), kill_wait_in(text)};
-                           });
+  return read_as<Settings>(slurm::command({"scontrol", "show", "config"}), parse_settings);
 }
 
 }  // namespace ferry::scheduler

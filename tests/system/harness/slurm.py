@@ -3,6 +3,7 @@
 import os
 import time
 
+from .freezer import Freezer, has_freezer
 from .network import Network
 from .processes import kill_all, processes_with, wait_until
 
@@ -12,8 +13,12 @@ CPUS = 2
 class Slurm:
     """The nodes n0, n1, ... are the hosts host0, host1, ...: their names in Slurm do not resolve."""
 
-    def __init__(self, ferry, count, hardware=f"CPUs={CPUS}", cores=None, binds=False):
-        """With `cores`, each node runs on its own one of those, and Slurm binds only if `binds`."""
+    def __init__(self, ferry, count, hardware=f"CPUs={CPUS}", cores=None, binds=False, proctrack=None):
+        """With `cores`, each node runs on its own one of those, and Slurm binds only if `binds`.
+
+        `proctrack` is cgroup by default, as at most sites. Without the freezer it is pgid, which signals the same processes.
+        """
+        self._proctrack = proctrack or ("cgroup" if has_freezer() else "pgid")
         self.ferry = ferry
         self.hosts = {f"n{index}": f"host{index}" for index in range(count)}
         wrappers = {host: ["taskset", "--cpu-list", str(core)] for host, core in zip(self.hosts.values(), cores or [])}
@@ -21,6 +26,7 @@ class Slurm:
         self.network.publish_names(ferry.root / "hosts")
         self._directory = ferry.make_directory(ferry.root / "slurm")
         self._environment = {"SLURM_CONF": str(self._configure(hardware, binds or not cores)), "SLURM_TEST": str(self._directory)}
+        self._freezer = self._make_freezer() if self._proctrack == "cgroup" else None
         self._start_munge()
         self._start_controller()
         for node, host in self.hosts.items():
@@ -43,7 +49,7 @@ class Slurm:
             SlurmdParameters=config_overrides
             SelectType=select/cons_tres
             SchedulerParameters=batch_sched_delay=0
-            ProctrackType=proctrack/linuxproc
+            ProctrackType=proctrack/{self._proctrack}
             TaskPlugin=task/{"affinity" if binds else "none"}
             JobAcctGatherType=jobacct_gather/linux
             MailProg=/bin/true
@@ -51,6 +57,13 @@ class Slurm:
             PartitionName=all Nodes=ALL Default=YES
             """)
         return directory / "slurm.conf"
+
+    def _make_freezer(self):
+        freezer, mounts = Freezer(), self._directory / "cgroup"
+        (self._directory / "cgroup.conf").write_text(f"CgroupPlugin=cgroup/v1\nCgroupMountpoint={mounts}\n")
+        for host in self.hosts.values():
+            self.network.hosts[host].shell(f"mkdir -p {mounts}/freezer; mount --bind {freezer.path} {mounts}/freezer")
+        return freezer
 
     def _start_munge(self):
         directory = self._directory
@@ -124,6 +137,10 @@ class Slurm:
         return self
 
     def __exit__(self, *_):
+        if self._freezer:
+            self._freezer.thaw()
         kill_all(lambda: self.network.processes(*self.hosts.values()) + processes_with("SLURM_TEST", self._directory),
                  "Slurm and its jobs to end")
         self.network.close()
+        if self._freezer:
+            self._freezer.close()

@@ -63,7 +63,8 @@ void RankRelease::adopt() {
     home::note_commit(*node_.context.store_log, *store, {rank, report.epoch});
   node_.adopt_store(rank, state.process->store());
   work_.transfer.bookings.release(rank);
-  const auto missed_signals = node_.tree.catch_up(own.signals_seen);
+  std::vector<int> missed_signals = own.signals_unsent;
+  std::ranges::copy(node_.tree.catch_up(own.signals_seen), std::back_inserter(missed_signals));
   node_.ranks.adopt(report, std::move(state.process), std::move(work_.host_ends));
   node_.memory.adopt(rank, own.peak_memory_bytes);
   node_.fences.adopt(rank, own.fences);
@@ -71,6 +72,7 @@ void RankRelease::adopt() {
   if (has_mpi) node_.resume(rank);
   control_messages_ += node_.link_broker.arrived(rank, own.peers);
   node_.ranks.release_signals(rank, missed_signals);
+  node_.ranks.step_signals().on_arrival(rank, own.step_signals_seen);
   control_messages_ += node_.messages_to_root();  // the report of its arrival
   timer_.after(has_mpi ? timeouts::rank_resume : 0s, [this] { confirm(); });
 }

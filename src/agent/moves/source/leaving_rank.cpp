@@ -166,7 +166,7 @@ void LeavingRank::retire(const StorePtr& left_store) {
   const Epoch epoch = work_.transfer.machine.roster().member(work_.rank).epoch + 1;
   hold_->hand_over({work_.transfer.destination(), epoch},
                    work_.transfer.machine.move().destination_agent());
-  retirement_.emplace(work_, left_store);
+  retirement_.emplace(work_, *hold_, left_store);
 }
 
 void LeavingRank::on_receipt(const move::SignalReceipt& receipt) {

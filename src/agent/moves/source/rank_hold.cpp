@@ -4,7 +4,7 @@ namespace ferry::agent {
 
 RankHold::RankHold(MoveContext& node, Rank rank) : node_(node), rank_(rank) {
   node_.link_broker.hold(rank_);
-  state_.signals_seen = node_.tree.signals().without_last(node_.ranks.hold_signals(rank_));
+  node_.ranks.hold_signals(rank_);
   node_.ranks.tell(rank_, protocol::Flush{});
 }
 
@@ -13,6 +13,10 @@ void RankHold::pack(NodeId destination) {
   const protocol::RankReport report = node_.ranks.find(rank_).value();
   state_.stage = report.stage;
   state_.program = report.program;
+  state_.signals_seen = node_.tree.signals();
+  state_.signals_unsent = node_.ranks.unsent_signals(rank_);
+  state_.step_signals_seen = node_.ranks.step_signals().had_by(rank_);
+  nodes_step_signals_ = node_.ranks.step_signals().own();
   state_.output = node_.output.pack(rank_, destination);
   state_.peers = node_.link_broker.known_peers(rank_);
   state_.peak_memory_bytes = node_.memory.needs_of(rank_, 0).peak_bytes;
@@ -22,6 +26,10 @@ AgentRankState RankHold::seal(std::vector<std::string> written_by_other_ranks) {
   state_.fences = node_.fences.pack(rank_);
   state_.written_by_other_ranks = std::move(written_by_other_ranks);
   return std::move(state_);
+}
+
+std::uint64_t RankHold::step_signals_since_pack() const {
+  return node_.ranks.step_signals().sent_to_ranks_since(nodes_step_signals_);
 }
 
 void RankHold::let_run_here() {

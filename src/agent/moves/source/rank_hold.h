@@ -16,6 +16,9 @@ class RankHold {
   // Adds the fences. No other transfer can fence the rank from now on.
   AgentRankState seal(std::vector<std::string> written_by_other_ranks);
 
+  // The set of those that Slurm has sent the frozen copy. The destination makes up for them.
+  std::uint64_t step_signals_since_pack() const;
+
   void let_run_here();
   void hand_over(Location location, Incarnation taker);
 
@@ -23,6 +26,7 @@ class RankHold {
   MoveContext& node_;
   Rank rank_;
   AgentRankState state_;
+  std::optional<StepSignals::Counts> nodes_step_signals_;  // at pack()
   bool is_packed_ = false;
 };
 

@@ -2,11 +2,13 @@
 
 #include "agent/home/store_notes.h"
 #include "base/timeouts/moves.h"
+#include "image/threads/signals.h"
 
 namespace ferry::agent {
 
-RankRetirement::RankRetirement(RankWork& work, const StorePtr& left_store)
+RankRetirement::RankRetirement(RankWork& work, const RankHold& hold, const StorePtr& left_store)
     : work_(work),
+      hold_(hold),
       node_(work.transfer.node),
       unlock_timer_(node_.context.loop),
       removal_timer_(node_.context.loop) {
@@ -56,14 +58,12 @@ void RankRetirement::kill_copy() {
         if (!signals)
           log_warning("{}: its copy here stays: {}", work_.log.subject(), signals.error().message);
         if (!signals) return;
+        Bytes late = image::without_signals_from_outside(*signals, hold_.step_signals_since_pack());
+        if (late.empty()) return;
         const Source& machine = work_.transfer.machine;
         const Epoch epoch = machine.roster().member(work_.rank).epoch + 1;
-        const NodeId destination = work_.transfer.destination();
-        // This agent may have yet to see a signal that the copy has got.
-        if (signals->empty())
-          return node_.ranks.missed_signals().on_departure(work_.rank, destination, epoch);
-        late_signals_.emplace(node_, destination,
-                              move::LateSignals{machine.plan().id, work_.rank, epoch, *signals});
+        late_signals_.emplace(node_, work_.transfer.destination(),
+                              move::LateSignals{machine.plan().id, work_.rank, epoch, late});
       });
 }
 

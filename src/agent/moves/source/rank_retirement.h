@@ -3,13 +3,14 @@
 #pragma once
 
 #include "agent/moves/late_signals.h"
+#include "agent/moves/source/rank_hold.h"
 #include "agent/moves/source/rank_work.h"
 
 namespace ferry::agent {
 
 class RankRetirement {
  public:
-  RankRetirement(RankWork& work, const StorePtr& left_store);
+  RankRetirement(RankWork& work, const RankHold& hold, const StorePtr& left_store);
 
   void on_receipt(const move::SignalReceipt& receipt);
 
@@ -24,6 +25,7 @@ class RankRetirement {
   void finish();
 
   RankWork& work_;
+  const RankHold& hold_;
   MoveContext& node_;
   std::optional<LateSignalSender> late_signals_;
   bool has_lost_signals_ = false;

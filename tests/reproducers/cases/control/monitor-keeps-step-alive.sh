@@ -1,7 +1,7 @@
 # NO DRAIN: under srun, a wrapper starts a monitor in the background and never stops it. Slurm tracks the task's processes.
 # Rule: the step ends with its tasks, and the script goes on to save the result, as under srun, which a control run uses.
 . "$CASES/control.inc"
-eval "$(declare -f start_slurm | sed s,proctrack/linuxproc,proctrack/pgid,)"
+PROCTRACK=pgid
 start_slurm 2
 printf '#!/bin/sh\nwhile sleep 1; do date; done >monitor.$SLURM_PROCID &\necho 42 >result\n' >wrapper
 chmod +x wrapper

@@ -22,7 +22,6 @@ TEST(SignalLog, ALateStopDoesNotUndoALaterLaunchersContinue) {
   EXPECT_TRUE(later.merge(earlier));
   EXPECT_FALSE(later.merge(earlier));
   EXPECT_FALSE(later.stopped_by());
-  EXPECT_THAT(later.since(later.without_last(2)), ElementsAre(SIGSTOP, SIGCONT));
 }
 
 TEST(SignalLog, TheSignalsOfADroppedLauncherDoNotComeAgain) {

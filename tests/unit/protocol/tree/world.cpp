@@ -28,7 +28,7 @@ void World::start(NodeId node) {
   const Incarnation incarnation = node == launcher_node ? ++launchers_ : random_();
   self.report.incarnation = incarnation;
   const auto sample = [&self] {
-    return Record{.report = self.report, .owes_output = self.owes_output};
+    return Record{.report = self.report, .owes_output = self.owes_output, .step_signals = self.step_signals};
   };
   self.member = std::make_unique<Member>(spec, Identity{node, incarnation}, sample, now_);
   at(now_ + Duration(draw(timing.hurry.count())), [=, this] { apply(node, &Member::tick); });
@@ -63,6 +63,7 @@ void World::carry_out(NodeId node, const Action& action) {
   std::visit(Overloaded{
                  [&](const Send& send) { transmit(node, send); },
                  [&](const Signalled& signal) { self.signals.push_back(signal.number); },
+                 [&](const StepSignalled& news) { self.step_log = news.log; },
                  [&](const Absent& absent) { self.absentees.insert(absent.node); },
                  [&](const Answered& answered) {
                    self.answer = answered.content;

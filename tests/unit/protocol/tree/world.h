@@ -16,12 +16,14 @@ struct Participant {
   std::unique_ptr<Member> member;  // none once the process is gone
   NodeReport report;
   bool owes_output = false;
+  std::optional<SignalCounts> step_signals;
   bool paused = false;
   bool refuses_calls = false;                   // while there is no process, but the machine is up
   std::vector<std::function<void()>> deferred;  // until the pause ends
   Instant tick_due = never;
 
   std::vector<int> signals;
+  StepSignalLog step_log;
   std::optional<JobExit> job_exit;       // as it first heard
   std::optional<Ending> detach_outcome;  // as it stood when the member was released
   std::optional<Answer::Content> answer;

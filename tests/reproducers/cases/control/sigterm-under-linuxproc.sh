@@ -1,0 +1,3 @@
+# NO DRAIN: as sigterm-under-cgroup, at a site with proctrack/linuxproc.
+PROCTRACK=linuxproc
+. "$CASES/sigterm-under-cgroup.sh"
