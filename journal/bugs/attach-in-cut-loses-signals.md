@@ -11,3 +11,5 @@
 **Test.** `control/attach-in-cut-leaves-ranks-stopped`, `control/two-launchers-number-signals-alike`, `SignalLog.*`.
 
 **Found by.** An independent tester (a model).
+
+**Since.** Queued signals travel as a list, so none is taken for another. The order on two sides of a cut is [a limit](../step-signals.md#what-cannot-be-done).

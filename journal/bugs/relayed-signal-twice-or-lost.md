@@ -12,3 +12,5 @@ Slurm's signals have no ids, so limits remain. An agent that is paused for a min
 **Test.** `control/signal-relayed-twice`, `control/relayed-signal-misses-moved-rank`, `control/relayed-signal-lost-with-drained-node`.
 
 **Found by.** An independent tester (a model).
+
+**Since.** [Counts](../step-signals.md) have replaced the relay. `control/woken-spare-repeats-signal` and `control/last-relay-hides-signal` pass.

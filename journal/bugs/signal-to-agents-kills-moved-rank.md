@@ -13,3 +13,5 @@
 **Test.** `control/signal-to-agents-kills-moved-rank`. `control/signal-to-agents-reaches-handler` is expected to fail.
 
 **Found by.** An independent tester (a model).
+
+**Since.** Only a signal from `slurmstepd` [counts](../step-signals.md) now, so both cases pass, and a process needs no handler.

@@ -6,11 +6,11 @@
 
 **Fix.** The command also gives it to each missing host itself.
 
-**Still open.** No word can reach a node that is cut off from all hosts. It would have to keep its ranks for ever, and then a standing agent would never be free.
+**The limit.** No word can reach a node that is cut off from all hosts. It would have to keep its ranks for ever, and then a standing agent would never be free.
 The node sees the same as in a run without `ferry set`, in which the others have stopped the job and its ranks must end. So no fix is possible.
 
 **Cost.** The command waits for a call to each silent host.
 
-**Test.** `control/timeout-set-during-cut`. `control/timeout-set-during-whole-cut` is expected to fail.
+**Test.** `control/timeout-set-during-cut`. `control/timeout-set-during-whole-cut` asserts the limit, and the warning.
 
 **Found by.** The author of `ferry set`, by reading.

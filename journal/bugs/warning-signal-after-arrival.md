@@ -35,3 +35,5 @@ and `control/warning-signal-after-old-copy` are expected to fail.
 
 **The tester's idea.** Each agent counts the scheduler's signals, with their times. If exactly one of the two agents has had a signal in the last 10 s, the move waits before its freeze, which loses no progress; a deadline caps that.
 The counting was built, and has ended the lost signal. The wait was not built, as it would pass neither open case. In one the first signal comes in the freeze, and in the other the second comes only once the drain has ended.
+
+**Since.** With [counts](../step-signals.md) both open cases pass under `proctrack/cgroup`. Where Slurm signals every process, the second passes, and the first is a limit.

@@ -11,3 +11,5 @@
 **Test.** `control/warning-signal-and-two-moves`.
 
 **Found by.** An independent tester (a model).
+
+**Since.** [Counts](../step-signals.md) have replaced this rule and its gaps. The cases now run under real Slurm, and `control/warning-signal-after-two-moves` has two moves and a source that is gone.

@@ -18,3 +18,5 @@ Two separate signals of one number, to the destination alone and then to the sou
 **Test.** `control/warning-signal-late-at-source`. `control/warning-signals-around-move` has the signals that must not be passed on.
 
 **Found by.** An independent tester (a model).
+
+**Since.** [Counts](../step-signals.md) have replaced this rule and its gaps. The cases now run under real Slurm, and `control/warning-signal-after-two-moves` has two moves and a source that is gone.

@@ -1,5 +1,5 @@
 # A node is cut off from all hosts. `ferry set` then lengthens the node timeout.
-# Rule: the node keeps its rank beyond the old timeout. In a control run it is set before the cut.
+# Rule (limits.md): the command warns, and the node stops its rank at the old timeout. In a control run it is set before the cut, and the rank stays.
 . "$CASES/control.inc"
 build idle.c
 make_key
@@ -11,5 +11,7 @@ pid=$(status ranks 1 pid)
 control && "$FERRY" set node-timeout 600 >>"$DRAINS" 2>&1
 unplug 1
 "$FERRY" set node-timeout 600 >>"$DRAINS" 2>&1 || fail "set-up: $(tail -1 "$DRAINS")"
-await 50 is_over "$pid" && fail "the node has stopped its rank at the old timeout"
+control && { await 50 is_over "$pid" && fail "the node has stopped its rank at the old timeout"; ok; }
+grep -q '10.9.0.11' "$DRAINS" || fail "the command does not name the node that it has missed: $(tail -1 "$DRAINS")"
+await 50 is_over "$pid" || fail "the node keeps its rank beyond the only timeout that it knows"
 ok
