@@ -10,6 +10,8 @@ An independent tester (a model) showed a worse bug. Such a part left before its 
 
 **Cost.** None now. Of the attempt: If the launcher and all nodes with running ranks did lose power, only the logs of the other nodes have the 125. In a job that had no launcher when the cut began, such nodes still keep a 125, which may be the only status.
 
-**Test.** `control/cut-off-nodes-fail-finished-job`, `control/cut-off-nodes-save-false-failure`. These cases are expected failures.
+**Test.** `control/cut-off-nodes-fail-finished-job`, `control/cut-off-nodes-save-false-failure`.
 
 **Found by.** An independent tester (a model).
+
+**Since.** The attempt is back, [with stores counted as work](../proof-not-signs.md). A part that stays says that it does not know the end. All three cases pass.

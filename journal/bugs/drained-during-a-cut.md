@@ -11,3 +11,5 @@
 **Test.** `control/cut-off-launcher-and-spare-stop-job`, `TreeOutage.HostsThatAreCutOffDoNotStopTheJobForANodeThatWasDrainedMeanwhile`.
 
 **Found by.** An independent tester (a model).
+
+**Since.** Once the host was silent before its death, [every silent node counts](../proof-not-signs.md), a drained one too (`TreeOutage.NorIfItsRanksHaveGoneToANodeThatWasDrainedWhenTheCutBegan`).

@@ -18,3 +18,5 @@ Two other designs were not built. Never believing refusals would make each crash
 **Test.** `control/resets-stop-job` and `control/resets-without-udp-stop-job`.
 
 **Found by.** The author of the rule on refusals, by reading.
+
+**Since.** Resets now count only beside [the host's word that the UDP port is closed](../proof-not-signs.md), so `control/resets-without-any-udp-stop-job` passes, and a paused agent is safe too.

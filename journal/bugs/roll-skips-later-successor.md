@@ -4,10 +4,10 @@
 
 **Cause.** A finished turn is recorded by place, and not by machine.
 
-**Fix.** None has been tried. The turn would have to name the machine that came back.
+**Fix.** The turn names the generation of the machine that came back. A run has only one turn for each place, so if the successor comes during that run, it exits 1 and asks to be repeated.
 
-**Cost.** None.
+**Cost.** One more field in the ledger.
 
-**Test.** `operator/roll-skips-later-successor`, an expected failure.
+**Test.** `operator/roll-skips-later-successor` and `test_a_machine_that_comes_during_the_roll_after_its_places_turn_gets_its_own`.
 
 **Found by.** An independent tester (a model).

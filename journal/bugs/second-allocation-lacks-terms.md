@@ -6,10 +6,10 @@
 
 **Fix.** They come from `scontrol show job`. The constraint and the exclusions hold only when Slurm chooses the node: a patched node may have lost a feature, and an operator may name any machine.
 
-**Still open.** Those two are read at the request, so they are lost once the first allocation has ended.
+Those two were at first read at the request, and so were lost once the first allocation had ended. They are now recorded at the launch, so a later `scontrol update` of them is not followed.
 
-**Cost.** One more query at the launch, and two for a replacement.
+**Cost.** One more query at the launch.
 
-**Test.** In `control`: `second-allocation-lacks-whole-memory`, `second-allocation-of-endless-job` and `replacement-on-excluded-node`.
+**Test.** In `control`: `second-allocation-lacks-whole-memory`, `second-allocation-of-endless-job`, `replacement-on-excluded-node` and `replacement-after-first-allocation`.
 
 **Found by.** An independent tester (a model).

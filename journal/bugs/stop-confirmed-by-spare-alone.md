@@ -13,3 +13,5 @@ At first it then also left at once. So no files came home, and under Slurm the s
 **Test.** `control/stop-confirmed-by-spare-alone`.
 
 **Found by.** An independent tester (a model).
+
+**Since.** The launcher [leaves the order with a process](../proof-not-signs.md) that gives it after the cut. The case now demands that the ranks end.

@@ -27,6 +27,7 @@ struct RollArguments : MoveArguments {
   std::optional<std::uint32_t> at_once;
   std::optional<double> grace_seconds;
   bool must_reboot = false;
+  bool may_stay_up = false;
   bool stay_on = false;
   Words except;
   Words done;
@@ -37,6 +38,11 @@ struct RollArguments : MoveArguments {
 Result<> check_usage(const RollArguments& options) {
   if (options.command.empty()) return fail("give the command for each node with --exec");
   if (options.at_once == 0U) return fail("--at-once takes 1 or more, not 0");
+  if (options.must_reboot == options.may_stay_up && options.turn.empty()) {
+    return fail(
+        "give either --reboot, if each node reboots after its command, or --no-reboot, if no "
+        "reboot can begin later than the grace");
+  }
   if (options.must_reboot && (options.grace_seconds || options.stay_on))
     return fail("--reboot waits for each node's reboot, so it takes no --grace or --stay-on");
   if (options.grace_seconds.value_or(0) != 0)
@@ -169,7 +175,9 @@ Result<> check_none_is_closed(JobLink& job, const roll::Settings& settings) {
   Words names;
   for (const NodeId node : settings.nodes) {
     const protocol::ledger::RollStep step = view.ledger.roll_step(node);
-    const bool has_had_turn = step.term != 0 && step.roll == settings.roll;
+    const bool has_had_turn = step.phase == protocol::ledger::RollStep::Phase::returned
+                                  ? view.ledger.has_rolled(node, settings.roll)
+                                  : step.term != 0 && step.roll == settings.roll;
     if (view.nodes[node].report.cordon != protocol::Cordon::open && !has_had_turn &&
         !view.ledger.is_held(node, protocol::ledger::Holder::roll))
       names.push_back(job.name_of(node));
@@ -205,12 +213,13 @@ Result<int> run(const RollArguments& options, Instant began) {
 }
 
 void declare_waits(Syntax& syntax, RollArguments& options) {
-  // Keeps a node drained through a reboot that begins late; no gain in speed. Off, since a command
-  // that reboots nothing would stop the roll. Turn it on if every node reboots. See
-  // journal/roll.md.
+  // One of these two is needed, since a reboot that is yet to begin leaves no trace. See
+  // journal/bugs/reboot-after-the-grace.md.
   syntax.flag("--reboot", options.must_reboot, "A node is back only after a reboot, however late");
+  syntax.flag("--no-reboot", options.may_stay_up,
+              "A node that stays up through the grace is back, since no reboot will follow");
   syntax.option("--grace", "SECONDS", options.grace_seconds,
-                "A node that does not go down this soon after its command is back (default 30)");
+                "With --no-reboot: how long a node stays drained after its command (default 30)");
   syntax.option("--timeout", "SECONDS", options.timeout_seconds,
                 "Stop if a node is not back this long after its command (default 1800)");
 }

@@ -5,10 +5,12 @@
 
 #include "agent/home/launch_note.h"
 #include "base/refusal.h"
+#include "base/text.h"
 #include "base/timeouts/rejoin.h"
 #include "cli/job_signals.h"
 #include "cli/logging/logging.h"
 #include "cli/subcommands.h"
+#include "cli/watch/kept_stop.h"
 #include "cli/watch/scheduler_watch.h"
 #include "cli/watch/suspension_relay.h"
 #include "cli/watch/watch_claim.h"
@@ -61,10 +63,18 @@ void follow_replacements(std::uint64_t count, Contact& contact, protocol::JobSpe
 struct WatchArguments {
   std::string job;
   bool stands_by = false;
+  std::string stops_for;
 };
 
 Result<int> watch(const WatchArguments& options) {
   ignore_signals_meant_for_job();
+  if (!options.stops_for.empty()) {
+    const auto launcher = parse_number<Incarnation>(options.stops_for);
+    if (!launcher)
+      return give_up(exit_bad_usage, {"--stop-for is for launchers; use `ferry stop`"});
+    keep_stop(options.job, *launcher);
+    return 0;
+  }
   Result<Contact> contact = await_job(options.job);
   Result<protocol::JobSpec> spec = contact.and_then(await_spec);
   if (!spec) return 0;  // the job has already ended
@@ -117,6 +127,8 @@ Action declare_watch(Syntax& syntax) {
   // Keeps a job under Slurm to one watch; no gain in speed. Off, since the launcher's watch is the
   // one to keep. `ferry attach` turns it on. See journal/roll.md.
   syntax.flag("--stand-by", options->stands_by, "Exit if the job still has another watch");
+  syntax.option("--stop-for", "LAUNCHER", options->stops_for,
+                "For launchers: only stop the job, as soon as its ranks can be reached");
   return [options] { return watch(*options); };
 }
 

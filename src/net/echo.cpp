@@ -23,8 +23,11 @@ class Port {
  public:
   using Handler = std::function<void(const Port&, const Datagram&, const Endpoint& sender)>;
 
-  Port(Loop& loop, Fd socket, Handler handle)
-      : socket_(std::move(socket)), watch_(loop, socket_.get()), handle_(std::move(handle)) {
+  Port(Loop& loop, Fd socket, Handler handle, Task on_closed = {})
+      : socket_(std::move(socket)),
+        watch_(loop, socket_.get()),
+        handle_(std::move(handle)),
+        on_closed_(std::move(on_closed)) {
     watch_.when_readable([this] { receive(); });
   }
 
@@ -39,13 +42,16 @@ class Port {
     socklen_t size = sender.capacity();
     const ssize_t count =
         recvfrom(socket_.get(), &datagram, sizeof datagram, 0, sender.data(), &size);
+    const bool is_closed = count < 0 && errno == ECONNREFUSED;
     watch_.when_readable([this] { receive(); });
+    if (is_closed && on_closed_) on_closed_();
     if (count == sizeof datagram) handle_(*this, datagram, sender);
   }
 
   Fd socket_;
   Watch watch_;
   Handler handle_;
+  Task on_closed_;
 };
 
 Fd make_socket(const Endpoint& endpoint) {
@@ -83,17 +89,20 @@ Pending serve_echo(Loop& loop, int listener) {
       });
 }
 
-Pending request_echo(Loop& loop, const Address& address, Task on_echo) {
+Pending request_echo(Loop& loop, const Address& address, Task on_echo, Task on_closed) {
   auto [socket, agent] = make_socket_for(loop, address);
+  if (on_closed && agent.address().is_loopback()) on_closed();
   if (!socket) return nullptr;
+  // Only a connected socket hears of a closed port.
+  if (on_closed && connect(socket.get(), agent.data(), agent.size()) != 0) return nullptr;
   const std::uint64_t number = random_number();
-  auto port =
-      std::make_shared<Port>(loop, std::move(socket),
-                             [number, on_echo = std::move(on_echo)](
-                                 const Port&, const Datagram& datagram, const Endpoint&) {
-                               if (datagram.kind == answer_kind && datagram.number == number)
-                                 on_echo();
-                             });
+  auto port = std::make_shared<Port>(
+      loop, std::move(socket),
+      [number, on_echo = std::move(on_echo)](const Port&, const Datagram& datagram,
+                                             const Endpoint&) {
+        if (datagram.kind == answer_kind && datagram.number == number) on_echo();
+      },
+      std::move(on_closed));
   port->send({request_kind, number}, agent);
   return port;
 }

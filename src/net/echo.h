@@ -9,8 +9,10 @@ namespace ferry::net {
 // Answers at the address of that listening socket. Does nothing if the UDP port is taken.
 [[nodiscard]] Pending serve_echo(Loop& loop, int listener);
 
-// Sends one datagram, and calls `on_echo` if it is answered.
-[[nodiscard]] Pending request_echo(Loop& loop, const Address& address, Task on_echo);
+// Sends one datagram, and calls `on_echo` if it is answered. It calls `on_closed` if the host says
+// that the UDP port is closed, and at once for a loopback address, where no agent has that port.
+[[nodiscard]] Pending request_echo(Loop& loop, const Address& address, Task on_echo,
+                                   Task on_closed = {});
 
 // A firewall that lets no datagram in may let them out. This sends one unasked, with a number that
 // stands for its sender.

@@ -125,6 +125,9 @@ struct RejoinConfig {
   std::vector<std::string> sbatch_options;  // for a second allocation
   std::string permit_digest;                // by which a new agent knows the job's true offer
   Duration replace_after{};  // how long a scheduler may keep a node before any other will do
+  // The first allocation's, for a node that the scheduler chooses.
+  std::string constraint;
+  std::vector<std::string> excluded;
 };
 
 // The source from which a launcher reads rank 0's input. It is described so that the next launcher
@@ -154,7 +157,7 @@ struct JobSpec {
   bool independent_ranks = false;   // see group.h
   bool slurm_polls_memory = false;  // and kills a job whose resident sizes add up to over --mem
   bool slurm_signals_every_process = false;  // of a step, and not only the agent
-  std::string link = "auto";        // between nodes: auto, tcp or rdma
+  std::string link = "auto";                 // between nodes: auto, tcp or rdma
   LineLabel label = LineLabel::none;
   std::optional<std::string> input;  // the whole input of rank 0, unless the launchers read it
   std::optional<InputSource> input_source;  // the first launcher's

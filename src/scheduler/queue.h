@@ -40,8 +40,8 @@ struct Request {
   std::string name;
   std::optional<std::string> machine;  // without one, any but the excluded
   std::vector<std::string> excluded;
-  std::string first_allocation;  // its constraint and exclusions hold too, if no machine is named
-  std::uint32_t cpus = 0;        // 0 for the site's default
+  std::string constraint;  // likewise only without a machine
+  std::uint32_t cpus = 0;  // 0 for the site's default
   Instant ends_at = never;
   std::vector<std::string> options;  // the scheduler's own, which override the above
   std::vector<std::string> command;  // it gets SIGTERM ahead of the time limit

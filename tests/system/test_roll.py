@@ -17,6 +17,8 @@ needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="sshd and network name
 
 
 def start_roll(ferry: Ferry, job: Job, turns: Turns, *options: object) -> Running:
+    if "--reboot" not in options:
+        options = "--no-reboot", *options
     return ferry.spawn(FERRY, "roll", "--exec", turns.command, *options, inside=job.inside)
 
 
@@ -129,7 +131,7 @@ def test_a_command_whose_end_nobody_has_seen_is_left_to_the_user(ferry: Ferry) -
 
 def test_the_command_may_replace_its_node(ferry: Ferry) -> None:
     trial = Trial(ferry, "-n 2 --local 3 --spares 1")
-    command = "roll", "local[0-2]", "--exec", f"{FERRY} replace $FERRY_NODE new-$FERRY_NODE"
+    command = "roll", "--no-reboot", "local[0-2]", "--exec", f"{FERRY} replace $FERRY_NODE new-$FERRY_NODE"
     trial.job.ferry(*command).ok()
     trial.job.ferry(*command).ok()
     assert [node["name"] for node in trial.job.status()["nodes"]] == [f"new-local{i}" for i in range(3)]
@@ -137,10 +139,28 @@ def test_the_command_may_replace_its_node(ferry: Ferry) -> None:
     ferry.check_nothing_left()
 
 
+def test_a_machine_that_comes_during_the_roll_after_its_places_turn_gets_its_own(ferry: Ferry) -> None:
+    job, turns = start_chatter(ferry, nodes=4, spares=2), Turns(ferry)
+    options = "--grace", 0, "--at-once", 1, "local2", "local3"
+    roll = start_roll(ferry, job, turns, *options)
+    turns.end(turns.take(roll))
+    assert turns.take(roll) == "local3"
+    job.drain("local2")
+    job.ferry("replace", "local2", "fresh").ok()
+    turns.end("local3")
+    stopped = roll.wait()
+    assert stopped.status == 1 and "since its turn" in stopped.stderr
+    roll = start_roll(ferry, job, turns, *options)
+    turns.end(turns.take(roll))
+    roll.wait().ok()
+    assert turns.nodes() == ["local2", "local3", "fresh"]
+    finish_chatter(ferry, job)
+
+
 def test_a_roll_opens_no_drained_node_unless_it_is_named(ferry: Ferry) -> None:
     job = start_chatter(ferry, nodes=4, spares=2)
     job.drain("local3")
-    command = "roll", "--grace", 0, "--exec", "true"
+    command = "roll", "--no-reboot", "--grace", 0, "--exec", "true"
     refused = job.ferry(*command)
     assert refused.status == 1 and "--except local3" in refused.stderr
     job.ferry(*command, "--except", "local3").ok()
@@ -153,13 +173,15 @@ def test_a_roll_opens_no_drained_node_unless_it_is_named(ferry: Ferry) -> None:
 def test_bad_usage_changes_nothing(ferry: Ferry) -> None:
     job = start_chatter(ferry)
     for words in [
-        "",
-        "--exec true local9",
-        "--exec true --at-once 0",
-        "--exec true --grace -1",
+        "--no-reboot",
+        "--exec true",
+        "--exec true --reboot --no-reboot",
+        "--exec true --no-reboot local9",
+        "--exec true --no-reboot --at-once 0",
+        "--exec true --no-reboot --grace -1",
         "--exec true --reboot --grace 5",
-        "--exec true --except local[0-2]",
-        "--exec true --method x",
+        "--exec true --no-reboot --except local[0-2]",
+        "--exec true --no-reboot --method x",
     ]:
         assert job.ferry("roll", *words.split()).status == 2, words
     assert job.status()["roll"] is None and states(job) == ["active", "active", "spare"]
@@ -222,7 +244,9 @@ class TestSsh:
     ) -> None:
         schedule = "mkdir -p /run/systemd/shutdown; touch /run/systemd/shutdown/scheduled"
         roll = ferry.spawn(
-            FERRY, "roll", "host2", "--grace", 0, "--exec", f"{hosts.ssh} $FERRY_HOST '{schedule}'", inside=job.inside
+            *(FERRY, "roll", "host2", "--no-reboot", "--grace", 0),
+            *("--exec", f"{hosts.ssh} $FERRY_HOST '{schedule}'"),
+            inside=job.inside,
         )
         roll.wait_for_output("host2: not back yet: it is about to shut down")
         assert job.node("host2")["state"] == "drained"
@@ -235,7 +259,8 @@ class TestSsh:
         self, ferry: Ferry, hosts: SshHosts, job: Job
     ) -> None:
         turns = Turns(ferry)
-        roll = ferry.spawn(FERRY, "roll", "--exec", turns.command, "host2", inside=hosts.network.inside("host2"))
+        words = "roll", "--no-reboot", "--exec", turns.command, "host2"
+        roll = ferry.spawn(FERRY, *words, inside=hosts.network.inside("host2"))
         hosts.power_off(turns.take(roll))
         wait_until(lambda: not is_alive(roll.pid), "the roll to die")
         hosts.power_on("host2")

@@ -28,7 +28,7 @@ def finish(slurm: Slurm, job: Job) -> None:
 
 def test_a_roll_asks_slurm_for_a_node_that_has_left_the_allocation(ferry: Ferry, slurm: Slurm) -> None:
     job, turns = start_under_salloc(slurm, 3, "-n", 2, "--spares", 1, CHATTER), Turns(ferry)
-    roll = slurm.log_in(FERRY, "roll", "--exec", turns.command, "--grace", 0, "n1")
+    roll = slurm.log_in(FERRY, "roll", "--no-reboot", "--exec", turns.command, "--grace", 0, "n1")
     assert turns.take(roll) == "n1"
     slurm.power_off("n1")
     slurm.set_state("n1", "DOWN")

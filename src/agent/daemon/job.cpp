@@ -78,7 +78,7 @@ struct Job::Parts {
                 incarnation,
                 offer.on_tunnel,
                 service.log_of(spec.id, spec.nodes[offer.nodes.first].name)},
-        tree(context, std::move(offer.predecessors), offer.replaced, tree_handlers()),
+        tree(context, !rejoins, std::move(offer.predecessors), offer.replaced, tree_handlers()),
         output(context, tree, SpoolLimit(memory_gauge(context), Clock::now())),
         ranks(context, output, rank_handlers()),
         link_broker(context, ranks, tree),

@@ -13,8 +13,8 @@ namespace {
 constexpr std::size_t echoes_max = 64;  // each has a socket
 
 tree::Finding finding_of(const Error& error) {
-  const bool may_live = net::judge_callee(error) == net::CalleeState::unknown;
-  return may_live ? tree::Finding::unknown : tree::Finding::refused;
+  const bool is_displaced = net::judge_callee(error) == net::CalleeState::displaced;
+  return is_displaced ? tree::Finding::refused : tree::Finding::unknown;
 }
 
 }  // namespace
@@ -61,27 +61,32 @@ void Membership::inquire(NodeId node) {
   const auto hear = [this, node](const Result<Response>& answer) {
     const auto* serving = answer ? std::get_if<protocol::Serving>(&answer->reply) : nullptr;
     const bool has_left = serving != nullptr && !serving->this_job;
-    apply([&](Member& member, Instant now) {
-      if (has_left) return member.hear_of(node, tree::Finding::left, serving->ending, now);
-      member.hear_of(node, answer ? tree::Finding::unknown : finding_of(answer.error()), {}, now);
-    });
-    if (!answer && net::is_refusal(answer.error())) check_refusal(node);
+    if (!answer && net::is_refusal(answer.error())) {
+      check_refusal(node);
+    } else {
+      apply([&](Member& member, Instant now) {
+        if (has_left) return member.hear_of(node, tree::Finding::left, serving->ending, now);
+        member.hear_of(node, answer ? tree::Finding::unknown : finding_of(answer.error()), {}, now);
+      });
+    }
     inquiries_.erase(node);
   };
   inquiries_[node] = request(loop_, mesh_.address_of(node), mesh_.credentials(), protocol::Ping{},
                              timeouts::absent_node_answer, hear);
 }
 
-// Each datagram from the node starts anew the time for which refusals must last.
+// A reset may be a firewall's, so it counts only if the host also calls the agent's UDP port
+// closed. Each datagram from the node starts anew the time for which refusals must last.
 void Membership::check_refusal(NodeId node) {
-  const auto note_life = [this, node] {
-    apply([node](Member& member, Instant now) {
-      member.hear_of(node, tree::Finding::unknown, {}, now);
-    });
+  const auto noting = [this, node](tree::Finding finding) {
+    return [=, this] {
+      apply([=](Member& member, Instant now) { member.hear_of(node, finding, {}, now); });
+    };
   };
-  if (net::take_sign_of_life(loop_, job_ + node)) note_life();
+  if (net::take_sign_of_life(loop_, job_ + node)) noting(tree::Finding::unknown)();
   if (echoes_.size() == echoes_max) echoes_.pop_front();
-  echoes_.push_back(net::request_echo(loop_, mesh_.address_of(node), note_life));
+  echoes_.push_back(net::request_echo(loop_, mesh_.address_of(node), noting(tree::Finding::unknown),
+                                      noting(tree::Finding::refused)));
   echo_limit_.after(timeouts::absent_node_answer, [this] { echoes_.clear(); });
 }
 

@@ -50,9 +50,10 @@ bool lacks_an_arrival(const tree::Overview& overview) {
 
 }  // namespace
 
-Tree::Tree(Context& context, std::vector<Incarnation> predecessors,
+Tree::Tree(Context& context, bool is_of_launch, std::vector<Incarnation> predecessors,
            const std::vector<tree::Identity>& replaced, Handlers handlers)
     : context_(context),
+      is_of_launch_(is_of_launch),
       predecessors_(std::move(predecessors)),
       handlers_(std::move(handlers)),
       report_(context.loop),
@@ -251,8 +252,10 @@ std::vector<int> Tree::catch_up(const SignalLog& seen) {
 }
 
 tree::Record Tree::sample() const {
-  tree::Record record{.report = handlers_.own_report(), .predecessors = predecessors_,
- .step_signals = handlers_.own_step_signals()};
+  tree::Record record{.report = handlers_.own_report(),
+                      .predecessors = predecessors_,
+                      .is_of_launch = is_of_launch_,
+                      .step_signals = handlers_.own_step_signals()};
   record.owes_output = std::ranges::any_of(record.report.ranks, [this](const auto& rank) {
     return (rank.exited || has_ended_) && output_.owes && output_.owes(rank.rank);
   });

@@ -24,7 +24,7 @@ class Tree {
     std::function<void(const protocol::tree::StepSignalLog&)> on_step_signals;
   };
 
-  Tree(Context& context, std::vector<Incarnation> predecessors,
+  Tree(Context& context, bool is_of_launch, std::vector<Incarnation> predecessors,
        const std::vector<protocol::tree::Identity>& replaced, Handlers handlers);
 
   // Gives another node's connection to the mesh, unless that agent has been replaced.
@@ -147,6 +147,7 @@ class Tree {
   std::uint64_t ask(const protocol::tree::Question::Subject& subject, OnAnswer on_answer);
 
   Context& context_;
+  bool is_of_launch_;
   std::vector<Incarnation> predecessors_;
   Handlers handlers_;
   std::shared_ptr<net::Connection> refused_;  // the last one, kept open for its answer to be read

@@ -9,6 +9,7 @@
 #include "cli/console/feed.h"
 #include "cli/console/full_disk.h"
 #include "cli/console/terminal.h"
+#include "cli/watch/kept_stop.h"
 #include "protocol/output/outlet.h"
 
 namespace ferry::cli {
@@ -232,7 +233,9 @@ void Console::State::conclude() {
     // Nodes that have had the order have ended, and their files must go home.
     ending.binding &= membership->has_root_had_stop();
     ending.job_exit.reason =
-        "the job has not confirmed the order to stop, so it may go on; `ferry stop` ends it";
+        "the job has not confirmed the order to stop, so it may go on until this host reaches it; "
+        "`ferry stop` ends it from any other";
+    if (on_end) hand_stop_over(spec.id, incarnation);
   }
   if (on_end && ending.binding && membership->facts().launched && !ending.missing_output.empty())
     say("the last output of {} may be missing", ending.missing_output);

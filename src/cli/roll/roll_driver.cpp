@@ -135,6 +135,10 @@ void RollDriver::perform(const Rollout::Notice& notice) {
                       "repeat this command "
                       "with --done {0} or --again {0}",
                       name));
+    case replaced:
+      return failures_.push_back(fmt::format(
+          "another machine has replaced {} since its turn; repeat this command to give it one",
+          name));
     case timed_out:
       return failures_.push_back(fmt::format(
           "{0} has not come back in {1:g} s: {2}; repeat this command to wait longer, after `ferry "

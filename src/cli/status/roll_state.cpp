@@ -25,7 +25,7 @@ Json roll_as_json(const agent::Contact& job, const protocol::tree::Overview& ove
   for (const char* state : {"done", "running", "returning", "failed"}) names[state] = Json::array();
   for (const NodeId node : job.all_nodes()) {
     const protocol::ledger::RollStep step = ledger.roll_step(node);
-    const bool is_done = step.phase == Phase::returned && step.roll == ledger.roll_lead().roll;
+    const bool is_done = ledger.has_rolled(node, ledger.roll_lead().roll);
     const bool is_held =
         step.is_unfinished() && ledger.is_held(node, protocol::ledger::Holder::roll);
     if (is_done || is_held) names[state_of(step.phase)].push_back(job.nodes[node].name);

@@ -58,10 +58,12 @@ struct RollStep {
   std::uint64_t boot = 0;     // likewise
   bool runs_on_node = false;  // so that the node's reboot ends the command
   std::uint8_t exit_status = 0;
-  Grace grace;  // of the run that has started the command
+  Grace grace;             // of the run that has started the command
+  Generation machine = 0;  // that has returned
 
   bool supersedes(const RollStep& other) const {
-    return std::tie(term, phase, pulse) > std::tie(other.term, other.phase, other.pulse);
+    return std::tie(term, phase, pulse, machine) >
+           std::tie(other.term, other.phase, other.pulse, other.machine);
   }
   bool is_unfinished() const { return phase != Phase::withdrawn && phase != Phase::returned; }
 };

@@ -9,7 +9,13 @@ Ledger::Subject Ledger::subject_of(const Entry& entry) {
 
 bool Ledger::is_held(NodeId node, Holder holder) const {
   const Hold found = hold(node, holder);
-  return found.is_held && found.machine >= find(Replacement{node}).machine.generation();
+  return found.is_held && found.machine >= machine_of(node);
+}
+
+bool Ledger::has_rolled(NodeId node, RollId roll) const {
+  const RollStep step = roll_step(node);
+  return step.phase == RollStep::Phase::returned && step.roll == roll &&
+         step.machine >= machine_of(node);
 }
 
 Entries Ledger::entries_about(NodeId node) const {

@@ -43,6 +43,8 @@ class Ledger {
   Entries entries(std::uint64_t after = 0) const;
   RollLead roll_lead() const { return find(RollLead{}); }
   RollStep roll_step(NodeId node) const { return find(RollStep{node}); }
+  Generation machine_of(NodeId node) const { return find(Replacement{node}).machine.generation(); }
+  bool has_rolled(NodeId node, RollId roll) const;  // a machine's turn is not its successor's
   Hold hold(NodeId node, Holder holder) const { return find(Hold{node, {holder}}); }
   bool is_held(NodeId node, Holder holder) const;  // a machine's holds do not bind its successor
   Entries entries_about(NodeId node) const;        // all that its agent's Holds need

@@ -48,8 +48,7 @@ Rollout::Rollout(Settings settings) : settings_(std::move(settings)) {
 }
 
 bool Rollout::is_done(NodeId node) const {
-  const RollStep step = known_.roll_step(node);
-  return step.phase == Phase::returned && step.roll == settings_.roll;
+  return known_.has_rolled(node, settings_.roll);
 }
 
 Duration Rollout::pause() const {
@@ -161,6 +160,9 @@ Rollout::Standing Rollout::advance(NodeId id, Node& node) {
   if (node.activity != Activity::none) return Standing::away;
   if (is_done(id)) return Standing::done;
   if (node.is_given_up) return Standing::given_up;
+  // A term has only one turn for each node.
+  if (node.step.phase == Phase::returned && node.step.term == lead_->term)
+    return give_up(node, Notice::Kind::replaced);
   if (node.has_had_turn && (node.step.term != lead_->term || node.step.phase == Phase::withdrawn))
     return give_up(node, Notice::Kind::not_started);
   if (is_abandoned(node) && node.step.phase != Phase::running) return Standing::waiting;
@@ -220,6 +222,7 @@ void Rollout::on_brought_back(const RollStep& step, bool is_open) {
   if (!is_open) return;
   // With this run's term, it also voids the late drain of a run that this one has taken over.
   RollStep last = with_phase(step, Phase::returned);
+  last.machine = known_.machine_of(step.node);
   if (step.roll == settings_.roll) last.term = lead_->term;
   known_.merge(last);
   if (is_done(step.node)) actions_.emplace_back(Notice{Notice::Kind::done, step});

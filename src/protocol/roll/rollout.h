@@ -58,6 +58,7 @@ class Rollout {
       not_rebooted,  // after its command was cut off
       command_lost,
       timed_out,
+      replaced,  // since its return
     };
     Kind kind = Kind::done;
     ledger::RollStep step;

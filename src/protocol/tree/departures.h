@@ -12,7 +12,7 @@ namespace ferry::protocol::tree {
 // What has become of the agent of a node that is out of touch.
 enum class Finding : std::uint8_t {
   unknown,  // there was no answer, or the agent lives
-  refused,  // the node's kernel says that nothing listens at the agent's port
+  refused,  // the node's kernel says that nothing listens at the agent's ports, TCP and UDP
   left,     // the agent at that port does not serve the job
   down,     // the scheduler has given the node up
 };

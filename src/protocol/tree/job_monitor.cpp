@@ -99,6 +99,7 @@ bool JobMonitor::misses_ranks_of(NodeId node) const {
 
 bool JobMonitor::loss_is_certain(bool launched) const {
   Instant first_missed = never;
+  bool all_died_in_sight = true;
   for (const auto& [absence, count] : rank_table_.absences()) {
     if (absence.in_doubt) continue;
     if (absence.taker && may_be_newer({absence.node, *absence.taker})) return false;
@@ -108,12 +109,15 @@ bool JobMonitor::loss_is_certain(bool launched) const {
     if (!(is_not_there || is_host_dead(absence.node, absence.host)) || absence.claimed)
       return false;
     first_missed = std::min(first_missed, absence.since);
+    all_died_in_sight &= is_not_there || died_in_sight(absence.node, absence.since);
   }
   if (first_missed == never) return false;
-  // A node that was lost long before the first rank went missing cannot have received that rank.
+  // A node that was lost long before the first rank went missing cannot have received that rank,
+  // unless it has come back to a host that was only cut off.
   return !any_node(spec_, [&](NodeId node) {
     return !table_.in_touch(node) && !is_dead(node) &&
-           lost_at(table_.latest_incarnation(node)) + timing_.brief_loss > first_missed;
+           (!all_died_in_sight ||
+            lost_at(table_.latest_incarnation(node)) + timing_.brief_loss > first_missed);
   });
 }
 
@@ -135,13 +139,15 @@ bool JobMonitor::has_lost_rank_to_death() const {
     const NodeTable::Row* row = table_.find({node, *host});
     const auto known_at = row != nullptr ? table_.last_known(*row) : std::nullopt;
     if (!known_at || *known_at + timing_.brief_loss <= since) return false;
-    if (!table_.may_be_outdated(*row) && died_in_sight(node, since)) return true;
-    return !any_node(
-        spec_, [&](NodeId other) { return may_have_taken_ranks(other, counted.first.since); });
+    if (!died_in_sight(node, since)) return rest_is_gone();
+    return !table_.may_be_outdated(*row) || !any_node(spec_, [&](NodeId other) {
+      return may_have_taken_ranks(other, counted.first.since);
+    });
   });
 }
 
-// A node that was silent before it was found dead may have been drained in that time.
+// A node that was silent before it was found dead may have been drained in that time, onto any node
+// that is silent too.
 bool JobMonitor::died_in_sight(NodeId node, Instant missed_at) const {
   const Duration margin = timing_.silence + 2 * timing_.heartbeat;
   const auto is_close = [&](Instant sign) { return std::chrono::abs(sign - missed_at) < margin; };
@@ -187,6 +193,33 @@ bool JobMonitor::knows_a_dead_host() const {
   return std::ranges::any_of(rank_table_.absences(), [this](const auto& counted) {
     return is_host_dead(counted.first.node, counted.first.host);
   });
+}
+
+bool JobMonitor::may_have_missed_the_end() const {
+  return !time_with_ranks() &&
+         std::ranges::all_of(rank_table_.absences(), [this](const auto& counted) {
+           const std::optional<Instant> sign = departures_.first_sign_for(counted.first.node);
+           return sign >= counted.first.since + timing_.silence &&
+                  departures_.proof_for(counted.first.node) != Finding::down;
+         });
+}
+
+bool JobMonitor::has_done_its_part() const {
+  return std::ranges::all_of(table_.rows(), [](const auto& entry) {
+    const Record& record = entry.second.record;
+    return !record.in_touch ||
+           (!record.owes_output && record.report.moves.empty() && record.report.stores.empty());
+  });
+}
+
+JobExit JobMonitor::job_exit_in_ignorance() const {
+  std::set<std::string> names;
+  for (const auto& [absence, count] : rank_table_.absences())
+    names.insert(spec_.nodes[absence.node].name);
+  return {exit_stopped_by_ferry,
+          fmt::format("the nodes that are left do not know how the job has ended: {} fell silent "
+                      "with ranks, and had no agent afterwards",
+                      compress_hostlist(std::vector(names.begin(), names.end())))};
 }
 
 bool JobMonitor::rest_is_gone() const {

@@ -41,6 +41,12 @@ class JobMonitor {
   bool knows_a_dead_host() const;
   JobExit job_exit_on_loss() const;
 
+  // Whether no rank runs in this part, and each missing one was silent for a while before its agent
+  // was gone. The agents may then have left because the job has succeeded.
+  bool may_have_missed_the_end() const;
+  JobExit job_exit_in_ignorance() const;
+  bool has_done_its_part() const;  // no node in touch has a move, a store, or output that it owes
+
   // Whether ranks are missing, and every node that is out of touch is known to be dead.
   bool rest_is_gone() const;
   bool rest_is_surely_gone() const { return rest_is_gone() && !departures_.rests_on_refusals(); }

@@ -20,8 +20,9 @@ bool surely_hosts(const NodeReport& report) {
 bool NodeTable::take(NodeId voucher, const Changes& changes, Instant now) {
   bool touch_changed = false;
   for (const Record& record : changes.records) {
+    Row& row = learn(record, now);
     const bool in_touch = record.in_touch && !replaced_.contains(record.identity());
-    touch_changed |= vouch(learn(record, now), voucher, in_touch, now);
+    touch_changed |= vouch(row, voucher, in_touch, now);
   }
   return touch_changed;
 }
@@ -52,7 +53,17 @@ NodeTable::Row& NodeTable::learn(const Record& record, Instant now) {
     row.record.in_touch = !row.vouchers.empty();
     row.stamp = ++sequence_;
   }
+  if (is_new) note_successor_of_first_agent(record.report.node, now);
   return row;
+}
+
+// The root that has invited the successor may never have heard of the first agent.
+void NodeTable::note_successor_of_first_agent(NodeId node, Instant now) {
+  const std::ranges::subrange agents(rows_.lower_bound({node, 0}),
+                                     rows_.lower_bound({node + 1, 0}));
+  const auto first = std::ranges::find_if(
+      agents, [](const auto& each) { return each.second.record.is_of_launch; });
+  if (first != agents.end() && std::ranges::distance(agents) > 1) note_replaced(first->first, now);
 }
 
 bool NodeTable::vouch(Row& row, NodeId voucher, bool in_touch, Instant now) {

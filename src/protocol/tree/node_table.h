@@ -71,6 +71,7 @@ class NodeTable {
 
  private:
   Row& learn(const Record& record, Instant now);
+  void note_successor_of_first_agent(NodeId node, Instant now);
   bool vouch(Row& row, NodeId voucher, bool in_touch, Instant now);
 
   std::map<Identity, Row> rows_;

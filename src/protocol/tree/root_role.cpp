@@ -145,6 +145,9 @@ std::optional<Ending> RootRole::check_for_loss() {
       (state_.root_broadcast.attended && state_.now - state_.launcher_came_at >= brief);
   if (death_is_proved() ||
       (!state_.is_leaf() && is_informed && job_monitor_->has_lost_rank_to_death())) {
+    if (!state_.root_broadcast.attended && !state_.is_launcher() &&
+        job_monitor_->may_have_missed_the_end())
+      return Ending{job_monitor_->job_exit_in_ignorance(), !has_nothing_to_tell()};
     // A launcher that every node refuses may be behind a firewall, while the job goes on.
     const bool may_be_shut_out =
         state_.is_launcher() && job_monitor_->departures().rests_on_refusals();
@@ -171,6 +174,13 @@ std::optional<Ending> RootRole::check_for_loss() {
                           : state_.is_launcher() || missing >= state_.timing.rejoin_timeout;
   if (!waited || state_.keeps_waiting) return std::nullopt;
   return Ending{job_monitor_->job_exit_on_loss(), false};
+}
+
+// Whether the job needed nothing more from this part when that was cut off from the launcher and
+// the hosts. A part that knows of no rank at all is left to has_outlived_the_job().
+bool RootRole::has_nothing_to_tell() const {
+  return state_.launcher_lost_at && job_monitor_->rank_table().exited() > 0 &&
+         job_monitor_->has_done_its_part() && lost_launcher_with_a_host();
 }
 
 bool RootRole::is_close_to_job_exit() const {

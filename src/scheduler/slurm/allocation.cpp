@@ -70,7 +70,7 @@ bool asks_for_memory(std::string_view option) {
   return option == "--mem" || option.starts_with("--mem=") || option.starts_with("--mem-per-");
 }
 
-std::vector<std::string> options_of_this_allocation() {
+std::vector<std::string> options_of_this_allocation(std::string_view job) {
   constexpr std::pair<const char*, const char*> inherited[] = {
       {"SLURM_JOB_PARTITION", "--partition="},
       {"SLURM_JOB_ACCOUNT", "--account="},
@@ -83,9 +83,6 @@ std::vector<std::string> options_of_this_allocation() {
     if (!variable(name).empty()) options.push_back(option + variable(name));
   }
   // No variable shows these two.
-  const std::string job =
-      ask(slurm::command({"scontrol", "show", "job", slurm::job_argument(own_allocation())}))
-          .value_or("");
   if (std::ranges::count(slurm::values_in(job, "MinMemoryNode"), "0") > 0) {
     std::erase_if(options, asks_for_memory);  // of the job that has submitted this one
     options.emplace_back("--mem=0");
@@ -93,6 +90,18 @@ std::vector<std::string> options_of_this_allocation() {
   if (std::ranges::count(slurm::values_in(job, "TimeLimit"), "UNLIMITED") > 0)
     options.emplace_back("--time=UNLIMITED");
   return options;
+}
+
+// A constraint with counts, as in "big*2", says nothing of a single node.
+void note_choice_of_nodes(std::string_view job, protocol::RejoinConfig& config) {
+  constexpr std::string_view none = "(null)";
+  for (const std::string_view features : slurm::values_in(job, "Features")) {
+    if (features != none && features.find('*') == features.npos) config.constraint = features;
+  }
+  for (const std::string_view nodes : slurm::values_in(job, "ExcNodeList")) {
+    if (nodes != none)
+      std::ranges::copy(slurm::parse_nodes(nodes), std::back_inserter(config.excluded));
+  }
 }
 
 std::map<std::string, std::uint32_t> cpus_of_this_allocation() {
@@ -147,7 +156,11 @@ Result<std::vector<AllocatedNode>> own_nodes(std::optional<std::uint32_t> step_c
 // options for memory.
 void note_terms_of_allocation(protocol::JobSpec& spec) {
   std::vector<std::string>& options = spec.rejoin_config.sbatch_options;
-  std::vector<std::string> inherited = options_of_this_allocation();
+  const std::string job =
+      ask(slurm::command({"scontrol", "show", "job", slurm::job_argument(own_allocation())}))
+          .value_or("");
+  note_choice_of_nodes(job, spec.rejoin_config);
+  std::vector<std::string> inherited = options_of_this_allocation(job);
   if (std::ranges::any_of(options, asks_for_memory)) std::erase_if(inherited, asks_for_memory);
   options.insert(options.begin(), inherited.begin(), inherited.end());
   std::map<std::string, std::uint32_t> cpus = cpus_of_this_allocation();

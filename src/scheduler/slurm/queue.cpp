@@ -23,46 +23,6 @@ Question<std::string> own_jobs(std::vector<std::string> options) {
   return slurm::command(options);
 }
 
-Question<std::string> run_sbatch(const Request& request) {
-  std::vector<std::string> arguments = {"sbatch",
-                                        "--parsable",
-                                        "--job-name=" + request.name,
-                                        request.machine
-                                            ? "--nodelist=" + *request.machine
-                                            : "--exclude=" + compress_hostlist(request.excluded),
-                                        "--nodes=1",
-                                        "--ntasks=1",
-                                        "--no-requeue",
-                                        "--export=ALL",
-                                        "--output=/dev/null"};
-  if (request.cpus > 0) arguments.push_back(fmt::format("--cpus-per-task={}", request.cpus));
-  if (request.ends_at != never) {
-    const auto left = std::chrono::ceil<std::chrono::minutes>(request.ends_at - Clock::now());
-    arguments.push_back(fmt::format("--time={}", left.count()));
-  }
-  // The first allocation may yet be extended, or the partition may set a limit of its own.
-  arguments.push_back(
-      fmt::format("--signal=B:TERM@{:g}", to_seconds(timeouts::second_allocation_warning)));
-  std::ranges::copy(request.options, std::back_inserter(arguments));
-  arguments.emplace_back("--wrap=exec");
-  for (const std::string& word : request.command) arguments.back() += " " + quoted_for_shell(word);
-  return output_of(std::move(arguments));
-}
-
-// A constraint with counts, as in "big*2", says nothing of a single node.
-Request among_nodes_of(std::string_view job, Request request) {
-  constexpr std::string_view none = "(null)";
-  for (const std::string_view features : slurm::values_in(job, "Features")) {
-    if (features != none && features.find('*') == features.npos)
-      request.options.insert(request.options.begin(), fmt::format("--constraint={}", features));
-  }
-  for (const std::string_view nodes : slurm::values_in(job, "ExcNodeList")) {
-    if (nodes != none)
-      std::ranges::copy(slurm::parse_nodes(nodes), std::back_inserter(request.excluded));
-  }
-  return request;
-}
-
 }  // namespace
 
 Question<std::set<std::string>> nodes_of(const std::string& allocation) {
@@ -128,11 +88,31 @@ bool includes_job(std::span<const Suspended> allocations, const protocol::JobSpe
 }
 
 Question<std::string> submit(const Request& request) {
-  if (request.machine) return run_sbatch(request);
-  return follow_up(
-      slurm::description_of(request.first_allocation), [request](const Result<std::string>& job) {
-        return job ? run_sbatch(among_nodes_of(*job, request)) : Question<std::string>();
-      });
+  std::vector<std::string> arguments = {"sbatch",
+                                        "--parsable",
+                                        "--job-name=" + request.name,
+                                        request.machine
+                                            ? "--nodelist=" + *request.machine
+                                            : "--exclude=" + compress_hostlist(request.excluded),
+                                        "--nodes=1",
+                                        "--ntasks=1",
+                                        "--no-requeue",
+                                        "--export=ALL",
+                                        "--output=/dev/null"};
+  if (request.cpus > 0) arguments.push_back(fmt::format("--cpus-per-task={}", request.cpus));
+  if (request.ends_at != never) {
+    const auto left = std::chrono::ceil<std::chrono::minutes>(request.ends_at - Clock::now());
+    arguments.push_back(fmt::format("--time={}", left.count()));
+  }
+  // The first allocation may yet be extended, or the partition may set a limit of its own.
+  arguments.push_back(
+      fmt::format("--signal=B:TERM@{:g}", to_seconds(timeouts::second_allocation_warning)));
+  if (!request.machine && !request.constraint.empty())
+    arguments.push_back("--constraint=" + request.constraint);
+  std::ranges::copy(request.options, std::back_inserter(arguments));
+  arguments.emplace_back("--wrap=exec");
+  for (const std::string& word : request.command) arguments.back() += " " + quoted_for_shell(word);
+  return output_of(std::move(arguments));
 }
 
 // Slurm refuses until its accounting has recorded the last change. Without slurmdbd, version 22.05

@@ -1,5 +1,5 @@
 # The launcher and a spare are cut off from the nodes with ranks for half a minute. In that time the launcher gets SIGTERM.
-# Rule (outages.md): the ranks end once the cut is over, or the launcher has said that the job may go on.
+# Rule (outages.md): the ranks end once the cut is over.
 # In a control run the spare is on the ranks' side.
 . "$CASES/control.inc"
 build idle.c
@@ -15,8 +15,7 @@ sleep 12
 kill -TERM $JOB
 await 40 is_over $JOB || fail "the launcher does not end"
 for i in 0 1 2; do plug_in $i; done
-grep -q 'may go on\|goes on and' "$ERR" && ok
 has_no_rank() { ! pgrep -x program >/dev/null; }
 await 40 has_no_rank ||
-  fail "the launcher said \"$(grep stopped "$ERR")\", but 40 s after the cut both ranks run, and status says: $("$FERRY" status 2>&1 | head -1)"
+  fail "the launcher said \"$(tail -1 "$ERR")\", but 40 s after the cut both ranks run, and status says: $("$FERRY" status 2>&1 | head -1)"
 ok

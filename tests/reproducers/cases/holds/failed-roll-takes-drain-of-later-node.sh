@@ -8,7 +8,7 @@ NODES=(--launcher none --key "$SCRATCH/key" --host 10.9.0.10,10.9.0.11,10.9.0.12
 start -n 2 ./program
 order drain 10.9.0.13 --reason "bad DIMM" || fail "set-up: $(last_words)"
 if ! control; then
-  order roll --grace 0 --at-once 1 --exec false 10.9.0.12 10.9.0.13 && fail "set-up: the first roll succeeded"
+  order roll --no-reboot --grace 0 --at-once 1 --exec false 10.9.0.12 10.9.0.13 && fail "set-up: the first roll succeeded"
   order undrain 10.9.0.12 || fail "set-up: $(last_words)"
 fi
 "$FERRY" status
@@ -16,7 +16,7 @@ if [[ ${HOW:-} == reboot ]]; then
   await 30 is_off 3; plug_in 3; start_agent_on 3
   await 30 node_is 10.9.0.13 spare || fail "after its reboot the node is $(node_field 10.9.0.13 state): $(grep 'being drained' "$ERR" | tail -1)"
 else
-  order roll --grace 0 --exec true
+  order roll --no-reboot --grace 0 --exec true
   is_closed 10.9.0.13 || fail "the roll of all nodes has run, and the faulty node is $(node_field 10.9.0.13 state)"
 fi
 finish

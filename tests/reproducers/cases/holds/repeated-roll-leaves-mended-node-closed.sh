@@ -3,7 +3,7 @@
 . "$CASES/../operator/operator.bash"
 build ../control/idle.c
 start -n 2 ./program
-roll() { order roll --grace 0 --exec 'test -e mended' local2 local1 local0; }
+roll() { order roll --no-reboot --grace 0 --exec 'test -e mended' local2 local1 local0; }
 roll && fail "set-up: the first roll succeeded"
 control || order drain local2 || fail "set-up: $(last_words)"
 kill_families "$(node_field local2 pid)"

@@ -8,7 +8,7 @@ OUT=$SCRATCH/a.log ERR=$SCRATCH/a-err.log start --job a -n 1 ./program
 rm ready
 NODES=(--ssh "$SSH" --host 10.9.0.11,10.9.0.12 --spares 1 "${SHARED_DISK[@]}")
 start --job b -n 1 ./program
-if control; then order drain --job a 10.9.0.12; else ! order roll --job a 10.9.0.12 --exec false; fi || fail "set-up: $(last_words)"
+if control; then order drain --job a 10.9.0.12; else ! order roll --no-reboot --job a 10.9.0.12 --exec false; fi || fail "set-up: $(last_words)"
 order undrain --job a 10.9.0.12 || fail "set-up: $(last_words)"
 reboot 2
 state_in_b() { "$FERRY" status --job b --json | python3 -c 'import json, sys; print(json.load(sys.stdin)["nodes"][1]["state"])'; }

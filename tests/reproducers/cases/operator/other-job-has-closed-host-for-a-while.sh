@@ -9,7 +9,7 @@ run_job b >"$OUT" 2>"$ERR" &
 JOB=$!
 await 30 test -e a/ready -a -e b/ready || fail "set-up: $(complaint)"
 if [[ ${HOW:=roll} == roll ]]; then
-  order roll --job b --stay-on --exec 'touch begun; until [ -e stop ]; do sleep 0.1; done' 10.9.0.12 &
+  order roll --no-reboot --job b --stay-on --exec 'touch begun; until [ -e stop ]; do sleep 0.1; done' 10.9.0.12 &
   await 30 test -e begun || fail "set-up: $(last_words)"
 else
   order drain --job b --stay-on 10.9.0.12 || fail "set-up: $(last_words)"

@@ -8,7 +8,7 @@ NODES=(--ssh "$SSH" --host 10.9.0.10,10.9.0.11,10.9.0.12 --spares 1 "${SHARED_DI
 start -n 2 ./program
 "$FERRY" status --watch >"$SCRATCH/status.log" &
 watcher=$!
-order roll 10.9.0.12 --grace 0 --exec 'touch patching; until [ -e patched ]; do sleep 0.1; done' &
+order roll --no-reboot 10.9.0.12 --grace 0 --exec 'touch patching; until [ -e patched ]; do sleep 0.1; done' &
 roll=$!
 await 30 test -e patching -a -s "$SCRATCH/status.log" || fail "set-up: $(last_words)"
 answer="reject with tcp reset"

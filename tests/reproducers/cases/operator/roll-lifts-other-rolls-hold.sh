@@ -12,7 +12,7 @@ NODES=(--ssh "$SSH" --host 10.9.0.11,10.9.0.12 --spares 1 "${SHARED_DISK[@]}")
 start --job b -n 1 --health-period 1 --health-command '! test -e sick-$FERRY_NODE' ./program
 order roll --job a 10.9.0.12 --reboot --exec 'touch patching; sleep 100' &
 await 40 test -e patching || fail "set-up: $(last_words)"
-control || timeout 20 "$FERRY" roll --job c 10.9.0.12 --grace 0 --exec true >>"$DRAINS" 2>&1
+control || timeout 20 "$FERRY" roll --no-reboot --job c 10.9.0.12 --grace 0 --exec true >>"$DRAINS" 2>&1
 reboot 2
 touch sick-10.9.0.11
 await 40 has_ranks 10.9.0.12 --job b

@@ -3,7 +3,7 @@
 . "$CASES/operator.bash"
 build ../control/idle.c
 start -n 2 ./program
-roll() { order roll --grace 0 --exec 'echo $FERRY_NODE >>patched' "$@"; }
+roll() { order roll --no-reboot --grace 0 --exec 'echo $FERRY_NODE >>patched' "$@"; }
 if control; then roll local0; else roll local2; fi || fail "set-up: $(last_words)"
 order drain local2 --oversubscribe && order replace local2 fresh || fail "set-up: $(last_words)"
 roll || fail "set-up: $(last_words)"

@@ -16,7 +16,7 @@ if ! control; then
   first=$N2
   ferry replace $N0 $N2 >>"$DRAINS" 2>&1 || fail "set-up: $(drain_complaint)"
 fi
-ferry roll $first --exec "touch $TOP/patching; sleep 100" >>"$DRAINS" 2>&1 &
+ferry roll --no-reboot $first --exec "touch $TOP/patching; sleep 100" >>"$DRAINS" 2>&1 &
 await 60 test -e patching || fail "set-up: the roll's command does not begin: $(drain_complaint)"
 rank 0 'echo "day 18" >restart'
 end_job

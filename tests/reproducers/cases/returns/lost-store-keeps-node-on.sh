@@ -13,6 +13,6 @@ clear_memory $N1
 recover
 HOSTS=$N2,$N1 start_job -n 1 --spares 1 --rejoin manual
 rank 0 true
-if control; then inside $N1 "${AS[@]}" "$FERRY" drain --here; else ferry roll $N1 --grace 0 --exec true; fi >"$DRAINS" 2>&1 ||
+if control; then inside $N1 "${AS[@]}" "$FERRY" drain --here; else ferry roll --no-reboot $N1 --grace 0 --exec true; fi >"$DRAINS" 2>&1 ||
   fail "$(grep -m1 'stay on' "$DRAINS")"
 ok

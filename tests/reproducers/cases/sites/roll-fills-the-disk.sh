@@ -6,7 +6,7 @@ for node in $N0 $N1; do on $node 'mkdir run'; done
 start_job -n 2 --spares 1
 checkpoint='head -c 21M /dev/urandom >restart.new; mv restart.new restart'
 for r in 0 1 0 1; do rank $r "$checkpoint"; done
-control || ferry roll --grace 0 --exec true >>"$DRAINS" 2>&1
+control || ferry roll --no-reboot --grace 0 --exec true >>"$DRAINS" 2>&1
 roll_status=$?
 for r in 0 1; do try_rank $r "$checkpoint" || fail "the roll exits $roll_status, and rank $r then gets: $(grep -v ^ferry "$ERR" | tail -1)"; done
 must_end_well

@@ -129,6 +129,53 @@ TEST(TreeOutage, HostsThatAreCutOffDoNotStopTheJobForANodeThatWasDrainedMeanwhil
   }
 }
 
+TEST(TreeOutage, NorIfItsRanksHaveGoneToANodeThatWasDrainedWhenTheCutBegan) {
+  for (const NodeId exile : {0, 1}) {
+    World world({.nodes = 3, .hosts = {exile, 2}, .node_timeout = by_default});
+    const NodeId spare = 1 - exile;
+    world.apply(spare, &Member::retire);
+    world.run_for(10s);
+    world.separate({spare});
+    world.run_for(5min);
+    world.heal();
+    world.separate({exile});
+    world.apply(spare, &Member::rejoin);
+    world.run_for(20s);
+    world.drain(2, spare);
+    world.kill(2);
+    world.heal();
+    world.separate({exile, 2});
+    world.run_for(5min);
+    EXPECT_FALSE(world.anyone_ended()) << exile;
+    world.heal();
+    expect_success(world);
+  }
+}
+
+TEST(TreeOutage, NodesWhoseRanksHadExitedBeforeACutKeepNoFailureOfAJobThatHasSucceeded) {
+  World world({.hosts = {0, 1, 2}, .node_timeout = by_default});
+  for (const NodeId node : {0, 1}) world.exit_ranks(node);
+  world.run_for(3s);
+  world.separate({0, 1});
+  world.run_for(10s);
+  world.exit_ranks(2);
+  EXPECT_EQ(world.outcome().exit_status, 0);
+  world.heal();
+  EXPECT_TRUE(world.run_until([&] { return world.all_gone(); }, 70s));
+}
+
+TEST(TreeOutage, ANodesFirstAgentGivesWayToASuccessorThatHasNeverHeardOfIt) {
+  const Record first{.report = {.node = 1, .incarnation = 9}, .in_touch = true, .is_of_launch = true};
+  const Record successor{.report = {.node = 1, .incarnation = 5}, .in_touch = true};
+  for (const auto& records : {std::vector{first, successor}, std::vector{successor, first}}) {
+    NodeTable table;
+    table.take(2, {.records = records}, Instant());
+    EXPECT_TRUE(table.replaced().contains(first.identity()));
+    EXPECT_FALSE(table.find(first.identity())->record.in_touch);
+    EXPECT_TRUE(table.find(successor.identity())->record.in_touch);
+  }
+}
+
 TEST(TreeOutage, BriefRefusalsAreNoProof) {
   World world({.node_timeout = by_default});
   world.pause(2);
