@@ -7,6 +7,7 @@
 
 #include "base/installation.h"
 #include "base/log.h"
+#include "base/refusal.h"
 #include "base/spawn.h"
 #include "base/timeouts/job.h"
 #include "base/timeouts/rejoin.h"

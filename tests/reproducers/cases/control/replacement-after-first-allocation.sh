@@ -18,6 +18,9 @@ has_ended() { [[ -z $(squeue -hj 1) ]]; }
 await 40 has_ended || fail "set-up: the first allocation does not end"
 set_state n0 DRAIN
 await 50 grep -q 'has taken the place of n0' "$ERR" || fail "set-up: no node has replaced n0"
+request=$(scontrol show job 3)
 finish
+[[ $request == *Features=new* && $request =~ ExcNodeList=[^[:space:]]*2 ]] ||
+  fail "the request has" $(grep -o 'Features=[^ ]*\|ExcNodeList=[^ ]*' <<<"$request")
 grep -q 'n5 has taken the place of n0' "$ERR" || fail "$(grep 'place of n0' "$ERR"), against the allocation's terms"
 must_be_right "rank 0 "{begins,ends}
