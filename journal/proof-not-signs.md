@@ -23,6 +23,7 @@ Seven known bugs had one cause: the job took an ambiguous sign for proof. Silenc
 | A reset, and ICMP's word that the agent's UDP port is closed too | Chosen |
 
 The old rule counted the lack of an answer to a datagram towards the proof, which is silence. The new one needs two answers from the host, for 5 s. A crash is noticed as soon as before.
+The first version never got its proof. Linux sends a host one such ICMP message a second, and the datagram that goes with each probe always drew it first. So the answer to either datagram counts.
 Where a firewall always drops that UDP port, it costs the node timeout, which is only time.
 
 ## A host that was silent before it was dead
@@ -43,7 +44,8 @@ It now leaves only if it has no store, no move and no output to hand over. Other
 | The spares keep the order, and go on searching | Not built. If the hosts have truly lost power, the spares stay busy and refuse the user's next job. And it does nothing for a launcher that reaches no node |
 | The launcher leaves the order with a process on its host | Chosen: `ferry watch --stop-for`. It needs no new message |
 
-That process gives the order only to a root that has a running rank, and gives way to a later launcher. It ends with the job's contact file, or after a day.
+That process gives the order only to a root that has a running rank, and gives way to a later launcher. It ends once no agent is left, or after a day.
+My first version found the job by its contact file, and gave up at once: the spares that had had the order had removed that file. It now gets the contact from the launcher.
 
 ## Two agents of one node
 

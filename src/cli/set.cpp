@@ -65,14 +65,15 @@ void warn_of_silent_hosts(const Contact& contact, tree::Overview overview,
       hosts);
 }
 
-// The second inquiry is a roll call, which takes the setting to every node that is in touch.
-Result<> set_node_timeout(const Contact& contact, Duration length) {
+// The second inquiry is a roll call, which takes the setting to every node that is in touch. It
+// waits for all, since a node that has just been cut off still counts as in touch.
+Result<> set_node_timeout(Contact contact, Duration length) {
   const tree::Overview before = FERRY_TRY(inquire(contact));
   if (before.facts.ending) return fail("job {} has ended", contact.name);
   const tree::NodeTimeout setting{before.facts.node_timeout.version + 1, length};
   const protocol::LaunchRequest request = protocol::SetNodeTimeout{setting};
   FERRY_TRY(ask_in_touch(contact, before, net::Topic::launch, encode(request)));
-  const Result<tree::Overview> after = inquire(contact);
+  const Result<tree::Overview> after = inquire_of_everyone(contact);
   // A shorter timeout may end a waiting job at once.
   if (!after && length < before.facts.node_timeout.length && is_over(contact)) return {};
   if (!after) return tl::unexpected(after.error());

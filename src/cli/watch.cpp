@@ -72,7 +72,7 @@ Result<int> watch(const WatchArguments& options) {
     const auto launcher = parse_number<Incarnation>(options.stops_for);
     if (!launcher)
       return give_up(exit_bad_usage, {"--stop-for is for launchers; use `ferry stop`"});
-    keep_stop(options.job, *launcher);
+    FERRY_TRY(keep_stop(*launcher));
     return 0;
   }
   Result<Contact> contact = await_job(options.job);

@@ -58,11 +58,20 @@ Fd make_socket(const Endpoint& endpoint) {
   return Fd(socket(endpoint.protocol().family(), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
 }
 
-// The socket is empty if the address is unknown, or has no echo.
-std::pair<Fd, Endpoint> make_socket_for(Loop& loop, const Address& address) {
+// Sends nothing if the address is unknown, or has no echo.
+Pending send_datagram(Loop& loop, const Address& address, const Datagram& datagram,
+                      Port::Handler handle, Task on_closed) {
   asio::error_code unknown;
   const Endpoint agent(asio::ip::make_address(last_found_ip(loop, address), unknown), address.port);
-  return {unknown || agent.address().is_loopback() ? Fd() : make_socket(agent), agent};
+  if (agent.address().is_loopback() && on_closed) on_closed();
+  Fd socket = unknown || agent.address().is_loopback() ? Fd() : make_socket(agent);
+  // Only a connected socket hears of a closed port.
+  if (!socket || (on_closed && connect(socket.get(), agent.data(), agent.size()) != 0))
+    return nullptr;
+  auto port =
+      std::make_shared<Port>(loop, std::move(socket), std::move(handle), std::move(on_closed));
+  port->send(datagram, agent);
+  return port;
 }
 
 void keep_sign_of_life(Loop& loop, std::uint64_t sender) {
@@ -90,27 +99,17 @@ Pending serve_echo(Loop& loop, int listener) {
 }
 
 Pending request_echo(Loop& loop, const Address& address, Task on_echo, Task on_closed) {
-  auto [socket, agent] = make_socket_for(loop, address);
-  if (on_closed && agent.address().is_loopback()) on_closed();
-  if (!socket) return nullptr;
-  // Only a connected socket hears of a closed port.
-  if (on_closed && connect(socket.get(), agent.data(), agent.size()) != 0) return nullptr;
   const std::uint64_t number = random_number();
-  auto port = std::make_shared<Port>(
-      loop, std::move(socket),
-      [number, on_echo = std::move(on_echo)](const Port&, const Datagram& datagram,
-                                             const Endpoint&) {
-        if (datagram.kind == answer_kind && datagram.number == number) on_echo();
-      },
-      std::move(on_closed));
-  port->send({request_kind, number}, agent);
-  return port;
+  const auto hear = [number, on_echo](const Port&, const Datagram& datagram, const Endpoint&) {
+    if (datagram.kind == answer_kind && datagram.number == number) on_echo();
+  };
+  return send_datagram(loop, address, {request_kind, number}, hear, std::move(on_closed));
 }
 
-void send_sign_of_life(Loop& loop, const Address& address, std::uint64_t sender) {
-  const auto [socket, agent] = make_socket_for(loop, address);
-  const Datagram datagram{sign_of_life_kind, sender};
-  if (socket) (void)sendto(socket.get(), &datagram, sizeof datagram, 0, agent.data(), agent.size());
+Pending send_sign_of_life(Loop& loop, const Address& address, std::uint64_t sender,
+                          Task on_closed) {
+  return send_datagram(
+      loop, address, {sign_of_life_kind, sender}, [](auto&&...) {}, std::move(on_closed));
 }
 
 bool take_sign_of_life(Loop& loop, std::uint64_t sender) {

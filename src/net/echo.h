@@ -15,8 +15,9 @@ namespace ferry::net {
                                    Task on_closed = {});
 
 // A firewall that lets no datagram in may let them out. This sends one unasked, with a number that
-// stands for its sender.
-void send_sign_of_life(Loop& loop, const Address& address, std::uint64_t sender);
+// stands for its sender. A host calls a port closed only once a second, and may do so for this one.
+[[nodiscard]] Pending send_sign_of_life(Loop& loop, const Address& address, std::uint64_t sender,
+                                        Task on_closed);
 // Whether serve_echo() has had one from that sender since the last call.
 bool take_sign_of_life(Loop& loop, std::uint64_t sender);
 

@@ -45,7 +45,8 @@ void Membership::perform(Action& action) {
   if (const auto* send = std::get_if<tree::Send>(&action)) {
     mesh_.send(send->to, net::Topic::tree, send->message);
     if (std::holds_alternative<tree::Probe>(send->message) && send->to != launcher_node)
-      net::send_sign_of_life(loop_, mesh_.address_of(send->to), job_ + self_);
+      await_datagram(net::send_sign_of_life(loop_, mesh_.address_of(send->to), job_ + self_,
+                                            [this, node = send->to] { udp_closed_.insert(node); }));
   } else if (const auto* inquiry = std::get_if<tree::Inquire>(&action)) {
     inquire(inquiry->node);
   } else if (std::holds_alternative<tree::Signalled>(action)) {
@@ -83,10 +84,15 @@ void Membership::check_refusal(NodeId node) {
       apply([=](Member& member, Instant now) { member.hear_of(node, finding, {}, now); });
     };
   };
+  if (udp_closed_.erase(node) > 0) noting(tree::Finding::refused)();
   if (net::take_sign_of_life(loop_, job_ + node)) noting(tree::Finding::unknown)();
+  await_datagram(net::request_echo(loop_, mesh_.address_of(node), noting(tree::Finding::unknown),
+                                   noting(tree::Finding::refused)));
+}
+
+void Membership::await_datagram(net::Pending answer) {
   if (echoes_.size() == echoes_max) echoes_.pop_front();
-  echoes_.push_back(net::request_echo(loop_, mesh_.address_of(node), noting(tree::Finding::unknown),
-                                      noting(tree::Finding::refused)));
+  echoes_.push_back(std::move(answer));
   echo_limit_.after(timeouts::absent_node_answer, [this] { echoes_.clear(); });
 }
 

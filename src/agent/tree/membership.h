@@ -27,6 +27,7 @@ class Membership final : public Driver<protocol::tree::Member> {
   void perform(Action& action) override;
   void inquire(NodeId node);
   void check_refusal(NodeId node);
+  void await_datagram(net::Pending answer);
   void dispatch_later();
 
   net::Loop& loop_;
@@ -37,6 +38,7 @@ class Membership final : public Driver<protocol::tree::Member> {
   std::function<void(const Action&)> handle_;
   std::deque<Action> undelivered_;
   std::deque<net::Pending> echoes_;
+  std::set<NodeId> udp_closed_;  // in answer to a sign of life, since the last check_refusal()
   net::Timer echo_limit_{loop_};
   net::Timer dispatch_;
   bool dispatch_due_ = false;

@@ -235,7 +235,7 @@ void Console::State::conclude() {
     ending.job_exit.reason =
         "the job has not confirmed the order to stop, so it may go on until this host reaches it; "
         "`ferry stop` ends it from any other";
-    if (on_end) hand_stop_over(spec.id, incarnation);
+    if (on_end) hand_stop_over({spec.name, mesh.credentials(), spec.nodes}, incarnation);
   }
   if (on_end && ending.binding && membership->facts().launched && !ending.missing_output.empty())
     say("the last output of {} may be missing", ending.missing_output);

@@ -1,13 +1,15 @@
 #include "cli/watch/kept_stop.h"
 
 #include <fcntl.h>
+#include <sys/mman.h>
+#include <unistd.h>
 
 #include <csignal>
 #include <thread>
 
+#include "base/codec.h"
 #include "base/installation.h"
 #include "base/log.h"
-#include "base/refusal.h"
 #include "base/spawn.h"
 #include "base/timeouts/job.h"
 #include "base/timeouts/rejoin.h"
@@ -16,15 +18,14 @@
 namespace ferry::cli {
 namespace {
 
-bool is_listed(const std::string& job) {
-  return std::ranges::any_of(agent::read_contacts(), [&](const Contact& contact) {
-    return job == agent::format_job_id(contact.credentials.job);
-  });
-}
+struct StopHandover {
+  JobId job = 0;
+  std::string key;
+  std::vector<protocol::NodeSpec> nodes;
+};
 
 // True if nothing is left to do. Spares alone would end, and the ranks would run on.
-Result<bool> try_to_stop(const std::string& job, Incarnation launcher) {
-  const Contact contact = FERRY_TRY(find_job(job));
+Result<bool> try_to_stop(const Contact& contact, Incarnation launcher) {
   const protocol::tree::Overview overview = FERRY_TRY(inquire(contact));
   const auto& ending = overview.facts.ending;
   if (overview.facts.launcher > launcher) return true;
@@ -38,24 +39,34 @@ Result<bool> try_to_stop(const std::string& job, Incarnation launcher) {
   return false;
 }
 
-}  // namespace
-
-void hand_stop_over(JobId job, Incarnation launcher) {
-  const Result<pid_t> pid = open_file("/dev/null", O_RDWR).and_then([&](const Fd& nothing) {
-    return spawn({{own_executable(), "watch", "--job", agent::format_job_id(job),
-                   fmt::format("--stop-for={}", launcher)},
-                  std::vector(3, nothing.get())});
-  });
-  if (!pid) say("cannot keep the order to stop: {}", pid.error().message);
+Result<pid_t> start_watch_for_stop(const Contact& contact, Incarnation launcher) {
+  const Fd nothing = FERRY_TRY(open_file("/dev/null", O_RDWR));
+  const Fd input(memfd_create("ferry-stop", MFD_CLOEXEC));
+  const auto& [job, key, is_ticket] = contact.credentials;
+  FERRY_TRY(write_all(input.get(), encode(StopHandover{job, key.to_hex(), contact.nodes})));
+  lseek(input.get(), 0, SEEK_SET);
+  return spawn({{own_executable(), "watch", "--job", agent::format_job_id(job),
+                 fmt::format("--stop-for={}", launcher)},
+                {input.get(), nothing.get(), nothing.get()}});
 }
 
-void keep_stop(const std::string& job, Incarnation launcher) {
+}  // namespace
+
+void hand_stop_over(const Contact& contact, Incarnation launcher) {
+  if (const Result<pid_t> pid = start_watch_for_stop(contact, launcher); !pid)
+    say("cannot keep the order to stop: {}", pid.error().message);
+}
+
+Result<> keep_stop(Incarnation launcher) {
+  const std::string input = FERRY_TRY(read_to_end(STDIN_FILENO));
+  const auto [job, key, nodes] = FERRY_TRY(decode<StopHandover>(as_bytes(input)));
+  const Contact contact{
+      agent::format_job_id(job), {job, FERRY_TRY(net::Key::from_hex(key))}, nodes};
   const Instant limit = Clock::now() + timeouts::default_unattended;
-  for (; is_listed(job) && Clock::now() < limit;
-       std::this_thread::sleep_for(timeouts::watch_poll_interval)) {
-    const Result<bool> is_done = try_to_stop(job, launcher);
-    if (is_done.value_or(false) || failed_as(is_done, ErrorKind::job_not_running)) return;
-  }
+  while (Clock::now() < limit && !try_to_stop(contact, launcher).value_or(false) &&
+         !is_over(contact))
+    std::this_thread::sleep_for(timeouts::watch_poll_interval);
+  return {};
 }
 
 }  // namespace ferry::cli
