@@ -67,7 +67,7 @@ bool has_followed_rename(const Mount& mount, const Mounts& before, const Mounts&
   return std::ranges::any_of(before, [&](const Mount& old) {
     return old.device == mount.device && old.root == mount.root &&
            last_name_of(old.point) == last_name_of(mount.point) &&
-           std::ranges::count(now, old) == 0;
+           std::ranges::count(now, old) < std::ranges::count(before, old);
   });
 }
 
@@ -106,7 +106,7 @@ Mounts parse_mounts(std::string_view mountinfo) {
     // An overlay without an upper layer, as a container's root, can be mounted "rw" all the same.
     const bool is_image = dash[1] == "overlay" && words.back().starts_with("ro,");
     mounts.push_back({unescape(words[4]), std::string(dash[1]), std::string(words[2]),
-                      std::string(root), words[5].starts_with("rw") && !is_image});
+                      unescape(root), words[5].starts_with("rw") && !is_image});
   }
   return mounts;
 }
