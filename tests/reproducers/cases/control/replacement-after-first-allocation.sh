@@ -13,12 +13,12 @@ await 30 test -e ready || fail "set-up: the job did not get ready: $(complaint)"
 set_state n1 DRAIN
 await 40 node_is n4 spare || fail "set-up: n4 has not replaced n1"
 "$FERRY" drain n0 --stay-on >>"$DRAINS" 2>&1 || fail "set-up: the drain failed: $(drain_complaint)"
+set_state n0 DRAIN
 scancel 1
 has_ended() { [[ -z $(squeue -hj 1) ]]; }
 await 40 has_ended || fail "set-up: the first allocation does not end"
-set_state n0 DRAIN
 await 50 grep -q 'has taken the place of n0' "$ERR" || fail "set-up: no node has replaced n0"
-request=$(scontrol show job 3)
+request=$(scontrol show job "$(sed -n 's/.*in place of n0, as job //p' "$ERR")")
 finish
 [[ $request == *Features=new* && $request =~ ExcNodeList=[^[:space:]]*2 ]] ||
   fail "the request has" $(grep -o 'Features=[^ ]*\|ExcNodeList=[^ ]*' <<<"$request")
