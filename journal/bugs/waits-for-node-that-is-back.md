@@ -12,3 +12,5 @@ Those two left the third case failing, since its source was in doubt. A doubt ab
 **Test.** `control/root-reboots-beside-drained-node`, `control/three-first-nodes-reboot`, `records/destination-reboots-after-commit`, `TreeJobExit.ADoubtAboutADeadDestinationEndsSoonAfterTheWitnessIsBack`.
 
 **Found by.** An independent tester (a model).
+
+**Since.** A drained node that is silent [counts as a possible host](../proof-not-signs.md) again, so the first case now boots that node before it expects the stop.

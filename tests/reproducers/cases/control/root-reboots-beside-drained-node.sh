@@ -1,5 +1,6 @@
-# A spare is drained and switched off. Later the first node loses power with its rank, and is back with a new agent after 10 s.
-# Rule: the job stops with 125 about a minute later, and not at the node timeout. In a control run another node with a rank reboots.
+# A spare is drained and switched off. Later the first node loses power with its rank, and is back with a new agent after 10 s. Then the spare boots.
+# Rule (outages.md): the silent spare may have the rank, so the job waits for it. It then stops with 125, and not at the node timeout.
+# In a control run another node with a rank reboots.
 . "$CASES/control.inc"
 build idle.c
 make_key
@@ -15,7 +16,9 @@ power_off $node
 sleep 10
 plug_in $node
 start_agent_on $node
-await 95 is_over "$JOB" || fail "the job still waits 95 s after the node came back empty: $(node_states); $(tail -1 "$ERR")"
+await 20 is_over "$JOB" && fail "the job has stopped while the spare was silent: $(tail -1 "$ERR")"
+plug_in 3
+await 75 is_over "$JOB" || fail "the job still waits 95 s after the node came back empty: $(node_states); $(tail -1 "$ERR")"
 wait "$JOB"
 (($? == 125)) || fail "the job did not end with 125: $(tail -1 "$ERR")"
 ok
