@@ -29,6 +29,9 @@ My first plan treated it like the others. That would have ended jobs: Slurm send
 Giving it only to the node's own ranks would have turned today's drain of that node into the job's end. So for SIGTERM the root takes the lowest count, and needs a running rank among the nodes that have had it.
 A silent agent delays it until it is out of touch, which takes 3 s.
 
+The new test bed then showed a second bug of this kind. After `scancel`, a second allocation ran on, since `ferry watch` used to cancel it and gets no SIGTERM under `proctrack/cgroup`.
+An agent there now quits after the job's SIGTERM as those of the first do (`test_a_signal_drains_a_second_allocation_and_scancel_of_the_first_ends_all`).
+
 ### Where Slurm signals the ranks too
 
 | Way to know that it does | Verdict |

@@ -390,7 +390,7 @@ struct Job::Parts {
     ending = true;
     check_contact_later();
     invitations.clear();
-    if (drain_on_sigterm) finish_soon();
+    if (drain_on_sigterm || has_had_jobs_sigterm()) finish_soon();
     note_risk();
     moves.end();
     if (is_stopped_by_command() && ranks.is_in_grace()) ranks.grant_grace(default_grace_end);
@@ -423,11 +423,14 @@ struct Job::Parts {
     if (number != SIGTERM || !ranks.is_in_grace()) ranks.signal_all(number);
   }
 
-  // A node of a second allocation has had no SIGTERM itself.
+  bool has_had_jobs_sigterm() { return ranks.step_signals().numbered().of(SIGTERM) > 0; }
+
+  // A node of a second allocation has had no SIGTERM itself. It must not outlast the first.
   void take_step_signals(const protocol::tree::StepSignalLog& log) {
     const bool has_sigterm = log.sent.of(SIGTERM) > ranks.step_signals().numbered().of(SIGTERM);
     if (has_sigterm && ranks.any_alive() && !ranks.is_in_grace()) grant_kill_wait();
     ranks.step_signals().on_news(log);
+    if (has_sigterm && ending && !quitting) finish_soon();
   }
 
   // Slurm's SIGTERM may have been a mere warning, and `ferry stop` does not wait for long.
