@@ -1,4 +1,5 @@
-// A model without MPI calls, so that plain srun can start it too. It ends at the first SIGUSR1 or SIGTERM, once it has saved its state.
+// A model without MPI calls, so that plain srun can start it too. It ends at the first SIGUSR1 or
+// SIGTERM, once it has saved its state.
 #include <fcntl.h>
 #include <signal.h>
 #include <stdio.h>
@@ -6,7 +7,9 @@
 #include <unistd.h>
 
 static volatile sig_atomic_t warnings;
-static void warn(int number) { warnings += number > 0; }
+static void warn(int number) {
+  warnings += number > 0;
+}
 
 int main(void) {
   const char* rank = getenv("SLURM_PROCID");

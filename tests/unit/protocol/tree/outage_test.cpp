@@ -165,7 +165,8 @@ TEST(TreeOutage, NodesWhoseRanksHadExitedBeforeACutKeepNoFailureOfAJobThatHasSuc
 }
 
 TEST(TreeOutage, ANodesFirstAgentGivesWayToASuccessorThatHasNeverHeardOfIt) {
-  const Record first{.report = {.node = 1, .incarnation = 9}, .in_touch = true, .is_of_launch = true};
+  const Record first{
+      .report = {.node = 1, .incarnation = 9}, .in_touch = true, .is_of_launch = true};
   const Record successor{.report = {.node = 1, .incarnation = 5}, .in_touch = true};
   for (const auto& records : {std::vector{first, successor}, std::vector{successor, first}}) {
     NodeTable table;
