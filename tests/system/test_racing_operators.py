@@ -68,7 +68,7 @@ class Site:
                 self.give(job, "undrain", host)
 
     def roll_or_replace(self, rng: Random, job: str, host: str) -> None:
-        roll = ("roll", "--no-reboot", "--stay-on", "--grace", 0, "--name", next(self.roll_names), "--exec", "sleep 0.3")
+        roll = "roll", "--no-reboot", "--stay-on", "--grace", 0, "--name", next(self.roll_names), "--exec", "sleep 0.3"
         if rng.random() < 0.4:
             self.give(job, *roll)
             return
