@@ -46,6 +46,7 @@ struct Scope {
   std::function<std::uint64_t()> free_memory;       // limits a source's tables, if it is set
   std::shared_ptr<Ledgers> departures;  // from this host's real paths, if there can be several
   std::shared_ptr<SystemChanges> system_changes;  // for a source
+  bool is_first_node = false;                     // of the group
   std::shared_ptr<const Remounts> remounts;       // likewise
   // Paths that the job is known to name. They lead through directories that cannot be listed.
   std::set<std::string> known_paths;
