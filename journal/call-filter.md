@@ -51,7 +51,7 @@ With `SA_RESTART`, notifications gave no `EINTR` in any run, and neither did the
 | Old pages in a static or Go program that starts after a move | The owner service first drops the pages of each served file that a process of the user has open for writing | `process/old-pages-of-static-program` |
 | A Go library in a process that has ended | Noted as it is loaded, so the move is refused as `listing-order` | `process/listing-order-of-ended-go-library`, `process/listing-order-of-opened-go-library` |
 
-The pages are dropped at the program's start and not in the freeze, where every rank on NFS would pay for a scan of the host's descriptors. If such a file's server hangs, that start waits for it. The case has FUSE in place of NFS.
+The pages are dropped at the program's start and not in the freeze, where every rank on NFS would pay for a scan of the host's descriptors. If such a file's server hangs, that start waits for it. The case has FUSE in place of NFS. `test_a_later_static_program_reads_no_old_page_that_an_outside_writer_keeps` has the kernel's NFS, where 14f9e0fc read the old page.
 
 No wrapper can run after a `dlopen`, since the loader goes by the return address. But Go's runtime starts a thread from its constructor, so a thread's first `pthread_create` after its `dlopen` looks at the loaded libraries.
 A child of `fork` does not look for its parent, which avoids [the lock that barred an earlier design](raw-calls.md#options-that-lost).

@@ -1,5 +1,7 @@
 """A rank shares a file of a real NFS server with a process outside the job, or writes there unseen."""
 
+import subprocess
+
 import pytest
 
 from test_nfs_data_safety import VERSIONS, WRITE_THROUGH_MAPPING, count_on_server, scripted
@@ -131,4 +133,21 @@ def test_a_silent_server_bars_the_loss_of_power_only_if_data_waits_for_it(ferry,
         assert count_on_server(hosts, "restart") == 65536
     else:
         drain.ok()
+    ranks.finish()
+
+
+def test_a_later_static_program_reads_no_old_page_that_an_outside_writer_keeps(ferry, site):
+    reader = ferry.root / "reader"
+    subprocess.run(["cc", "-static", "-x", "c", "-o", reader, "-"], check=True, text=True, input="""#include <stdio.h>
+        int main(void) { char line[8]; return fputs(fgets(line, 8, fopen("data", "r")), stdout) < 0; }""")
+    hosts = site(2)
+    directory = hosts.nfs(4, "actimeo=1")
+    hosts.shell("head", "printf old >data", cwd=directory)
+    start_outsider(ferry, hosts, "host1", directory, "file = open('data', 'r+b', 0); file.read(); wait()")
+    hosts.shell("head", "printf new | dd of=data conv=notrunc status=none", cwd=directory)
+    ranks = scripted(ferry, hosts, directory, *LAYOUT)
+    assert ranks.run(0, "result = open('data').read()") == "new"
+    ranks.job.drain("host0")
+    assert ranks.run(0, f"result = subprocess.check_output('{reader}', text=True)") == "new"
+    assert end_outsider(ferry, hosts) == ""
     ranks.finish()
