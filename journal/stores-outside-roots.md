@@ -31,6 +31,7 @@ The kernel puts a mount that propagates from the host beneath one that the names
 - The first single file in a test refused its move. `chown USER FILE` leaves the group root, which no copy can have, and the job had changed the file. Since it is written in place at home, that is now only a warning.
 - A conflict on a single file first ended with status 0, because a change that stays in its store was only a note. It now counts as another version in place.
 - New files get the device number of the first copy on their disk. A single file from another disk could have been that first one, so the copies of the working directories now come first, and those outside their roots last.
+- A cover on `/var/local` hid the keeper's own mounts, since it was made from the agent's listing. `returns/daemons-log-refuses-move` showed it.
 - A root that is not mounted must not travel on if the ranks have made its path in another root's copy. The next host would mount the empty one over their files.
 
 ## What is left
