@@ -151,11 +151,12 @@ int with_arguments(const char* first, va_list rest, Start start) {
   extern "C" int name(int* pidfd, const char* path, const posix_spawn_file_actions_t* actions, \
                       const posix_spawnattr_t* attributes, Words words, Words environment) {   \
     ferry::image::before_child();                                                              \
-    return preloaded(path, directories, environment, [&](Words mended) {                       \
-      const int error = FERRY_NEXT(name)(pidfd, path, actions, attributes, words, mended);     \
-      if (error == 0 && pidfd != nullptr) check_child_of(*pidfd);                              \
-      return error;                                                                            \
-    });                                                                                        \
+    return starting(                                                                           \
+        path, directories, words, environment, [&](auto file, Words all, Words mended) {       \
+          const int error = FERRY_NEXT(name)(pidfd, file, actions, attributes, all, mended);   \
+          if (error == 0 && pidfd != nullptr) check_child_of(*pidfd);                          \
+          return error;                                                                        \
+        });                                                                                    \
   }
 
 #pragma GCC visibility push(default)
