@@ -104,11 +104,7 @@ class Machines:
 
 
 @pytest.mark.privileged
-@pytest.mark.parametrize(
-    "kind",
-    [SshSite, pytest.param(SlurmSite, marks=pytest.mark.xfail(reason="no files come home", strict=True))],
-    ids=["ssh", "slurm"],
-)
+@pytest.mark.parametrize("kind", [SshSite, SlurmSite], ids=["ssh", "slurm"])
 def test_a_roll_of_all_nodes_leaves_the_results_as_they_are(ferry: Ferry, kind: type[SshSite | SlurmSite]) -> None:
     site = kind(ferry, NODES + len(SUCCESSORS))
     machines, turns = Machines(ferry, site), Turns(ferry)

@@ -169,7 +169,7 @@ void Service::end_job(JobId id) {
 
 bool Service::is_needed() const {
   return !callers_.empty() || inbox_.is_busy() || outbox_.is_busy() ||
-         std::ranges::any_of(jobs_, [this](const auto& job) { return has_news(job.first); });
+         std::ranges::any_of(jobs_, [this](const auto& job) { return job.second.awaits_command || has_news(job.first); });
 }
 
 bool Service::has_news(JobId job) const {
@@ -222,8 +222,13 @@ void Service::hear(const CallerPointer& caller, const Message& message) {
   if (const auto* question = std::get_if<Gather>(&message)) return gather(caller, *question);
   const auto* bring = std::get_if<Bring>(&message);
   if (bring == nullptr) return;
-  if (knows(bring->job) && jobs_.at(bring->job).is_borrowed)
-    return caller->line->send(Refused{"it is in a second allocation, which ends with the job"});
+  caller->is_holder = true;
+  // Only a command knows whether the first allocation lasts, whose script needs the files there.
+  if (bring->is_unasked && knows(bring->job) && jobs_.at(bring->job).is_borrowed) {
+    jobs_.at(bring->job).awaits_command = true;
+    return caller->line->send(
+        Refused{"it is in a second allocation, which ends with the job", true});
+  }
   if (bring->is_unasked && (!knows(bring->job) || jobs_.at(bring->job).has_ended))
     return caller->line->send(Refused{"its agent no longer serves the job", true});
   caller->brought = *bring;
@@ -299,6 +304,8 @@ void Service::drop(const CallerPointer& caller) {
     outbox_.forget_done(question->job);
     if (question->job && knows(*question->job)) jobs_.at(*question->job).was_asked = true;
   }
+  if (const JobId job = caller->authority.credentials.job; !caller->is_holder && knows(job))
+    jobs_.at(job).awaits_command = false;
   callers_.remove(caller);
   on_change_();
 }

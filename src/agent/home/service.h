@@ -58,6 +58,7 @@ class Service {
     std::vector<NodeId> first_nodes;  // by rank
     bool from_launch = false;
     bool is_borrowed = false;  // in a second allocation, which ends with the job
+    bool awaits_command = false;  // which may send the files that it has refused for that reason
     bool is_at_risk = false;
     std::set<std::string> nodes_at_risk;
     Duration ranks_left{};
@@ -82,6 +83,7 @@ class Service {
     std::optional<Line> line;
     std::optional<Gather> question;  // the last
     Bring brought;
+    bool is_holder = false;  // or else a command
     std::optional<net::Timer> patience;
     std::uint64_t ticket = 0;
     std::shared_ptr<Stream> stream;

@@ -66,6 +66,7 @@ Result<CallSetting> plan_calls(const RecordedJob& job, const RunOptions& given,
   AgentOptions& agents = setting.spec.agents;
   if (!given.ssh.empty()) agents.ssh = given.ssh;
   if (given.launcher == "ssh") agents.launcher = Launcher::ssh;
+  if (job.is_served) setting.outside = nodes_outside_allocation(setting.spec);
   if (agents.launcher == Launcher::slurm) use_present_allocation(setting);
   setting.has_agents = agents.launcher == Launcher::none;
   const net::Key root =
