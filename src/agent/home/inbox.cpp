@@ -31,6 +31,7 @@ void add_steps(const std::string& root, const Plan& plan, Summary& summary) {
 void add_clash(const std::string& root, const Clash& clash, Summary& summary) {
   summary.has_other_in_place |=
       !clash.other_path.empty() && !clash.job_has_name && !clash.is_duplicate && !clash.is_input;
+  summary.has_other_in_place |= clash.is_tie;
   if (++summary.conflict_count > named_files_max) return;
   using enum Conflict::Kind;
   Conflict::Kind kind = clash.job_has_name ? node_beside : job_beside;

@@ -313,12 +313,17 @@ void Outbox::end_round(Result<> outcome) {
   done(std::move(outcome));
 }
 
+// A cleaner may have taken more than a decoy, so only `ferry recover` touches the first node then.
 void Outbox::survey(Item& item) {
+  const Round& round = rounds_.front();
+  const bool is_recovery =
+      round.authority.credentials.job != item.outcome.job || round.gather.precedes_launcher;
+  const auto decoys = is_recovery ? local::Decoys::are_ignored : local::Decoys::count;
   worker().run(
-      [store = item.store, roots = item.roots] {
+      [store = item.store, roots = item.roots, decoys] {
         std::vector<local::StoredRoot> needed = roots;
         std::erase_if(needed, std::bind_front(&local::Store::can_do_without, store));
-        Result<Parcel> parcel = image::home::survey(needed);
+        Result<Parcel> parcel = image::home::survey(needed, decoys);
         if (parcel) sync_changes(*parcel);
         return parcel;
       },

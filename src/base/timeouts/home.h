@@ -24,6 +24,9 @@ constexpr Duration home_record_write = 2s;
 // How long a node keeps its receipts for a command that has another $FERRY_HOME. Longer than a
 // holiday.
 constexpr Duration home_log_expiry = 2160h;
+// By how much a write on a first node must precede a rank's removal to count as the earlier one.
+// Files get their times from a coarse clock, and two nodes' clocks are compared over a link.
+constexpr Duration home_order_margin = 200ms;
 // How long cleaners that go by age are kept from a store that waits for `ferry recover`.
 constexpr Duration home_store_wait = 720h;
 

@@ -330,10 +330,7 @@ class NameMerger {
       if (follows && is_renamed) planning_.to_save.push_back(path_);
       return follows;
     }
-    // A prolog may have staged it again, even into the same inode if that is older than the job.
-    if (!is_later || !slot_.holds_original() || before_->born < given_.job_started) return false;
-    planning_.to_save.push_back(path_);
-    return true;
+    return false;  // a prolog may have staged it again, even into the same inode
   }
 
   Planning& planning_;

@@ -9,11 +9,12 @@ namespace ferry::image::home {
 namespace {
 
 void add_news(const FindPrefixes& of_other_jobs, const std::string& first_node,
-              const std::string& root, const FileStates& written, const FileStates& before = {}) {
-  if (written.empty()) return;
+              const std::string& root, const FileStates& written, const FileStates& before = {},
+ const FileStates& restored = {}) {
+  if (written.empty() && restored.empty()) return;
   for (const std::string& prefix : of_other_jobs()) {
     const std::string path = history_path(prefix, first_node, root);
-    History news{.written = written};
+    History news{.written = written, .restored = restored};
     History earlier = load_history(path);
     for (const auto& [name, state] : written) {
       const FileState* replaced = find(before, name);
@@ -24,6 +25,7 @@ void add_news(const FindPrefixes& of_other_jobs, const std::string& first_node,
       if (replaced != nullptr && !goes_on) news.named[name] = *replaced;
     }
     news.written.merge(earlier.written);
+    news.restored.merge(earlier.restored);
     news.named.merge(earlier.named);
     save_history(path, news);
   }
@@ -32,11 +34,16 @@ void add_news(const FindPrefixes& of_other_jobs, const std::string& first_node,
 }  // namespace
 
 void leave_news(const FindPrefixes& of_other_jobs, const std::string& root,
-                const Versions& versions, FileStates written) {
+                const Versions& versions, const History& delivered) {
+  FileStates written = delivered.written;
   std::erase_if(written, [&](const auto& file) {
     return is_directory(&file.second) || !versions.before.contains(file.first);
   });
-  add_news(of_other_jobs, "", root, written, versions.before);
+  add_news(of_other_jobs, "", root, written, versions.before, delivered.restored);
+}
+
+FileStates restored_by_others(const std::string& prefix, const std::string& root) {
+  return load_history(history_path(prefix, "", root)).restored;
 }
 
 std::optional<Versions> heed_news(const std::string& prefix, const std::string& root,

@@ -11,7 +11,8 @@ namespace ferry::image::home {
 using FindPrefixes = std::function<std::vector<std::string>()>;
 
 void leave_news(const FindPrefixes& of_other_jobs, const std::string& root,
-                const Versions& versions, FileStates written);
+                const Versions& versions, const History& delivered);
+FileStates restored_by_others(const std::string& prefix, const std::string& root);
 
 // Without the files that the group has only carried, and of which the node has a version that
 // another job has made from the same. Nothing if there are none.

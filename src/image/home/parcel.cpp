@@ -9,6 +9,7 @@
 #include "image/home/news.h"
 #include "image/home/store_marks.h"
 #include "image/local/changes.h"
+#include "image/local/decoys.h"
 #include "image/local/loans.h"
 #include "image/local/paths.h"
 #include "image/local/readable_copy.h"
@@ -69,6 +70,8 @@ Result<std::map<std::string, Value>> receive_map(Stream& stream) {
 }
 
 Result<> send_versions(Stream& stream, const Versions& versions) {
+  FERRY_TRY(send_long(stream, unix_time()));
+  FERRY_TRY(send_map(stream, versions.removal_times));
   FERRY_TRY(send_map(stream, versions.before));
   FERRY_TRY(send_map(stream, versions.after));
   FERRY_TRY(send_long(stream, versions.ledger.lines()));
@@ -81,7 +84,11 @@ Result<> send_versions(Stream& stream, const Versions& versions) {
 }
 
 Result<Versions> receive_versions(Stream& stream) {
-  Versions versions{.before = FERRY_TRY(receive_map<FileState>(stream))};
+  const Duration senders_time = FERRY_TRY(receive_long<Duration>(stream));
+  const Duration skew = unix_time() - senders_time;
+  Versions versions{.removal_times = FERRY_TRY(receive_map<Duration>(stream))};
+  for (auto& [path, time] : versions.removal_times) time += skew;
+  versions.before = FERRY_TRY(receive_map<FileState>(stream));
   versions.after = FERRY_TRY(receive_map<FileState>(stream));
   versions.ledger =
       local::Ledger(FERRY_TRY(receive_long<std::vector<local::Ledger::Line>>(stream)));
@@ -123,14 +130,16 @@ void drop_overwritten_files(const FileStates& inventory, local::Comparison& foun
 }
 
 // What the copy has lost since its inventory, the group has not removed.
-Result<SurveyedRoot> survey_root(const local::StoredRoot& stored) {
+Result<SurveyedRoot> survey_root(const local::StoredRoot& stored, local::Decoys decoys) {
   const FileStates inventory = read_inventory(stored);
   if (!inventory.empty() && !has_mark(stored, StoreMark::settled))
     set_access_times(stored, inventory, unix_time());  // they were in the future while it waited
-  local::Comparison found = FERRY_TRY(local::compare_with_origin(stored));
+  local::Comparison found = FERRY_TRY(local::compare_with_origin(stored, decoys));
   SurveyedRoot root{stored};
   root.is_settled = has_mark(stored, StoreMark::settled);
   root.lost_file = FERRY_TRY(find_lost_files(stored, inventory, found));
+  if (const auto decoy = local::find_taken_decoy(stored); decoy && root.lost_file.empty())
+    root.lost_file = stored.file(decoy->c_str());
   if (root.is_settled) drop_overwritten_files(inventory, found, root);
   std::vector<local::Version> present;
   for (const auto& [path, state] : inventory) {
@@ -151,6 +160,7 @@ Result<SurveyedRoot> survey_root(const local::StoredRoot& stored) {
   ledger.merge(ledger.news_from(present));
   root.versions = {std::move(found.origin), std::move(found.now), std::move(ledger),
                    std::move(found.details)};
+  root.versions.removal_times = local::read_removal_times(stored);
   root.versions.has_changes = root.has_changes;
   root.versions.is_whole = root.lost_file.empty() && root.overwritten_file.empty();
   for (const std::string& path : local::cleared_paths(stored))
@@ -170,10 +180,10 @@ Result<> send_root(const SurveyedRoot& root, Stream& stream) {
 
 }  // namespace
 
-Result<Parcel> survey(const std::vector<local::StoredRoot>& roots) {
+Result<Parcel> survey(const std::vector<local::StoredRoot>& roots, local::Decoys decoys) {
   Parcel parcel;
   for (const local::StoredRoot& stored : roots) {
-    SurveyedRoot root = FERRY_TRY(survey_root(stored));
+    SurveyedRoot root = FERRY_TRY(survey_root(stored, decoys));
     if (root.has_changes || root.versions.before.size() > 1 ||
         !root.versions.ledger.lines().empty())
       parcel.push_back(std::move(root));
@@ -278,9 +288,11 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
   std::optional<Versions> rest;
   if (shares_news && circumstances.site == Site::regained)
     rest = heed_news(address.news_prefix, record.root, versions);
+  if (shares_news && versions.has_changes)
+    circumstances.restored_by_others = restored_by_others(address.news_prefix, record.root);
   Plan plan = FERRY_TRY(merge_into(record.root, rest ? *rest : versions, circumstances, supply));
   if (shares_news)
-    leave_news(address.find_others_news_prefixes, record.root, versions, plan.history.written);
+    leave_news(address.find_others_news_prefixes, record.root, versions, plan.history);
   if (shares_settled)
     note_settled(address.find_others_settled_prefixes, record, plan.history.named);
   history = std::move(plan.history);

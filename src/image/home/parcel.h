@@ -19,8 +19,9 @@ struct SurveyedRoot {
 };
 using Parcel = std::vector<SurveyedRoot>;
 
-// Leaves out the roots that have never had a file. No rank may be running.
-Result<Parcel> survey(const std::vector<local::StoredRoot>& roots);
+// Leaves out the roots that have never had a file. No rank may be running. A taken decoy that does
+// not count as damage counts as a lost file.
+Result<Parcel> survey(const std::vector<local::StoredRoot>& roots, local::Decoys decoys);
 
 // Meets Recipient::receive().
 Result<> send(const Parcel& parcel, Stream& stream);

@@ -9,6 +9,7 @@
 #include <set>
 
 #include "image/home/real_files.h"
+#include "image/local/removal_times.h"
 
 namespace ferry::image::home {
 
@@ -18,6 +19,7 @@ struct Versions {
   local::Ledger ledger;        // up to `after`
   local::FileDetails details;  // of `after`
   std::string first_mount;     // see read_first_mount()
+  local::RemovalTimes removal_times;  // by the clock of the node that has this object
   bool has_changes = true;
   bool is_whole = true;  // or else a file that the group has removed may be the last of a lost one
   bool has_had_receipt = false;      // so the first node's files may be later ones, however alike
@@ -62,6 +64,7 @@ struct Circumstances {
   bool can_move_files = true;                 // by a rename or a link, anywhere in the root
   bool has_room_to_save = true;               // in Plan::saved_in
   bool is_heir = false;                       // see Tenure
+  FileStates restored_by_others;              // what other jobs have brought back as it had left
 };
 
 constexpr std::uint32_t set_id_bits = S_ISUID | S_ISGID;
@@ -105,6 +108,7 @@ struct Clash {
   bool is_duplicate = false;  // the name has a later version, of another copy of the job's
   bool is_renamed = false;    // somebody on the node has given it the other path
   bool is_input = false;      // the job has only carried its version to a foreign node
+  bool is_tie = false;        // nothing shows whether the node's file should have its name
 };
 
 struct Plan {

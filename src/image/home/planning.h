@@ -35,6 +35,7 @@ struct Planning {
   std::map<std::string, std::string> directories;  // the node's, by the group's path
   std::set<std::string> brought;                   // of the group's paths
   std::set<std::uint64_t> named_inodes;            // of those that have got their own names
+  std::set<std::uint64_t> linked_inodes;           // of those that left with several names
   std::set<const Slot*> renamed_on_node;           // that have been reported
   std::vector<std::string> missing;  // output that the group has not changed, and the node lacks
   std::vector<std::string> to_save;  // in Plan::saved_in

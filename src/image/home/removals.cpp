@@ -1,6 +1,7 @@
 // Removes what the group has removed, if the node has it as it left.
 #include <ranges>
 
+#include "base/timeouts/home.h"
 #include "image/home/placement.h"
 #include "image/local/credentials.h"
 #include "image/local/paths.h"
@@ -35,12 +36,38 @@ Result<> remove_directory(Planning& planning, Slot& slot) {
   return {};
 }
 
-// The group has never seen that file. On a disk that may have been wiped, it stands for the old
-// one.
-bool was_staged_again(const Planning& planning, const Slot& slot, const FileState& here) {
-  return planning.site == Site::kept && !slot.holds_original() &&
-         here.born > planning.given.job_started &&
-         !planning.given.earlier.named.contains(slot.path());
+// Some file systems have only whole seconds.
+bool was_removed_later(const Planning& planning, const Slot& slot, const FileState& here) {
+  const auto removed = planning.versions.removal_times.find(slot.real_path);
+  const Duration rounding = here.changed % 1s == Duration() ? 1s : 0s;
+  return removed != planning.versions.removal_times.end() &&
+         here.changed + rounding + timeouts::home_order_margin < removed->second;
+}
+
+bool has_other_names(const Planning& planning, const Slot& slot) {
+  return planning.linked_inodes.contains(slot.before->inode) ||
+         planning.real.status_of(slot.real_path).links > 1;
+}
+
+// `cp -p` leaves only a time of change, which new rights or a link would have set too.
+bool may_have_been_written(const Planning& planning, const Slot& slot, const FileState& here) {
+  const FileState& left = *slot.before;
+  if (!slot.holds_original()) return here.changed > std::max(left.changed, planning.given.job_started);
+  return here.changed > left.changed &&
+         (here.modified != left.modified ||
+          (have_equal_rights(here, left) && !has_other_names(planning, slot)));
+}
+
+// The node has the contents that left, but may have been given them again since the group removed
+// its own. A script that stages its next input, a prolog and `touch` all leave those traces.
+bool may_be_staged_again(const Planning& planning, const Slot& slot, const FileState& here) {
+  const Circumstances& given = planning.given;
+  const std::string path = slot.path();
+  const FileState* restored = find(given.restored_by_others, path);
+  if (planning.site == Site::foreign || slot.real_path.empty() ||
+      given.earlier.named.contains(path) || (restored != nullptr && is_unchanged(*restored, here)))
+    return false;
+  return !was_removed_later(planning, slot, here) && may_have_been_written(planning, slot, here);
 }
 
 Result<> remove_file(Planning& planning, const std::string& path, Slot& slot) {
@@ -48,8 +75,12 @@ Result<> remove_file(Planning& planning, const std::string& path, Slot& slot) {
   if (here == nullptr || planning.plan.history.ledger.is_present(version_of(path, *here)))
     return {};
   const bool is_replaced = planning.after.contains(path);
-  if (may_replace(planning, slot) &&
-      (is_replaced || (!planning.has_writer(slot) && !was_staged_again(planning, slot, *here)))) {
+  const bool is_unused = may_replace(planning, slot) && (is_replaced || !planning.has_writer(slot));
+  if (is_unused && !is_replaced && may_be_staged_again(planning, slot, *here)) {
+    // No prolog runs, and no disk is restored, under the job's own agent.
+    const bool is_new = planning.site == Site::kept && !slot.holds_original();
+    planning.plan.clashes.push_back({.path = path, .is_tie = !is_new});
+  } else if (is_unused) {
     if (!planning.versions.is_whole && here->size > 0) return set_aside(planning, slot);
     planning.tree.remove(slot);
   } else if (is_stale(planning, slot, *slot.before) ||
@@ -123,6 +154,10 @@ Result<> set_old_names_aside(Planning& planning) {
 }
 
 Result<> plan_removals(Planning& planning) {
+  std::set<std::uint64_t> inodes;
+  for (const FileState& left : planning.versions.before | std::views::values) {
+    if (!inodes.insert(left.inode).second) planning.linked_inodes.insert(left.inode);
+  }
   std::set<std::string> removed;
   for (const Slot& slot : planning.tree.slots()) {
     if (slot.before == nullptr || slot.parent == nullptr) continue;

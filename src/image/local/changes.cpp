@@ -130,8 +130,8 @@ std::vector<std::string> Comparison::changed_paths() const {
   return paths;
 }
 
-Result<Comparison> compare_with_origin(const StoredRoot& root) {
-  FERRY_TRY(check_intact(root));
+Result<Comparison> compare_with_origin(const StoredRoot& root, Decoys decoys) {
+  FERRY_TRY(check_intact(root, decoys));
   const std::optional<Originals> originals = FERRY_TRY(Originals::read(root));
   Comparison found{FERRY_TRY(read_origin(root))};
   found.origin.merge(cleared_states(root));
@@ -146,7 +146,7 @@ Result<Comparison> compare_with_origin(const StoredRoot& root) {
   if (!originals) pair_by_name(found);
   share_among_links(found);
   restore_untouched_properties(FERRY_TRY(read_states(root.file("baseline"))), found);
-  FERRY_TRY(check_intact(root));
+  FERRY_TRY(check_intact(root, decoys));
   return found;
 }
 

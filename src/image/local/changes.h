@@ -30,7 +30,7 @@ struct Comparison {
 };
 
 // No rank may be running. An error if the store is damaged.
-Result<Comparison> compare_with_origin(const StoredRoot& root);
+Result<Comparison> compare_with_origin(const StoredRoot& root, Decoys decoys = Decoys::count);
 
 // Every entry as it left the first node.
 Result<FileStates> read_origin(const StoredRoot& root);

@@ -126,11 +126,11 @@ std::uint64_t disk_of(std::string path) {
   return digest_of(as_bytes(fmt::format("{} {} {}", path, top.id.inode, top.times.born.count())));
 }
 
-Result<> check_intact(const StoredRoot& root) {
+Result<> check_intact(const StoredRoot& root, Decoys decoys) {
   std::vector<const char*> names(store_files.begin(), store_files.end());
   names.push_back("tree");
   const std::optional<std::string> decoy = find_taken_decoy(root);
-  if (decoy) names.push_back(decoy->c_str());
+  if (decoy && decoys == Decoys::count) names.push_back(decoy->c_str());
   for (const char* name : names) {
     if (status_at(AT_FDCWD, root.file(name))) continue;
     if (errno == ENOMEM) return fail_transient("too little memory to look at {}", root.file(name));

@@ -10,6 +10,7 @@
 //                          ids       from the second move on: its identity on the first node
 //                          mount     the mount point of the root's disk on the first node
 //                          passed    the state of each stop file in the copy, if there has been one
+//                          removals  see removal_times.h
 //                          canary    as old as the oldest file, so a cleaner takes it too
 //                          decoys    the files that have a NAME.decoy.ENDING; see decoys.h
 //                          lent      this host's input that the ranks have removed; see loans.h
@@ -34,6 +35,9 @@ constexpr std::uint32_t store_format_version = 2;
 // What an active store has beside its tree.
 inline constexpr std::array store_files{"canary",  "record", "origin", "baseline",
                                         "arrived", "ledger", "lock"};
+
+// Whether a decoy that is gone with its file makes a store a damaged one; see decoys.h.
+enum class Decoys : bool { count, are_ignored };
 
 struct FileState {
   std::uint32_t mode = 0;  // with the type

@@ -70,7 +70,7 @@ class Store {
   std::unique_ptr<StoreWatch> watch_;
 };
 
-Result<> check_intact(const StoredRoot& root);
+Result<> check_intact(const StoredRoot& root, Decoys decoys = Decoys::count);
 
 // The record goes first, so a removal that is cut short is finished by the next arrival.
 Result<> remove_stored_root(const StoredRoot& root);

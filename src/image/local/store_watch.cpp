@@ -12,6 +12,7 @@
 #include "image/local/decoys.h"
 #include "image/local/empty_copies.h"
 #include "image/local/loans.h"
+#include "image/local/removal_times.h"
 #include "image/local/stop_files.h"
 
 namespace ferry::image::local {
@@ -26,6 +27,7 @@ class StoreWatch::Watcher {
         on_damage_(std::move(on_damage)) {}
 
   void run() {
+    RemovalWatch removals(roots_);
     std::list<StopFiles> stop_files;
     for (const StoredRoot& root : roots_) {
       inotify_add_watch(events_.get(), root.file("canary").c_str(), IN_ATTRIB | IN_DELETE_SELF);
@@ -48,6 +50,7 @@ class StoreWatch::Watcher {
         renewal = Clock::now() + timeouts::canary_renewal_interval;
       }
       wait();
+      removals.note_removals();
     }
     if (!must_review_) return;
     for (const StoredRoot& root : roots_) std::ignore = give_back(root);  // the store may be kept
