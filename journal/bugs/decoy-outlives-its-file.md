@@ -4,7 +4,9 @@
 
 **Cause.** A [decoy](cleaner-by-size-or-name.md) that is gone with its file counts as proof of a cleaner. It was given up only once an hour, so it outlived a file that the ranks removed.
 
-**Fix.** None yet. One attempt was undone. A cleaner must list the store's directory before it finds either of the two, and inotify gives that listing and both removals in their order. A decoy whose file had gone before a listing was given up, and so were those of a store with an inventory.
+**Fix.** The 125 is [a tie](../ties.md#a-cleaner-that-takes-a-decoy), and stays. `ferry recover` now delivers the store, sets the missing files aside at home, and exits 1.
+
+One attempt was undone. A cleaner must list the store's directory before it finds either of the two, and inotify gives that listing and both removals in their order. A decoy whose file had gone before a listing was given up, and so were those of a store with an inventory.
 But a cleaner that goes directory by directory, or a `du` beside it, lists the store between the two removals. The first node then lost its input, with status 0, which is worse than a 125.
 A short timer was rejected: it would take a slow cleaner for the ranks, and the ranks for a quick cleaner.
 
@@ -14,6 +16,6 @@ In 215fe045 such a store went home as additions that replace nothing. The node w
 
 **Cost.** None.
 
-**Test.** `late/cleaner-takes-only-a-decoy`, `late/decoy-bars-recover`, which are expected to fail. `home/cleaner-goes-by-directory` and `home/cleaner-beside-du` show what the attempt broke.
+**Test.** `late/cleaner-takes-only-a-decoy`, `late/decoy-bars-recover`, `late/decoy-of-removed-file-ends-job`. `home/cleaner-goes-by-directory` and `home/cleaner-beside-du` show what the attempt broke.
 
 **Found by.** An independent tester (a model).
