@@ -6,8 +6,8 @@
 
 **Fix.** It is not made if the launcher's host has it on a file server.
 
-**Cost.** A launcher on the file server itself sees a local disk, so the directory is still made then.
+**Cost.** A launcher on the file server itself sees a local disk, so it also looks in the table of the kernel's NFS server. A server of another kind is missed.
 
-**Test.** `sites/container-on-unmounted-server`.
+**Test.** `sites/container-on-unmounted-server`, `sites/container-launched-on-file-server`.
 
 **Found by.** An independent tester (a model).

@@ -12,4 +12,4 @@
 
 **Found by.** An independent tester (a model).
 
-**Still open.** A list of all remaining nodes with uneven turns is mapped in blocks.
+**Later.** A list with uneven turns is now taken as it is written if no gone node had a place, and is otherwise refused (`sites/new-list-with-uneven-turns`, `sites/new-list-with-uneven-turns-and-heir`).

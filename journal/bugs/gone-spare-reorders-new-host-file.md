@@ -12,4 +12,4 @@
 
 **Found by.** An independent tester (a model).
 
-**Still open.** A list of all remaining nodes that matches no earlier line is completed by Slurm's order, so the heir may move within it.
+**Later.** A list in an order of its own that matches no earlier line is now refused (`sites/new-list-in-own-order`).

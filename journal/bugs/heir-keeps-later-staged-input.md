@@ -6,7 +6,7 @@
 
 **Fix.** In the job's working and declared directories the heir's earlier file gives way whatever its time. Elsewhere a newer one keeps its name, since it may be another model's restart file. Both versions are always kept.
 
-**Cost.** A field in a message. Input that is staged in turn outside those directories is still taken for another model's; `--local-dir` declares it.
+**Cost.** A field in a message. Input that is staged in turn outside those directories may be another model's, so the next launch on the heir is refused (`sites/heir-has-newer-input-elsewhere`).
 
 **Test.** `sites/heir-keeps-later-staged-input`. The first fix missed a working directory behind a symbolic link (`sites/heir-keeps-input-behind-link`). The heir now follows that, and so waits if its file server stalls.
 

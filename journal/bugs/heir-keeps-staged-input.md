@@ -12,4 +12,4 @@
 
 **Found by.** An independent tester (a model).
 
-**Still open.** A staged file that the ranks removed before they left is unknown to the group, and stays on the spare (`sites/heir-keeps-file-removed-before-drain`). To set aside all that the group lacks was weighed and not built: it would also rename what an earlier step has written on that node.
+**Later.** A staged file that the ranks removed before they left stayed on the spare. [It is now set aside](../places.md#an-heirs-own-files) (`sites/heir-keeps-file-removed-before-drain`). A machine that replaces a node now counts as an heir too (`sites/successor-keeps-staged-input`).

@@ -6,7 +6,7 @@
 
 **Fix.** In a list of unequal slots, a place keeps its own if the heir's are just its CPUs in the allocation.
 
-**Cost.** It is still a guess. The record of places has no slots, so a list that takes one CPU from each of several unequal nodes gives a place its heir's.
+**Cost.** It is still a guess, so its result must match an earlier line's, or the launch is refused (`sites/new-list-spares-a-cpu-of-each`).
 
 **Test.** `sites/larger-heir-takes-stated-slots`.
 

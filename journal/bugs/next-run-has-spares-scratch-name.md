@@ -4,10 +4,11 @@
 
 **Cause.** Since 97d4a2c7 a rank gets the variables of the node on which it begins. Its files are under the gone node's name.
 
-**Fix.** None yet, and none has been tried. The record of places would have to keep the gone node's variables. 97d4a2c7 stays, since without it every rank at such a site had a wrong or no directory.
+**Fix.** The launcher tells each heir for which nodes it stands. If the node has set a variable to a path with its own name, and that directory is there under a gone node's name, the ranks get the latter.
+To record the gone node's variables was rejected: most of them, such as its GPUs, must not pass to the heir, and each agent would have to write to `$FERRY_HOME`.
 
 **Cost.** None.
 
-**Test.** `sites/next-run-has-spares-scratch-name`, an expected failure.
+**Test.** `sites/next-run-has-spares-scratch-name`.
 
 **Found by.** An independent tester (a model).

@@ -6,7 +6,7 @@
 
 **Fix.** `ferry recover` notes it too, for the job's allocation. It adds to the note of the same or a later job, and replaces that of an earlier one.
 
-**Cost.** A record does not list the job's spares, so they are inferred from the stores: they begin at the first holder behind the last node whose files have left. A first node that has taken another's ranks beside its own can be mistaken for one.
+**Cost.** None. The job's spares were first inferred from its stores, which mistook a first node that had taken another's ranks for one. They now come from the record of places (`sites/first-node-keeps-place-after-recover`).
 
 **Test.** `sites/places-lost-after-recover`.
 

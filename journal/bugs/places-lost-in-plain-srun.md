@@ -1,15 +1,13 @@
-# Slurm's srun numbers its tasks without regard to heirs (open)
+# Slurm's srun numbers its tasks without regard to heirs
 
 **Symptom.** After a hand-back and `ferry slurm-env`, tasks that copied each node's result under `SLURM_PROCID` swapped two of them.
 
 **Cause.** ferry puts the heir in the gone node's place. srun takes the nodes in Slurm's order.
 
-**Fix.** None. `ferry slurm-env` names each heir, and advises `ferry srun`, which keeps the places.
+**Fix.** If the two orders differ, `ferry slurm-env` defines a shell function `srun` that runs `ferry srun`. [The other options](../places.md#slurms-own-srun) were worse.
 
-**Cost.** None.
+**Cost.** Options that `ferry srun` refuses then need `command srun`.
 
-**Test.** `sites/places-lost-in-plain-srun`, expected to fail.
+**Test.** `sites/places-lost-in-plain-srun`.
 
 **Found by.** An independent tester (a model).
-
-**Still open.** `SLURM_HOSTFILE` with `SLURM_DISTRIBUTION=arbitrary` was tried on Slurm 22.05, with three nodes. It gives the order to a step with one task on each node. But `srun -n 6` and `srun -N 1 -n 2` then fail, so `ferry slurm-env` cannot export it.

@@ -3,7 +3,6 @@
 
 #include <algorithm>
 #include <filesystem>
-#include <numeric>
 
 #include "agent/home/conflict_note.h"
 #include "agent/home/returns_directory.h"
@@ -141,30 +140,12 @@ Result<> update_records(const Record& record, const StoreEntries& learned) {
   return {};
 }
 
-// A record does not list them. Spares come last, so these end at the first node that has only taken
-// files.
-std::vector<NodeId> infer_first_nodes(const Record& record, const StoreEntries& stores) {
-  NodeId count = 0;
-  std::set<std::string> holders;
-  for (const StoreEntry& store : stores) {
-    const auto home = protocol::find_node_or_successor(record.nodes, store.first_node);
-    if (!home || store.first_node == store.holder) continue;
-    count = std::max<NodeId>(count, *home + 1);
-    holders.insert(store.holder);
-  }
-  while (count < record.nodes.size() && !holders.contains(record.nodes[count].name)) ++count;
-  std::vector<NodeId> nodes(count);
-  std::iota(nodes.begin(), nodes.end(), 0);
-  return nodes;
-}
-
-std::vector<std::string> find_heirs(const Record& record, const CallSetting& setting,
-                                    const StoreEntries& stores) {
-  if (record.job == 0) return {};
+void name_heirs(const Record& record, CallSetting& setting) {
+  if (record.job == 0) return;
   protocol::JobSpec spec{.nodes = record.nodes};
   spec.agents = record.agents;
-  spec.first_nodes = infer_first_nodes(record, stores);
-  return possible_heirs(spec, setting.unstarted);
+  spec.first_nodes = nodes_with_own_place(spec);
+  name_possible_heirs(spec, setting.unstarted, setting.question);
 }
 
 // Returns whether no first node is left of which nothing is known. One outside this allocation is
@@ -197,7 +178,7 @@ Result<bool> recover(const RecoverArguments& options, RecordedJob job) {
   }
   StoreTable stores = in_scope(FERRY_TRY(agent::home::read_stores(question.job)), question, named);
   add_predecessors_of_gone(record, stores.open(), setting.question);
-  setting.question.heirs = find_heirs(record, setting, stores.all());
+  name_heirs(record, setting);
   const Gathering::Reports reports = FERRY_TRY(gather_from_all(setting, stores, named));
   learn_machines(job, reports);
   stores = in_scope(stores, question, named);
@@ -206,12 +187,16 @@ Result<bool> recover(const RecoverArguments& options, RecordedJob job) {
   if (verdict.lines.empty())
     say("no node holds files of {}", record.job != 0 ? "job " + record.name : "an ended job");
   if (!verdict.is_complete) say("if a node will never be back, say so with --gone NODE");
-  if (record.job != 0) note_homecoming(record.agents, verdict.heirs, setting.question.heirs);
+  if (record.job != 0) note_homecoming(record.agents, verdict, setting.question.heirs);
   // The logs stay for the launcher, since the reports that it gets are older than these receipts.
   FERRY_TRY(job.is_served ? agent::home::append_store_log(record.job, agent::home::command_writer,
                                                           stores.all())
                           : update_records(record, stores.all()));
-  return FERRY_TRY(account_for_first_nodes(job, setting, reports, stores)) && verdict.is_good();
+  const bool has_contested_heir = std::ranges::any_of(verdict.contested, [&](const auto& node) {
+    return setting.question.is_heir(verdict.heirs.at(node));
+  });
+  return FERRY_TRY(account_for_first_nodes(job, setting, reports, stores)) && verdict.is_good() &&
+         !has_contested_heir;
 }
 
 // Their holders may be off. The agents that still serve a job tell for themselves. Returns whether

@@ -12,6 +12,11 @@ constexpr const char* fixed_names_variable = "FERRY_FIXED_VARIABLES";
 constexpr const char* all_names = "*";
 std::string all_names_on_this_node();
 
+// Likewise: HEIR:NODE for each gone node, with '=' between them. A directory that a node names
+// after itself has the gone node's name for the ranks of its heir, since their files are in that
+// one.
+constexpr const char* former_nodes_variable = "FERRY_FORMER_NODES";
+
 // NAME=value, for the command that starts the step.
 std::string describe_own_variables();
 

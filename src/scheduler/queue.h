@@ -13,6 +13,8 @@ namespace ferry::scheduler {
 // The nodes that an allocation has now. None unless it runs or is suspended.
 Question<std::set<std::string>> nodes_of(const std::string& allocation);
 
+Question<Duration> start_of(const std::string& allocation);  // a Unix time; zero if it has none
+
 enum class Fate : std::uint8_t {
   other,
   is_ending,

@@ -461,7 +461,8 @@ void Outbox::take_here(Item& item, const std::string& first_node, Kind kind, Rec
   image::home::Tenure tenure = tenure_of_(job);
   if (kind != Kind::returned)
     tenure = {.site = Site::foreign, .is_heir = round.gather.is_heir(round.self)};
-  if (tenure.site == Site::foreign) tenure.work_directories = round.gather.directories;
+  if (tenure.work_directories.empty()) tenure.work_directories = round.gather.directories;
+  tenure.allocation_began = round.gather.allocation_began;
   Inbox::Address address{job, first_node, tenure,
                          history_prefix({job, item.is_only_copy}, round.self)};
   address.keeps_store = receipt == Receipt::interim;
@@ -480,6 +481,7 @@ void Outbox::ship(Item& item, const FirstNode& to, const std::string& gone_node)
   Bring bring{item.outcome.job, item.is_only_copy, gone_node, {}, !rounds_.front().looks_up};
   bring.is_for_heir = !gone_node.empty() && rounds_.front().gather.is_heir(to.name);
   bring.directories = rounds_.front().gather.directories;
+  bring.allocation_began = rounds_.front().gather.allocation_began;
   const bool is_whole =
       !item.was_left && item.roots.size() == item.store->roots().size() &&
       std::ranges::all_of(*item.parcel, [](const auto& root) { return root.lost_file.empty(); });

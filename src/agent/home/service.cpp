@@ -169,7 +169,9 @@ void Service::end_job(JobId id) {
 
 bool Service::is_needed() const {
   return !callers_.empty() || inbox_.is_busy() || outbox_.is_busy() ||
-         std::ranges::any_of(jobs_, [this](const auto& job) { return job.second.awaits_command || has_news(job.first); });
+         std::ranges::any_of(jobs_, [this](const auto& job) {
+           return job.second.awaits_command || has_news(job.first);
+         });
 }
 
 bool Service::has_news(JobId job) const {
@@ -189,7 +191,8 @@ void Service::note_real_paths(JobId id, bool are_in_use) {
 }
 
 image::home::Tenure Service::tenure_of(JobId job) const {
-  if (!knows(job) || !jobs_.at(job).from_launch) return {Site::regained};
+  if (!knows(job)) return {Site::regained};
+  if (!jobs_.at(job).from_launch) return {Site::regained, {}, jobs_.at(job).directories};
   return {Site::kept, jobs_.at(job).ranks_left, jobs_.at(job).directories};
 }
 
@@ -256,9 +259,10 @@ void Service::offer_stream(std::uint64_t ticket, std::unique_ptr<Stream>& stream
                          history_prefix(caller.brought, caller.self)};
   if (!caller.brought.gone_node.empty())
     address = {job, caller.brought.gone_node, {Site::foreign}, address.history_prefix};
-  if (address.tenure.site == Site::foreign)
+  if (address.tenure.work_directories.empty())
     address.tenure.work_directories = caller.brought.directories;
   address.tenure.is_heir = caller.brought.is_for_heir;
+  address.tenure.allocation_began = caller.brought.allocation_began;
   inbox_.receive(caller.self, address, caller.stream, answer_to(*found));
 }
 

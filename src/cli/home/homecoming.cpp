@@ -94,7 +94,7 @@ CallSetting Homecoming::setting() const {
   CallSetting setting{spec_, credentials_};
   setting.question = {.job = spec_.id, .directories = directories_of(spec_)};
   setting.outside = nodes_outside_allocation(spec_, console_.nodes_in_second_allocations());
-  setting.question.heirs = possible_heirs(spec_, setting.outside);
+  name_possible_heirs(spec_, setting.outside, setting.question);
   return setting;
 }
 
@@ -152,7 +152,7 @@ Verdict Homecoming::gather(StoreTable& stores, bool waits_out_silence) {
   if (!reports)
     return {{"stopped waiting for the job's local files; `ferry recover` brings them back"}, false};
   Verdict verdict = judge(*reports, stores, Detail::surprises);
-  note_homecoming(spec_.agents, verdict.heirs, calls.question.heirs);
+  note_homecoming(spec_.agents, verdict, calls.question.heirs);
   return verdict;
 }
 

@@ -14,6 +14,7 @@
 #include "base/shell_quoting.h"
 #include "base/spawn.h"
 #include "base/text.h"
+#include "cli/launch/exports.h"
 #include "image/files/file.h"
 
 namespace ferry::cli {
@@ -102,7 +103,8 @@ Result<Words> describe_entry(const protocol::JobSpec& spec, const protocol::Prog
   // A spare may lack it, and an agent in the container could not make it. A file server's is
   // missing only where that is not mounted, and must not be made on the disk beneath.
   if (std::error_code missing; fs::is_directory(part.working_directory, missing) &&
-                               !image::is_networked(part.working_directory))
+                               !image::is_networked(part.working_directory) &&
+                               !is_exported(part.working_directory))
     script += fmt::format("; mkdir -p -m 700 {} 2>/dev/null", working);
   script += fmt::format("; cd {}; ", working);
   script += fmt::format(start_of_runtime, agent_announcement);

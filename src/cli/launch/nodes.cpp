@@ -166,6 +166,14 @@ void use_allocations_names(Nodes& nodes) {
   std::ranges::for_each(nodes.of_parts, rename);
 }
 
+bool follows_order(std::span<const Host> list, std::span<const Host> all) {
+  auto next = all.begin();
+  return std::ranges::all_of(list, [&](const Host& host) {
+    next = std::ranges::find(next, all.end(), host.name, &Host::name);
+    return next != all.end();
+  });
+}
+
 // Where the list states other slots than the allocation's, a place gets those of its heir.
 void add_missing_hosts(Nodes& nodes, std::vector<Host> all, const Places& places,
                        const NodeNames& gone) {
@@ -177,6 +185,7 @@ void add_missing_hosts(Nodes& nodes, std::vector<Host> all, const Places& places
   });
   const bool is_even = std::ranges::all_of(
       nodes.hosts, [&](const Host& host) { return host.slots == nodes.hosts.front().slots; });
+  const bool are_alike = std::ranges::count(all, all.front().slots, &Host::slots) == std::ssize(all);
   std::map<std::string, std::optional<std::uint32_t>> allocated;
   for (const Host& host : all) allocated[host.name] = host.slots;
   for (Host& host : all) {
@@ -187,6 +196,10 @@ void add_missing_hosts(Nodes& nodes, std::vector<Host> all, const Places& places
     if (has_own_slots && slots && !are_its_cpus) host.slots = slots;
   }
   const std::vector<Host> whole = with_missing_hosts(nodes.hosts, all);
+  const auto has_turns = [](const Host& host) { return host.namings.size() > 1; };
+  if (!follows_order(nodes.hosts, all) || (has_own_slots && !(is_even && are_alike)) ||
+      std::ranges::any_of(nodes.hosts, has_turns) != std::ranges::any_of(whole, has_turns))
+    nodes.as_written = std::make_shared<Nodes>(nodes);
   for (std::vector<Host>& own : nodes.of_parts) {
     if (own.size() == nodes.hosts.size()) own = with_missing_hosts(own, all);
   }
@@ -346,13 +359,18 @@ Result<Nodes> find_nodes_of_job(const RunOptions& options,
     nodes.hosts = stand_in_hosts(count);
   }
   const NodeNames gone = nodes.launcher == Launcher::slurm ? gone_node_names() : NodeNames();
-  const Places places = gone.empty() ? Places() : read_places(scheduler::own_allocation());
+  if (!gone.empty()) nodes.places = read_places(scheduler::own_allocation());
+  const Places& places = nodes.places;
   if (nodes.launcher == Launcher::slurm) {
     use_allocations_names(nodes);
     const std::size_t spares =
         options.spares ? *options.spares : count_spares(options, nodes.hosts.size()).value_or(0);
     restore_lineup(nodes, spares, places, gone);
     complete_list(nodes, places, gone);
+    const auto has_had_files = [&](const std::string& node) { return places.has_own_place(node) || places.heirs.contains(node); };
+    // Without spares or places to keep, a list that cannot be completed for certain need not be.
+    if (nodes.as_written && spares == 0 && std::ranges::none_of(gone, has_had_files))
+      nodes = Nodes(*nodes.as_written);
     if (spares > 0) nodes.lineup = describe_lineup(nodes.hosts, spares);
   }
   std::vector<Host> left_out = nodes.hosts;

@@ -1,6 +1,8 @@
 // Which nodes a job has, and how their agents start.
 #pragma once
 
+#include <memory>
+
 #include "cli/launch/rank_file.h"
 #include "cli/launch/run_options.h"
 #include "cli/launch/substitutes.h"
@@ -19,6 +21,9 @@ struct Nodes {
   std::vector<std::string> gone;            // those that have left the Slurm allocation
   std::vector<std::string> unknown;         // those that --exclude names, and the job does not have
   std::vector<Vacancy> vacancies;
+  Places places;  // empty unless a node has left
+  // The line as it stands, if its list lacks gone nodes and does not show where they would be.
+  std::shared_ptr<const Nodes> as_written;
   std::string choice;  // see LinePlaces
   std::string lineup;  // see LinePlaces
 };

@@ -1,6 +1,6 @@
 // Jobs may run side by side, so the record is a log. Its lines are "first NODE [HEIR]",
-// "spare NODE", "heir NODE [HEIR]", "refilled NODE", "given-up NODE", "choice LIST" and
-// "lineup SPARES:LIST".
+// "spare NODE", "heir NODE [HEIR]", "refilled NODE", "contested NODE", "given-up NODE",
+// "choice LIST", "lineup SPARES:LIST", "mapping NODE*RANKS,..." and "began SECONDS".
 #include "cli/launch/places.h"
 
 #include <fmt/format.h>
@@ -14,6 +14,7 @@
 #include "cli/launch/allocation_notes.h"
 #include "image/path_text.h"
 #include "scheduler/allocation.h"
+#include "scheduler/queue.h"
 
 namespace ferry::cli {
 namespace {
@@ -31,7 +32,14 @@ void apply_line(std::string_view line, Places& places) {
   }
   if (kind == "spare") places.spares.insert(node);
   if (kind == "refilled") places.refilled.insert(node);
-  if (kind == "given-up") places.refilled.erase(node);
+  if (kind == "contested") places.contested.insert(node);
+  if (kind == "given-up") {
+    places.refilled.erase(node);
+    places.contested.erase(node);
+  }
+  if (kind == "mapping") places.mappings.insert(node);
+  if (kind == "began")
+    places.began = std::chrono::seconds(parse_number<std::int64_t>(node).value_or(0));
   if (kind == "choice") places.choices.insert(node);
   if (kind == "lineup") places.lineups.insert(node);
   if (kind == "heir") places.heirs.erase(node);
@@ -58,6 +66,50 @@ NodeNames heirs_from_earlier_jobs(const Places& places, const protocol::JobSpec&
   return names;
 }
 
+std::vector<std::string> possible_heirs(const Places& places, const protocol::JobSpec& spec,
+                                        const NodeNames& outside) {
+  NodeNames taken = heirs_from_earlier_jobs(places, spec);
+  taken.merge(first_nodes_of(spec));
+  std::vector<std::string> unused;
+  std::vector<std::string> spares;
+  std::vector<std::string> idle;
+  for (const protocol::NodeSpec& node : spec.nodes) {
+    if (taken.contains(node.name) || outside.contains(node.name)) continue;
+    idle.push_back(node.name);
+    if (!places.has_own_place(node.name)) spares.push_back(node.name);
+    if (!places.first_nodes.contains(node.name)) unused.push_back(node.name);
+  }
+  if (!unused.empty()) return unused;
+  return spares.empty() ? idle : spares;
+}
+
+std::string describe_mapping(const protocol::JobSpec& spec) {
+  std::vector<std::string> runs;
+  for (auto first = spec.first_nodes.begin(); first != spec.first_nodes.end();) {
+    const auto next =
+        std::find_if(first, spec.first_nodes.end(), [&](NodeId node) { return node != *first; });
+    runs.push_back(fmt::format("{}*{}", spec.nodes[*first].name, next - first));
+    first = next;
+  }
+  return fmt::to_string(fmt::join(runs, ","));
+}
+
+// What later launches need to know of this line, and the record lacks.
+std::string describe_line(const protocol::JobSpec& spec, const LinePlaces& line,
+                          const Places& places) {
+  std::string lines;
+  if (!line.choice.empty() && !places.choices.contains(line.choice))
+    lines += fmt::format("choice {}\n", line.choice);
+  if (!line.lineup.empty() && !places.lineups.contains(line.lineup))
+    lines += fmt::format("lineup {}\n", line.lineup);
+  if (const std::string mapping = describe_mapping(spec); !places.mappings.contains(mapping))
+    lines += fmt::format("mapping {}\n", mapping);
+  if (places.began != Duration()) return lines;
+  if (const auto began = scheduler::ask(scheduler::start_of(spec.agents.allocation)))
+    lines += fmt::format("began {}\n", *began / 1s);
+  return lines;
+}
+
 }  // namespace
 
 std::string Places::last_heir_of(std::string node, const NodeNames& gone) const {
@@ -81,22 +133,21 @@ NodeNames places_of_other_jobs(const protocol::JobSpec& spec) {
   return names;
 }
 
-std::vector<std::string> possible_heirs(const protocol::JobSpec& spec, const NodeNames& outside) {
-  if (spec.agents.launcher != Launcher::slurm) return {};
+std::vector<NodeId> nodes_with_own_place(const protocol::JobSpec& spec) {
   const Places places = read_places(spec.agents.allocation);
-  NodeNames taken = heirs_from_earlier_jobs(places, spec);
-  taken.merge(first_nodes_of(spec));
-  std::vector<std::string> unused;
-  std::vector<std::string> spares;
-  std::vector<std::string> idle;
-  for (const protocol::NodeSpec& node : spec.nodes) {
-    if (taken.contains(node.name) || outside.contains(node.name)) continue;
-    idle.push_back(node.name);
-    if (!places.has_own_place(node.name)) spares.push_back(node.name);
-    if (!places.first_nodes.contains(node.name)) unused.push_back(node.name);
+  std::vector<NodeId> nodes;
+  for (NodeId node = 0; node < spec.node_count(); ++node) {
+    if (places.has_own_place(spec.nodes[node].name)) nodes.push_back(node);
   }
-  if (!unused.empty()) return unused;
-  return spares.empty() ? idle : spares;
+  return nodes;
+}
+
+void name_possible_heirs(const protocol::JobSpec& spec, const NodeNames& outside,
+                         protocol::home::Gather& question) {
+  if (spec.agents.launcher != Launcher::slurm) return;
+  const Places places = read_places(spec.agents.allocation);
+  question.heirs = possible_heirs(places, spec, outside);
+  question.allocation_began = places.began;
 }
 
 void note_launch(const protocol::JobSpec& spec, const LinePlaces& line) {
@@ -104,13 +155,10 @@ void note_launch(const protocol::JobSpec& spec, const LinePlaces& line) {
   Places places = read_places(spec.agents.allocation);
   const NodeNames gone = gone_node_names();
   NodeNames first_nodes = first_nodes_of(spec);
-  std::string lines;
-  if (!line.choice.empty() && !places.choices.contains(line.choice))
-    lines += fmt::format("choice {}\n", line.choice);
-  if (!line.lineup.empty() && !places.lineups.contains(line.lineup))
-    lines += fmt::format("lineup {}\n", line.lineup);
+  std::string lines = describe_line(spec, line, places);
   for (const std::string& node : first_nodes) {
-    if (places.refilled.contains(node)) lines += fmt::format("given-up {}\n", node);  // it is back
+    if (places.refilled.contains(node) || places.contested.contains(node))
+      lines += fmt::format("given-up {}\n", node);  // it is back
     if (places.heirs.contains(node)) lines += fmt::format("heir {}\n", node);
   }
   for (const auto& [node, substitute] : line.substitutes) {
@@ -129,12 +177,13 @@ void note_launch(const protocol::JobSpec& spec, const LinePlaces& line) {
   append(spec.agents.allocation, lines);
 }
 
-void note_homecoming(const protocol::AgentOptions& agents, const Heirs& heirs,
+void note_homecoming(const protocol::AgentOptions& agents, const protocol::home::Verdict& verdict,
                      const std::vector<std::string>& chosen) {
   if (agents.launcher != Launcher::slurm) return;
   std::string lines;
-  for (const auto& [node, heir] : heirs) {
+  for (const auto& [node, heir] : verdict.heirs) {
     lines += fmt::format("heir {} {}\n", node, heir);
+    if (verdict.contested.contains(node)) lines += fmt::format("contested {}\n", node);
     if (std::ranges::count(chosen, heir) > 0) lines += fmt::format("spare {}\n", heir);
   }
   append(agents.allocation, lines);
@@ -160,7 +209,8 @@ void note_refilled_nodes(const protocol::JobSpec& spec,
 void note_given_up(const std::string& allocation, const std::vector<std::string>& nodes) {
   const Places places = read_places(allocation);
   for (const std::string& node : nodes) {
-    if (places.refilled.contains(node)) append(allocation, fmt::format("given-up {}\n", node));
+    if (places.refilled.contains(node) || places.contested.contains(node))
+      append(allocation, fmt::format("given-up {}\n", node));
   }
 }
 

@@ -5,7 +5,7 @@
 #include <map>
 #include <set>
 
-#include "protocol/home/store_table.h"
+#include "protocol/home/verdict.h"
 #include "protocol/job_spec.h"
 
 namespace ferry::cli {
@@ -18,9 +18,12 @@ struct Places {
   NodeNames spares;       // those of them that have been spares since, as after a step that stages
   // An heir counts only once its node is gone. Slurm may take that long after the job, or never.
   Heirs heirs;
-  NodeNames refilled;  // they were drained, and a job's directory has then gone home to them
-  std::set<std::string> choices;  // the lists by which lines have taken only some of the nodes
-  std::set<std::string> lineups;  // "SPARES:LIST" of each line with spares, in the line's order
+  NodeNames refilled;   // they were drained, and a job's directory has then gone home to them
+  NodeNames contested;  // their heirs have another version in place of one of their files
+  std::set<std::string> mappings;  // "NODE*RANKS,..." of each line, in the order of its ranks
+  Duration began{};                // when the allocation did; a Unix time, or zero
+  std::set<std::string> choices;   // the lists by which lines have taken only some of the nodes
+  std::set<std::string> lineups;   // "SPARES:LIST" of each line with spares, in the line's order
 
   bool has_own_place(const std::string& node) const {
     return first_nodes.contains(node) && !spares.contains(node);
@@ -36,8 +39,12 @@ NodeNames gone_node_names();  // of this process's allocation
 // The job's nodes on which it has not begun, and whose files a later job may look for.
 NodeNames places_of_other_jobs(const protocol::JobSpec& spec);
 
+// For a job whose record does not list its first nodes.
+std::vector<NodeId> nodes_with_own_place(const protocol::JobSpec& spec);
+
 // The job's nodes that are the most fit to take the files and the place of a gone one.
-std::vector<std::string> possible_heirs(const protocol::JobSpec& spec, const NodeNames& outside);
+void name_possible_heirs(const protocol::JobSpec& spec, const NodeNames& outside,
+                         protocol::home::Gather& question);
 
 // What a job's spec does not say of its launch line.
 struct LinePlaces {
@@ -48,8 +55,8 @@ struct LinePlaces {
 };
 void note_launch(const protocol::JobSpec& spec, const LinePlaces& line);
 
-// After files have gone home. `chosen` is what possible_heirs() gave.
-void note_homecoming(const protocol::AgentOptions& agents, const Heirs& heirs,
+// After files have gone home. `chosen` are the question's possible heirs.
+void note_homecoming(const protocol::AgentOptions& agents, const protocol::home::Verdict& verdict,
                      const std::vector<std::string>& chosen);
 void note_refilled_nodes(const protocol::JobSpec& spec, const protocol::home::StoreEntries& stores);
 

@@ -13,6 +13,7 @@
 #include "base/text.h"
 #include "base/text_file.h"
 #include "cli/launch/binding_rules.h"
+#include "cli/launch/kept_places.h"
 #include "cli/launch/programs.h"
 #include "cli/launch/shell_words.h"
 #include "cli/mpi/variables.h"
@@ -208,7 +209,7 @@ Result<Plan> make_plan(const RunOptions& options) {
   Nodes nodes = FERRY_TRY(find_nodes_of_job(options, rank_file));
   const agent::CpuTopology own_cpus = agent::read_cpu_topology();
   const Mapping mapping =
-      FERRY_TRY(rank_file.empty() ? map_ranks(options, nodes, own_cpus)
+      FERRY_TRY(rank_file.empty() ? map_onto_places(options, nodes, own_cpus)
                                   : map_by_rank_file(options, nodes, rank_file));
   const JobId job = random_number();
   AgentOptions agents = FERRY_TRY(describe_agents(options, nodes.launcher, job));
@@ -226,6 +227,8 @@ Result<Plan> make_plan(const RunOptions& options) {
         compress_hostlist(nodes.gone), nodes.hosts.size(), nodes.spares));
   }
   note_vacancies(nodes, plan);
+  if (plan.has_files) plan.has_files = check_places(options, nodes, mapping, own_cpus);
+  name_former_nodes(nodes, plan.spec);
   if (!nodes.unknown.empty()) {
     plan.notes.push_back(fmt::format("--exclude names {}, which the job does not have anyway",
                                      compress_hostlist(nodes.unknown)));

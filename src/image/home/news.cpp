@@ -10,7 +10,7 @@ namespace {
 
 void add_news(const FindPrefixes& of_other_jobs, const std::string& first_node,
               const std::string& root, const FileStates& written, const FileStates& before = {},
- const FileStates& restored = {}) {
+              const FileStates& restored = {}) {
   if (written.empty() && restored.empty()) return;
   for (const std::string& prefix : of_other_jobs()) {
     const std::string path = history_path(prefix, first_node, root);

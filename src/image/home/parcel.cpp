@@ -1,9 +1,9 @@
 #include "image/home/parcel.h"
 
 #include <algorithm>
-#include <filesystem>
 
 #include "base/log.h"
+#include "image/home/heirs.h"
 #include "image/home/history_file.h"
 #include "image/home/neighbours.h"
 #include "image/home/news.h"
@@ -266,17 +266,18 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
                               fmt::format("ferry-{:08x}", address.job >> 32),
                               history,
                               own_output};
-  for (std::string given : address.tenure.work_directories) {
-    if (std::error_code failed; address.tenure.is_heir && !local::is_within(given, record.root))
-      given = std::filesystem::weakly_canonical(given, failed);
-    if (local::is_within(given, record.root))
+  circumstances.is_heir = address.tenure.is_heir || is_successor;
+  if (address.tenure.is_heir) circumstances.allocation_began = address.tenure.allocation_began;
+  if (circumstances.is_heir)
+    follow_ranks_paths(record, address.tenure.work_directories, circumstances);
+  for (const std::string& given : address.tenure.work_directories) {
+    if (!circumstances.is_heir && local::is_within(given, record.root))
       circumstances.work_directories.push_back(local::relative_to(given, record.root));
   }
   for (const std::string& path : record.left_out)
     circumstances.left_out.push_back(local::relative_to(path, record.root));
   circumstances.shared_directories = {record.shared_directories.begin(),
                                       record.shared_directories.end()};
-  circumstances.is_heir = address.tenure.is_heir;
   // A machine that has replaced the first node has files of its own.
   if (address.first_node != record.home_node) circumstances.site = Site::foreign;
   const bool is_first_node = circumstances.site != Site::foreign;

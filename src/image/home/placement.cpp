@@ -262,7 +262,12 @@ Result<> put_beside(Planning& planning, const std::string& path, const Slot& tak
   const bool is_duplicate =
       taken.file && is_version(*taken.file, find(planning.given.earlier.written, path));
   const bool is_input = planning.site == Site::foreign && !is_output(planning, after, taken);
-  planning.plan.clashes.push_back({taken.path(), beside, false, is_duplicate, false, is_input});
+  // Either may be the one that the next job expects under that name.
+  const bool is_tie = is_input && taken.file && is_from_allocation(planning, *taken.file) &&
+                      planning.owns(*taken.file) && taken.before != nullptr &&
+                      is_from_allocation(planning, *taken.before);
+  planning.plan.clashes.push_back(
+      {taken.path(), beside, false, is_duplicate, false, is_input, is_tie});
   if (Slot& target = *FERRY_TRY(planning.tree.slot(beside)); !target.file)
     put(planning, path, target);
   return {};

@@ -86,6 +86,7 @@ Result<Plan> make_plan(const Versions& versions, const Circumstances& circumstan
   if (planning.has_gone_back) FERRY_TRY(set_old_names_aside(planning));
   FERRY_TRY(plan_removals(planning));
   FERRY_TRY(plan_merge(planning));
+  FERRY_TRY(set_extra_input_aside(planning));
   FERRY_TRY(plan_missing_files(planning));
   if (planning.site != Site::foreign) {
     FERRY_TRY(keep_hard_links(planning));

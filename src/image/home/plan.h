@@ -15,10 +15,10 @@ namespace ferry::image::home {
 
 struct Versions {
   FileStates before;
-  FileStates after;            // equal inodes are hard links
-  local::Ledger ledger;        // up to `after`
-  local::FileDetails details;  // of `after`
-  std::string first_mount;     // see read_first_mount()
+  FileStates after;                   // equal inodes are hard links
+  local::Ledger ledger;               // up to `after`
+  local::FileDetails details;         // of `after`
+  std::string first_mount;            // see read_first_mount()
   local::RemovalTimes removal_times;  // by the clock of the node that has this object
   bool has_changes = true;
   bool is_whole = true;  // or else a file that the group has removed may be the last of a lost one
@@ -38,6 +38,7 @@ struct Tenure {
   Duration ranks_left{};  // when the last rank stopped working on the real paths; a Unix time
   std::vector<std::string> work_directories;  // that the job has declared, or begins in
   bool is_heir = false;  // a foreign node on which later jobs begin in the first node's place
+  Duration allocation_began{};  // for an heir under Slurm; a Unix time, or else zero
 };
 
 // What copies of one root have done to a node. Parted ranks have a copy each.
@@ -64,7 +65,10 @@ struct Circumstances {
   bool can_move_files = true;                 // by a rename or a link, anywhere in the root
   bool has_room_to_save = true;               // in Plan::saved_in
   bool is_heir = false;                       // see Tenure
-  FileStates restored_by_others;              // what other jobs have brought back as it had left
+  Duration allocation_began{};                // likewise
+  // The node's directory for one of the group's that the ranks see through a bind mount.
+  std::map<std::string, std::string> own_directories;
+  FileStates restored_by_others;  // what other jobs have brought back as it had left
 };
 
 constexpr std::uint32_t set_id_bits = S_ISUID | S_ISGID;

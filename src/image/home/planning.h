@@ -32,11 +32,12 @@ struct Planning {
   FileStates after = versions.after;    // likewise
   PlannedTree tree{real};
   Plan plan{.history = given.earlier};
-  std::map<std::string, std::string> directories;  // the node's, by the group's path
-  std::set<std::string> brought;                   // of the group's paths
-  std::set<std::uint64_t> named_inodes;            // of those that have got their own names
-  std::set<std::uint64_t> linked_inodes;           // of those that left with several names
-  std::set<const Slot*> renamed_on_node;           // that have been reported
+  std::map<std::string, std::string> directories =
+      given.own_directories;              // the node's, by the group's path
+  std::set<std::string> brought;          // of the group's paths
+  std::set<std::uint64_t> named_inodes;   // of those that have got their own names
+  std::set<std::uint64_t> linked_inodes;  // of those that left with several names
+  std::set<const Slot*> renamed_on_node;  // that have been reported
   std::vector<std::string> missing;  // output that the group has not changed, and the node lacks
   std::vector<std::string> to_save;  // in Plan::saved_in
 
@@ -67,6 +68,10 @@ Result<> plan_removals(Planning& planning);
 
 // merge.cpp: the contents and properties of each of the group's names.
 Result<> plan_merge(Planning& planning);
+
+// heirs.cpp: what the allocation has staged in the job's directories, and the group lacks.
+Result<> set_extra_input_aside(Planning& planning);
+bool is_from_allocation(const Planning& planning, const FileState& file);  // and older than the job
 
 // missing.cpp: `missing`, and then `to_save`.
 Result<> plan_missing_files(Planning& planning);

@@ -52,7 +52,8 @@ bool has_other_names(const Planning& planning, const Slot& slot) {
 // `cp -p` leaves only a time of change, which new rights or a link would have set too.
 bool may_have_been_written(const Planning& planning, const Slot& slot, const FileState& here) {
   const FileState& left = *slot.before;
-  if (!slot.holds_original()) return here.changed > std::max(left.changed, planning.given.job_started);
+  if (!slot.holds_original())
+    return here.changed > std::max(left.changed, planning.given.job_started);
   return here.changed > left.changed &&
          (here.modified != left.modified ||
           (have_equal_rights(here, left) && !has_other_names(planning, slot)));

@@ -155,6 +155,7 @@ struct Gather {
   std::optional<FirstNode> refuge;
   std::string record_trouble;  // why no receipt can be put on record, so that all stores must stay
   std::vector<std::string> heirs;  // spares that take a gone node's place if they get its files
+  Duration allocation_began{};     // that of the heirs; a Unix time, or zero
   bool precedes_launcher = false;  // which must still hear of the outcomes
 
   bool covers(JobId other) const {
@@ -198,6 +199,7 @@ struct Bring {
   bool is_unasked = false;       // no command has held the store against the record
   bool is_for_heir = false;      // see Gather::heirs
   std::vector<std::string> directories;  // the Gather's, for an heir
+  Duration allocation_began{};           // likewise
   std::vector<RankEpoch> ranks;  // of the copy, if this is all of it and the holder would keep none
 };
 struct Ticket {

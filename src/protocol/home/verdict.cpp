@@ -148,6 +148,7 @@ void add(const Outcome& outcome, std::string holder, Detail detail, Verdict& ver
   const bool is_settled = outcome.kind == Outcome::Kind::settled;
   if (!outcome.refuge.empty()) holder = outcome.refuge;
   if (is_settled) verdict.heirs[outcome.first_node] = holder;
+  if (is_settled && summary.has_other_in_place) verdict.contested.insert(outcome.first_node);
   if (is_settled && summary.path_count > 0) {
     verdict.lines.push_back(
         fmt::format("{} is gone, so its local files are now on {}, under their own names: {}", home,

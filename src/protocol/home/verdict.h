@@ -20,6 +20,7 @@ struct Verdict {
   bool is_complete = true;       // no store waits to give its files their names
   bool leaves_outdated = false;  // some first node has another file in place of the job's
   std::map<std::string, std::string> heirs;  // by gone first node: where its files have their names
+  std::set<std::string> contested;  // those of them of whose files one has not got its name there
 
   bool is_good() const { return is_complete && !leaves_outdated; }
 };

@@ -1,10 +1,13 @@
 #include "scheduler/node_variables.h"
 
+#include <unistd.h>
+
 #include <algorithm>
 #include <set>
 
 #include "base/restart.h"
 #include "base/text.h"
+#include "image/local/unused_disks.h"
 #include "scheduler/variables.h"
 
 namespace ferry::scheduler {
@@ -45,12 +48,35 @@ std::set<std::string> words_of(std::string_view text, const char* separators) {
   return words;
 }
 
-std::set<std::string> take_fixed_names(std::vector<std::string>& environment) {
-  const auto entry = std::ranges::find(environment, std::string(fixed_names_variable), name_in);
+std::set<std::string> take_words(std::vector<std::string>& environment, const char* name) {
+  const auto entry = std::ranges::find(environment, std::string(name), name_in);
   if (entry == environment.end()) return {};
   std::set<std::string> names = words_of(*entry, "=");
   environment.erase(entry);
   return names;
+}
+
+// Only where it is a whole word, so that n1 is not found in n10.
+std::string with_other_node(std::string path, const std::string& own, std::string_view other) {
+  for (std::size_t at = path.find(own); at != path.npos; at = path.find(own, at + 1)) {
+    if (std::isalnum(path[at - 1]) != 0 || std::isalnum(path[at + own.size()]) != 0) continue;
+    path.replace(at, own.size(), other);
+    at += other.size() - 1;
+  }
+  return path;
+}
+
+// `former` has the words of former_nodes_variable.
+std::string in_former_nodes_directory(const std::string& name, const std::string& value,
+                                      const std::set<std::string>& former) {
+  const std::string own = variable("SLURMD_NODENAME");
+  for (const std::string_view pair : former) {
+    if (!value.starts_with('/') || !pair.starts_with(own + ':')) continue;
+    const std::string path = with_other_node(value, own, pair.substr(own.size() + 1));
+    const auto is_there = [path] { return access((path + "/.").c_str(), W_OK) == 0; };
+    if (path != value && image::local::works_in_time(is_there)) return name + '=' + path;
+  }
+  return name + '=' + value;
 }
 
 }  // namespace
@@ -67,7 +93,8 @@ std::string describe_own_variables() {
 
 std::vector<std::string> with_variables_of_node(std::vector<std::string> environment,
                                                 bool is_in_container) {
-  std::set<std::string> fixed = take_fixed_names(environment);
+  std::set<std::string> fixed = take_words(environment, fixed_names_variable);
+  const std::set<std::string> former = take_words(environment, former_nodes_variable);
   static const std::set<std::string> of_srun = words_of(variable(digests_variable), ",");
   if (of_srun.empty()) return environment;
   if (is_in_container) fixed.insert({"PATH", "LD_LIBRARY_PATH"});
@@ -84,13 +111,14 @@ std::vector<std::string> with_variables_of_node(std::vector<std::string> environ
     if (stays) {
       result.push_back(entry);
     } else if (here != nullptr) {
-      result.push_back(fmt::format("{}={}", name, here));
+      result.push_back(in_former_nodes_directory(name, here, former));
     }
   }
   for (const std::string& entry : own_environment()) {
     if (!names.contains(name_in(entry)) && !of_srun.contains(digest_of(entry)) &&
         is_for_ranks(entry))
-      result.push_back(entry);
+      result.push_back(
+          in_former_nodes_directory(name_in(entry), entry.substr(entry.find('=') + 1), former));
   }
   return result;
 }

@@ -77,6 +77,15 @@ Question<std::set<std::string>> nodes_of(const std::string& allocation) {
   });
 }
 
+Question<Duration> start_of(const std::string& allocation) {
+  const auto squeue = slurm::squeue_about(allocation, {"--format=%A %S"});
+  return read_as<Duration>(squeue, [](std::string_view output) -> Duration {
+    const auto rows = slurm::rows_of_jobs(output);
+    const std::string_view seconds = rows.empty() ? "" : rows.front().back();
+    return std::chrono::seconds(parse_number<std::int64_t>(seconds).value_or(0));
+  });
+}
+
 Question<Fate> fate_of(const std::string& allocation) {
   const auto squeue = slurm::squeue_about(allocation, {"--format=%A %T", "--states=all"});
   return read_as<Fate>(squeue, [](std::string_view output) {

@@ -24,3 +24,10 @@ read_restarts() {
   finish
   must_be_right "${wanted[@]}"
 }
+
+# refused_for WORDS: the script's last line has ended with 125, and named those.
+refused_for() {
+  await 40 test -s refused || fail "the launch was not refused: $(tail -1 "$OUT")"
+  [[ $(<refused) == 125 ]] && grep -q "$1" "$ERR" || fail "the launch ended with $(<refused): $(tail -1 "$ERR")"
+}
+READER="sh -c 'echo early rank \$PMI_RANK reads \$(cat $PWD/disk/restart)'"

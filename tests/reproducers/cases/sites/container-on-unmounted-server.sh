@@ -7,7 +7,13 @@ make_site 2
 mkdir -p bin served server/run
 printf '#!/bin/sh\nshift 3\nexec "$@"\n' >bin/apptainer
 chmod +x bin/apptainer
-bindfs server served && inside $N0 bindfs "$TOP/server" "$TOP/served" || fail "set-up: cannot mount the server"
+if [[ -n ${SERVES_ITSELF:-} ]]; then
+  mkdir -p lib/nfs
+  printf '%s\t*(rw,sync)\n' "$TOP/served" >lib/nfs/etab
+  mount -t overlay -o "lowerdir=$TOP/lib:/var/lib" exports /var/lib && mount --bind server served
+else
+  bindfs server served
+fi && inside $N0 bindfs "$TOP/server" "$TOP/served" || fail "set-up: cannot mount the server"
 env -C "$TOP/served/run" "${AS[@]}" env PATH="$TOP/bin:$PATH" "$FERRY" run --bind-to none --launcher ssh --ssh "$SCRATCH/ssh" \
   --host "$HOSTS" -n 1 --spares 1 apptainer exec "$TOP/image" "$TOP/program" "$ORDERS" >>"$OUT" 2>>"$ERR" &
 JOB=$!
