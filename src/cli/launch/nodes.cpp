@@ -185,7 +185,8 @@ void add_missing_hosts(Nodes& nodes, std::vector<Host> all, const Places& places
   });
   const bool is_even = std::ranges::all_of(
       nodes.hosts, [&](const Host& host) { return host.slots == nodes.hosts.front().slots; });
-  const bool are_alike = std::ranges::count(all, all.front().slots, &Host::slots) == std::ssize(all);
+  const bool are_alike =
+      std::ranges::count(all, all.front().slots, &Host::slots) == std::ssize(all);
   std::map<std::string, std::optional<std::uint32_t>> allocated;
   for (const Host& host : all) allocated[host.name] = host.slots;
   for (Host& host : all) {
@@ -367,7 +368,9 @@ Result<Nodes> find_nodes_of_job(const RunOptions& options,
         options.spares ? *options.spares : count_spares(options, nodes.hosts.size()).value_or(0);
     restore_lineup(nodes, spares, places, gone);
     complete_list(nodes, places, gone);
-    const auto has_had_files = [&](const std::string& node) { return places.has_own_place(node) || places.heirs.contains(node); };
+    const auto has_had_files = [&](const std::string& node) {
+      return places.has_own_place(node) || places.heirs.contains(node);
+    };
     // Without spares or places to keep, a list that cannot be completed for certain need not be.
     if (nodes.as_written && spares == 0 && std::ranges::none_of(gone, has_had_files))
       nodes = Nodes(*nodes.as_written);

@@ -10,6 +10,7 @@
 #include "image/files/file.h"
 #include "image/files/sync.h"
 #include "image/home/apply.h"
+#include "image/home/clones.h"
 #include "image/home/open_way.h"
 #include "image/home/own_copies.h"
 #include "image/local/tree_sender.h"
@@ -183,7 +184,9 @@ Result<Plan> plan_and_carry_out(const std::string& root, const Versions& version
     }
     Supply listing = supply;
     listing.fetch = [&](const auto& paths, const auto& staging) -> Result<std::string> {
-      std::string files = FERRY_TRY(supply.fetch(paths, staging));
+      std::string files = FERRY_TRY(!early_steps && has_clones(real)
+                                        ? fetch_as_clones(supply, versions, paths, staging)
+                                        : supply.fetch(paths, staging));
       FERRY_TRY(rewrites.add(plan));
       if (!supply.needs_own_copies) return files;
       const auto wanted = files_to_copy(plan, versions, circumstances.job_started);
