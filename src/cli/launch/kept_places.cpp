@@ -47,7 +47,9 @@ class PlaceCheck {
   Result<> check_heirs() const {
     for (const std::string& node : gone_) {
       const std::string heir = places_.last_heir_of(node, gone_);
-      if (!places_.contested.contains(node) || std::ranges::count(now_, heir) == 0) continue;
+      if (!places_.contested.contains(node) || std::ranges::count(now_, heir) == 0 ||
+          std::ranges::count(nodes_.vacancies, heir, &Vacancy::substitute) == 0)
+        continue;
       return fail(
           "{1} has the place of {0}, but a file of its own has kept a name that {0} had too, whose "
           "version is beside it as NAME.ferry-ID; choose between them there, and then run `ferry "
