@@ -23,7 +23,7 @@ The note is a log to which launches and homecomings append (`cli/launch/places.h
 A script that writes its list of hosts anew leaves the gone node out, and ferry has to put it back. That is exact for a list in Slurm's order with even slots, and a guess for any other. Three wrong guesses gave ranks each other's files with status 0.
 
 The record now has each line's mapping of ranks to nodes, once for each distinct mapping. A launch that rests on a guess starts only if its ranks get the nodes that they had in an earlier line of the same size, with heirs for gone nodes.
-If there is no such line, the guess must agree with the list as it is written. The way out is a list that names the gone node, which needs no guess.
+If there is no such line, a guess at the order or the turns must agree with the list as it is written. A guess at slots alone then stands, since to refuse it broke `sites/heir-ignores-stated-slots`, a plain step with slots of its own. The way out is a list that names the gone node, which needs no guess.
 
 | Option | Why not |
 |---|---|

@@ -56,6 +56,7 @@ The store's watcher has an inotify watch on each directory that came from home, 
 A missing time only makes the return loud. That is so for a removal before the last move, after an overflow of the queue, and on a full disk. The two nodes' clocks are compared when the files go home.
 
 `cp -p` into the old file leaves only a new time of change, so that counts as a write too, unless new rights or a hard link explain it.
+A `chown` to the same owner leaves that trace as well. `returns/no-room-after-chown` made one some milliseconds before the removal, which is the pair of `home/restaged-with-its-times`, and now waits two seconds as its kin do.
 A file that another ferry job has restored on a wiped disk is no write, and that job leaves a note of it.
 A new inode under the job's own agent stays with status 0, as any file does that the script has changed, since no prolog has run and no disk was restored.
 

@@ -79,7 +79,7 @@ class PlaceCheck {
 
   // `as_written` is the mapping of the list without the gone nodes, if it has one.
   Result<> check_guess(const NodeOfEachRank& as_written) const {
-    if (earlier_.empty() ? as_written == now_ : has_earlier_places(true)) return {};
+    if (earlier_.empty() ? nodes_.keeps_order || as_written == now_ : has_earlier_places(true)) return {};
     std::string example;
     if (!earlier_.empty()) {
       const std::size_t rank = first_moved_rank(earlier_.front(), true);

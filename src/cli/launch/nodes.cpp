@@ -198,8 +198,9 @@ void add_missing_hosts(Nodes& nodes, std::vector<Host> all, const Places& places
   }
   const std::vector<Host> whole = with_missing_hosts(nodes.hosts, all);
   const auto has_turns = [](const Host& host) { return host.namings.size() > 1; };
-  if (!follows_order(nodes.hosts, all) || (has_own_slots && !(is_even && are_alike)) ||
-      std::ranges::any_of(nodes.hosts, has_turns) != std::ranges::any_of(whole, has_turns))
+  nodes.keeps_order = follows_order(nodes.hosts, all) &&
+      std::ranges::any_of(nodes.hosts, has_turns) == std::ranges::any_of(whole, has_turns);
+  if (!nodes.keeps_order || (has_own_slots && !(is_even && are_alike)))
     nodes.as_written = std::make_shared<Nodes>(nodes);
   for (std::vector<Host>& own : nodes.of_parts) {
     if (own.size() == nodes.hosts.size()) own = with_missing_hosts(own, all);

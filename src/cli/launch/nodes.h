@@ -24,6 +24,7 @@ struct Nodes {
   Places places;  // empty unless a node has left
   // The line as it stands, if its list lacks gone nodes and does not show where they would be.
   std::shared_ptr<const Nodes> as_written;
+  bool keeps_order = true;  // or else that has changed the order or the turns, and not just slots
   std::string choice;  // see LinePlaces
   std::string lineup;  // see LinePlaces
 };

@@ -7,6 +7,7 @@ start_job -n 1 --spares 1 --rejoin manual
 rank 0 true
 must_drain $N0
 control || on $N0 'chown -R $(id -u) run'
+sleep 2 # Within about a second of the removal, `cp -p` after it would leave the same traces; see limits.md.
 rank 0 'rm input; head -c 35M /dev/urandom >output'
 end_job
 ((JOB_STATUS == 0)) || fail "the job ended with $JOB_STATUS: $(tail -2 "$ERR")"
