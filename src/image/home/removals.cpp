@@ -39,6 +39,7 @@ Result<> remove_directory(Planning& planning, Slot& slot) {
 // Some file systems have only whole seconds.
 bool was_removed_later(const Planning& planning, const Slot& slot, const FileState& here) {
   const auto removed = planning.versions.removal_times.find(slot.real_path);
+  // Not a timeout: the resolution of such times.
   const Duration rounding = here.changed % 1s == Duration() ? 1s : 0s;
   return removed != planning.versions.removal_times.end() &&
          here.changed + rounding + timeouts::home_order_margin < removed->second;
