@@ -68,6 +68,7 @@ Result<std::string> fetch_as_clones(const Supply& supply, const Versions& versio
                                     const std::string& staging) {
   const std::map<std::string, std::string> equal = find_equal_files(versions, paths);
   std::vector<std::string> fetched;
+  fetched.reserve(paths.size());
   for (const std::string& path : paths)
     fetched.push_back(equal.contains(path) ? local::directory_of(path) : path);
   std::string tree = FERRY_TRY(supply.fetch(fetched, staging));

@@ -74,7 +74,8 @@ std::string in_former_nodes_directory(const std::string& name, const std::string
     if (!value.starts_with('/') || !pair.starts_with(own + ':')) continue;
     const std::string path = with_other_node(value, own, pair.substr(own.size() + 1));
     const auto is_there = [path] { return access((path + "/.").c_str(), W_OK) == 0; };
-    if (path != value && image::local::works_in_time(is_there)) return name + '=' + path;
+    if (path != value && image::local::works_in_time(is_there))
+      return fmt::format("{}={}", name, path);
   }
   return name + '=' + value;
 }
