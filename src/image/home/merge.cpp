@@ -55,9 +55,18 @@ class NameMerger {
   // The copy that has made a name has no earlier inode to compare with. It has broken a link if its
   // file is younger than the duplicate, and has fewer names.
   bool has_replaced_duplicate() const {
-    return detail_.was_replaced ||
+    return detail_.was_replaced || has_later_links() ||
            (detail_.is_new && after_.born > given_.earlier.named.at(path_).born &&
             detail_.links < planning_.real.status_of(slot_.real_path).links);
+  }
+
+  // Only the ledger knows of a link that was made or broken before the last move.
+  bool has_later_links() const {
+    const local::Version as_link = local::version_as_link(path_, after_);
+    const local::Ledger& ledger = planning_.plan.history.ledger;
+    const bool is_linked_here = planning_.real.status_of(slot_.real_path).links > 1;
+    return detail_.links > 1 ? !is_linked_here && ledger.is_present(as_link)
+                             : is_linked_here && ledger.is_removed(as_link);
   }
 
   // An earlier copy has given the name up, and did not know of this version.

@@ -151,6 +151,8 @@ Result<SurveyedRoot> survey_root(const local::StoredRoot& stored, local::Decoys 
   }
   for (const auto& [path, state] : found.now) {
     if (path != ".") present.push_back(local::version_of(path, state));
+    if (S_ISREG(state.mode) && found.details.at(path).links > 1)
+      present.push_back(local::version_as_link(path, state));
     local::add_unusual_rights(path, state, present);
   }
   local::Ledger ledger = FERRY_TRY(local::read_ledger(stored));

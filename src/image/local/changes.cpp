@@ -196,6 +196,10 @@ Version version_of_rights(const std::string& path, const FileState& state) {
   return version;
 }
 
+Version version_as_link(const std::string& path, const FileState& state) {
+  return version_of(path + '/', state);  // no name ends so
+}
+
 void add_unusual_rights(const std::string& path, const FileState& state,
                         std::vector<Version>& versions) {
   static const FileState usual = state_of({.owner = geteuid(), .group = getegid()}, {}, 0);

@@ -51,4 +51,7 @@ Version version_of_rights(const std::string& path, const FileState& state);
 void add_unusual_rights(const std::string& path, const FileState& state,
                         std::vector<Version>& versions);
 
+// And it has a line for as long as that version of a regular file has other names too.
+Version version_as_link(const std::string& path, const FileState& state);
+
 }  // namespace ferry::image::local

@@ -563,7 +563,9 @@ void TreeSender::add_sent_versions(const Directory& directory, const Entry& entr
                         .contents_digest = contents_digest(entry, sent),
                         .attributes_digest = sent.attributes_digest};
   versions.push_back(version_of(path, state));
-  if (options_.originals) add_unusual_rights(path, state, versions);
+  if (!options_.originals) return;
+  add_unusual_rights(path, state, versions);
+  if (S_ISREG(state.mode) && sent.status.links > 1) versions.push_back(version_as_link(path, state));
 }
 
 std::vector<Version> TreeSender::sent_versions() const {
