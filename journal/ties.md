@@ -69,3 +69,8 @@ That exception is deleted. `returns/new-output-staged-over` and `returns/bystand
 
 Whether the cleaner has also taken a file [cannot be told](bugs/decoy-outlives-its-file.md). The job still ends with 125, and its first node is left alone, since four cases need its input under the old name.
 `ferry recover` then delivers the store as one that has lost files: it applies the changes, sets each missing file aside at home, and exits 1. So no outdated file keeps a name, which is what the earlier attempt with additions alone got wrong.
+
+## What the rule costs
+
+Seeds 0 to 11 of `returns/generated` have 600 sequences. On 14f9e0fc 487 were equal to plain shells, and ferry named 57 with a failing status. With this rule 484 are equal, and it names 60.
+In each of the three, the script had overwritten a file of the job's on a node with a new agent. No version is lost before or after, and the same 8 sequences leave a wrong tree.

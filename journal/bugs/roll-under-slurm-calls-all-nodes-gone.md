@@ -8,7 +8,7 @@
 Two more causes then gave 125. Since 8382bc5e an agent in a second allocation refused the files even when a command asked. And a first node that was an idle spare had ended its agent, and so its allocation, before the launcher called.
 
 Such an agent now refuses only what a holder sends by itself, since only a command knows whether the first allocation lasts. Having refused, it stays until a command has called, or for 40 s.
-`ferry recover` of a job that waits for `ferry attach` now also keeps the files inside a first allocation that lasts, which the refusal used to do for it.
+`ferry recover` of a job that waits for `ferry attach` now also keeps the files inside a first allocation that lasts, which the refusal used to do for it (`sites/recover-beside-second-allocation`).
 The agent could have asked Slurm itself, but it has no `squeue` in a container, and a thousand agents would ask at once.
 
 **Cost.** With no launcher, a second allocation can outlast its job by 40 s.
