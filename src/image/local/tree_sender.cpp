@@ -565,7 +565,8 @@ void TreeSender::add_sent_versions(const Directory& directory, const Entry& entr
   versions.push_back(version_of(path, state));
   if (!options_.originals) return;
   add_unusual_rights(path, state, versions);
-  if (S_ISREG(state.mode) && sent.status.links > 1) versions.push_back(version_as_link(path, state));
+  if (S_ISREG(state.mode) && sent.status.links > 1)
+    versions.push_back(version_as_link(path, state));
 }
 
 std::vector<Version> TreeSender::sent_versions() const {
