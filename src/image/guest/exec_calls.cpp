@@ -15,9 +15,13 @@
 
 #include "base/shell_quoting.h"
 #include "image/guest/before_child.h"
+#include "image/guest/kept_errno.h"
 #include "image/guest/next.h"
 #include "image/guest/peak_note.h"
+#include "image/guest/real_group.h"
 #include "image/guest/search_path.h"
+
+extern "C" pid_t pidfd_getpid(int) noexcept;
 
 namespace {
 
@@ -36,6 +40,13 @@ const char* const own_path = find_own_path();
 // first process, which is the keeper's child, has a pid in no range.
 [[gnu::constructor]] void check_own_pid() {
   if (syscall(SYS_getppid) > 1) ferry::image::check_child(getpid());
+}
+
+void check_child_of(int pidfd) {
+  const ferry::image::KeptErrno kept;
+  const auto find_pid = FERRY_NEXT(pidfd_getpid);
+  if (const pid_t pid = find_pid != nullptr ? find_pid(pidfd) : 0; pid > 0)
+    ferry::image::check_child(pid);
 }
 
 const char* search_path() {
@@ -67,6 +78,17 @@ int preloaded(const char* path, const char* directories, Words environment, Star
   end[0] = setting;
   end[1] = nullptr;
   return start(mended);
+}
+
+// `start` gets a program, its words and its environment.
+template <class Start>
+int starting(const char* path, const char* directories, Words words, Words environment,
+             Start start) {
+  return ferry::image::with_roots_group(
+      path, directories, words, [&](const char* program, Words all) {
+        return preloaded(program, directories, environment,
+                         [&](Words mended) { return start(program, all, mended); });
+      });
 }
 
 // system() and popen() take no environment, and other threads may be using the process's own. So
@@ -110,29 +132,40 @@ int with_arguments(const char* first, va_list rest, Start start) {
     return result;                                                                                 \
   }
 
-#define FERRY_SPAWN(name, directories)                                                     \
-  int name(pid_t* pid, const char* path, const posix_spawn_file_actions_t* actions,        \
-           const posix_spawnattr_t* attributes, Words words, Words environment) {          \
-    ferry::image::before_child();                                                          \
-    return preloaded(path, directories, environment, [&](Words mended) {                   \
-      pid_t own = 0;                                                                       \
-      pid_t* const child = pid != nullptr ? pid : &own;                                    \
-      const int error = FERRY_NEXT(name)(child, path, actions, attributes, words, mended); \
-      if (error == 0) ferry::image::check_child(*child);                                   \
-      return error;                                                                        \
-    });                                                                                    \
+#define FERRY_SPAWN(name, directories)                                                       \
+  int name(pid_t* pid, const char* path, const posix_spawn_file_actions_t* actions,          \
+           const posix_spawnattr_t* attributes, Words words, Words environment) {            \
+    ferry::image::before_child();                                                            \
+    return starting(                                                                         \
+        path, directories, words, environment, [&](auto file, Words all, Words mended) {     \
+          pid_t own = 0;                                                                     \
+          pid_t* const child = pid != nullptr ? pid : &own;                                  \
+          const int error = FERRY_NEXT(name)(child, file, actions, attributes, all, mended); \
+          if (error == 0) ferry::image::check_child(*child);                                 \
+          return error;                                                                      \
+        });                                                                                  \
+  }
+
+// These are of glibc 2.39. Under an older one they are hidden: see rank/mpi/absent_calls.h.
+#define FERRY_PIDFD_SPAWN(name, directories)                                                   \
+  extern "C" int name(int* pidfd, const char* path, const posix_spawn_file_actions_t* actions, \
+                      const posix_spawnattr_t* attributes, Words words, Words environment) {   \
+    ferry::image::before_child();                                                              \
+    return preloaded(path, directories, environment, [&](Words mended) {                       \
+      const int error = FERRY_NEXT(name)(pidfd, path, actions, attributes, words, mended);     \
+      if (error == 0 && pidfd != nullptr) check_child_of(*pidfd);                              \
+      return error;                                                                            \
+    });                                                                                        \
   }
 
 #pragma GCC visibility push(default)
 
 int execve(const char* path, Words words, Words environment) noexcept {
-  return preloaded(path, nullptr, environment,
-                   [&](Words mended) { return FERRY_NEXT(execve)(path, words, mended); });
+  return starting(path, nullptr, words, environment, FERRY_NEXT(execve));
 }
 
 int execvpe(const char* path, Words words, Words environment) noexcept {
-  return preloaded(path, search_path(), environment,
-                   [&](Words mended) { return FERRY_NEXT(execvpe)(path, words, mended); });
+  return starting(path, search_path(), words, environment, FERRY_NEXT(execvpe));
 }
 
 int execv(const char* path, Words words) noexcept {
@@ -148,6 +181,8 @@ FERRY_EXEC_LIST(execlp, execvpe, environ)
 FERRY_EXEC_LIST(execle, execve, va_arg(rest, Words))
 FERRY_SPAWN(posix_spawn, nullptr)
 FERRY_SPAWN(posix_spawnp, search_path())
+FERRY_PIDFD_SPAWN(pidfd_spawn, nullptr)
+FERRY_PIDFD_SPAWN(pidfd_spawnp, search_path())
 
 int system(const char* command) {
   return in_preloaded_shell(command, [](const char* line) {

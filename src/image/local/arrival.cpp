@@ -9,6 +9,7 @@
 #include "base/hang_watch.h"
 #include "base/log.h"
 #include "image/files/nameless.h"
+#include "image/local/closed_view.h"
 #include "image/local/covers.h"
 #include "image/local/credentials.h"
 #include "image/local/disk_room.h"
@@ -17,6 +18,7 @@
 #include "image/local/new_root.h"
 #include "image/local/outside_roots.h"
 #include "image/local/paths.h"
+#include "image/local/pinned_files.h"
 #include "image/local/root_links.h"
 #include "image/local/table_room.h"
 #include "image/local/tree_sender.h"
@@ -78,6 +80,7 @@ struct Arrival::State {
   std::vector<StoreSite> sites;  // one for each of the plan's roots
   std::list<NewRoot> roots;      // likewise
   std::optional<std::vector<Bind>> binds;
+  std::shared_ptr<PinnedFiles> pinned;  // among those
   std::set<std::string> warnings;
   std::uint64_t memory_bytes = 0;
   std::shared_ptr<EmptyCopies> empty = std::make_shared<EmptyCopies>();
@@ -259,6 +262,7 @@ struct Arrival::State {
     binds = FERRY_TRY(prepare_covers());
     for (NewRoot& root : roots) FERRY_TRY(follow_own_links(root.stored(), mounts));
     for (const auto& [path, view] : views) binds->insert(binds->end(), view.begin(), view.end());
+    pinned = std::make_shared<PinnedFiles>(*binds);
     return {};
   }
 
@@ -334,7 +338,12 @@ Result<> Arrival::sync() {
   return {};
 }
 
+// What the ranks write on their first node is in its place.
 Result<> Arrival::mount_for(int pid) {
+  if (state_->pinned) state_->pinned->add_rank(pid);
+  const std::optional<Plan>& plan = state_->plan;
+  if (plan && plan->view && !state_->scope.is_first_node)
+    FERRY_TRY(close_view(pid, *plan->view, state_->scope));
   return state_->binds ? bind_for(pid, *state_->binds) : Result<>();
 }
 
@@ -365,12 +374,17 @@ std::vector<CopiedFile> Arrival::copied_files() const {
   return files;
 }
 
+const std::optional<LeftHost>& Arrival::left_host() const {
+  return state_->plan->left_host;
+}
+
 const std::set<std::string>& Arrival::warnings() const {
   return state_->warnings;
 }
 
 Result<> Arrival::activate() {
   FERRY_CHECK(is_complete());
+  if (state_->plan->left_host) state_->plan->left_host->arrived = file_time_now();
   state_->tell(StoreEvent::activating, state_->stored_roots());
   for (NewRoot& root : state_->roots) {
     FERRY_TRY(root.activate());
@@ -385,7 +399,7 @@ std::shared_ptr<Store> Arrival::commit() {
   std::vector<HeldRoot> held;
   for (NewRoot& root : state_->roots) held.push_back(root.hand_over());
   return std::make_shared<Store>(std::move(held), state_->plan->working_directories, state_->empty,
-                                 state_->plan->left_host);
+                                 state_->plan->left_host, state_->pinned);
 }
 
 }  // namespace ferry::image::local

@@ -14,6 +14,7 @@
 namespace ferry::image::local {
 
 class EmptyCopies;
+class PinnedFiles;
 class StoreWatch;
 
 // A stored root, and the locks that tell cleaners and other hosts on this machine that it is in
@@ -28,13 +29,15 @@ struct LeftHost {
   Disks disks;
   std::vector<std::string> staying;           // see staying_paths()
   std::vector<std::string> writable_outside;  // see Roots
+  Duration arrived{};  // when the ranks left it, by the clock of this host's files
 };
 
 // The ranks that came together share one. Destroying it leaves the files on the disk.
 class Store {
  public:
   Store(std::vector<HeldRoot> roots, std::vector<std::string> working_directories,
-        std::shared_ptr<const EmptyCopies> empty = {}, std::optional<LeftHost> left_host = {});
+        std::shared_ptr<const EmptyCopies> empty = {}, std::optional<LeftHost> left_host = {},
+        std::shared_ptr<PinnedFiles> pinned = {});
   ~Store();
 
   // These ask no disk.
@@ -62,7 +65,8 @@ class Store {
   std::vector<std::string> working_directories_;
   std::shared_ptr<const EmptyCopies> empty_;  // null if nobody has watched
   std::optional<LeftHost> left_host_;
-  std::mutex mutex_;  // for `watch_`
+  std::shared_ptr<PinnedFiles> pinned_;  // may be null
+  std::mutex mutex_;                     // for `watch_`
   std::unique_ptr<StoreWatch> watch_;
 };
 
