@@ -35,5 +35,6 @@ A line has 20 bytes.
 
 A link that replaces an equal copy, or the reverse, changes no version. The copy's last node saw that by the inode, but after one more move nothing showed it, and the sibling's duplicate kept the name if it came home first.
 So the ledger has a line for each regular file while it has several names (`merge/link-made-between-moves`, `merge/link-broken-between-moves`). A name that is linked to another equal file in place of the first still shows only on the last node.
+The first attempt compared with the count of links on the first node. That failed at random, since a store on that node shares its inodes until it is removed.
 
 `merge/parted-ranks-link-at-random` has once lost a link without a second move, and that cause is not known. It passed 5 runs in a row, and 11 other seeds with every time of modification made equal, which was a wrong guess at its race.

@@ -64,9 +64,8 @@ class NameMerger {
   bool has_later_links() const {
     const local::Version as_link = local::version_as_link(path_, after_);
     const local::Ledger& ledger = planning_.plan.history.ledger;
-    const bool is_linked_here = planning_.real.status_of(slot_.real_path).links > 1;
-    return detail_.links > 1 ? !is_linked_here && ledger.is_present(as_link)
-                             : is_linked_here && ledger.is_removed(as_link);
+    return ledger.is_present(as_link) == (detail_.links > 1) &&
+           ledger.is_present(as_link) != given_.earlier.ledger.is_present(as_link);
   }
 
   // An earlier copy has given the name up, and did not know of this version.
