@@ -18,6 +18,7 @@
 #include "image/leaving_rank.h"
 #include "image/parts/each_process.h"
 #include "image/parts/list.h"
+#include "image/parts/raw_ids.h"
 #include "image/parts/raw_listings.h"
 #include "image/proc.h"
 
@@ -112,20 +113,12 @@ std::optional<std::string> find_static_program(const TreeImage& image, const Fil
   return std::nullopt;
 }
 
-// Such code may have any file's numbers in its memory, as du and tar have for hard links.
 Result<> guard_known_ids(const Process::State& rank, const TreeImage& image,
                          const FileRestorer& files) {
   if (rank.accepted.has(Loss::file_attributes)) return {};
   std::optional<std::string> code = find_static_program(image, files);
   if (!code) code = find_go_code(image.files, files);
-  if (!code) return {};
-  Result<> checked = rank.accepted.check(
-      Loss::file_attributes,
-      "it runs {}, which counts as a static program, and would find other inode numbers in the "
-      "local files that travel",
-      *code);
-  if (!checked) checked.error().transient = true;
-  return checked;
+  return code ? refuse_other_ids(*code, rank.accepted) : Result<>();
 }
 
 // The library revalidates a path before its use. A program's own `syscall` instructions go past it,

@@ -6,6 +6,7 @@
 #include "image/leaving_rank.h"
 #include "image/local/store_sites.h"
 #include "image/parts/list.h"
+#include "image/parts/raw_ids.h"
 #include "image/parts/raw_listings.h"
 
 namespace ferry::image {
@@ -41,7 +42,8 @@ class LocalFilesSource : public SourcePart {
 
   Result<> check(const Inspection& found) override {
     if (!found.is_for_status() || found.next_mount == NextMount::same) return {};
-    return forecast_raw_listings(rank().process, found.accepted);
+    FERRY_TRY(forecast_raw_listings(rank().process, found.accepted));
+    return forecast_raw_ids(rank().process.kept->keeper_pid(), found.accepted);
   }
 
   Result<Needs> needs(const Inspection&) override {

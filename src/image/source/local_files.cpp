@@ -36,12 +36,12 @@ Result<> LocalFiles::capture(Stream& stream, std::span<const int> keepers) {
   return {};
 }
 
-Result<> LocalFiles::try_out(Stream& stream, ByteView disks) const {
+Result<bool> LocalFiles::try_out(Stream& stream, ByteView disks) const {
   const auto destination = FERRY_TRY(decode<local::Disks>(disks));
   const local::Estimate estimate = FERRY_TRY(departure_.inspect(destination));
   FERRY_TRY(send_section(stream, local_files_part_name, LocalStage(LocalTrial{estimate.usage})));
   FERRY_TRY(receive_message<bool>(stream));
-  return {};
+  return !estimate.usage.empty();
 }
 
 Result<> LocalFiles::try_listings(Stream& stream, ByteView disks,

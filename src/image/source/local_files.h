@@ -45,7 +45,8 @@ class LocalFiles {
   void cut_short() { departure_.cut_short(); }
 
   // For a dry run, in place of send_ahead(). `disks` is the destination's Restorer::disks().
-  Result<> try_out(Stream& stream, ByteView disks) const;
+  // Returns whether any root would travel.
+  Result<bool> try_out(Stream& stream, ByteView disks) const;
 
   // Before send_ahead() or try_out(), for ranks of which one has run `program`; see
   // parts/raw_listings.h.

@@ -1,6 +1,7 @@
 #include "agent/moves/source/local_files_cargo.h"
 
 #include "agent/home/store_log.h"
+#include "image/parts/raw_ids.h"
 #include "image/parts/raw_listings.h"
 
 namespace ferry::agent {
@@ -37,8 +38,11 @@ GroupCargo::Pass LocalFilesCargo::pass(Moment moment) {
         if (moment == Moment::frozen) return files->capture(stream, pids);
         if (const auto program = image::find_raw_lister(moving, accepted))
           FERRY_TRY(files->try_listings(stream, disks, *program));
-        return moment == Moment::trial ? files->try_out(stream, disks)
-                                       : files->send_ahead(stream, pids);
+        if (moment != Moment::trial) return files->send_ahead(stream, pids);
+        if (const bool would_travel = FERRY_TRY(files->try_out(stream, disks)); !would_travel)
+          return {};
+        for (const int keeper : moving) FERRY_TRY(image::forecast_raw_ids(keeper, accepted));
+        return {};
       };
 }
 
