@@ -138,11 +138,14 @@ class Walker {
   // The destination's own would be a mount point, which the job could not replace or remove.
   bool is_staged_for_job(int opened, const std::string& name, const Status& status,
                          const Directory& directory) const {
-    if (status.owner != 0 || !S_ISREG(status.mode) || (directory.status.mode & S_ISVTX) != 0)
-      return false;
-    const bool is_used = status.times.changed >= rules_.job_began ||
-                         (rules_.searches_others && status.accessed >= rules_.job_began) ||
-                         rules_.entered.contains(joined(directory.path, name));
+    if (!S_ISREG(status.mode) || (directory.status.mode & S_ISVTX) != 0) return false;
+    const std::string path = joined(directory.path, name);
+    // The times of a colleague's file may show its owner's use.
+    const bool times_show_use =
+        status.owner == 0 && (status.times.changed >= rules_.job_began ||
+                              (rules_.searches_others && status.accessed >= rules_.job_began));
+    const bool is_used =
+        times_show_use || rules_.entered.contains(path) || rules_.known.contains(path);
     return is_used && may(opened, ".", W_OK) && may(opened, name, R_OK);
   }
 

@@ -36,7 +36,9 @@ struct WalkRules {
   std::set<Placeholder> placeholders;
   std::set<std::string> work_directories;  // the job's, which are shared only if they are sticky
   std::set<std::string> entered;           // are walked, whoever owns them
-  std::set<std::string> known;             // are tried in a shared directory that cannot be listed
+  // The job names these. They are tried in a shared directory that cannot be listed, and are taken
+  // from one where the user may replace them.
+  std::set<std::string> known;
   // Whether to look for the user's files in other users' directories that are not `entered`.
   bool searches_others = false;
   // Root's files in a shared directory where the user may replace them are taken if they have
