@@ -51,7 +51,8 @@ A program that began without MPI finds no `MPI_Init` by `dlsym` until its first 
 After a `dlopen` the program finds them, and one that then calls `MPI_Init` without an MPI is stopped by name.
 
 The same hiding serves `pidfd_spawn`, `pidfd_spawnp` and `openat2`, which only newer C libraries have. Rust's library asks whether `pidfd_spawnp` exists, so a wrapper that always showed would break it on older systems.
-They are tested with a library that stands in for such a C library (`mpi/newer-calls-of-c-library`), and not with a true one.
+They are tested with a library that stands in for such a C library (`mpi/newer-calls-of-c-library`).
+`pidfd_spawnp` was also tried once with conda-forge's glibc 2.39, where a child with an empty environment lacked the library before and has it now. No true `openat2` was tried.
 
 ## What stays refused
 
