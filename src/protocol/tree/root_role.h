@@ -40,12 +40,14 @@ class RootRole {
     bool needs_roll_call = false;  // none has begun since the question came
   };
 
+  void number_step_signals();
   void publish();
   void call_roll();
   void call_roll_if_due();
   bool is_overdue(const Held& held) const;
   std::optional<Ending> check_for_loss();
   bool death_is_proved();
+  bool has_nothing_to_tell() const;
   void make_final(Ending& ending);
   bool may_dismiss() const;
   bool is_left_behind() const;
@@ -66,7 +68,8 @@ class RootRole {
   bool heard_of_dismissal_ = false;  // from an agent that has left; implies an ending
   Instant unabandoned_at_;           // the last time at which the ending was not is_abandoned
   placement::Placer placer_;
-  NodeId absentee_cursor_ = 0;  // the last node checked for absence; below the node count
+  std::uint64_t numbered_through_ = 0;  // the table's sequence at the last look for signals
+  NodeId absentee_cursor_ = 0;          // the last node checked for absence; below the node count
 };
 
 }  // namespace ferry::protocol::tree
