@@ -1,7 +1,9 @@
 #include "base/pipe.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/ioctl.h>
+#include <termios.h>
 
 namespace ferry {
 
@@ -12,6 +14,22 @@ Result<Pipe> make_pipe_of(int capacity_bytes) {
                       capacity_bytes);
   }
   return pipe;
+}
+
+Result<Pipe> make_terminal() {
+  Fd master = FERRY_TRY(open_file("/dev/ptmx", O_RDWR | O_NOCTTY));
+  unlockpt(master.get());
+  Fd slave(ioctl(master.get(), TIOCGPTPEER, O_RDWR | O_NOCTTY | O_CLOEXEC));
+  termios settings{};
+  if (!slave || tcgetattr(slave.get(), &settings) != 0) return fail_errno("cannot open a terminal");
+  cfmakeraw(&settings);
+  if (tcsetattr(slave.get(), TCSANOW, &settings) != 0) return fail_errno("cannot set a terminal up");
+  return Pipe{.read_end = std::move(master), .write_end = std::move(slave)};
+}
+
+bool has_writer(const Fd& read_end) {
+  pollfd hang_up{.fd = read_end.get()};
+  return read_end && poll(&hang_up, 1, 0) != 1;
 }
 
 Result<Pipe> copy_pipe(int read_end, int count) {

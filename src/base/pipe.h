@@ -1,4 +1,4 @@
-// Reading the bytes that wait in a pipe, so that a move can take them to another node.
+// Pipes and their kin. A move takes the bytes that wait in one to another node.
 #pragma once
 
 #include "base/fd.h"
@@ -6,6 +6,11 @@
 namespace ferry {
 
 Result<Pipe> make_pipe_of(int capacity_bytes);
+
+// A pseudo-terminal that changes no byte. Its master is the end to read.
+Result<Pipe> make_terminal();
+
+bool has_writer(const Fd& read_end);  // false for an empty Fd
 
 // A new pipe with the first `count` bytes that wait in this one.
 Result<Pipe> copy_pipe(int read_end, int count);

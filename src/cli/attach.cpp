@@ -67,7 +67,7 @@ Result<int> follow(const Contact& contact, const AttachOptions& options, net::Ta
   Foreground foreground(loop, spec, contact.credentials, std::move(log), facts.launcher);
   foreground.console().let_job_outlast_reader();
   if (options.rest_of_input) foreground.console().declare_rest_of_input();
-  const net::Signals signals = Foreground::catch_signals(loop, [&](int number) {
+  const net::Signals signals = Foreground::catch_signals(loop, spec, [&](int number) {
     if (number != SIGTERM || !may_be_shut_down(contact)) return foreground.take_signal(number);
     foreground.leave(
         {128 + SIGTERM,

@@ -33,7 +33,8 @@ Foreground::Foreground(net::Loop& loop, const protocol::JobSpec& spec,
                }),
       homecoming_(loop, console_.spec(), credentials, console_, predecessor != 0),
       witness_(loop, mesh_, random_number()),
-      suspension_(loop) {
+      suspension_(loop),
+      passes_interrupt_on_(spec.rules.passes_interrupt_on && predecessor == 0) {
   log_.begin(loop, console_.spec());
   if (spec.agents.launcher == protocol::Launcher::slurm)
     step_poll_.emplace(loop, console_.spec(), credentials, console_);
@@ -63,10 +64,13 @@ int Foreground::follow() {
 }
 
 // SIGHUP is not caught, so that the loss of the terminal ends only the launcher.
-net::Signals Foreground::catch_signals(net::Loop& loop, std::function<void(int)> handle) {
-  return {loop,
-          {SIGINT, SIGTERM, SIGUSR1, SIGUSR2, SIGALRM, SIGXCPU, SIGTSTP, SIGCONT},
-          std::move(handle)};
+net::Signals Foreground::catch_signals(net::Loop& loop, const protocol::JobSpec& spec, std::function<void(int)> handle) {
+  std::vector numbers{SIGINT, SIGTERM, SIGUSR1, SIGUSR2, SIGALRM, SIGTSTP, SIGCONT};
+  if (spec.rules.passes_quit_on) numbers.push_back(SIGQUIT);
+  struct sigaction inherited{};
+  sigaction(SIGXCPU, nullptr, &inherited);
+  if (inherited.sa_handler != SIG_IGN) numbers.push_back(SIGXCPU);
+  return {loop, numbers, std::move(handle)};
 }
 
 void Foreground::take_signal(int number) {

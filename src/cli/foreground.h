@@ -21,11 +21,8 @@ class Foreground {
   int follow();
 
   // Catches the signals that a job in the foreground responds to. Pass them to take_signal().
-  static net::Signals catch_signals(net::Loop& loop, std::function<void(int)> handle);
+  static net::Signals catch_signals(net::Loop& loop, const protocol::JobSpec& spec, std::function<void(int)> handle);
   void take_signal(int number);
-
-  // As under Hydra, the first SIGINT or SIGTERM then goes to the ranks, which end when they will.
-  void pass_first_interrupt_on() { passes_interrupt_on_ = true; }
 
   // Ends follow(), and not the job.
   void leave(protocol::JobExit job_exit);
@@ -52,7 +49,7 @@ class Foreground {
   std::optional<StepPoll> step_poll_;
   net::Timer suspension_;
   std::optional<PendingStop> pending_stop_;
-  bool passes_interrupt_on_ = false;
+  bool passes_interrupt_on_;
   std::optional<Instant> passed_on_;
   net::Timer passing_on_{loop_};
   std::optional<Instant> interrupted_;

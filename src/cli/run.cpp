@@ -85,6 +85,10 @@ void declare_nodes(Syntax& syntax, RunOptions& job) {
 }
 
 void declare_ranks(Syntax& syntax, RunOptions& job) {
+  // Says whether what a rank leaves behind is work or a daemon; no gain in speed. Unset, since the
+  // two look alike. Give it if a job ends with 125 for one. See journal/launchers-rules.md.
+  syntax.choice("--leftovers", {"wait", "kill"}, job.leftovers,
+                "What to do with processes that a rank leaves in the background");
   // Lets ranks move between CPUs with other features. Off, since it hides the newer ones, at a cost
   // that was not measured, and patches code as it loads (libLLVM: 0.15 s for 0.04 s). Turn it on if
   // the nodes' CPUs differ. See journal/common-cpu.md.
@@ -280,7 +284,7 @@ int launch_and_follow(const Options& options, Plan plan, EventLog log, net::Task
   Launch launch(loop, std::move(plan));
   std::optional<Foreground> foreground;
   int failure_status = protocol::exit_stopped_by_ferry;
-  const net::Signals signals = Foreground::catch_signals(loop, [&](int number) {
+  const net::Signals signals = Foreground::catch_signals(loop, launch.spec(), [&](int number) {
     if (foreground) return foreground->take_signal(number);
     if (number != SIGINT && number != SIGTERM) return;
     const protocol::JobExit job_exit = job_exit_of_signal(number);
@@ -305,7 +309,6 @@ int launch_and_follow(const Options& options, Plan plan, EventLog log, net::Task
     return 0;
   }
   foreground.emplace(loop, launch.spec(), launch.credentials(), std::move(log));
-  if (options.job.dialect == Dialect::hydra) foreground->pass_first_interrupt_on();
   const int exit_status = follow(loop, options, launch, *foreground);
   if (foreground->has_stepped_down())
     then = std::bind_front(hold_allocation, launch.spec(), launch.credentials());

@@ -83,7 +83,7 @@ Result<std::vector<ExternalFdMark>> marks_of(const std::vector<ExternalFd>& exte
     const int flags = fcntl(descriptor.get(), F_GETFL);
     if (flags < 0 || fstat(descriptor.get(), &status) != 0)
       return fail_errno("cannot look at the rank's descriptor {}", number);
-    marks.push_back({number, status.st_dev, status.st_ino, flags & O_ACCMODE});
+    marks.push_back({number, status.st_dev, status.st_ino, flags & O_ACCMODE, isatty(descriptor.get()) == 1});
   }
   return marks;
 }

@@ -16,6 +16,7 @@ struct ExternalFdMark {
   std::uint64_t device = 0;
   std::uint64_t inode = 0;
   int access_mode = 0;
+  bool is_terminal = false;
 };
 Result<std::vector<ExternalFdMark>> marks_of(const std::vector<ExternalFd>& external_fds);
 

@@ -80,7 +80,7 @@ Result<std::unique_ptr<Process>> Process::start(const Launch& launch,
                         .environment = launch.environment,
                         .working_directory = launch.working_directory,
                         .descriptor_limit = first_descriptor_limit(),
-                        .umask = launch.umask};
+                        .umask = launch.umask, .limits = launch.limits};
   if (launch.movable) {
     orders.identity = first_identity(launch);
     state->identity = *orders.identity;

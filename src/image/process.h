@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "base/fd.h"
+#include "base/resource_limit.h"
 #include "image/keeper/pid_range.h"
 #include "image/local/store.h"
 
@@ -43,6 +44,7 @@ struct Launch {
   std::vector<std::string> environment;
   std::string working_directory;
   std::optional<std::uint32_t> umask;  // by default this process's
+  std::vector<ResourceLimit> limits;
   std::uint64_t job = 0;  // with `index`, chooses a pid that no other process of the job has
   std::uint32_t index = 0;
   std::uint32_t count = 1;  // of the job's processes, which divide the other pids among them

@@ -136,11 +136,11 @@ struct Signals::State {
   sigset_t meant_for_job{};
 };
 
-Signals::Signals(Loop& loop, std::initializer_list<int> numbers, std::function<void(int)> handle)
+Signals::Signals(Loop& loop, const std::vector<int>& numbers, std::function<void(int)> handle)
     : state_(new State{asio::signal_set(loop.state().context), std::move(handle)}) {
   for (const int number : numbers) {
     state_->set.add(number);
-    if (number == SIGUSR1 || number == SIGUSR2 || number == SIGALRM || number == SIGXCPU)
+    if (number == SIGUSR1 || number == SIGUSR2 || number == SIGALRM || number == SIGXCPU || number == SIGQUIT)
       sigaddset(&state_->meant_for_job, number);
   }
   State::wait(state_);

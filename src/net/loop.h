@@ -4,6 +4,7 @@
 
 #include <functional>
 #include <memory>
+#include <vector>
 
 #include "base/time.h"
 
@@ -67,7 +68,7 @@ class Watch {
 // permanently, so the object should live until the process ends.
 class Signals {
  public:
-  Signals(Loop& loop, std::initializer_list<int> numbers, std::function<void(int)> handle);
+  Signals(Loop& loop, const std::vector<int>& numbers, std::function<void(int)> handle);
   ~Signals();
 
  private:

@@ -8,10 +8,12 @@
 #include <vector>
 
 #include "base/declared_directories.h"
+#include "base/resource_limit.h"
 #include "base/time.h"
 #include "base/timeouts/job.h"
 #include "protocol/binding.h"
 #include "protocol/ids.h"
+#include "protocol/launcher_rules.h"
 
 namespace ferry::protocol {
 
@@ -83,6 +85,7 @@ struct Part {
   Binding binding;
   // Only for standing agents. The others have it from srun or from the login, as mpirun's do.
   std::optional<std::uint32_t> umask;
+  std::vector<ResourceLimit> limits;
 };
 
 struct Program {
@@ -115,6 +118,8 @@ struct AgentOptions {
   std::string step_name;                    // of every step that carries agents of this job
   std::optional<std::string> munge_socket;  // if Slurm uses MUNGE; empty for its default
   std::string key_file;                     // of standing agents; empty for the default
+  // The nodes of each component of a heterogeneous allocation; empty if the job uses only one.
+  std::vector<std::vector<std::string>> components;
 };
 
 // How nodes leave the job and return to it without a command.
@@ -160,6 +165,7 @@ struct JobSpec {
   Duration node_timeout = timeouts::default_node_timeout;
   Duration unattended_timeout = timeouts::default_unattended;
   std::optional<TimeLimit> time_limit;
+  LauncherRules rules;
   AutoDrainConfig auto_drain_config;
   RejoinConfig rejoin_config;
   std::vector<std::string> interfaces;  // names or subnets; empty to take the fastest network

@@ -44,7 +44,7 @@ struct RankReport {
   std::string obstacle;          // why it cannot move; empty if no lasting reason is known
   std::string rdma_port;         // the last that it has opened on this node, unless that has failed
   MpiProgram program;            // the last that has started
-  std::uint8_t exit_status = 0;  // not 0 only if that program may fail alone
+  std::uint8_t exit_status = 0;  // not 0 only if it has failed alone
   bool has_store = false;        // its local files are in a private store, which no other node sees
   bool shares_memory = false;    // with ranks of its group, so no move may part those that do
   bool operator==(const RankReport&) const = default;

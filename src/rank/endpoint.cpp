@@ -281,13 +281,15 @@ void Endpoint::keep_descriptors(bool keeps, int one_more) {
   };
 }
 
-void Endpoint::abort_job(int exit_status, std::string_view reason) {
+bool Endpoint::report_abort(int exit_status, std::string_view reason) {
   end_if_twin();
-  if (getpid() == own_pid && engine_.is_usable()) {
-    engine_.report(
-        protocol::Abort{exit_status, std::string(reason.substr(0, packet_bytes_max / 2))});
-    std::this_thread::sleep_for(timeouts::abort_exit);
-  }
+  if (getpid() != own_pid || !engine_.is_usable()) return false;
+  engine_.report(protocol::Abort{exit_status, std::string(reason.substr(0, packet_bytes_max / 2))});
+  return true;
+}
+
+void Endpoint::abort_job(int exit_status, std::string_view reason) {
+  if (report_abort(exit_status, reason)) std::this_thread::sleep_for(timeouts::abort_exit);
   _exit(exit_status);
 }
 

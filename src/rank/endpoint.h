@@ -132,6 +132,7 @@ class Endpoint {
   // Whether the program's calls to close leave ferry's descriptors open. While they do, it must
   // make no other call here.
   static void keep_descriptors(bool keeps, int one_more = -1);
+  bool report_abort(int exit_status, std::string_view reason);  // whether the agent could be told
   [[noreturn]] void abort_job(int exit_status, std::string_view reason);
 
  private:

@@ -33,4 +33,12 @@ struct Settings {
 };
 Question<Settings> settings();
 
+// How srun ends a step, unless its line says otherwise.
+struct StepSettings {
+  bool kills_on_bad_exit = false;
+  bool kills_leftovers = false;  // a task's other processes, as it ends
+  Duration kill_wait{};
+};
+Question<StepSettings> step_settings();
+
 }  // namespace ferry::scheduler

@@ -127,7 +127,7 @@ def test_the_library_shows_only_c_functions_and_needs_only_the_c_library():
         __asan_default_options bind fsetxattr lsetxattr setxattr fgetxattr getxattr lgetxattr
         dlopen ferry_ask_loader __gmon_start__
         pclose wait waitid waitpid
-        getgroups __getgroups_chk isatty pthread_create
+        getgroups __getgroups_chk pthread_create
         madvise inotify_add_watch pipe2 shmem_init shmem_init_thread start_pes
         __readlink_chk __readlinkat_chk statfs statfs64 statvfs statvfs64 lutimes
         listxattr llistxattr removexattr lremovexattr fchown futimesat lchmod

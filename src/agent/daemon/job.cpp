@@ -394,7 +394,7 @@ struct Job::Parts {
     note_risk();
     moves.end();
     if (is_stopped_by_command() && ranks.is_in_grace()) ranks.grant_grace(default_grace_end);
-    ranks.end_all();
+    ranks.end_all(grace_for(spec, tree.ending()));
     if (drain_on_sigterm) moves.rescue_output();
     leave_if_finished();
   }

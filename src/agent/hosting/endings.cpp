@@ -33,6 +33,14 @@ std::optional<JobExit> job_exit_for_exit(std::string_view who, protocol::RankSta
   return JobExit{1, fmt::format("{} exited without calling MPI_Finalize", who)};
 }
 
+bool ends_alone(const protocol::LauncherRules& rules, const protocol::RankReport& rank, int wait_status) {
+  using enum protocol::LoneFailure;
+  if (wait_status == image::keeper::wait_status_of_pid_overrun || rank.stage == protocol::RankStage::initialized) return false;
+  const auto rule = rank.stage == protocol::RankStage::started ? rules.before_mpi : rules.after_mpi;
+  if (WIFEXITED(wait_status)) return rule != none || rank.program.may_fail_alone;
+  return rule == exit_or_signal || rank.program.may_die_alone;
+}
+
 JobExit job_exit_for_abort(std::string_view who, const protocol::Abort& abort) {
   // An exit status has eight bits, and a failure must not wrap around to success.
   const int low_bits = abort.exit_status & 0xff;
@@ -66,13 +74,13 @@ JobExit job_exit_for_second_start(std::string_view who) {
                       who)};
 }
 
-std::string warning_of_killed(std::string_view who, const std::vector<std::string>& names) {
+std::string warning_of_killed(std::string_view who, const std::vector<std::string>& names, bool fails_job) {
   if (names.empty()) return "";
   return fmt::format(
-      "ferry: {}: killed {}, still running {:g} s after the rank had ended; to let a command "
-      "finish, wait for it or leave its standard error open\n",
+      "ferry: {}: killed {}, still running {:g} s after the rank had ended; give --leftovers wait "
+      "to let such a command finish{}\n",
       who, fmt::join(std::set(names.begin(), names.end()), ", "),
-      to_seconds(timeouts::last_processes));
+      to_seconds(timeouts::last_processes), fails_job ? ", or --leftovers kill if its loss is no failure" : "");
 }
 
 }  // namespace ferry::agent

@@ -18,6 +18,7 @@ struct Ranks::Hosted {
   std::shared_ptr<void> cpus;
   std::shared_ptr<image::Process> process;
   std::optional<RankSocket> socket;
+  Fd inherited_pipe;
   std::optional<SignalQueue> signals;
   bool awaits_resume = false;  // it has been told to flush
   std::uint32_t unanswered_resumes = 0;

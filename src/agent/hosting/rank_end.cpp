@@ -1,5 +1,5 @@
-// The end of a rank. Its first process gives the exit status. As under mpirun, the rank lasts while
-// any of its processes has its output open: a filter, or a command in the background.
+// The end of a rank. Its first process gives the exit status, and the launcher's rules say how long
+// the rank waits for its other processes: a filter, or a command in the background.
 #include <poll.h>
 #include <sys/wait.h>
 
@@ -9,6 +9,7 @@
 #include "agent/hosting/hosted.h"
 #include "agent/local_scope.h"
 #include "base/log.h"
+#include "base/pipe.h"
 #include "base/timeouts/file_systems.h"
 #include "base/timeouts/job.h"
 #include "image/borrow.h"
@@ -23,11 +24,6 @@ namespace ferry::agent {
 using protocol::RankStage;
 
 namespace {
-
-bool ends_alone(const protocol::MpiProgram& program, int wait_status) {
-  if (wait_status == image::keeper::wait_status_of_pid_overrun) return false;
-  return WIFEXITED(wait_status) ? program.may_fail_alone : program.may_die_alone;
-}
 
 std::string notice_of_written(const std::string& rank, const std::set<std::string>& paths) {
   constexpr std::size_t named_max = 20;
@@ -112,7 +108,7 @@ void Ranks::on_first_exit(Rank rank) {
   hear_all(rank);
   hosted = alive(rank);
   if (hosted == nullptr) return;
-  const bool ends_job = *wait_status != 0 && !ends_alone(hosted->report.program, *wait_status);
+  const bool ends_job = *wait_status != 0 && !ends_alone(context_.spec.rules, hosted->report, *wait_status);
   if (ends_job && !hosted->terminated) hosted->failed_at = Clock::now();
   hosted->next_look.emplace(context_.loop);
   const bool may_be_slurms = *wait_status == SIGKILL && !ending_ &&
@@ -122,11 +118,19 @@ void Ranks::on_first_exit(Rank rank) {
   end_if_over(rank);
 }
 
+bool Ranks::lasts(Rank rank, const Hosted& hosted) const {
+  using enum protocol::RankLasts;
+  const protocol::RankLasts rule = context_.spec.rules.rank_lasts;
+  if (rule == no_longer && !ending_) return false;
+  if (output_.has_writer(rank)) return true;
+  return !ending_ && (rule == while_any_process_runs || has_writer(hosted.inherited_pipe));
+}
+
 // No time limit ends a rank that is being frozen, which may already belong to its destination.
 bool Ranks::must_wait(Rank rank, Hosted& hosted) const {
   if (hosted.killed || !hosted.process->has_processes()) return false;
   if (hosted.is_spared()) return Clock::now() < hosted.failed_at + timeouts::last_processes;
-  if (output_.has_writer(rank)) return true;
+  if (lasts(rank, hosted)) return true;
   if (ending_) return false;
   if (hosted.has_live_mpi() || hosted.signals->is_held() || hosted.waits_until == never)
     hosted.waits_until = Clock::now() + timeouts::last_processes;
@@ -162,7 +166,7 @@ void Ranks::end_if_over(Rank rank) {
   if (hosted == nullptr) return;
   const int wait_status = hosted->process->wait_status().value_or(SIGKILL);
   const auto job_exit = job_exit_for_exit(describe(rank), hosted->report.stage, wait_status);
-  if (job_exit && !ends_alone(hosted->report.program, wait_status) &&
+  if (job_exit && !ends_alone(context_.spec.rules, hosted->report, wait_status) &&
       (!waits || wait_status != 0 || has_mpi_process_ended))
     end_job(*job_exit);
   if (waits) {
@@ -173,9 +177,12 @@ void Ranks::end_if_over(Rank rank) {
   protocol::RankReport report = hosted->report;
   report.exited = !ending_;
   if (report.exited && job_exit) report.exit_status = job_exit->exit_status;
-  std::string warning = ending_ && !hosted->is_spared()
-                            ? ""
-                            : warning_of_killed(describe(rank), hosted->process->process_names());
+  std::string warning;
+  if (!ending_ || hosted->is_spared()) {
+    const bool fails_job = report.exited && !job_exit && !context_.spec.rules.kills_leftovers;
+    warning = warning_of_killed(describe(rank), hosted->process->process_names(), fails_job);
+    if (fails_job && !warning.empty()) report.exit_status = protocol::exit_stopped_by_ferry;
+  }
   if (report.exited && job_exit && WIFSIGNALED(wait_status))
     warning += "ferry: " + job_exit->reason + "\n";
   if (!AcceptedLosses{context_.spec.accepted}.has(Loss::listing_order))

@@ -16,12 +16,15 @@
 #include "base/agent_socket.h"
 #include "base/hostlist.h"
 #include "base/log.h"
+#include "base/pipe.h"
 #include "base/timeouts/job.h"
 #include "image/group_memory/group_memory.h"
 #include "image/proc.h"
 
 namespace ferry::agent {
 namespace {
+
+constexpr int inherited_pipe_number = agent_socket_number - 1;
 
 // Only rank 0 has input.
 Result<Fd> make_input(Rank rank, StandardPipes& pipes) {
@@ -34,8 +37,9 @@ Result<Fd> make_input(Rank rank, StandardPipes& pipes) {
   return std::move(pipe.read_end);
 }
 
-Result<Fd> make_output(Fd& agent_end) {
-  Pipe pipe = FERRY_TRY(make_pipe());
+// Like mpirun, a node that has no terminal left gives a pipe.
+Result<Fd> make_output(Fd& agent_end, bool is_terminal = false) {
+  Pipe pipe = FERRY_TRY(is_terminal ? make_terminal().or_else([](const Error&) { return make_pipe(); }) : make_pipe());
   agent_end = std::move(pipe.read_end);
   return std::move(pipe.write_end);
 }
@@ -65,6 +69,7 @@ image::Launch launch_for(const protocol::JobSpec& spec, Rank rank, const protoco
           .environment = environment_of(spec, rank, seat),
           .working_directory = spec.part_of(rank).working_directory,
           .umask = spec.part_of(rank).umask,
+          .limits = spec.part_of(rank).limits,
           .job = spec.id,
           .index = rank,
           .count = spec.rank_count(),
@@ -141,11 +146,14 @@ Result<std::pair<image::HostResources, HostEnds>> Ranks::make_host_resources(Ran
   host_resources.external_fds.push_back(
       {STDIN_FILENO, FERRY_TRY(make_input(rank, host_ends.pipes))});
   host_resources.external_fds.push_back(
-      {STDOUT_FILENO, FERRY_TRY(make_output(host_ends.pipes.output))});
+      {STDOUT_FILENO, FERRY_TRY(make_output(host_ends.pipes.output, context_.spec.rules.output_is_terminal))});
   Fd errors = FERRY_TRY(make_output(host_ends.pipes.error));
   const bool reports = context_.spec.part_of(rank).binding.report || !claim.warning.empty();
   if (purpose == ClaimFor::launch && reports) report_binding(describe(rank), claim, errors);
   host_resources.external_fds.push_back({STDERR_FILENO, std::move(errors)});
+  if (context_.spec.rules.rank_lasts == protocol::RankLasts::while_inherited_pipe_is_open) {
+    host_resources.external_fds.push_back({inherited_pipe_number, FERRY_TRY(make_output(host_ends.inherited_pipe))});
+  }
   host_resources.external_fds.push_back({agent_socket_number, std::move(rank_end)});
   return std::pair(std::move(host_resources), std::move(host_ends));
 }
@@ -158,6 +166,7 @@ void Ranks::adopt(protocol::RankReport report, std::unique_ptr<image::Process> p
   Hosted& hosted = *(hosted_[rank] = std::make_unique<Hosted>(report));
   hosted.cpus = std::move(host_ends.cpus);
   hosted.process = std::move(process);
+  hosted.inherited_pipe = std::move(host_ends.inherited_pipe);
   hosted.socket.emplace(context_.loop, std::move(host_ends.socket),
                         std::move(host_ends.socket_of_rank),
                         [this, rank](const protocol::FromRank& message) {
@@ -241,20 +250,20 @@ void Ranks::end_job(protocol::JobExit job_exit) {
   handlers_.on_job_exit(std::move(job_exit));
 }
 
-void Ranks::end_all() {
+void Ranks::end_all(Duration grace) {
   if (std::exchange(ending_, true)) return;
-  next_signal_.after(timeouts::rank_sigterm, [this] { terminate_all(); });
+  next_signal_.after(timeouts::rank_sigterm, [this, grace] { terminate_all(grace); });
 }
 
-void Ranks::terminate_all() {
-  if (is_in_grace()) return next_signal_.at(grace_ends_at_, [this] { terminate_all(); });
+void Ranks::terminate_all(Duration grace) {
+  if (is_in_grace()) return next_signal_.at(grace_ends_at_, [this, grace] { terminate_all(grace); });
   for (const auto& [rank, hosted] : hosted_) {
     hosted->terminated = true;
     if (!hosted->process) continue;
     if (!hosted->is_spared()) hosted->process->send_signal(SIGTERM);
     hosted->process->send_signal(SIGCONT);
   }
-  next_signal_.after(timeouts::rank_sigkill, [this] { kill_all(); });
+  next_signal_.after(grace, [this] { kill_all(); });
 }
 
 void Ranks::kill_all() {

@@ -23,6 +23,7 @@ struct HostEnds {
   Fd socket;
   Fd socket_of_rank;  // a copy of the other end
   StandardPipes pipes;
+  Fd inherited_pipe;  // see protocol::RankLasts
   std::shared_ptr<void> cpus;  // the rank's CPUs are claimed while this lives
 };
 
@@ -59,9 +60,9 @@ class Ranks {
 
   void signal_all(int number);
 
-  // When the job ends: gives the ranks a moment to end by themselves, then sends SIGTERM, then
-  // SIGKILL.
-  void end_all();
+  // When the job ends: gives the ranks a moment to end by themselves, then sends SIGTERM, and
+  // SIGKILL after `grace`.
+  void end_all(Duration grace = timeouts::rank_sigkill);
   // Somebody else has sent the ranks SIGTERM. Until then end_all() leaves them to act on it.
   void grant_grace(Instant until) { grace_ends_at_ = until; }
   bool is_in_grace() const { return Clock::now() < grace_ends_at_; }
@@ -109,11 +110,12 @@ class Ranks {
   void watch_for_exec(Rank rank);
   void note_end_of_mpi(Rank rank);
   void on_first_exit(Rank rank);
+  bool lasts(Rank rank, const Hosted& hosted) const;
   bool must_wait(Rank rank, Hosted& hosted) const;
   bool begin_search(Rank rank, Hosted& hosted);
   void end_if_over(Rank rank);
   void await_cleanup(Rank rank, int keeper_pid);
-  void terminate_all();
+  void terminate_all(Duration grace);
   void kill_all();
   static void kill(Hosted& hosted);
   PreloadCheck::Pids unheard() const;

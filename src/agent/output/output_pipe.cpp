@@ -1,17 +1,27 @@
 #include "agent/output/output_pipe.h"
 
-#include <poll.h>
 #include <sys/ioctl.h>
 #include <unistd.h>
+
+#include "base/pipe.h"
 
 namespace ferry::agent {
 
 using protocol::output::chunk_bytes_max;
 
+namespace {
+
+// More than a terminal holds.
+constexpr std::size_t terminal_bytes_max = mebibyte;
+
+}  // namespace
+
 OutputPipe::OutputPipe(net::Loop& loop, protocol::output::StreamId stream, const Packed& packed,
                        Fd pipe, net::Task on_read)
     : outlet_(stream, packed.offset),
       pipe_(std::move(pipe)),
+      is_terminal_(isatty(pipe_.get()) == 1),
+      pacer_(is_terminal_ ? ReadPacer::terminal_bulk_bytes : ReadPacer::bulk_bytes),
       pause_(loop),
       on_read_(std::move(on_read)) {
   append(packed.bytes);
@@ -47,17 +57,24 @@ void OutputPipe::pause_for(Duration pause) {
   pause_.after(pause, [this] { on_readable(); });
 }
 
+// A terminal gives 4 KiB at a time, and fails with EIO where a pipe would be at its end.
 void OutputPipe::read_at_most(std::size_t bytes_max) {
-  Bytes bytes(bytes_max);
-  const ssize_t count = read(pipe_.get(), bytes.data(), bytes.size());
-  if (count > 0) return append(ByteView(bytes).first(count));
+  Bytes bytes(std::min(bytes_max, chunk_bytes_max));
+  ssize_t count = 0;
+  while ((count = read(pipe_.get(), bytes.data(), std::min(bytes.size(), bytes_max))) > 0) {
+    append(ByteView(bytes).first(count));
+    bytes_max -= count;
+    if (bytes_max == 0) return;
+  }
   if (count < 0 && (errno == EAGAIN || errno == EINTR)) return;
   watch_.reset();
   pipe_.reset();
 }
 
 // Reads only what is in the pipe now, because a child that the rank left behind may write for ever.
+// A terminal does not count all that it holds.
 void OutputPipe::read_what_is_there() {
+  if (pipe_ && is_terminal_) return read_at_most(terminal_bytes_max);
   int count = 0;
   if (pipe_ && ioctl(pipe_.get(), FIONREAD, &count) == 0 && count > 0) read_at_most(count);
 }
@@ -71,8 +88,7 @@ OutputPipe::Packed OutputPipe::freeze() {
 }
 
 bool OutputPipe::has_writer() const {
-  pollfd hang_up{.fd = pipe_.get()};
-  return pipe_ && poll(&hang_up, 1, 0) != 1;
+  return ferry::has_writer(pipe_);
 }
 
 void OutputPipe::close() {

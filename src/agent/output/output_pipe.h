@@ -19,7 +19,7 @@ class OutputPipe {
     Bytes bytes;
   };
 
-  // `pipe` is empty for a rank that has exited.
+  // `pipe` may be the master of a terminal. It is empty for a rank that has exited.
   OutputPipe(net::Loop& loop, protocol::output::StreamId stream, const Packed& packed, Fd pipe,
              net::Task on_read);
 
@@ -46,6 +46,7 @@ class OutputPipe {
   protocol::output::Outlet outlet_;
   std::deque<std::byte> spool_;  // what waits for room in the outlet
   Fd pipe_;
+  bool is_terminal_;
   std::optional<net::Watch> watch_;
   ReadPacer pacer_;
   net::Timer pause_;

@@ -16,9 +16,12 @@ class ReadPacer {
   static constexpr int burst_reads = 64;
   // A rank that has written this much in one pause may soon wait for its pipe.
   static constexpr std::size_t bulk_bytes = 16 * kibibyte;
+  static constexpr std::size_t terminal_bulk_bytes = 2 * kibibyte;
+
+  explicit ReadPacer(std::size_t bulk = bulk_bytes) : bulk_bytes_(bulk) {}
 
   Duration pause_after_read(std::size_t bytes, Instant now) {
-    if (bytes >= bulk_bytes) bulk_until_ = now + timeouts::output_bulk;
+    if (bytes >= bulk_bytes_) bulk_until_ = now + timeouts::output_bulk;
     if (now < bulk_until_) return {};
     due_ = std::max(due_, now - burst_reads * timeouts::output_read_interval) +
            timeouts::output_read_interval;
@@ -26,6 +29,7 @@ class ReadPacer {
   }
 
  private:
+  std::size_t bulk_bytes_;
   Instant due_ = Instant::min();  // when the next read is due, had all been an interval apart
   Instant bulk_until_ = Instant::min();
 };

@@ -115,5 +115,7 @@ constexpr Duration freeze_answer_holds = 10s;
 constexpr Duration abort_exit = 10s;
 // How long an abort waits for the rank's streams to be written out. A pipe may have no reader.
 constexpr Duration abort_flush = 2s;
+// The interval between looks at whether the agent has been told of an abort.
+constexpr Duration abort_poll_interval = 1ms;
 
 }  // namespace ferry::timeouts

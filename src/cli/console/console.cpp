@@ -41,6 +41,7 @@ struct Console::State {
   void acknowledge(output::Receipt receipt);
   void print();
   void on_written(const Result<Written>& outcome);
+  void on_closed_pipe();
   void on_full_disk(std::size_t texts_written);
   void note_written(std::size_t texts);
   void await_ranks_after_suspension();
@@ -156,24 +157,27 @@ void Console::State::print() {
   }
 }
 
-// A reader that closes the pipe of `ferry run` ends the job, as in any pipeline. A
-// lost terminal ends only the launcher, and the output waits for the next launcher.
+// If a reader closes the pipe of `ferry run`, the launcher's rules decide. A lost terminal ends only
+// the launcher, and the output waits for the next launcher.
 void Console::State::on_written(const Result<Written>& outcome) {
   if (!outcome && (outcome.error().error_number != EPIPE || !ends_with_reader)) {
     return leave(
         fmt::format("the job's output: {}; the job goes on, and `ferry attach` takes it up",
                     outcome.error().message));
   }
-  if (!outcome) {
-    has_dropped_output = true;
-    membership.apply([](tree::Member& member, Instant now) {
-      member.order_stop(job_exit_for_closed_pipe(), now);
-    });
-  }
-  const Written written = outcome.value_or(Written{output::Printer::all});
+  if (!outcome) on_closed_pipe();
+  const Written written = outcome.value_or(Written{1});
   bytes_done = written.bytes_of_next;
   if (written.texts > 0) full_disk.note_progress();
   written.is_disk_full ? on_full_disk(written.texts) : note_written(written.texts);
+}
+
+void Console::State::on_closed_pipe() {
+  if (std::exchange(has_dropped_output, true)) return;
+  if (spec.rules.outlasts_reader) return say("the reader of the job's output has gone; the job goes on");
+  membership.apply([](tree::Member& member, Instant now) {
+    member.order_stop(job_exit_for_closed_pipe(), now);
+  });
 }
 
 // The printer gives out nothing until note_written(), so no other write comes between.
@@ -215,7 +219,7 @@ void Console::State::undo_predecessors_stop() {
 void Console::State::conclude() {
   tree::Ending ending = *membership->facts().ending;
   // The ranks may all have succeeded before the pipe was closed.
-  if (has_dropped_output && ending.job_exit.exit_status == 0)
+  if (has_dropped_output && !spec.rules.outlasts_reader && ending.job_exit.exit_status == 0)
     ending.job_exit = job_exit_for_closed_pipe();
   if (full_disk.has_dropped() && ending.job_exit.exit_status == 0) {
     ending.job_exit = {protocol::exit_stopped_by_ferry,

@@ -14,6 +14,7 @@
 #include "base/text_file.h"
 #include "cli/launch/binding_rules.h"
 #include "cli/launch/programs.h"
+#include "cli/launch/rules.h"
 #include "cli/launch/shell_words.h"
 #include "cli/mpi/variables.h"
 #include "cli/seconds.h"
@@ -219,6 +220,7 @@ Result<Plan> make_plan(const RunOptions& options) {
   FERRY_TRY(describe_job(options, nodes, mapping, plan.spec));
   if (nodes.launcher == Launcher::none) pass_umask_on(plan.spec);
   plan.spec.id = job;
+  plan.spec.rules = rules_for(options, nodes.launcher);
   plan.spec.agents = std::move(agents);
   if (!nodes.gone.empty()) {
     plan.notes.push_back(fmt::format(

@@ -78,6 +78,9 @@ struct RunOptions {
   std::string job_name;
   std::string log_directory;
   std::optional<double> node_timeout_seconds;
+  std::optional<bool> kills_on_bad_exit;  // srun's -K
+  bool is_unbuffered = false;             // srun's -u
+  std::string leftovers;                  // wait or kill; empty for the launcher's rule
   bool native = false;
   bool assume_no_kill = false;
   bool common_cpu = false;

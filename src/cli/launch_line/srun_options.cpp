@@ -190,8 +190,8 @@ Result<> read_time(const Given& given) {
 }
 
 Result<> read_kill_on_bad_exit(const Given& given) {
-  if (given.value != "0") return {};
-  return fail("a rank that fails always ends the job; drop it, or write sh -c 'PROGRAM; true'");
+  given.line.job.kills_on_bad_exit = given.value != "0";
+  return {};
 }
 
 // They describe the step, and the agents' step is the ranks'.
@@ -250,7 +250,8 @@ OptionTable srun_options() {
       {"-t,--time", "TIME", read_time},
       {"-v,--verbose", "", show_map},
       {"-K,--kill-on-bad-exit", "[0|1]", read_kill_on_bad_exit},
-      {"-u,--unbuffered,-k,--no-kill,-Q,--quiet,--overlap,-s,--oversubscribe,--spread-job", "",
+      {"-u,--unbuffered", "", set([](LaunchLine& line, Text) { line.job.is_unbuffered = true; })},
+      {"-k,--no-kill,-Q,--quiet,--overlap,-s,--oversubscribe,--spread-job", "",
        accept},
       {"-X,--disable-status,--quit-on-interrupt", "", accept},
       {"--propagate", "[LIMITS]", pass_to_slurm},
@@ -259,7 +260,7 @@ OptionTable srun_options() {
       {"--resv-ports", "[N]", ignore(ferry_carries_messages)},
       {"--exclusive,--exact", "[TYPE]", ignore("ferry's ranks claim their CPUs themselves")},
       {"-W,--wait", "SECONDS",
-       ignore("ferry waits for every rank, and ends the job when one fails")},
+       ignore("ferry waits for every rank")},
       {"-p,--partition,-A,--account,-q,--qos,--reservation,--ntasks-per-socket", "TEXT",
        ignore(for_allocations)},
       {"--het-group,--pack-group", "N",

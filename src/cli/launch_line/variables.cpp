@@ -87,11 +87,12 @@ void read_remote_shell_variable(LaunchLine& line) {
 }
 
 std::vector<std::string> srun_defaults() {
-  constexpr std::array<std::pair<const char*, const char*>, 10> variables{
+  constexpr std::array<std::pair<const char*, const char*>, 11> variables{
       {{"SRUN_CPUS_PER_TASK", "--cpus-per-task"},
        {"SLURM_CPU_BIND", "--cpu-bind"},
        {"SLURM_DISTRIBUTION", "--distribution"},
        {"SLURM_HINT", "--hint"},
+       {"SLURM_KILL_BAD_EXIT", "--kill-on-bad-exit"},
        {"SLURM_THREADS_PER_CORE", "--threads-per-core"},
        {"SLURM_NTASKS_PER_CORE", "--ntasks-per-core"},
        {"SLURM_EXPORT_ENV", "--export"},
@@ -114,7 +115,7 @@ std::vector<std::string> srun_defaults() {
       words.back() += "=" + variable("SLURM_DIST_PLANESIZE");
   }
   for (const auto& [name, option] :
-       {std::pair("SLURM_LABELIO", "--label"), {"SLURM_OVERCOMMIT", "--overcommit"}}) {
+       {std::pair("SLURM_LABELIO", "--label"), {"SLURM_OVERCOMMIT", "--overcommit"}, {"SLURM_UNBUFFEREDIO", "--unbuffered"}}) {
     if (const std::string value = variable(name); !value.empty() && value != "0")
       words.emplace_back(option);
   }

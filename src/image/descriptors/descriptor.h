@@ -21,9 +21,12 @@ struct SharedDescriptor {
   std::int32_t number = 0;
 };
 
+using TerminalSettings = Bytes;
+
 struct OpenExternalFd {
   std::int32_t number = 0;    // in the HostResources
   std::int32_t capacity = 0;  // positive for a pipe
+  std::optional<TerminalSettings> terminal;
 };
 
 struct OpenFile {

@@ -12,6 +12,7 @@
 #include "image/descriptors/settings.h"
 #include "image/descriptors/sockets.h"
 #include "image/descriptors/table.h"
+#include "image/descriptors/terminal.h"
 #include "image/proc.h"
 
 namespace ferry::image {
@@ -46,13 +47,14 @@ class Opener {
         std::ranges::find(sources_.external_fds, wanted.number, &ExternalFd::number);
     if (external_fd == sources_.external_fds.end())
       return fail("the destination has no external descriptor {}", wanted.number);
+    if (wanted.terminal) FERRY_TRY(restore_terminal(external_fd->descriptor, *wanted.terminal));
     const auto first = tree_.opened_external_fds.lower_bound({wanted.number, 0});
     const bool is_first =
         (first == tree_.opened_external_fds.end() || first->first.first != wanted.number) &&
         (fcntl(external_fd->descriptor.get(), F_GETFL) & O_ACCMODE) == (flags_ & O_ACCMODE);
     Fd& opened = tree_.opened_external_fds[{wanted.number, flags_}];
     if (is_first) opened.reset(fcntl(external_fd->descriptor.get(), F_DUPFD_CLOEXEC, 0));
-    if (!opened) opened = FERRY_TRY(open_file(path_to(external_fd->descriptor.get()), flags_));
+    if (!opened) opened = FERRY_TRY(open_file(path_to(external_fd->descriptor.get()), flags_ | O_NOCTTY));
     return Fd(fcntl(opened.get(), F_DUPFD_CLOEXEC, 0));
   }
 

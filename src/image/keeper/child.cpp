@@ -120,6 +120,7 @@ Result<> execute(const Orders& orders) {
   }
   set_descriptor_limit(orders.descriptor_limit);
   if (orders.umask) umask(*orders.umask);
+  for (const ResourceLimit& limit : orders.limits) set_soft_limit(limit);
   const sigset_t none{};
   sigprocmask(SIG_SETMASK, &none, nullptr);
   std::vector<char*> environment = pointers_to(orders.environment);

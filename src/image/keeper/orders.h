@@ -8,6 +8,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/resource_limit.h"
 #include "base/result.h"
 #include "base/time.h"
 #include "image/keeper/pid_range.h"
@@ -54,6 +55,7 @@ struct Orders {
   std::vector<std::int32_t> cpus;
   std::uint64_t descriptor_limit = 0;    // for a program
   std::optional<std::uint32_t> umask;    // likewise
+  std::vector<ResourceLimit> limits;     // likewise
   std::vector<std::string> fuse_mounts;  // see mount_use.h
 };
 

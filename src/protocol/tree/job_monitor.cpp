@@ -22,7 +22,7 @@ bool any_node(const JobSpec& spec, Predicate predicate) {
   return false;
 }
 
-// Of the ranks that have failed after MPI_Finalize. MPICH's mpiexec joins their statuses by OR.
+// Of the ranks that have failed alone.
 std::optional<JobExit> job_exit_on_failures(const JobSpec& spec,
                                             const std::vector<RankTable::Entry>& entries) {
   const auto first =
@@ -31,7 +31,9 @@ std::optional<JobExit> job_exit_on_failures(const JobSpec& spec,
   JobExit job_exit{0,
                    fmt::format("rank {} on node {} exited with status {}", first - entries.begin(),
                                spec.nodes[first->view.location.node].name, first->exit_status)};
-  for (const RankTable::Entry& entry : entries) job_exit.exit_status |= entry.exit_status;
+  for (const RankTable::Entry& entry : entries) {
+    job_exit.exit_status = spec.rules.has_highest_status ? std::max<int>(job_exit.exit_status, entry.exit_status) : job_exit.exit_status | entry.exit_status;
+  }
   if (job_exit.exit_status != first->exit_status) job_exit.reason += ", and others with another";
   return job_exit;
 }

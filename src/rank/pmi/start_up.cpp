@@ -38,7 +38,7 @@ void stop_if_ferry_was_missed() {
   }
 }
 
-// Programs expect that, because mpirun gives them a terminal. A buffer of one byte shows that the
+// Programs expect that of their MPI or of its launcher. A buffer of one byte shows that the
 // program has asked for none. A stream that has been used is flushed, and heeds the new mode, only
 // if it is given another buffer. A stream in memory, which has no descriptor, must keep its own.
 void buffer_output_by_line() {
@@ -47,6 +47,10 @@ void buffer_output_by_line() {
   const bool needs_buffer = bytes > 0 && fileno(stdout) == STDOUT_FILENO;
   if (bytes != 1)
     std::setvbuf(stdout, needs_buffer ? buffer.data() : nullptr, _IOLBF, buffer.size());
+}
+
+std::string describe_abort(int exit_status) {
+  return fmt::format("called MPI_Abort with code {}", exit_status);
 }
 
 }  // namespace
@@ -105,8 +109,12 @@ void await_other_ranks() {
 
 void abort_job(int exit_status) {
   stop_if_ferry_was_missed();
-  Endpoint::instance().abort_job(exit_status,
-                                 fmt::format("called MPI_Abort with code {}", exit_status));
+  Endpoint::instance().abort_job(exit_status, describe_abort(exit_status));
+}
+
+void report_abort(int exit_status) {
+  stop_if_ferry_was_missed();
+  if (!Endpoint::instance().report_abort(exit_status, describe_abort(exit_status))) _exit(exit_status);
 }
 
 void keep_library_going() {

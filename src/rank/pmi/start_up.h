@@ -26,6 +26,7 @@ void leave_job();
 // The launcher of MPICH and its kin lets the other ranks finish if one fails after MPI_Finalize.
 void note_hydra_expected();
 [[noreturn]] void abort_job(int exit_status);
+void report_abort(int exit_status);  // likewise, but the process lives until the job has stopped
 
 // MPICH tells its launcher only at exit, and does not wait for other ranks. But another rank may
 // still have to fetch a message from this rank. So each rank that has called MPI_Finalize waits for

@@ -5,6 +5,7 @@
 
 #include <array>
 #include <atomic>
+#include <csignal>
 #include <cstdio>
 #include <cstdlib>
 #include <future>
@@ -21,6 +22,7 @@
 #include "rank/pmi/placement.h"
 #include "rank/pmi/start_up.h"
 #include "rank/pmi/store.h"
+#include "rank/replay/calls.h"
 #include "rank/symbols.h"
 
 namespace ferry::rank::pmi {
@@ -30,6 +32,9 @@ std::atomic<int> library_end = -1;  // of the socket
 // The other end. It outlasts the thread, so that its number never changes hands while the program
 // may be closing all descriptors.
 std::atomic<int> server_end = -1;
+std::atomic<pid_t> server_pid = 0;
+std::atomic<bool> has_reported_abort = false;
+std::atomic<int> abort_status = 0;
 
 std::string answer_get(const std::string& key) {
   const std::optional<std::string> value = Store::instance().get(key);
@@ -37,8 +42,8 @@ std::string answer_get(const std::string& key) {
   return fmt::format("get_result rc=0 msg=success value={}", *value);
 }
 
-// MPICH's abort ends in exit(), which writes out the streams of C and the units of gfortran. A
-// stream whose reader is stuck must not keep the job from ending.
+// This comes before the handlers of atexit, since one of those may hang. A stream whose reader is
+// stuck must not keep the job from ending.
 void flush_as_exit_does() try {
   const auto flush_units = find_next<void(const int*)>("_gfortran_flush_i4");
   const auto flushed = std::make_shared<std::promise<void>>();
@@ -54,9 +59,33 @@ void flush_as_exit_does() try {
   return;
 }
 
-[[noreturn]] void handle_abort(std::string_view line) noexcept {
+void handle_abort(std::string_view line) noexcept {
+  abort_status = std::atoi(field(line, "exitcode").c_str());
   flush_as_exit_does();
-  abort_job(std::atoi(field(line, "exitcode").c_str()));
+  report_abort(abort_status);
+  has_reported_abort = true;
+}
+
+// The caller may be a signal's handler that has interrupted malloc, so the serving thread does all
+// that allocates. That thread may be in a barrier, and a fork or a twin has none.
+bool has_server_handled_abort(std::string_view line) {
+  if (getpid() != server_pid || is_twin()) return false;
+  if (FERRY_NEXT(write)(library_end, line.data(), line.size()) != std::ssize(line)) return false;
+  const Instant limit = Clock::now() + 2 * timeouts::abort_flush;
+  while (!has_reported_abort && Clock::now() < limit) std::this_thread::sleep_for(timeouts::abort_poll_interval);
+  return has_reported_abort;
+}
+
+// The handlers of atexit have until the agent's SIGKILL. One of them may abort again.
+[[noreturn]] void abort_and_exit(std::string_view line) {
+  static std::atomic<pthread_t> exiting_thread{};
+  if (pthread_t first{}; !exiting_thread.compare_exchange_strong(first, pthread_self())) {
+    if (first != pthread_self()) std::this_thread::sleep_for(timeouts::abort_exit);
+    _exit(abort_status);
+  }
+  std::ignore = std::signal(SIGTERM, SIG_IGN);
+  if (!has_server_handled_abort(line)) handle_abort(line);
+  std::exit(abort_status);
 }
 
 std::string answer(const std::string& line) {
@@ -80,7 +109,10 @@ std::string answer(const std::string& line) {
   }
   // No rank can have published a name.
   if (command == "lookup_name") return "lookup_result rc=1 msg=service_not_found";
-  if (command == "abort") handle_abort(line);
+  if (command == "abort") {
+    handle_abort(line);
+    return "abort_result";
+  }
   if (command == "get_maxes") {
     return fmt::format("maxes kvsname_max={} keylen_max={} vallen_max={}", name_bytes_max,
                        key_bytes_max, value_bytes_max);
@@ -119,6 +151,7 @@ void serve_on_descriptor() {
   setenv("PMI_RANK", std::to_string(Endpoint::instance().rank()).c_str(), 1);
   setenv("PMI_SIZE", std::to_string(Endpoint::instance().size()).c_str(), 1);
   server_end = above_standard(std::move(ends->second)).release();
+  server_pid = getpid();
   start_background_thread([] { serve(server_end); }).detach();
 }
 
@@ -132,7 +165,7 @@ int served_descriptor() {
 FERRY_EXPORT ssize_t write(int descriptor, const void* data, std::size_t bytes) {
   if (descriptor == library_end && descriptor >= 0) {
     const std::string_view line(static_cast<const char*>(data), bytes);
-    if (line.starts_with("cmd=abort ")) handle_abort(line);
+    if (line.starts_with("cmd=abort ")) abort_and_exit(line);
   }
   if (descriptor == protocol::unserved_pmi_descriptor) stop_if_wrappers_were_missed();
   return FERRY_NEXT(write)(descriptor, data, bytes);

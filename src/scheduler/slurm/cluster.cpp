@@ -66,6 +66,17 @@ Question<ByNode<NodeState>> states_of(std::span<const std::string> nodes) {
   return field_of<NodeState>(nodes, "StateComplete", parse_state);
 }
 
+Question<StepSettings> step_settings() {
+  return read_as<StepSettings>(
+      slurm::command({"scontrol", "show", "config"}), [](std::string_view text) {
+        const std::string_view tracking = setting_in(text, "ProctrackType");
+        return StepSettings{
+            .kills_on_bad_exit = parse_number<int>(setting_in(text, "KillOnBadExit")) > 0,
+            .kills_leftovers = tracking == "proctrack/cgroup" || tracking == "proctrack/pgid",
+            .kill_wait = parse_settings(text).kill_wait};
+      });
+}
+
 Question<ByNode<std::string>> addresses_of(std::span<const std::string> nodes) {
   return field_of<std::string>(nodes, "NodeAddr", std::identity());
 }
