@@ -23,7 +23,8 @@ Result<Pipe> make_terminal() {
   termios settings{};
   if (!slave || tcgetattr(slave.get(), &settings) != 0) return fail_errno("cannot open a terminal");
   cfmakeraw(&settings);
-  if (tcsetattr(slave.get(), TCSANOW, &settings) != 0) return fail_errno("cannot set a terminal up");
+  if (tcsetattr(slave.get(), TCSANOW, &settings) != 0)
+    return fail_errno("cannot set a terminal up");
   return Pipe{.read_end = std::move(master), .write_end = std::move(slave)};
 }
 

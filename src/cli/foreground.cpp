@@ -64,7 +64,8 @@ int Foreground::follow() {
 }
 
 // SIGHUP is not caught, so that the loss of the terminal ends only the launcher.
-net::Signals Foreground::catch_signals(net::Loop& loop, const protocol::JobSpec& spec, std::function<void(int)> handle) {
+net::Signals Foreground::catch_signals(net::Loop& loop, const protocol::JobSpec& spec,
+                                       std::function<void(int)> handle) {
   std::vector numbers{SIGINT, SIGTERM, SIGUSR1, SIGUSR2, SIGALRM, SIGTSTP, SIGCONT};
   if (spec.rules.passes_quit_on) numbers.push_back(SIGQUIT);
   struct sigaction inherited{};

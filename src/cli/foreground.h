@@ -21,7 +21,8 @@ class Foreground {
   int follow();
 
   // Catches the signals that a job in the foreground responds to. Pass them to take_signal().
-  static net::Signals catch_signals(net::Loop& loop, const protocol::JobSpec& spec, std::function<void(int)> handle);
+  static net::Signals catch_signals(net::Loop& loop, const protocol::JobSpec& spec,
+                                    std::function<void(int)> handle);
   void take_signal(int number);
 
   // Ends follow(), and not the job.

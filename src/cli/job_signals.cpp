@@ -34,9 +34,7 @@ void ignore_signals_meant_for_job() {
 }
 
 AgentSignals::AgentSignals(net::Loop& loop, Handler handle)
-    : signals_(block_agent_signals()),
-      watch_(loop, signals_.get()),
-      handle_(std::move(handle)) {
+    : signals_(block_agent_signals()), watch_(loop, signals_.get()), handle_(std::move(handle)) {
   ignore_signals_meant_for_job();
   read_signals();
 }
@@ -44,7 +42,7 @@ AgentSignals::AgentSignals(net::Loop& loop, Handler handle)
 void AgentSignals::read_signals() {
   for (signalfd_siginfo signal{}; read(signals_.get(), &signal, sizeof signal) == sizeof signal;)
     handle_(static_cast<int>(signal.ssi_signo),
- signal.ssi_code == SI_USER ? static_cast<pid_t>(signal.ssi_pid) : -1);
+            signal.ssi_code == SI_USER ? static_cast<pid_t>(signal.ssi_pid) : -1);
   watch_.when_readable([this] { read_signals(); });
 }
 

@@ -11,8 +11,8 @@ namespace ferry::cli {
 // spawn() gives children the default actions again.
 void ignore_signals_meant_for_job();
 
-// Ignores them too, but tells of each on the loop, and also of SIGINT, SIGTERM, SIGURG and SIGWINCH.
-// The process's other threads must block them all.
+// Ignores them too, but tells of each on the loop, and also of SIGINT, SIGTERM, SIGURG and
+// SIGWINCH. The process's other threads must block them all.
 class AgentSignals {
  public:
   using Handler = std::function<void(int number, pid_t sender)>;  // -1 if no process has sent it

@@ -244,6 +244,8 @@ Result<Plan> plan_job(const RunArguments& options) {
     return fail("--timeout cannot go with --detach; drop one of them");
   }
   Plan plan = with_agents_in_container(options.job, FERRY_TRY(make_plan(options.job)));
+  if (!plan.spec.agents.components.empty() && (options.hand_back || options.rejoin == "auto"))
+    return fail("--hand-back and --rejoin auto cannot go with a heterogeneous job; drop them");
   plan.spec.rejoin_config = FERRY_TRY(plan_rejoin_config(options, plan.launcher));
   if (plan.launcher == Launcher::slurm) scheduler::note_terms_of_allocation(plan.spec);
   FERRY_TRY(plan_streams(options, plan.spec));

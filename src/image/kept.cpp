@@ -83,7 +83,8 @@ Result<std::vector<ExternalFdMark>> marks_of(const std::vector<ExternalFd>& exte
     const int flags = fcntl(descriptor.get(), F_GETFL);
     if (flags < 0 || fstat(descriptor.get(), &status) != 0)
       return fail_errno("cannot look at the rank's descriptor {}", number);
-    marks.push_back({number, status.st_dev, status.st_ino, flags & O_ACCMODE, isatty(descriptor.get()) == 1});
+    marks.push_back(
+        {number, status.st_dev, status.st_ino, flags & O_ACCMODE, isatty(descriptor.get()) == 1});
   }
   return marks;
 }
@@ -100,6 +101,7 @@ Result<std::unique_ptr<Kept>> Kept::start(keeper::Orders orders,
     orders.external_fd_numbers.push_back(external_fd.number);
   const auto& scratch = orders.identity ? orders.identity->scratch_path : orders.scratch_directory;
   set_variable(orders.environment, scratch_variable, scratch);
+  kept->scratch_path_ = scratch;
   if (orders.identity && host_resources.watches_fuse) FERRY_TRY(add_fuse_mounts(orders));
   if (orders.identity && host_resources.system_changes)
     kept->watch_ = FERRY_TRY(host_resources.system_changes->watch());

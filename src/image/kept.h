@@ -22,6 +22,8 @@ Result<std::vector<ExternalFdMark>> marks_of(const std::vector<ExternalFd>& exte
 
 class Kept {
  public:
+  const std::string& scratch_path() const { return scratch_path_; }
+
   // Fills in the orders' scratch directory, CPUs and external descriptors from `host_resources`.
   static Result<std::unique_ptr<Kept>> start(keeper::Orders orders,
                                              const HostResources& host_resources,
@@ -63,6 +65,7 @@ class Kept {
   int keeper_pid_ = 0;
   int pid_ = 0;
   keeper::Started started_;
+  std::string scratch_path_;       // as the process sees it
   std::string scratch_directory_;  // to remove if the keeper is killed
   bool guards_stores_ = false;
 };

@@ -80,7 +80,8 @@ Result<std::unique_ptr<Process>> Process::start(const Launch& launch,
                         .environment = launch.environment,
                         .working_directory = launch.working_directory,
                         .descriptor_limit = first_descriptor_limit(),
-                        .umask = launch.umask, .limits = launch.limits};
+                        .umask = launch.umask,
+                        .limits = launch.limits};
   if (launch.movable) {
     orders.identity = first_identity(launch);
     state->identity = *orders.identity;
@@ -132,6 +133,10 @@ bool Process::is_ending() const {
   };
   if (!all_are_ending()) return false;
   return all_are_ending();
+}
+
+const std::string& Process::scratch_path() const {
+  return state_->kept->scratch_path();
 }
 
 bool Process::has_processes() const {

@@ -65,6 +65,7 @@ class Process {
   int exit_notice() const;  // a descriptor that turns readable when the first process has ended
   std::optional<int> wait_status();  // of the first process; the others may run on
   bool has_processes() const;
+  const std::string& scratch_path() const;  // as its keeper sees it
   std::vector<std::string> process_names() const;
   bool is_ending() const;  // or has ended, with all its processes
   void send_signal(int number);

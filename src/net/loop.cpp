@@ -140,7 +140,8 @@ Signals::Signals(Loop& loop, const std::vector<int>& numbers, std::function<void
     : state_(new State{asio::signal_set(loop.state().context), std::move(handle)}) {
   for (const int number : numbers) {
     state_->set.add(number);
-    if (number == SIGUSR1 || number == SIGUSR2 || number == SIGALRM || number == SIGXCPU || number == SIGQUIT)
+    if (number == SIGUSR1 || number == SIGUSR2 || number == SIGALRM || number == SIGXCPU ||
+        number == SIGQUIT)
       sigaddset(&state_->meant_for_job, number);
   }
   State::wait(state_);

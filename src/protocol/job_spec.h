@@ -107,6 +107,9 @@ struct AutoDrainConfig {
 
 enum class Launcher : std::uint8_t { stand_in, ssh, slurm, none };
 
+// Set for an agent whose environment is that of a remote shell's login.
+constexpr const char* after_login_variable = "FERRY_AFTER_LOGIN";
+
 // How the job's agents were started, so that a command can start one of them anew.
 struct AgentOptions {
   Launcher launcher = Launcher::none;
@@ -159,7 +162,7 @@ struct JobSpec {
   bool independent_ranks = false;   // see group.h
   bool slurm_polls_memory = false;  // and kills a job whose resident sizes add up to over --mem
   bool slurm_signals_every_process = false;  // of a step, and not only the agent
-  std::string link = "auto";        // between nodes: auto, tcp or rdma
+  std::string link = "auto";                 // between nodes: auto, tcp or rdma
   LineLabel label = LineLabel::none;
   std::optional<std::string> input;  // the whole input of rank 0, unless the launchers read it
   std::optional<InputSource> input_source;  // the first launcher's

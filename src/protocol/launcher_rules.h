@@ -1,5 +1,5 @@
-// The ways in which mpirun, mpiexec and srun treat a running job differently. A job has the rules of
-// the launcher that its line was written for. journal/launchers-rules.md has the measurements.
+// The ways in which mpirun, mpiexec and srun treat a running job differently. A job has the rules
+// of the launcher that its line was written for. journal/launchers-rules.md has the measurements.
 #pragma once
 
 #include <cstdint>

@@ -22,6 +22,10 @@ struct AllocatedNode {
 // Those that have left the allocation are among them, where they were.
 Result<std::vector<AllocatedNode>> own_nodes(std::optional<std::uint32_t> step_cpus_per_task);
 
+// Empty unless the allocation is heterogeneous. All else here is about its first component.
+using Component = std::vector<AllocatedNode>;
+Result<std::vector<Component>> own_components();
+
 // At the launch: notes in the spec what a second allocation has to ask for.
 void note_terms_of_allocation(protocol::JobSpec& spec);
 

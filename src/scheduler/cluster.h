@@ -30,7 +30,7 @@ struct Settings {
   bool polls_memory = true;  // it kills a job whose resident sizes add up to more than its limit
   std::optional<std::string> munge_socket = "";  // see munge.h
   Duration kill_wait{};                          // between its SIGTERM and its SIGKILL
-  bool signals_every_process = false;  // see step_signals.h
+  bool signals_every_process = false;            // see step_signals.h
 };
 Question<Settings> settings();
 

@@ -33,9 +33,12 @@ std::optional<JobExit> job_exit_for_exit(std::string_view who, protocol::RankSta
   return JobExit{1, fmt::format("{} exited without calling MPI_Finalize", who)};
 }
 
-bool ends_alone(const protocol::LauncherRules& rules, const protocol::RankReport& rank, int wait_status) {
+bool ends_alone(const protocol::LauncherRules& rules, const protocol::RankReport& rank,
+                int wait_status) {
   using enum protocol::LoneFailure;
-  if (wait_status == image::keeper::wait_status_of_pid_overrun || rank.stage == protocol::RankStage::initialized) return false;
+  if (wait_status == image::keeper::wait_status_of_pid_overrun ||
+      rank.stage == protocol::RankStage::initialized)
+    return false;
   const auto rule = rank.stage == protocol::RankStage::started ? rules.before_mpi : rules.after_mpi;
   if (WIFEXITED(wait_status)) return rule != none || rank.program.may_fail_alone;
   return rule == exit_or_signal || rank.program.may_die_alone;
@@ -74,13 +77,15 @@ JobExit job_exit_for_second_start(std::string_view who) {
                       who)};
 }
 
-std::string warning_of_killed(std::string_view who, const std::vector<std::string>& names, bool fails_job) {
+std::string warning_of_killed(std::string_view who, const std::vector<std::string>& names,
+                              bool fails_job) {
   if (names.empty()) return "";
   return fmt::format(
       "ferry: {}: killed {}, still running {:g} s after the rank had ended; give --leftovers wait "
       "to let such a command finish{}\n",
       who, fmt::join(std::set(names.begin(), names.end()), ", "),
-      to_seconds(timeouts::last_processes), fails_job ? ", or --leftovers kill if its loss is no failure" : "");
+      to_seconds(timeouts::last_processes),
+      fails_job ? ", or --leftovers kill if its loss is no failure" : "");
 }
 
 }  // namespace ferry::agent

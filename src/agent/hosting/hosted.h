@@ -33,6 +33,8 @@ struct Ranks::Hosted {
   Instant failed_at = never;            // if the first process has failed by itself
   std::optional<net::Worker> search;    // for what a moved rank has written outside its store
   std::set<std::string> written_outside;
+  std::optional<net::Worker> saver;  // of the files that it has left in its scratch directory
+  Result<std::size_t> saved_files = 0;
   bool terminated = false;
   bool killed = false;
 

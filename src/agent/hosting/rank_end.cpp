@@ -5,8 +5,11 @@
 
 #include <ranges>
 
+#include "agent/contact.h"
 #include "agent/hosting/endings.h"
 #include "agent/hosting/hosted.h"
+#include "agent/hosting/left_files.h"
+#include "agent/hosting/rank_variables.h"
 #include "agent/local_scope.h"
 #include "base/log.h"
 #include "base/pipe.h"
@@ -108,7 +111,8 @@ void Ranks::on_first_exit(Rank rank) {
   hear_all(rank);
   hosted = alive(rank);
   if (hosted == nullptr) return;
-  const bool ends_job = *wait_status != 0 && !ends_alone(context_.spec.rules, hosted->report, *wait_status);
+  const bool ends_job =
+      *wait_status != 0 && !ends_alone(context_.spec.rules, hosted->report, *wait_status);
   if (ends_job && !hosted->terminated) hosted->failed_at = Clock::now();
   hosted->next_look.emplace(context_.loop);
   const bool may_be_slurms = *wait_status == SIGKILL && !ending_ &&
@@ -157,6 +161,26 @@ bool Ranks::begin_search(Rank rank, Hosted& hosted) {
   return true;
 }
 
+std::string Ranks::directory_for_left_files(Rank rank) const {
+  return fmt::format("{}/left-by-{}-rank-{}", temporary_directory_of(context_.spec, rank),
+                     format_job_id(context_.spec.id), rank);
+}
+
+bool Ranks::begin_saving(Rank rank, Hosted& hosted) {
+  if (hosted.saver) return false;
+  hosted.saver.emplace(context_.loop);
+  hosted.saved_files =
+      fail("they were not copied within {:g} s", to_seconds(timeouts::output_save));
+  hosted.next_look->after(timeouts::output_save, [this, rank] { end_if_over(rank); });
+  hosted.saver->run(std::bind_front(save_left_files, hosted.process->keeper_pid(),
+                                    hosted.process->scratch_path(), directory_for_left_files(rank)),
+                    [this, rank, &hosted](Result<std::size_t> saved) {
+                      hosted.saved_files = std::move(saved);
+                      hosted.next_look->after({}, [this, rank] { end_if_over(rank); });
+                    });
+  return true;
+}
+
 void Ranks::end_if_over(Rank rank) {
   // The rank's last messages decide what its exit means, so they are read after these looks.
   const bool waits = must_wait(rank, *alive(rank));
@@ -173,6 +197,7 @@ void Ranks::end_if_over(Rank rank) {
     return hosted->next_look->after(timeouts::rank_end_poll_interval,
                                     [this, rank] { end_if_over(rank); });
   }
+  if (begin_saving(rank, *hosted)) return;
   if (!job_exit && !ending_ && begin_search(rank, *hosted)) return;
   protocol::RankReport report = hosted->report;
   report.exited = !ending_;
@@ -187,6 +212,10 @@ void Ranks::end_if_over(Rank rank) {
     warning += "ferry: " + job_exit->reason + "\n";
   if (!AcceptedLosses{context_.spec.accepted}.has(Loss::listing_order))
     warning += image::warning_of_raw_listings(describe(rank), hosted->process->keeper_pid());
+  warning +=
+      notice_of_left_files(describe(rank), directory_for_left_files(rank), hosted->saved_files);
+  if (!hosted->saved_files && report.exited && !job_exit)
+    report.exit_status = protocol::exit_stopped_by_ferry;
   std::erase_if(hosted->written_outside,
                 [&](const std::string& path) { return !named_files_.insert(path).second; });
   if (!hosted->written_outside.empty()) {

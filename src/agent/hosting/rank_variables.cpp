@@ -8,8 +8,10 @@
 #include "agent/hosting/scratch_directories.h"
 #include "base/agent_socket.h"
 #include "base/installation.h"
+#include "base/restart.h"
 #include "base/scratch_variable.h"
 #include "base/text.h"
+#include "image/keeper/orders.h"
 #include "image/path_text.h"
 #include "protocol/group.h"
 #include "protocol/mpi_variables.h"
@@ -46,6 +48,22 @@ void add_search_paths_of_agent(const protocol::Part& part, Values& values) {
     if (directories.empty()) continue;
     if (!known.empty()) directories.push_back(*find_value(part, name));
     values[name] = fmt::to_string(fmt::join(directories, ":"));
+  }
+}
+
+// As under mpirun's daemon, ranks get what only their node's login has set. The login has ended by
+// then, and with it all that belongs to its session. The launcher has set MPI up for all nodes.
+void add_variables_of_login(protocol::Part& part) {
+  static const auto left_out = split(
+      "DBUS_SESSION_ DISPLAY= KRB5CCNAME= SSH_ TMPDIR= XDG_RUNTIME_DIR= XDG_SESSION_ FERRY_ "
+      "FI_PROVIDER GLIBC_TUNABLES= I_MPI_ LD_AUDIT= MPIR_CVAR_ OMPI_ PMI_ PMIX_",
+      " ");
+  if (std::getenv(protocol::after_login_variable) == nullptr) return;
+  for (const std::string& entry : own_environment()) {
+    const auto begins = [&](std::string_view prefix) { return entry.starts_with(prefix); };
+    if (std::ranges::none_of(left_out, begins) &&
+        !find_value(part, entry.substr(0, entry.find('='))))
+      part.environment.push_back(entry);
   }
 }
 
@@ -90,14 +108,18 @@ Values values_for(const protocol::JobSpec& spec, const protocol::Part& part, Ran
   set(values, {protocol::link_variable}, spec.native ? "tcp" : spec.link);
   set(values, {protocol::rank_variable, "OMPI_COMM_WORLD_RANK", "PMI_RANK"}, rank);
   if (find_value(part, "PMIX_RANK")) set(values, {"PMIX_RANK"}, rank);
-  set(values, {protocol::size_variable, "OMPI_COMM_WORLD_SIZE", "OMPI_UNIVERSE_SIZE", "PMI_SIZE"},
+  set(values,
+      {protocol::size_variable, "OMPI_COMM_WORLD_SIZE", "OMPI_UNIVERSE_SIZE", "OMPI_WORLD_SIZE",
+       "PMI_SIZE"},
       spec.rank_count());
   set(values, {protocol::first_node_variable}, node);
   set(values, {protocol::group_variable},
       protocol::group_of(spec, rank).only.value_or(seat.neighbours.front()));
   set(values, {"OMPI_COMM_WORLD_LOCAL_RANK", "OMPI_COMM_WORLD_NODE_RANK", "MPI_LOCALRANKID"},
       seat.local_rank);
-  set(values, {"OMPI_COMM_WORLD_LOCAL_SIZE", "MPI_LOCALNRANKS"}, seat.neighbours.size());
+  set(values, {"OMPI_COMM_WORLD_LOCAL_SIZE", "OMPI_WORLD_LOCAL_SIZE", "MPI_LOCALNRANKS"},
+      seat.neighbours.size());
+  set(values, {"PMI_HOSTNAME"}, spec.nodes[node].name);
   describe_for_submitted_jobs(part, values);
   // Scripts and libraries conclude from the rest that they run under Slurm.
   if (!find_value(part, "SLURM_JOB_ID") && !find_value(part, "SLURM_NTASKS")) return values;
@@ -106,6 +128,7 @@ Values values_for(const protocol::JobSpec& spec, const protocol::Part& part, Ran
   set(values, {"SLURM_NODEID"}, seat.host_index);
   set(values, {"SLURM_NTASKS", "SLURM_NPROCS"}, spec.rank_count());
   set(values, {"SLURM_GTIDS"}, fmt::format("{}", fmt::join(seat.neighbours, ",")));
+  set(values, {"SLURM_TASK_PID"}, image::keeper::own_pid_marker);
   set(values, {"SLURMD_NODENAME"}, spec.nodes[node].name);
   return values;
 }
@@ -116,7 +139,15 @@ protocol::Part part_on_this_node(const protocol::JobSpec& spec, Rank rank) {
   protocol::Part part = spec.part_of(rank);
   part.environment =
       scheduler::with_variables_of_node(std::move(part.environment), !spec.agents.prefix.empty());
+  add_variables_of_login(part);
   return part;
+}
+
+std::string temporary_directory_of(const protocol::JobSpec& spec, Rank rank) {
+  const protocol::Part part = part_on_this_node(spec, rank);
+  const std::string_view chosen = find_value(part, "TMPDIR").value_or("");
+  if (chosen.starts_with('/')) return std::string(chosen);
+  return tmpdir_of_node().empty() ? "/tmp" : tmpdir_of_node();
 }
 
 std::vector<std::string> environment_of(const protocol::JobSpec& spec, Rank rank,

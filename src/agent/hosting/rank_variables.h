@@ -8,6 +8,8 @@ namespace ferry::agent {
 // The rank's part of the job, with the variables that the scheduler sets on this node.
 protocol::Part part_on_this_node(const protocol::JobSpec& spec, Rank rank);
 
+std::string temporary_directory_of(const protocol::JobSpec& spec, Rank rank);  // on this node
+
 // The variables that wrapper scripts expect from mpirun, Hydra and srun describe the placement at
 // launch.
 std::vector<std::string> environment_of(const protocol::JobSpec& spec, Rank rank,

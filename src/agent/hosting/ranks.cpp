@@ -39,7 +39,9 @@ Result<Fd> make_input(Rank rank, StandardPipes& pipes) {
 
 // Like mpirun, a node that has no terminal left gives a pipe.
 Result<Fd> make_output(Fd& agent_end, bool is_terminal = false) {
-  Pipe pipe = FERRY_TRY(is_terminal ? make_terminal().or_else([](const Error&) { return make_pipe(); }) : make_pipe());
+  Pipe pipe =
+      FERRY_TRY(is_terminal ? make_terminal().or_else([](const Error&) { return make_pipe(); })
+                            : make_pipe());
   agent_end = std::move(pipe.read_end);
   return std::move(pipe.write_end);
 }
@@ -146,13 +148,15 @@ Result<std::pair<image::HostResources, HostEnds>> Ranks::make_host_resources(Ran
   host_resources.external_fds.push_back(
       {STDIN_FILENO, FERRY_TRY(make_input(rank, host_ends.pipes))});
   host_resources.external_fds.push_back(
-      {STDOUT_FILENO, FERRY_TRY(make_output(host_ends.pipes.output, context_.spec.rules.output_is_terminal))});
+      {STDOUT_FILENO,
+       FERRY_TRY(make_output(host_ends.pipes.output, context_.spec.rules.output_is_terminal))});
   Fd errors = FERRY_TRY(make_output(host_ends.pipes.error));
   const bool reports = context_.spec.part_of(rank).binding.report || !claim.warning.empty();
   if (purpose == ClaimFor::launch && reports) report_binding(describe(rank), claim, errors);
   host_resources.external_fds.push_back({STDERR_FILENO, std::move(errors)});
   if (context_.spec.rules.rank_lasts == protocol::RankLasts::while_inherited_pipe_is_open) {
-    host_resources.external_fds.push_back({inherited_pipe_number, FERRY_TRY(make_output(host_ends.inherited_pipe))});
+    host_resources.external_fds.push_back(
+        {inherited_pipe_number, FERRY_TRY(make_output(host_ends.inherited_pipe))});
   }
   host_resources.external_fds.push_back({agent_socket_number, std::move(rank_end)});
   return std::pair(std::move(host_resources), std::move(host_ends));
@@ -255,7 +259,8 @@ void Ranks::end_all(Duration grace) {
 }
 
 void Ranks::terminate_all(Duration grace) {
-  if (is_in_grace()) return next_signal_.at(grace_ends_at_, [this, grace] { terminate_all(grace); });
+  if (is_in_grace())
+    return next_signal_.at(grace_ends_at_, [this, grace] { terminate_all(grace); });
   for (const auto& [rank, hosted] : hosted_) {
     hosted->terminated = true;
     if (!hosted->process) continue;

@@ -23,7 +23,7 @@ struct HostEnds {
   Fd socket;
   Fd socket_of_rank;  // a copy of the other end
   StandardPipes pipes;
-  Fd inherited_pipe;  // see protocol::RankLasts
+  Fd inherited_pipe;           // see protocol::RankLasts
   std::shared_ptr<void> cpus;  // the rank's CPUs are claimed while this lives
 };
 
@@ -115,6 +115,8 @@ class Ranks {
   bool lasts(Rank rank, const Hosted& hosted) const;
   bool must_wait(Rank rank, Hosted& hosted) const;
   bool begin_search(Rank rank, Hosted& hosted);
+  std::string directory_for_left_files(Rank rank) const;
+  bool begin_saving(Rank rank, Hosted& hosted);
   void end_if_over(Rank rank);
   void await_cleanup(Rank rank, int keeper_pid);
   void terminate_all(Duration grace);

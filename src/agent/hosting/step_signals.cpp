@@ -33,7 +33,8 @@ StepSignals::Counts StepSignals::had_by(Rank rank) const {
   if (!slurm_signals_ranks_) return had;
   Counts capped;
   for (int number = 1; number < had.end(); ++number)
-    capped.raise(number, std::min(had.of(number), std::max(own_->of(number), log_.sent.of(number))));
+    capped.raise(number,
+                 std::min(had.of(number), std::max(own_->of(number), log_.sent.of(number))));
   return capped;
 }
 

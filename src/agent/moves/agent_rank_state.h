@@ -11,7 +11,7 @@ struct AgentRankState {
   protocol::RankStage stage = protocol::RankStage::initialized;
   Bytes output;
   std::vector<LinkBroker::RankLocation> peers;
-  Tree::SignalLog signals_seen;  // by the rank; its next host sends it the job's later ones
+  Tree::SignalLog signals_seen;     // by the rank; its next host sends it the job's later ones
   std::vector<int> signals_unsent;  // of those, and of the step signals
   StepSignals::Counts step_signals_seen;
   std::vector<protocol::fence::Fence> fences;       // that the rank is behind

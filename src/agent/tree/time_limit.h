@@ -15,8 +15,10 @@ inline protocol::JobExit job_exit_at(const protocol::TimeLimit& limit) {
 }
 
 // From the ranks' SIGTERM to their SIGKILL.
-inline Duration grace_for(const protocol::JobSpec& spec, const std::optional<protocol::tree::Ending>& ending) {
-  const bool is_out_of_time = ending && spec.time_limit && ending->job_exit.reason == job_exit_at(*spec.time_limit).reason;
+inline Duration grace_for(const protocol::JobSpec& spec,
+                          const std::optional<protocol::tree::Ending>& ending) {
+  const bool is_out_of_time =
+      ending && spec.time_limit && ending->job_exit.reason == job_exit_at(*spec.time_limit).reason;
   return is_out_of_time ? spec.rules.grace_at_time_limit : timeouts::rank_sigkill;
 }
 

@@ -251,8 +251,9 @@ std::vector<int> Tree::catch_up(const SignalLog& seen) {
 }
 
 tree::Record Tree::sample() const {
-  tree::Record record{.report = handlers_.own_report(), .predecessors = predecessors_,
- .step_signals = handlers_.own_step_signals()};
+  tree::Record record{.report = handlers_.own_report(),
+                      .predecessors = predecessors_,
+                      .step_signals = handlers_.own_step_signals()};
   record.owes_output = std::ranges::any_of(record.report.ranks, [this](const auto& rank) {
     return (rank.exited || has_ended_) && output_.owes && output_.owes(rank.rank);
   });

@@ -157,8 +157,8 @@ void Console::State::print() {
   }
 }
 
-// If a reader closes the pipe of `ferry run`, the launcher's rules decide. A lost terminal ends only
-// the launcher, and the output waits for the next launcher.
+// If a reader closes the pipe of `ferry run`, the launcher's rules decide. A lost terminal ends
+// only the launcher, and the output waits for the next launcher.
 void Console::State::on_written(const Result<Written>& outcome) {
   if (!outcome && (outcome.error().error_number != EPIPE || !ends_with_reader)) {
     return leave(
@@ -174,7 +174,8 @@ void Console::State::on_written(const Result<Written>& outcome) {
 
 void Console::State::on_closed_pipe() {
   if (std::exchange(has_dropped_output, true)) return;
-  if (spec.rules.outlasts_reader) return say("the reader of the job's output has gone; the job goes on");
+  if (spec.rules.outlasts_reader)
+    return say("the reader of the job's output has gone; the job goes on");
   membership.apply([](tree::Member& member, Instant now) {
     member.order_stop(job_exit_for_closed_pipe(), now);
   });

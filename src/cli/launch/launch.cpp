@@ -40,6 +40,8 @@ Result<> Launch::start_agents_and_ranks() {
   const NodeAddresses addresses(loop_, spec_.nodes, spec_.agents, on_step_done());
   FERRY_TRY(await_step());
   mark_launchers_host(spec_.nodes);
+  if (const auto node = node_at_own_address(spec_.nodes))
+    agents_.skip_login(*node, agent_arguments({"0.0.0.0"}, spec_.nodes[*node].name, spec_.agents));
   const Reminders reminders(loop_, spec_.nodes, credentials_);
   agent::keep_own_release();  // before the agents, which may share $FERRY_HOME
   agents_.start(on_step_done());

@@ -36,7 +36,7 @@ std::vector<std::string> ssh_arguments(const std::string& user, const std::strin
   if (is_ssh(agents.ssh))
     arguments.insert(arguments.end(), {"-xT", "-oBatchMode=yes", "-oConnectTimeout=20"});
   arguments.push_back(user.empty() ? host : user + "@" + host);
-  std::string remote = "exec env";
+  std::string remote = fmt::format("exec env {}=1", protocol::after_login_variable);
   if (std::getenv("FERRY_HOME") != nullptr) {
     remote += " FERRY_HOME=" + quoted_for_shell(agent::ferry_home());
   }

@@ -159,6 +159,10 @@ class Mapper {
       if (host.slots) *host.slots -= std::min(*host.slots, used);
       if (!part.host_lists.empty() && named.slots) host.usual_ranks = named.slots;
     }
+    // srun keeps to the order of its allocation, whatever that of --nodelist is.
+    if (is(Dialect::srun))
+      std::ranges::stable_sort(hosts, {},
+                               [this](const Host& host) { return index_.at(host.name); });
     return hosts;
   }
 
@@ -171,7 +175,8 @@ class Mapper {
   std::uint32_t share_of(const Host& host, const PartOptions& part) const {
     if (is(Dialect::srun)) {
       if (part.mapping.distribution == Distribution::by_slot) return host.slots.value_or(1);
-      if (scheduler::has_task_count()) return host.usual_ranks.value_or(1);
+      if (scheduler::has_task_count() || !nodes_.components.empty())
+        return host.usual_ranks.value_or(1);
       return parse_number<std::uint32_t>(scheduler::variable("SLURM_NTASKS_PER_NODE")).value_or(1);
     }
     if (host.slots || host.usual_ranks || options_.stand_ins || !counts_cores(part))
@@ -192,7 +197,8 @@ class Mapper {
             part.node_count->least, count);
       }
       count = part.node_count->most;
-    } else if (options_.parts.size() > 1 && part.ranks && part.host_lists.empty() && count > 0) {
+    } else if (options_.parts.size() > 1 && part.ranks && part.host_lists.empty() && count > 0 &&
+               nodes_.components.empty()) {
       const std::uint32_t slots = hosts.front().slots.value_or(*part.ranks) /
                                   part.mapping.binding.units_per_rank.value_or(1);
       const std::uint32_t each = std::max(part.mapping.ranks_per_node.value_or(slots), 1U);

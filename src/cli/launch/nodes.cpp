@@ -12,6 +12,7 @@
 #include "base/text.h"
 #include "base/text_file.h"
 #include "base/timeouts/job.h"
+#include "cli/launch/components.h"
 #include "cli/launch/host_names.h"
 #include "cli/launch/launchers.h"
 #include "cli/launch/places.h"
@@ -149,7 +150,7 @@ Result<Launcher> choose_launcher(const RunOptions& options, bool has_hosts) {
 }
 
 // srun knows a node only by the name that the allocation has for it.
-void use_allocations_names(Nodes& nodes) {
+void use_allocations_names(Nodes& nodes, bool in_its_order) {
   const auto allocated = scheduler::own_nodes(std::nullopt);
   if (!allocated) return;
   HostIndex index;
@@ -164,6 +165,10 @@ void use_allocations_names(Nodes& nodes) {
   };
   rename(nodes.hosts);
   std::ranges::for_each(nodes.of_parts, rename);
+  if (!in_its_order) return;
+  std::ranges::stable_sort(nodes.hosts, {}, [&](const Host& host) {
+    return index.contains(host.name) ? index.at(host.name) : UINT32_MAX;
+  });
 }
 
 // Where the list states other slots than the allocation's, a place gets those of its heir.
@@ -334,6 +339,10 @@ Result<Nodes> find_nodes_of_job(const RunOptions& options,
         setenv(name.c_str(), value.c_str(), 1);  // for the ranks and for srun too
     }
   }
+  if (const auto components = FERRY_TRY(components_of_line(options)); !components.empty()) {
+    return nodes_of_components(options, components,
+                               FERRY_TRY(count_spares(options, components.front().size())));
+  }
   Nodes nodes;
   FERRY_TRY(read_named_hosts(options, ports, nodes));
   if (nodes.hosts.empty()) nodes.hosts = FERRY_TRY(unnamed_hosts(options, ports, rank_file));
@@ -348,7 +357,7 @@ Result<Nodes> find_nodes_of_job(const RunOptions& options,
   const NodeNames gone = nodes.launcher == Launcher::slurm ? gone_node_names() : NodeNames();
   const Places places = gone.empty() ? Places() : read_places(scheduler::own_allocation());
   if (nodes.launcher == Launcher::slurm) {
-    use_allocations_names(nodes);
+    use_allocations_names(nodes, options.dialect == Dialect::srun);
     const std::size_t spares =
         options.spares ? *options.spares : count_spares(options, nodes.hosts.size()).value_or(0);
     restore_lineup(nodes, spares, places, gone);

@@ -19,8 +19,9 @@ struct Nodes {
   std::vector<std::string> gone;            // those that have left the Slurm allocation
   std::vector<std::string> unknown;         // those that --exclude names, and the job does not have
   std::vector<Vacancy> vacancies;
-  std::string choice;  // see LinePlaces
-  std::string lineup;  // see LinePlaces
+  std::vector<std::vector<std::string>> components;  // see AgentOptions
+  std::string choice;                                // see LinePlaces
+  std::string lineup;                                // see LinePlaces
 };
 
 Result<Nodes> find_nodes_of_job(const RunOptions& options,

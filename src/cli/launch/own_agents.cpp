@@ -26,6 +26,13 @@ OwnAgents::OwnAgents(net::Loop& loop, std::vector<AgentCommand> commands,
       timer_(loop),
       child_signals_(loop, {SIGCHLD}, [this](int) { reap(); }) {}
 
+void OwnAgents::skip_login(NodeId node, const std::vector<std::string>& agent) {
+  for (AgentCommand& command : commands_) {
+    if (command.kind == AgentCommand::Kind::messenger && command.nodes.front() == node)
+      command = {AgentCommand::Kind::agent, agent, {node}};
+  }
+}
+
 void OwnAgents::start(std::function<void(Result<>)> done) {
   on_started_ = std::move(done);
   timer_.after(0s, [this] {

@@ -15,6 +15,9 @@ class OwnAgents {
             std::vector<protocol::NodeSpec>& nodes, const net::Key& root_key);
 
   // Fills in the nodes' ports. `done` is called once.
+  // Before start(): runs this agent as a child, so that it has this process's limits and umask.
+  void skip_login(NodeId node, const std::vector<std::string>& agent);
+
   void start(std::function<void(Result<>)> done);
 
   // Once the job has started, srun has done its part.

@@ -57,6 +57,15 @@ std::vector<NodeId> nodes_on_this_host(std::span<const protocol::NodeSpec> nodes
   return found;
 }
 
+std::optional<NodeId> node_at_own_address(std::span<const protocol::NodeSpec> nodes) {
+  const auto is_own = [ips = own_ips()](const protocol::NodeSpec& node) {
+    return ips.contains(node.address.ip_at_launch);
+  };
+  if (std::ranges::count_if(nodes, is_own) != 1) return std::nullopt;
+  const auto own = std::ranges::find_if(nodes, is_own);
+  return own->user.empty() ? std::optional<NodeId>(own - nodes.begin()) : std::nullopt;
+}
+
 void mark_launchers_host(std::span<protocol::NodeSpec> nodes) {
   for (const NodeId node : nodes_on_this_host(nodes)) nodes[node].runs_launcher = true;
 }

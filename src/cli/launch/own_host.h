@@ -15,6 +15,9 @@ using net::is_loopback_ip;
 std::vector<NodeId> nodes_on_this_host(std::span<const protocol::NodeSpec> nodes);
 
 // Once the nodes' addresses are known.
+// The only node whose address is one of this host's, unless it is to be entered as another user.
+std::optional<NodeId> node_at_own_address(std::span<const protocol::NodeSpec> nodes);
+
 void mark_launchers_host(std::span<protocol::NodeSpec> nodes);
 
 // For the drains of other jobs. Call it once the contact file is there.

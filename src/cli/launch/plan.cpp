@@ -215,6 +215,7 @@ Result<Plan> make_plan(const RunOptions& options) {
                                   : map_by_rank_file(options, nodes, rank_file));
   const JobId job = random_number();
   AgentOptions agents = FERRY_TRY(describe_agents(options, nodes.launcher, job));
+  agents.components = nodes.components;
   Plan plan{.launcher = nodes.launcher,
             .root_key = FERRY_TRY(choose_root_key(options, nodes.launcher)),
             .agent_commands = agent_commands(agents, nodes),

@@ -12,6 +12,7 @@
 #include "base/fd.h"
 #include "base/hostlist.h"
 #include "cli/launch/multi_prog.h"
+#include "cli/launch/resource_limits.h"
 #include "cli/mpi/environment.h"
 #include "cli/mpi/variables.h"
 #include "scheduler/node_variables.h"
@@ -57,6 +58,15 @@ void describe_step(const protocol::JobSpec& spec, const PartOptions& part,
   }
 }
 
+// What mpirun tells all ranks about the line's parts. It does give 0 as the first rank of each.
+std::vector<std::string> describe_contexts(const RunOptions& options, const Mapping& mapping) {
+  if (options.dialect != Dialect::open_mpi_4 && options.dialect != Dialect::open_mpi_5) return {};
+  const std::size_t parts = mapping.part_sizes.size();
+  return {fmt::format("OMPI_NUM_APP_CTX={}", parts),
+          fmt::format("OMPI_APP_CTX_NUM_PROCS={}", fmt::join(mapping.part_sizes, " ")),
+          fmt::format("OMPI_FIRST_RANKS={}", fmt::join(std::vector(parts, 0), " "))};
+}
+
 // Hydra sends all its variables to the nodes, where they replace the node's own. Open MPI sends
 // those of -x, and starts the ranks of its own node itself.
 void name_fixed_variables(const RunOptions& options, const PartOptions& part,
@@ -70,11 +80,13 @@ void name_fixed_variables(const RunOptions& options, const PartOptions& part,
 }
 
 Result<protocol::Part> describe_part(const RunOptions& options, const PartOptions& part,
-                                     const protocol::JobSpec& spec) {
+                                     const protocol::JobSpec& spec,
+                                     std::span<const std::string> contexts) {
   std::vector<std::string> assignments;
   for (char** entry = environ; *entry != nullptr; ++entry) {
     if (is_inherited(*entry, options, part)) assignments.emplace_back(*entry);
   }
+  assignments.insert(assignments.end(), contexts.begin(), contexts.end());
   // "-x NAME" asks for what happens anyway, and falls out for having no '='.
   assignments.insert(assignments.end(), options.exports.begin(), options.exports.end());
   assignments.insert(assignments.end(), part.exports.begin(), part.exports.end());
@@ -91,7 +103,12 @@ Result<protocol::Part> describe_part(const RunOptions& options, const PartOption
     directory /= part.working_directory;
     variables.require("PWD", directory);
   }
-  return protocol::Part{variables.assignments(), directory};
+  protocol::Part described{variables.assignments(), directory};
+  if (options.dialect == Dialect::open_mpi_4) {
+    described.limits = FERRY_TRY(
+        parse_resource_limits(variables.find("OMPI_MCA_opal_set_max_sys_limits").value_or("")));
+  }
+  return described;
 }
 
 // The launchers search their own path if the ranks get none, and then the working directory.
@@ -156,6 +173,7 @@ Result<> inherit_directory(PartOptions& part, std::span<const NodeId> nodes,
 
 Result<> describe_programs(const RunOptions& options, const Mapping& mapping,
                            protocol::JobSpec& spec) {
+  const std::vector<std::string> contexts = describe_contexts(options, mapping);
   std::uint32_t applications = 0;
   std::map<NodeId, std::string> last_directories;
   for (std::uint32_t index = 0; index < options.parts.size(); ++index) {
@@ -165,7 +183,7 @@ Result<> describe_programs(const RunOptions& options, const Mapping& mapping,
                              .subspan(spec.rank_programs.size(), mapping.part_sizes[index]);
       FERRY_TRY(inherit_directory(part, nodes, last_directories));
     }
-    spec.parts.push_back(FERRY_TRY(describe_part(options, part, spec)));
+    spec.parts.push_back(FERRY_TRY(describe_part(options, part, spec, contexts)));
     const protocol::Program program{part.command, index, applications};
     if (part.is_multi_prog) {
       applications +=

@@ -22,13 +22,14 @@ LauncherRules rules_of_srun(const RunOptions& options, const scheduler::StepSett
   const LoneFailure lone_failure = options.kills_on_bad_exit.value_or(site.kills_on_bad_exit)
                                        ? LoneFailure::none
                                        : LoneFailure::exit_or_signal;
-  return {.rank_lasts = site.kills_leftovers ? RankLasts::no_longer : RankLasts::while_output_is_open,
-          .kills_leftovers = site.kills_leftovers,
-          .before_mpi = lone_failure,
-          .after_mpi = lone_failure,
-          .has_highest_status = true,
-          .grace_at_time_limit = std::max(site.kill_wait, timeouts::slurm_kill_wait),
-          .output_is_terminal = options.is_unbuffered};
+  return {
+      .rank_lasts = site.kills_leftovers ? RankLasts::no_longer : RankLasts::while_output_is_open,
+      .kills_leftovers = site.kills_leftovers,
+      .before_mpi = lone_failure,
+      .after_mpi = lone_failure,
+      .has_highest_status = true,
+      .grace_at_time_limit = std::max(site.kill_wait, timeouts::slurm_kill_wait),
+      .output_is_terminal = options.is_unbuffered};
 }
 
 scheduler::StepSettings settings_of_site(protocol::Launcher launcher) {

@@ -70,7 +70,7 @@ void follow_intel(RunOptions& job) {
 
 Result<> settle_dialect(Spelling spelling, LaunchLine& line) {
   const bool is_srun = spelling == Spelling::getopt;
-  line.job.dialect = is_srun ? Dialect::srun : FERRY_TRY(choose_dialect(line));
+  if (is_srun) line.job.dialect = Dialect::srun;
   line.job.emulates = is_srun || !line.emulated.empty();
   if (line.job.dialect == Dialect::open_mpi_5) follow_open_mpi_5(line.job);
   if (!is_srun && follows_intel_mpi(line)) follow_intel(line.job);
@@ -80,6 +80,18 @@ Result<> settle_dialect(Spelling spelling, LaunchLine& line) {
   read_remote_shell_variable(line);
   note_unread_variables(line);
   return is_srun ? complete_srun_line(line) : read_timeout_variable(line);
+}
+
+// What an option means depends on whose line it is, which only the whole line tells.
+Result<> look_ahead(const OptionTable& table, const Syntax::ValueCount& own_options,
+                    LaunchLine& line) {
+  LaunchLine trial = line;
+  trial.defaults.clear();
+  FERRY_TRY(read_launch_line(table, Spelling::any_dashes, own_options, trial));
+  line.job.dialect = FERRY_TRY(choose_dialect(trial));
+  line.part_file_text = trial.part_file_text;
+  if (line.job.dialect == Dialect::hydra) line.defaults.clear();
+  return {};
 }
 
 // The switches in these tables are those of mpirun and srun. They let a launch line stay as it is;
@@ -93,6 +105,7 @@ void declare(Syntax& syntax, LaunchLine& line, const OptionTable& table, Spellin
   syntax.filter([=, &line](Syntax::Words words, const auto& own_options) -> Result<Syntax::Words> {
     line.defaults = defaults;
     line.unread.assign(words.begin(), words.end());
+    if (spelling == Spelling::any_dashes) FERRY_TRY(look_ahead(table, own_options, line));
     FERRY_TRY(read_launch_line(table, spelling, own_options, line));
     FERRY_TRY(settle_dialect(spelling, line));
     return line.own_words;

@@ -36,8 +36,15 @@ std::string lower_case(std::string text) {
   return text;
 }
 
+bool is_overruled(const Given& given, bool is_repeated) {
+  if (!is_repeated || given.line.job.dialect != Dialect::open_mpi_5) return false;
+  given.line.ignored["Open MPI 5 takes the first of two"].insert(given.name + " " + given.value);
+  return true;
+}
+
 Result<> set_ranks(const Given& given) {
-  given.line.part().ranks = FERRY_TRY(parse_count(given.value));
+  const std::uint32_t ranks = FERRY_TRY(parse_count(given.value));
+  if (!is_overruled(given, given.line.part().ranks.has_value())) given.line.part().ranks = ranks;
   return {};
 }
 
@@ -63,7 +70,8 @@ Result<> add_hosts(const Given& given) {
 }
 
 Result<> set_working_directory(const Given& given) {
-  given.line.part().working_directory = given.value;
+  std::string& directory = given.line.part().working_directory;
+  if (!is_overruled(given, !directory.empty())) directory = given.value;
   return {};
 }
 

@@ -29,6 +29,9 @@ Handler set(Change change) {
 Result<std::uint32_t> parse_count(std::string_view text);  // 1 or more
 std::string lower_case(std::string text);
 
+// Whether an earlier option of the same part counts in place of this one.
+bool is_overruled(const Given& given, bool is_repeated);
+
 Result<> set_ranks(const Given& given);
 Result<> set_ranks_per_node(const Given& given);
 Result<> set_units_per_rank(const Given& given);

@@ -140,20 +140,37 @@ void queue_part(std::string_view text, bool reads_quotes, LaunchLine& line) {
   }
 }
 
-// Each line of the file is a part, and begins with the options of the command line.
+// Of the command line's options for a part, later lines get only those about nodes and mapping.
+// Open MPI 4 does not even give the others to the first.
+void share_options_with_part_file(LaunchLine& line) {
+  PartOptions& first = line.part();
+  PartOptions& later = line.new_part;
+  std::tie(later.host_file, later.is_machine_file, later.host_lists, later.mapping) =
+      std::tie(first.host_file, first.is_machine_file, first.host_lists, first.mapping);
+  if (line.job.dialect != Dialect::open_mpi_4) return;
+  const auto note = [&](bool is_given, const char* name) {
+    if (is_given) line.ignored["Open MPI 4 takes these only from the lines of --app"].insert(name);
+  };
+  note(first.ranks.has_value(), "-n");
+  note(!first.exports.empty(), "-x");
+  note(first.working_directory != later.working_directory, "--wdir");
+  first = later;
+}
+
+// Each line of the file is a part.
 Result<> queue_part_file(LaunchLine& line) {
   if (!line.part().command.empty() || line.job.parts.size() > 1) {
     return fail("give the programs either in {} or on the command line", line.part_file);
   }
-  const std::vector<std::string> texts =
-      meaningful_lines(FERRY_TRY(read_text_file(line.part_file)));
+  if (!line.part_file_text) line.part_file_text = FERRY_TRY(read_text_file(line.part_file));
+  const std::vector<std::string> texts = meaningful_lines(*line.part_file_text);
   if (texts.empty()) return fail("{} names no program", line.part_file);
   const bool reads_quotes = follows_intel_mpi(line);
   for (const std::string& text : texts) {
     if (!line.unread.empty() && line.unread.back() != ":") line.unread.emplace_back(":");
     queue_part(text, reads_quotes, line);
   }
-  line.new_part = line.part();
+  share_options_with_part_file(line);
   return {};
 }
 

@@ -19,9 +19,10 @@ struct LaunchLine {
   std::map<std::string, std::set<std::string>> ignored;  // the options for each reason
   std::set<Origin> origins;
   std::string emulated;
-  std::string part_file;            // of --app
-  bool has_slash_comments = false;  // in that file
-  std::string export_list;          // of mca_base_env_list
+  std::string part_file;                      // of --app
+  std::optional<std::string> part_file_text;  // that file may be a pipe, so it is read once
+  bool has_slash_comments = false;            // in that file
+  std::string export_list;                    // of mca_base_env_list
   std::string export_delimiter;
   bool shows_map = false;
   std::uint64_t time_limit_seconds = 0;  // of srun's last --time; 0 is none

@@ -36,7 +36,11 @@ Result<> choose_launcher(const Given& given) {
 }
 
 Result<> export_to_part(const Given& given) {
-  given.line.part().exports.push_back(given.value);
+  std::vector<std::string>& exports = given.line.part().exports;
+  const std::string start = given.value.substr(0, given.value.find('=')) + "=";
+  const auto assigns_it = [&](const std::string& entry) { return entry.starts_with(start); };
+  if (!is_overruled(given, std::ranges::any_of(exports, assigns_it)))
+    exports.push_back(given.value);
   return {};
 }
 

@@ -114,8 +114,9 @@ std::vector<std::string> srun_defaults() {
     if (words.back() == "--distribution=plane")
       words.back() += "=" + variable("SLURM_DIST_PLANESIZE");
   }
-  for (const auto& [name, option] :
-       {std::pair("SLURM_LABELIO", "--label"), {"SLURM_OVERCOMMIT", "--overcommit"}, {"SLURM_UNBUFFEREDIO", "--unbuffered"}}) {
+  for (const auto& [name, option] : {std::pair("SLURM_LABELIO", "--label"),
+                                     {"SLURM_OVERCOMMIT", "--overcommit"},
+                                     {"SLURM_UNBUFFEREDIO", "--unbuffered"}}) {
     if (const std::string value = variable(name); !value.empty() && value != "0")
       words.emplace_back(option);
   }

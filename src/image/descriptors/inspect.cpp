@@ -40,15 +40,15 @@ bool same_inode(const FdInfo& seen, std::uint64_t device, std::uint64_t inode) {
   return seen.status.st_dev == device && seen.status.st_ino == inode;
 }
 
-// Of two external descriptors of one pipe, the one with the same number. A pipe or a terminal can be opened anew
-// in another mode, as Fortran opens /dev/stdout.
+// Of two external descriptors of one pipe, the one with the same number. A pipe or a terminal can
+// be opened anew in another mode, as Fortran opens /dev/stdout.
 std::optional<ExternalFdMark> external_fd_of(const FdInfo& seen,
-                                  const std::vector<ExternalFdMark>& external_fds) {
+                                             const std::vector<ExternalFdMark>& external_fds) {
   std::optional<ExternalFdMark> found;
   for (const ExternalFdMark& external_fd : external_fds) {
-    const bool matches =
-        same_inode(seen, external_fd.device, external_fd.inode) &&
-        (S_ISFIFO(seen.status.st_mode) || external_fd.is_terminal || (seen.flags & O_ACCMODE) == external_fd.access_mode);
+    const bool matches = same_inode(seen, external_fd.device, external_fd.inode) &&
+                         (S_ISFIFO(seen.status.st_mode) || external_fd.is_terminal ||
+                          (seen.flags & O_ACCMODE) == external_fd.access_mode);
     if (matches && (!found || external_fd.number == seen.number)) found = external_fd;
   }
   return found;
@@ -124,7 +124,8 @@ class DescriptorInspector {
 
   Result<Target> target_of(const FdInfo& seen) {
     if (const auto external_fd = external_fd_of(seen, external_fds_)) {
-      if (!external_fd->is_terminal || (seen.flags & O_PATH) != 0) return OpenExternalFd{external_fd->number};
+      if (!external_fd->is_terminal || (seen.flags & O_PATH) != 0)
+        return OpenExternalFd{external_fd->number};
       return OpenExternalFd{external_fd->number, 0, FERRY_TRY(capture_terminal(seen))};
     }
     if (auto original = original_of(seen)) return std::move(*original);

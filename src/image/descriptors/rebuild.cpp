@@ -54,7 +54,8 @@ class Opener {
         (fcntl(external_fd->descriptor.get(), F_GETFL) & O_ACCMODE) == (flags_ & O_ACCMODE);
     Fd& opened = tree_.opened_external_fds[{wanted.number, flags_}];
     if (is_first) opened.reset(fcntl(external_fd->descriptor.get(), F_DUPFD_CLOEXEC, 0));
-    if (!opened) opened = FERRY_TRY(open_file(path_to(external_fd->descriptor.get()), flags_ | O_NOCTTY));
+    if (!opened)
+      opened = FERRY_TRY(open_file(path_to(external_fd->descriptor.get()), flags_ | O_NOCTTY));
     return Fd(fcntl(opened.get(), F_DUPFD_CLOEXEC, 0));
   }
 

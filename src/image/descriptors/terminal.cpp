@@ -23,10 +23,12 @@ bool controls(const FdInfo& terminal) {
 }  // namespace
 
 Result<TerminalSettings> capture_terminal(const FdInfo& seen) {
-  if (controls(seen)) return fail("it has made its output, {}, the controlling terminal of a session", seen.name);
+  if (controls(seen))
+    return fail("it has made its output, {}, the controlling terminal of a session", seen.name);
   const Fd terminal = FERRY_TRY(borrow(seen.pidfd, seen.number));
   Settings settings{};
-  if (tcgetattr(terminal.get(), &settings.modes) != 0 || ioctl(terminal.get(), TIOCGWINSZ, &settings.size) != 0)
+  if (tcgetattr(terminal.get(), &settings.modes) != 0 ||
+      ioctl(terminal.get(), TIOCGWINSZ, &settings.size) != 0)
     return fail_errno("cannot read the settings of its terminal {}", seen.name);
   const ByteView bytes = std::as_bytes(std::span(&settings, 1));
   return TerminalSettings(bytes.begin(), bytes.end());
@@ -36,9 +38,12 @@ Result<> restore_terminal(const Fd& terminal, const TerminalSettings& bytes) {
   Settings settings{};
   if (bytes.size() != sizeof settings) return fail("the settings of its terminal are malformed");
   std::memcpy(&settings, bytes.data(), sizeof settings);
-  if (tcsetattr(terminal.get(), TCSANOW, &settings.modes) == 0 && ioctl(terminal.get(), TIOCSWINSZ, &settings.size) == 0)
+  if (tcsetattr(terminal.get(), TCSANOW, &settings.modes) == 0 &&
+      ioctl(terminal.get(), TIOCSWINSZ, &settings.size) == 0)
     return {};
-  return fail("its output is a terminal, and the destination has none to give; see /dev/ptmx and kernel.pty.max");
+  return fail(
+      "its output is a terminal, and the destination has none to give; see /dev/ptmx and "
+      "kernel.pty.max");
 }
 
 }  // namespace ferry::image

@@ -113,6 +113,14 @@ void note_first_program(const char* path, int interpreters_left) {
     note_first_program(interpreter, interpreters_left - 1);
 }
 
+std::vector<std::string> with_own_pid(std::vector<std::string> environment) {
+  for (std::string& entry : environment) {
+    if (entry.ends_with(own_pid_marker))
+      entry.replace(entry.size() - own_pid_marker.size(), entry.npos, std::to_string(getpid()));
+  }
+  return environment;
+}
+
 Result<> execute(const Orders& orders) {
   if (!orders.working_directory.empty() && chdir(orders.working_directory.c_str()) != 0) {
     // The error number is dropped, because it would be mistaken for that of a missing program.
@@ -123,7 +131,8 @@ Result<> execute(const Orders& orders) {
   for (const ResourceLimit& limit : orders.limits) set_soft_limit(limit);
   const sigset_t none{};
   sigprocmask(SIG_SETMASK, &none, nullptr);
-  std::vector<char*> environment = pointers_to(orders.environment);
+  const std::vector<std::string> entries = with_own_pid(orders.environment);
+  std::vector<char*> environment = pointers_to(entries);
   environ = environment.data();
   if (orders.identity) {
     const std::string program = find_program(orders.arguments[0]);

@@ -17,6 +17,9 @@ namespace ferry::image::keeper {
 
 constexpr int host_socket = 3;
 
+// A variable with this value gets the pid of the program instead.
+constexpr std::string_view own_pid_marker = "<ferry's pid of the rank>";
+
 // The offsets from the kernel's own clocks to the process's clocks.
 struct ClockOffsets {
   Duration monotonic{};

@@ -1,4 +1,3 @@
-#include "base/codec.h"
 #include "image/threads/signals.h"
 
 #include <unistd.h>
@@ -7,6 +6,7 @@
 #include <bit>
 #include <tuple>
 
+#include "base/codec.h"
 #include "image/proc.h"
 
 namespace ferry::image {

@@ -63,8 +63,9 @@ struct AwaitingOutput {  // to the launcher, once: see Ending::missing_output
   std::string ranks;
 };
 
-using Action = std::variant<Send, Signalled, Ended, Dismissed, Released, Superseded, Absent,
-                            Answered, Retired, Rerouted, Learned, Disconnect, Inquire, Retimed,
-                            Waiting, AwaitingOutput, WaitOver, MachineReplaced, HoldNews, StepSignalled>;
+using Action =
+    std::variant<Send, Signalled, Ended, Dismissed, Released, Superseded, Absent, Answered, Retired,
+                 Rerouted, Learned, Disconnect, Inquire, Retimed, Waiting, AwaitingOutput, WaitOver,
+                 MachineReplaced, HoldNews, StepSignalled>;
 
 }  // namespace ferry::protocol::tree

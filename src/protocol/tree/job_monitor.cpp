@@ -32,7 +32,9 @@ std::optional<JobExit> job_exit_on_failures(const JobSpec& spec,
                    fmt::format("rank {} on node {} exited with status {}", first - entries.begin(),
                                spec.nodes[first->view.location.node].name, first->exit_status)};
   for (const RankTable::Entry& entry : entries) {
-    job_exit.exit_status = spec.rules.has_highest_status ? std::max<int>(job_exit.exit_status, entry.exit_status) : job_exit.exit_status | entry.exit_status;
+    job_exit.exit_status = spec.rules.has_highest_status
+                               ? std::max<int>(job_exit.exit_status, entry.exit_status)
+                               : job_exit.exit_status | entry.exit_status;
   }
   if (job_exit.exit_status != first->exit_status) job_exit.reason += ", and others with another";
   return job_exit;

@@ -38,7 +38,8 @@ struct Record {
   bool finished = false;     // the node has acted on the job's end, and only relays now
   bool in_touch = false;     // as the sender sees it
   std::vector<Incarnation> predecessors;  // the node's earlier agents, which this one replaces
-  std::optional<SignalCounts> step_signals;  // that the agent has had, if it is in a step of the job
+  std::optional<SignalCounts>
+      step_signals;  // that the agent has had, if it is in a step of the job
 
   Identity identity() const { return {report.node, report.incarnation}; }
   bool operator==(const Record&) const = default;

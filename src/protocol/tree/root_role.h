@@ -68,7 +68,7 @@ class RootRole {
   Instant unabandoned_at_;           // the last time at which the ending was not is_abandoned
   placement::Placer placer_;
   std::uint64_t numbered_through_ = 0;  // the table's sequence at the last look for signals
-  NodeId absentee_cursor_ = 0;  // the last node checked for absence; below the node count
+  NodeId absentee_cursor_ = 0;          // the last node checked for absence; below the node count
 };
 
 }  // namespace ferry::protocol::tree

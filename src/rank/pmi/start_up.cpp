@@ -114,7 +114,8 @@ void abort_job(int exit_status) {
 
 void report_abort(int exit_status) {
   stop_if_ferry_was_missed();
-  if (!Endpoint::instance().report_abort(exit_status, describe_abort(exit_status))) _exit(exit_status);
+  if (!Endpoint::instance().report_abort(exit_status, describe_abort(exit_status)))
+    _exit(exit_status);
 }
 
 void keep_library_going() {

@@ -72,7 +72,8 @@ bool has_server_handled_abort(std::string_view line) {
   if (getpid() != server_pid || is_twin()) return false;
   if (FERRY_NEXT(write)(library_end, line.data(), line.size()) != std::ssize(line)) return false;
   const Instant limit = Clock::now() + 2 * timeouts::abort_flush;
-  while (!has_reported_abort && Clock::now() < limit) std::this_thread::sleep_for(timeouts::abort_poll_interval);
+  while (!has_reported_abort && Clock::now() < limit)
+    std::this_thread::sleep_for(timeouts::abort_poll_interval);
   return has_reported_abort;
 }
 

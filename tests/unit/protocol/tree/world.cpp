@@ -28,7 +28,8 @@ void World::start(NodeId node) {
   const Incarnation incarnation = node == launcher_node ? ++launchers_ : random_();
   self.report.incarnation = incarnation;
   const auto sample = [&self] {
-    return Record{.report = self.report, .owes_output = self.owes_output, .step_signals = self.step_signals};
+    return Record{
+        .report = self.report, .owes_output = self.owes_output, .step_signals = self.step_signals};
   };
   self.member = std::make_unique<Member>(spec, Identity{node, incarnation}, sample, now_);
   at(now_ + Duration(draw(timing.hurry.count())), [=, this] { apply(node, &Member::tick); });
