@@ -4,7 +4,7 @@
 
 **Cause.** MPICH sends its request to abort and then calls `exit`. ferry takes over inside that request, and never returns.
 
-**Fix.** Before it reports the abort, the rank writes out C's streams and gfortran's units. A thread does so, so that a full pipe cannot keep the job from ending. Handlers of `atexit` and static destructors still do not run, so a global `std::ofstream` or another compiler's units are not written out. Open MPI and Intel MPI lose such output under their own launchers too.
+**Fix.** Before it reports the abort, the rank writes out C's streams and gfortran's units. A thread does so, so that a full pipe cannot keep the job from ending. At first, handlers of `atexit` and static destructors still did not run. Now [the rank then calls `exit`](../launchers-rules.md#mpi_abort), and has 2.5 s for them (`mpi/abort-runs-exit-handlers`).
 
 **Cost.** An abort takes 2 s longer if a stream is stuck.
 

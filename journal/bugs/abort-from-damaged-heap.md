@@ -4,10 +4,10 @@
 
 **Cause.** By reading: ferry's part of the abort allocates in the caller's thread, which holds its arena's lock.
 
-**Fix.** None. A patch that lets the PMI thread carry out the abort passed this case. It was left out, since it changes every abort and had no second reader.
+**Fix.** The caller passes the request on to the PMI thread, which has an arena of its own, and waits without allocating. If that thread is in a barrier, the caller still does the work itself after 4 s. [More](../launchers-rules.md#mpi_abort).
 
 **Cost.** None.
 
-**Test.** `mpi/abort-from-damaged-heap`, an expected failure.
+**Test.** `mpi/abort-from-damaged-heap`.
 
 **Found by.** An independent tester (a model).

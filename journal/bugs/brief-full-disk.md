@@ -12,3 +12,9 @@ has been told to stop. Then it leaves as before. In a batch job, where that woul
 **Test.** `control/brief-full-disk-loses-later-output`, `control/brief-full-disk-ends-launcher`, `control/full-disk-keeps-every-byte`, `control/disk-stays-full`.
 
 **Found by.** An independent tester (a model).
+
+## Why the rest is a limit
+
+A job can print without bound, and every place that could keep its output is bounded. So if the disk stays full, ferry can only hold the ranks back for ever, stop them, or drop output.
+In a batch job the first two cost the job's result at its time limit, where `mpirun` would have dropped the output and finished. Nor can the output wait for `ferry attach`, since the agents end with the allocation.
+So ferry drops what does not fit after the node timeout, says so, and does not exit with 0. `control/disk-stays-full` asserts that.

@@ -4,10 +4,10 @@
 
 **Cause.** `ends_alone` lets a rank fail alone only on the word of its MPI library, at `MPI_Finalize`.
 
-**Fix.** None was tried. The agents would need the launcher's rules, and must still end a job whose other ranks wait in `MPI_Init` for the one that failed.
+**Fix.** Under [the launcher's rules](../launchers-rules.md), a rank may also fail alone before `MPI_Init`. The root already ended a job in which a rank waits for one that has exited.
 
 **Cost.** None.
 
-**Test.** `mpi/failed-task-ends-farm-under-hydra` is expected to fail.
+**Test.** `mpi/failed-task-ends-farm-under-hydra`, `launchers/failed-task-under-srun`. `launchers/failed-task-beside-mpi` guards against a hang, and passed before too.
 
 **Found by.** An independent tester (a model).

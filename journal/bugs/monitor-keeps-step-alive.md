@@ -4,10 +4,10 @@
 
 **Cause.** As under `mpirun`, a rank lasts while any of its processes has its output open, here standard error.
 
-**Fix.** None was tried. The agents would need the launcher's rules, and ending sooner can cut off a filter that still writes. Redirect both outputs of the monitor.
+**Fix.** Under [the launcher's rules](../launchers-rules.md), a rank of `ferry srun` waits only 5 s for its other processes if the site's `proctrack` would kill them.
 
 **Cost.** None.
 
-**Test.** `control/monitor-keeps-step-alive` is expected to fail.
+**Test.** `control/monitor-keeps-step-alive`.
 
 **Found by.** An independent tester (a model).

@@ -4,7 +4,7 @@
 
 **Cause.** Such variables became `--mca` words in front of the line, and so counted when ferry chose whose line it is.
 
-**Fix.** They are read before the line, and take no part in that choice. Their values still apply under Hydra's rules, though Hydra ignores them.
+**Fix.** They are read before the line, and take no part in that choice. Under Hydra's rules they are not read at all (`launchers/open-mpis-variables-under-hydra`).
 
 **Cost.** None.
 

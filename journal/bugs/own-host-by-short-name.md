@@ -4,7 +4,7 @@
 
 **Cause.** ferry started an agent itself only for the exact host name. `mpirun` and Hydra know their host by any name.
 
-**Fix.** The name without its domain counts too. An address or an alias still goes through ssh.
+**Fix.** The name without its domain counts too. So does the only node whose name resolves to an address of this host (`launchers/own-host-by-address`).
 
 **Cost.** None.
 

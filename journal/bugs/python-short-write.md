@@ -9,6 +9,8 @@
 Two other ways were weighed. A wrapper of `write` that finished short writes came first; it missed helpers and a Python from `dlopen`, and to extend it [hung a job](python-write-ignores-signal.md). To say yes to every caller, as Open MPI's terminal does,
 was not built: `ls` would print columns and logs would get colours, for users whose launcher has never given them a terminal.
 
+Later the ranks got [a true terminal](../launchers-rules.md#the-terminal) where their launcher gives one, and the wrapper of `isatty` was removed.
+
 **Cost.** As under `mpirun`, text without a newline waits in the buffer. A Python without ferry's library, or with only the older kind of symbol hash table, buffers by block.
 
 **Test.** `process/python-short-write`, `process/python-helper-short-write`, `process/python-by-dlopen-short-write` and `process/python-prints-by-line`.

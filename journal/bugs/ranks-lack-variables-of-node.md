@@ -14,4 +14,6 @@ A move takes `TMPDIR` and the names of credentials from the same environment.
 
 **Found by.** An independent tester (a model).
 
-**What is left.** Ranks do not get the variables of a remote shell's login. That login ends once the agent listens, and with it what `SSH_AUTH_SOCK` or `XDG_RUNTIME_DIR` name. With `--export=NONE`, a variable that the prolog sets to the value that the script already has cannot be told from the script's, and is left out.
+**Logins.** An agent that a remote shell has started adds the variables that the job lacks (`launchers/variables-of-the-login`). That login ends once the agent listens, and with it what `SSH_AUTH_SOCK` or `XDG_RUNTIME_DIR` name, so those are left out.
+
+**What is left.** A variable that both the login and the launcher have gets the launcher's value, as under Hydra; under `mpirun` it gets the login's. With `--export=NONE`, a variable that the prolog sets to the value that the script already has cannot be told from the script's, and is left out.

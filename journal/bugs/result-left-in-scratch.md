@@ -4,10 +4,10 @@
 
 **Cause.** Since [ferry makes no `TMPDIR`](../no-tmpdir.md), that directory is always in memory and ends with its rank.
 
-**Fix.** None was tried. The keeper would have to copy the files out at the rank's end, and they would have to go home after a move.
+**Fix.** At the rank's end a thread of the agent copies the regular files to a new directory in the rank's temporary directory, and names it. It writes through the keeper's root, so a moved rank's copies land in its store and go home. The keeper could have copied them, but only after the rank's last output had been sent. Each rank has a directory, since all ranks tend to use one name.
 
-**Cost.** None.
+**Cost.** A program that leaves true scratch files there now leaves them in its temporary directory, as it would with `TMPDIR`.
 
-**Test.** `earlier/scratch-of-old-release-loses-result` is expected to fail.
+**Test.** `earlier/scratch-of-old-release-loses-result`, `process/files-left-in-scratch`.
 
 **Found by.** An independent tester (a model).

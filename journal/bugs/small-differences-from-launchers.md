@@ -17,10 +17,10 @@
 
 **Cause.** ferry has one rule for each, whichever launcher it follows. A rank's output is a pipe, where `mpirun` gives it a terminal.
 
-**Fix.** None was tried.
+**Fix.** The job's spec has [the launcher's rules](../launchers-rules.md), and a line is read with its launcher known. Under Open MPI's rules a redirected background command is still killed, but the status is 125, and `--leftovers wait` lets it finish.
 
 **Cost.** None.
 
-**Test.** None.
+**Test.** The group `launchers`.
 
 **Found by.** An independent tester (a model).

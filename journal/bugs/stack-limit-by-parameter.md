@@ -4,10 +4,10 @@
 
 **Cause.** Open MPI's daemon applies the parameter before it starts a rank. ferry only exports it, so it acts in `MPI_Init`.
 
-**Fix.** None was tried. The agent would have to read the parameter and set the limits. A refusal would stop the jobs for which `MPI_Init` is early enough. A wrapper can run `ulimit -s unlimited`.
+**Fix.** Under Open MPI 4's rules the launcher reads the parameter, and the keeper sets the soft limits before it executes the program. Open MPI 5's daemon does not apply it, so there it still acts in `MPI_Init`.
 
 **Cost.** None.
 
-**Test.** `mpi/stack-limit-by-parameter` is expected to fail.
+**Test.** `mpi/stack-limit-by-parameter`.
 
 **Found by.** An independent tester (a model).

@@ -169,7 +169,7 @@ def test_a_time_limit_ends_the_job(ferry):
 
 @pytest.mark.parametrize("mode", [[], ["--native"]])
 def test_children_of_ranks_go_with_the_job(ferry, mode):
-    ferry.run("--local", 2, *mode, "sh", "-c", "setsid sleep 1000 >/dev/null 2>&1 &").ok()
+    ferry.run("--local", 2, *mode, "--leftovers", "kill", "sh", "-c", "setsid sleep 1000 >/dev/null 2>&1 &").ok()
     ferry.check_nothing_left()
 
 
