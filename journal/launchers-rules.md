@@ -53,6 +53,9 @@ A master differs from a pipe in four ways, and each needed a line:
 - The end is `EIO`.
 - The agent may lead a session, so it opens the slave again only with `O_NOCTTY`.
 
+The slave was first opened by `TIOCGPTPEER`. That leaves `O_CLOEXEC` among the open file's flags, where `/proc` shows it for every descriptor. So after a move, each program that a wrapper started had no output.
+The new cases missed it; `process/drain-after-first-process` found it. The slave is now opened by its name.
+
 The settings and the size travel with the descriptor. A controlling terminal is refused, since only a session's leader could take it again.
 A node without a free terminal gives a pipe, as `mpirun` does. To refuse would end jobs that `mpirun` runs, such as thousands of ranks on one machine.
 
@@ -73,6 +76,7 @@ That also keeps Open MPI's variables out of Hydra's lines.
 |---|---|
 | Refuse a line with several parts | Safe, but coupled models are what such jobs are for |
 | A step in each component, by its own job id | Slurm refuses: "Job not heterogeneous job leader" |
-| One step with a part for each component | Chosen. All its tasks have the leader's `SLURM_JOB_ID`, so no agent takes itself for one of a second allocation |
+| One step with a part for each component | Built first. But its components race for srun's input: of four lines, one got the first and last, and the other the rest. The agents' keys come that way |
+| A step in each component, by `--het-group` | Chosen. All their tasks have the leader's `SLURM_JOB_ID`, so no agent takes itself for one of a second allocation |
 
 Hand-back and second allocations know one allocation's nodes and options, so they are refused by name.

@@ -4,7 +4,7 @@
 
 **Cause.** ferry read only `SLURM_JOB_NODELIST`.
 
-**Fix.** It reads each component's variables, and starts its agents in [one step across the components](../launchers-rules.md#heterogeneous-jobs).
+**Fix.** It reads each component's variables, and starts its agents in [a step for each component](../launchers-rules.md#heterogeneous-jobs).
 
 **Cost.** Such a job cannot hand nodes back.
 

@@ -5,6 +5,9 @@
 #include <sys/ioctl.h>
 #include <termios.h>
 
+#include <array>
+#include <climits>
+
 namespace ferry {
 
 Result<Pipe> make_pipe_of(int capacity_bytes) {
@@ -18,10 +21,13 @@ Result<Pipe> make_pipe_of(int capacity_bytes) {
 
 Result<Pipe> make_terminal() {
   Fd master = FERRY_TRY(open_file("/dev/ptmx", O_RDWR | O_NOCTTY));
-  unlockpt(master.get());
-  Fd slave(ioctl(master.get(), TIOCGPTPEER, O_RDWR | O_NOCTTY | O_CLOEXEC));
+  std::array<char, PATH_MAX> name{};
+  if (unlockpt(master.get()) != 0 || ptsname_r(master.get(), name.data(), name.size()) != 0)
+    return fail_errno("cannot name a terminal");
+  // TIOCGPTPEER would leave O_CLOEXEC among the open file's flags, and a move would then set it.
+  Fd slave = FERRY_TRY(open_file(name.data(), O_RDWR | O_NOCTTY));
   termios settings{};
-  if (!slave || tcgetattr(slave.get(), &settings) != 0) return fail_errno("cannot open a terminal");
+  if (tcgetattr(slave.get(), &settings) != 0) return fail_errno("cannot open a terminal");
   cfmakeraw(&settings);
   if (tcsetattr(slave.get(), TCSANOW, &settings) != 0)
     return fail_errno("cannot set a terminal up");

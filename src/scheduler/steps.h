@@ -11,6 +11,10 @@
 
 namespace ferry::scheduler {
 
+// In a heterogeneous allocation. A step's nodes must all be in one component.
+std::optional<std::size_t> component_of(const std::string& node,
+                                        const protocol::AgentOptions& agents);
+
 // Runs an agent with these arguments on each of these nodes, and lives as long as those agents.
 struct StepCommand {
   std::vector<std::string> arguments;

@@ -118,20 +118,25 @@ std::vector<AgentCommand> ssh_commands(std::span<Host> hosts, const AgentOptions
 
 // A node's name need not resolve, so it serves as the address only if the scheduler does not
 // answer.
-AgentCommand step_command(std::span<Host> hosts, const AgentOptions& agents) {
+std::vector<AgentCommand> step_commands(std::span<Host> hosts, const AgentOptions& agents) {
   std::vector<std::string> names;
-  std::vector<NodeId> nodes;
-  for (const Host& host : hosts) {
-    nodes.push_back(names.size());
-    names.push_back(host.name);
-  }
+  for (const Host& host : hosts) names.push_back(host.name);
   const auto addresses = scheduler::ask(scheduler::addresses_of(names));
-  for (Host& host : hosts) {
+  std::map<std::optional<std::size_t>, std::vector<NodeId>> nodes_by_component;
+  for (NodeId node = 0; node < hosts.size(); ++node) {
+    Host& host = hosts[node];
     if (addresses && addresses->contains(host.name)) host.address.host = addresses->at(host.name);
+    nodes_by_component[scheduler::component_of(host.name, agents)].push_back(node);
   }
-  auto [arguments, secret] =
-      scheduler::step_command(names, agents, agent_arguments({"0.0.0.0"}, "", agents));
-  return {AgentCommand::Kind::supervisor, std::move(arguments), std::move(nodes), secret};
+  std::vector<AgentCommand> commands;
+  for (const auto& [component, nodes] : nodes_by_component) {
+    names.clear();
+    for (const NodeId node : nodes) names.push_back(hosts[node].name);
+    auto [arguments, secret] =
+        scheduler::step_command(names, agents, agent_arguments({"0.0.0.0"}, "", agents));
+    commands.push_back({AgentCommand::Kind::supervisor, std::move(arguments), nodes, secret});
+  }
+  return commands;
 }
 
 std::string step_name_of(JobId job) {

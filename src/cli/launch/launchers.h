@@ -33,7 +33,7 @@ std::vector<AgentCommand> stand_in_commands(std::span<const Host> hosts,
                                             const AgentOptions& agents);
 
 // A step of the allocation. Also sets each host's address to the one that the scheduler has for it.
-AgentCommand step_command(std::span<Host> hosts, const AgentOptions& agents);
+std::vector<AgentCommand> step_commands(std::span<Host> hosts, const AgentOptions& agents);
 std::string step_name_of(JobId job);
 
 std::vector<AgentCommand> ssh_commands(std::span<Host> hosts, const AgentOptions& agents);

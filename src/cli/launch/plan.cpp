@@ -38,7 +38,7 @@ Result<std::vector<RankFileEntry>> read_rank_file(const std::string& path) {
 std::vector<AgentCommand> agent_commands(const AgentOptions& agents, Nodes& nodes) {
   if (nodes.launcher == Launcher::none) return {};
   if (nodes.launcher == Launcher::stand_in) return stand_in_commands(nodes.hosts, agents);
-  if (nodes.launcher == Launcher::slurm) return {step_command(nodes.hosts, agents)};
+  if (nodes.launcher == Launcher::slurm) return step_commands(nodes.hosts, agents);
   return ssh_commands(nodes.hosts, agents);
 }
 

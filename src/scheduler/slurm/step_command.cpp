@@ -79,41 +79,15 @@ net::Key share_secret(std::vector<std::string>& agent, const std::string& munge_
   return secret;
 }
 
-std::vector<std::string> options_for_nodes(std::span<const std::string> names,
-                                           const protocol::AgentOptions& agents) {
-  std::vector<std::string> options{
-      "--job-name=" + agents.step_name, "--nodelist=" + compress_hostlist(names),
-      fmt::format("--nodes={}", names.size()), fmt::format("--ntasks={}", names.size()),
-      "--ntasks-per-node=1", "--cpu-bind=none", "--overlap", "--mpi=none", "--export=ALL",
-      "--input=all", "--quiet",
-      // The step must outlast any one of its nodes and agents.
-      "--no-kill", "--kill-on-bad-exit=0", "--wait=0"};
-  options.insert(options.end(), agents.step_options.begin(), agents.step_options.end());
-  return options;
-}
-
-// One step spans the components, and has a part for each. Each has its own limit of memory.
-std::vector<std::string> parts_for_components(std::span<const std::string> names,
-                                              const protocol::AgentOptions& agents,
-                                              std::span<const std::string> agent) {
-  const std::set<std::string> wanted(names.begin(), names.end());
-  std::vector<std::string> words;
-  for (std::size_t index = 0; index < agents.components.size(); ++index) {
-    std::vector<std::string> own = agents.components[index];
-    std::erase_if(own, [&](const std::string& name) { return !wanted.contains(name); });
-    if (own.empty()) continue;
-    if (!words.empty()) words.emplace_back(":");
-    words.push_back(fmt::format("--het-group={}", index));
-    std::ranges::move(options_for_nodes(own, agents), std::back_inserter(words));
-    words.emplace_back("env");
-    std::ranges::move(memory_variables(fmt::format("{}+{}", agents.allocation, index)),
-                      std::back_inserter(words));
-    words.insert(words.end(), agent.begin(), agent.end());
-  }
-  return words;
-}
-
 }  // namespace
+
+std::optional<std::size_t> component_of(const std::string& node,
+                                        const protocol::AgentOptions& agents) {
+  const auto has_node = [&](const auto& names) { return std::ranges::count(names, node) > 0; };
+  const auto found = std::ranges::find_if(agents.components, has_node);
+  if (found == agents.components.end()) return std::nullopt;
+  return found - agents.components.begin();
+}
 
 StepCommand step_command(std::span<const std::string> names, const protocol::AgentOptions& agents,
                          std::vector<std::string> agent) {
@@ -132,15 +106,21 @@ StepCommand step_command(std::span<const std::string> names, const protocol::Age
   arguments.insert(arguments.end(), {"--unset=SLURM_EXACT", "--unset=SLURM_EXCLUSIVE"});
   // srun takes these for --verbose, which it refuses beside --quiet.
   arguments.insert(arguments.end(), {"--unset=SLURM_DEBUG", "--unset=SRUN_DEBUG"});
-  std::vector<std::string> words = parts_for_components(names, agents, agent);
-  if (words.empty()) {
-    std::ranges::move(memory_variables(agents.allocation), std::back_inserter(arguments));
-    words = options_for_nodes(names, agents);
-    words.insert(words.end(), agent.begin(), agent.end());
-  }
-  arguments.insert(arguments.end(),
-                   {describe_own_variables(), "SLURM_JOB_ID=" + agents.allocation, "srun"});
-  arguments.insert(arguments.end(), words.begin(), words.end());
+  const std::optional<std::size_t> component = component_of(names.front(), agents);
+  const std::string job = agents.allocation + (component ? fmt::format("+{}", *component) : "");
+  std::ranges::move(memory_variables(job), std::back_inserter(arguments));
+  arguments.push_back(describe_own_variables());
+  arguments.insert(
+      arguments.end(),
+      {"SLURM_JOB_ID=" + agents.allocation, "srun", "--job-name=" + agents.step_name,
+       "--nodelist=" + compress_hostlist(names), fmt::format("--nodes={}", names.size()),
+       fmt::format("--ntasks={}", names.size()), "--ntasks-per-node=1", "--cpu-bind=none",
+       "--overlap", "--mpi=none", "--export=ALL", "--input=all", "--quiet",
+       // The step must outlast any one of its nodes and agents.
+       "--no-kill", "--kill-on-bad-exit=0", "--wait=0"});
+  if (component) arguments.push_back(fmt::format("--het-group={}", *component));
+  arguments.insert(arguments.end(), agents.step_options.begin(), agents.step_options.end());
+  arguments.insert(arguments.end(), agent.begin(), agent.end());
   return {std::move(arguments), secret};
 }
 
