@@ -14,6 +14,10 @@ Result<> check_line_of_components(const RunOptions& options) {
     return fail(
         "in a heterogeneous job, choose a part's nodes with a list after --nodelist, and not with "
         "a file or --exclude");
+  if (!options.step_options.empty()) {
+    return fail("{} would apply to every component of the heterogeneous job; give it to sbatch",
+                options.step_options.front());
+  }
   if (!options.launcher.empty() && options.launcher != "slurm")
     return fail("the agents of a heterogeneous job start only by srun; drop --launcher");
   if (!gone_node_names().empty())
