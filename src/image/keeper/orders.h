@@ -12,6 +12,7 @@
 #include "base/result.h"
 #include "base/time.h"
 #include "image/keeper/pid_range.h"
+#include "image/keeper/read_only_mounts.h"
 
 namespace ferry::image::keeper {
 
@@ -60,6 +61,7 @@ struct Orders {
   std::optional<std::uint32_t> umask;    // likewise
   std::vector<ResourceLimit> limits;     // likewise
   std::vector<std::string> fuse_mounts;  // see mount_use.h
+  ReadOnlyMounts read_only;
 };
 
 // ---- Later, from the host.
