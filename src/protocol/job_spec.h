@@ -133,6 +133,9 @@ struct RejoinConfig {
   std::vector<std::string> sbatch_options;  // for a second allocation
   std::string permit_digest;                // by which a new agent knows the job's true offer
   Duration replace_after{};  // how long a scheduler may keep a node before any other will do
+  // The first allocation's, for a node that the scheduler chooses.
+  std::string constraint;
+  std::vector<std::string> excluded;
 };
 
 // The source from which a launcher reads rank 0's input. It is described so that the next launcher

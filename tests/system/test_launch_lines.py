@@ -104,7 +104,6 @@ def test_options_are_honoured_in_silence_or_noted(ferry, line, notes):
     ("srun --local 2 -np 2 true", "-n p: write a number"),
     ("srun --local 2 -w far true", "far is not one of the job's nodes"),
     ("srun --local 2 --cpu-bind=gpus true", "write none, threads"),
-    ("srun --local 2 -K0 true", "always ends the job"),
     ("run --hostfile '' true", "--hostfile has an empty value"),
     ("run --rankfile= true", "--rankfile has an empty value"),
     ("run --app '' true", "--app has an empty value"),

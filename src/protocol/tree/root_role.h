@@ -47,6 +47,7 @@ class RootRole {
   bool is_overdue(const Held& held) const;
   std::optional<Ending> check_for_loss();
   bool death_is_proved();
+  bool has_nothing_to_tell() const;
   void make_final(Ending& ending);
   bool may_dismiss() const;
   bool is_left_behind() const;
