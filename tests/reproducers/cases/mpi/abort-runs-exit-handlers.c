@@ -1,4 +1,5 @@
-// Rank 1 aborts. One handler of atexit needs a second to write the result, and the next never returns.
+// Rank 1 aborts. One handler of atexit needs a second to write the result, and the next never
+// returns.
 #include "job.h"
 
 static void write_result(void) {
