@@ -103,7 +103,15 @@ void Ranks::start_first_ranks() {
     hosted_[rank] = std::make_unique<Hosted>(protocol::RankReport{.rank = rank});
     unstarted_.push_back(rank);
   }
-  start_some();
+  const auto needs_tmpdir = [&](Rank rank) {
+    return inherits_tmpdir(part_on_this_node(context_.spec, rank));
+  };
+  if (std::ranges::any_of(unstarted_, needs_tmpdir)) {
+    exec_worker_.run([] { return make_tmpdir_of_node(); },
+                     [this](const Result<>&) { start_some(); });
+  } else {
+    start_some();
+  }
   // Calls to the ranks that have not started yet must wait for them, and not be sent elsewhere.
   for (const Rank rank : unstarted_) handlers_.on_change(rank);
 }
@@ -141,7 +149,7 @@ Result<std::pair<image::HostResources, HostEnds>> Ranks::make_host_resources(Ran
   image::HostResources host_resources{.cpus = claim.cpus,
                                       .scratch_directory = name_scratch_directory()};
   if (has_several_hosts(context_.spec)) {
-    if (geteuid() == 0) host_resources.system_changes = context_.system_changes;
+    if (geteuid() == 0) host_resources.system_changes = context_.changes_of(rank);
     host_resources.watches_fuse =
         std::ranges::count(context_.spec.accepted, name_of(Loss::fuse)) == 0;
   }

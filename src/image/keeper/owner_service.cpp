@@ -16,6 +16,7 @@
 
 #include "base/packet.h"
 #include "image/keeper/node_processes.h"
+#include "image/keeper/old_pages.h"
 #include "image/keeper/owner_requests.h"
 
 namespace ferry::image::keeper {
@@ -74,8 +75,16 @@ OwnerReply execute(const OwnerRequest& request, int file, Bytes& data,
     }
     case OwnerCall::set_acl:
       return or_errno(setxattr(path.c_str(), acl, given.data(), given.size(), request.flags));
+    case OwnerCall::drop_old_pages:
+      drop_pages_kept_by_writers();
+      return 0;
     case OwnerCall::send_signal:
       return or_errno(processes.send_signal(static_cast<int>(request.argument), request.flags));
+    case OwnerCall::list_processes: {
+      const std::vector<ListedProcess> listed = processes.list(static_cast<int>(request.argument));
+      std::ranges::copy(std::as_bytes(std::span(listed)), std::back_inserter(data));
+      return std::ssize(listed);
+    }
     case OwnerCall::connect:
       return or_errno(processes.connect(file, std::string(as_text(given))));
     case OwnerCall::read_process: {

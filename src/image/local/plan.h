@@ -47,11 +47,18 @@ struct RootPlan {
   std::vector<RenamedPath> renamed;  // sorted
   std::vector<RootLink> links;
   std::vector<std::string> credentials;  // see read_first_credentials()
-  std::string program;     // the path of one that the job can execute there, if there is any
-  bool is_unused = false;  // so a destination that cannot store it may show its own instead
+  bool may_execute = false;              // its disk is not mounted noexec
+  bool is_file = false;                  // see StoredRoot
+  bool is_unused = false;  // so a destination that cannot mount its copy may show its own instead
   bool is_empty = false;   // likewise, but names may have come and gone at its top
   std::vector<StateChange> passed;  // see read_passed()
   std::string first_mount;          // see read_first_mount()
+};
+
+// See closed_view.h.
+struct ViewPlan {
+  Disks disks;
+  std::vector<std::string> open;  // what stays by rule, or may not be the destination's alone
 };
 
 struct Plan {
@@ -65,6 +72,7 @@ struct Plan {
   AcceptedLosses accepted;
   std::vector<KnownNames> beside_new_caches;  // see check_no_name_returns()
   std::vector<std::string> may_be_served;
+  std::optional<ViewPlan> view;       // none if the ranks' view is to stay open
   std::optional<LeftHost> left_host;  // in the last plan, if the ranks may write outside the roots
 };
 
