@@ -13,15 +13,15 @@ struct Nodes {
   Launcher launcher = Launcher::stand_in;
   std::vector<Host> hosts;  // the spares are last
   std::size_t spares = 0;
+  std::vector<std::vector<std::string>> components;  // see AgentOptions
   // The tasks that the Slurm allocation was asked for, less those of the spares.
   std::optional<std::uint32_t> allocated_tasks;
   std::vector<std::vector<Host>> of_parts;  // those that each part names; none if it may use all
   std::vector<std::string> gone;            // those that have left the Slurm allocation
   std::vector<std::string> unknown;         // those that --exclude names, and the job does not have
   std::vector<Vacancy> vacancies;
-  std::vector<std::vector<std::string>> components;  // see AgentOptions
-  std::string choice;                                // see LinePlaces
-  std::string lineup;                                // see LinePlaces
+  std::string choice;  // see LinePlaces
+  std::string lineup;  // see LinePlaces
 };
 
 Result<Nodes> find_nodes_of_job(const RunOptions& options,
