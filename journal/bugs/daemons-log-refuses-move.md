@@ -4,11 +4,11 @@
 
 **Cause.** Since 1b2cd018 any change to a file of root's there counted as the job's use.
 
-**Fix.** None. b068eaad tried this: A change counts only if the user may write the file, or the directory's names have changed.
+**Fix.** The store lies [outside its root](../stores-outside-roots.md), so the spare need not have that directory. Earlier, b068eaad tried this: A change counts only if the user may write the file, or the directory's names have changed.
 But input that root had rewritten in place then stayed behind, and the rank read the spare's old version (`returns/staged-input-rewritten-before-drain`). That is worse, so it is undone.
 
-**Cost.** None.
+**Cost.** The log travels, and its copy takes room.
 
-**Test.** `returns/daemons-log-refuses-move`, an expected failure.
+**Test.** `returns/daemons-log-refuses-move`.
 
 **Found by.** An independent tester (a model).

@@ -12,4 +12,4 @@
 
 **Found by.** An independent tester (a model).
 
-**Still open.** A read that sets no time of access is not seen, as under `noatime`, or under `relatime` within a day of an earlier one. Directories, and files of users other than root, are still mount points.
+**Still open.** A read that sets no time of access is not seen, as under `noatime`, or under `relatime` within a day of an earlier one. Directories, and files of users other than root, are still mount points. To carry every such file would take the files of a whole project's directory along, and `returns/unused-trees-stay` forbids that. Times do not tell the job's use of a colleague's file from the colleague's own.
