@@ -220,7 +220,7 @@ def test_a_node_stays_on_while_the_tmpdir_of_an_exited_rank_hangs(ferry, cluster
 @pytest.mark.privileged
 def test_a_node_stays_on_while_the_last_processes_of_an_exited_rank_do_not_end(ferry, cluster):
     ranks = ScriptedRanks(ferry.make_directory(ferry.root / "orders"),
-                          lambda *words: cluster(3).start("-n", 2, "--spares", 1, *words))
+                          lambda *words: cluster(3).start("-n", 2, "--spares", 1, "--leftovers", "kill", *words))
     ranks.must(1, "child = subprocess.Popen(['sleep', '600'], stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL)")
     parent = ranks.job.rank(1)["pid"]
     (child,) = set(family_of(parent)) - {parent}
