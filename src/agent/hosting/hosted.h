@@ -19,6 +19,7 @@ struct Ranks::Hosted {
   std::shared_ptr<void> cpus;
   std::shared_ptr<image::Process> process;
   std::optional<RankSocket> socket;
+  Fd inherited_pipe;
   std::optional<SignalQueue> signals;
   bool awaits_resume = false;  // it has been told to flush
   std::uint32_t unanswered_resumes = 0;
@@ -35,6 +36,8 @@ struct Ranks::Hosted {
   bool is_searching = false;
   std::set<std::string> written_outside;
   std::string search_warning;
+  std::optional<net::Worker> saver;  // of the files that it has left in its scratch directory
+  Result<std::size_t> saved_files = 0;
   bool terminated = false;
   bool killed = false;
 

@@ -15,6 +15,7 @@
 #include "cli/launch/binding_rules.h"
 #include "cli/launch/kept_places.h"
 #include "cli/launch/programs.h"
+#include "cli/launch/rules.h"
 #include "cli/launch/shell_words.h"
 #include "cli/mpi/variables.h"
 #include "cli/seconds.h"
@@ -38,7 +39,7 @@ Result<std::vector<RankFileEntry>> read_rank_file(const std::string& path) {
 std::vector<AgentCommand> agent_commands(const AgentOptions& agents, Nodes& nodes) {
   if (nodes.launcher == Launcher::none) return {};
   if (nodes.launcher == Launcher::stand_in) return stand_in_commands(nodes.hosts, agents);
-  if (nodes.launcher == Launcher::slurm) return {step_command(nodes.hosts, agents)};
+  if (nodes.launcher == Launcher::slurm) return step_commands(nodes.hosts, agents);
   return ssh_commands(nodes.hosts, agents);
 }
 
@@ -215,6 +216,7 @@ Result<Plan> make_plan(const RunOptions& options) {
                                   : map_by_rank_file(options, nodes, rank_file));
   const JobId job = random_number();
   AgentOptions agents = FERRY_TRY(describe_agents(options, nodes.launcher, job));
+  agents.components = nodes.components;
   Plan plan{.launcher = nodes.launcher,
             .root_key = FERRY_TRY(choose_root_key(options, nodes.launcher)),
             .agent_commands = agent_commands(agents, nodes),
@@ -222,6 +224,7 @@ Result<Plan> make_plan(const RunOptions& options) {
   FERRY_TRY(describe_job(options, nodes, mapping, plan.spec));
   if (nodes.launcher == Launcher::none) pass_umask_on(plan.spec);
   plan.spec.id = job;
+  plan.spec.rules = rules_for(options, nodes.launcher);
   plan.spec.agents = std::move(agents);
   if (!nodes.gone.empty()) {
     plan.notes.push_back(fmt::format(
