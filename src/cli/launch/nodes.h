@@ -1,6 +1,8 @@
 // Which nodes a job has, and how their agents start.
 #pragma once
 
+#include <memory>
+
 #include "cli/launch/rank_file.h"
 #include "cli/launch/run_options.h"
 #include "cli/launch/substitutes.h"
@@ -19,8 +21,12 @@ struct Nodes {
   std::vector<std::string> gone;            // those that have left the Slurm allocation
   std::vector<std::string> unknown;         // those that --exclude names, and the job does not have
   std::vector<Vacancy> vacancies;
-  std::string choice;  // see LinePlaces
-  std::string lineup;  // see LinePlaces
+  Places places;  // empty unless a node has left
+  // The line as it stands, if its list lacks gone nodes and does not show where they would be.
+  std::shared_ptr<const Nodes> as_written;
+  bool keeps_order = true;  // or else that has changed the order or the turns, and not just slots
+  std::string choice;       // see LinePlaces
+  std::string lineup;       // see LinePlaces
 };
 
 Result<Nodes> find_nodes_of_job(const RunOptions& options,

@@ -129,8 +129,8 @@ std::vector<std::string> Comparison::changed_paths() const {
   return paths;
 }
 
-Result<Comparison> compare_with_origin(const StoredRoot& root) {
-  FERRY_TRY(check_intact(root));
+Result<Comparison> compare_with_origin(const StoredRoot& root, Decoys decoys) {
+  FERRY_TRY(check_intact(root, decoys));
   const std::optional<Originals> originals = FERRY_TRY(Originals::read(root));
   Comparison found{FERRY_TRY(read_origin(root))};
   for (auto& [path, status, state, detail] : FERRY_TRY(read_present_files(root))) {
@@ -144,7 +144,7 @@ Result<Comparison> compare_with_origin(const StoredRoot& root) {
   if (!originals) pair_by_name(found);
   share_among_links(found);
   restore_untouched_properties(FERRY_TRY(read_states(root.file("baseline"))), found);
-  FERRY_TRY(check_intact(root));
+  FERRY_TRY(check_intact(root, decoys));
   return found;
 }
 
@@ -194,6 +194,10 @@ Version version_of_rights(const std::string& path, const FileState& state) {
                                          state.attributes_digest};
   version.state_digest = digest_of(std::as_bytes(std::span(all)));
   return version;
+}
+
+Version version_as_link(const std::string& path, const FileState& state) {
+  return version_of(path + '/', state);  // no name ends so
 }
 
 void add_unusual_rights(const std::string& path, const FileState& state,

@@ -41,6 +41,7 @@ void RootRole::end_term() {
   job_monitor_.reset();
   death_suspected_at_.reset();
   held_.clear();
+  numbered_through_ = 0;
 }
 
 void RootRole::update(const std::vector<Identity>& dead) {
@@ -48,6 +49,7 @@ void RootRole::update(const std::vector<Identity>& dead) {
   job_monitor_->update(state_.now);
   if (job_monitor_->rank_table().exited() > exited) children_.replicate_table();
   job_monitor_->note_deaths(dead);
+  number_step_signals();
   if (!state_.facts.launched && job_monitor_->rank_table().complete() &&
       !job_monitor_->expects_anyone()) {
     state_.facts.launched = true;
@@ -61,6 +63,17 @@ void RootRole::update(const std::vector<Identity>& dead) {
   }
   call_roll_if_due();
   publish();
+}
+
+void RootRole::number_step_signals() {
+  if (state_.spec.agents.launcher != Launcher::slurm) return;
+  const bool is_whole = job_monitor_->rank_table().complete();
+  if (is_whole && numbered_through_ == state_.table.sequence()) return;
+  numbered_through_ = state_.table.sequence();
+  const bool is_transient = !is_whole && job_monitor_->term() < state_.timing.silence;
+  state_.merge(StepSignalLog{
+      count_job_signals(state_.table, is_transient),
+      is_whole ? find_settled(state_.table, state_.facts.step_signals.sent) : SignalCounts()});
 }
 
 // A launcher that keeps waiting has the scheduler to ask, which no firewall can make it doubt.
@@ -132,6 +145,9 @@ std::optional<Ending> RootRole::check_for_loss() {
       (state_.root_broadcast.attended && state_.now - state_.launcher_came_at >= brief);
   if (death_is_proved() ||
       (!state_.is_leaf() && is_informed && job_monitor_->has_lost_rank_to_death())) {
+    if (!state_.root_broadcast.attended && !state_.is_launcher() &&
+        job_monitor_->may_have_missed_the_end())
+      return Ending{job_monitor_->job_exit_in_ignorance(), !has_nothing_to_tell()};
     // A launcher that every node refuses may be behind a firewall, while the job goes on.
     const bool may_be_shut_out =
         state_.is_launcher() && job_monitor_->departures().rests_on_refusals();
@@ -158,6 +174,13 @@ std::optional<Ending> RootRole::check_for_loss() {
                           : state_.is_launcher() || missing >= state_.timing.rejoin_timeout;
   if (!waited || state_.keeps_waiting) return std::nullopt;
   return Ending{job_monitor_->job_exit_on_loss(), false};
+}
+
+// Whether the job needed nothing more from this part when that was cut off from the launcher and
+// the hosts. A part that knows of no rank at all is left to has_outlived_the_job().
+bool RootRole::has_nothing_to_tell() const {
+  return state_.launcher_lost_at && job_monitor_->rank_table().exited() > 0 &&
+         job_monitor_->has_done_its_part() && lost_launcher_with_a_host();
 }
 
 bool RootRole::is_close_to_job_exit() const {
