@@ -661,19 +661,19 @@ struct Departure::State {
       return source == nullptr || source->stored != nullptr ||
              is_within(scope.home_directory, path);
     });
-    const auto is_the_jobs = [&](const std::string& seen_path, std::uint64_t inode) {
+    const auto find = [&](const std::string& seen_path) -> std::optional<FileId> {
       const std::string path = original_of(seen_path, sources->roots.aliases);
       const Source* const source = sources->source_of(path);
-      if (source == nullptr || source->stored != nullptr || !is_within_any(path, own)) return false;
+      if (source == nullptr || source->stored != nullptr || !is_within_any(path, own))
+        return std::nullopt;
       const Tree& tree = trees[source - sources->all.data()];
       const auto directory = std::ranges::find(
           tree, directory_of(relative_to(path, source->rules.root)), &Directory::path);
-      return directory != tree.end() && !directory->is_shared &&
-             std::ranges::any_of(directory->entries, [&](const Entry& entry) {
-               return entry.status.id.inode == inode;
-             });
+      if (directory == tree.end() || directory->is_shared) return std::nullopt;
+      const auto entry = std::ranges::find(directory->entries, last_name_of(path), &Entry::name);
+      return entry != directory->entries.end() ? std::optional(entry->status.id) : std::nullopt;
     };
-    return own.empty() ? Result<>() : check_no_outside_mapper(is_the_jobs, scope.accepted);
+    return own.empty() ? Result<>() : check_no_outside_mapper(find, scope.accepted);
   }
 
   Result<> send_pass(Stream& stream, std::span<const int> pids, bool is_last) {

@@ -19,11 +19,17 @@ bool belongs_to_a_rank(int pid) {
          0;
 }
 
+// On btrfs and overlayfs a mapping shows another device than stat does.
+bool stores_in_jobs_file(int pid, const SmapsEntry& entry, const FindJobsFile& find) {
+  if (!entry.shared() || entry.permissions[1] != 'w') return false;
+  const std::optional<FileId> id = find(std::string(entry.name));
+  return id && id->inode == entry.inode &&
+         status_at(AT_FDCWD, seen_by(pid, entry.name)).value_or(Status()).id == *id;
+}
+
 }  // namespace
 
-Result<> check_no_outside_mapper(
-    const std::function<bool(const std::string& path, std::uint64_t inode)>& is_the_jobs,
-    const AcceptedLosses& accepted) {
+Result<> check_no_outside_mapper(const FindJobsFile& find, const AcceptedLosses& accepted) {
   if (accepted.has(Loss::local_sharing)) return {};
   for (const auto& process : FERRY_TRY(list_directory("/proc"))) {
     const auto pid = static_cast<int>(leading_number(process.filename().native()));
@@ -31,9 +37,7 @@ Result<> check_no_outside_mapper(
     if (!status || status->owner != geteuid() || belongs_to_a_rank(pid)) continue;
     const std::string maps = read_maps_unless_stuck(pid).value_or("");
     for (const SmapsEntry& entry : parse_smaps(maps)) {
-      if (!entry.shared() || entry.permissions[1] != 'w' ||
-          !is_the_jobs(std::string(entry.name), entry.inode))
-        continue;
+      if (!stores_in_jobs_file(pid, entry, find)) continue;
       return accepted.check(Loss::local_sharing,
                             "{} is in its directory, and process {} here writes to it through a "
                             "mapping, which the moved ranks would not see; end that process",

@@ -3,16 +3,17 @@
 #pragma once
 
 #include <functional>
+#include <optional>
 #include <string>
 
 #include "base/loss.h"
+#include "image/files/file_id.h"
 
 namespace ferry::image::local {
 
 // Fails if one of the user's processes that belongs to no rank may store in such a file.
-// `is_the_jobs` gets the path as that process sees it, and the inode number.
-Result<> check_no_outside_mapper(
-    const std::function<bool(const std::string& path, std::uint64_t inode)>& is_the_jobs,
-    const AcceptedLosses& accepted);
+// `find` gives the id of the job's file at a path, if there is one.
+using FindJobsFile = std::function<std::optional<FileId>(const std::string& path)>;
+Result<> check_no_outside_mapper(const FindJobsFile& find, const AcceptedLosses& accepted);
 
 }  // namespace ferry::image::local
