@@ -29,7 +29,7 @@ void StepSignals::on_news(const protocol::tree::StepSignalLog& log) {
 
 // A repeat that Slurm has sent the rank must not stand for the job's next signal.
 StepSignals::Counts StepSignals::had_by(Rank rank) const {
-  const Counts had = had_.contains(rank) ? had_.at(rank) : Counts();
+  Counts had = had_.contains(rank) ? had_.at(rank) : Counts();
   if (!slurm_signals_ranks_) return had;
   Counts capped;
   for (int number = 1; number < had.end(); ++number)
