@@ -47,11 +47,12 @@ A stub in the rank's own command used to be refused, because each rank then runs
 
 ## Calls that must seem absent
 
-A program that began without MPI finds no `MPI_Init` by `dlsym` until its first `dlopen`, which may bring one. Hiding all wrappers would cost two `mprotect` calls for each, in every shell; only the four that start MPI are hidden.
+A program that began without MPI finds no `MPI_Init` by `dlsym` until its first `dlopen`, which may bring one. One that can call `dlmopen` is left out, since that call passes no wrapper; the first version broke it. Hiding all wrappers would cost two `mprotect` calls for each, in every shell; only the four that start MPI are hidden.
 After a `dlopen` the program finds them, and one that then calls `MPI_Init` without an MPI is stopped by name.
 
 The same hiding serves `pidfd_spawn`, `pidfd_spawnp` and `openat2`, which only newer C libraries have. Rust's library asks whether `pidfd_spawnp` exists, so a wrapper that always showed would break it on older systems.
-They are tested with a library that stands in for such a C library (`mpi/newer-calls-of-c-library`), and not with a true one.
+They are tested with a library that stands in for such a C library (`mpi/newer-calls-of-c-library`).
+`pidfd_spawnp` was also tried once with conda-forge's glibc 2.39, where a child with an empty environment lacked the library before and has it now. No true `openat2` was tried.
 
 ## What stays refused
 

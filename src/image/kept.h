@@ -16,11 +16,14 @@ struct ExternalFdMark {
   std::uint64_t device = 0;
   std::uint64_t inode = 0;
   int access_mode = 0;
+  bool is_terminal = false;
 };
 Result<std::vector<ExternalFdMark>> marks_of(const std::vector<ExternalFd>& external_fds);
 
 class Kept {
  public:
+  const std::string& scratch_path() const { return scratch_path_; }
+
   // Fills in the orders' scratch directory, CPUs and external descriptors from `host_resources`.
   static Result<std::unique_ptr<Kept>> start(keeper::Orders orders,
                                              const HostResources& host_resources,
@@ -62,6 +65,7 @@ class Kept {
   int keeper_pid_ = 0;
   int pid_ = 0;
   keeper::Started started_;
+  std::string scratch_path_;       // as the process sees it
   std::string scratch_directory_;  // to remove if the keeper is killed
   bool guards_stores_ = false;
 };

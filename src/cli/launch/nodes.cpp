@@ -12,6 +12,7 @@
 #include "base/text.h"
 #include "base/text_file.h"
 #include "base/timeouts/job.h"
+#include "cli/launch/components.h"
 #include "cli/launch/host_names.h"
 #include "cli/launch/launchers.h"
 #include "cli/launch/places.h"
@@ -149,7 +150,7 @@ Result<Launcher> choose_launcher(const RunOptions& options, bool has_hosts) {
 }
 
 // srun knows a node only by the name that the allocation has for it.
-void use_allocations_names(Nodes& nodes) {
+void use_allocations_names(Nodes& nodes, bool in_its_order) {
   const auto allocated = scheduler::own_nodes(std::nullopt);
   if (!allocated) return;
   HostIndex index;
@@ -164,6 +165,18 @@ void use_allocations_names(Nodes& nodes) {
   };
   rename(nodes.hosts);
   std::ranges::for_each(nodes.of_parts, rename);
+  if (!in_its_order) return;
+  std::ranges::stable_sort(nodes.hosts, {}, [&](const Host& host) {
+    return index.contains(host.name) ? index.at(host.name) : UINT32_MAX;
+  });
+}
+
+bool follows_order(std::span<const Host> list, std::span<const Host> all) {
+  auto next = all.begin();
+  return std::ranges::all_of(list, [&](const Host& host) {
+    next = std::ranges::find(next, all.end(), host.name, &Host::name);
+    return next != all.end();
+  });
 }
 
 // Where the list states other slots than the allocation's, a place gets those of its heir.
@@ -177,6 +190,8 @@ void add_missing_hosts(Nodes& nodes, std::vector<Host> all, const Places& places
   });
   const bool is_even = std::ranges::all_of(
       nodes.hosts, [&](const Host& host) { return host.slots == nodes.hosts.front().slots; });
+  const bool are_alike =
+      std::ranges::count(all, all.front().slots, &Host::slots) == std::ssize(all);
   std::map<std::string, std::optional<std::uint32_t>> allocated;
   for (const Host& host : all) allocated[host.name] = host.slots;
   for (Host& host : all) {
@@ -187,6 +202,12 @@ void add_missing_hosts(Nodes& nodes, std::vector<Host> all, const Places& places
     if (has_own_slots && slots && !are_its_cpus) host.slots = slots;
   }
   const std::vector<Host> whole = with_missing_hosts(nodes.hosts, all);
+  const auto has_turns = [](const Host& host) { return host.namings.size() > 1; };
+  nodes.keeps_order =
+      follows_order(nodes.hosts, all) &&
+      std::ranges::any_of(nodes.hosts, has_turns) == std::ranges::any_of(whole, has_turns);
+  if (!nodes.keeps_order || (has_own_slots && !(is_even && are_alike)))
+    nodes.as_written = std::make_shared<Nodes>(nodes);
   for (std::vector<Host>& own : nodes.of_parts) {
     if (own.size() == nodes.hosts.size()) own = with_missing_hosts(own, all);
   }
@@ -334,6 +355,10 @@ Result<Nodes> find_nodes_of_job(const RunOptions& options,
         setenv(name.c_str(), value.c_str(), 1);  // for the ranks and for srun too
     }
   }
+  if (const auto components = FERRY_TRY(components_of_line(options)); !components.empty()) {
+    return nodes_of_components(options, components,
+                               FERRY_TRY(count_spares(options, components.front().size())));
+  }
   Nodes nodes;
   FERRY_TRY(read_named_hosts(options, ports, nodes));
   if (nodes.hosts.empty()) nodes.hosts = FERRY_TRY(unnamed_hosts(options, ports, rank_file));
@@ -346,13 +371,20 @@ Result<Nodes> find_nodes_of_job(const RunOptions& options,
     nodes.hosts = stand_in_hosts(count);
   }
   const NodeNames gone = nodes.launcher == Launcher::slurm ? gone_node_names() : NodeNames();
-  const Places places = gone.empty() ? Places() : read_places(scheduler::own_allocation());
+  if (!gone.empty()) nodes.places = read_places(scheduler::own_allocation());
+  const Places& places = nodes.places;
   if (nodes.launcher == Launcher::slurm) {
-    use_allocations_names(nodes);
+    use_allocations_names(nodes, options.dialect == Dialect::srun);
     const std::size_t spares =
         options.spares ? *options.spares : count_spares(options, nodes.hosts.size()).value_or(0);
     restore_lineup(nodes, spares, places, gone);
     complete_list(nodes, places, gone);
+    const auto has_had_files = [&](const std::string& node) {
+      return places.has_own_place(node) || places.heirs.contains(node);
+    };
+    // Without spares or places to keep, a list that cannot be completed for certain need not be.
+    if (nodes.as_written && spares == 0 && std::ranges::none_of(gone, has_had_files))
+      nodes = Nodes(*nodes.as_written);
     if (spares > 0) nodes.lineup = describe_lineup(nodes.hosts, spares);
   }
   std::vector<Host> left_out = nodes.hosts;

@@ -13,7 +13,9 @@
 #include "base/text.h"
 #include "base/text_file.h"
 #include "cli/launch/binding_rules.h"
+#include "cli/launch/kept_places.h"
 #include "cli/launch/programs.h"
+#include "cli/launch/rules.h"
 #include "cli/launch/shell_words.h"
 #include "cli/mpi/variables.h"
 #include "cli/seconds.h"
@@ -37,7 +39,7 @@ Result<std::vector<RankFileEntry>> read_rank_file(const std::string& path) {
 std::vector<AgentCommand> agent_commands(const AgentOptions& agents, Nodes& nodes) {
   if (nodes.launcher == Launcher::none) return {};
   if (nodes.launcher == Launcher::stand_in) return stand_in_commands(nodes.hosts, agents);
-  if (nodes.launcher == Launcher::slurm) return {step_command(nodes.hosts, agents)};
+  if (nodes.launcher == Launcher::slurm) return step_commands(nodes.hosts, agents);
   return ssh_commands(nodes.hosts, agents);
 }
 
@@ -210,10 +212,11 @@ Result<Plan> make_plan(const RunOptions& options) {
   Nodes nodes = FERRY_TRY(find_nodes_of_job(options, rank_file));
   const agent::CpuTopology own_cpus = agent::read_cpu_topology();
   const Mapping mapping =
-      FERRY_TRY(rank_file.empty() ? map_ranks(options, nodes, own_cpus)
+      FERRY_TRY(rank_file.empty() ? map_onto_places(options, nodes, own_cpus)
                                   : map_by_rank_file(options, nodes, rank_file));
   const JobId job = random_number();
   AgentOptions agents = FERRY_TRY(describe_agents(options, nodes.launcher, job));
+  agents.components = nodes.components;
   Plan plan{.launcher = nodes.launcher,
             .root_key = FERRY_TRY(choose_root_key(options, nodes.launcher)),
             .agent_commands = agent_commands(agents, nodes),
@@ -221,6 +224,7 @@ Result<Plan> make_plan(const RunOptions& options) {
   FERRY_TRY(describe_job(options, nodes, mapping, plan.spec));
   if (nodes.launcher == Launcher::none) pass_umask_on(plan.spec);
   plan.spec.id = job;
+  plan.spec.rules = rules_for(options, nodes.launcher);
   plan.spec.agents = std::move(agents);
   if (!nodes.gone.empty()) {
     plan.notes.push_back(fmt::format(
@@ -228,6 +232,8 @@ Result<Plan> make_plan(const RunOptions& options) {
         compress_hostlist(nodes.gone), nodes.hosts.size(), nodes.spares));
   }
   note_vacancies(nodes, plan);
+  if (plan.has_files) plan.has_files = check_places(options, nodes, mapping, own_cpus);
+  name_former_nodes(nodes, plan.spec);
   if (!nodes.unknown.empty()) {
     plan.notes.push_back(fmt::format("--exclude names {}, which the job does not have anyway",
                                      compress_hostlist(nodes.unknown)));

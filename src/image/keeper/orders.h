@@ -8,6 +8,7 @@
 #include <variant>
 #include <vector>
 
+#include "base/resource_limit.h"
 #include "base/result.h"
 #include "base/time.h"
 #include "image/keeper/pid_range.h"
@@ -16,6 +17,9 @@
 namespace ferry::image::keeper {
 
 constexpr int host_socket = 3;
+
+// A variable with this value gets the pid of the program instead.
+constexpr std::string_view own_pid_marker = "<ferry's pid of the rank>";
 
 // The offsets from the kernel's own clocks to the process's clocks.
 struct ClockOffsets {
@@ -55,6 +59,7 @@ struct Orders {
   std::vector<std::int32_t> cpus;
   std::uint64_t descriptor_limit = 0;    // for a program
   std::optional<std::uint32_t> umask;    // likewise
+  std::vector<ResourceLimit> limits;     // likewise
   std::vector<std::string> fuse_mounts;  // see mount_use.h
   ReadOnlyMounts read_only;
 };
