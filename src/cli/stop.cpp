@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "agent/home/returns_directory.h"
+#include "agent/home/store_log.h"
 #include "base/timeouts/commands.h"
 #include "cli/attach.h"
 #include "cli/home/launcher_mark.h"
@@ -11,6 +12,7 @@
 #include "cli/status/suspension.h"
 #include "cli/subcommands.h"
 #include "image/local/in_time.h"
+#include "image/local/left_stores.h"
 
 namespace ferry::cli {
 namespace {
@@ -33,10 +35,17 @@ Contact hosts_of_ranks(const Contact& contact, const protocol::tree::Overview& o
 }
 
 // The launcher brings files to a node that has rebooted only after the job's agents have gone.
-bool launcher_brings_files(const Contact& contact) {
-  const auto stores = image::local::in_time(
-      [job = contact.credentials.job] { return agent::home::read_stores(job); });
-  return stores && !stores->owed().empty() && has_launcher_here(contact.credentials.job);
+// One on another host shows only by its log, which it removes or settles when it has done that.
+bool launcher_brings_files(JobId job, bool was_launcher_here) {
+  using namespace agent::home;
+  if (was_launcher_here && !has_launcher_here(job)) return false;
+  const auto waits = [job]() -> Result<bool> {
+    if (image::local::is_absent(record_path(job, command_writer, store_log_extension))) return false;
+    return std::ranges::any_of(FERRY_TRY(read_stores(job)).owed(), [](const StoreEntry& store) {
+      return store.stage != StoreStage::settled;
+    });
+  };
+  return image::local::in_time(waits).value_or(false);
 }
 
 // One whose disk is full leaves without the output.
@@ -46,7 +55,7 @@ bool lacks_launcher(const Contact& contact) {
          !overview->facts.ending->was_taken;
 }
 
-Result<int> await_end(const Contact& contact, const Contact& hosts, bool has_other_launcher) {
+Result<int> await_end(const Contact& contact, const Contact& hosts, bool has_other_launcher, bool was_launcher_here) {
   const Instant limit = Clock::now() + timeouts::stop;
   while (any_agent_answers(contact) || !is_over(hosts)) {
     if (has_other_launcher && lacks_launcher(contact)) {
@@ -59,9 +68,9 @@ Result<int> await_end(const Contact& contact, const Contact& hosts, bool has_oth
     }
     std::this_thread::sleep_for(timeouts::stop_poll_interval);
   }
-  while (has_other_launcher && launcher_brings_files(contact)) {
+  while (has_other_launcher && launcher_brings_files(contact.credentials.job, was_launcher_here)) {
     if (Clock::now() > limit)
-      return fail("job {} has stopped, but its local files are still going home", contact.name);
+      return fail("job {} has stopped, but its local files are not at home yet", contact.name);
     std::this_thread::sleep_for(timeouts::stop_poll_interval);
   }
   return 0;
@@ -70,12 +79,13 @@ Result<int> await_end(const Contact& contact, const Contact& hosts, bool has_oth
 Result<int> stop(const std::string& job) {
   const Contact contact = FERRY_TRY(find_job(job));
   const auto overview = FERRY_TRY(inquire(contact));
+  const bool was_launcher_here = has_launcher_here(contact.credentials.job);
   const protocol::StopRequest request{{128 + SIGTERM, protocol::reason_of_stop_command}};
   FERRY_TRY(ask_in_touch(contact, overview, net::Topic::stop, encode(request)));
   // The agents stay until somebody has taken the output, which a suspended launcher cannot.
   const bool has_other_launcher = overview.attended && !is_suspended(overview.facts);
   if (!has_other_launcher) FERRY_TRY(attach(contact, {}));
-  return await_end(contact, hosts_of_ranks(contact, overview), has_other_launcher);
+  return await_end(contact, hosts_of_ranks(contact, overview), has_other_launcher, was_launcher_here);
 }
 
 }  // namespace

@@ -1,21 +1,11 @@
 #include "agent/health/health_command.h"
 
 #include "agent/health/health_output.h"
-#include "base/installation.h"
+#include "agent/health_command_line.h"
 #include "base/timeouts/health.h"
 #include "net/run_program.h"
 
 namespace ferry::agent {
-
-// Slurm sends a job's signals to all its processes. The empty line starts the clock, because the
-// working directory's server is no part of this node. In a second try, ferry's own checks fail
-// with 113.
-constexpr const char* script = R"(trap "" HUP INT QUIT USR1 USR2 ALRM XCPU VTALRM PROF IO PWR
-cd "$1"; echo
-export PATH="$PATH:$3" FERRY_JOB="$4" FERRY_NODE="$5" FERRY_PASS_UNCHECKED="$6"
-(eval "set --; $2"); status=$?
-[ -z "$6" ] || [ $status = 113 ] || status=0
-exit $status)";
 
 HealthCommand::HealthCommand(Context& context, Tree& tree, Moves& moves)
     : context_(context), tree_(tree), moves_(moves), timer_(context.loop) {
@@ -26,9 +16,8 @@ void HealthCommand::run() {
   const protocol::JobSpec& spec = context_.spec;
   program_ = net::run_program(
       context_.loop,
-      {"/bin/sh", "-c", script, "sh", spec.parts.front().working_directory,
-       spec.auto_drain_config.health_command, installed_search_path("health"), spec.name,
-       spec.nodes[context_.self].name, is_second_try_ ? "1" : ""},
+      health_command_line(spec.auto_drain_config.health_command, spec.parts.front().working_directory, spec.name,
+       spec.nodes[context_.self].name, is_second_try_),
       [this](const Result<std::string>& output) { handle_result(output); },
       [this] { start_clock(); });
 }

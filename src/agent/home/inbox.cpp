@@ -106,8 +106,6 @@ Summary summarize(const image::home::Recipient::Plans& plans) {
     add_steps(root, plan, summary);
     add_notes(root, plan, summary);
     for (const Clash& clash : plan.clashes) add_clash(root, clash, summary);
-    if (!plan.disk_failure.empty()) continue;
-    if (const auto found = whereabouts_of(root)) summary.whereabouts.push_back(*found);
   }
   return summary;
 }
@@ -132,17 +130,31 @@ void Inbox::run(Work work, OnDone done) {
                });
 }
 
-void Inbox::receive(const std::string& self, Address address, std::shared_ptr<Stream> stream,
-                    OnDone done) {
-  run([address = with_surroundings(std::move(address), self), stream = std::move(stream)](
-          auto& recipient) { return recipient.receive(address, *stream).map(summarize); },
+template <class Merge>
+void Inbox::run_merge(Address address, ReceiptOrder order, Merge merge, OnDone done) {
+  run(
+      [proofs = proofs_, given = std::move(address), order = std::move(order),
+       merge](auto& recipient) -> Result<Summary> {
+        Address address = given;
+        proofs->read(order, address);
+        Summary summary = summarize(FERRY_TRY(merge(recipient, address)));
+        proofs->write(order, address, summary);
+        return summary;
+      },
       std::move(done));
 }
 
-void Inbox::take(const std::string& self, Address address,
+void Inbox::receive(const std::string& self, Address address, ReceiptOrder order,
+                    std::shared_ptr<Stream> stream, OnDone done) {
+  run_merge(with_surroundings(std::move(address), self), std::move(order),
+      [stream = std::move(stream)](auto& recipient, const Address& to) { return recipient.receive(to, *stream); },
+      std::move(done));
+}
+
+void Inbox::take(const std::string& self, Address address, ReceiptOrder order,
                  std::shared_ptr<const image::home::Parcel> parcel, OnDone done) {
-  run([address = with_surroundings(std::move(address), self), parcel = std::move(parcel)](
-          auto& recipient) { return recipient.take(address, *parcel).map(summarize); },
+  run_merge(with_surroundings(std::move(address), self), std::move(order),
+      [parcel = std::move(parcel)](auto& recipient, const Address& to) { return recipient.take(to, *parcel); },
       std::move(done));
 }
 
@@ -152,7 +164,7 @@ void Inbox::look_for(Traces traces, OnDone done) {
 }
 
 void Inbox::forget(JobId job) {
-  if (worker_) worker_->run([recipient = recipient_, job] { recipient->forget(job); });
+  if (worker_) worker_->run([recipient = recipient_, proofs = proofs_, job] { recipient->forget(job); proofs->forget(job); });
 }
 
 }  // namespace ferry::agent::home

@@ -1,6 +1,7 @@
 // Gives the files of stores their real names on this node, one store at a time.
 #pragma once
 
+#include "agent/home/disk_proofs.h"
 #include "image/home/parcel.h"
 #include "net/file_worker.h"
 #include "protocol/home/messages.h"
@@ -15,9 +16,9 @@ class Inbox {
   explicit Inbox(net::Loop& loop);
 
   // The caller keeps the stream, and cancels it to give up.
-  void receive(const std::string& self, Address address, std::shared_ptr<Stream> stream,
+  void receive(const std::string& self, Address address, protocol::home::ReceiptOrder order, std::shared_ptr<Stream> stream,
                OnDone done);
-  void take(const std::string& self, Address address,
+  void take(const std::string& self, Address address, protocol::home::ReceiptOrder order,
             std::shared_ptr<const image::home::Parcel> parcel, OnDone done);
   void look_for(protocol::home::Traces traces, OnDone done);
 
@@ -27,9 +28,12 @@ class Inbox {
  private:
   template <class Work>
   void run(Work work, OnDone done);
+  template <class Merge>
+  void run_merge(Address address, protocol::home::ReceiptOrder order, Merge merge, OnDone done);
 
   net::Loop& loop_;
   std::shared_ptr<image::home::Recipient> recipient_;
+  std::shared_ptr<DiskProofs> proofs_ = std::make_shared<DiskProofs>();
   std::optional<net::FileWorker> worker_;  // most agents never need its thread
   std::size_t unfinished_ = 0;
 };

@@ -63,6 +63,22 @@ void note_only_versions(StoreLog& log, const Parcel& parcel) {
   }
 }
 
+void note_unchanged_roots(StoreLog& log, const Parcel& parcel) {
+  for (const image::home::SurveyedRoot& root : parcel) {
+    StoreEntry entry = entry_of(root.stored, log.writer(), StoreStage::live);
+    entry.unchanged_root = root.stored.record.root;
+    log.note({entry});
+  }
+}
+
+void note_outdated_roots(StoreLog& log, const Parcel& parcel) {
+  for (const image::home::SurveyedRoot& root : parcel) {
+    StoreEntry entry = entry_of(root.stored, log.writer(), StoreStage::live);
+    entry.outdated_root = root.stored.record.root;
+    if (root.has_changes) log.note({entry});
+  }
+}
+
 // After a loss of power before the receipt, the store is delivered again, and must not be older
 // than what the first node has by then. A disk that fails is one more reason to send the files.
 void sync_changes(const Parcel& parcel) {
@@ -175,9 +191,12 @@ void Outbox::begin_round() {
                  if (!findings) return end_round(tl::unexpected(findings.error()));
                  for (const auto& [job, known] : findings->on_record)
                    log_of(job, round.self)->learn(known);
+                 for (const StoreEntry& store : findings->needless)
+                   log_of(store.job, round.self)->note({store});
                  for (const SightedStore& sighted : findings->stores) take_in(sighted);
                  take_in(findings->conflicts);
                  machines_ = findings->machines;
+                 seals_ = findings->seals;
                  queue_items();
                });
 }
@@ -399,8 +418,8 @@ void Outbox::leave_kept(Item& item, const Summary& answer) {
   drop(item);
 }
 
-// A node that is up but cannot be reached has nothing outdated if the group has changed nothing. It
-// may have lost its own copies, so the group's are kept as if it were gone.
+// A node that is up but cannot be reached has nothing outdated if the group has changed nothing,
+// unless its disk has lost writes. So it counts as silent until its seal has been read.
 void Outbox::deliver(Item& item) {
   if (item.parcel->empty()) return conclude(item, Kind::returned, Receipt::lasting, Summary{});
   if (item.entry().stage == StoreStage::kept)
@@ -417,17 +436,20 @@ void Outbox::deliver(Item& item) {
   if (!is_here && to.state == FirstNode::State::no_agent && has_changes)
     return keep(item, Kind::waiting, "the node is up, but has no agent: " + to.reason);
   if (is_here) return take_here(item, to.name, Kind::returned, Receipt::lasting);
-  const bool is_interim = to.state == FirstNode::State::silent &&
+  item.awaits_seal = to.state == FirstNode::State::no_agent;
+  const bool is_interim = (to.state == FirstNode::State::silent || item.awaits_seal) &&
                           (has_changes || std::ranges::any_of(*item.parcel, left_with_output));
   settle(item, to.name, is_interim ? Receipt::interim : Receipt::lasting);
 }
 
 // An equal file too shows that the other job may work in that directory.
 void Outbox::settle(Item& item, const std::string& first_node, Receipt receipt) {
+  const bool is_early = rounds_.front().gather.awaits_own_files;
+  item.outcome.reason = is_early ? own_files_are_away : "";
   worker().run(
-      [parcel = item.parcel, job = item.outcome.job]() -> Result<bool> {
-        return !parcel->front().is_settled && std::ranges::any_of(*parcel, [job](const auto& root) {
-          return clashes_with_running_job(root.stored.record.root, root.versions.after, job,
+      [parcel = item.parcel, job = item.outcome.job, is_early]() -> Result<bool> {
+        return !parcel->front().is_settled && std::ranges::any_of(*parcel, [&](const auto& root) {
+          return is_early || clashes_with_running_job(root.stored.record.root, root.versions.after, job,
                                           EqualFile::clashes);
         });
       },
@@ -460,8 +482,23 @@ void Outbox::take_here(Item& item, const std::string& first_node, Kind kind, Rec
   Inbox::Address address{job, first_node, tenure,
                          history_prefix({job, item.is_only_copy}, round.self)};
   address.keeps_store = receipt == Receipt::interim;
-  inbox_.take(round.self, std::move(address), item.parcel,
-              std::bind_front(&Outbox::conclude, this, std::ref(item), kind, receipt));
+  const auto on_taken = [this, &item, kind, receipt, first_node](const Result<Summary>& summary) {
+    if (summary || receipt != Receipt::interim) return conclude(item, kind, receipt, summary);
+    keep(item, Kind::failed,
+         fmt::format("in case {0} is only cut off, its files need copies to get their names "
+                     "elsewhere, unless `ferry recover` gets --gone {0}: {1}",
+                     first_node, summary.error().message));
+  };
+  inbox_.take(round.self, std::move(address),
+              kind == Kind::returned ? receipt_order(item) : ReceiptOrder(), item.parcel, on_taken);
+}
+
+ReceiptOrder Outbox::receipt_order(const Item& item) const {
+  const StoreEntry entry = item.entry();
+  const Waivers waivers = waivers_for(entry);
+  return {receipts_of(*item.parcel),
+          !waivers.first_node_is_gone && stays_as_second_copy(entry, item.is_at_risk, waivers),
+          waivers.first_node_is_gone || waivers.drops_copies};
 }
 
 void Outbox::ship(Item& item, const FirstNode& to, const std::string& gone_node) {
@@ -475,6 +512,8 @@ void Outbox::ship(Item& item, const FirstNode& to, const std::string& gone_node)
   Bring bring{item.outcome.job, item.is_only_copy, gone_node, {}, !rounds_.front().looks_up};
   bring.is_for_heir = !gone_node.empty() && rounds_.front().gather.is_heir(to.name);
   bring.directories = rounds_.front().gather.directories;
+  if (gone_node.empty()) bring.receipts = receipt_order(item);
+  if (gone_node.empty()) bring.health_check = rounds_.front().gather.health_check;
   const bool is_whole =
       !item.was_left && item.roots.size() == item.store->roots().size() &&
       std::ranges::all_of(*item.parcel, [](const auto& root) { return root.lost_file.empty(); });
@@ -540,6 +579,10 @@ void Outbox::conclude(Item& item, Kind kind, Receipt receipt, const Result<Summa
   worker().run([nameless = still_nameless(*item.parcel, receipt, *summary)] {
     prepare_to_wait(nameless, true);
   });
+  if (kind == Kind::returned && !item.outcome.successor.empty())
+    note_outdated_roots(*item.log, *item.parcel);
+  if (item.awaits_seal && receipt == Receipt::interim)
+    note_unchanged_roots(*item.log, *item.parcel);
   std::vector<local::StoredRoot> roots = item.roots;
   for (const std::string& root : summary->unproven_roots)
     hold_back(root, *item.log, roots, item.parcel);

@@ -45,6 +45,7 @@ class Outbox {
   std::vector<Outcome> outcomes(std::optional<JobId> job) const;
   StoreEntries entries(std::optional<JobId> job) const;
   const std::vector<protocol::NodeSpec>& machines() const { return machines_; }
+  const std::vector<std::string>& seals() const { return seals_; }
   void forget_done(std::optional<JobId> job);
 
   bool is_busy() const { return !rounds_.empty(); }
@@ -59,6 +60,7 @@ class Outbox {
     bool is_only_copy = false;
     std::shared_ptr<StoreLog> log;  // null without a store
     bool is_at_risk = false;        // its first node, when the job ended
+    bool awaits_seal = false;  // its first node is up with no agent, and the group has changed nothing
     bool was_awaited = true;        // its entry has kept later jobs off its first node
 
     StoreEntry entry() const;  // of its first root
@@ -89,6 +91,7 @@ class Outbox {
   void settle_too(Item& item, const std::string& first_node, const Result<Summary>& there);
   void take_here(Item& item, const std::string& first_node, Outcome::Kind kind, Receipt receipt);
   void ship(Item& item, const FirstNode& to, const std::string& gone_node = "");
+  ReceiptOrder receipt_order(const Item& item) const;
   void await_command(Item& item, const std::string& reason);
   void conclude(Item& item, Outcome::Kind kind, Receipt receipt, const Result<Summary>& summary);
   void add_lost_files(const Item& item);
@@ -101,6 +104,7 @@ class Outbox {
   std::function<image::home::Tenure(JobId)> tenure_of_;
   std::map<JobId, std::shared_ptr<StoreLog>> logs_;
   std::vector<protocol::NodeSpec> machines_;  // as the last round has found them on record
+  std::vector<std::string> seals_;  // that the last round has sought and found
   std::list<Item> items_;
   std::deque<Round> rounds_;                      // the first is under way
   std::deque<Item*> queue_;                       // the rest of that round

@@ -69,7 +69,8 @@ std::vector<std::string> directories_of(const protocol::JobSpec& spec) {
 }
 
 Record record_of(const protocol::JobSpec& spec) {
-  return {spec.id, spec.name, spec.nodes, spec.agents, {}, directories_of(spec)};
+  return {spec.id, spec.name, spec.nodes, spec.agents, {}, directories_of(spec), spec.auto_drain_config.health_command,
+  spec.parts.empty() ? "" : spec.parts.front().working_directory};
 }
 
 std::string to_text(const Record& record) {
@@ -94,7 +95,9 @@ std::string to_text(const Record& record) {
                   {"allocation", agents.allocation},
                   {"nodes", nodes},
                   {"holders", record.holders},
-                  {"directories", record.directories}});
+                  {"directories", record.directories},
+{"health_command", record.health_command},
+{"working_directory", record.working_directory}});
 }
 
 Result<Record> parse_record(std::string_view text) try {
@@ -114,7 +117,9 @@ Result<Record> parse_record(std::string_view text) try {
                            .allocation = json.at("allocation"),
                            .key_file = json.at("key_file")},
                 .holders = json.at("holders"),
-                .directories = json.at("directories")};
+                .directories = json.at("directories"),
+.health_command = json.value("health_command", ""),
+.working_directory = json.value("working_directory", "")};
   for (const Json& node : json.at("nodes")) {
     const auto port = parse_number<std::uint16_t>(node.at("port").dump());
     if (!port) return fail("a node's port is out of range");

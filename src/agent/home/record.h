@@ -21,6 +21,8 @@ struct Record {
   protocol::AgentOptions agents;
   std::vector<NodeId> holders;           // with stores that no log lists, as ferry 0.2 left them
   std::vector<std::string> directories;  // where to search, beside the usual roots
+  std::string health_command;
+  std::string working_directory;  // in which that runs
 };
 
 constexpr const char* record_extension = ".json";

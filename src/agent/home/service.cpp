@@ -2,13 +2,16 @@
 
 #include <algorithm>
 
+#include "agent/health_command_line.h"
 #include "agent/home/launch_note.h"
 #include "agent/home/real_path_users.h"
 #include "agent/home/store_links.h"
 #include "agent/home/store_notes.h"
 #include "base/random.h"
+#include "base/timeouts/health.h"
 #include "base/timeouts/home.h"
 #include "image/local/left_stores.h"
+#include "net/run_program.h"
 #include "scheduler/allocation.h"
 
 namespace ferry::agent::home {
@@ -228,9 +231,23 @@ void Service::hear(const CallerPointer& caller, const Message& message) {
     return caller->line->send(Refused{"its agent no longer serves the job", true});
   caller->brought = *bring;
   if (bring->traces) return inbox_.look_for(*bring->traces, answer_to(caller));
+  if (!knows(bring->job) && !bring->health_check.command.empty() && !bring->receipts.drops_copy) return check_health(*caller);
   if (!knows(bring->job) || jobs_.at(bring->job).is_still) return give_ticket(*caller);
   caller->patience.emplace(loop_).after(timeouts::home_ranks_end,
                                         [waiting = caller.get()] { give_ticket(*waiting); });
+}
+
+// As during the job, a command that hangs has failed, and one that cannot be run has not.
+void Service::check_health(Caller& caller) {
+  caller.brought.receipts.is_at_risk = true;
+  caller.patience.emplace(loop_).after(timeouts::health_command, [&caller] { give_ticket(caller); });
+  const auto& [command, directory, job_name] = caller.brought.health_check;
+  caller.health_check = net::run_program(
+      loop_, health_command_line(command, directory, job_name, caller.self),
+      [&caller](const Result<std::string>& output) {
+        caller.brought.receipts.is_at_risk = !output && output.error().error_number == 0;
+        give_ticket(caller);
+      });
 }
 
 void Service::give_ticket(Caller& caller) {
@@ -254,13 +271,14 @@ void Service::offer_stream(std::uint64_t ticket, std::unique_ptr<Stream>& stream
   if (address.tenure.site == Site::foreign)
     address.tenure.work_directories = caller.brought.directories;
   address.tenure.is_heir = caller.brought.is_for_heir;
-  inbox_.receive(caller.self, address, caller.stream, answer_to(*found));
+  if (knows(job)) caller.brought.receipts.is_at_risk = jobs_.at(job).is_at_risk;
+  inbox_.receive(caller.self, address, caller.brought.receipts, caller.stream, answer_to(*found));
 }
 
 Inbox::OnDone Service::answer_to(const CallerPointer& caller) {
   return [this, job = caller->brought.job, ranks = caller->brought.ranks,
           weak = std::weak_ptr(caller)](Result<Summary> summary) {
-    if (summary && knows(job)) summary->is_at_risk = jobs_.at(job).is_at_risk;
+    if (summary && knows(job)) summary->is_at_risk |= jobs_.at(job).is_at_risk;
     if (summary && knows(job) &&
         (*jobs_.at(job).has_own_records || jobs_.at(job).log->has_restored_launch_note()))
       note_receipt(*jobs_.at(job).log, ranks, *summary);
@@ -285,7 +303,7 @@ void Service::gather(const CallerPointer& caller, const Gather& question) {
                  if (const CallerPointer asker = weak.lock()) {
                    asker->line->send(
                        searched ? Message(Gathered{outbox_.outcomes(job), outbox_.entries(job),
-                                                   outbox_.machines()})
+                                                   outbox_.machines(), outbox_.seals()})
                                 : Refused{searched.error().message});
                  }
                  on_change_();

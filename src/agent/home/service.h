@@ -83,6 +83,7 @@ class Service {
     std::optional<Gather> question;  // the last
     Bring brought;
     std::optional<net::Timer> patience;
+    net::Pending health_check;
     std::uint64_t ticket = 0;
     std::shared_ptr<Stream> stream;
   };
@@ -90,6 +91,7 @@ class Service {
 
   void hear(const CallerPointer& caller, const Message& message);
   void gather(const CallerPointer& caller, const Gather& question);
+  void check_health(Caller& caller);
   static void give_ticket(Caller& caller);
   Inbox::OnDone answer_to(const CallerPointer& caller);
   void drop(const CallerPointer& caller);

@@ -8,8 +8,10 @@
 
 #include "agent/boot.h"
 #include "image/home/store_marks.h"
+#include "image/local/disks.h"
 #include "image/local/in_time.h"
 #include "image/local/left_stores.h"
+#include "image/local/paths.h"
 #include "image/local/status.h"
 #include "image/local/store_name.h"
 #include "image/proc.h"
@@ -18,6 +20,7 @@
 namespace ferry::agent::home {
 namespace {
 
+namespace fs = std::filesystem;
 namespace local = image::local;
 
 constexpr const char* in_memory = "/run/lock";
@@ -55,17 +58,65 @@ Result<std::vector<std::string>> list_links(const char* place) {
   return links;
 }
 
+std::optional<FoundDuty> duty_for(const std::string& directory, uid_t user) {
+  if (user == geteuid() || !waits({directory}, user)) return std::nullopt;
+  return FoundDuty{
+      user, directory +
+          " has files of a job that are not at home yet; that user must run `ferry recover`"};
+}
+
+// Each root has a store, whether or not the job has had a file there.
+bool has_data(const local::StoredRoot& root) {
+  std::error_code error;
+  if (!fs::is_directory(fs::symlink_status(root.tree(), error))) return false;
+  for (fs::recursive_directory_iterator entry(root.tree(), error), end; !error && entry != end;
+       entry.increment(error)) {
+    const auto status = local::status_at(AT_FDCWD, entry->path());
+    if (status && S_ISREG(status->mode) && status->size > 0) return true;
+  }
+  return false;
+}
+
+// In that directory, and so many levels below it on the same disk.
+std::optional<FoundDuty> search(int above, const std::string& name, const std::string& path,
+                                const std::set<std::string>& mount_points, int levels) {
+  const std::optional<local::Status> status = local::status_at(above, name);
+  if (!status || !S_ISDIR(status->mode)) return std::nullopt;
+  if (local::has_prefix_and_id(name, local::store_prefix))
+    return has_data({path}) ? duty_for(path, status->owner) : std::nullopt;
+  if (levels < 0) return std::nullopt;
+  const Fd directory(openat(above, name.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
+  for (const auto& entry : local::list_names(directory.get()).value_or(std::vector<local::Name>())) {
+    if (!entry.may_be_directory || (levels == 0 && !local::is_store_name(entry.text))) continue;
+    const std::string below = local::joined(path, entry.text);
+    if (mount_points.contains(below)) continue;
+    if (auto duty = search(directory.get(), entry.text, below, mount_points, levels - 1)) return duty;
+  }
+  return std::nullopt;
+}
+
+// A link lasts for one boot, and ferry 0.2 has left none. A root is a mount or an entry of one, or
+// on the system's disk a directory like /var/tmp.
+std::vector<FoundDuty> search_local_disks() {
+  const image::Mounts mounts = local::describe_disks().value_or(local::Disks()).mounts;
+  std::set<std::string> points;
+  for (const image::Mount& mount : mounts) points.insert(mount.point);
+  for (const std::string& point : points) {
+    if (!local::is_on_local_disk(point, mounts)) continue;
+    const auto found = local::in_time([point, points]() -> Result<std::optional<FoundDuty>> {
+      return search(AT_FDCWD, point, point, points, point == "/" ? 2 : 1);
+    });
+    if (found && *found) return {**found};
+  }
+  return {};
+}
+
 Result<std::optional<FoundDuty>> follow(const std::string& link) {
   const auto status = local::status_at(AT_FDCWD, link);
   const std::string text = FERRY_TRY(image::read_link(link));
   if (!text.starts_with(own_host())) return std::nullopt;
   const std::string directory = text.substr(text.find(':') + 1);
-  if (!status || status->owner == geteuid() || !waits({directory}, status->owner))
-    return std::nullopt;
-  return FoundDuty{
-      status->owner,
-      directory +
-          " has files of a job that are not at home yet; that user must run `ferry recover`"};
+  return status ? duty_for(directory, status->owner) : std::nullopt;
 }
 
 }  // namespace
@@ -91,7 +142,7 @@ std::vector<FoundDuty> find_stores_of_other_users() {
         duties.push_back(*duty);
     }
   }
-  return duties;
+  return duties.empty() ? search_local_disks() : duties;
 }
 
 }  // namespace ferry::agent::home

@@ -52,7 +52,9 @@ std::string line_of(const StoreEntry& entry) {
                   {"was_used", entry.was_used},
                   {"arrived_used", entry.arrived_used},
                   {"outdates_nothing", entry.outdates_nothing},
-                  {"has_only_version", entry.has_only_version}});
+                  {"has_only_version", entry.has_only_version},
+                  {"unchanged_root", path_to_json(entry.unchanged_root)},
+{"outdated_root", path_to_json(entry.outdated_root)}});
 }
 
 // Nothing for a line that a loss of power or a full disk has cut short.
@@ -71,7 +73,9 @@ std::optional<StoreEntry> parse_line(std::string_view line) try {
                     .was_used = json.at("was_used"),
                     .arrived_used = json.at("arrived_used"),
                     .outdates_nothing = json.at("outdates_nothing"),
-                    .has_only_version = json.value("has_only_version", false)};
+                    .has_only_version = json.value("has_only_version", false),
+                    .unchanged_root = path_from_json(json.value("unchanged_root", nlohmann::json(""))),
+.outdated_root = path_from_json(json.value("outdated_root", nlohmann::json("")))};
 } catch (const nlohmann::json::exception&) {
   return std::nullopt;
 }
@@ -87,13 +91,16 @@ Result<StoreEntries> read_store_log(const std::string& path) {
   return entries;
 }
 
-// The text begins a new line, in case the last one was cut short.
 Result<> append_store_log(JobId job, const std::string& writer, const StoreEntries& entries) {
+  return append_to_log(record_path(job, writer, store_log_extension), entries);
+}
+
+// The text begins a new line, in case the last one was cut short.
+Result<> append_to_log(const std::string& path, const StoreEntries& entries) {
   if (entries.empty()) return {};
   std::string text = "\n";
   for (const StoreEntry& entry : entries) text += line_of(entry);
   FERRY_TRY(make_private_directories(records_directory()));
-  const std::string path = record_path(job, writer, store_log_extension);
   const Fd file = FERRY_TRY(open_file(path, O_WRONLY | O_CREAT | O_APPEND | O_NONBLOCK));
   const bool is_new = lseek(file.get(), 0, SEEK_END) == 0;
   FERRY_TRY(write_all(file.get(), as_bytes(text)));

@@ -4,13 +4,14 @@
 #include <sys/stat.h>
 
 #include <algorithm>
-#include <filesystem>
 
 #include "agent/contact.h"
 #include "agent/home/conflict_note.h"
+#include "agent/home/disk_proofs.h"
 #include "agent/home/returns_directory.h"
 #include "agent/home/store_notes.h"
 #include "image/home/store_marks.h"
+#include "image/local/disks.h"
 #include "image/local/in_time.h"
 #include "image/local/left_stores.h"
 #include "image/local/paths.h"
@@ -84,14 +85,15 @@ void add_failed_directories(const Search& search, Findings& findings) {
   }
 }
 
-// An empty directory on the way to it is no mount. A sticky one is a /tmp that a boot has cleared.
-bool is_under_bare_mount_point(const std::string& directory) {
+// The nearest directory on the way to it is on a local disk, and is no mount. A sticky one is a /tmp
+// that a boot has cleared.
+bool may_be_under_bare_mount_point(const std::string& directory) {
   return local::in_time([directory]() -> Result<bool> {
            std::string path = directory;
            while (path.starts_with('/') && local::is_absent(path)) path = local::directory_of(path);
            struct statx nearest{};
-           std::error_code unreadable;
-           return std::filesystem::is_empty(path, unreadable) &&
+           return local::is_on_local_disk(path, FERRY_TRY(local::describe_disks()).mounts) &&
+                  local::disk_of(path) != 0 &&
                   statx(AT_FDCWD, path.c_str(), 0, STATX_MODE, &nearest) == 0 &&
                   (nearest.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0 &&
                   (nearest.stx_mode & S_ISVTX) == 0;
@@ -100,7 +102,7 @@ bool is_under_bare_mount_point(const std::string& directory) {
 }
 
 // A record of ferry 0.2 names directories and no stores, so the first store that is found stands
-// for the whole copy. One more entry stands for the rest, while a disk seems not to be mounted.
+// for the whole copy. One more entry stands for the rest, while a disk may not be mounted.
 void add_rest_of_unlisted_copy(const StoreEntry& copy, const Search& search,
                                const StoreTable& table, Findings& findings) {
   StoreEntry rest = at_stage(copy, StoreStage::live);
@@ -112,11 +114,11 @@ void add_rest_of_unlisted_copy(const StoreEntry& copy, const Search& search,
              local::is_within(directory, local::directory_of(store.path));
     });
   }
-  const auto bare = std::ranges::find_if(directories, is_under_bare_mount_point);
+  const auto bare = std::ranges::find_if(directories, may_be_under_bare_mount_point);
   if (bare == directories.end())
     return findings.stores.push_back({at_stage(rest, StoreStage::removed), Sighting::absent});
   findings.stores.push_back(
-      {table.latest(rest), Sighting::disk_absent, "no disk is mounted for " + *bare});
+      {table.latest(rest), Sighting::disk_absent, "there is none for " + *bare + ", whose disk may not be mounted"});
 }
 
 }  // namespace
@@ -127,7 +129,8 @@ local::Scope scope_of_search(std::vector<std::string> directories) {
 
 Result<Findings> search_stores(const Search& search) {
   StoreTable table = read_table(search);
-  Findings findings;
+  Findings findings{.needless = find_needless_stores(search.gather.awaiting_seals, search.self)};
+  std::ranges::copy_if(search.gather.sought_seals, std::back_inserter(findings.seals), std::not_fn(local::is_absent));
   for (const StoreEntry& entry : table.all()) {
     if (search.gather.covers(entry.job)) findings.on_record[entry.job].push_back(entry);
   }

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "agent/contact.h"
+#include "agent/home/disk_proofs.h"
 #include "base/codec.h"
 #include "base/log.h"
 #include "image/local/changes.h"
@@ -15,6 +16,7 @@ namespace ferry::agent::home {
 namespace {
 
 namespace local = image::local;
+using protocol::home::RootReceipt;
 using protocol::home::Traces;
 using protocol::home::Whereabouts;
 
@@ -66,7 +68,7 @@ bool has_older_entry(const Whereabouts& known) {
   const auto names = root ? local::list_names(root->get()) : std::nullopt;
   return !names || std::ranges::any_of(*names, [&](const local::Name& name) {
     const auto entry = local::status_at(root->get(), name.text);
-    return entry && entry->times.born <= known.since && name.text != "lost+found";
+    return entry && entry->times.born <= known.since && name.text != "lost+found" && !local::is_store_name(name.text);
   });
 }
 
@@ -79,24 +81,50 @@ bool may_be_emptied_by_boot(const Whereabouts& known) {
 
 // What has become of a root since the node was last known to have its files.
 struct Fate {
-  enum class Kind : std::uint8_t { lasting, emptied, replaced };
+  enum class Kind : std::uint8_t {
+    proven,   // it has its receipt
+    lasting,  // it has never taken one, and is the same directory
+    emptied,  // by the user, a cleaner or a boot; or it is an old image that has changed since
+    replaced,
+  };
   Kind kind = Kind::lasting;
   Whereabouts known;
+  local::DiskReceipt receipt;
 };
 
-std::vector<Fate> find_fates(const Traces& traces, protocol::home::Summary& found) {
+// To remove a receipt changes its directory, so one that is older has gone back.
+Fate::Kind kind_without_receipt(const Whereabouts& known) {
+  const auto now = local::status_at(AT_FDCWD, known.root);
+  if (!now || now->id.inode != known.inode || now->times.born != known.born)
+    return Fate::Kind::replaced;
+  if (known.has_receipt())
+    return now->times.changed > known.since ? Fate::Kind::emptied : Fate::Kind::replaced;
+  return may_be_emptied_by_boot(known) ? Fate::Kind::emptied : Fate::Kind::lasting;
+}
+
+std::vector<Fate> find_fates(const Traces& traces) {
   std::vector<Fate> fates;
   for (const Whereabouts& known : traces.whereabouts) {
-    std::optional<Whereabouts> now = whereabouts_of(known.root);
-    Fate& fate = fates.emplace_back(Fate::Kind::replaced, known);
-    if (!now) continue;
-    if (now->inode == known.inode && now->born == known.born) {
-      fate.kind = may_be_emptied_by_boot(known) ? Fate::Kind::emptied : Fate::Kind::lasting;
-      if (fate.kind == Fate::Kind::lasting) now->since = known.since;
-    }
-    found.whereabouts.push_back(*now);
+    const auto id = std::ranges::find(traces.receipts, known.root, &RootReceipt::root);
+    const auto receipt =
+        id != traces.receipts.end() ? local::read_receipt(known.root, id->id) : std::nullopt;
+    fates.push_back({receipt ? Fate::Kind::proven : kind_without_receipt(known), known,
+                     receipt.value_or(local::DiskReceipt())});
   }
   return fates;
+}
+
+// A disk that has been found to lack nothing is known from now on.
+void renew_whereabouts(const Traces& traces, const std::vector<Fate>& fates,
+                       protocol::home::Summary& found) {
+  for (const Fate& fate : fates) {
+    const auto id = std::ranges::find(traces.receipts, fate.known.root, &RootReceipt::root);
+    const bool has_receipt = (fate.kind == Fate::Kind::proven && fate.receipt.left_out.empty()) ||
+                             (id != traces.receipts.end() && local::write_receipt(id->root, id->id));
+    std::optional<Whereabouts> now = whereabouts_of(fate.known.root, HasReceipt{has_receipt});
+    if (now && fate.kind == Fate::Kind::lasting && !has_receipt) now->since = fate.known.since;
+    if (now) found.whereabouts.push_back(*now);
+  }
 }
 
 // That of the innermost root. Null for a store that has no whereabouts.
@@ -127,6 +155,10 @@ void look_for(const Traces::File& file, const std::map<std::string, bool>& direc
     found.has_lost_files |=
         std::pair(here->times.modified, here->size) < std::pair(file.modified, file.size) ||
         (is(Fate::Kind::replaced) && may_be_staged(*here, file));
+  } else if (is(Fate::Kind::proven)) {
+    found.has_lost_files |= local::is_within_any(file.path, fate->receipt.left_out);
+  } else if (is(Fate::Kind::replaced) && fate->known.has_receipt()) {
+    found.has_lost_files = true;
   } else if (const auto has_changed = has_changed_above(file.path, directories)) {
     found.has_lost_files |= !*has_changed;
   } else {
@@ -137,7 +169,7 @@ void look_for(const Traces::File& file, const std::map<std::string, bool>& direc
 }  // namespace
 
 Traces traces_of(const image::home::Parcel& parcel) {
-  Traces traces;
+  Traces traces{.receipts = receipts_of(parcel)};
   for (const image::home::SurveyedRoot& root : parcel) {
     const std::string& top = root.stored.record.root;
     const auto known = read_file(root.stored.file(whereabouts_file)).and_then([](const auto& text) {
@@ -158,10 +190,10 @@ Traces traces_of(const image::home::Parcel& parcel) {
   return traces;
 }
 
-std::optional<Whereabouts> whereabouts_of(const std::string& root) {
+std::optional<Whereabouts> whereabouts_of(const std::string& root, HasReceipt has_receipt) {
   const auto here = local::status_at(AT_FDCWD, root);
   if (!here) return std::nullopt;
-  return Whereabouts{root, here->id.inode, here->times.born, unix_time(), image::boot_id()};
+  return Whereabouts{root, here->id.inode, here->times.born, unix_time(), has_receipt == HasReceipt::yes ? "" : image::boot_id()};
 }
 
 void save_whereabouts(const image::home::Parcel& parcel, const protocol::home::Summary& summary) {
@@ -177,9 +209,10 @@ void save_whereabouts(const image::home::Parcel& parcel, const protocol::home::S
 protocol::home::Summary look_for(const Traces& traces) {
   protocol::home::Summary found;
   const std::map<std::string, bool> directories = find_lasting_directories(traces);
-  const std::vector<Fate> fates = find_fates(traces, found);
+  const std::vector<Fate> fates = find_fates(traces);
   for (const Traces::File& file : traces.files)
     look_for(file, directories, fate_of(file.path, fates), found);
+  if (!found.has_lost_files && found.emptied_root.empty()) renew_whereabouts(traces, fates, found);
   for (const Traces::Original& file : traces.removed) {
     const auto here = local::status_at(AT_FDCWD, file.path);
     if (!here || here->times.changed <= file.changed) continue;

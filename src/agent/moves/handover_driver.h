@@ -13,13 +13,13 @@ namespace drain = protocol::drain;
 
 class HandoverDriver {
  public:
-  HandoverDriver(MoveContext& move_context, WitnessPost& witness,
+  HandoverDriver(MoveContext& move_context, WitnessPost& witness, Seals& seals,
                  const std::map<move::MoveId, IncomingTransfer>& incoming)
       : move_context_(move_context),
         witness_(witness),
         incoming_(incoming),
         exited_files_(move_context),
-        mounts_(move_context),
+        mounts_(move_context, seals),
         poll_(move_context.context.loop) {}
 
   // What it waits for, or an empty text once the node may lose power.

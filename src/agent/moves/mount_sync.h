@@ -3,16 +3,18 @@
 #pragma once
 
 #include "agent/moves/move_context.h"
+#include "agent/moves/seals.h"
 #include "net/file_worker.h"
 
 namespace ferry::agent {
 
 class MountSync {
  public:
-  explicit MountSync(MoveContext& move_context)
-      : move_context_(move_context), worker_(move_context.context.loop) {}
+  MountSync(MoveContext& move_context, Seals& seals)
+      : move_context_(move_context), seals_(seals), worker_(move_context.context.loop) {}
 
-  // Starts a sync if a rank has left or exited since the last. True once that has ended.
+  // Starts a sync if a rank has left or exited since the last, or the seals have news. True once
+  // that has ended.
   bool sync();
 
   // After that: why the node must stay on, or an empty text.
@@ -22,7 +24,9 @@ class MountSync {
 
  private:
   MoveContext& move_context_;
+  Seals& seals_;
   std::uint64_t departures_ = 0;  // when the last sync began
+  bool was_doomed_ = false;       // likewise
   bool is_syncing_ = false;
   Result<> outcome_;
   net::FileWorker worker_;

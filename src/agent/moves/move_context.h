@@ -46,6 +46,7 @@ struct MoveContext {
   std::shared_ptr<Throttle> throttle = std::make_shared<Throttle>();
   protocol::Cordon cordon = protocol::Cordon::open;  // changed only by set_cordon()
   bool stays_closed = false;                         // as in ledger::Holds
+  bool is_doomed = false;  // it has had a deadline or has failed its health check, until it opens
   HostDuty duty;
   bool ended = false;  // the job is ending
   std::uint64_t voter_ids_issued = 0;

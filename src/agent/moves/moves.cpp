@@ -14,7 +14,7 @@ Moves::Moves(Context& context, Ranks& ranks, Output& output, Tree& tree, LinkBro
                     tree,    link_broker, [this] { advance_.after(0s, [this] { advance(); }); }},
       bookings_(move_context_),
       witness_(context.loop, context.mesh, context.incarnation),
-      handover_(move_context_, witness_, incoming_),
+      handover_(move_context_, witness_, seals_, incoming_),
       holds_({context.self, context.incarnation, boot_number(),
               context.spec.agents.launcher == protocol::Launcher::stand_in ||
                   context.spec.agents.launcher == protocol::Launcher::none,
@@ -201,6 +201,7 @@ void Moves::on_rank_message(Rank rank, const protocol::FromRank& message) {
 
 void Moves::on_rank_change(Rank rank) {
   local_survey_.start();
+  seals_.on_rank_change();
   move_context_.on_change();
   if (move_context_.leaving.contains(rank))
     move_context_.leaving.at(rank)->find(rank)->work().check_unchanged();

@@ -107,6 +107,7 @@ class Moves {
   LateSignalReceiver late_signals_{move_context_};
   std::map<move::MoveId, IncomingTransfer> incoming_;
   std::list<ExitedRankReceiver> exited_rank_receivers_;
+  Seals seals_{move_context_};
   HandoverDriver handover_;
   PathProbeSink probe_sink_{move_context_.context.loop};
   DrainForecast forecast_{move_context_};

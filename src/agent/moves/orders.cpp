@@ -155,6 +155,9 @@ DrainDriver& Moves::drain_for(Party party, const move::MoveOptions& move_options
 
 DrainDriver& Moves::drain(const move::MoveOptions& move_options, bool unasked) {
   if (move_options.deadline) note_deadline(*move_options.deadline);
+  // SIGTERM has a deadline too, but may only end the agent.
+  move_context_.is_doomed |=
+      holds_.has(Holder::health) || (move_options.deadline && !holds_.has(Holder::sigterm));
   DrainDriver* task = find_drain();
   if (task == nullptr) {
     if (!is_drained())

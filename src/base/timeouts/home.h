@@ -21,6 +21,9 @@ constexpr Duration home_linger = 40s;
 constexpr Duration home_record_interval = 1s;
 // For one write to that record. Nothing outwaits a file server.
 constexpr Duration home_record_write = 2s;
+// The interval between two renewals of a seal while ranks stay beside it. After a kill, what they
+// have written since the last cannot be told from input that was staged again.
+constexpr Duration home_seal_renewal = 1s;
 // How long a node keeps its receipts for a command that has another $FERRY_HOME. Longer than a
 // holiday.
 constexpr Duration home_log_expiry = 2160h;

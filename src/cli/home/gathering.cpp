@@ -59,7 +59,33 @@ void Gathering::call_first_nodes() {
   if (nodes.empty() || setting_.only_asks) return finish();
   choose_refuges();
   for (const auto& [holder, refuge] : refuges_) nodes.push_back(refuge);
-  call(nodes, [this] { ask_holders(holders_, [this] { finish(); }); });
+  call(nodes, [this] { ask_holders_in_turn(); });
+}
+
+// A holder's own files come first, or those of a node that does not answer might take their names.
+void Gathering::ask_holders_in_turn() {
+  const auto is_unserved = [this](NodeId node) {
+    const FirstNode& first = calls_.at(node).node();
+    return first.state != FirstNode::State::serving || setting_.outside.contains(first.name);
+  };
+  for (std::size_t index = 0; index < holders_.size(); ++index) {
+    const HolderReport& report = reports_[index];
+    if (awaits_own_files(report.holder) && !refuges_.contains(report.holder) &&
+        std::ranges::any_of(first_nodes_of(report), is_unserved))
+      early_holders_.insert(holders_[index]);
+  }
+  ask_holders(holders_, [this] {
+    const std::set<NodeId> later = std::exchange(early_holders_, {});
+    ask_holders({later.begin(), later.end()}, [this] { finish(); });
+  });
+}
+
+bool Gathering::awaits_own_files(const std::string& holder) const {
+  return std::ranges::any_of(stores_.owed(), [&](const StoreEntry& store) {
+    return store.first_node == holder && store.holder != holder && store.was_used &&
+           store.stage != StoreStage::arriving && !setting_.question.is_gone(store.holder) &&
+           !setting_.question.is_gone(holder) && !setting_.outside.contains(holder);
+  });
 }
 
 // A holder outside the allocation needs some node inside, even if no heir is left for it.
@@ -164,6 +190,11 @@ void Gathering::ask_holders(const std::vector<NodeId>& nodes, net::Task then) {
     HolderReport& report = reports_[index];
     Gather gather = question_for(report);
     gather.stores = by_holder[report.holder];
+    gather.awaits_own_files = awaits_own_files(report.holder);
+    if (early_holders_.contains(holders_[index])) {
+      std::erase_if(gather.first_nodes,
+                    [](const FirstNode& node) { return node.state != FirstNode::State::serving; });
+    }
     const bool has_answered = report.failure || !report.outcomes.empty();
     if (has_answered && gather.first_nodes.empty()) continue;
     ++awaited_;
@@ -172,6 +203,7 @@ void Gathering::ask_holders(const std::vector<NodeId>& nodes, net::Task then) {
       if (answer) stores_.merge(answer->stores);
       if (answer) report.outcomes = std::move(answer->outcomes);
       if (answer && report.machines.empty()) report.machines = std::move(answer->machines);
+      if (answer) report.seals = std::move(answer->seals);
       if (!answer) report.failure = answer.error().message;
       --awaited_;
       finish_step();

@@ -27,6 +27,8 @@ class Gathering {
   void finish_step();
   std::vector<NodeId> first_nodes_of(const protocol::home::HolderReport& report) const;
   void call_first_nodes();
+  void ask_holders_in_turn();
+  bool awaits_own_files(const std::string& holder) const;
   void choose_refuges();
   std::vector<NodeId> choose_heirs(std::vector<NodeId> spares);
   protocol::home::Gather question_for(const protocol::home::HolderReport& report) const;
@@ -40,6 +42,7 @@ class Gathering {
   std::function<void(Reports)> done_;
   Reports reports_;
   std::map<std::string, NodeId> refuges_;  // by holder; see Gather
+  std::set<NodeId> early_holders_;  // that give no names to other nodes' files in the present step
   std::set<NodeId> uncalled_;
   std::map<NodeId, NodeCall> calls_;
   std::size_t awaited_ = 0;  // calls or answers, in the present step

@@ -6,12 +6,15 @@
 #include "agent/home/returns_directory.h"
 #include "agent/home/store_log.h"
 #include "base/log.h"
+#include "base/text.h"
 #include "base/timeouts/home.h"
 #include "cli/home/recorded_job.h"
+#include "cli/home/replaced_machines.h"
 #include "cli/launch/own_host.h"
 #include "cli/other_release.h"
 #include "image/local/in_time.h"
 #include "image/local/left_stores.h"
+#include "image/local/paths.h"
 #include "net/callee_state.h"
 #include "net/name_cache.h"
 #include "net/socket.h"
@@ -26,6 +29,7 @@ using namespace protocol::home;
 
 struct JobOnRecord : RecordedJob {
   StoreTable stores;
+  bool lacks_logs = false;  // none can be read
 };
 
 struct JobsOnRecord {
@@ -48,7 +52,9 @@ JobsOnRecord read_jobs() {
     const Result<StoreTable> stores = job.and_then(
         [](const RecordedJob& each) { return agent::home::read_stores(each.record.job); });
     if (!stores) read.failures.push_back(stores.error().message);
-    if (job) read.jobs.push_back({*job, stores ? *stores : read_sound_logs(job->record.job)});
+    if (!job) continue;
+    JobOnRecord& added = read.jobs.emplace_back(*job, stores ? *stores : read_sound_logs(job->record.job));
+    added.lacks_logs = !stores && added.stores.all().empty();
   }
   return read;
 }
@@ -239,6 +245,7 @@ Result<> ask_nodes(JobOnRecord& job, JobState state) {
   say_losses(reports);
   learn_machines(job, reports);
   if (state != JobState::over) return {};
+  FERRY_TRY(note_replaced_machines(job.stores.all()));
   FERRY_TRY(agent::home::update_records(record.job, job.stores.all()));
   return note_answers(record, still_unheard(job, reports), job.stores);
 }
@@ -295,11 +302,71 @@ Result<> complete_record(JobOnRecord& job, const FirstHosts& first) {
   return ask_nodes(job, state);
 }
 
+// Only the first nodes need answer. Their holders are then told, so that the copies go.
+Result<> read_seals(JobOnRecord& job, const FirstHosts& first) {
+  StoreEntries waiting = job.stores.owed();
+  std::erase_if(waiting, std::not_fn(awaits_only_seal));
+  const auto is_named_by = [&](std::string StoreEntry::*role, NodeId node) {
+    return std::ranges::count(waiting, job.record.nodes[node].name, role) > 0;
+  };
+  std::set<NodeId> nodes;
+  for (const NodeId node : nodes_among(first, job.record)) {
+    if (is_named_by(&StoreEntry::first_node, node)) nodes.insert(node);
+  }
+  if (nodes.empty()) return {};
+  CallSetting setting = FERRY_TRY(plan_mere_question(job));
+  setting.question.awaiting_seals = waiting;
+  say_losses(FERRY_TRY(gather_from({nodes.begin(), nodes.end()}, setting, job.stores, {})));
+  std::erase_if(waiting, [&](const auto& store) { return awaits_only_seal(job.stores.latest(store)); });
+  std::vector<NodeId> holders;
+  for (NodeId node = 0; node < job.record.nodes.size(); ++node) {
+    if (is_named_by(&StoreEntry::holder, node)) holders.push_back(node);
+  }
+  setting.question.awaiting_seals.clear();
+  if (!holders.empty()) say_losses(FERRY_TRY(gather_from(holders, setting, job.stores, {})));
+  return agent::home::update_records(job.record.job, job.stores.all());
+}
+
 bool is_silent(JobId job, Instant limit) {
   return std::ranges::none_of(agent::read_contacts(), [&](const Contact& contact) {
     return contact.credentials.job == job &&
            (is_of_other_release(contact) || ping(contact, contact.all_nodes(), limit));
   });
+}
+
+// The jobs of which no record can be read, unless their logs show that no node waits.
+Result<std::set<JobId>> find_unknown_jobs(const JobsOnRecord& read) {
+  std::set<JobId> jobs;
+  for (const auto& path : FERRY_TRY(agent::home::list_files({}, agent::home::record_extension))) {
+    const std::string name = image::last_name_of(path);
+    if (const auto job = parse_number<JobId>(name.substr(0, name.find('.')), 16)) jobs.insert(*job);
+  }
+  for (const JobOnRecord& job : read.jobs) jobs.erase(job.record.job);
+  std::erase_if(jobs, [](JobId job) {
+    const StoreTable logged = read_sound_logs(job);
+    return !logged.all().empty() && std::ranges::none_of(logged.owed(), outdates_first_node);
+  });
+  return jobs;
+}
+
+// Files that cannot be read are only named if the other writers' tell enough.
+Result<> check_readable(const JobsOnRecord& read, const protocol::JobSpec& spec) {
+  for (const std::string& failure : read.failures)
+    say("an earlier job may have left outdated files: {}", failure);
+  if (read.failures.empty()) return {};
+  std::set<JobId> jobs = FERRY_TRY(find_unknown_jobs(read));
+  for (const JobOnRecord& job : read.jobs) {
+    if (job.lacks_logs && !nodes_among(find_first_hosts(spec), job.record).empty())
+      jobs.insert(job.record.job);
+  }
+  for (const JobId job : jobs) {
+    if (state_of_job(job) == JobState::running) continue;
+    return fail(
+        "cannot tell whether job {0} has left outdated files; make {1}/{0}.* readable, or remove "
+        "those files and run `ferry recover --host` with that job's nodes",
+        agent::format_job_id(job), agent::home::records_directory());
+  }
+  return {};
 }
 
 bool may_be_only_copy(const StoreEntry& store) {
@@ -348,7 +415,10 @@ bool has_stranded_store(const StoreTable& stores) {
 std::string find_waiting_store() {
   using image::local::in_time;
   const auto jobs = read_jobs_in_time();
-  if (!jobs) return "";
+  if (!jobs) {
+    return fmt::format("it may have files of an ended job, and {} does not answer",
+                       agent::home::records_directory());
+  }
   for (const JobOnRecord& job : jobs->jobs) {
     std::set<std::string> names;
     for (const NodeId node : nodes_on_this_host(job.record.nodes))
@@ -387,17 +457,16 @@ std::string find_waiting_store(JobId own, const IsHolder& is_holder, Instant lim
 // It waits for a file server that stalls, as the launch must anyway to write the job's contact.
 Result<> check_up_to_date(const protocol::JobSpec& spec) {
   JobsOnRecord read = read_jobs();
-  for (const std::string& failure : read.failures)
-    say("an earlier job may have left outdated files: {}", failure);
+  FERRY_TRY(check_readable(read, spec));
   std::vector<Outcome> conflicts = agent::home::read_conflict_notes();
-  if (read.jobs.empty() && conflicts.empty()) return {};
+  if (read.jobs.empty() && conflicts.empty()) return check_replaced_machines(spec);
   const FirstHosts first = find_first_hosts(spec);
   std::erase_if(conflicts, [&](const Outcome& each) {
     return !first.names.contains(each.successor.empty() ? each.first_node : each.successor);
   });
   say_losses({{.outcomes = conflicts}});
   for (JobOnRecord& job : read.jobs) {
-    if (const Result<> asked = complete_record(job, first); !asked)
+    if (const Result<> asked = complete_record(job, first).and_then([&] { return read_seals(job, first); }); !asked)
       say("job {} may have left outdated files: {}", job.record.name, asked.error().message);
     Result<> checked = check_against(job, first);
     if (checked) checked = check_gone_nodes(job, spec.agents);
@@ -405,7 +474,7 @@ Result<> check_up_to_date(const protocol::JobSpec& spec) {
     if (state == JobState::in_doubt) return fail("{}", describe_doubt(job.record));
     if (state != JobState::running) return checked;
   }
-  return {};
+  return check_replaced_machines(spec);
 }
 
 }  // namespace ferry::cli

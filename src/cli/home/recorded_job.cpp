@@ -73,6 +73,7 @@ Result<CallSetting> plan_calls(const RecordedJob& job, const RunOptions& given,
   setting.credentials = {setting.spec.id, root.for_job(setting.spec.id)};
   setting.permit = root.permit_for(setting.spec.id);
   setting.question = std::move(question);
+  setting.question.health_check = {record.health_command, record.working_directory, record.name};
   setting.question.precedes_launcher = job.is_served;
   if (job.is_served && !setting.has_agents) FERRY_TRY(use_agents_of(record.job, setting));
   return setting;

@@ -314,7 +314,8 @@ class NameMerger {
     if (is_rewritten()) return false;
     // Other bytes under the same times come from a mapping, or from a bad disk.
     if (slot_.holds_original() && here.changed == before_->changed && here.size != UINT64_MAX)
-      return !planning_.real.has_true_times() || planning_.has_writer(slot_);
+      return !planning_.real.has_true_times() || planning_.has_writer(slot_) ||
+             std::ranges::count(given_.seal.mapped_inodes, here.inode) > 0;
     if (FERRY_TRY(is_under_another_name())) return true;
     // Whoever has overwritten it may have meant the name that the group has taken it from.
     const bool is_renamed = slot_.real_path != path_;
@@ -324,7 +325,7 @@ class NameMerger {
     }
     const bool is_later = here.modified >= before_->modified;
     // An older version in a new inode may be another job's duplicate, in place of a lost file.
-    if (planning_.site == Site::kept) {
+    if (planning_.site == Site::kept || planning_.is_under_seal(here)) {
       const bool follows = is_later || here.changed < given_.ranks_left || slot_.holds_original() ||
                            (here.born != Duration() && here.born <= before_->changed);
       if (follows && is_renamed) planning_.to_save.push_back(path_);

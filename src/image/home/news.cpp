@@ -25,6 +25,7 @@ void add_news(const FindPrefixes& of_other_jobs, const std::string& first_node,
     }
     news.written.merge(earlier.written);
     news.named.merge(earlier.named);
+    news.restored = std::move(earlier.restored);
     save_history(path, news);
   }
 }
@@ -57,6 +58,29 @@ std::optional<Versions> heed_news(const std::string& prefix, const std::string& 
     rest->after.erase(path);
   }
   return rest;
+}
+
+void note_restored(const FindPrefixes& of_other_jobs, const std::string& root, FileStates restored) {
+  std::erase_if(restored, [](const auto& file) { return is_directory(&file.second); });
+  if (restored.empty()) return;
+  for (const std::string& prefix : of_other_jobs()) {
+    const std::string path = history_path(prefix, "", root);
+    History news = load_history(path);
+    for (const auto& [name, state] : restored) news.restored[name] = state;
+    save_history(path, news);
+  }
+}
+
+FileStates outdated_duplicates(const std::string& prefix, const std::string& root,
+                               const Versions& versions) {
+  FileStates restored = load_history(history_path(prefix, "", root)).restored;
+  std::erase_if(restored, [&](const auto& file) {
+    const auto& [path, duplicate] = file;
+    if (!versions.ledger.is_removed(version_of(path, duplicate))) return true;
+    const auto here = local::read_state(local::joined(root, path)).value_or(std::nullopt);
+    return !here || here->modified != duplicate.modified || !have_equal_contents(*here, duplicate);
+  });
+  return restored;
 }
 
 void note_settled(const FindPrefixes& of_other_jobs, const local::Record& record,

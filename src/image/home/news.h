@@ -18,6 +18,13 @@ void leave_news(const FindPrefixes& of_other_jobs, const std::string& root,
 std::optional<Versions> heed_news(const std::string& prefix, const std::string& root,
                                   const Versions& versions);
 
+// A disk that has lost its files may first get them back from a job that has only carried them. So
+// those are noted for the other jobs, whose kept copies may replace the very versions that
+// their own ranks have given up.
+void note_restored(const FindPrefixes& of_other_jobs, const std::string& root, FileStates restored);
+FileStates outdated_duplicates(const std::string& prefix, const std::string& root,
+                               const Versions& versions);
+
 // A file that gets its name on a holder looks as if that node's own ranks had just changed it. So
 // it is noted for the other jobs whose copies of that root lie there.
 void note_settled(const FindPrefixes& of_other_jobs, const local::Record& record, FileStates named);

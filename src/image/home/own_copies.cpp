@@ -35,9 +35,25 @@ Result<> copy_file(const std::string& original, const FileState& state, const st
   return {};
 }
 
+Result<> make_own_copy(const std::string& tree, const std::string& path, const Versions& versions,
+                       Room& room, const std::string& directory) {
+  const std::uint64_t bytes = versions.details.at(path).allocated_bytes;
+  if (bytes > room.bytes || room.files == 0)
+    return fail("a copy of {} needs {} bytes and an inode, and {} bytes and {} inodes can be spared",
+                path, bytes, room.bytes, room.files);
+  const std::string draft = directory + "/draft";
+  const FileState& state = versions.after.at(path);
+  unlink(draft.c_str());
+  FERRY_TRY(copy_file(local::joined(tree, path), state, draft));
+  if (rename(draft.c_str(), path_of_copy(state.inode, directory).c_str()) != 0)
+    return fail_errno("cannot rename {}", draft);
+  room = {room.bytes - bytes, room.files - 1};
+  return {};
+}
+
 }  // namespace
 
-std::vector<std::string> files_to_copy(const Plan& plan, const Versions& versions,
+FilesToCopy files_to_copy(const Plan& plan, const Versions& versions,
                                        Duration job_started) {
   std::vector<std::string> paths;
   std::set<std::uint64_t> inodes;
@@ -46,34 +62,28 @@ std::vector<std::string> files_to_copy(const Plan& plan, const Versions& version
     const FileState& file = versions.after.at(step.source);
     if (S_ISREG(file.mode) && inodes.insert(file.inode).second) paths.push_back(step.source);
   }
-  std::ranges::stable_partition(paths, [&](const std::string& path) {
+  const auto input = std::ranges::stable_partition(paths, [&](const std::string& path) {
     const FileState& file = versions.after.at(path);
     const auto before = versions.before.find(path);
     return before == versions.before.end() || file.modified >= job_started ||
            !local::have_equal_contents(before->second, file);
   });
-  return paths;
+  const std::size_t output_count = paths.size() - input.size();
+  return {std::move(paths), output_count};
 }
 
-void make_own_copies(const std::string& tree, const std::vector<std::string>& paths,
-                     const Versions& versions, Room room, const std::string& directory) {
-  const std::string draft = directory + "/draft";
-  std::size_t count = 0;
-  for (const std::string& path : paths) {
-    if (count == room.files || !check_not_abandoned()) break;
-    const std::uint64_t bytes = versions.details.at(path).allocated_bytes;
-    if (bytes > room.bytes) continue;
-    const FileState& state = versions.after.at(path);
-    if (const Result<> copied = copy_file(local::joined(tree, path), state, draft); !copied) {
-      log_warning("files: {}", copied.error().message);
-    } else if (rename(draft.c_str(), path_of_copy(state.inode, directory).c_str()) == 0) {
-      room.bytes -= bytes;
-      ++count;
-    }
-    unlink(draft.c_str());
+Result<> make_own_copies(const std::string& tree, const FilesToCopy& files, const Versions& versions,
+                         Room room, const std::string& directory) {
+  std::size_t linked = 0;
+  for (std::size_t index = 0; index < files.paths.size(); ++index) {
+    FERRY_TRY(check_not_abandoned());
+    const std::string& path = files.paths[index];
+    const Result<> copied = make_own_copy(tree, path, versions, room, directory);
+    if (!copied && index < files.output_count) return copied;
+    linked += copied ? 0 : 1;
   }
-  if (count < paths.size())
-    log_warning("files: {} files of {} get their names by links", paths.size() - count, tree);
+  if (linked > 0) log_warning("files: {} input files of {} get their names by links", linked, tree);
+  return {};
 }
 
 Fd open_own_copy(int original, const std::string& directory) {

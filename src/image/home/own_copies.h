@@ -8,16 +8,19 @@
 namespace ferry::image::home {
 
 // The regular files that the plan takes from the store, each once, and the job's output first.
-std::vector<std::string> files_to_copy(const Plan& plan, const Versions& versions,
-                                       Duration job_started);
+struct FilesToCopy {
+  std::vector<std::string> paths;
+  std::size_t output_count = 0;
+};
+FilesToCopy files_to_copy(const Plan& plan, const Versions& versions, Duration job_started);
 
-// Copies those of `paths` in `tree` into `directory` that fit into `room`, unsynced. A file that
-// cannot be copied with all its properties is left out.
+// Copies those files of `tree` into `directory` that fit into `room`, unsynced, with all their
+// properties. Input that is left out is still on the first node. For output that is an error.
 struct Room {
   std::uint64_t bytes = 0;
   std::uint64_t files = 0;
 };
-void make_own_copies(const std::string& tree, const std::vector<std::string>& paths,
+Result<> make_own_copies(const std::string& tree, const FilesToCopy& files,
                      const Versions& versions, Room room, const std::string& directory);
 
 // The copy of the store's file `original`, if there is one. Both descriptors have O_PATH.

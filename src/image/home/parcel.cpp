@@ -155,6 +155,7 @@ Result<SurveyedRoot> survey_root(const local::StoredRoot& stored) {
   root.versions.is_whole = root.lost_file.empty() && root.overwritten_file.empty();
   for (const std::string& path : local::cleared_paths(stored))
     root.versions.cleared.push_back(local::relative_to(path, stored.record.root));
+  root.earlier_receipts = local::earlier_receipts(stored);
   root.versions.first_mount = FERRY_TRY(local::read_first_mount(stored));
   return root;
 }
@@ -267,6 +268,8 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
   circumstances.shared_directories = {record.shared_directories.begin(),
                                       record.shared_directories.end()};
   circumstances.is_heir = address.tenure.is_heir;
+  if (address.tenure.seals.contains(record.root))
+    circumstances.seal = address.tenure.seals.at(record.root);
   // A machine that has replaced the first node has files of its own.
   if (address.first_node != record.home_node) circumstances.site = Site::foreign;
   const bool is_first_node = circumstances.site != Site::foreign;
@@ -278,9 +281,12 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
   std::optional<Versions> rest;
   if (shares_news && circumstances.site == Site::regained)
     rest = heed_news(address.news_prefix, record.root, versions);
+  if (shares_news && versions.has_had_receipt)
+    circumstances.earlier.restored.merge(outdated_duplicates(address.news_prefix, record.root, versions));
   Plan plan = FERRY_TRY(merge_into(record.root, rest ? *rest : versions, circumstances, supply));
   if (shares_news)
     leave_news(address.find_others_news_prefixes, record.root, versions, plan.history.written);
+  if (shares_news) note_restored(address.find_others_news_prefixes, record.root, plan.history.restored);
   if (shares_settled)
     note_settled(address.find_others_settled_prefixes, record, plan.history.named);
   history = std::move(plan.history);

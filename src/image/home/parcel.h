@@ -16,6 +16,7 @@ struct SurveyedRoot {
   bool is_settled = false;       // its files have had their real names on this node
   std::string lost_file;         // one of those that have left the copy since its ranks ended
   std::string overwritten_file;  // one that has been written under its name here since, by a link
+  std::vector<local::MarkId> earlier_receipts;
 };
 using Parcel = std::vector<SurveyedRoot>;
 

@@ -28,8 +28,12 @@ void judge_disk(Planning& planning) {
   }
 }
 
-bool takes_something_away(const Step& step) {
+bool takes_something_away(const History& earlier, const Step& step) {
   using enum Step::Kind;
+  const FileState* duplicate = find(earlier.restored, step.path);
+  if (step.kind != rename && step.seen && is_version(*step.seen, duplicate) &&
+      step.seen->modified == duplicate->modified)
+    return false;
   return step.kind == remove || step.kind == rename || step.kind == rewrite ||
          (step.kind != adjust && step.seen);
 }
@@ -93,7 +97,7 @@ Result<Plan> make_plan(const Versions& versions, const Circumstances& circumstan
   }
   planning.plan.steps = planning.tree.take_steps();
   if (!versions.has_had_receipt || planning.site == Site::foreign) return std::move(planning.plan);
-  if (std::ranges::none_of(planning.plan.steps, takes_something_away)) {
+  if (std::ranges::none_of(planning.plan.steps, std::bind_front(takes_something_away, std::cref(circumstances.earlier)))) {
     FERRY_TRY(close_exposed_files(planning));
     return std::move(planning.plan);
   }

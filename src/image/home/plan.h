@@ -9,6 +9,7 @@
 #include <set>
 
 #include "image/home/real_files.h"
+#include "image/local/seal.h"
 
 namespace ferry::image::home {
 
@@ -36,6 +37,7 @@ struct Tenure {
   Duration ranks_left{};  // when the last rank stopped working on the real paths; a Unix time
   std::vector<std::string> work_directories;  // that the job has declared, or begins in
   bool is_heir = false;  // a foreign node on which later jobs begin in the first node's place
+  std::map<std::string, local::Seal> seals;  // by root
 };
 
 // What copies of one root have done to a node. Parted ranks have a copy each.
@@ -62,6 +64,7 @@ struct Circumstances {
   bool can_move_files = true;                 // by a rename or a link, anywhere in the root
   bool has_room_to_save = true;               // in Plan::saved_in
   bool is_heir = false;                       // see Tenure
+  local::Seal seal;                           // the root's, if it has one
 };
 
 constexpr std::uint32_t set_id_bits = S_ISUID | S_ISGID;

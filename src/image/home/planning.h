@@ -42,6 +42,10 @@ struct Planning {
   const local::FileDetail& detail_of(const std::string& path) const;
   bool is_outdated(const std::string& path, const FileState& state) const;
   bool has_writer(const Slot& slot) const;
+  // Whether the file was last changed while the job's first agent still had the node.
+  bool is_under_seal(const FileState& here) const {
+    return !has_gone_back && !has_new_root && here.changed <= given.seal.renewed;
+  }
   bool is_in_work_directory(const std::string& path) const;
   // Whether the slot has the file that left, to which the node has at most added.
   bool has_only_grown(const Slot& slot) const;

@@ -187,7 +187,8 @@ Result<Plan> plan_and_carry_out(const std::string& root, const Versions& version
       FERRY_TRY(rewrites.add(plan));
       if (!supply.needs_own_copies) return files;
       const auto wanted = files_to_copy(plan, versions, circumstances.job_started);
-      make_own_copies(files, wanted, versions, room_for_copies(wanted, versions, real), staging);
+      const Room room = room_for_copies(wanted.paths, versions, real);
+      FERRY_TRY(make_own_copies(files, wanted, versions, room, staging));
       return files;
     };
     const Result<Applied> applied = carry_out(plan, real, listing, early_steps.value_or(0));

@@ -15,6 +15,7 @@
 #include "image/local/paths.h"
 #include "image/local/plan.h"
 #include "image/local/root_links.h"
+#include "image/local/seal.h"
 #include "image/local/tree_sender.h"
 #include "image/local/unused_disks.h"
 #include "image/local/view.h"
@@ -520,6 +521,8 @@ struct Departure::State {
       ++plan.files;
     });
     plan.first_mount = source.first_mount;
+    if (!source.sender)
+      plan.receipts = source.stored ? earlier_receipts(*source.stored) : receipts_in(source.path);
     plan.oldest = oldest_times_in(tree);
     plan.is_unused = is_unused_root(*sources, source, tree);
     plan.is_empty = is_empty_root(*sources, source, tree);

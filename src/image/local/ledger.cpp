@@ -84,4 +84,13 @@ void Ledgers::add(const std::string& root, const Ledger& news) {
   ledgers_[root].merge(news);
 }
 
+std::vector<std::string> Ledgers::roots() const {
+  const std::scoped_lock lock(mutex_);
+  std::vector<std::string> roots;
+  for (const auto& [root, ledger] : ledgers_) {
+    if (!ledger.lines().empty()) roots.push_back(root);
+  }
+  return roots;
+}
+
 }  // namespace ferry::image::local

@@ -66,6 +66,7 @@ class Ledgers {
  public:
   Ledger of(const std::string& root) const;
   void add(const std::string& root, const Ledger& news);
+  std::vector<std::string> roots() const;  // that have had a file
 
  private:
   mutable std::mutex mutex_;

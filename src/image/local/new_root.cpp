@@ -9,6 +9,7 @@
 #include "base/random.h"
 #include "image/local/decoys.h"
 #include "image/local/paths.h"
+#include "image/local/seal.h"
 #include "image/wire.h"
 
 namespace ferry::image::local {
@@ -49,7 +50,7 @@ Result<> check_may_store_in(const std::string& root) {
   return {};
 }
 
-NewRoot::NewRoot(const Scope& scope, const RootPlan& plan) : first_mount_(plan.first_mount) {
+NewRoot::NewRoot(const Scope& scope, const RootPlan& plan) : first_mount_(plan.first_mount), receipts_(plan.receipts) {
   const std::string name = fmt::format("{}{:016x}", store_prefix, random_number());
   held_.stored = {joined(plan.path, name),
                   {scope.job, scope.job_name, scope.group, plan.path, plan.home_node,
@@ -106,6 +107,7 @@ Result<> NewRoot::make_files() {
   arrived_ = FERRY_TRY(make_file(stored().file("arrived")));
   const Fd mount = FERRY_TRY(make_file(stored().file("mount")));
   FERRY_TRY(write_all(mount.get(), as_bytes(first_mount_)));
+  FERRY_TRY(note_earlier_receipts(stored(), receipts_));
   ids_ = FERRY_TRY(make_file(stored().file("ids")));
   if (stored().record.generation > 1) {
     baseline_ = FERRY_TRY(make_file(stored().file("baseline")));

@@ -36,6 +36,7 @@ class NewRoot {
 
   HeldRoot held_;
   std::string first_mount_;
+  std::vector<std::uint64_t> receipts_;
   bool must_remove_ = false;
   bool has_received_ = false;
   int directory_ = -1;  // among the locks

@@ -53,6 +53,7 @@ struct RootPlan {
   bool is_empty = false;   // likewise, but names may have come and gone at its top
   std::vector<StateChange> passed;  // see read_passed()
   std::string first_mount;          // see read_first_mount()
+  std::vector<std::uint64_t> receipts;  // in the first pass; see receipts_in()
 };
 
 struct Plan {

@@ -9,6 +9,7 @@
 //                          arrived   the state of its copy here, when that was made
 //                          ids       from the second move on: its identity on the first node
 //                          mount     the mount point of the root's disk on the first node
+//                          receipts  those that the first node had, if any; see seal.h
 //                          passed    the state of each stop file in the copy, if there has been one
 //                          canary    as old as the oldest file, so a cleaner takes it too
 //                          decoys    the files that have a NAME.decoy.ENDING; see decoys.h

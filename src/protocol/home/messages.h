@@ -57,10 +57,36 @@ struct Whereabouts {
   std::uint64_t inode = 0;
   Duration born{};
   Duration since{};  // a Unix time
-  std::string boot_id;
+  std::string boot_id;  // empty if the disk has taken a receipt, which tells more
+
+  bool has_receipt() const { return boot_id.empty(); }
 };
 
-// What one store has done to a node's files.
+// How the disk of a first node says that it has one root of a copy; see image/local/seal.h.
+struct RootReceipt {
+  std::string root;
+  std::uint64_t id = 0;
+  std::vector<std::uint64_t> earlier;  // of the kept copies whose files this one has taken over
+  std::vector<std::string> left_out;   // of the root, by this copy
+};
+
+struct ReceiptOrder {
+  std::vector<RootReceipt> roots;  // none if the files go to a node that only stands in
+  bool keeps_copy = false;         // the holder, whatever the answer
+  bool drops_copy = false;         // even if the first node is at risk
+  bool is_at_risk = false;         // the first node fills this in
+
+  bool keeps_copy_if(bool at_risk) const { return keeps_copy || (at_risk && !drops_copy); }
+};
+
+// The job's --health-command, for a first node whose agent does not know the job.
+struct HealthCheck {
+  std::string command;
+  std::string directory;
+  std::string job_name;
+};
+
+// What one store has done to a node's files. This and Outcome are also kept on disks, by position.
 struct Summary {
   std::uint64_t written = 0;
   std::uint64_t removed = 0;
@@ -77,6 +103,9 @@ struct Summary {
   std::string emptied_root;                 // likewise: a boot or the user has taken all it had
   std::vector<Whereabouts> whereabouts;
 };
+
+// The reason of an outcome that is deferred for Gather::awaits_own_files.
+constexpr std::string_view own_files_are_away = "has yet to get its own files back";
 
 struct Outcome {
   enum class Kind : std::uint8_t {
@@ -156,6 +185,10 @@ struct Gather {
   std::string record_trouble;  // why no receipt can be put on record, so that all stores must stay
   std::vector<std::string> heirs;  // spares that take a gone node's place if they get its files
   bool precedes_launcher = false;  // which must still hear of the outcomes
+  bool awaits_own_files = false;   // the holder, whose names no other node's files may take yet
+  std::vector<StoreEntry> awaiting_seals;  // stores of which a first node says whether it needs them
+  std::vector<std::string> sought_seals;  // by their paths
+  HealthCheck health_check;
 
   bool covers(JobId other) const {
     return job ? other == *job : std::ranges::count(running_jobs, other) == 0;
@@ -167,6 +200,7 @@ struct Gathered {
   std::vector<Outcome> outcomes;
   std::vector<StoreEntry> stores;  // what the node has on record now
   std::vector<NodeSpec> machines;  // the job's nodes, if it has its own record of them
+  std::vector<std::string> seals;  // those of the sought ones that it may have
 };
 
 // What to look for on a first node that later jobs have been free to use. All paths are absolute.
@@ -187,6 +221,7 @@ struct Traces {
   std::vector<Original> directories;
   std::vector<Original> removed;  // by the group
   std::vector<Whereabouts> whereabouts;
+  std::vector<RootReceipt> receipts;
 };
 
 // Answered by Ticket and then Applied, or by Refused.
@@ -199,6 +234,8 @@ struct Bring {
   bool is_for_heir = false;      // see Gather::heirs
   std::vector<std::string> directories;  // the Gather's, for an heir
   std::vector<RankEpoch> ranks;  // of the copy, if this is all of it and the holder would keep none
+  ReceiptOrder receipts;
+  HealthCheck health_check;  // the Gather's
 };
 struct Ticket {
   std::uint64_t number = 0;  // of the stream

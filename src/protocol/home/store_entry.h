@@ -45,6 +45,9 @@ struct StoreEntry {
   bool arrived_used = false;  // also when it came, so its first node may have versions of its files
   bool outdates_nothing = false;  // its group has ended, and has changed no file of the first node
   bool has_only_version = false;  // it is kept for a change that its first node could not take
+  // Its root, if it is settled only since nobody could read that root's seal on the first node.
+  std::string unchanged_root;
+  std::string outdated_root;  // likewise, if its changes have gone to the first node's successor
 
   bool is_whole_copy() const { return path.empty(); }
   std::string tree() const { return path + "/tree"; }

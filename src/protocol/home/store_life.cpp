@@ -52,4 +52,8 @@ bool outdates_first_node(const StoreEntry& entry) {
   return entry.was_used && !entry.outdates_nothing;
 }
 
+bool awaits_only_seal(const StoreEntry& entry) {
+  return entry.stage == StoreStage::settled && !entry.unchanged_root.empty();
+}
+
 }  // namespace ferry::protocol::home

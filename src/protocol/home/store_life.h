@@ -60,4 +60,7 @@ StoreStage stage_after(Receipt receipt);
 // Whether a later job would read outdated files on the first node of a store that is owed.
 bool outdates_first_node(const StoreEntry& entry);
 
+// Whether the store is obsolete if its first node's disk turns out to be sealed.
+bool awaits_only_seal(const StoreEntry& entry);
+
 }  // namespace ferry::protocol::home

@@ -85,7 +85,7 @@ std::string describe_trouble(const Outcome& outcome, const std::string& holder) 
   }
   if (outcome.kind == Outcome::Kind::in_doubt) {
     return fmt::format(
-        "{} has been rebooted and has lost all that was in {}, with the job's output. `ferry "
+        "{} has been rebooted, restored or cleaned, and has lost the job's output in {}. `ferry "
         "recover --drop-copies` brings that back; if it was removed on purpose, remove the "
         "directory above {} on {}",
         outcome.first_node, outcome.reason, fmt::join(outcome.copies, " and "), holder);
@@ -139,6 +139,12 @@ void add(const Outcome& outcome, std::string holder, Detail detail, Verdict& ver
   if (outcome.is_deferred) {
     // The job keeps its status, but `ferry recover` has not done its work.
     if (detail == Detail::all) verdict.is_complete = false;
+    if (outcome.reason == own_files_are_away) {
+      return verdict.lines.push_back(fmt::format(
+          "{0} is gone, and {1} {2}, so those of {0} stay in {3}; run `ferry recover` again when "
+          "the other nodes answer",
+          home, holder, outcome.reason, fmt::join(outcome.copies, " and ")));
+    }
     return verdict.lines.push_back(fmt::format(
         "{0} is gone, and another job on {1} uses the names of its local files, so those stay in "
         "{2}; "

@@ -13,6 +13,7 @@ struct HolderReport {
   bool has_answered = false;
   bool is_silent = false;          // its agent may only be cut off or paused
   std::vector<NodeSpec> machines;  // as in Gathered
+  std::vector<std::string> seals;  // likewise
 };
 
 struct Verdict {

@@ -1,0 +1,33 @@
+// Seals the roots whose files have left this node's real paths; see image/local/seal.h.
+#pragma once
+
+#include "agent/moves/move_context.h"
+
+namespace ferry::agent {
+
+class Seals {
+ public:
+  explicit Seals(MoveContext& move_context);
+
+  // Work for a file worker, once the last rank has left. It does not wait long for a disk.
+  net::Task after_drain();
+
+  // While ranks stay after others have left, the seals say until when.
+  void on_rank_change();
+
+ private:
+  std::vector<std::string> left_roots() const;
+  std::vector<int> staying_processes() const;
+  void open_for_staying_ranks();
+  void renew();
+
+  MoveContext& move_context_;
+  std::uint64_t id_;
+  Fd mark_;  // shows the agents of other jobs that they may renew these seals
+  std::uint64_t departures_ = 0;  // at the last look
+  bool is_renewing_ = false;
+  net::Timer renewal_;
+  std::optional<net::FileWorker> worker_;  // most agents never need its thread
+};
+
+}  // namespace ferry::agent

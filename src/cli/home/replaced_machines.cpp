@@ -1,0 +1,77 @@
+#include "cli/home/replaced_machines.h"
+
+#include <unistd.h>
+
+#include "agent/contact.h"
+#include "agent/home/returns_directory.h"
+#include "agent/home/store_log.h"
+#include "cli/home/recorded_job.h"
+#include "image/local/seal.h"
+#include "image/wire.h"
+
+namespace ferry::cli {
+namespace {
+
+using namespace protocol::home;
+
+constexpr const char* seals_extension = ".seals";
+
+std::string seal_of(const StoreEntry& store) {
+  return image::local::seal_path(store.outdated_root,
+                                 image::local::seal_id(store.job, store.first_node));
+}
+
+// One for each root, so that each can go by itself.
+std::string note_of(const StoreEntry& store) {
+  return fmt::format("{}/replaced-{:016x}{}", agent::home::records_directory(),
+                     image::digest_of(as_bytes(seal_of(store))), seals_extension);
+}
+
+std::optional<NodeId> find_first_node(const protocol::JobSpec& spec, const std::string& name) {
+  for (const NodeId node : spec.first_nodes) {
+    const protocol::NodeSpec& machine = spec.nodes[node];
+    if (machine.name == name || machine.address.host == name) return node;
+  }
+  return std::nullopt;
+}
+
+Result<> check_machine(const protocol::JobSpec& spec, NodeId node, const StoreEntry& store) {
+  const Gather question{.job = store.job, .sought_seals = {seal_of(store)}};
+  CallSetting setting = FERRY_TRY(plan_calls({agent::home::record_of(spec)}, {}, question));
+  setting.only_asks = true;
+  StoreTable stores;
+  const HolderReport report =
+      FERRY_TRY(gather_from({node}, setting, stores, {spec.nodes[node].name})).front();
+  if (report.has_answered && report.seals.empty()) {
+    unlink(note_of(store).c_str());
+    return {};
+  }
+  return fail(
+      "{0} was replaced in job {1}, whose later files went to its successor, so those in {2} may "
+      "be outdated{3}. Start the job on the successor, or put those files right and remove {4}",
+      store.first_node, agent::format_job_id(store.job), store.outdated_root,
+      report.failure ? ", and it cannot be asked: " + *report.failure : "",
+      report.failure ? note_of(store) : seal_of(store) + " on " + store.first_node);
+}
+
+}  // namespace
+
+Result<> note_replaced_machines(const StoreEntries& stores) {
+  for (const StoreEntry& store : stores) {
+    if (!store.outdated_root.empty() && access(note_of(store).c_str(), F_OK) != 0)
+      FERRY_TRY(agent::home::append_to_log(note_of(store), {store}));
+  }
+  return {};
+}
+
+Result<> check_replaced_machines(const protocol::JobSpec& spec) {
+  for (const std::string& path : FERRY_TRY(agent::home::list_files({}, seals_extension))) {
+    for (const StoreEntry& store : agent::home::read_store_log(path).value_or(StoreEntries())) {
+      if (const auto node = find_first_node(spec, store.first_node))
+        FERRY_TRY(check_machine(spec, *node, store));
+    }
+  }
+  return {};
+}
+
+}  // namespace ferry::cli

@@ -1,0 +1,16 @@
+// A machine that was replaced keeps its files as they were when they left, and its successor gets
+// the later ones. So its seals are never lifted. They are noted beyond the job's record, in
+// $FERRY_HOME/returns/replaced-ID.seals, and bar that machine for as long as it has one.
+#pragma once
+
+#include "agent/home/record.h"
+
+namespace ferry::cli {
+
+// Before the job's record goes. It blocks.
+Result<> note_replaced_machines(const agent::home::StoreEntries& stores);
+
+// An error if a rank of the new job would begin on such a machine. Only those are asked.
+Result<> check_replaced_machines(const protocol::JobSpec& spec);
+
+}  // namespace ferry::cli

@@ -1,0 +1,50 @@
+// What a first node's own disk says about the files that have left it. Both kinds of mark are small
+// files at the top of a root, with names that no walk takes:
+//
+//     ROOT/.ferry-store-seal-ID      from a job's departure until its return
+//          .ferry-store-receipt-ID   from a return until the copy that was kept is dropped
+//
+// A mark is written only after the files for which it speaks are synced. So a disk that has failed,
+// gone back or been replaced lacks it. All these calls block, and none fails: a disk that cannot
+// take a mark is merely unproven.
+#pragma once
+
+#include <optional>
+
+#include "image/local/record.h"
+
+namespace ferry::image::local {
+
+using MarkId = std::uint64_t;
+
+struct Seal {
+  bool has_all_files = false;  // the last rank has left, and the disk was synced after that
+  std::string doomed_boot;     // in which the node has had a deadline, or has failed its health check
+  std::vector<std::uint64_t> mapped_inodes;  // to which ranks that stayed could store, unseen
+  Duration renewed{};  // the job's agent had the node until then, by the clock of its files
+};
+
+MarkId seal_id(std::uint64_t job, const std::string& first_node);
+std::string seal_path(const std::string& root, MarkId id);
+void write_seal(const std::string& root, MarkId id, const Seal& seal);
+void renew_seal(const std::string& root, MarkId id);  // if it is there
+std::optional<Seal> read_seal(const std::string& root, MarkId id);
+void remove_seal(const std::string& root, MarkId id);
+
+// The disk has had all files of the copy, or their successors, except in the paths `left_out`.
+struct DiskReceipt {
+  std::vector<std::string> left_out;
+};
+
+MarkId receipt_id(const StoredRoot& copy);
+bool write_receipt(const std::string& root, MarkId id, const DiskReceipt& receipt = {});
+std::optional<DiskReceipt> read_receipt(const std::string& root, MarkId id);
+void remove_receipt(const std::string& root, MarkId id);
+
+// The receipts that were in a root when a group left it. That group's copy has the successors of
+// their files, so its store lists them, and a new disk gets them back with that copy.
+std::vector<MarkId> receipts_in(const std::string& root);
+Result<> note_earlier_receipts(const StoredRoot& copy, const std::vector<MarkId>& ids);
+std::vector<MarkId> earlier_receipts(const StoredRoot& copy);
+
+}  // namespace ferry::image::local
