@@ -40,7 +40,8 @@ bool launcher_brings_files(JobId job, bool was_launcher_here) {
   using namespace agent::home;
   if (was_launcher_here && !has_launcher_here(job)) return false;
   const auto waits = [job]() -> Result<bool> {
-    if (image::local::is_absent(record_path(job, command_writer, store_log_extension))) return false;
+    if (image::local::is_absent(record_path(job, command_writer, store_log_extension)))
+      return false;
     return std::ranges::any_of(FERRY_TRY(read_stores(job)).owed(), [](const StoreEntry& store) {
       return store.stage != StoreStage::settled;
     });
@@ -55,7 +56,8 @@ bool lacks_launcher(const Contact& contact) {
          !overview->facts.ending->was_taken;
 }
 
-Result<int> await_end(const Contact& contact, const Contact& hosts, bool has_other_launcher, bool was_launcher_here) {
+Result<int> await_end(const Contact& contact, const Contact& hosts, bool has_other_launcher,
+                      bool was_launcher_here) {
   const Instant limit = Clock::now() + timeouts::stop;
   while (any_agent_answers(contact) || !is_over(hosts)) {
     if (has_other_launcher && lacks_launcher(contact)) {
@@ -85,7 +87,8 @@ Result<int> stop(const std::string& job) {
   // The agents stay until somebody has taken the output, which a suspended launcher cannot.
   const bool has_other_launcher = overview.attended && !is_suspended(overview.facts);
   if (!has_other_launcher) FERRY_TRY(attach(contact, {}));
-  return await_end(contact, hosts_of_ranks(contact, overview), has_other_launcher, was_launcher_here);
+  return await_end(contact, hosts_of_ranks(contact, overview), has_other_launcher,
+                   was_launcher_here);
 }
 
 }  // namespace

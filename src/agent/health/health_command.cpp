@@ -16,8 +16,9 @@ void HealthCommand::run() {
   const protocol::JobSpec& spec = context_.spec;
   program_ = net::run_program(
       context_.loop,
-      health_command_line(spec.auto_drain_config.health_command, spec.parts.front().working_directory, spec.name,
-       spec.nodes[context_.self].name, is_second_try_),
+      health_command_line(spec.auto_drain_config.health_command,
+                          spec.parts.front().working_directory, spec.name,
+                          spec.nodes[context_.self].name, is_second_try_),
       [this](const Result<std::string>& output) { handle_result(output); },
       [this] { start_clock(); });
 }

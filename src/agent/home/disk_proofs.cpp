@@ -25,8 +25,8 @@ std::vector<RootReceipt> receipts_of(const image::home::Parcel& parcel) {
   std::vector<RootReceipt> receipts;
   for (const image::home::SurveyedRoot& root : parcel) {
     const local::Record& record = root.stored.record;
-    RootReceipt& receipt = receipts.emplace_back(record.root, local::receipt_id(root.stored),
-                                                 root.earlier_receipts);
+    RootReceipt& receipt =
+        receipts.emplace_back(record.root, local::receipt_id(root.stored), root.earlier_receipts);
     std::ranges::copy_if(record.left_out, std::back_inserter(receipt.left_out),
                          [&](const std::string& path) {
                            return path != record.root && local::is_within(path, record.root);

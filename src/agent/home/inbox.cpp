@@ -133,12 +133,12 @@ void Inbox::run(Work work, OnDone done) {
 template <class Merge>
 void Inbox::run_merge(Address address, ReceiptOrder order, Merge merge, OnDone done) {
   run(
-      [proofs = proofs_, given = std::move(address), order = std::move(order),
+      [proofs = proofs_, address = std::move(address), order = std::move(order),
        merge](auto& recipient) -> Result<Summary> {
-        Address address = given;
-        proofs->read(order, address);
-        Summary summary = summarize(FERRY_TRY(merge(recipient, address)));
-        proofs->write(order, address, summary);
+        Address sealed = address;
+        proofs->read(order, sealed);
+        Summary summary = summarize(FERRY_TRY(merge(recipient, sealed)));
+        proofs->write(order, sealed, summary);
         return summary;
       },
       std::move(done));
@@ -146,15 +146,21 @@ void Inbox::run_merge(Address address, ReceiptOrder order, Merge merge, OnDone d
 
 void Inbox::receive(const std::string& self, Address address, ReceiptOrder order,
                     std::shared_ptr<Stream> stream, OnDone done) {
-  run_merge(with_surroundings(std::move(address), self), std::move(order),
-      [stream = std::move(stream)](auto& recipient, const Address& to) { return recipient.receive(to, *stream); },
+  run_merge(
+      with_surroundings(std::move(address), self), std::move(order),
+      [stream = std::move(stream)](auto& recipient, const Address& to) {
+        return recipient.receive(to, *stream);
+      },
       std::move(done));
 }
 
 void Inbox::take(const std::string& self, Address address, ReceiptOrder order,
                  std::shared_ptr<const image::home::Parcel> parcel, OnDone done) {
-  run_merge(with_surroundings(std::move(address), self), std::move(order),
-      [parcel = std::move(parcel)](auto& recipient, const Address& to) { return recipient.take(to, *parcel); },
+  run_merge(
+      with_surroundings(std::move(address), self), std::move(order),
+      [parcel = std::move(parcel)](auto& recipient, const Address& to) {
+        return recipient.take(to, *parcel);
+      },
       std::move(done));
 }
 
@@ -164,7 +170,11 @@ void Inbox::look_for(Traces traces, OnDone done) {
 }
 
 void Inbox::forget(JobId job) {
-  if (worker_) worker_->run([recipient = recipient_, proofs = proofs_, job] { recipient->forget(job); proofs->forget(job); });
+  if (worker_)
+    worker_->run([recipient = recipient_, proofs = proofs_, job] {
+      recipient->forget(job);
+      proofs->forget(job);
+    });
 }
 
 }  // namespace ferry::agent::home

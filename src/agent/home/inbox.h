@@ -16,8 +16,8 @@ class Inbox {
   explicit Inbox(net::Loop& loop);
 
   // The caller keeps the stream, and cancels it to give up.
-  void receive(const std::string& self, Address address, protocol::home::ReceiptOrder order, std::shared_ptr<Stream> stream,
-               OnDone done);
+  void receive(const std::string& self, Address address, protocol::home::ReceiptOrder order,
+               std::shared_ptr<Stream> stream, OnDone done);
   void take(const std::string& self, Address address, protocol::home::ReceiptOrder order,
             std::shared_ptr<const image::home::Parcel> parcel, OnDone done);
   void look_for(protocol::home::Traces traces, OnDone done);

@@ -449,8 +449,8 @@ void Outbox::settle(Item& item, const std::string& first_node, Receipt receipt) 
   worker().run(
       [parcel = item.parcel, job = item.outcome.job, is_early]() -> Result<bool> {
         return !parcel->front().is_settled && std::ranges::any_of(*parcel, [&](const auto& root) {
-          return is_early || clashes_with_running_job(root.stored.record.root, root.versions.after, job,
-                                          EqualFile::clashes);
+          return is_early || clashes_with_running_job(root.stored.record.root, root.versions.after,
+                                                      job, EqualFile::clashes);
         });
       },
       [this, &item, first_node, receipt](const Result<bool>& clashes) {

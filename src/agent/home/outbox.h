@@ -60,8 +60,9 @@ class Outbox {
     bool is_only_copy = false;
     std::shared_ptr<StoreLog> log;  // null without a store
     bool is_at_risk = false;        // its first node, when the job ended
-    bool awaits_seal = false;  // its first node is up with no agent, and the group has changed nothing
-    bool was_awaited = true;        // its entry has kept later jobs off its first node
+    bool awaits_seal =
+        false;  // its first node is up with no agent, and the group has changed nothing
+    bool was_awaited = true;  // its entry has kept later jobs off its first node
 
     StoreEntry entry() const;  // of its first root
   };
@@ -104,7 +105,7 @@ class Outbox {
   std::function<image::home::Tenure(JobId)> tenure_of_;
   std::map<JobId, std::shared_ptr<StoreLog>> logs_;
   std::vector<protocol::NodeSpec> machines_;  // as the last round has found them on record
-  std::vector<std::string> seals_;  // that the last round has sought and found
+  std::vector<std::string> seals_;            // that the last round has sought and found
   std::list<Item> items_;
   std::deque<Round> rounds_;                      // the first is under way
   std::deque<Item*> queue_;                       // the rest of that round

@@ -69,8 +69,14 @@ std::vector<std::string> directories_of(const protocol::JobSpec& spec) {
 }
 
 Record record_of(const protocol::JobSpec& spec) {
-  return {spec.id, spec.name, spec.nodes, spec.agents, {}, directories_of(spec), spec.auto_drain_config.health_command,
-  spec.parts.empty() ? "" : spec.parts.front().working_directory};
+  return {spec.id,
+          spec.name,
+          spec.nodes,
+          spec.agents,
+          {},
+          directories_of(spec),
+          spec.auto_drain_config.health_command,
+          spec.parts.empty() ? "" : spec.parts.front().working_directory};
 }
 
 std::string to_text(const Record& record) {
@@ -96,8 +102,8 @@ std::string to_text(const Record& record) {
                   {"nodes", nodes},
                   {"holders", record.holders},
                   {"directories", record.directories},
-{"health_command", record.health_command},
-{"working_directory", record.working_directory}});
+                  {"health_command", record.health_command},
+                  {"working_directory", record.working_directory}});
 }
 
 Result<Record> parse_record(std::string_view text) try {
@@ -118,8 +124,8 @@ Result<Record> parse_record(std::string_view text) try {
                            .key_file = json.at("key_file")},
                 .holders = json.at("holders"),
                 .directories = json.at("directories"),
-.health_command = json.value("health_command", ""),
-.working_directory = json.value("working_directory", "")};
+                .health_command = json.value("health_command", ""),
+                .working_directory = json.value("working_directory", "")};
   for (const Json& node : json.at("nodes")) {
     const auto port = parse_number<std::uint16_t>(node.at("port").dump());
     if (!port) return fail("a node's port is out of range");

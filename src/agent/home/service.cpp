@@ -231,7 +231,8 @@ void Service::hear(const CallerPointer& caller, const Message& message) {
     return caller->line->send(Refused{"its agent no longer serves the job", true});
   caller->brought = *bring;
   if (bring->traces) return inbox_.look_for(*bring->traces, answer_to(caller));
-  if (!knows(bring->job) && !bring->health_check.command.empty() && !bring->receipts.drops_copy) return check_health(*caller);
+  if (!knows(bring->job) && !bring->health_check.command.empty() && !bring->receipts.drops_copy)
+    return check_health(*caller);
   if (!knows(bring->job) || jobs_.at(bring->job).is_still) return give_ticket(*caller);
   caller->patience.emplace(loop_).after(timeouts::home_ranks_end,
                                         [waiting = caller.get()] { give_ticket(*waiting); });
@@ -240,7 +241,8 @@ void Service::hear(const CallerPointer& caller, const Message& message) {
 // As during the job, a command that hangs has failed, and one that cannot be run has not.
 void Service::check_health(Caller& caller) {
   caller.brought.receipts.is_at_risk = true;
-  caller.patience.emplace(loop_).after(timeouts::health_command, [&caller] { give_ticket(caller); });
+  caller.patience.emplace(loop_).after(timeouts::health_command,
+                                       [&caller] { give_ticket(caller); });
   const auto& [command, directory, job_name] = caller.brought.health_check;
   caller.health_check = net::run_program(
       loop_, health_command_line(command, directory, job_name, caller.self),

@@ -62,7 +62,7 @@ std::optional<FoundDuty> duty_for(const std::string& directory, uid_t user) {
   if (user == geteuid() || !waits({directory}, user)) return std::nullopt;
   return FoundDuty{
       user, directory +
-          " has files of a job that are not at home yet; that user must run `ferry recover`"};
+                " has files of a job that are not at home yet; that user must run `ferry recover`"};
 }
 
 // Each root has a store, whether or not the job has had a file there.
@@ -86,11 +86,13 @@ std::optional<FoundDuty> search(int above, const std::string& name, const std::s
     return has_data({path}) ? duty_for(path, status->owner) : std::nullopt;
   if (levels < 0) return std::nullopt;
   const Fd directory(openat(above, name.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
-  for (const auto& entry : local::list_names(directory.get()).value_or(std::vector<local::Name>())) {
+  for (const auto& entry :
+       local::list_names(directory.get()).value_or(std::vector<local::Name>())) {
     if (!entry.may_be_directory || (levels == 0 && !local::is_store_name(entry.text))) continue;
     const std::string below = local::joined(path, entry.text);
     if (mount_points.contains(below)) continue;
-    if (auto duty = search(directory.get(), entry.text, below, mount_points, levels - 1)) return duty;
+    if (auto duty = search(directory.get(), entry.text, below, mount_points, levels - 1))
+      return duty;
   }
   return std::nullopt;
 }
@@ -102,7 +104,7 @@ std::vector<FoundDuty> search_local_disks() {
   std::set<std::string> points;
   for (const image::Mount& mount : mounts) points.insert(mount.point);
   for (const std::string& point : points) {
-    if (!local::is_on_local_disk(point, mounts)) continue;
+    if (!image::is_on_local_disk(point, mounts)) continue;
     const auto found = local::in_time([point, points]() -> Result<std::optional<FoundDuty>> {
       return search(AT_FDCWD, point, point, points, point == "/" ? 2 : 1);
     });

@@ -1,5 +1,6 @@
 // How root finds the stores that other users' jobs have left on this host, without their records:
-// by a symbolic link to each store that has held a file. The links last for one boot. These block.
+// by a symbolic link to each store that has held a file. The links last for one boot, so it
+// also looks at the tops of the local disks. These block.
 #pragma once
 
 #include "agent/host_duty.h"

@@ -54,7 +54,7 @@ std::string line_of(const StoreEntry& entry) {
                   {"outdates_nothing", entry.outdates_nothing},
                   {"has_only_version", entry.has_only_version},
                   {"unchanged_root", path_to_json(entry.unchanged_root)},
-{"outdated_root", path_to_json(entry.outdated_root)}});
+                  {"outdated_root", path_to_json(entry.outdated_root)}});
 }
 
 // Nothing for a line that a loss of power or a full disk has cut short.
@@ -62,20 +62,21 @@ std::optional<StoreEntry> parse_line(std::string_view line) try {
   const auto json = nlohmann::json::parse(line);
   const auto* stage = std::ranges::find(store_stage_names, json.at("stage").get<std::string>());
   if (stage == store_stage_names.end()) return std::nullopt;
-  return StoreEntry{.job = json.at("job"),
-                    .holder = json.at("holder"),
-                    .copy = json.at("copy"),
-                    .path = path_from_json(json.at("path")),
-                    .first_node = json.at("first_node"),
-                    .stage = static_cast<StoreStage>(stage - store_stage_names.begin()),
-                    .ranks = json.at("ranks"),
-                    .disk = json.at("disk"),
-                    .was_used = json.at("was_used"),
-                    .arrived_used = json.at("arrived_used"),
-                    .outdates_nothing = json.at("outdates_nothing"),
-                    .has_only_version = json.value("has_only_version", false),
-                    .unchanged_root = path_from_json(json.value("unchanged_root", nlohmann::json(""))),
-.outdated_root = path_from_json(json.value("outdated_root", nlohmann::json("")))};
+  return StoreEntry{
+      .job = json.at("job"),
+      .holder = json.at("holder"),
+      .copy = json.at("copy"),
+      .path = path_from_json(json.at("path")),
+      .first_node = json.at("first_node"),
+      .stage = static_cast<StoreStage>(stage - store_stage_names.begin()),
+      .ranks = json.at("ranks"),
+      .disk = json.at("disk"),
+      .was_used = json.at("was_used"),
+      .arrived_used = json.at("arrived_used"),
+      .outdates_nothing = json.at("outdates_nothing"),
+      .has_only_version = json.value("has_only_version", false),
+      .unchanged_root = path_from_json(json.value("unchanged_root", nlohmann::json(""))),
+      .outdated_root = path_from_json(json.value("outdated_root", nlohmann::json("")))};
 } catch (const nlohmann::json::exception&) {
   return std::nullopt;
 }

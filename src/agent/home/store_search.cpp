@@ -85,15 +85,14 @@ void add_failed_directories(const Search& search, Findings& findings) {
   }
 }
 
-// The nearest directory on the way to it is on a local disk, and is no mount. A sticky one is a /tmp
-// that a boot has cleared.
+// The nearest directory on the way to it is on a local disk, and is no mount. A sticky one is a
+// /tmp that a boot has cleared.
 bool may_be_under_bare_mount_point(const std::string& directory) {
   return local::in_time([directory]() -> Result<bool> {
            std::string path = directory;
            while (path.starts_with('/') && local::is_absent(path)) path = local::directory_of(path);
            struct statx nearest{};
-           return local::is_on_local_disk(path, FERRY_TRY(local::describe_disks()).mounts) &&
-                  local::disk_of(path) != 0 &&
+           return image::is_on_local_disk(path, FERRY_TRY(local::describe_disks()).mounts) &&
                   statx(AT_FDCWD, path.c_str(), 0, STATX_MODE, &nearest) == 0 &&
                   (nearest.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0 &&
                   (nearest.stx_mode & S_ISVTX) == 0;
@@ -117,8 +116,8 @@ void add_rest_of_unlisted_copy(const StoreEntry& copy, const Search& search,
   const auto bare = std::ranges::find_if(directories, may_be_under_bare_mount_point);
   if (bare == directories.end())
     return findings.stores.push_back({at_stage(rest, StoreStage::removed), Sighting::absent});
-  findings.stores.push_back(
-      {table.latest(rest), Sighting::disk_absent, "there is none for " + *bare + ", whose disk may not be mounted"});
+  findings.stores.push_back({table.latest(rest), Sighting::disk_absent,
+                             "there is none for " + *bare + ", whose disk may not be mounted"});
 }
 
 }  // namespace
@@ -130,7 +129,8 @@ local::Scope scope_of_search(std::vector<std::string> directories) {
 Result<Findings> search_stores(const Search& search) {
   StoreTable table = read_table(search);
   Findings findings{.needless = find_needless_stores(search.gather.awaiting_seals, search.self)};
-  std::ranges::copy_if(search.gather.sought_seals, std::back_inserter(findings.seals), std::not_fn(local::is_absent));
+  std::ranges::copy_if(search.gather.sought_seals, std::back_inserter(findings.seals),
+                       std::not_fn(local::is_absent));
   for (const StoreEntry& entry : table.all()) {
     if (search.gather.covers(entry.job)) findings.on_record[entry.job].push_back(entry);
   }

@@ -30,8 +30,8 @@ struct Findings {
   std::vector<SightedStore> stores;
   std::vector<protocol::home::Outcome> conflicts;  // see conflict_note.h
   std::vector<protocol::NodeSpec> machines;        // as in Gathered
-  std::vector<std::string> seals;  // likewise
-  StoreEntries needless;  // of Gather::awaiting_seals
+  std::vector<std::string> seals;                  // likewise
+  StoreEntries needless;                           // of Gather::awaiting_seals
 };
 
 Result<Findings> search_stores(const Search& search);  // blocks

@@ -68,7 +68,8 @@ bool has_older_entry(const Whereabouts& known) {
   const auto names = root ? local::list_names(root->get()) : std::nullopt;
   return !names || std::ranges::any_of(*names, [&](const local::Name& name) {
     const auto entry = local::status_at(root->get(), name.text);
-    return entry && entry->times.born <= known.since && name.text != "lost+found" && !local::is_store_name(name.text);
+    return entry && entry->times.born <= known.since && name.text != "lost+found" &&
+           !local::is_store_name(name.text);
   });
 }
 
@@ -102,14 +103,21 @@ Fate::Kind kind_without_receipt(const Whereabouts& known) {
   return may_be_emptied_by_boot(known) ? Fate::Kind::emptied : Fate::Kind::lasting;
 }
 
+// A boot's `rm -r ROOT/*` spares the receipt.
+Fate::Kind kind_with_receipt(const std::string& root, const local::DiskReceipt& receipt) {
+  const Whereabouts known{.root = root, .since = receipt.written, .boot_id = receipt.boot_id};
+  return may_be_emptied_by_boot(known) ? Fate::Kind::emptied : Fate::Kind::proven;
+}
+
 std::vector<Fate> find_fates(const Traces& traces) {
   std::vector<Fate> fates;
   for (const Whereabouts& known : traces.whereabouts) {
     const auto id = std::ranges::find(traces.receipts, known.root, &RootReceipt::root);
     const auto receipt =
         id != traces.receipts.end() ? local::read_receipt(known.root, id->id) : std::nullopt;
-    fates.push_back({receipt ? Fate::Kind::proven : kind_without_receipt(known), known,
-                     receipt.value_or(local::DiskReceipt())});
+    fates.push_back(
+        {receipt ? kind_with_receipt(known.root, *receipt) : kind_without_receipt(known), known,
+         receipt.value_or(local::DiskReceipt())});
   }
   return fates;
 }
@@ -119,8 +127,7 @@ void renew_whereabouts(const Traces& traces, const std::vector<Fate>& fates,
                        protocol::home::Summary& found) {
   for (const Fate& fate : fates) {
     const auto id = std::ranges::find(traces.receipts, fate.known.root, &RootReceipt::root);
-    const bool has_receipt = (fate.kind == Fate::Kind::proven && fate.receipt.left_out.empty()) ||
-                             (id != traces.receipts.end() && local::write_receipt(id->root, id->id));
+    const bool has_receipt = id != traces.receipts.end() && local::write_receipt(id->root, id->id);
     std::optional<Whereabouts> now = whereabouts_of(fate.known.root, HasReceipt{has_receipt});
     if (now && fate.kind == Fate::Kind::lasting && !has_receipt) now->since = fate.known.since;
     if (now) found.whereabouts.push_back(*now);
@@ -193,7 +200,8 @@ Traces traces_of(const image::home::Parcel& parcel) {
 std::optional<Whereabouts> whereabouts_of(const std::string& root, HasReceipt has_receipt) {
   const auto here = local::status_at(AT_FDCWD, root);
   if (!here) return std::nullopt;
-  return Whereabouts{root, here->id.inode, here->times.born, unix_time(), has_receipt == HasReceipt::yes ? "" : image::boot_id()};
+  return Whereabouts{root, here->id.inode, here->times.born, unix_time(),
+                     has_receipt == HasReceipt::yes ? "" : image::boot_id()};
 }
 
 void save_whereabouts(const image::home::Parcel& parcel, const protocol::home::Summary& summary) {

@@ -11,7 +11,8 @@ protocol::home::Traces traces_of(const image::home::Parcel& parcel);  // it bloc
 
 // On the first node, once it has the files of that root. It blocks.
 enum class HasReceipt : bool { no, yes };
-std::optional<protocol::home::Whereabouts> whereabouts_of(const std::string& root, HasReceipt has_receipt);
+std::optional<protocol::home::Whereabouts> whereabouts_of(const std::string& root,
+                                                          HasReceipt has_receipt);
 
 // On the holder, in the stores, for a later traces_of(). It blocks.
 void save_whereabouts(const image::home::Parcel& parcel, const protocol::home::Summary& summary);

@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include "agent/home/store_log.h"
 #include "agent/process_marks.h"
 #include "base/text.h"
 #include "base/timeouts/home.h"
@@ -95,9 +96,9 @@ void Seals::open_for_staying_ranks() {
   const std::vector<std::string> roots = left_roots();
   if (roots.empty() || move_context_.ended) return;
   const std::vector<int> pids = staying_processes();
-  const bool are_leaving = std::ranges::all_of(move_context_.ranks.reports(), [&](const auto& each) {
-    return each.exited || move_context_.leaving.contains(each.rank);
-  });
+  const bool are_leaving = std::ranges::all_of(
+      move_context_.ranks.reports(),
+      [&](const auto& each) { return each.exited || move_context_.leaving.contains(each.rank); });
   if (pids.empty() || are_leaving) return;
   if (!worker_) worker_.emplace(move_context_.context.loop);
   worker_->run([roots, pids, id = id_] {

@@ -23,7 +23,7 @@ class Seals {
 
   MoveContext& move_context_;
   std::uint64_t id_;
-  Fd mark_;  // shows the agents of other jobs that they may renew these seals
+  Fd mark_;                       // shows the agents of other jobs that they may renew these seals
   std::uint64_t departures_ = 0;  // at the last look
   bool is_renewing_ = false;
   net::Timer renewal_;

@@ -94,7 +94,8 @@ void Homecoming::note_reports() {
 CallSetting Homecoming::setting() const {
   CallSetting setting{spec_, credentials_};
   setting.question = {.job = spec_.id, .directories = directories_of(spec_)};
-  setting.question.health_check = {spec_.auto_drain_config.health_command, spec_.parts.front().working_directory, spec_.name};
+  setting.question.health_check = {spec_.auto_drain_config.health_command,
+                                   spec_.parts.front().working_directory, spec_.name};
   setting.outside = nodes_outside_allocation(spec_, console_.nodes_in_second_allocations());
   setting.question.heirs = possible_heirs(spec_, setting.outside);
   return setting;
@@ -123,7 +124,8 @@ int Homecoming::finish(int job_status) {
   for (const std::string& line : verdict.lines) say("{}", line);
   const Result<> updated = on_record.and_then([&](const StoreTable&) {
     return in_time([job = spec_.id, all = stores.all()] {
-      return note_replaced_machines(all).and_then([&] { return agent::home::update_records(job, all); });
+      return note_replaced_machines(all).and_then(
+          [&] { return agent::home::update_records(job, all); });
     });
   });
   if (!updated) log_warning("files: the job's record stays: {}", updated.error().message);

@@ -53,7 +53,8 @@ JobsOnRecord read_jobs() {
         [](const RecordedJob& each) { return agent::home::read_stores(each.record.job); });
     if (!stores) read.failures.push_back(stores.error().message);
     if (!job) continue;
-    JobOnRecord& added = read.jobs.emplace_back(*job, stores ? *stores : read_sound_logs(job->record.job));
+    JobOnRecord& added =
+        read.jobs.emplace_back(*job, stores ? *stores : read_sound_logs(job->record.job));
     added.lacks_logs = !stores && added.stores.all().empty();
   }
   return read;
@@ -306,7 +307,7 @@ Result<> complete_record(JobOnRecord& job, const FirstHosts& first) {
 Result<> read_seals(JobOnRecord& job, const FirstHosts& first) {
   StoreEntries waiting = job.stores.owed();
   std::erase_if(waiting, std::not_fn(awaits_only_seal));
-  const auto is_named_by = [&](std::string StoreEntry::*role, NodeId node) {
+  const auto is_named_by = [&](std::string StoreEntry::* role, NodeId node) {
     return std::ranges::count(waiting, job.record.nodes[node].name, role) > 0;
   };
   std::set<NodeId> nodes;
@@ -317,7 +318,8 @@ Result<> read_seals(JobOnRecord& job, const FirstHosts& first) {
   CallSetting setting = FERRY_TRY(plan_mere_question(job));
   setting.question.awaiting_seals = waiting;
   say_losses(FERRY_TRY(gather_from({nodes.begin(), nodes.end()}, setting, job.stores, {})));
-  std::erase_if(waiting, [&](const auto& store) { return awaits_only_seal(job.stores.latest(store)); });
+  std::erase_if(waiting,
+                [&](const auto& store) { return awaits_only_seal(job.stores.latest(store)); });
   std::vector<NodeId> holders;
   for (NodeId node = 0; node < job.record.nodes.size(); ++node) {
     if (is_named_by(&StoreEntry::holder, node)) holders.push_back(node);
@@ -466,7 +468,9 @@ Result<> check_up_to_date(const protocol::JobSpec& spec) {
   });
   say_losses({{.outcomes = conflicts}});
   for (JobOnRecord& job : read.jobs) {
-    if (const Result<> asked = complete_record(job, first).and_then([&] { return read_seals(job, first); }); !asked)
+    if (const Result<> asked =
+            complete_record(job, first).and_then([&] { return read_seals(job, first); });
+        !asked)
       say("job {} may have left outdated files: {}", job.record.name, asked.error().message);
     Result<> checked = check_against(job, first);
     if (checked) checked = check_gone_nodes(job, spec.agents);

@@ -60,7 +60,8 @@ std::optional<Versions> heed_news(const std::string& prefix, const std::string& 
   return rest;
 }
 
-void note_restored(const FindPrefixes& of_other_jobs, const std::string& root, FileStates restored) {
+void note_restored(const FindPrefixes& of_other_jobs, const std::string& root,
+                   FileStates restored) {
   std::erase_if(restored, [](const auto& file) { return is_directory(&file.second); });
   if (restored.empty()) return;
   for (const std::string& prefix : of_other_jobs()) {

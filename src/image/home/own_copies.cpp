@@ -39,8 +39,9 @@ Result<> make_own_copy(const std::string& tree, const std::string& path, const V
                        Room& room, const std::string& directory) {
   const std::uint64_t bytes = versions.details.at(path).allocated_bytes;
   if (bytes > room.bytes || room.files == 0)
-    return fail("a copy of {} needs {} bytes and an inode, and {} bytes and {} inodes can be spared",
-                path, bytes, room.bytes, room.files);
+    return fail(
+        "a copy of {} needs {} bytes and an inode, and {} bytes and {} inodes can be spared", path,
+        bytes, room.bytes, room.files);
   const std::string draft = directory + "/draft";
   const FileState& state = versions.after.at(path);
   unlink(draft.c_str());
@@ -53,8 +54,7 @@ Result<> make_own_copy(const std::string& tree, const std::string& path, const V
 
 }  // namespace
 
-FilesToCopy files_to_copy(const Plan& plan, const Versions& versions,
-                                       Duration job_started) {
+FilesToCopy files_to_copy(const Plan& plan, const Versions& versions, Duration job_started) {
   std::vector<std::string> paths;
   std::set<std::uint64_t> inodes;
   for (const Step& step : plan.steps) {
@@ -72,8 +72,8 @@ FilesToCopy files_to_copy(const Plan& plan, const Versions& versions,
   return {std::move(paths), output_count};
 }
 
-Result<> make_own_copies(const std::string& tree, const FilesToCopy& files, const Versions& versions,
-                         Room room, const std::string& directory) {
+Result<> make_own_copies(const std::string& tree, const FilesToCopy& files,
+                         const Versions& versions, Room room, const std::string& directory) {
   std::size_t linked = 0;
   for (std::size_t index = 0; index < files.paths.size(); ++index) {
     FERRY_TRY(check_not_abandoned());

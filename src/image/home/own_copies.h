@@ -21,7 +21,7 @@ struct Room {
   std::uint64_t files = 0;
 };
 Result<> make_own_copies(const std::string& tree, const FilesToCopy& files,
-                     const Versions& versions, Room room, const std::string& directory);
+                         const Versions& versions, Room room, const std::string& directory);
 
 // The copy of the store's file `original`, if there is one. Both descriptors have O_PATH.
 Fd open_own_copy(int original, const std::string& directory);

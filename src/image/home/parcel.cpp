@@ -282,11 +282,13 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
   if (shares_news && circumstances.site == Site::regained)
     rest = heed_news(address.news_prefix, record.root, versions);
   if (shares_news && versions.has_had_receipt)
-    circumstances.earlier.restored.merge(outdated_duplicates(address.news_prefix, record.root, versions));
+    circumstances.earlier.restored.merge(
+        outdated_duplicates(address.news_prefix, record.root, versions));
   Plan plan = FERRY_TRY(merge_into(record.root, rest ? *rest : versions, circumstances, supply));
   if (shares_news)
     leave_news(address.find_others_news_prefixes, record.root, versions, plan.history.written);
-  if (shares_news) note_restored(address.find_others_news_prefixes, record.root, plan.history.restored);
+  if (shares_news)
+    note_restored(address.find_others_news_prefixes, record.root, plan.history.restored);
   if (shares_settled)
     note_settled(address.find_others_settled_prefixes, record, plan.history.named);
   history = std::move(plan.history);

@@ -97,7 +97,9 @@ Result<Plan> make_plan(const Versions& versions, const Circumstances& circumstan
   }
   planning.plan.steps = planning.tree.take_steps();
   if (!versions.has_had_receipt || planning.site == Site::foreign) return std::move(planning.plan);
-  if (std::ranges::none_of(planning.plan.steps, std::bind_front(takes_something_away, std::cref(circumstances.earlier)))) {
+  if (std::ranges::none_of(
+          planning.plan.steps,
+          std::bind_front(takes_something_away, std::cref(circumstances.earlier)))) {
     FERRY_TRY(close_exposed_files(planning));
     return std::move(planning.plan);
   }

@@ -50,7 +50,8 @@ Result<> check_may_store_in(const std::string& root) {
   return {};
 }
 
-NewRoot::NewRoot(const Scope& scope, const RootPlan& plan) : first_mount_(plan.first_mount), receipts_(plan.receipts) {
+NewRoot::NewRoot(const Scope& scope, const RootPlan& plan)
+    : first_mount_(plan.first_mount), receipts_(plan.receipts) {
   const std::string name = fmt::format("{}{:016x}", store_prefix, random_number());
   held_.stored = {joined(plan.path, name),
                   {scope.job, scope.job_name, scope.group, plan.path, plan.home_node,

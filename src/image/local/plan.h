@@ -51,8 +51,8 @@ struct RootPlan {
   std::string program;     // the path of one that the job can execute there, if there is any
   bool is_unused = false;  // so a destination that cannot store it may show its own instead
   bool is_empty = false;   // likewise, but names may have come and gone at its top
-  std::vector<StateChange> passed;  // see read_passed()
-  std::string first_mount;          // see read_first_mount()
+  std::vector<StateChange> passed;      // see read_passed()
+  std::string first_mount;              // see read_first_mount()
   std::vector<std::uint64_t> receipts;  // in the first pass; see receipts_in()
 };
 

@@ -11,6 +11,7 @@
 #include "image/files/file.h"
 #include "image/local/paths.h"
 #include "image/local/status.h"
+#include "image/proc.h"
 #include "image/wire.h"
 
 namespace ferry::image::local {
@@ -119,7 +120,9 @@ MarkId receipt_id(const StoredRoot& copy) {
   return digest_of(as_bytes(last_name_of(copy.directory)));
 }
 
-bool write_receipt(const std::string& root, MarkId id, const DiskReceipt& receipt) {
+bool write_receipt(const std::string& root, MarkId id, DiskReceipt receipt) {
+  receipt.boot_id = boot_id();
+  receipt.written = unix_time();
   return write_mark(root, mark_name(receipt_kind, id), encode(receipt), SyncFirst::yes);
 }
 

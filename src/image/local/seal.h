@@ -19,7 +19,7 @@ using MarkId = std::uint64_t;
 
 struct Seal {
   bool has_all_files = false;  // the last rank has left, and the disk was synced after that
-  std::string doomed_boot;     // in which the node has had a deadline, or has failed its health check
+  std::string doomed_boot;  // in which the node has had a deadline, or has failed its health check
   std::vector<std::uint64_t> mapped_inodes;  // to which ranks that stayed could store, unseen
   Duration renewed{};  // the job's agent had the node until then, by the clock of its files
 };
@@ -34,10 +34,12 @@ void remove_seal(const std::string& root, MarkId id);
 // The disk has had all files of the copy, or their successors, except in the paths `left_out`.
 struct DiskReceipt {
   std::vector<std::string> left_out;
+  std::string boot_id;  // write_receipt() fills these in
+  Duration written{};
 };
 
 MarkId receipt_id(const StoredRoot& copy);
-bool write_receipt(const std::string& root, MarkId id, const DiskReceipt& receipt = {});
+bool write_receipt(const std::string& root, MarkId id, DiskReceipt receipt = {});
 std::optional<DiskReceipt> read_receipt(const std::string& root, MarkId id);
 void remove_receipt(const std::string& root, MarkId id);
 

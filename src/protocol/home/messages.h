@@ -56,7 +56,7 @@ struct Whereabouts {
   std::string root;
   std::uint64_t inode = 0;
   Duration born{};
-  Duration since{};  // a Unix time
+  Duration since{};     // a Unix time
   std::string boot_id;  // empty if the disk has taken a receipt, which tells more
 
   bool has_receipt() const { return boot_id.empty(); }
@@ -186,7 +186,8 @@ struct Gather {
   std::vector<std::string> heirs;  // spares that take a gone node's place if they get its files
   bool precedes_launcher = false;  // which must still hear of the outcomes
   bool awaits_own_files = false;   // the holder, whose names no other node's files may take yet
-  std::vector<StoreEntry> awaiting_seals;  // stores of which a first node says whether it needs them
+  std::vector<StoreEntry>
+      awaiting_seals;                     // stores of which a first node says whether it needs them
   std::vector<std::string> sought_seals;  // by their paths
   HealthCheck health_check;
 

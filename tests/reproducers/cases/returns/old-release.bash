@@ -16,16 +16,22 @@ pack_killed_job() {
   rank 0 'echo "day 18" >restart; mv old new; echo late >late; sync -f .'
   sleep 2
   kill_job
+  pack "$1"
+}
+
+# pack FILE: the records, and the disks of N0 and N2. No process may use them.
+pack() {
   for node in $N0 $N2; do unmount_disk $node; done
   cp -r "$FERRY_HOME/returns" "$SCRATCH"
-  sed -i "s|$SCRATCH|@SCRATCH@|g" "$SCRATCH"/returns/*
+  sed -i "s|$SCRATCH|@SCRATCH@|g" "$SCRATCH"/returns/*.json
   tar -C "$SCRATCH" -cSJf "$1" returns "disk-$N0" "disk-$N2"
 }
 
-unpack_killed_job() {
+unpack_killed_job() { unpack stores-of-0.2.tar.xz; }
+unpack() {
   for node in $N0 $N2; do unmount_disk $node; done
-  tar -C "$SCRATCH" -xf "$CASES/stores-of-0.2.tar.xz" || fail "set-up: cannot unpack"
+  tar -C "$SCRATCH" -xf "$CASES/$1" || fail "set-up: cannot unpack"
   for node in $N0 $N2; do mount_disk $node; done
-  sed -i "s|@SCRATCH@|$SCRATCH|g" "$SCRATCH"/returns/*
+  sed -i "s|@SCRATCH@|$SCRATCH|g" "$SCRATCH"/returns/*.json
   mkdir -p -m 700 "$FERRY_HOME" && mv "$SCRATCH/returns" "$FERRY_HOME"
 }

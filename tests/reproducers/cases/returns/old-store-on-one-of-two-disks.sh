@@ -30,6 +30,7 @@ sed -i "s|@SCRATCH@|$SCRATCH|g" "$SCRATCH"/returns/*
 mkdir -p -m 700 "$FERRY_HOME" && mv "$SCRATCH/returns" "$FERRY_HOME"
 mount_others
 mount_disk $N0
+[[ -z ${STRAY_FILE:-} ]] || on $N1 "touch $STRAY_FILE"
 control || must_not_recover
 mount_disk $N1
 must_recover

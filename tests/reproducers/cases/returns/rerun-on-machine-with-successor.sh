@@ -1,0 +1,21 @@
+# A drained first node is replaced, and the job's files go to its successor. The job is started again as it was, on the old machine.
+# Rule (seals.md): that machine is barred for as long as its disk has the seal. In a control run it has got an empty disk, and takes the job.
+. "$CASES/store.bash"
+make_site 3
+HOSTS=$N0,$N1
+leave_store
+ferry replace $N0 $N2 >>"$DRAINS" 2>&1 || fail "set-up: $(drain_complaint)"
+end_job
+on $N2 'grep -qx "day 18" run/restart' || fail "set-up: the successor lacks the files: $(complaint)"
+if control; then
+  kill_nodes $N0
+  unmount_disk $N0 && make_disk "$SCRATCH/disk-$N0" && mount_disk $N0
+else
+  seen=$(ferry run --launcher ssh --ssh "$SCRATCH/ssh" --host $N0 -n 1 cat "$DISK/run/restart" 2>"$ERR") &&
+    fail "the new job read \"$seen\" and ended with 0"
+  seal=$(grep -o "$DISK/.ferry-store-seal-[0-9a-f]*" "$ERR") || fail "the launch gives another reason: $(tail -1 "$ERR")"
+  on $N0 "echo 'day 18' >run/restart; rm '$seal'"
+fi
+next_job_runs || fail "the next job is refused: $(tail -1 "$ERR")"
+must_have_no_record
+ok
