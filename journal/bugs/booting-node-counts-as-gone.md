@@ -4,7 +4,7 @@
 
 **Cause.** Output from before the move keeps a store only for a silent node.
 
-**Fix.** None. One attempt was undone twice: to treat a node that is up without an agent as a silent one.
+**Fix.** At first none. One attempt was undone twice: to treat a node that is up without an agent as a silent one.
 
 - The first time (e5b52d27), an independent tester (a model) showed a worse bug. The spare's names stayed links into the store. A later job's write there then replaced the result on the healthy first node, with status 0 (`returns/spares-next-job-overwrites-result`). [That is fixed](later-job-overwrites-silent-nodes-result.md).
 - The second time (1f53b2f2), both cases passed. But a store that stays bars its first node. So after a standing agent had only been restarted, the next job was refused on a sound disk (`returns/next-job-after-restarted-agent`).
@@ -13,6 +13,8 @@ To keep the store without the bar was considered and not built. The next job wou
 
 **Cost.** None.
 
-**Test.** `returns/booting-node-counts-as-gone`, an expected failure.
+**Test.** `returns/booting-node-counts-as-gone`.
 
 **Found by.** An independent tester (a model).
+
+**Since then.** Fixed. Such a node counts as silent, and the next launch reads its [seal](../seals.md). A sealed disk takes the job, and the store goes. Any other is barred until `ferry recover`.

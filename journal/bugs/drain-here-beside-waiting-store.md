@@ -12,3 +12,5 @@ Root's command cannot find other users' records, and so at first still missed th
 **Test.** `returns/drain-here-beside-waiting-store`, `returns/drain-here-beside-users-store`.
 
 **Found by.** An independent tester (a model).
+
+**Since then.** Root also searches the tops of the local disks, since a link does not outlast a boot (`returns/drain-here-after-a-boot`). Hosts that share a local disk may now object for each other, which is the safer error.

@@ -8,6 +8,8 @@
 
 **Cost.** `Summary` and `Traces` have new fields. The output of a run that began on the new disk before any `ferry recover` is a conflict, once. A disk that goes back to an image of itself and is then staged again is not noticed.
 
-**Test.** `returns/kept-copy-beside-restaged-restart`, `returns/kept-copy-haunts-new-disk`. `returns/kept-copy-beside-restaged-backup` is an expected failure: that root keeps its identity.
+**Test.** `returns/kept-copy-beside-restaged-restart`, `returns/kept-copy-haunts-new-disk`. `returns/kept-copy-beside-restaged-backup` has a root that keeps its identity.
 
 **Found by.** An independent tester (a model).
+
+**Since then.** Fixed. An old image lacks [the receipt](../seals.md), so it counts as another root.

@@ -11,3 +11,5 @@
 **Test.** `returns/only-copy-of-forbidden-change`, `returns/kept-copy-dropped-after-disk-is-lost`, `returns/kept-copy-does-not-mend-old-disk`.
 
 **Found by.** An independent tester (a model).
+
+**Since then.** An old disk that merely lacks the output is known by its missing [receipt](../seals.md) (`returns/old-disk-lacks-kept-output`).

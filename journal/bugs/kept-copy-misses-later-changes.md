@@ -8,6 +8,8 @@
 
 **Cost.** None.
 
-**Test.** `returns/kept-copy-haunts-successor` and `returns/kept-copy-haunts-new-disk` pass. `returns/kept-copy-undoes-later-removal`, `returns/bystanders-kept-copy-gets-the-name` and `returns/kept-copies-after-sigterm-fill-spare` are expected failures.
+**Test.** `returns/kept-copy-haunts-successor` and `returns/kept-copy-haunts-new-disk` pass. So do `returns/kept-copy-undoes-later-removal` and `returns/bystanders-kept-copy-gets-the-name`. `returns/kept-copies-after-sigterm-fill-spare` is an expected failure.
 
 **Found by.** An independent tester (a model).
+
+**Since then.** The first two are fixed. A later job's copy brings [the earlier receipts](../seals.md#a-copy-that-stays-is-inert) back with it, and a kept copy may replace a duplicate that another has restored.

@@ -10,6 +10,8 @@ Three other ways were considered and not built. The comparison with the inventor
 
 **Cost.** The end of such a job takes the time of one local copy, and its files take up to twice their room until `ferry recover`. A write on the spare no longer reaches the first node. A linked file that is overwritten is still lost, if the first node does not have it, but no longer in silence.
 
-**Test.** `returns/later-job-overwrites-silent-nodes-result`, `returns/overwritten-on-full-spare`. What is left: `returns/large-result-overwritten-on-full-spare`, an expected failure.
+**Test.** `returns/later-job-overwrites-silent-nodes-result`, `returns/overwritten-on-full-spare`. Later also `returns/large-result-overwritten-on-full-spare`.
 
 **Found by.** An independent tester (a model).
+
+**Since then.** Fixed. Output [is never linked](../seals.md#a-copy-that-stays-is-inert). If it does not fit twice, the store waits and the status is 125. `returns/overwritten-on-full-spare` demanded status 0 and a name for that file, and now demands that both results come home.

@@ -11,3 +11,5 @@
 **Test.** `returns/deadline-node-without-agent`, `returns/job-ends-during-other-jobs-roll`, `returns/job-ends-during-roll-of-successor`.
 
 **Found by.** An independent tester (a model).
+
+**Since then.** The [seal](../seals.md) has the boot in which the node had a deadline, so a new agent knows it (`returns/deadline-node-loses-its-agent`). A field in the ledger would have ended with the job.

@@ -12,3 +12,5 @@ To demand a store in each directory was rejected: the record also lists the empt
 **Test.** `returns/old-store-on-one-of-two-disks`.
 
 **Found by.** An independent tester (a model).
+
+**Since then.** The directory need not be empty any more (`returns/old-store-under-littered-mount-point`). So a listed directory on a local disk that has never had a store needs `--gone` too.

@@ -11,3 +11,5 @@
 **Test.** `returns/reclaimed-node-without-agent`, `returns/job-ends-during-roll`.
 
 **Found by.** An independent tester (a model).
+
+**Since then.** `ferry recover` runs the job's health command on the first node, and reads a deadline from its [seal](../seals.md) (`returns/recover-to-reclaimed-node`).

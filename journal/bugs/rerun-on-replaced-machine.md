@@ -11,3 +11,5 @@
 **Test.** `returns/rerun-on-replaced-machine`.
 
 **Found by.** An independent tester (a model).
+
+**Since then.** The old machine is barred for as long as its disk has the [seal](../seals.md) (`returns/rerun-on-machine-with-successor`). A disk that had failed at the drain has none, and looks like a new one.

@@ -11,3 +11,5 @@
 **Test.** `returns/rerun-while-home-stalls` and `returns/rerun-beside-unreadable-log`.
 
 **Found by.** An independent tester (a model).
+
+**Since then.** A launch is refused if no record or no log of an ended job can be read (`returns/rerun-without-readable-record`). `ferry drain --here` says that the host must stay on after those 5 s (`returns/drain-here-while-home-stalls`).

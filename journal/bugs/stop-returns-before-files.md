@@ -11,3 +11,5 @@
 **Test.** `returns/stop-returns-before-files`.
 
 **Found by.** An independent tester (a model).
+
+**Since then.** It waits on any host that has the launcher's log (`returns/stop-from-another-host`). There it cannot see that the launcher has given up, so it then fails only after its 60 s.

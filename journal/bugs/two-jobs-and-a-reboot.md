@@ -12,4 +12,6 @@
 
 **Found by.** An independent tester (a model).
 
-**Still open.** A file that the second job replaced on the node itself, after the first had left, is in no note. If the first job ends first, it still keeps both versions and exits with 125 (`returns/two-jobs-leave-in-turn-before-reboot`). [One attempt](bystanders-file-and-a-reboot.md) is undone.
+**What was left.** A file that the second job replaced on the node itself, after the first had left, is in no note. If the first job ends first, it still keeps both versions and exits with 125 (`returns/two-jobs-leave-in-turn-before-reboot`). [One attempt](bystanders-file-and-a-reboot.md) is undone.
+
+**Since then.** That is fixed too. The second job's drain renews the first one's [seal](../seals.md).

@@ -1,0 +1,59 @@
+# The first node's disk carries the proof
+
+## The problem
+
+Many open bugs had one cause. ferry had to know whether a first node's disk was the one that the files had left, or the one that had taken a kept copy. It guessed that from the root's inode and time of birth, from the times of directories, and from whether the node's agent was the job's first.
+An old image has the same inode. A sound disk has a new agent after each reboot. Two fixes of [one bug](bugs/booting-node-counts-as-gone.md) had been undone, since a sound disk and one that had lost writes looked alike and needed opposite results.
+
+## The decision
+
+The disk says it. A mark is written after a `syncfs`, so whatever has the mark has the files. [The manual](../docs/seals.md) has the rules.
+
+| Option | Verdict |
+|---|---|
+| An extended attribute of the root | Not built. A user cannot set one on `/tmp`, and attributes travel and are merged |
+| An empty directory | Not built. Releases 0.2.0 and 0.3.0 take any directory with the prefix for a store |
+| A symbolic link | Not built. One that dangles fails `cp -L` and `scp -r` in the job's script |
+| A flag in the store's record | Not built. It says that the disk was sound at the drain, and nothing of the disk that is there now |
+| A regular file with a store's prefix | Chosen. Every walk and the ranks' listings already skip such names |
+
+Each use of a mark only ever narrows a doubt. Without a mark, ferry does what it did for a node with a new agent, or is louder.
+
+## What a seal is not trusted for
+
+The plan was to treat a sealed disk as one that had never left the job's hands, and to delete the rules for a new agent. That would be wrong: an epilog's `rm -rf /scratch/*` spares a name that begins with a dot, so a sealed disk can have lost every file.
+Missing files therefore still come back to a node with a new agent. The seal decides only about a file that is there and has changed: before its last renewal, or after.
+
+The first draft of the receipt had the same hole, and had dropped the check for a root that a boot has emptied. `returns/kept-copy-in-doubt-stays` removes only the visible entries, and showed that on reading. The receipt now has its boot and its time, and that check uses them.
+
+The guesses from times stay for a disk that has taken no receipt: one that was full, or whose copy release 0.3.0 has kept.
+
+## Renewal
+
+| Option | Verdict |
+|---|---|
+| Any job's seal counts for all | Wrong. A reboot and a prolog may lie between the two drains |
+| The agent locks its seal, and others renew those that are locked | Not built. The descriptor would keep a drained node's disk from being unmounted |
+| A seal is valid for some seconds ahead | Not built. A prolog that runs at once after a kill would get the name with status 0 |
+| A drain renews the seals of agents that still live, found by a process mark; a node with staying ranks renews its own each second | Chosen. A drained node writes nothing more |
+
+**What is left, and why.** A staying rank's write in the last second before a kill has a time after the last renewal. So has a prolog's. A killed process can note nothing, and the disk records no writer, so the two histories leave the same traces.
+One needs the node's file, and the other the job's. Both versions stay, the node's has the name, and the status is not 0 (`returns/staying-ranks-last-write`). The same holds for a file that a process outside the job has mapped, and stores to without changing its times: a bad block leaves the same traces.
+
+## The bar
+
+The plan had every seal bar every launch, unless a record explained it. That was not built. Each launch would search each first node's disks, which may hang. A seal whose job runs under another `$FERRY_HOME`, or whose node was silent with nothing outdated, would refuse sound launches.
+So the record still bars, and a node is asked for its seal only where the record cannot decide: one that had no agent at the job's end, and one that was replaced. A record that cannot be read refuses the launch. A launch whose `$FERRY_HOME` has never had the record, or has lost it, is still not barred.
+
+## A copy that stays is inert
+
+- A name on the holder led into a settled store if there was no room for a copy. Output now never does. To leave out only the large file was considered: the store's mark says that all its files have had their names, so a later `--gone` would have removed the only version. The whole store waits instead, with status 125.
+  Unchanged input may still be a link. The first node has it, and to refuse would fail each job whose input takes a third of the spare's disk.
+- A later job's store lists the receipts that its root had. To let them travel as files would have been shorter, but a receipt that was dropped meanwhile would come back to a sound disk, and stay.
+- Two kept copies on an empty disk have no right order. The order by start is the bug. The order by receipt was not built, since it fails if the job with the duplicate ends last. So a return notes what it has merely restored, and another job's copy may replace a version that its own ledger has given up.
+- A holder's own files come first. The seal could show that they are away, but only the record shows whether they can still come in this round, so the command asks such a holder twice.
+
+## Formats
+
+`Summary` and `Whereabouts` are on disks in the positional codec, so neither got a field. An empty boot id in the whereabouts says that the disk has taken a receipt. The logs and records have new keys with defaults.
+Three archives that release 0.3.0 has made, and two of 0.2.0, are brought home in `returns/*-of-0.3`, `returns/stores-of-old-release` and `returns/old-store-on-one-of-two-disks`.
