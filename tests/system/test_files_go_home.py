@@ -48,6 +48,13 @@ class Site:
         lines = self.run(name, f"find . ! -type d -printf '%P=' -exec sh -c '{show}' {{}} ';'")
         return dict(line.split("=", 1) for line in lines.splitlines())
 
+    def sealed_files(self, name: str) -> dict[str, str]:
+        """Of a drained node whose files are still away, without its one seal."""
+        files = self.files(name)
+        (seal,) = (path for path in files if path.startswith(".ferry-store-seal-"))
+        del files[seal]
+        return files
+
     def end(self) -> Any:
         (self.orders / "stop").touch()
         return self.job.wait()
@@ -90,7 +97,7 @@ def site(ferry, cluster):
 
 def test_changes_are_at_home_when_the_launcher_returns(site):
     site.drain_and_change()
-    assert site.files("host0") == STAGED
+    assert site.sealed_files("host0") == STAGED
     assert "ferry recover" not in site.end().ok().stderr
     site.check_at_home()
 
@@ -262,7 +269,7 @@ def test_recover_mends_a_first_node_that_was_only_cut_off(ferry, site):
     site.drain_and_change()
     site.network.isolate("host0")
     assert "ferry recover" in site.end().ok().stderr
-    assert site.files("host0") == STAGED and site.run("host1", "tar c . >/dev/null; cat restart") == "day 18"
+    assert site.sealed_files("host0") == STAGED and site.run("host1", "tar c . >/dev/null; cat restart") == "day 18"
     site.run("host1", "rm input")
     assert "--gone host0" in site.recover().ok().stderr
     site.nodes.kill("host0")
@@ -377,7 +384,7 @@ def test_a_first_node_that_is_up_with_outdated_copies_gives_125_until_recovered(
     ended = site.end()
     assert ended.status == 125 and "ferry recover" in ended.stderr
     assert site.recover().status == 1
-    assert site.files("host0") == STAGED
+    assert site.sealed_files("host0") == STAGED
     site.nodes.start_agent("host0")
     site.recover().ok()
     site.check_at_home()
@@ -389,7 +396,7 @@ def test_a_full_disk_at_home_changes_nothing_there(ferry, site):
     site.network.hosts["host0"].shell(f"mount -o remount,size=1M {ferry.directory}")
     ended = site.end()
     assert ended.status == 125 and "host0" in ended.stderr
-    assert site.files("host0") == STAGED
+    assert site.sealed_files("host0") == STAGED
     site.network.hosts["host0"].shell(f"mount -o remount,size=64M {ferry.directory}")
     site.recover().ok()
     assert site.files("host0") == {**CHANGED, "large": "x" * 99}
@@ -456,7 +463,7 @@ def test_recover_needs_no_record_and_spares_a_running_job(ferry, site):
     site.drain_and_change()
     nodes = "--launcher", "none", "--key", ferry.root / "key", "--hostfile", ferry.root / "hostfile"
     site.recover(*nodes).ok()
-    assert site.files("host0") == STAGED
+    assert site.sealed_files("host0") == STAGED
     site.job.process.kill()
     for name in site.nodes.names:
         site.nodes.restart(name)

@@ -87,6 +87,8 @@ def test_after_a_drain_both_disks_have_all_that_the_rank_wrote(site):
     expected = {"run/out/restart": digest(b"one"), "log": digest(b"log"), "by/child/copy": digest(b"log"),
                 "mapped": digest(b"map")}
     assert in_store(found["host1"]) == expected
+    (seal,) = (path for path in found["host0"] if path.startswith(".ferry-store-seal-"))
+    del found["host0"][seal]
     assert sorted(found["host0"].values()) == sorted(expected.values())
 
 

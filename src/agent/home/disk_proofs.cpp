@@ -1,6 +1,7 @@
 #include "agent/home/disk_proofs.h"
 
 #include "agent/home/traces.h"
+#include "image/local/in_time.h"
 #include "image/local/paths.h"
 #include "image/proc.h"
 #include "protocol/home/store_life.h"
@@ -37,9 +38,13 @@ std::vector<RootReceipt> receipts_of(const image::home::Parcel& parcel) {
 
 void DiskProofs::read(const ReceiptOrder& order, image::home::Recipient::Address& address) {
   std::map<std::string, local::Seal>& seals = seals_[address.job];
+  const local::MarkId id = local::seal_id(address.job, address.first_node);
   for (const RootReceipt& receipt : order.roots) {
-    if (auto seal = local::read_seal(receipt.root, local::seal_id(address.job, address.first_node)))
-      seals[receipt.root] = std::move(*seal);
+    const auto seal =
+        local::in_time([root = receipt.root, id]() -> Result<std::optional<local::Seal>> {
+          return local::read_seal(root, id);
+        });
+    if (seal && *seal) seals[receipt.root] = **seal;
   }
   address.tenure.seals = seals;
 }
@@ -53,7 +58,7 @@ void DiskProofs::write(const ReceiptOrder& order, const image::home::Recipient::
         const std::string& boot = each.second.doomed_boot;
         return tenure.site != Site::kept && !boot.empty() && boot == image::boot_id();
       });
-  const bool is_kept = summary.needs_store || order.keeps_copy_if(summary.is_at_risk);
+  const bool is_kept = order.keeps_copy_if(summary.is_at_risk);
   for (const RootReceipt& receipt : order.roots) {
     if (std::ranges::count(summary.unproven_roots, receipt.root) > 0) continue;
     if (tenure.site != Site::kept && !tenure.seals.contains(receipt.root) && !summary.needs_store)

@@ -17,6 +17,7 @@
 #include "base/thread_without_signals.h"
 #include "base/timeouts/home.h"
 #include "image/files/sync.h"
+#include "image/local/paths.h"
 #include "protocol/ledger/entries.h"
 
 namespace ferry::protocol::home {
@@ -101,12 +102,13 @@ Result<> append_to_log(const std::string& path, const StoreEntries& entries) {
   if (entries.empty()) return {};
   std::string text = "\n";
   for (const StoreEntry& entry : entries) text += line_of(entry);
-  FERRY_TRY(make_private_directories(records_directory()));
+  const std::string directory = image::local::directory_of(path);
+  FERRY_TRY(make_private_directories(directory));
   const Fd file = FERRY_TRY(open_file(path, O_WRONLY | O_CREAT | O_APPEND | O_NONBLOCK));
   const bool is_new = lseek(file.get(), 0, SEEK_END) == 0;
   FERRY_TRY(write_all(file.get(), as_bytes(text)));
   if (fdatasync(file.get()) != 0) return fail_errno("cannot write out {}", path);
-  return is_new ? image::sync_files({path, records_directory()}) : Result<>();
+  return is_new ? image::sync_files({path, directory}) : Result<>();
 }
 
 void StoreLog::describe_job(const protocol::JobSpec& spec) {

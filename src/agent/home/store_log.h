@@ -16,7 +16,7 @@ constexpr const char* command_writer = "launcher";
 // These block.
 Result<StoreEntries> read_store_log(const std::string& path);
 Result<> append_store_log(JobId job, const std::string& writer, const StoreEntries& entries);
-Result<> append_to_log(const std::string& path, const StoreEntries& entries);  // in that directory
+Result<> append_to_log(const std::string& path, const StoreEntries& entries);
 
 // Keeps one writer's log, and its record for as long as that is needed. Any thread may use it. A
 // thread of its own does the writing, since a file server that hangs must not cost a drain.

@@ -2,8 +2,9 @@
 
 #include <unistd.h>
 
+#include <filesystem>
+
 #include "agent/contact.h"
-#include "agent/home/returns_directory.h"
 #include "agent/home/store_log.h"
 #include "cli/home/recorded_job.h"
 #include "image/local/seal.h"
@@ -14,7 +15,9 @@ namespace {
 
 using namespace protocol::home;
 
-constexpr const char* seals_extension = ".seals";
+std::string notes_directory() {
+  return agent::ferry_home() + "/replaced";
+}
 
 std::string seal_of(const StoreEntry& store) {
   return image::local::seal_path(store.outdated_root,
@@ -23,8 +26,7 @@ std::string seal_of(const StoreEntry& store) {
 
 // One for each root, so that each can go by itself.
 std::string note_of(const StoreEntry& store) {
-  return fmt::format("{}/replaced-{:016x}{}", agent::home::records_directory(),
-                     image::digest_of(as_bytes(seal_of(store))), seals_extension);
+  return fmt::format("{}/{:016x}", notes_directory(), image::digest_of(as_bytes(seal_of(store))));
 }
 
 std::optional<NodeId> find_first_node(const protocol::JobSpec& spec, const std::string& name) {
@@ -65,8 +67,10 @@ Result<> note_replaced_machines(const StoreEntries& stores) {
 }
 
 Result<> check_replaced_machines(const protocol::JobSpec& spec) {
-  for (const std::string& path : FERRY_TRY(agent::home::list_files({}, seals_extension))) {
-    for (const StoreEntry& store : agent::home::read_store_log(path).value_or(StoreEntries())) {
+  std::error_code has_none;
+  for (const auto& note : std::filesystem::directory_iterator(notes_directory(), has_none)) {
+    for (const StoreEntry& store :
+         agent::home::read_store_log(note.path()).value_or(StoreEntries())) {
       if (const auto node = find_first_node(spec, store.first_node))
         FERRY_TRY(check_machine(spec, *node, store));
     }

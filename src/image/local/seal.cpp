@@ -9,6 +9,7 @@
 #include "base/log.h"
 #include "base/text.h"
 #include "image/files/file.h"
+#include "image/local/in_time.h"
 #include "image/local/paths.h"
 #include "image/local/status.h"
 #include "image/proc.h"
@@ -55,8 +56,8 @@ Fd open_own_mark(const std::string& path, int flags) {
 
 enum class SyncFirst : bool { no, yes };
 
-bool write_mark(const std::string& root, const std::string& name, ByteView bytes, SyncFirst sync) {
-  const WorkingAt working(root);
+bool write_mark_now(const std::string& root, const std::string& name, ByteView bytes,
+                    SyncFirst sync) {
   if (const Fd disk(open(root.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
       !disk || (sync == SyncFirst::yes && syncfs(disk.get()) != 0))
     return false;
@@ -70,6 +71,12 @@ bool write_mark(const std::string& root, const std::string& name, ByteView bytes
   return false;
 }
 
+bool write_mark(const std::string& root, const std::string& name, const Bytes& bytes,
+                SyncFirst sync) {
+  return in_time([=] { return Result<bool>(write_mark_now(root, name, bytes, sync)); })
+      .value_or(false);
+}
+
 template <class Mark>
 std::optional<Mark> read_mark(const Fd& file) {
   const Result<Mark> mark = read_to_end(file.get()).and_then([](const std::string& text) {
@@ -79,9 +86,10 @@ std::optional<Mark> read_mark(const Fd& file) {
 }
 
 void remove_mark(const std::string& root, const std::string& name) {
-  const WorkingAt working(root);
-  const MarkedRoot marked(root);
-  if (unlinkat(marked.top(), name.c_str(), 0) == 0) marked.finish_change();
+  works_in_time([root, name] {
+    const MarkedRoot marked(root);
+    return unlinkat(marked.top(), name.c_str(), 0) == 0 && marked.finish_change();
+  });
 }
 
 }  // namespace

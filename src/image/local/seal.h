@@ -6,7 +6,7 @@
 //
 // A mark is written only after the files for which it speaks are synced. So a disk that has failed,
 // gone back or been replaced lacks it. All these calls block, and none fails: a disk that cannot
-// take a mark is merely unproven.
+// take a mark soon is merely unproven.
 #pragma once
 
 #include <optional>

@@ -17,5 +17,5 @@ else
   on $N0 "echo 'day 18' >run/restart; rm '$seal'"
 fi
 next_job_runs || fail "the next job is refused: $(tail -1 "$ERR")"
-must_have_no_record
+[[ -z $(ls "$FERRY_HOME/replaced") ]] || fail "the note of the machine stays"
 ok
