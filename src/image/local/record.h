@@ -1,6 +1,7 @@
-// What a store keeps on its disk beside the copy. A store has one directory in each root:
+// What a store keeps on its disk beside the copy. A store has one directory for each root, which
+// lies in that root if it can; see store_sites.h.
 //
-//     ROOT/.ferry-store-ID/tree      the copy, which the ranks see at ROOT
+//     SITE/.ferry-store-ID/tree      the copy, which the ranks see at ROOT
 //                          record    a Record, once the store may be the only copy
 //                          lock      locked while an agent uses the store
 //                          origin    each file's state as it left its first node
@@ -10,6 +11,7 @@
 //                          ids       from the second move on: its identity on the first node
 //                          mount     the mount point of the root's disk on the first node
 //                          receipts  those that the first node had, if any; see seal.h
+//                          cover     see covers.h
 //                          passed    the state of each stop file in the copy, if there has been one
 //                          canary    as old as the oldest file, so a cleaner takes it too
 //                          decoys    the files that have a NAME.decoy.ENDING; see decoys.h
@@ -102,16 +104,20 @@ struct Record {
 
 // One root of a store.
 struct StoredRoot {
-  std::string directory;  // ROOT/.ferry-store-ID
+  std::string directory;  // SITE/.ferry-store-ID
   Record record;
+  bool is_file = false;  // the root is one file, and the only entry of the tree
   std::shared_ptr<Ledgers> departures = std::make_shared<Ledgers>();  // from this copy
   // These are known only to the agent that has made the store.
   bool is_on_first_node = false;
+  bool is_hidden = false;  // the root is unused, and its copy cannot be mounted on this host
   std::vector<RootLink> links;
   std::map<Placeholder, std::string> shown_paths;  // the real path that each of these shows
 
   std::string file(const char* name) const { return directory + '/' + name; }
   std::string tree() const { return file("tree"); }
+  std::string top() const;  // the directory of which the tree is a copy
+  bool lies_outside() const;
   std::string host_path(const std::string& path) const;  // of a path in the root
 };
 
