@@ -172,7 +172,9 @@ void Service::end_job(JobId id) {
 
 bool Service::is_needed() const {
   return !callers_.empty() || inbox_.is_busy() || outbox_.is_busy() ||
-         std::ranges::any_of(jobs_, [this](const auto& job) { return has_news(job.first); });
+         std::ranges::any_of(jobs_, [this](const auto& job) {
+           return job.second.awaits_command || has_news(job.first);
+         });
 }
 
 bool Service::has_news(JobId job) const {
@@ -192,7 +194,8 @@ void Service::note_real_paths(JobId id, bool are_in_use) {
 }
 
 image::home::Tenure Service::tenure_of(JobId job) const {
-  if (!knows(job) || !jobs_.at(job).from_launch) return {Site::regained};
+  if (!knows(job)) return {Site::regained};
+  if (!jobs_.at(job).from_launch) return {Site::regained, {}, jobs_.at(job).directories};
   return {Site::kept, jobs_.at(job).ranks_left, jobs_.at(job).directories};
 }
 
@@ -225,8 +228,13 @@ void Service::hear(const CallerPointer& caller, const Message& message) {
   if (const auto* question = std::get_if<Gather>(&message)) return gather(caller, *question);
   const auto* bring = std::get_if<Bring>(&message);
   if (bring == nullptr) return;
-  if (knows(bring->job) && jobs_.at(bring->job).is_borrowed)
-    return caller->line->send(Refused{"it is in a second allocation, which ends with the job"});
+  caller->is_holder = true;
+  // Only a command knows whether the first allocation lasts, whose script needs the files there.
+  if (bring->is_unasked && knows(bring->job) && jobs_.at(bring->job).is_borrowed) {
+    jobs_.at(bring->job).awaits_command = true;
+    return caller->line->send(
+        Refused{"it is in a second allocation, which ends with the job", true});
+  }
   if (bring->is_unasked && (!knows(bring->job) || jobs_.at(bring->job).has_ended))
     return caller->line->send(Refused{"its agent no longer serves the job", true});
   caller->brought = *bring;
@@ -270,9 +278,10 @@ void Service::offer_stream(std::uint64_t ticket, std::unique_ptr<Stream>& stream
                          history_prefix(caller.brought, caller.self)};
   if (!caller.brought.gone_node.empty())
     address = {job, caller.brought.gone_node, {Site::foreign}, address.history_prefix};
-  if (address.tenure.site == Site::foreign)
+  if (address.tenure.work_directories.empty())
     address.tenure.work_directories = caller.brought.directories;
   address.tenure.is_heir = caller.brought.is_for_heir;
+  address.tenure.allocation_began = caller.brought.allocation_began;
   if (knows(job)) caller.brought.receipts.is_at_risk = jobs_.at(job).is_at_risk;
   inbox_.receive(caller.self, address, caller.brought.receipts, caller.stream, answer_to(*found));
 }
@@ -319,6 +328,8 @@ void Service::drop(const CallerPointer& caller) {
     outbox_.forget_done(question->job);
     if (question->job && knows(*question->job)) jobs_.at(*question->job).was_asked = true;
   }
+  if (const JobId job = caller->authority.credentials.job; !caller->is_holder && knows(job))
+    jobs_.at(job).awaits_command = false;
   callers_.remove(caller);
   on_change_();
 }

@@ -97,7 +97,7 @@ CallSetting Homecoming::setting() const {
   setting.question.health_check = {spec_.auto_drain_config.health_command,
                                    spec_.parts.front().working_directory, spec_.name};
   setting.outside = nodes_outside_allocation(spec_, console_.nodes_in_second_allocations());
-  setting.question.heirs = possible_heirs(spec_, setting.outside);
+  name_possible_heirs(spec_, setting.outside, setting.question);
   return setting;
 }
 
@@ -157,7 +157,7 @@ Verdict Homecoming::gather(StoreTable& stores, bool waits_out_silence) {
   if (!reports)
     return {{"stopped waiting for the job's local files; `ferry recover` brings them back"}, false};
   Verdict verdict = judge(*reports, stores, Detail::surprises);
-  note_homecoming(spec_.agents, verdict.heirs, calls.question.heirs);
+  note_homecoming(spec_.agents, verdict, calls.question.heirs);
   return verdict;
 }
 

@@ -11,17 +11,16 @@ namespace ferry::image::home {
 using FindPrefixes = std::function<std::vector<std::string>()>;
 
 void leave_news(const FindPrefixes& of_other_jobs, const std::string& root,
-                const Versions& versions, FileStates written);
+                const Versions& versions, const History& delivered);
+FileStates restored_by_others(const std::string& prefix, const std::string& root);
 
 // Without the files that the group has only carried, and of which the node has a version that
 // another job has made from the same. Nothing if there are none.
 std::optional<Versions> heed_news(const std::string& prefix, const std::string& root,
                                   const Versions& versions);
 
-// A disk that has lost its files may first get them back from a job that has only carried them. So
-// those are noted for the other jobs, whose kept copies may replace the very versions that
-// their own ranks have given up.
-void note_restored(const FindPrefixes& of_other_jobs, const std::string& root, FileStates restored);
+// Those of restored_by_others() that are still there, and that this group has given up. Its kept
+// copy may replace them.
 FileStates outdated_duplicates(const std::string& prefix, const std::string& root,
                                const Versions& versions);
 

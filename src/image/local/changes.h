@@ -30,7 +30,7 @@ struct Comparison {
 };
 
 // No rank may be running. An error if the store is damaged.
-Result<Comparison> compare_with_origin(const StoredRoot& root);
+Result<Comparison> compare_with_origin(const StoredRoot& root, Decoys decoys = Decoys::count);
 
 // Every entry as it left the first node.
 Result<FileStates> read_origin(const StoredRoot& root);
@@ -50,5 +50,8 @@ bool is_unchanged(const FileState& before, const FileState& now);
 Version version_of_rights(const std::string& path, const FileState& state);
 void add_unusual_rights(const std::string& path, const FileState& state,
                         std::vector<Version>& versions);
+
+// And it has a line for as long as that version of a regular file has other names too.
+Version version_as_link(const std::string& path, const FileState& state);
 
 }  // namespace ferry::image::local
