@@ -63,22 +63,6 @@ void note_only_versions(StoreLog& log, const Parcel& parcel) {
   }
 }
 
-void note_unchanged_roots(StoreLog& log, const Parcel& parcel) {
-  for (const image::home::SurveyedRoot& root : parcel) {
-    StoreEntry entry = entry_of(root.stored, log.writer(), StoreStage::live);
-    entry.unchanged_root = root.stored.record.root;
-    log.note({entry});
-  }
-}
-
-void note_outdated_roots(StoreLog& log, const Parcel& parcel) {
-  for (const image::home::SurveyedRoot& root : parcel) {
-    StoreEntry entry = entry_of(root.stored, log.writer(), StoreStage::live);
-    entry.outdated_root = root.stored.record.root;
-    if (root.has_changes) log.note({entry});
-  }
-}
-
 // After a loss of power before the receipt, the store is delivered again, and must not be older
 // than what the first node has by then. A disk that fails is one more reason to send the files.
 void sync_changes(const Parcel& parcel) {
@@ -196,7 +180,7 @@ void Outbox::begin_round() {
                  for (const SightedStore& sighted : findings->stores) take_in(sighted);
                  take_in(findings->conflicts);
                  machines_ = findings->machines;
-                 seals_ = findings->seals;
+                 old_files_ = findings->old_files;
                  queue_items();
                });
 }

@@ -45,7 +45,7 @@ class Outbox {
   std::vector<Outcome> outcomes(std::optional<JobId> job) const;
   StoreEntries entries(std::optional<JobId> job) const;
   const std::vector<protocol::NodeSpec>& machines() const { return machines_; }
-  const std::vector<std::string>& seals() const { return seals_; }
+  const std::vector<std::string>& old_files() const { return old_files_; }
   void forget_done(std::optional<JobId> job);
 
   bool is_busy() const { return !rounds_.empty(); }
@@ -105,7 +105,7 @@ class Outbox {
   std::function<image::home::Tenure(JobId)> tenure_of_;
   std::map<JobId, std::shared_ptr<StoreLog>> logs_;
   std::vector<protocol::NodeSpec> machines_;  // as the last round has found them on record
-  std::vector<std::string> seals_;            // that the last round has sought and found
+  std::vector<std::string> old_files_;        // that the last round has sought and found
   std::list<Item> items_;
   std::deque<Round> rounds_;                      // the first is under way
   std::deque<Item*> queue_;                       // the rest of that round

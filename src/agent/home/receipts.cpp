@@ -5,6 +5,8 @@
 #include "agent/home/store_notes.h"
 #include "base/timeouts/home.h"
 #include "image/home/store_marks.h"
+#include "image/local/changes.h"
+#include "image/local/paths.h"
 
 namespace ferry::agent::home {
 
@@ -39,6 +41,33 @@ Result<> act_on_receipt(StoreLog& log, const local::Store& store,
   }
   FERRY_TRY(discard(log, store, roots));
   return marked;
+}
+
+void note_unchanged_roots(StoreLog& log, const Parcel& parcel) {
+  for (const image::home::SurveyedRoot& root : parcel) {
+    StoreEntry entry = entry_of(root.stored, log.writer(), StoreStage::live);
+    entry.unchanged_root = root.stored.record.root;
+    log.note({entry});
+  }
+}
+
+void note_outdated_roots(StoreLog& log, const Parcel& parcel) {
+  for (const image::home::SurveyedRoot& root : parcel) {
+    if (!root.has_changes) continue;
+    StoreEntry entry = entry_of(root.stored, log.writer(), StoreStage::live);
+    entry.outdated_root = root.stored.record.root;
+    for (const auto& [path, before] : root.versions.before) {
+      const auto after = root.versions.after.find(path);
+      if (!S_ISREG(before.mode) ||
+          (after != root.versions.after.end() &&
+           local::have_equal_contents(before, after->second)) ||
+          (!entry.outdated_file.empty() && before.changed >= entry.outdated_change))
+        continue;
+      entry.outdated_file = local::joined(entry.outdated_root, path);
+      entry.outdated_change = before.changed;
+    }
+    log.note({entry});
+  }
 }
 
 // A cleaner that goes by age spares a file whose time of access has not come yet.

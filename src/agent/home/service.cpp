@@ -314,7 +314,7 @@ void Service::gather(const CallerPointer& caller, const Gather& question) {
                  if (const CallerPointer asker = weak.lock()) {
                    asker->line->send(
                        searched ? Message(Gathered{outbox_.outcomes(job), outbox_.entries(job),
-                                                   outbox_.machines(), outbox_.seals()})
+                                                   outbox_.machines(), outbox_.old_files()})
                                 : Refused{searched.error().message});
                  }
                  on_change_();

@@ -55,7 +55,9 @@ std::string line_of(const StoreEntry& entry) {
                   {"outdates_nothing", entry.outdates_nothing},
                   {"has_only_version", entry.has_only_version},
                   {"unchanged_root", path_to_json(entry.unchanged_root)},
-                  {"outdated_root", path_to_json(entry.outdated_root)}});
+                  {"outdated_root", path_to_json(entry.outdated_root)},
+                  {"outdated_file", path_to_json(entry.outdated_file)},
+                  {"outdated_change_ns", entry.outdated_change.count()}});
 }
 
 // Nothing for a line that a loss of power or a full disk has cut short.
@@ -77,7 +79,9 @@ std::optional<StoreEntry> parse_line(std::string_view line) try {
       .outdates_nothing = json.at("outdates_nothing"),
       .has_only_version = json.value("has_only_version", false),
       .unchanged_root = path_from_json(json.value("unchanged_root", nlohmann::json(""))),
-      .outdated_root = path_from_json(json.value("outdated_root", nlohmann::json("")))};
+      .outdated_root = path_from_json(json.value("outdated_root", nlohmann::json(""))),
+      .outdated_file = path_from_json(json.value("outdated_file", nlohmann::json(""))),
+      .outdated_change = Duration(json.value("outdated_change_ns", Duration::rep()))};
 } catch (const nlohmann::json::exception&) {
   return std::nullopt;
 }

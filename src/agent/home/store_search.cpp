@@ -15,6 +15,7 @@
 #include "image/local/in_time.h"
 #include "image/local/left_stores.h"
 #include "image/local/paths.h"
+#include "image/local/status.h"
 
 namespace ferry::agent::home {
 namespace {
@@ -129,8 +130,11 @@ local::Scope scope_of_search(std::vector<std::string> directories) {
 Result<Findings> search_stores(const Search& search) {
   StoreTable table = read_table(search);
   Findings findings{.needless = find_needless_stores(search.gather.awaiting_seals, search.self)};
-  std::ranges::copy_if(search.gather.sought_seals, std::back_inserter(findings.seals),
-                       std::not_fn(local::is_absent));
+  for (const auto& [path, changed] : search.gather.old_files) {
+    const auto status = local::status_at(AT_FDCWD, path);
+    if (status ? status->times.changed <= changed : !local::is_absent(path))
+      findings.old_files.push_back(path);
+  }
   for (const StoreEntry& entry : table.all()) {
     if (search.gather.covers(entry.job)) findings.on_record[entry.job].push_back(entry);
   }

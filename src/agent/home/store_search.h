@@ -30,7 +30,7 @@ struct Findings {
   std::vector<SightedStore> stores;
   std::vector<protocol::home::Outcome> conflicts;  // see conflict_note.h
   std::vector<protocol::NodeSpec> machines;        // as in Gathered
-  std::vector<std::string> seals;                  // likewise
+  std::vector<std::string> old_files;              // likewise
   StoreEntries needless;                           // of Gather::awaiting_seals
 };
 

@@ -203,7 +203,7 @@ void Gathering::ask_holders(const std::vector<NodeId>& nodes, net::Task then) {
       if (answer) stores_.merge(answer->stores);
       if (answer) report.outcomes = std::move(answer->outcomes);
       if (answer && report.machines.empty()) report.machines = std::move(answer->machines);
-      if (answer) report.seals = std::move(answer->seals);
+      if (answer) report.old_files = std::move(answer->old_files);
       if (!answer) report.failure = answer.error().message;
       --awaited_;
       finish_step();

@@ -38,22 +38,24 @@ std::optional<NodeId> find_first_node(const protocol::JobSpec& spec, const std::
 }
 
 Result<> check_machine(const protocol::JobSpec& spec, NodeId node, const StoreEntry& store) {
-  const Gather question{.job = store.job, .sought_seals = {seal_of(store)}};
+  Gather question{.job = store.job, .old_files = {{seal_of(store)}}};
+  if (!store.outdated_file.empty())
+    question.old_files.push_back({store.outdated_file, store.outdated_change});
   CallSetting setting = FERRY_TRY(plan_calls({agent::home::record_of(spec)}, {}, question));
   setting.only_asks = true;
   StoreTable stores;
   const HolderReport report =
       FERRY_TRY(gather_from({node}, setting, stores, {spec.nodes[node].name})).front();
-  if (report.has_answered && report.seals.empty()) {
+  if (report.has_answered && report.old_files.empty()) {
     unlink(note_of(store).c_str());
     return {};
   }
   return fail(
       "{0} was replaced in job {1}, whose later files went to its successor, so those in {2} may "
-      "be outdated{3}. Start the job on the successor, or put those files right and remove {4}",
+      "be outdated: {3}. Start the job on the successor, or put those files right and remove {4}",
       store.first_node, agent::format_job_id(store.job), store.outdated_root,
-      report.failure ? ", and it cannot be asked: " + *report.failure : "",
-      report.failure ? note_of(store) : seal_of(store) + " on " + store.first_node);
+      report.failure.value_or(fmt::format("it still has {}", fmt::join(report.old_files, " and "))),
+      note_of(store));
 }
 
 }  // namespace

@@ -1,6 +1,7 @@
 // A machine that was replaced keeps its files as they were when they left, and its successor gets
 // the later ones. So its seals are never lifted. They are noted beyond the job's record, in
-// $FERRY_HOME/replaced, and bar that machine for as long as it has one.
+// $FERRY_HOME/replaced, and bar that machine for as long as it has one, or a file that is known to
+// be outdated.
 #pragma once
 
 #include "agent/home/record.h"

@@ -169,6 +169,12 @@ struct Hello {
   std::string node;  // the name of the node that is called
 };
 
+// One that has been changed later does not count.
+struct OldFile {
+  std::string path;
+  Duration changed = Duration::max();
+};
+
 // Answered by Gathered or Refused. The holder works only on the stores whose first node is listed,
 // so an empty list is a mere question.
 struct Gather {
@@ -188,8 +194,8 @@ struct Gather {
   bool precedes_launcher = false;  // which must still hear of the outcomes
   bool awaits_own_files = false;   // the holder, whose names no other node's files may take yet
   std::vector<StoreEntry>
-      awaiting_seals;                     // stores of which a first node says whether it needs them
-  std::vector<std::string> sought_seals;  // by their paths
+      awaiting_seals;              // stores of which a first node says whether it needs them
+  std::vector<OldFile> old_files;  // that the node is asked for
   HealthCheck health_check;
 
   bool covers(JobId other) const {
@@ -200,9 +206,9 @@ struct Gather {
 };
 struct Gathered {
   std::vector<Outcome> outcomes;
-  std::vector<StoreEntry> stores;  // what the node has on record now
-  std::vector<NodeSpec> machines;  // the job's nodes, if it has its own record of them
-  std::vector<std::string> seals;  // those of the sought ones that it may have
+  std::vector<StoreEntry> stores;      // what the node has on record now
+  std::vector<NodeSpec> machines;      // the job's nodes, if it has its own record of them
+  std::vector<std::string> old_files;  // those of the Gather's that it may have
 };
 
 // What to look for on a first node that later jobs have been free to use. All paths are absolute.

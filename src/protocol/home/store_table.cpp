@@ -16,7 +16,11 @@ StoreEntry joined(StoreEntry known, const StoreEntry& news) {
   if (known.first_node.empty()) known.first_node = news.first_node;
   if (known.disk == 0) known.disk = news.disk;
   if (known.unchanged_root.empty()) known.unchanged_root = news.unchanged_root;
-  if (known.outdated_root.empty()) known.outdated_root = news.outdated_root;
+  if (known.outdated_root.empty()) {
+    known.outdated_root = news.outdated_root;
+    known.outdated_file = news.outdated_file;
+    known.outdated_change = news.outdated_change;
+  }
   known.stage = std::max(known.stage, news.stage);
   known.was_used |= news.was_used;
   known.arrived_used |= news.arrived_used;

@@ -11,9 +11,9 @@ struct HolderReport {
   std::optional<std::string> failure;  // why the node could not be asked
   std::vector<Outcome> outcomes;
   bool has_answered = false;
-  bool is_silent = false;          // its agent may only be cut off or paused
-  std::vector<NodeSpec> machines;  // as in Gathered
-  std::vector<std::string> seals;  // likewise
+  bool is_silent = false;              // its agent may only be cut off or paused
+  std::vector<NodeSpec> machines;      // as in Gathered
+  std::vector<std::string> old_files;  // likewise
 };
 
 struct Verdict {

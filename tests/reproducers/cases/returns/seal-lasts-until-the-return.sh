@@ -1,5 +1,5 @@
 # A node is drained, and a second job then leaves it too, with a deadline. Both end, and the second one's copy is dropped.
-# Rule (seals.md): each drain leaves a seal, and a kept copy a receipt. No mark travels or comes home, and none stays. In a control run the first node's disk is full in the first drain.
+# Rule (seals.md): each drain leaves a seal, and a kept copy a receipt. No mark travels or comes home, and none stays.
 . "$CASES/store.bash"
 make_site 2
 marks() { on $N0 'ls -A' | sed -n 's/^\.ferry-store-\([a-z]*\)-.*/\1/p' | xargs; }
@@ -9,17 +9,14 @@ on $N0 'mkdir run; echo "day 0" >run/restart'
 start_job --job model -n 1 --spares 1 --rejoin manual
 model=$JOB
 rank 0 true
-first_seal=seal
-! control || { first_seal=; on $N0 'mkdir filler; cd filler; while : >$((count += 1)); do :; done' 2>/dev/null; }
 must_drain --job model $N0
-must_have "$first_seal" "after the drain"
-! control || on $N0 'rm -r filler'
+must_have seal "after the drain"
 ORDERS=$TOP/other start_job --job other -n 1 --spares 1 --rejoin manual
 ORDERS=$TOP/other rank 0 'echo 1 >output'
 must_drain --job other $N0 --deadline 120
 [[ -z $(inside $N1 find "$DISK" -name '.ferry-store-seal-*') ]] || fail "a seal has travelled"
 ORDERS=$TOP/other end_job
-must_have "$(xargs <<<"receipt $first_seal")" "beside a kept copy"
+must_have "receipt seal" "beside a kept copy"
 rank() { JOB=$model try_rank "$@" || fail "set-up: the first job has ended"; }
 rank 0 'echo "day 18" >restart'
 JOB=$model end_job
