@@ -53,7 +53,8 @@ Result<std::vector<std::string>> list_files(std::optional<JobId> job, std::strin
       paths.push_back(entry->path());
   }
   if (!error || error.value() == ENOENT || error.value() == ENOTDIR) return paths;
-  return fail("cannot list {}: {}", records_directory(), error.message());
+  return tl::unexpected(Error{
+      fmt::format("cannot list {}: {}", records_directory(), error.message()), error.value()});
 }
 
 std::vector<Result<Record>> read_records(std::optional<JobId> job) {

@@ -34,7 +34,7 @@ struct JobOnRecord : RecordedJob {
 
 struct JobsOnRecord {
   std::vector<JobOnRecord> jobs;
-  std::vector<std::string> failures;
+  std::vector<Error> failures;
 };
 
 // Both ends of a move and the launcher log each store, so one log that fails hides none.
@@ -51,7 +51,7 @@ JobsOnRecord read_jobs() {
   for (const Result<RecordedJob>& job : read_recorded_jobs()) {
     const Result<StoreTable> stores = job.and_then(
         [](const RecordedJob& each) { return agent::home::read_stores(each.record.job); });
-    if (!stores) read.failures.push_back(stores.error().message);
+    if (!stores) read.failures.push_back(stores.error());
     if (!job) continue;
     JobOnRecord& added =
         read.jobs.emplace_back(*job, stores ? *stores : read_sound_logs(job->record.job));
@@ -62,7 +62,14 @@ JobsOnRecord read_jobs() {
 
 // A file server that hangs must not hold up a drain.
 Result<JobsOnRecord> read_jobs_in_time() {
-  return image::local::in_time([] { return Result<JobsOnRecord>(read_jobs()); });
+  return image::local::in_time([]() -> Result<JobsOnRecord> {
+    JobsOnRecord read = read_jobs();
+    for (const Error& failure : read.failures) {  // another user's files are not this one's duty
+      if (failure.error_number != 0 && failure.error_number != EACCES)
+        return tl::unexpected(failure);
+    }
+    return read;
+  });
 }
 
 // A record of ferry 0.2 names no first nodes, so any node may be one, even the holder.
@@ -353,8 +360,8 @@ Result<std::set<JobId>> find_unknown_jobs(const JobsOnRecord& read) {
 
 // Files that cannot be read are only named if the other writers' tell enough.
 Result<> check_readable(const JobsOnRecord& read, const protocol::JobSpec& spec) {
-  for (const std::string& failure : read.failures)
-    say("an earlier job may have left outdated files: {}", failure);
+  for (const Error& failure : read.failures)
+    say("an earlier job may have left outdated files: {}", failure.message);
   if (read.failures.empty()) return {};
   std::set<JobId> jobs = FERRY_TRY(find_unknown_jobs(read));
   for (const JobOnRecord& job : read.jobs) {
@@ -418,8 +425,8 @@ std::string find_waiting_store() {
   using image::local::in_time;
   const auto jobs = read_jobs_in_time();
   if (!jobs) {
-    return fmt::format("it may have files of an ended job, and {} does not answer",
-                       agent::home::records_directory());
+    return fmt::format("it may have files of an ended job, and {} cannot be read: {}",
+                       agent::home::records_directory(), jobs.error().message);
   }
   for (const JobOnRecord& job : jobs->jobs) {
     std::set<std::string> names;
