@@ -5,7 +5,7 @@
 namespace ferry::image {
 namespace {
 
-const Instant start = Instant() + 100s;
+const Instant twin_start = Instant() + 100s;
 
 // The rank writes 100 bytes every second, and the source looks ten times a second.
 struct Steps {
@@ -16,11 +16,11 @@ struct Steps {
         return 100 * std::max<std::int64_t>(time / 1s, 0);
       };
       consumed = std::max(consumed, bytes_at(now - twin_behind));
-      lag.update(bytes_at(now), consumed, start + now);
+      lag.update(bytes_at(now), consumed, twin_start + now);
     }
   }
 
-  TwinLag lag{start};
+  TwinLag lag{twin_start};
   Duration now{};
   std::int64_t consumed = 0;
 };
@@ -48,10 +48,10 @@ TEST(TwinLag, GrowsWhenTheTwinHangs) {
 }
 
 TEST(TwinLag, CountsFromTheSnapshotBeforeTheFirstLook) {
-  TwinLag lag(start);
-  lag.update(4000, 0, start + 4s);
+  TwinLag lag(twin_start);
+  lag.update(4000, 0, twin_start + 4s);
   EXPECT_NEAR(to_seconds(lag.value()), 4, 0.01);
-  lag.update(4000, 3000, start + 4s);
+  lag.update(4000, 3000, twin_start + 4s);
   EXPECT_EQ(lag.value(), 1s);
 }
 
