@@ -17,6 +17,7 @@
 #include "base/thread_without_signals.h"
 #include "base/timeouts/home.h"
 #include "image/files/sync.h"
+#include "image/local/paths.h"
 #include "protocol/ledger/entries.h"
 
 namespace ferry::protocol::home {
@@ -52,7 +53,11 @@ std::string line_of(const StoreEntry& entry) {
                   {"was_used", entry.was_used},
                   {"arrived_used", entry.arrived_used},
                   {"outdates_nothing", entry.outdates_nothing},
-                  {"has_only_version", entry.has_only_version}});
+                  {"has_only_version", entry.has_only_version},
+                  {"unchanged_root", path_to_json(entry.unchanged_root)},
+                  {"outdated_root", path_to_json(entry.outdated_root)},
+                  {"outdated_file", path_to_json(entry.outdated_file)},
+                  {"outdated_change_ns", entry.outdated_change.count()}});
 }
 
 // Nothing for a line that a loss of power or a full disk has cut short.
@@ -60,18 +65,23 @@ std::optional<StoreEntry> parse_line(std::string_view line) try {
   const auto json = nlohmann::json::parse(line);
   const auto* stage = std::ranges::find(store_stage_names, json.at("stage").get<std::string>());
   if (stage == store_stage_names.end()) return std::nullopt;
-  return StoreEntry{.job = json.at("job"),
-                    .holder = json.at("holder"),
-                    .copy = json.at("copy"),
-                    .path = path_from_json(json.at("path")),
-                    .first_node = json.at("first_node"),
-                    .stage = static_cast<StoreStage>(stage - store_stage_names.begin()),
-                    .ranks = json.at("ranks"),
-                    .disk = json.at("disk"),
-                    .was_used = json.at("was_used"),
-                    .arrived_used = json.at("arrived_used"),
-                    .outdates_nothing = json.at("outdates_nothing"),
-                    .has_only_version = json.value("has_only_version", false)};
+  return StoreEntry{
+      .job = json.at("job"),
+      .holder = json.at("holder"),
+      .copy = json.at("copy"),
+      .path = path_from_json(json.at("path")),
+      .first_node = json.at("first_node"),
+      .stage = static_cast<StoreStage>(stage - store_stage_names.begin()),
+      .ranks = json.at("ranks"),
+      .disk = json.at("disk"),
+      .was_used = json.at("was_used"),
+      .arrived_used = json.at("arrived_used"),
+      .outdates_nothing = json.at("outdates_nothing"),
+      .has_only_version = json.value("has_only_version", false),
+      .unchanged_root = path_from_json(json.value("unchanged_root", nlohmann::json(""))),
+      .outdated_root = path_from_json(json.value("outdated_root", nlohmann::json(""))),
+      .outdated_file = path_from_json(json.value("outdated_file", nlohmann::json(""))),
+      .outdated_change = Duration(json.value("outdated_change_ns", Duration::rep()))};
 } catch (const nlohmann::json::exception&) {
   return std::nullopt;
 }
@@ -87,18 +97,22 @@ Result<StoreEntries> read_store_log(const std::string& path) {
   return entries;
 }
 
-// The text begins a new line, in case the last one was cut short.
 Result<> append_store_log(JobId job, const std::string& writer, const StoreEntries& entries) {
+  return append_to_log(record_path(job, writer, store_log_extension), entries);
+}
+
+// The text begins a new line, in case the last one was cut short.
+Result<> append_to_log(const std::string& path, const StoreEntries& entries) {
   if (entries.empty()) return {};
   std::string text = "\n";
   for (const StoreEntry& entry : entries) text += line_of(entry);
-  FERRY_TRY(make_private_directories(records_directory()));
-  const std::string path = record_path(job, writer, store_log_extension);
+  const std::string directory = image::local::directory_of(path);
+  FERRY_TRY(make_private_directories(directory));
   const Fd file = FERRY_TRY(open_file(path, O_WRONLY | O_CREAT | O_APPEND | O_NONBLOCK));
   const bool is_new = lseek(file.get(), 0, SEEK_END) == 0;
   FERRY_TRY(write_all(file.get(), as_bytes(text)));
   if (fdatasync(file.get()) != 0) return fail_errno("cannot write out {}", path);
-  return is_new ? image::sync_files({path, records_directory()}) : Result<>();
+  return is_new ? image::sync_files({path, directory}) : Result<>();
 }
 
 void StoreLog::describe_job(const protocol::JobSpec& spec) {

@@ -10,6 +10,7 @@
 
 #include "image/home/real_files.h"
 #include "image/local/removal_times.h"
+#include "image/local/seal.h"
 
 namespace ferry::image::home {
 
@@ -38,7 +39,8 @@ struct Tenure {
   Duration ranks_left{};  // when the last rank stopped working on the real paths; a Unix time
   std::vector<std::string> work_directories;  // that the job has declared, or begins in
   bool is_heir = false;  // a foreign node on which later jobs begin in the first node's place
-  Duration allocation_began{};  // for an heir under Slurm; a Unix time, or else zero
+  Duration allocation_began{};               // for an heir under Slurm; a Unix time, or else zero
+  std::map<std::string, local::Seal> seals;  // by root
 };
 
 // What copies of one root have done to a node. Parted ranks have a copy each.
@@ -69,6 +71,7 @@ struct Circumstances {
   // The node's directory for one of the group's that the ranks see through a bind mount.
   std::map<std::string, std::string> own_directories;
   FileStates restored_by_others;  // what other jobs have brought back as it had left
+  local::Seal seal;               // the root's, if it has one
 };
 
 constexpr std::uint32_t set_id_bits = S_ISUID | S_ISGID;

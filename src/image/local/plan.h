@@ -51,8 +51,9 @@ struct RootPlan {
   bool is_file = false;                  // see StoredRoot
   bool is_unused = false;  // so a destination that cannot mount its copy may show its own instead
   bool is_empty = false;   // likewise, but names may have come and gone at its top
-  std::vector<StateChange> passed;  // see read_passed()
-  std::string first_mount;          // see read_first_mount()
+  std::vector<StateChange> passed;      // see read_passed()
+  std::string first_mount;              // see read_first_mount()
+  std::vector<std::uint64_t> receipts;  // in the first pass; see receipts_in()
 };
 
 // See closed_view.h.
