@@ -28,8 +28,8 @@ function(ferry_compile_in_batches target)
 endfunction()
 
 # A directory is a library: ferry_library(NAME [USES targets...] [EXCEPT regex] [PRECOMPILE headers...])
-# builds every .cpp at or below the current directory into ferry_NAME. Only the sanitized builds
-# precompile those headers: clang is slow at them, and elsewhere each edit would rebuild too much.
+# builds every .cpp at or below the current directory into ferry_NAME. Name those of its headers to be
+# precompiled that most of its batches include.
 function(ferry_library name)
   cmake_parse_arguments(ARG "" "EXCEPT" "USES;PRECOMPILE" ${ARGN})
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS RELATIVE ${CMAKE_CURRENT_SOURCE_DIR} *.cpp *.h)
@@ -42,8 +42,5 @@ function(ferry_library name)
   target_link_libraries(ferry_${name} PUBLIC ${ARG_USES})
   target_compile_options(ferry_${name} PUBLIC ${FERRY_SANITIZE_FLAGS})
   target_link_options(ferry_${name} PUBLIC ${FERRY_SANITIZE_FLAGS})
-  ferry_precompile(ferry_${name})
-  if(FERRY_SANITIZE)
-    target_precompile_headers(ferry_${name} PRIVATE ${ARG_PRECOMPILE})
-  endif()
+  ferry_precompile(ferry_${name} ${ARG_PRECOMPILE})
 endfunction()

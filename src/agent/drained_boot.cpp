@@ -72,7 +72,7 @@ Result<> note_drained_boot(bool may_use_disk) {
     const std::string path = path_of_note(on_disk, geteuid());
     const std::optional<uid_t> owner = touch(path);
     if (owner == geteuid()) {
-      std::ignore = link(path.c_str(), path_of_older_note(on_disk, geteuid()).c_str());
+      std::ignore = ::link(path.c_str(), path_of_older_note(on_disk, geteuid()).c_str());
       return {};
     }
     if (owner) {

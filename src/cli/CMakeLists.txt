@@ -1,4 +1,4 @@
-ferry_library(cli USES ferry_agent EXCEPT "^main.cpp$" PRECOMPILE <cli/reach.h>)
+ferry_library(cli USES ferry_agent EXCEPT "^main.cpp$" PRECOMPILE <base/json.h> <cli/status/inquiry.h>)
 ferry_compile_in_batches(ferry_cli)
 
 # spdlog is compiled in from its headers, like fmt, so that nodes need neither installed.

@@ -1,7 +1,8 @@
 find_library(ZSTD zstd REQUIRED)
 find_library(XXHASH xxhash REQUIRED)
 find_library(SECCOMP seccomp REQUIRED)
-ferry_library(image USES ferry_base ${ZSTD} ${XXHASH} ${SECCOMP} EXCEPT "^(keeper|guest|loader_hook|unwrapped|cpuid|scanner)/")
+ferry_library(image USES ferry_base ${ZSTD} ${XXHASH} ${SECCOMP} EXCEPT "^(keeper|guest|loader_hook|unwrapped|cpuid|scanner)/"
+  PRECOMPILE <image/image.h>)
 ferry_compile_in_batches(ferry_image descriptors/socket_state.cpp memory/compression_choice.cpp)
 
 # The scanner is bare machine code, which replay/scan.cpp includes and writes into a process.
@@ -22,6 +23,7 @@ add_dependencies(ferry_image ferry-scanner)
 file(GLOB keeper_sources CONFIGURE_DEPENDS keeper/*.cpp)
 add_executable(ferry-keeper ${keeper_sources} ../base/check.cpp ../base/fd.cpp ../base/directories.cpp
   ../base/log.cpp ../base/packet.cpp)
+ferry_precompile(ferry-keeper)
 target_include_directories(ferry-keeper PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(ferry-keeper PRIVATE ferry_fmt)
 target_link_options(ferry-keeper PRIVATE -static-libstdc++ -static-libgcc -Wl,--gc-sections,--as-needed)

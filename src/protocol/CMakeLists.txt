@@ -1,2 +1,2 @@
-ferry_library(protocol USES ferry_base)
+ferry_library(protocol USES ferry_base PRECOMPILE <protocol/view.h>)
 ferry_compile_in_batches(ferry_protocol)

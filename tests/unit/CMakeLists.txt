@@ -1,5 +1,10 @@
 find_package(GTest REQUIRED)
 
+# What most of a layer's tests include.
+set(protocol_headers <protocol/view.h>)
+set(image_headers <image/image.h>)
+set(agent_headers <agent/context.h>)
+
 # One test program for each layer, from the directory of the same name.
 foreach(layer base protocol link net image rank scheduler agent cli)
   file(GLOB_RECURSE sources CONFIGURE_DEPENDS ${layer}/*.cpp)
@@ -7,7 +12,7 @@ foreach(layer base protocol link net image rank scheduler agent cli)
     add_executable(${layer}_test ${sources})
     target_include_directories(${layer}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
     target_link_libraries(${layer}_test PRIVATE ferry_${layer} GTest::gmock GTest::gtest_main)
-    ferry_precompile(${layer}_test <gmock/gmock.h> <gtest/gtest.h>)
+    ferry_precompile(${layer}_test <gmock/gmock.h> <gtest/gtest.h> ${${layer}_headers})
     ferry_compile_in_batches(${layer}_test)
     # In shards, which ctest runs side by side.
     foreach(shard RANGE 3)
