@@ -105,4 +105,12 @@ In 48 of those runs the drain was put off by up to 5.5 s to provoke that, and it
 ## A set-up that needs its CPU
 
 `records/dry-run-loses-its-keeper` watches a log, and must stop an agent within one round trip. Beside four busy loops on three CPUs it missed that moment in 6 of 20 runs, and on quiet CPUs in none of 28.
-It now runs with `nice -n -20`, and passed 20 of 20 under that load. The case is unchanged.
+With `nice -n -20` it passed 20 of 20 under that load, but lost the race again in a fresh clone's `make test`.
+It now holds the source at `departure.files`, kills the keeper, and waits until that is dead. No step depends on a time.
+
+The first attempt held the destination before its booking and paused the source meanwhile. The destination then never got ready, since it waits for the source's streams.
+The point was first called `source.files`, which broke the collection of every system test: the fault matrix reads its moments from such names.
+
+## Tests that saw each other's processes
+
+`HiddenObstacle/MappingUnderAnotherName` and `test_generated_files.py` failed when ferry rightly named a stuck process of another test. Each system test and each stage now has [a pid namespace](test-queues.md), and the tests no longer take turns for that.
