@@ -155,16 +155,35 @@ def test_what_stays_behind_does_so_by_every_path(nodes: Nodes) -> None:
     ranks.finish()
 
 
-def test_a_dry_run_finds_that_the_destination_has_no_home_directory(ferry: Any, namespaces: None) -> None:
+def lacking_home(ferry: Any, mode: int) -> tuple[Nodes, Any]:
+    """Only the first node has the user's home, in a directory of root's with that mode."""
     nodes = ferry.own(Nodes(ferry))
     homes = ferry.make_directory(ferry.root / "homes")
     for name in nodes.names:
-        nodes.admin(name, f"mount -t tmpfs -o mode=755 homes {homes}")
-    nodes.admin("host0", f"mkdir {homes}/me; touch {homes}/me/notes; chown -R {NOBODY} {homes}/me")
+        nodes.admin(name, f"mount -t tmpfs -o mode={755 if name == 'host0' else mode} homes {homes}")
+        nodes.admin(name, f"mkdir {homes}/other")
+    nodes.admin("host0", f"mkdir {homes}/me; touch {homes}/me/notes; chown -R {NOBODY}:{NOBODY} {homes}/me")
+    return nodes, homes
+
+
+def test_a_dry_run_finds_that_the_destination_cannot_show_the_home_directory(ferry: Any, namespaces: None) -> None:
+    nodes, homes = lacking_home(ferry, 711)
     ranks = nodes.ranks("-x", f"HOME={homes}/me")
     for options in ["--dry-run"], []:
         assert f"{homes}/me, and the destination cannot store them there" in refusal(ranks, *options)
     ranks.finish()
+
+
+def test_a_home_directory_travels_to_a_node_that_cannot_make_it(ferry: Any, namespaces: None) -> None:
+    nodes, homes = lacking_home(ferry, 755)
+    ranks = nodes.ranks("-x", f"HOME={homes}/me")
+    ranks.job.ferry("drain", "host0", "--to", "host2", "--dry-run").ok()
+    ranks.job.drain("host0", "--to", "host2")
+    assert shell(ranks, "echo moved >>~/notes; ls ~/..").split() == ["me", "other"]
+    assert nodes.admin("host2", f"ls -A {homes}").split() == ["other"]
+    ranks.finish()
+    assert nodes.admin("host0", f"cat {homes}/me/notes") == "moved\n"
+    assert nodes.stores("host2") == []
 
 
 def test_a_removed_file_that_is_mapped_and_open_twice_stays_one_file(nodes: Nodes) -> None:
@@ -228,18 +247,18 @@ def test_a_directory_that_could_hide_a_root_is_refused_until_it_is_declared(ferr
     ranks.finish()
 
 
-def test_a_changed_file_outside_the_roots_is_refused(ferry, namespaces):
+def test_a_changed_file_outside_the_roots_is_refused_if_it_cannot_be_read(ferry, namespaces):
     nodes = ferry.own(Nodes(ferry))
     if not ferry.unprivileged:
         pytest.skip("each mount is a root for root")
-    nodes.admin("host0", f"cd {nodes.scratch}; chmod 755 .; touch counter; chmod 666 counter")
+    nodes.admin("host0", f"cd {nodes.scratch}; chmod 755 .; touch counter; chmod 622 counter")
     ranks = nodes.ranks()
     shell(ranks, f"echo 1 >{nodes.scratch}/counter")
     assert f"{nodes.scratch}/counter on its node's own disk has changed" in refusal(ranks)
     ranks.finish()
 
 
-def test_a_store_through_a_mapping_outside_the_roots_is_refused(ferry, namespaces):
+def test_a_store_through_a_mapping_outside_the_roots_travels(ferry, namespaces):
     nodes = ferry.own(Nodes(ferry))
     if not ferry.unprivileged:
         pytest.skip("each mount is a root for root")
@@ -247,8 +266,10 @@ def test_a_store_through_a_mapping_outside_the_roots_is_refused(ferry, namespace
     ranks = nodes.ranks()
     store = 'import mmap; f = open("counter", "r+"); mmap.mmap(f.fileno(), 1)[0] += 1'
     assert shell(ranks, f"cd {nodes.scratch}; /usr/bin/python3 -c '{store}'; cat counter") == "1"
-    assert f"{nodes.scratch}/counter on its node's own disk has changed" in refusal(ranks)
+    ranks.job.drain("host0", "--to", "host2")
+    assert shell(ranks, f"cd {nodes.scratch}; /usr/bin/python3 -c '{store}'; cat counter") == "2"
     ranks.finish()
+    assert nodes.admin("host0", f"cd {nodes.scratch}; cat counter; stat -c '%u %a' counter") == "2\n0 666\n"
 
 
 @pytest.mark.parametrize("spare_has_directory", [False, True])

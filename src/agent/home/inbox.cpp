@@ -42,12 +42,13 @@ void add_clash(const std::string& root, const Clash& clash, Summary& summary) {
 void add_notes(const std::string& root, const Plan& plan, Summary& summary) {
   const auto note = [&](Conflict::Kind kind, const std::string& path) {
     ++summary.conflict_count;
-    summary.conflicts.push_back({kind, root + "/" + path, ""});
+    summary.conflicts.push_back({kind, image::local::joined(root, path), ""});
   };
   if (!plan.saved_in.empty()) note(Conflict::Kind::saved, plan.saved_in);
   if (!plan.restored.empty()) note(Conflict::Kind::restored, plan.restored.front());
   if (!plan.unsaved.empty()) note(Conflict::Kind::left_in_store, plan.unsaved.front());
   summary.needs_store |= !plan.unsaved.empty();
+  summary.has_other_in_place |= std::ranges::count(plan.unsaved, ".") > 0;  // see single_file.h
   if (plan.disk_failure.empty()) return;
   ++summary.conflict_count;
   summary.conflicts.push_back({Conflict::Kind::disk_fails, root, plan.disk_failure});

@@ -17,7 +17,8 @@ struct Roots {
   // What an ordinary user may change outside the roots. It does not travel.
   // For root, see outside_roots.h.
   std::vector<std::string> writable_outside;
-  std::set<std::string> staying;           // see staying_paths()
+  std::vector<std::string> links;  // symbolic ones of root's or the user's, outside the roots
+  std::set<std::string> staying;   // see staying_paths()
   std::set<std::string> work_directories;  // the job's, without symbolic links
   std::string working_directory;           // the one among them in which the job was started
 };
@@ -43,6 +44,8 @@ std::set<std::string> staying_paths(const Scope& scope, const Mounts& mounts);
 
 // The directories of credentials that this host has on its own disks.
 std::vector<std::string> credential_directories(const Scope& scope, const Mounts& mounts);
+
+std::vector<std::string> writable_local_points(const Mounts& mounts);
 
 // The mounts on which root's job can change what is in none of its roots.
 std::vector<std::string> system_mount_points(const Mounts& mounts);
