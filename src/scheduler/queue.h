@@ -13,6 +13,8 @@ namespace ferry::scheduler {
 // The nodes that an allocation has now. None unless it runs or is suspended.
 Question<std::set<std::string>> nodes_of(const std::string& allocation);
 
+Question<Duration> start_of(const std::string& allocation);  // a Unix time; zero if it has none
+
 enum class Fate : std::uint8_t {
   other,
   is_ending,
@@ -40,8 +42,8 @@ struct Request {
   std::string name;
   std::optional<std::string> machine;  // without one, any but the excluded
   std::vector<std::string> excluded;
-  std::string first_allocation;  // its constraint and exclusions hold too, if no machine is named
-  std::uint32_t cpus = 0;        // 0 for the site's default
+  std::string constraint;  // likewise only without a machine
+  std::uint32_t cpus = 0;  // 0 for the site's default
   Instant ends_at = never;
   std::vector<std::string> options;  // the scheduler's own, which override the above
   std::vector<std::string> command;  // it gets SIGTERM ahead of the time limit

@@ -13,6 +13,7 @@
 #include "base/text.h"
 #include "base/text_file.h"
 #include "cli/launch/binding_rules.h"
+#include "cli/launch/kept_places.h"
 #include "cli/launch/programs.h"
 #include "cli/launch/shell_words.h"
 #include "cli/mpi/variables.h"
@@ -83,12 +84,14 @@ Result<> describe_job(const RunOptions& options, const Nodes& nodes, const Mappi
   if (options.node_timeout_seconds) {
     spec.node_timeout = FERRY_TRY(checked_seconds("--node-timeout", *options.node_timeout_seconds));
   }
-  if (nodes.launcher == Launcher::stand_in || options.native) return {};
+  if (nodes.launcher == Launcher::stand_in) return {};
   if (scheduler::in_allocation()) {
+    const auto settings = scheduler::ask(scheduler::settings()).value_or(scheduler::Settings());
+    spec.slurm_signals_every_process = settings.signals_every_process;
+    if (options.native) return {};
     scheduler::mark_needed_nodes(spec.nodes, options.assume_no_kill);
-    spec.slurm_polls_memory =
-        scheduler::ask(scheduler::settings()).value_or(scheduler::Settings()).polls_memory;
-  } else if (!options.assume_no_kill && scheduler::in_job_of_other_scheduler()) {
+    spec.slurm_polls_memory = settings.polls_memory;
+  } else if (!options.native && !options.assume_no_kill && scheduler::in_job_of_other_scheduler()) {
     for (protocol::NodeSpec& node : spec.nodes) node.under_other_scheduler = true;
   }
   return {};
@@ -208,7 +211,7 @@ Result<Plan> make_plan(const RunOptions& options) {
   Nodes nodes = FERRY_TRY(find_nodes_of_job(options, rank_file));
   const agent::CpuTopology own_cpus = agent::read_cpu_topology();
   const Mapping mapping =
-      FERRY_TRY(rank_file.empty() ? map_ranks(options, nodes, own_cpus)
+      FERRY_TRY(rank_file.empty() ? map_onto_places(options, nodes, own_cpus)
                                   : map_by_rank_file(options, nodes, rank_file));
   const JobId job = random_number();
   AgentOptions agents = FERRY_TRY(describe_agents(options, nodes.launcher, job));
@@ -226,6 +229,8 @@ Result<Plan> make_plan(const RunOptions& options) {
         compress_hostlist(nodes.gone), nodes.hosts.size(), nodes.spares));
   }
   note_vacancies(nodes, plan);
+  if (plan.has_files) plan.has_files = check_places(options, nodes, mapping, own_cpus);
+  name_former_nodes(nodes, plan.spec);
   if (!nodes.unknown.empty()) {
     plan.notes.push_back(fmt::format("--exclude names {}, which the job does not have anyway",
                                      compress_hostlist(nodes.unknown)));
