@@ -1,7 +1,12 @@
 #include "base/pipe.h"
 
 #include <fcntl.h>
+#include <poll.h>
 #include <sys/ioctl.h>
+#include <termios.h>
+
+#include <array>
+#include <climits>
 
 namespace ferry {
 
@@ -12,6 +17,26 @@ Result<Pipe> make_pipe_of(int capacity_bytes) {
                       capacity_bytes);
   }
   return pipe;
+}
+
+Result<Pipe> make_terminal() {
+  Fd master = FERRY_TRY(open_file("/dev/ptmx", O_RDWR | O_NOCTTY));
+  std::array<char, PATH_MAX> name{};
+  if (unlockpt(master.get()) != 0 || ptsname_r(master.get(), name.data(), name.size()) != 0)
+    return fail_errno("cannot name a terminal");
+  // TIOCGPTPEER would leave O_CLOEXEC among the open file's flags, and a move would then set it.
+  Fd slave = FERRY_TRY(open_file(name.data(), O_RDWR | O_NOCTTY));
+  termios settings{};
+  if (tcgetattr(slave.get(), &settings) != 0) return fail_errno("cannot open a terminal");
+  cfmakeraw(&settings);
+  if (tcsetattr(slave.get(), TCSANOW, &settings) != 0)
+    return fail_errno("cannot set a terminal up");
+  return Pipe{.read_end = std::move(master), .write_end = std::move(slave)};
+}
+
+bool has_writer(const Fd& read_end) {
+  pollfd hang_up{.fd = read_end.get()};
+  return read_end && poll(&hang_up, 1, 0) != 1;
 }
 
 Result<Pipe> copy_pipe(int read_end, int count) {

@@ -15,6 +15,7 @@ struct Nodes {
   Launcher launcher = Launcher::stand_in;
   std::vector<Host> hosts;  // the spares are last
   std::size_t spares = 0;
+  std::vector<std::vector<std::string>> components;  // see AgentOptions
   // The tasks that the Slurm allocation was asked for, less those of the spares.
   std::optional<std::uint32_t> allocated_tasks;
   std::vector<std::vector<Host>> of_parts;  // those that each part names; none if it may use all
