@@ -190,8 +190,8 @@ Result<> read_time(const Given& given) {
 }
 
 Result<> read_kill_on_bad_exit(const Given& given) {
-  if (given.value != "0") return {};
-  return fail("a rank that fails always ends the job; drop it, or write sh -c 'PROGRAM; true'");
+  given.line.job.kills_on_bad_exit = given.value != "0";
+  return {};
 }
 
 // They describe the step, and the agents' step is the ranks'.
@@ -250,20 +250,19 @@ OptionTable srun_options() {
       {"-t,--time", "TIME", read_time},
       {"-v,--verbose", "", show_map},
       {"-K,--kill-on-bad-exit", "[0|1]", read_kill_on_bad_exit},
-      {"-u,--unbuffered,-k,--no-kill,-Q,--quiet,--overlap,-s,--oversubscribe,--spread-job", "",
-       accept},
+      {"-u,--unbuffered", "", set([](LaunchLine& line, Text) { line.job.is_unbuffered = true; })},
+      {"-k,--no-kill,-Q,--quiet,--overlap,-s,--oversubscribe,--spread-job", "", accept},
       {"-X,--disable-status,--quit-on-interrupt", "", accept},
       {"--propagate", "[LIMITS]", pass_to_slurm},
       {"--mem,--mem-per-cpu,--cpu-freq,--gres,-C,--constraint,--comment", "TEXT", pass_to_slurm},
       {"--mpi,--network", "TYPE", ignore(ferry_carries_messages)},
       {"--resv-ports", "[N]", ignore(ferry_carries_messages)},
       {"--exclusive,--exact", "[TYPE]", ignore("ferry's ranks claim their CPUs themselves")},
-      {"-W,--wait", "SECONDS",
-       ignore("ferry waits for every rank, and ends the job when one fails")},
+      {"-W,--wait", "SECONDS", ignore("ferry waits for every rank")},
       {"-p,--partition,-A,--account,-q,--qos,--reservation,--ntasks-per-socket", "TEXT",
        ignore(for_allocations)},
       {"--het-group,--pack-group", "N",
-       refuse("ask for one plain allocation, and write ferry srun -n A FIRST : -n B SECOND")},
+       refuse("write ferry srun FIRST : SECOND, with a part for each component in turn")},
       {"-o,--output,-e,--error,-i,--input,--open-mode", "FILE", refuse(redirect)},
       {"--mem-bind,--mem_bind", "TYPE", refuse("start the program under numactl")},
       {"-G,--gpus,--gpus-per-node,--gpus-per-task,--gpu-bind", "TEXT",

@@ -165,6 +165,7 @@ Result<SurveyedRoot> survey_root(const local::StoredRoot& stored, local::Decoys 
   root.versions.is_file = stored.is_file;
   root.versions.has_changes = root.has_changes;
   root.versions.is_whole = root.lost_file.empty() && root.overwritten_file.empty();
+  root.earlier_receipts = local::earlier_receipts(stored);
   root.versions.first_mount = FERRY_TRY(local::read_first_mount(stored));
   return root;
 }
@@ -280,6 +281,8 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
     circumstances.left_out.push_back(local::relative_to(path, record.root));
   circumstances.shared_directories = {record.shared_directories.begin(),
                                       record.shared_directories.end()};
+  if (address.tenure.seals.contains(record.root))
+    circumstances.seal = address.tenure.seals.at(record.root);
   // A machine that has replaced the first node has files of its own.
   if (address.first_node != record.home_node) circumstances.site = Site::foreign;
   const bool is_first_node = circumstances.site != Site::foreign;
@@ -291,6 +294,9 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
   std::optional<Versions> rest;
   if (shares_news && circumstances.site == Site::regained)
     rest = heed_news(address.news_prefix, record.root, versions);
+  if (shares_news && versions.has_had_receipt)
+    circumstances.earlier.restored.merge(
+        outdated_duplicates(address.news_prefix, record.root, versions));
   if (shares_news && versions.has_changes)
     circumstances.restored_by_others = restored_by_others(address.news_prefix, record.root);
   Plan plan = FERRY_TRY(merge_into(record.root, rest ? *rest : versions, circumstances, supply));

@@ -8,6 +8,7 @@
 #include "base/log.h"
 #include "image/local/decoys.h"
 #include "image/local/paths.h"
+#include "image/local/seal.h"
 #include "image/wire.h"
 
 namespace ferry::image::local {
@@ -30,7 +31,7 @@ Result<> receive_file(Stream& stream, int file) {
 }  // namespace
 
 NewRoot::NewRoot(const Scope& scope, const RootPlan& plan, const StoreSite& site)
-    : first_mount_(plan.first_mount) {
+    : first_mount_(plan.first_mount), receipts_(plan.receipts) {
   held_.stored = {trial_store_in(site.directory),
                   {scope.job, scope.job_name, scope.group, plan.path, plan.home_node,
                    plan.left_home, plan.generation, plan.started}};
@@ -87,6 +88,7 @@ Result<> NewRoot::make_files() {
   arrived_ = FERRY_TRY(make_file(stored().file("arrived")));
   const Fd mount = FERRY_TRY(make_file(stored().file("mount")));
   FERRY_TRY(write_all(mount.get(), as_bytes(first_mount_)));
+  FERRY_TRY(note_earlier_receipts(stored(), receipts_));
   ids_ = FERRY_TRY(make_file(stored().file("ids")));
   if (stored().record.generation > 1) {
     baseline_ = FERRY_TRY(make_file(stored().file("baseline")));

@@ -81,6 +81,14 @@ net::Key share_secret(std::vector<std::string>& agent, const std::string& munge_
 
 }  // namespace
 
+std::optional<std::size_t> component_of(const std::string& node,
+                                        const protocol::AgentOptions& agents) {
+  const auto has_node = [&](const auto& names) { return std::ranges::count(names, node) > 0; };
+  const auto found = std::ranges::find_if(agents.components, has_node);
+  if (found == agents.components.end()) return std::nullopt;
+  return found - agents.components.begin();
+}
+
 StepCommand step_command(std::span<const std::string> names, const protocol::AgentOptions& agents,
                          std::vector<std::string> agent) {
   const net::Key secret =
@@ -88,16 +96,19 @@ StepCommand step_command(std::span<const std::string> names, const protocol::Age
   std::vector<std::string> arguments = {"env"};
   // They describe the ranks. srun would take them for the agent, and confine it to one rank's CPUs,
   // take its streams away, or refuse --ntasks-per-node.
-  for (const char* name : {"SLURM_CPUS_PER_TASK", "SRUN_CPUS_PER_TASK", "SLURM_TRES_PER_TASK",
-                           "SLURM_DISTRIBUTION", "SLURM_STDOUTMODE", "SLURM_STDERRMODE",
-                           "SLURM_LABELIO", "SLURM_NTASKS_PER_GPU", "SLURM_NTASKS_PER_TRES"}) {
+  for (const char* name :
+       {"SLURM_CPUS_PER_TASK", "SRUN_CPUS_PER_TASK", "SLURM_TRES_PER_TASK", "SLURM_DISTRIBUTION",
+        "SLURM_STDOUTMODE", "SLURM_STDERRMODE", "SLURM_LABELIO", "SLURM_UNBUFFEREDIO",
+        "SLURM_NTASKS_PER_GPU", "SLURM_NTASKS_PER_TRES"}) {
     arguments.push_back(fmt::format("--unset={}", name));
   }
   // With these, the step would get the CPUs and the memory of one task.
   arguments.insert(arguments.end(), {"--unset=SLURM_EXACT", "--unset=SLURM_EXCLUSIVE"});
   // srun takes these for --verbose, which it refuses beside --quiet.
   arguments.insert(arguments.end(), {"--unset=SLURM_DEBUG", "--unset=SRUN_DEBUG"});
-  std::ranges::move(memory_variables(agents.allocation), std::back_inserter(arguments));
+  const std::optional<std::size_t> component = component_of(names.front(), agents);
+  const std::string job = agents.allocation + (component ? fmt::format("+{}", *component) : "");
+  std::ranges::move(memory_variables(job), std::back_inserter(arguments));
   arguments.push_back(describe_own_variables());
   arguments.insert(
       arguments.end(),
@@ -107,6 +118,7 @@ StepCommand step_command(std::span<const std::string> names, const protocol::Age
        "--overlap", "--mpi=none", "--export=ALL", "--input=all", "--quiet",
        // The step must outlast any one of its nodes and agents.
        "--no-kill", "--kill-on-bad-exit=0", "--wait=0"});
+  if (component) arguments.push_back(fmt::format("--het-group={}", *component));
   arguments.insert(arguments.end(), agents.step_options.begin(), agents.step_options.end());
   arguments.insert(arguments.end(), agent.begin(), agent.end());
   return {std::move(arguments), secret};
