@@ -53,6 +53,8 @@ With `SA_RESTART`, notifications gave no `EINTR` in any run, and neither did the
 
 The pages are dropped at the program's start and not in the freeze, where every rank on NFS would pay for a scan of the host's descriptors. If such a file's server hangs, that start waits for it. The case has FUSE in place of NFS. `test_a_later_static_program_reads_no_old_page_that_an_outside_writer_keeps` has the kernel's NFS, where 14f9e0fc read the old page.
 
+At first only the freeze found a running static program. A status and a dry run now name a process that has no loader and has not mapped the library (`limits/status-names-running-static-program`). A status may read no file, so Go's dynamic programs still show only in the freeze.
+
 No wrapper can run after a `dlopen`, since the loader goes by the return address. But Go's runtime starts a thread from its constructor, so a thread's first `pthread_create` after its `dlopen` looks at the loaded libraries.
 A child of `fork` does not look for its parent, which avoids [the lock that barred an earlier design](raw-calls.md#options-that-lost).
 
@@ -71,3 +73,5 @@ The second is the table above. The third is [the argument of the two ranks](raw-
 | Old pages, for those, and beside another user's writer | The first name no file beforehand, and an ordinary user cannot see another's descriptors. Mapped pages cannot be dropped | |
 | A start time from `/proc` | No call sets it, and the one offset of a time namespace serves the clock. The C library's streams read by internal calls, so only a filter on `read` would see them | `limits/start-time-by-scanf` |
 | Raw guard pages on Linux 6.13 to 6.18 | These kernels do not mark the mapping. 6.13 and 6.14 do not show the page either. The later ones do, but only to a search of all page tables, which every rank would pay for in its freeze. [The loss](harmless-changes.md) is a missing `SIGSEGV` | None, for want of such a kernel |
+
+A second reader (a model) has checked these proofs. Two parts do not hold, and are known issues: the filter was safe for static Go programs, so their groups and outside processes are unfinished work, and on Linux 6.15 to 6.18 guard pages are a matter of cost. The filter never answered a listing or a cache, but its `EINTR` does not depend on the call.

@@ -65,6 +65,8 @@ A rank can still die of SIGILL on an older CPU in two ways. Deleting the option 
 | Runs `CPUID` in code that it generates | That code passes no loader, and may be gone again before a move. A run that has asked and one that has not then differ only in data. Only some CPUs can trap the instruction. To refuse every rank that has had executable anonymous memory would refuse all that use libffi or a just-in-time compiler | `limits/cpuid-in-generated-code` |
 | Has a library that runs `CPUID`, and also uses newer instructions without asking | A library that chooses its code has the same instructions. Whether a path to them passes the question is a property of all its runs, which is undecidable. To refuse both would refuse libgfortran, FFTW and OpenBLAS, for which the option exists | `limits/library-partly-for-newer-cpu` |
 
+A second reader (a model) has checked both proofs, and found no gap.
+
 ## Programs that did not start, or started slowly
 
 `libmkl_rt` died of `LD_BIND_NOW=1`, a linked MKL took 20 to 34 s to start, and libraries with large thread-local arrays could not be loaded.

@@ -27,6 +27,7 @@ Ranks do not count, since stand-in nodes have the job's other ranks on the same 
 **The limit.** Take two runs, in one of which an outsider on another machine, or one that first opens the file after the look, tries the lock in the gap. They are equal at the source until the commit.
 To refuse that run is to refuse both. An ordinary user may not read another user's descriptors, so the same holds for those.
 The two `test_limit_` tests of `test_lock_gap.py` show it.
+A second reader (a model) has checked this proof. It does not cover another ferry job's rank on the source, which could be seen, so that is a known issue. An outsider at the destination could be seen too, but one on a third machine could not.
 
 ## The deadline
 

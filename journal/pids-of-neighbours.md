@@ -50,3 +50,5 @@ It would do nothing for the lock of a process outside the job, which [stays a li
 **A lock across a move is a limit.** A pid names a process on one host. The outsider asks its own kernel, where the rank's process has ended, and ferry cannot leave a stand-in there, since a drained node may lose power.
 For the same reason the rank cannot ask that node about the outsider. No refusal can find such locks: a lock file is a file with a number in it, and the outsider may first write it after the move.
 `test_a_rank_and_a_process_that_it_has_left_take_each_other_for_dead` asserts both directions.
+
+A second reader (a model) has checked this proof, and found no gap.

@@ -56,5 +56,6 @@ For two later agents I considered numbering the joins. But a root that is cut of
 
 A firewall that resets TCP, rejects UDP with "port unreachable" and lets nothing out sends the very packets of a host without an agent. No rule on packets can tell the two apart, so a rule that ever stops a job for closed ports stops this one.
 Only the first option above would end it, at the cost that is named there. So this is a choice of the design, and not a law.
+A second reader (a model) has therefore put it back among the known issues: that option was never built (`control/firewall-mimics-host-without-agent`).
 
 A stop is lost if the launcher's host goes down before the cut ends. No machine that the ranks can reach has the order then.

@@ -59,6 +59,8 @@ ferry takes it as a second, since a lost warning costs more. For the same reason
 
 **The old pid.** `kill` succeeds for a process that is ending, and the kernel keeps no trace of the signal. The old copy's queue can be read only while it lives, and it must end at some time. So a signal between the last read and the end is confirmed and dropped, as for any process that exits.
 
+A second reader (a model) has checked these four proofs, and found no gap. The order of two launchers' signals rests on the choice not to hold a signal in a cut, and nothing else was tried for it. At the time limit Slurm 22.05 sends SIGTERM twice, and a rank gets it twice, as under `srun`.
+
 ## The test beds
 
 They now use `proctrack/cgroup`. The first design gave each `slurmd` a cgroup namespace and a new mount. A bind mount of the test's own freezer directory, named by `CgroupMountpoint`, is enough, since Slurm makes a directory for each node there.

@@ -49,6 +49,7 @@ When a stop ends a receive on a Unix socket that has some of its bytes, the kern
 To wait for every `MSG_WAITALL` on a Unix socket is simpler, and would refuse programs that lose nothing today.
 We had taken the last row for an instant. But `/proc/PID/syscall` shows no call of a running thread, so it lasts as long as the call copies.
 The room cannot be recovered afterwards, and a guess could overrun the program's buffer. `recvmmsg` had been overlooked: its rest never had room, so it lost descriptors even when asleep.
+A second reader (a model) has checked this limit: a short return is what a stop by Ctrl-Z gives too, and no byte or descriptor is lost.
 
 ## What is left
 

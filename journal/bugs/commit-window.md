@@ -14,6 +14,7 @@ Any process that is killed between the last look and its release counts as kille
 
 No order of steps ends this for several ranks. The kernel lets processes go one by one, so one can be killed when another has already run. Their old copies cannot both resume then, and one alone would part the group.
 A lone holder of a lock could be saved if its source took the lock back. That has not been tried, and is the only part that is still a bug. The rest is among the limits.
+A second reader (a model) has checked these proofs, and found no gap.
 
 **Cost.** The source keeps its frozen copy until the rank has been let go. No message is added.
 

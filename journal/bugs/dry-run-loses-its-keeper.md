@@ -8,6 +8,6 @@
 
 **Cost.** None.
 
-**Test.** `records/dry-run-loses-its-keeper`.
+**Test.** `records/dry-run-loses-its-keeper`. It holds the move before its files. With the fix taken out, it failed 3 times in 3.
 
 **Found by.** An independent tester (a model).

@@ -8,6 +8,7 @@
 A number that is never used again would have to be chosen within the library.
 
 So this is a limit. MPI requires that a communicator has no message under way that nobody will receive. The stray message and a legal one of the later communicator have the same bytes, the same sender and the same time of arrival, so no layer below the library can deliver one and drop the other.
+A second reader (a model) has checked this proof, and found no gap.
 
 **Cost.** None.
 

@@ -10,6 +10,7 @@ Under `mpirun` this hardly shows, since `PMIx_Group_construct` blocks until all 
 **What is left.** Open MPI marks the communicator as ready a few instructions after ob1 has it. Another thread that polls just then can still lose the fragment. That gap is part of a longer one under `mpirun`, and no test has hit it.
 That is a limit, since the race is the library's: under `mpirun` ob1 gets the fragment at any time in that gap, and under ferry only in its last instructions. So every order of events that hangs here hangs there too.
 ferry could narrow it further only by reading more of the communicator's private fields, and no test could show that it had.
+A second reader (a model) has checked this argument, but not against Open MPI's source.
 
 **Cost.** One flag is read in each poll. ferry relies on more of Open MPI 5's internals: that header, the table of communicators, and two entries of `mca_pml`.
 

@@ -7,6 +7,7 @@
 **Fix.** A rank that has a policy with node numbers is refused with `numa-nodes` by a destination that lacks one of the source's nodes. The policy's own nodes are not enough to go by: the next array may name the other one.
 
 A rank with no policy at that time is not refused. It cannot be told from a rank that never sets one, which is nearly every rank. That is among the limits.
+A second reader (a model) has checked that no refusal can end it. A wrapper of `mbind` could, except for raw calls, and none was tried.
 
 **Cost.** A rank under `numactl` needs the option between unlike machines, although it makes no further call. The refusal comes only in the freeze, since policies are read from a stopped process.
 

@@ -10,6 +10,7 @@ So both ends now remove and add each watch that had an event, in the order read.
 Where the queue cannot be read and put back, two ready files refuse the move.
 
 One place is not kept. The kernel leaves a watch in the queue after its file has stopped being ready, until the next `epoll_wait` drops it. No call shows such an entry, and the only one that reads the queue removes it.
+A second reader (a model) has checked this: the new order is also that of a program which had polled once more.
 
 **Cost.** One batch of calls in the process for each epoll descriptor with several watches, at both ends, and a second if events must be put back.
 

@@ -11,6 +11,7 @@ That had been rejected for fear of a lease that outlasts its agent. But the rank
 To refuse for every file in reach would be simpler, and would let any stuck process bar a drain, on just the node that is failing.
 
 **What is left.** A lease does not count the rank's own open file. If the rank has passed that to the stuck process over a socket, only a present page shows the mapping. No call tells how often an open file is held, and the process's own list is what cannot be read.
+A second reader (a model) has kept this among the known issues, since a wider refusal would end it.
 
 **Cost.** Only beside a stuck process: a written file is now refused if the job has it open twice, has it only mapped, or has it on overlayfs, where a mapping holds the file below.
 

@@ -24,5 +24,6 @@ Nothing else in that record is judged, since most promises are measured against 
 **Cost.** One more pass over the reference's logs.
 
 **Test.** `test_audit_reference.py`. The race itself needs a busy machine, and has no test.
+A second reader (a model) has checked the change: the job under ferry keeps both threads, and a wrong reference still fails the run.
 
 **Found by.** A stress test of the audit (a model).

@@ -1,0 +1,14 @@
+# Under `proctrack/pgid`, ranks run on in a suspended job
+
+**Symptom.** After `scontrol suspend`, a rank made 80 steps in 4 s, as before it. Under `srun` it made none, and so it did under ferry with `proctrack/cgroup` or `proctrack/linuxproc`.
+The result is right, but the ranks take the CPUs of the job that has preempted them. Release 0.3.0 does the same.
+
+**Cause.** Slurm stops the process group of its task, which is the agent. Each rank has a group of its own.
+
+**Fix.** None yet. Slurm sends SIGTSTP shortly before SIGSTOP, so the agent could stop its ranks then, and continue them at SIGCONT. That has to agree with a move that is under way, and with Ctrl-Z.
+
+**Cost.** None.
+
+**Test.** `control/ranks-run-on-in-suspension-under-pgid`.
+
+**Found by.** An independent tester (a model).
