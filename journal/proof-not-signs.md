@@ -59,3 +59,7 @@ Only the first option above would end it, at the cost that is named there. So th
 A second reader (a model) has therefore put it back among the known issues: that option was never built (`control/firewall-mimics-host-without-agent`).
 
 A stop is lost if the launcher's host goes down before the cut ends. No machine that the ranks can reach has the order then.
+
+## A test that could not fail
+
+`control/root-reboots-beside-drained-node` first demanded that the job waits 20 s for the silent spare. A second reader (a model) found that release 0.3.0 passes that too, since it stopped the job after a minute. The case now demands 70 s, and 0.3.0 fails it.

@@ -16,9 +16,9 @@ power_off $node
 sleep 10
 plug_in $node
 start_agent_on $node
-await 20 is_over "$JOB" && fail "the job has stopped while the spare was silent: $(tail -1 "$ERR")"
+await 70 is_over "$JOB" && fail "the job has stopped while the spare was silent: $(tail -1 "$ERR")"
 plug_in 3
-await 75 is_over "$JOB" || fail "the job still waits 95 s after the node came back empty: $(node_states); $(tail -1 "$ERR")"
+await 25 is_over "$JOB" || fail "the job still waits 95 s after the node came back empty: $(node_states); $(tail -1 "$ERR")"
 wait "$JOB"
 (($? == 125)) || fail "the job did not end with 125: $(tail -1 "$ERR")"
 ok
