@@ -35,3 +35,5 @@ One more child process for each arriving rank, which was not timed. A write that
 
 - A disk that is mounted on the spare after the arrival is not closed.
 - Nor is a bare mount point in whose top the user may not write, since no trial store can be made there. That move needs `--accept mounts`.
+- Another user's file that the job may write on both nodes is closed too, so a job that only locks it fails after a move, where release 0.3.0 went on (`returns/shared-lock-file-closed-after-move`, found by a reviewer, a model).
+  No fix was built. If it stayed open, a write would be lost in silence. A check at the rank's end would take each bystander's write for the job's, and a lock on a copy would exclude nobody. A note of each such file that a rank has opened for writing could refuse the move.

@@ -47,4 +47,6 @@ A job that works in `/data/jobs/run` now carries `/data`, if root owns it. `--sa
 
 - A result outside the roots is named, with status 125, but not brought home. No store has its earlier state.
 - Root cannot rename or remove its working directory after a move if that is still the root: a top directory, or one in another user's directory or in the system's.
+- The wider root takes in a neighbouring service's directory. A reviewer (a model) ran a job in `/data/run` beside `/data/service`: after a drain and a reboot it ended with 125, where release 0.3.0 gave 0 (`returns/service-beside-roots-job`). The service's socket was missing after the move, and `ferry recover --gone` put the first node's files into the spare's `/data/service`.
+  To widen by one level only would not help here. Without widening, root cannot rename its working directory.
 - Where the kernel does not tell who has made a change, as in a container, a bystander's change in `/tmp` refuses root's move as the job's would. Both leave the same traces.

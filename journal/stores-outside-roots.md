@@ -33,10 +33,12 @@ The kernel puts a mount that propagates from the host beneath one that the names
 - New files get the device number of the first copy on their disk. A single file from another disk could have been that first one, so the copies of the working directories now come first, and those outside their roots last.
 - A cover on `/var/local` hid the keeper's own mounts, since it was made from the agent's listing. `returns/daemons-log-refuses-move` showed it.
 - A root that is not mounted must not travel on if the ranks have made its path in another root's copy. The next host would mount the empty one over their files.
+- A used root first went to any other disk, with a warning. A reviewer (a model) gave one spare a read-only scratch disk and a second one of 12 MiB, and the next spare a sound one of 64 MiB. The drain took the first, and the job's 30 MiB result failed with `ENOSPC`. Release 0.3.0 had refused that spare and taken the next.
+  Now a place on another disk must be at least as large as the one that the job leaves, or the move is refused (`returns/spare-has-only-a-smaller-disk`). Sizes are compared, since free room changes between a dry run and the drain. To refuse every other disk would have barred the moves that this design is for.
 
 ## What is left
 
-- The place may be a smaller disk than the root's, and the job can fill it. The drain warns of that.
+- A root that is unused at the move, or a single file, may land on a smaller disk, and the job can fill that later.
 - Where a root is a whole disk, `tar` on the first node still meets the store (`home/store-seen-by-script`). Another disk may be far smaller, and a store that can be listed is open to the user's cleaners.
 - An unused root directly below `/` that the spare lacks still vanishes there.
 

@@ -8,6 +8,8 @@
 
 **Cost.** One read of the maps of each of the user's other processes, in the first pass. The ranks may never read the file that refuses their move.
 
+A second reader (a model) has checked this proof. It holds for a mapping that is made after the move. One that exists already in a home or shared directory could be seen, so to let it pass is a choice. The moved rank then has an old copy, as it has of any closed file that an outsider writes later.
+
 **Test.** `home/closed-file-mapped-at-home`.
 
 **Found by.** An independent tester (a model).

@@ -14,6 +14,8 @@ Two ways to take the rights away were tried by hand, as an ordinary user, and ea
 
 **Cost.** None. A write to the copy [stays in the store](colleagues-file-replaced.md), and ferry says so.
 
+A second reader (a model) has checked this proof, and it holds for the link. It does not cover the write, which stays a known issue.
+
 **Test.** `home/link-to-colleagues-file` expects the link.
 
 **Found by.** Generated sequences, written by an independent tester (a model).

@@ -20,6 +20,7 @@
 #include "image/local/remounts.h"
 #include "image/local/root_links.h"
 #include "image/local/seal.h"
+#include "image/local/store_sites.h"
 #include "image/local/tree_sender.h"
 #include "image/local/unused_disks.h"
 #include "image/local/view.h"
@@ -523,6 +524,7 @@ struct Departure::State {
       ++plan.files;
     });
     plan.first_mount = source.first_mount;
+    plan.disk_bytes = writable_size_of(path_to(source.top.get()));
     if (!source.sender)
       plan.receipts = source.stored ? earlier_receipts(*source.stored) : receipts_in(source.path);
     plan.oldest = oldest_times_in(tree);
@@ -820,7 +822,8 @@ Result<Estimate> Departure::inspect(const Disks& destination) const {
                               {bytes, estimate.files - files_before},
                               state_->is_unused_root(sources, source, trees.back()),
                               source.is_file,
-                              source.first_mount});
+                              source.first_mount,
+                              writable_size_of(path_to(source.top.get()))});
     sample_listings(source.path, trees.back(), estimate.listings);
     if (estimate.files > files_before) by_size.emplace(bytes, source.path);
   }

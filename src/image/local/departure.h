@@ -19,6 +19,7 @@ struct RootUsage {
   bool is_unused = false;
   bool is_file = false;
   std::string first_mount;
+  std::uint64_t disk_bytes = 0;
 };
 
 // Some names of one directory, in the order of the source's kernel.

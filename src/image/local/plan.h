@@ -54,6 +54,7 @@ struct RootPlan {
   std::vector<StateChange> passed;      // see read_passed()
   std::string first_mount;              // see read_first_mount()
   std::vector<std::uint64_t> receipts;  // in the first pass; see receipts_in()
+  std::uint64_t disk_bytes = 0;         // see writable_size_of()
 };
 
 // See closed_view.h.

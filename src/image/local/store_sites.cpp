@@ -39,7 +39,7 @@ bool has_type_of(const RootPlan& root, const std::string& path) {
 }
 
 std::uint64_t free_gibibytes_at(const std::string& path) {
-  struct statvfs disk{};
+  struct statvfs disk {};
   return statvfs(path.c_str(), &disk) == 0 ? disk.f_bavail * disk.f_frsize / gibibyte : 0;
 }
 
@@ -116,10 +116,24 @@ class SiteChooser {
       const int number = refusal_of_names_in(root.path);
       FERRY_TRY(refuse_root(root.path, number != 0 ? number : ENOENT));
     }
+    FERRY_TRY(check_large_enough(site.directory, root));
     site.cover = cover.value_or("");
     site.is_hidden = !cover;
     site.is_makeshift = true;
     return site;
+  }
+
+  // The job would fill a smaller disk after the commit, while another spare may have the right one.
+  Result<> check_large_enough(const std::string& directory, const RootPlan& root) const {
+    if (root.is_unused || root.is_file) return {};
+    const Mount* const disk = mount_at(real_path_of(directory), mounts_);
+    const std::uint64_t size = writable_size_of(directory);
+    if (size >= root.disk_bytes || (disk != nullptr && disk->point == root.first_mount)) return {};
+    return plan_.accepted.check(
+        Loss::mounts,
+        "it has files in {0}, on a disk of {1} MiB; the user cannot write there at the "
+        "destination, and the disk of {2} has only {3} MiB; let the user write in {0}",
+        root.path, root.disk_bytes / mebibyte, directory, size / mebibyte);
   }
 
   bool answers(const RootPlan& root) const {
@@ -185,6 +199,12 @@ class SiteChooser {
 
 Result<std::vector<StoreSite>> choose_sites(const Plan& plan, const Scope& scope, SiteProbe probe) {
   return SiteChooser(plan, scope, probe, FERRY_TRY(describe_disks()).mounts).choose();
+}
+
+std::uint64_t writable_size_of(const std::string& path) {
+  struct statvfs disk {};
+  if (statvfs(path.c_str(), &disk) != 0 || (disk.f_flag & ST_RDONLY) != 0) return 0;
+  return disk.f_blocks * disk.f_frsize;
 }
 
 std::string trial_store_in(const std::string& directory) {

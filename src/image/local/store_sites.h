@@ -19,6 +19,9 @@ enum class SiteProbe : bool { rights_only, trial_store };
 // One for each of the plan's roots. An error names a root that the job uses and that has none.
 Result<std::vector<StoreSite>> choose_sites(const Plan& plan, const Scope& scope, SiteProbe probe);
 
+// The size of the disk that has this path, or zero if it is read-only.
+std::uint64_t writable_size_of(const std::string& path);
+
 // A name in that directory which the next arrival removes.
 std::string trial_store_in(const std::string& directory);
 

@@ -13,13 +13,15 @@ namespace {
 
 Result<SpaceBooking> book_local_files(std::span<const local::RootUsage> roots,
                                       const local::Scope& scope, const Kept& restore_target,
-                                      std::uint64_t free_memory_bytes) {
-  local::Plan plan;
+                                      std::uint64_t free_memory_bytes,
+                                      const AcceptedLosses& accepted) {
+  local::Plan plan{.accepted = accepted};
   for (const local::RootUsage& root : roots) {
     plan.roots.push_back({.path = root.root,
                           .is_file = root.is_file,
                           .is_unused = root.is_unused,
-                          .first_mount = root.first_mount});
+                          .first_mount = root.first_mount,
+                          .disk_bytes = root.disk_bytes});
   }
   const auto sites = FERRY_TRY(local::choose_sites(plan, scope, local::SiteProbe::rights_only));
   DirectoryTree tree(restore_target.pid(), {});
@@ -73,8 +75,9 @@ class LocalFilesDestination : public DestinationPart {
   Result<> receive_ahead(ByteView section, Streams streams) override {
     const auto stage = FERRY_TRY(decode<LocalStage>(section));
     if (const auto* trial = std::get_if<LocalTrial>(&stage)) {
-      trial_space_ = FERRY_TRY(book_local_files(trial->roots, rank().host.local_scope,
-                                                *rank().process->kept, rank().room_for_files));
+      trial_space_ =
+          FERRY_TRY(book_local_files(trial->roots, rank().host.local_scope, *rank().process->kept,
+                                     rank().room_for_files, rank().process->accepted));
       return send_message(*streams.front(), true);
     }
     if (const auto* listings = std::get_if<LocalListings>(&stage)) {
