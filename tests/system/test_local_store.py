@@ -160,7 +160,7 @@ def lacking_home(ferry: Any, mode: int) -> tuple[Nodes, Any]:
     nodes = ferry.own(Nodes(ferry))
     homes = ferry.make_directory(ferry.root / "homes")
     for name in nodes.names:
-        nodes.admin(name, f"mount -t tmpfs -o mode={755 if name == 'host0' else mode} homes {homes}")
+        nodes.admin(name, f"mount -t tmpfs -o mode={755 if name == 'host0' else mode},size=1M homes {homes}")
         nodes.admin(name, f"mkdir {homes}/other")
     nodes.admin("host0", f"mkdir {homes}/me; touch {homes}/me/notes; chown -R {NOBODY}:{NOBODY} {homes}/me")
     return nodes, homes
