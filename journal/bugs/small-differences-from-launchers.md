@@ -10,7 +10,7 @@
 | `srun -w n2,n1` | Rank 0 is on n1 | On n2 |
 | `OMPI_APP_CTX_NUM_PROCS`, `OMPI_FIRST_RANKS`, `OMPI_NUM_APP_CTX`, `OMPI_WORLD_SIZE`, `PMI_HOSTNAME`, `SLURM_TASK_PID` | Sets its own | Sets none |
 | A rank runs `nohup post >log 2>&1 &` | All four let it finish | Kills it after 5 s, with status 0 |
-| The reader of the output goes | Open MPI 4's job runs on | Ends the job with 141 |
+| The reader of the output goes | Open MPI 4's job runs on for ten more writes | Ends the job with 141 |
 | The time of `srun -t` is over | A checkpoint of 6 s finishes | Kills it |
 | The job is stopped | `mpirun` has the lines that Perl or a C program without MPI has printed | They are lost |
 | SIGQUIT | Hydra passes it on | The launcher dies |

@@ -3,6 +3,7 @@
 #pragma once
 
 #include <cstdint>
+#include <optional>
 
 #include "base/time.h"
 #include "base/timeouts/job.h"
@@ -31,7 +32,8 @@ struct LauncherRules {
   Duration grace_at_time_limit = timeouts::rank_sigkill;  // from SIGTERM to SIGKILL
   bool passes_interrupt_on = false;  // the first SIGINT or SIGTERM, which then stops no job
   bool passes_quit_on = false;
-  bool outlasts_reader = true;  // of the job's output
+  // How many writes the job outlasts once the reader of its output has gone. Empty for all.
+  std::optional<std::uint32_t> dropped_writes_max;
   bool output_is_terminal = false;
 };
 

@@ -63,8 +63,10 @@ def test_a_blocked_reader_holds_up_neither_signals_nor_heartbeats(ferry):
     job.wait().ok()
 
 
-def test_a_reader_that_has_had_enough_ends_the_job(ferry):
-    run = ferry.execute("bash", "-c", f"set -o pipefail; {FERRY} run --emulate hydra --local 2 -n 2 yes | head -1")
+@pytest.mark.parametrize("rules", ["", "--emulate hydra"])
+@pytest.mark.parametrize("errors", ["", "2>&1"])
+def test_a_reader_that_has_had_enough_ends_the_job(ferry, rules, errors):
+    run = ferry.execute("bash", "-c", f"set -o pipefail; {FERRY} run {rules} --local 2 -n 2 yes {errors} | head -1")
     assert (run.status, run.stdout) == (128 + signal.SIGPIPE, "y\n")
 
 

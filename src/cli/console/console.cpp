@@ -43,6 +43,7 @@ struct Console::State {
   void print();
   void on_written(const Result<Written>& outcome);
   void on_closed_pipe();
+  bool has_dropped_too_much() const;
   void on_full_disk(std::size_t texts_written);
   void note_written(std::size_t texts);
   void await_ranks_after_suspension();
@@ -68,7 +69,7 @@ struct Console::State {
   net::Timer after_signal;
   agent::Membership membership;
   bool released = false;
-  bool has_dropped_output = false;
+  std::uint64_t dropped_writes = 0;
   bool ends_with_reader = true;
   bool was_suspended = false;  // and has not seen the ranks since
   // The mesh's callbacks outlive this object.
@@ -174,12 +175,19 @@ void Console::State::on_written(const Result<Written>& outcome) {
 }
 
 void Console::State::on_closed_pipe() {
-  if (std::exchange(has_dropped_output, true)) return;
-  if (spec.rules.outlasts_reader)
-    return say("the reader of the job's output has gone; the job goes on");
-  membership.apply([](tree::Member& member, Instant now) {
-    member.order_stop(job_exit_for_closed_pipe(), now);
-  });
+  if (has_dropped_too_much()) return;
+  ++dropped_writes;
+  if (has_dropped_too_much()) {
+    membership.apply([](tree::Member& member, Instant now) {
+      member.order_stop(job_exit_for_closed_pipe(), now);
+    });
+  } else if (dropped_writes == 1) {
+    say("the job's output has no reader, and is dropped");
+  }
+}
+
+bool Console::State::has_dropped_too_much() const {
+  return spec.rules.dropped_writes_max && dropped_writes > *spec.rules.dropped_writes_max;
 }
 
 // The printer gives out nothing until note_written(), so no other write comes between.
@@ -221,7 +229,7 @@ void Console::State::undo_predecessors_stop() {
 void Console::State::conclude() {
   tree::Ending ending = *membership->facts().ending;
   // The ranks may all have succeeded before the pipe was closed.
-  if (has_dropped_output && !spec.rules.outlasts_reader && ending.job_exit.exit_status == 0)
+  if (has_dropped_too_much() && ending.job_exit.exit_status == 0)
     ending.job_exit = job_exit_for_closed_pipe();
   if (full_disk.has_dropped() && ending.job_exit.exit_status == 0) {
     ending.job_exit = {protocol::exit_stopped_by_ferry,

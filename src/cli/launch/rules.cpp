@@ -15,7 +15,7 @@ LauncherRules rules_of_hydra(const RunOptions& options) {
           .before_mpi = options.is_intel ? LoneFailure::exit_or_signal : LoneFailure::exit,
           .passes_interrupt_on = true,
           .passes_quit_on = true,
-          .outlasts_reader = false};
+          .dropped_writes_max = 0};
 }
 
 LauncherRules rules_of_srun(const RunOptions& options, const scheduler::StepSettings& site) {
@@ -40,7 +40,7 @@ scheduler::StepSettings settings_of_site(protocol::Launcher launcher) {
 LauncherRules rules_of_launcher(const RunOptions& options, protocol::Launcher launcher) {
   if (options.dialect == Dialect::hydra) return rules_of_hydra(options);
   if (options.dialect == Dialect::srun) return rules_of_srun(options, settings_of_site(launcher));
-  return {.output_is_terminal = true};
+  return {.dropped_writes_max = 10, .output_is_terminal = true};
 }
 
 }  // namespace
