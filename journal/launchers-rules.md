@@ -15,12 +15,16 @@ Measured with small scripts beside Open MPI 4.1 and 5.0.11, MPICH 5.0.2, Intel M
 | The same, with `>/dev/null 2>&1` | Returns at once; it lives on | Waits | Waits | Kills it at once | Returns at once; it lives on |
 | One of two scripts exits with 3 | Ends the job | The other finishes | The same | The same; highest status | The same |
 | One of two scripts gets SIGKILL | Ends the job | Ends the job | The other finishes | The other finishes | The same |
-| The reader goes | Runs on, status 0 | 141 | 141 | Runs on, status 0 | The same |
+| The reader goes | Aborts with 1 after ten more writes | 141 | 141 | Runs on, status 0 | The same |
 | SIGQUIT | Dies | Passes it on | Passes it on | Kills the step | The same |
 | `atexit` handlers that finished after `MPI_Abort`, of 9 | 0 | 0 | 0 | | |
 
 Three earlier beliefs were wrong. Not all four let a redirected command finish: Slurm's default kills it. Hydra does not leave it behind either, but waits, because the command inherits more descriptors than 1 and 2.
 And MPICH's `mpiexec` wins the race against a handler of `atexit`, at least on a busy machine.
+
+The row of the reader first said that Open MPI runs on. That was measured with four lines, and so `ferry run yes | head` never ended.
+A second reader (a model) printed a line every 0.2 s: both series finish jobs of 3 and 8 lines, and abort those of 14 and 40, series 5 at line 13. srun does finish one of 30.
+The rule is now a count of dropped writes. The status stays 141, which a script can tell from a failure.
 
 ## A command in the background
 
@@ -34,6 +38,9 @@ Under `mpirun` the launcher returns and the command lives on. A post-processor a
 | Kill after 5 s, name it, and exit with 125 | Chosen. The user learns it in the first test run, and `--leftovers wait` or `kill` says which it was |
 
 So under Open MPI's rules the command is still killed unless the user has said otherwise, but no longer with status 0. A script with a forgotten monitor now fails where it passed, and the changelog says so.
+
+A second reader (a model) has checked this proof. It does not cover a rank that has never moved, under ssh, and the exact option was not tried. So the kill is among the [known issues](../docs/known-issues.md), and no limit.
+Python's `multiprocessing` with all three ways to start, a serial tool that starts Open MPI alone, and `exec > >(tee log)` all end with 0.
 
 Under Hydra's rules ferry waits exactly as Hydra does. The first idea was to look for the agent's socket, which all processes inherit. But ferry's wrappers keep that open through `close_range`, so a daemon has it too.
 The rank gets one more pipe instead, as descriptor 112, and lasts while that has a writer. It is an external descriptor like the output, so a move needed no new code.

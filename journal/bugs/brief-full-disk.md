@@ -18,3 +18,4 @@ has been told to stop. Then it leaves as before. In a batch job, where that woul
 A job can print without bound, and every place that could keep its output is bounded. So if the disk stays full, ferry can only hold the ranks back for ever, stop them, or drop output.
 In a batch job the first two cost the job's result at its time limit, where `mpirun` would have dropped the output and finished. Nor can the output wait for `ferry attach`, since the agents end with the allocation.
 So ferry drops what does not fit after the node timeout, says so, and does not exit with 0. `control/disk-stays-full` asserts that.
+A second reader (a model) has checked this proof against the launcher's code and the case, and found no gap.
