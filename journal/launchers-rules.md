@@ -57,6 +57,7 @@ The slave was first opened by `TIOCGPTPEER`. That leaves `O_CLOEXEC` among the o
 The new cases missed it; `process/drain-after-first-process` found it. The slave is now opened by its name.
 
 The settings and the size travel with the descriptor. A controlling terminal is refused, since only a session's leader could take it again.
+It costs a rank that floods its output: 200 MiB took 2.1 to 2.6 s through the terminal, 1.1 to 1.3 s through a pipe, and 2.4 to 2.7 s under `mpirun` (three runs each, on four busy cores).
 A node without a free terminal gives a pipe, as `mpirun` does. To refuse would end jobs that `mpirun` runs, such as thousands of ranks on one machine.
 
 ## `MPI_Abort`
