@@ -9,16 +9,18 @@
 #include <set>
 
 #include "image/home/real_files.h"
+#include "image/local/removal_times.h"
 
 namespace ferry::image::home {
 
 struct Versions {
   FileStates before;
-  FileStates after;            // equal inodes are hard links
-  local::Ledger ledger;        // up to `after`
-  local::FileDetails details;  // of `after`
-  std::string first_mount;     // see read_first_mount()
-  bool is_file = false;        // see StoredRoot
+  FileStates after;                   // equal inodes are hard links
+  local::Ledger ledger;               // up to `after`
+  local::FileDetails details;         // of `after`
+  std::string first_mount;            // see read_first_mount()
+  local::RemovalTimes removal_times;  // by the clock of the node that has this object
+  bool is_file = false;               // see StoredRoot
   bool has_changes = true;
   bool is_whole = true;  // or else a file that the group has removed may be the last of a lost one
   bool has_had_receipt = false;  // so the first node's files may be later ones, however alike
@@ -36,6 +38,7 @@ struct Tenure {
   Duration ranks_left{};  // when the last rank stopped working on the real paths; a Unix time
   std::vector<std::string> work_directories;  // that the job has declared, or begins in
   bool is_heir = false;  // a foreign node on which later jobs begin in the first node's place
+  Duration allocation_began{};  // for an heir under Slurm; a Unix time, or else zero
 };
 
 // What copies of one root have done to a node. Parted ranks have a copy each.
@@ -62,6 +65,10 @@ struct Circumstances {
   bool can_move_files = true;                 // by a rename or a link, anywhere in the root
   bool has_room_to_save = true;               // in Plan::saved_in
   bool is_heir = false;                       // see Tenure
+  Duration allocation_began{};                // likewise
+  // The node's directory for one of the group's that the ranks see through a bind mount.
+  std::map<std::string, std::string> own_directories;
+  FileStates restored_by_others;  // what other jobs have brought back as it had left
 };
 
 constexpr std::uint32_t set_id_bits = S_ISUID | S_ISGID;
@@ -105,6 +112,7 @@ struct Clash {
   bool is_duplicate = false;  // the name has a later version, of another copy of the job's
   bool is_renamed = false;    // somebody on the node has given it the other path
   bool is_input = false;      // the job has only carried its version to a foreign node
+  bool is_tie = false;        // nothing shows whether the node's file should have its name
 };
 
 struct Plan {
