@@ -66,6 +66,19 @@ std::optional<Versions> heed_news(const std::string& prefix, const std::string& 
   return rest;
 }
 
+FileStates outdated_duplicates(const std::string& prefix, const std::string& root,
+                               const Versions& versions) {
+  FileStates restored = restored_by_others(prefix, root);
+  std::erase_if(restored, [&](const auto& file) {
+    const auto& [path, duplicate] = file;
+    if (is_directory(&duplicate) || !versions.ledger.is_removed(version_of(path, duplicate)))
+      return true;
+    const auto here = local::read_state(local::joined(root, path)).value_or(std::nullopt);
+    return !here || here->modified != duplicate.modified || !have_equal_contents(*here, duplicate);
+  });
+  return restored;
+}
+
 void note_settled(const FindPrefixes& of_other_jobs, const local::Record& record,
                   FileStates named) {
   std::erase_if(named, [](const auto& file) { return is_directory(&file.second); });

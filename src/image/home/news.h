@@ -19,6 +19,11 @@ FileStates restored_by_others(const std::string& prefix, const std::string& root
 std::optional<Versions> heed_news(const std::string& prefix, const std::string& root,
                                   const Versions& versions);
 
+// Those of restored_by_others() that are still there, and that this group has given up. Its kept
+// copy may replace them.
+FileStates outdated_duplicates(const std::string& prefix, const std::string& root,
+                               const Versions& versions);
+
 // A file that gets its name on a holder looks as if that node's own ranks had just changed it. So
 // it is noted for the other jobs whose copies of that root lie there.
 void note_settled(const FindPrefixes& of_other_jobs, const local::Record& record, FileStates named);

@@ -10,6 +10,7 @@
 //                          arrived   the state of its copy here, when that was made
 //                          ids       from the second move on: its identity on the first node
 //                          mount     the mount point of the root's disk on the first node
+//                          receipts  those that the first node had, if any; see seal.h
 //                          cover     see covers.h
 //                          passed    the state of each stop file in the copy, if there has been one
 //                          removals  see removal_times.h
