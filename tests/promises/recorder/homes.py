@@ -65,5 +65,7 @@ def recover(job, by_names=False):
             break
         time.sleep(2)
     event["due"] = 0
+    if "`ferry recover --drop-copies` removes the copy" in event["errors"]:  # as after SIGTERM to a first node
+        job.command("recover", "--drop-copies", *where, wants_json=False)["due"] = 0
     if job.plan["own_directories"]:
         note_trees(job, "recovered")
