@@ -39,7 +39,9 @@ endif()
 find_program(CCACHE ccache)
 if(CCACHE)
   # Without these, ccache keeps nothing that uses a precompiled header.
-  set(CMAKE_CXX_COMPILER_LAUNCHER env CCACHE_SLOPPINESS=pch_defines,time_macros ${CCACHE})
+  # It must go by the sources: after an edit of a comment it would otherwise give the old precompiled
+  # header, in which `#pragma once` no longer knows that file.
+  set(CMAKE_CXX_COMPILER_LAUNCHER env CCACHE_SLOPPINESS=pch_defines,time_macros CCACHE_DEPEND=1 ${CCACHE})
   add_compile_options("$<$<COMPILE_LANG_AND_ID:CXX,Clang>:SHELL:-Xclang -fno-pch-timestamp>")
 endif()
 

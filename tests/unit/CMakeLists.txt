@@ -13,6 +13,7 @@ foreach(layer base protocol link net image rank scheduler agent cli)
     target_include_directories(${layer}_test PRIVATE ${PROJECT_SOURCE_DIR}/tests)
     target_link_libraries(${layer}_test PRIVATE ferry_${layer} GTest::gmock GTest::gtest_main)
     ferry_precompile(${layer}_test <gmock/gmock.h> <gtest/gtest.h> ${${layer}_headers})
+    target_compile_options(${layer}_test PRIVATE -O1)  # they compile for far longer than they run
     ferry_compile_in_batches(${layer}_test)
     # In shards, which ctest runs side by side.
     foreach(shard RANGE 3)

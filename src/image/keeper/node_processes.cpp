@@ -181,7 +181,7 @@ std::vector<std::string> NodeProcesses::roots_to_signal(int pid, int number) con
 Result<std::string> NodeProcesses::read(int pid, std::string_view name) const {
   while (const std::optional<std::string> root = root_of(pid)) {
     if (std::ranges::count(public_files, name) == 0) return with_errno(EACCES);
-    const auto text = read_file(fmt::format("{}/proc/{}/{}", *root, pid, name));
+    auto text = read_file(fmt::format("{}/proc/{}/{}", *root, pid, name));
     if (text) return name == "stat" && !root->empty() ? translated_stat(*text, *root) : *text;
     if (root_of(pid) == root) return text;  // otherwise it has just moved within this host
   }

@@ -1,0 +1,34 @@
+# Two queues, and each test apart
+
+## The problem
+
+At 14f9e0fc `make test` took 19 to 28 minutes on 32 cores, and failed about every second time, mostly for no fault of the change.
+The system tests and reproducers summed to 28,341 s, which is 18 minutes on 26 workers whatever else is done. Many only wait for one of the product's timeouts. [More workers alone](test-run.md#what-failed) had made the run slower.
+Four of the [racy tests](racy-tests.md) had failed for another test's processes, semaphores or mounts.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Shorten the product's timeouts in tests | Not tried. It shrinks the very margins that fail under load |
+| Two runs of pytest-xdist, on lists of groups | The lists go stale, and a group has both kinds: `control` has cases of 1 s and of 100 |
+| A scheduler for pytest-xdist that admits by CPU time | A worker starts a test only once it has been given the next, so nothing can be admitted singly. Each of 60 workers would also collect 3,700 tests |
+| **One pytest that forks each test** | Chosen. The namespaces need a fork anyway, and `wait4` then gives the test's CPU time. It has 190 lines |
+
+A test that keeps under a quarter of a CPU busy goes into the wide queue, which has 1.5 places for each CPU. The others are admitted until their mean loads come to 0.6 of the CPUs.
+The expected failures have moved to `make open-bugs`, since they guard no fix. The sample of failing calls has twelve shards in place of six, with the same calls.
+
+## Figures
+
+FIGURES
+
+## What went wrong
+
+- **Equal pids collide.** The first version gave each test its own pids, mounts and IPC, and the host's `/dev/shm`. Some 20 reference runs under plain `mpirun` then died of SIGSEGV or hung. Every `mpirun` had pid 4 or so, and so the same job id and the same names for its segments. Each test now has its own `/dev/shm`.
+- **A namespace needs an init that reaps.** Otherwise the CPU time of detached agents is not counted, and their zombies look alive. A test is therefore the child of a small init, and `make` is that init for a whole stage.
+- **pytest-timeout set its timer in the parent,** which a fork does not inherit. It now times only the test's function.
+
+## What is left
+
+- Tests share `/tmp`, the loopback network and the disk. A network of its own would keep a test from downloading the other MPIs.
+- The system tests run ferry as an ordinary user unless they are marked. Most reproducers still run it as root.

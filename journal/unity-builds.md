@@ -1,0 +1,51 @@
+# Compiling in batches
+
+## The problem
+
+`make everything` took 59 CPU-minutes at 14f9e0fc on the development machine, and 71 to 84 on a slower one. Every change paid for that, and the two sanitized builds paid again.
+`.ninja_log` showed where: `image`, `agent`, `cli`, `protocol`, the unit tests and the simulator had 3,100 of 3,600 s. Their files have about 150 lines each, and took 3 to 6 s.
+
+## What each change gained
+
+The first two rows are single runs on a machine with other work, so they give only the order of size.
+
+| Change | CPU-minutes of `make everything` |
+|---|---|
+| Before | 58.6 |
+| Batches of up to twelve sources of one directory | About 33 |
+| Each layer also precompiles the headers of its own that most batches include | 26.7, with 5,000 more lines of source |
+
+FIGURES
+
+## Why batches alone were not enough
+
+The first guess was that what remained was code generation, so that `-O1` would do. One batch of each kind, in CPU seconds with no precompiled header:
+
+| Batch | `-fsyntax-only` | `-O0` | `-O1` | `-Os` | `-O2` | `-O2 -g0` |
+|---|---|---|---|---|---|---|
+| `cli/launch` | 6.6 | 12.2 | 13.7 | 14.6 | 17.3 | 17.2 |
+| `agent/daemon` | 16.5 | 32.3 | 30.2 | 31.5 | 35.2 | 34.7 |
+| The tests of `protocol/drain` | 8.5 | 21.4 | 26.2 | 26.0 | 33.4 | 33.5 |
+
+So the optimiser is a fifth at most. clang's `-ftime-trace` gave 10 of the daemon's 17 s to headers, and no single template stood out: the largest, `std::vector`, had 1 s.
+Only a precompiled header removes that. The headers were chosen from `ninja -t deps`, as those that half of a layer's batches include. The unit tests are built with `-O1`, and the product as before.
+
+## Which sources go together
+
+| Option | Verdict |
+|---|---|
+| CMake's own batches, which follow the list of sources | One new file would shift every later batch of the layer, and bring together files of unrelated directories |
+| A whole directory | `image/local` has over 40 files, so each edit there would cost over a minute |
+| **Up to twelve of one directory** | Chosen. A clash of names stays within that directory |
+
+`base`, `link`, `rank` and the guest's wrappers are compiled file by file, since they make up the preloaded library. It takes some objects of `protocol` too. With batches there it grew from 11.4 to 11.5 MB, and needs the same symbols.
+The keeper was tried and left out: its files clashed in three ways, one of them `flock` as a function and as a struct.
+
+## What went wrong
+
+- **About 25 private names clashed,** eleven of them the `Options` of a command. `<linux/tcp.h>` clashes with the C library's header, so its six users are compiled alone.
+- **One clash was a true bug.** Two different classes were both called `ferry::image::Finding`, which breaks the rule of one definition. No harm from it is known.
+- **A batch can change what a name means.** `Hello` in `agent/home` meant the protocol's message, until a neighbour included the agent's own. That did not compile, but two functions with one name and like parameters could. clang-tidy still reads each source alone, and `-Wunused-function` shows a private function that has lost its last caller.
+- **ccache gave an outdated precompiled header.** After an edit of only a comment, its preprocessor mode returned the old one. GCC recognises a file with `#pragma once` by its checksum, and so included it again, with "redefinition" errors. ccache now goes by the sources.
+- **ccache shares little between two checkouts,** since a batch names its sources by absolute paths.
+- **clang warns of more shadowed names than GCC,** so a new clash can show only in the sanitized builds.
