@@ -48,4 +48,4 @@ The keeper was tried and left out: its files clashed in three ways, one of them 
 - **A batch can change what a name means.** `Hello` in `agent/home` meant the protocol's message, until a neighbour included the agent's own. That did not compile, but two functions with one name and like parameters could. clang-tidy still reads each source alone, and `-Wunused-function` shows a private function that has lost its last caller.
 - **ccache gave an outdated precompiled header.** After an edit of only a comment, its preprocessor mode returned the old one. GCC recognises a file with `#pragma once` by its checksum, and so included it again, with "redefinition" errors. ccache now goes by the sources.
 - **ccache shares little between two checkouts,** since a batch names its sources by absolute paths.
-- **clang warns of more shadowed names than GCC,** so a new clash can show only in the sanitized builds.
+- **clang took a dozen local names for shadows** of a neighbour's private ones. Only GCC now warns of shadows.

@@ -5,11 +5,7 @@
 
 namespace ferry::protocol::roll {
 
-namespace {
-
 using Phase = ledger::RollStep::Phase;
-
-}  // namespace
 
 Turn::Turn(ledger::Term term, NodeId node, bool runs_on_node)
     : step_{.node = node, .term = term, .phase = Phase::running, .runs_on_node = runs_on_node} {}
