@@ -114,3 +114,9 @@ The point was first called `source.files`, which broke the collection of every s
 ## Tests that saw each other's processes
 
 `HiddenObstacle/MappingUnderAnotherName` and `test_generated_files.py` failed when ferry rightly named a stuck process of another test. Each system test and each stage now has [a pid namespace](test-queues.md), and the tests no longer take turns for that.
+
+## A try that outlasted the pause
+
+`test_process_outside_the_job_that_takes_the_lock_stops_the_job` once waited in vain for the lock to be free, at a load of 90. It pauses the destination's agent, and then lets the source release the lock, which it did 16 ms later.
+The agent has the new process try for the lock, at first every 20 µs. A try that has begun goes on without the agent, and one that gets its CPU late takes the lock. That this happened is inferred: the logs show only that somebody held it.
+The test now also waits until the new process is at rest. Its assertions are as before.

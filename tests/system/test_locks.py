@@ -8,7 +8,7 @@ from pathlib import Path
 import pytest
 
 from harness import FERRY, HoldPoints, wait_until
-from harness.processes import of_those_left, send_signal
+from harness.processes import family_of, of_those_left, send_signal
 from harness.scripted_ranks import ScriptedRanks
 
 OPEN = "file = open('data', 'a+'); "
@@ -39,6 +39,11 @@ def pause(pid):
                "the agent to stop")
 
 
+def is_at_rest(pid):
+    states = of_those_left(Path.read_text, (Path(f"/proc/{member}/status") for member in family_of(pid)))
+    return not any("\tR " in state or "\tD " in state for state in states)
+
+
 class Locker(ScriptedRanks):
     """Ranks 0, 1 and 2 on local0, local1 and local2, and two spares."""
 
@@ -67,6 +72,7 @@ class Locker(ScriptedRanks):
         self._destination = self.job.node(to)["pid"]
         command = self.hold_move("source.resume", to)
         pause(self._destination)
+        wait_until(lambda: is_at_rest(self._destination), "the new process to end its last try for the lock")
         self.holds.release("source.resume")
         wait_until(self.is_free, "the source to release the lock")
         return command
