@@ -1,0 +1,95 @@
+# How the wrong answers of 0.3.0 ended
+
+Release 0.3.0 listed 44 ways in which a job could get a wrong answer or lose a result, apart from [those of local files](lost-files.md). Some needed only plain use: under Slurm's default settings, no rank got Slurm's signals.
+It also listed 46 ways in which a healthy job could end or hang.
+
+Each entry was to end in one of three ways: fixed, with a test; refused by name before the commit; or as a [limit](../docs/limits.md), with a proof that a second reader has checked. Every second reader was a model.
+Not all did. What is open is among the [known issues](../docs/known-issues.md).
+
+| End | Meaning | Wrong answers (W) | Ended jobs (J) that were worked on |
+|---|---|---|---|
+| Fixed | The fault is gone | 18 | 11 |
+| Fixed by naming it | Nothing is lost or hangs in silence any more, but the status is not 0 and the user must act | 0 | 1 |
+| Refused | ferry declines by name, before the commit or the launch | 0 | 1 |
+| Limit | The fault stays, and the journal says why | 8 | 4 |
+| Partly, the rest a limit | A part is fixed or refused, and all the rest is a limit | 10 | 1 |
+| Partly open | A part has ended, and a part has none of the three ends | 8 | 5 |
+| Open | No part has ended | 0 | 1 |
+| All | | 44 | 24 |
+
+Nothing was done in ferry for the other 22 J rows. They concern user namespaces, a pid namespace for each rank, peaks of memory, flow control, starved agents and some single bugs.
+
+## The rows
+
+The numbers are those of the list of known issues at 14f9e0fc, sorted by cause. W1 was found while that list was sorted. A name with a slash is a case in [tests/reproducers](../tests/reproducers/README.md). The test of a limit asserts the stated behaviour.
+
+| Row | What it was | End | Test | Journal | Limit checked by a second reader |
+|---|---|---|---|---|---|
+| W1 | Under Slurm's `proctrack/cgroup` or `pgid`, no rank got Slurm's signals | **Fixed.** | `control/warning-signal-under-cgroup`, `control/warning-signal-under-pgid`, `control/sigterm-under-cgroup` | [step-signals](step-signals.md) | |
+| W2 | Slurm's signal came twice across a move | **Partly, the rest a limit.** Fixed where Slurm signals only the agents. Where it signals the rank on both nodes, the repeat is a limit | `control/warning-signal-late-at-destination`, `control/warning-signal-late-at-destination-under-linuxproc` | [step-signals](step-signals.md) | Yes |
+| W3 | Slurm's signal was lost after two moves, or once the source had gone | **Fixed.** | `control/warning-signal-after-two-moves`, `control/warning-signal-late-at-source` | [step-signals](step-signals.md) | |
+| W4 | Signals that somebody sent to two agents reached a rank | **Fixed.** | `control/signal-to-agents-reaches-handler` | [signal-to-agents-kills-moved-rank](bugs/signal-to-agents-kills-moved-rank.md) | |
+| W5 | Ranks in a second allocation got a signal twice | **Partly, the rest a limit.** The listed case is fixed. A signal that only silent agents have had still counts twice, which is a limit | `control/woken-spare-repeats-signal` | [step-signals](step-signals.md) | Yes |
+| W6 | Ranks in a second allocation missed a signal | **Partly, the rest a limit.** The listed case is fixed. Where Slurm signals every process, a miss after two faults is a limit | `control/last-relay-hides-signal` | [step-signals](step-signals.md) | Yes |
+| W7 | After an attach in a cut, signals were missed or came in another order | **Partly open.** The miss was mended from a reading of the code, and no test shows that. The order is a limit | None | [attach-in-cut-loses-signals](bugs/attach-in-cut-loses-signals.md) | Yes. It rests on a choice, and nothing else was tried |
+| W8 | A rank's background command was killed after 5 s, with status 0 | **Partly open.** It finishes under Hydra's rules. Where the launcher would let it outlast the job, as Open MPI's does, it is still killed by default, but named, with status 125 | `launchers/background-command-finishes`, `process/daemon-is-named` | [launchers-rules](launchers-rules.md) | The proof for the kill failed |
+| W9 | A killed rank's printed lines were lost | **Fixed.** Output is a terminal where the launcher gives one | `launchers/killed-rank-keeps-its-lines` | [launchers-rules](launchers-rules.md) | |
+| W10 | `ferry srun -t` cut a checkpoint short | **Fixed.** | `launchers/checkpoint-at-time-limit` | [launchers-rules](launchers-rules.md) | |
+| W11 | Under MPICH, `MPI_Abort` ran no `atexit` handler | **Fixed.** The handlers have 2.5 s | `mpi/abort-runs-exit-handlers` | [abort-drops-open-files](bugs/abort-drops-open-files.md) | |
+| W12 | `ferry srun -w` ordered nodes otherwise than `srun` | **Fixed.** | `launchers/order-of-node-list` | [small-differences-from-launchers](bugs/small-differences-from-launchers.md) | |
+| W13 | `-env`, `-x`, `--wdir` and a repeated `-n` were read otherwise than by the launcher | **Fixed.** | `launchers/options-beside-file-of-parts` | [launchers-rules](launchers-rules.md) | |
+| W14 | Ranks lacked the variables that only their node's login sets | **Fixed.** One that the launcher has too keeps the launcher's value, where `mpirun` gives the login's | `launchers/variables-of-the-login` | [ranks-lack-variables-of-node](bugs/ranks-lack-variables-of-node.md) | |
+| W15 | Ranks lacked six of their launcher's variables | **Fixed.** | `launchers/variables-of-the-launcher` | [small-differences-from-launchers](bugs/small-differences-from-launchers.md) | |
+| W16 | Open MPI's variables applied under Hydra's rules | **Fixed.** | `launchers/open-mpis-variables-under-hydra` | [open-mpis-variable-changes-hydras-rules](bugs/open-mpis-variable-changes-hydras-rules.md) | |
+| W17 | A host that was named by an alias lost the script's resource limits | **Fixed.** | `launchers/own-host-by-address` | [own-host-by-short-name](bugs/own-host-by-short-name.md) | |
+| W18 | An ordinary user's static programs miss the user's other groups | **Partly open.** Nothing has changed for users. It is a limit after a failed attempt, but open for static Go programs, for which the attempt was safe | `process/groups-of-static-program` | [call-filter](call-filter.md) | Yes. It failed for static Go |
+| W19 | `ps -p` took a neighbouring rank's pid lock for stale | **Fixed.** | `test_ps_finds_a_neighbour` | [pids-of-neighbours](pids-of-neighbours.md) | |
+| W20 | Static and set-ID programs take a neighbour's pid lock for stale | **Partly open.** Fixed for root's set-group-ID programs. Open for a static program beside another rank, and for a set-user-ID program that root starts. A static program beside an outside process is a limit | `test_a_rank_respects_the_dot_lock_of_a_process_of_its_host_while_that_lives`, `process/pid-lock-of-static-program` (still fails) | [pids-of-neighbours](pids-of-neighbours.md) | Yes. It failed for static Go |
+| W21 | After a move, hand-written system calls and io_uring see a file server's old names | **Limit.** An attempt failed | None | [call-filter](call-filter.md) | Yes |
+| W22 | After a move, such calls and static programs see a file server's old pages | **Partly, the rest a limit.** Fixed for static and Go programs. Hand-written calls, io_uring, another user's writer and mapped pages are a limit | `process/old-pages-of-static-program` | [call-filter](call-filter.md) | Yes |
+| W23 | A `getdents` that ferry has missed lists in another order after a move | **Partly, the rest a limit.** Refused (`listing-order`) for a library of Go's. Hand-written calls are a limit | `process/listing-order-of-ended-go-library` | [call-filter](call-filter.md) | Yes |
+| W24 | A static program that first runs after a move lists in another order | **Limit.** An attempt failed | `process/listing-order-of-later-static-program` | [call-filter](call-filter.md) | Yes |
+| W25 | Code that passes no wrapper sees other inode numbers after a move | **Partly, the rest a limit.** Fixed for `syscall()`, and refused (`file-attributes`) for a running static or Go program. Hand-written calls and a later static program are a limit | `limits/ids-by-raw-call`, `limits/ids-of-running-static-program`, `limits/ids-of-later-static-program` | [call-filter](call-filter.md) | Yes |
+| W26 | `scanf` reads a new start time from `/proc` after a move | **Limit.** | `limits/start-time-by-scanf` | [call-filter](call-filter.md) | Yes |
+| W27 | A tool that lacked only the `PMIX_*` variables joined the job | **Fixed.** In return, ranks that unset only `PMIX_RANK` now each run alone, with status 0 | `mpi/tool-lacks-only-pmix` | [who-is-the-rank](who-is-the-rank.md) | |
+| W28 | The calls of a stub of MPI reached the true MPI | **Fixed.** | `mpi/stub-without-init` | [who-is-the-rank](who-is-the-rank.md) | |
+| W29 | Nodes that were cut off called a finished job failed | **Fixed.** | `control/cut-off-nodes-fail-finished-job`, `control/cut-off-nodes-save-false-failure` | [proof-not-signs](proof-not-signs.md) | |
+| W30 | A stop that only spares had heard was dropped | **Partly open.** The launcher's host keeps the order. It is lost if that host goes down first, or after a day | `control/stop-confirmed-by-spare-alone` | [proof-not-signs](proof-not-signs.md) | |
+| W31 | A repeated roll skipped a machine that had replaced a node | **Fixed.** | `operator/roll-skips-later-successor` | [roll-skips-later-successor](bugs/roll-skips-later-successor.md) | |
+| W32 | A stopped `recvmsg` lost a descriptor | **Partly, the rest a limit.** Fixed for `recvmsg`, and refused for `recvmmsg`. That a running call returns short is a limit | `state/running-recvmsg-loses-descriptor`, `state/stopped-recvmmsg-loses-descriptor` | [stopped-calls](stopped-calls.md) | Yes |
+| W33 | A stopped `recvmsg` lost its credentials | **Partly, the rest a limit.** Refused while the thread sleeps in the call. That a running call returns short without them is a limit | `state/stopped-recvmsg-loses-credentials` | [stopped-calls](stopped-calls.md) | Yes |
+| W34 | A move changed the order of edge-triggered epoll events | **Partly, the rest a limit.** Fixed for ready files. The place of a file that has ceased to be ready is a limit | `state/order-of-mixed-events` | [order-of-ready-events](bugs/order-of-ready-events.md) | Yes |
+| W35 | A move missed a stuck process's mapping of the rank's file | **Partly open.** Refused. Open if the rank has passed the descriptor to that process over a socket | `process/stuck-stranger-maps-untouched-page` | [stuck-stranger-maps-untouched-page](bugs/stuck-stranger-maps-untouched-page.md) | The proof for the rest failed |
+| W36 | After a hand-back, Slurm's own `srun` gave tasks other nodes' files | **Partly, the rest a limit.** Fixed in a shell that has evaluated `ferry slurm-env`. Elsewhere it is a limit | `sites/places-lost-in-plain-srun` | [places](places.md) | Yes |
+| W37 | A process outside the job gets a lock that is changing hosts | **Partly open.** Refused (`lock-gap`) if the source shows that process. An unseen one is a limit. Open for a rank of another ferry job | `state/reader-lets-writer-take-lock`, `limits/outside-reader-takes-lock` | [lock-gap](lock-gap.md) | Yes. It failed for another job's rank |
+| W38 | An outsider later writes the rank's file from another client, or keeps a nameless one | **Limit.** It was one before | `limits/nameless-file-of-outsider`, `test_limit_an_outsider_that_first_opens_the_file_after_the_move_writes_from_another_client` | [file-servers](file-servers.md) | Only [earlier](limits-checked.md), with remedies that nobody has tried |
+| W39 | A pid lock looks stale across a move | **Limit.** | `test_a_rank_and_a_process_that_it_has_left_take_each_other_for_dead` | [pids-of-neighbours](pids-of-neighbours.md) | Yes |
+| W40 | A signal to a moved rank's old pid is dropped as that process ends | **Limit.** | None | [step-signals](step-signals.md) | Yes |
+| W41 | Guard pages from a raw system call become plain memory in a move | **Partly open.** Nothing has changed for users. It is a limit on Linux 6.13 and 6.14, and open on 6.15 to 6.18 | None | [call-filter](call-filter.md) | Yes. It failed for 6.15 to 6.18 |
+| W42 | A message on a freed communicator turns up on a later one | **Limit.** The program is faulty, and `mpirun` does the same | `mpi/late-message-in-later-communicator` | [late-message-in-later-communicator](bugs/late-message-in-later-communicator.md) | Yes |
+| W43 | Output is lost if the launcher's disk stays full | **Limit.** The status is 125 | `control/disk-stays-full` | [brief-full-disk](bugs/brief-full-disk.md) | Yes |
+| W44 | A replacement node lacked the job's `--constraint` | **Fixed.** | `control/replacement-after-first-allocation` | [second-allocation-lacks-terms](bugs/second-allocation-lacks-terms.md) | |
+| J1 | One failed task ended a farm of tasks | **Fixed.** | `mpi/failed-task-ends-farm-under-hydra`, `launchers/failed-task-under-srun` | [failed-task-ends-farm](bugs/failed-task-ends-farm.md) | |
+| J2 | A rank's monitor kept the Slurm step alive | **Fixed.** | `control/monitor-keeps-step-alive` | [monitor-keeps-step-alive](bugs/monitor-keeps-step-alive.md) | |
+| J3 | The job ended as soon as the reader of its output went | **Fixed.** | `launchers/reader-goes` | [launchers-rules](launchers-rules.md) | |
+| J4 | SIGQUIT ended the launcher, where Hydra passes it on | **Fixed.** | `launchers/signals-to-the-launcher` | [launchers-rules](launchers-rules.md) | |
+| J5 | A launcher that was started with SIGXCPU ignored passed it on, and ended the ranks | **Fixed.** | `launchers/signals-to-the-launcher` | [launchers-rules](launchers-rules.md) | |
+| J6 | Open MPI's parameter for the stack limit took effect too late | **Fixed.** | `mpi/stack-limit-by-parameter` | [stack-limit-by-parameter](bugs/stack-limit-by-parameter.md) | |
+| J11 | A serial MPI tool that a rank started failed | **Partly open.** Fixed under all four MPIs. Under Open MPI 5, a tool that lacks only the `OMPI_*` variables is still stopped by name | `mpi/serial-tool-of-a-rank-fails` | [who-is-the-rank](who-is-the-rank.md) | |
+| J12 | A tool with a stub of MPI stopped the job | **Fixed.** | `mpi/stub-tool-started-by-exec` | [who-is-the-rank](who-is-the-rank.md) | |
+| J13 | A tool that asked `dlsym` for MPI stopped the job | **Partly open.** Fixed until the tool's first `dlopen`. After that it finds `MPI_Init`, and a call stops the job by name | `mpi/helper-asks-dlsym-for-mpi` | [who-is-the-rank](who-is-the-rank.md) | |
+| J14 | `srun` within a rank failed | **Fixed.** | `sites/srun-within-a-rank` | [srun-within-a-rank](bugs/srun-within-a-rank.md) | |
+| J16 | A firewall's resets looked like an agent's death | **Partly open.** The listed case is fixed. Open for a firewall that also calls the UDP port closed and lets no datagram out | `control/resets-without-any-udp-stop-job`, `control/firewall-mimics-host-without-agent` (still fails) | [proof-not-signs](proof-not-signs.md) | The proof for the rest failed |
+| J17 | Nodes that were cut off took a drained node for dead | **Fixed.** | `TreeOutage.NorIfItsRanksHaveGoneToANodeThatWasDrainedWhenTheCutBegan` | [proof-not-signs](proof-not-signs.md) | |
+| J18 | A replaced agent and its successor both counted as the node | **Partly open.** Fixed for a node's first agent, with a test that was not run before the fix. Open for two agents that have both rejoined | `TreeOutage.ANodesFirstAgentGivesWayToASuccessorThatHasNeverHeardOfIt` | [proof-not-signs](proof-not-signs.md) | |
+| J19 | A roll gave ranks to a node that rebooted late | **Refused.** A roll needs `--reboot` or `--no-reboot` | `operator/reboot-after-the-grace` | [reboot-after-the-grace](bugs/reboot-after-the-grace.md) | |
+| J31 | `mremap` fails during a pre-copy | **Open.** A fix failed in a small program | `limits/mremap-of-part-replaced-in-pre-copy` (still fails) | [mremap-of-part-replaced-in-pre-copy](bugs/mremap-of-part-replaced-in-pre-copy.md) | |
+| J32 | `mbind` names a NUMA node that the destination lacks | **Partly, the rest a limit.** Refused (`numa-nodes`) for a rank with a policy. One that sets its first policy later is a limit | `test_a_machine_with_one_node_is_refused_unless_accepted_and_then_warns` | [mbind-after-move-to-fewer-nodes](bugs/mbind-after-move-to-fewer-nodes.md) | Yes. A wrapper was not tried |
+| J33 | With `--common-cpu`, generated code dies of SIGILL after a move | **Limit.** | `limits/cpuid-in-generated-code` | [common-cpu](common-cpu.md) | Yes |
+| J34 | With `--common-cpu`, a library with code for a newer CPU dies of SIGILL after a move | **Limit.** | `limits/library-partly-for-newer-cpu` | [common-cpu](common-cpu.md) | Yes |
+| J36 | An abort on a damaged heap hung | **Fixed.** | `mpi/abort-from-damaged-heap` | [abort-from-damaged-heap](bugs/abort-from-damaged-heap.md) | |
+| J39 | A standing agent did not make its removed `TMPDIR` again | **Fixed.** | `returns/old-tmpdir-removed-between-jobs` | [tmpdir-removed-between-jobs](bugs/tmpdir-removed-between-jobs.md) | |
+| J43 | An outside reader of a moving lock hung the job | **Fixed by naming it.** At a deadline the job stops with 125, and names the file | `test_a_reader_that_waits_for_another_ranks_lock_stops_the_job_at_the_deadline` | [lock-gap](lock-gap.md) | |
+| J44 | The destination or a new process dies within the commit, and the job stops | **Partly open.** Nothing has changed for users. It is a limit, but open for the new process of a lone rank that holds a lock | `test_limit_a_destination_that_dies_within_the_commit_stops_the_job`, `test_the_death_of_a_lock_holders_new_process_costs_only_the_move` (still fails) | [commit-window](bugs/commit-window.md) | Yes |
+| J45 | A node that is cut off misses `ferry set` | **Limit.** The command warns of it | `control/timeout-set-during-whole-cut` | [timeout-set-during-cut](bugs/timeout-set-during-cut.md) | Yes |
+| J46 | `MPI_Comm_create_from_group` hangs by a race within Open MPI 5 | **Limit.** | None | [late-rank-in-create-from-group](bugs/late-rank-in-create-from-group.md) | Yes, but not against Open MPI's source |
