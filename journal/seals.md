@@ -42,7 +42,7 @@ One needs the node's file, and the other the job's. Both versions stay, the node
 
 ## The bar
 
-The plan had every seal bar every launch, unless a record explained it. That was not built. Each launch would search each first node's disks, which may hang. A seal whose job runs under another `$FERRY_HOME`, or whose node was silent with nothing outdated, would refuse sound launches.
+A first design had every seal bar every launch, unless a record explained it. That was not built. Each launch would search each first node's disks, which may hang. A seal whose job runs under another `$FERRY_HOME`, or whose node was silent with nothing outdated, would refuse sound launches.
 So the record still bars, and a node is asked for its seal only where the record cannot decide: one that had no agent at the job's end, and one that was replaced. A record that cannot be read refuses the launch. A launch whose `$FERRY_HOME` has never had the record, or has lost it, is still not barred.
 
 ## A copy that stays is inert
