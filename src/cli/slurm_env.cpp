@@ -35,7 +35,7 @@ Result<std::vector<Vacancy>> find_misplaced_heirs() {
 // No variable gives srun an order of nodes without also fixing each task's node.
 void print_stand_in_for_srun(std::span<const Vacancy> heirs) {
   if (heirs.empty()) return;
-  fmt::print("srun() {{ {} srun --spares 0 \"$@\"; }}\n", quoted_for_shell(own_executable()));
+  fmt::print("srun() {{ {} srun --spares 0 \"$@\"; }};\n", quoted_for_shell(own_executable()));
   fmt::print("[ -z \"${{BASH_VERSION:-}}\" ] || export -f srun\n");
   for (const Vacancy& heir : heirs)
     say("{} has the place and the local files of {}", heir.substitute, heir.node);
@@ -50,7 +50,8 @@ Action declare_slurm_env(Syntax&) {
     if (!scheduler::in_allocation())
       return fail("this is no allocation; run it under sbatch or salloc");
     for (const auto& [name, value] : FERRY_TRY(scheduler::find_current_variables())) {
-      fmt::print("export {}={}\n", name, quoted_for_shell(value));
+      // The semicolons serve an `eval` without quotes, which joins the lines.
+      fmt::print("export {}={};\n", name, quoted_for_shell(value));
       setenv(name.c_str(), value.c_str(), 1);
     }
     if (!gone_node_names().empty()) print_stand_in_for_srun(FERRY_TRY(find_misplaced_heirs()));
