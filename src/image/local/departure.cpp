@@ -18,6 +18,7 @@
 #include "image/local/paths.h"
 #include "image/local/plan.h"
 #include "image/local/remounts.h"
+#include "image/local/removal_times.h"
 #include "image/local/root_links.h"
 #include "image/local/seal.h"
 #include "image/local/tree_sender.h"
@@ -636,6 +637,7 @@ struct Departure::State {
       if (const StoredRoot* const stored = source.stored) {
         FERRY_TRY(send_states(stream, stored->file("origin")));
         FERRY_TRY(send_states(stream, stored->file("baseline")));
+        FERRY_TRY(send_removal_times(stream, *stored));
       }
     }
     FERRY_TRY(source.sender->send(stream, std::move(tree), writers,

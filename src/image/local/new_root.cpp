@@ -8,6 +8,7 @@
 #include "base/log.h"
 #include "image/local/decoys.h"
 #include "image/local/paths.h"
+#include "image/local/removal_times.h"
 #include "image/local/seal.h"
 #include "image/wire.h"
 
@@ -104,6 +105,7 @@ Result<> NewRoot::receive(Stream& stream, const RootPlan& plan, const MetadataPo
   if (!std::exchange(has_received_, true) && !is_first_store) {
     FERRY_TRY(receive_file(stream, origin_.get()));
     FERRY_TRY(receive_file(stream, baseline_.get()));
+    FERRY_TRY(receive_removal_times(stream, stored()));
   }
   stored().record.shared_directories = plan.shared_directories;
   stored().record.was_unused = plan.is_empty;

@@ -1,10 +1,11 @@
 // What a Departure tells its Arrival at the start of each pass.
 //
 // Before the first plan, the Arrival sends its Disks. After a plan come, for each root, the files
-// "origin" and "baseline" if it is the first pass from a store, then the steps, and then what is
-// new in the ledger. The Arrival answers a pass that has roots and is not the last, when it has
-// synced it, with the directories of its store. A plan with `may_be_served` is no pass: the Arrival
-// makes a trial store in each of those roots, and answers with their directories.
+// "origin" and "baseline" and the removal times if it is the first pass from a store, then the
+// steps, and then what is new in the ledger. The Arrival answers a pass that has roots and is not
+// the last, when it has synced it, with the directories of its store. A plan with `may_be_served`
+// is no pass: the Arrival makes a trial store in each of those roots, and answers with their
+// directories.
 #pragma once
 
 #include "image/local/canary.h"

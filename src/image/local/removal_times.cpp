@@ -7,12 +7,16 @@
 #include "image/local/changes.h"
 #include "image/local/events.h"
 #include "image/local/paths.h"
+#include "image/wire.h"
 
 namespace ferry::image::local {
 namespace {
 
 // The user's programs share the kernel's limit, which may be as low as 8,192.
 constexpr std::size_t removal_watches_max = 512;
+
+using RemovalBatch = std::vector<StateChange>;  // an empty one is the last
+constexpr std::size_t batch_removals_max = 64;  // so the longest paths fit in a block
 
 constexpr const char* removals_file = "removals";
 constexpr std::hash<std::string> digest_of_entry_name;
@@ -29,6 +33,36 @@ RemovalTimes read_removal_times(const StoredRoot& root) {
   for (const auto& [path, state] : read_states(root.file(removals_file)).value_or(FileStates()))
     times.emplace_hint(times.end(), path, state.changed);
   return times;
+}
+
+Result<> send_removal_times(Stream& stream, const StoredRoot& from) {
+  const std::vector<StateChange> removals =
+      as_changes(read_states(from.file(removals_file)).value_or(FileStates()));
+  for (std::span rest(removals);;) {
+    const auto batch = rest.first(std::min(rest.size(), batch_removals_max));
+    FERRY_TRY(send_message(stream, RemovalBatch(batch.begin(), batch.end())));
+    if (batch.empty()) break;
+    rest = rest.subspan(batch.size());
+  }
+  if (removals.empty()) return {};
+  FERRY_TRY(receive_message<bool>(stream));
+  return send_message(stream, unix_time());
+}
+
+// This clock is read before the sender's, so a delay can only make the times earlier.
+Result<> receive_removal_times(Stream& stream, const StoredRoot& to) {
+  std::vector<StateChange> removals;
+  for (RemovalBatch batch; !(batch = FERRY_TRY(receive_message<RemovalBatch>(stream))).empty();)
+    std::ranges::move(batch, std::back_inserter(removals));
+  if (removals.empty()) return {};
+  const Duration asked = unix_time();
+  FERRY_TRY(send_message(stream, true));
+  const Duration skew = asked - FERRY_TRY(receive_message<Duration>(stream));
+  for (StateChange& removal : removals) {
+    if (removal.state) removal.state->changed += skew;
+  }
+  append_removals(to, removals);
+  return {};
 }
 
 RemovalWatch::RemovalWatch(const std::vector<StoredRoot>& roots) {

@@ -1,10 +1,11 @@
 // When the ranks have removed the files that came from their first node. If that node has written
 // such a file again, only the order of the two says whether it should stay.
 //
-// A time is evidence, and never an assumption: a removal that is missed, or was made before the
-// last move, has none.
+// A time is evidence, and never an assumption: a removal that is missed, or is noted after a move's
+// first pass, has none.
 #pragma once
 
+#include "base/stream.h"
 #include "image/local/record.h"
 
 namespace ferry::image::local {
@@ -12,6 +13,10 @@ namespace ferry::image::local {
 // By the path below the root: a Unix time after which the copy has lost that name.
 using RemovalTimes = std::map<std::string, Duration>;
 RemovalTimes read_removal_times(const StoredRoot& root);
+
+// From a store to the next one. The times may become earlier on the way, but never later.
+Result<> send_removal_times(Stream& stream, const StoredRoot& from);
+Result<> receive_removal_times(Stream& stream, const StoredRoot& to);
 
 // Its events wake nobody, so a rank that keeps removing files costs little. One thread may use it.
 class RemovalWatch {
