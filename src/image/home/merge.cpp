@@ -133,14 +133,14 @@ class NameMerger {
     const bool is_lost = here == nullptr && should_restore() && slot_.renamed_to == nullptr;
     if (before_ != nullptr && !is_revived() && !is_lost) return {};
     if (!may_change_name()) return leave_in_store();
-    note_renames_on_node();
+    note_renames_on_node(planning_, slot_);
     return provide_directory(planning_, path_).map([](const auto&) {});
   }
 
   Result<> merge_changed_file(const FileState* here) {
     planning_.plan.history.changed.insert(path_);
     planning_.plan.history.restored.erase(path_);
-    note_renames_on_node();
+    note_renames_on_node(planning_, slot_);
     if (before_ != nullptr && here != nullptr && planning_.site != Site::foreign &&
         !planning_.brought.contains(path_) &&
         (slot_.holds_original() || has_fit_directories(planning_, slot_))) {
@@ -156,21 +156,6 @@ class NameMerger {
       return is_strangers(planning_, *here, after_) ? Result<>() : bring(planning_, path_);
     put(planning_, path_, slot_);
     return {};
-  }
-
-  // Whether the group wrote by the name or through a descriptor or a working directory, no one can
-  // tell. A file that was renamed is usually a backup. A directory is usually the run's.
-  void note_renames_on_node() {
-    const Slot* highest = nullptr;
-    for (const Slot* each = &slot_; each != nullptr; each = each->parent) {
-      if (each->renamed_to != nullptr) highest = each;
-    }
-    if (highest == nullptr || given_.earlier.changed.contains(highest->path())) return;
-    const Clash clash{.path = highest->path(),
-                      .other_path = highest->renamed_to->path(),
-                      .job_has_name = !is_directory(highest->before),
-                      .is_renamed = true};
-    if (planning_.renamed_on_node.insert(highest).second) planning_.plan.clashes.push_back(clash);
   }
 
   // Two equal appends are two. A return that is repeated meets its own work with the group's time,

@@ -247,6 +247,8 @@ class Namer {
     if (source == nullptr || !FERRY_TRY(has_clear_way(path, *source))) return {};
     Slot& occupant = *FERRY_TRY(tree_.slot(path));
     if (!FERRY_TRY(make_way(occupant, after))) return {};
+    if (const Slot& directory = *FERRY_TRY(tree_.slot(directory_of(path))); !directory.file)
+      note_renames_on_node(planning_, directory);
     FERRY_TRY(provide_directory(planning_, directory_of(path)));
     Slot& target = *FERRY_TRY(tree_.slot(path));
     is_rename ? tree_.rename(*source, target) : tree_.link(*source, target);

@@ -175,6 +175,21 @@ bool has_fit_directories(const Planning& planning, const Slot& slot) {
   return true;
 }
 
+// Whether the group wrote by the name or through a descriptor or a working directory, no one can
+// tell. A file that was renamed is usually a backup. A directory is usually the run's.
+void note_renames_on_node(Planning& planning, const Slot& slot) {
+  const Slot* highest = nullptr;
+  for (const Slot* each = &slot; each != nullptr; each = each->parent) {
+    if (each->renamed_to != nullptr) highest = each;
+  }
+  if (highest == nullptr || planning.given.earlier.changed.contains(highest->path())) return;
+  const Clash clash{.path = highest->path(),
+                    .other_path = highest->renamed_to->path(),
+                    .job_has_name = !is_directory(highest->before),
+                    .is_renamed = true};
+  if (planning.renamed_on_node.insert(highest).second) planning.plan.clashes.push_back(clash);
+}
+
 Result<std::string> provide_directory(Planning& planning, const std::string& path) {
   if (path == ".") return path;
   if (const auto known = planning.directories.find(path); known != planning.directories.end())

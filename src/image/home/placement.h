@@ -14,6 +14,8 @@ void put(Planning& planning, const std::string& path, Slot& target);
 Result<> put_beside(Planning& planning, const std::string& path, const Slot& taken);
 Result<> set_aside(Planning& planning, Slot& slot);  // the node's version; the slot follows it
 void note_named(Planning& planning, const std::string& path);
+// Of a slot that the group has changed, and of the directories above it.
+void note_renames_on_node(Planning& planning, const Slot& slot);
 
 // The node's directory for the group's. It has a second name if a file, a symbolic link or another
 // user's directory has the first.
