@@ -39,6 +39,8 @@ An earlier step's output in the very directory that the ranks have changed is st
 
 Outside the job's directories, a newer file of the heir's may be staged input or another model's restart file. If both versions are from the allocation, the next launch on the heir is refused. Older files do not count, or any file in `/tmp` would refuse it.
 
+A second reader (a model) has checked these limits. That of removed files holds. A machine that replaces a node has no such refusal for a newer file, and none was tried, so that is a known issue.
+
 ## Slurm's own srun
 
 | Option | Result |
@@ -47,3 +49,5 @@ Outside the job's directories, a newer file of the heir's may be staged input or
 | `ferry slurm-env` exits 1 if the orders differ | `eval "$(...)"` drops that status. To print `false` would work only under `set -e`, and there it would also end scripts that only copy results or run `ferry run` |
 | A task prolog that sets `SLURM_PROCID` | The ranks of MPI and the names of output files would keep Slurm's numbers |
 | **A shell function `srun` that runs `ferry srun`, only if the orders differ** | Chosen. A step keeps its places, or is refused by the name of an option. The function does not reach an `srun` that another program starts |
+
+A second reader (a model) has checked that limit, and it holds. The function had broken `eval $(ferry slurm-env)` without quotes, which joins the lines into a syntax error. Each line now ends with a semicolon (`sites/slurm-env-without-quotes`).

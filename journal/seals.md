@@ -39,11 +39,18 @@ The guesses from times stay for a disk that has taken no receipt: one that was f
 
 **What is left, and why.** A staying rank's write in the last second before a kill has a time after the last renewal. So has a prolog's. A killed process can note nothing, and the disk records no writer, so the two histories leave the same traces.
 One needs the node's file, and the other the job's. Both versions stay, the node's has the name, and the status is not 0 (`returns/staying-ranks-last-write`). The same holds for a file that a process outside the job has mapped, and stores to without changing its times: a bad block leaves the same traces.
+A second reader (a model) has checked both arguments, and they hold. A shorter renewal would narrow the first window, and none can close it.
 
 ## The bar
 
 The plan had every seal bar every launch, unless a record explained it. That was not built. Each launch would search each first node's disks, which may hang. A seal whose job runs under another `$FERRY_HOME`, or whose node was silent with nothing outdated, would refuse sound launches.
 So the record still bars, and a node is asked for its seal only where the record cannot decide: one that had no agent at the job's end, and one that was replaced. A record that cannot be read refuses the launch. A launch whose `$FERRY_HOME` has never had the record, or has lost it, is still not barred.
+
+## A seal that nothing removes
+
+If a first node is off at the job's end and the group has changed nothing, no file there can be outdated. So the copy and the record go, as they did before there were seals, and no return ever reaches that node.
+Its seal stays, one for each such job and root. No later job can tell it from that of a job which runs under another `$FERRY_HOME`. To keep the record for the seal's sake would make each such job ask for `ferry recover`.
+A note that the next launch on that node acts on, like that of a replaced machine, has not been tried. A second reader (a model) found this with `returns/seal-stays-on-node-that-was-off`.
 
 ## A copy that stays is inert
 

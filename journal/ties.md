@@ -12,6 +12,7 @@ If two histories leave the same traces and need different results, ferry keeps b
 ## Four proofs
 
 The first rests on trying each mechanism that an ordinary user has, on Linux 7.3, and is no formal proof. The trials are a model's.
+A second reader (a model) has checked the four arguments against each row of the limits, without repeating the trials. They hold, but one row had also excused [removal times that ferry dropped](#a-removal-and-a-write-of-the-same-contents-at-home).
 
 ### Nobody can tell who wrote
 
@@ -53,7 +54,11 @@ The rank removes a file, and the first node's file gets its old contents again. 
 | **Note the time of each removal; remove the file if the write is known to be earlier, and otherwise keep it with 125** | Chosen |
 
 The store's watcher has an inotify watch on each directory that came from home, up to 512. It reads the events once a second, so they wake nobody, and notes the time of its previous look, which is a lower bound.
-A missing time only makes the return loud. That is so for a removal before the last move, after an overflow of the queue, and on a full disk. The two nodes' clocks are compared when the files go home.
+A missing time only makes the return loud. That is so for a removal that is noted after a further move has sent its first pass, after an overflow of the queue, and on a full disk. The two nodes' clocks are compared when the files go home.
+
+At first the times stayed behind in a further move, and that was called a limit. It was none, since the traces were only alike because ferry had dropped one.
+A script that ran `chmod -R a+rX` or `cp -al` at home, a rank that later removed its input, and a second drain gave 125, where 14f9e0fc gave 0. The times now follow the file "baseline" to the next store (`home/removal-before-further-move`).
+The receiver reads its clock before it asks for the sender's, so a delay makes a removal look earlier, which is the loud side (`home/restaged-after-further-move`). A store without removals costs no round trip.
 
 `cp -p` into the old file leaves only a new time of change, so that counts as a write too, unless new rights or a hard link explain it.
 A `chown` to the same owner leaves that trace as well. `returns/no-room-after-chown` made one some milliseconds before the removal, which is the pair of `home/restaged-with-its-times`, and now waits two seconds as its kin do.
@@ -74,3 +79,12 @@ Whether the cleaner has also taken a file [cannot be told](bugs/decoy-outlives-i
 
 Seeds 0 to 11 of `returns/generated` have 600 sequences. On 14f9e0fc 487 were equal to plain shells, and ferry named 57 with a failing status. With this rule 484 are equal, and it names 60.
 In each of the three, the script had overwritten a file of the job's on a node with a new agent. No version is lost before or after, and the same 8 sequences leave a wrong tree.
+
+A second reader (a model) has traced the eight. All are an ordinary user's.
+
+| Seed and sequence | Cause | State |
+|---|---|---|
+| 1 s045, 3 s017, 3 s036, 5 s030 | The rank links its copy of a colleague's read-only file, which the kernel forbids at home. In the two of seed 3 it also writes that copy | [A limit](bugs/copy-of-colleagues-file-is-own.md), and the known issue of the next row |
+| 7 s046 | The rank writes such a copy, and copies what it wrote to another file | [A known issue](bugs/copy-of-colleagues-file-is-own.md) |
+| 5 s016, 11 s011 | The rank renames or links a file into a directory that the script renames. The old name was made again in silence, also for root, since only a file with new contents was checked for that | Fixed: it is the tie that a new file there gives (`home/renamed-into-renamed-directory`) |
+| 11 s045 | The rank renames a colleague's file into a directory that the script removes. The file outlasts the removal, as promised. The judge misses that, since the rank's copy has another owner than the real file | No bug of ferry's; root's equal tree passes |
