@@ -86,5 +86,5 @@ A second reader (a model) has traced the eight. All are an ordinary user's.
 |---|---|---|
 | 1 s045, 3 s017, 3 s036, 5 s030 | The rank links its copy of a colleague's read-only file, which the kernel forbids at home. In the two of seed 3 it also writes that copy | [A limit](bugs/copy-of-colleagues-file-is-own.md), and the known issue of the next row |
 | 7 s046 | The rank writes such a copy, and copies what it wrote to another file | [A known issue](bugs/copy-of-colleagues-file-is-own.md) |
-| 5 s016, 11 s011 | The rank renames or links a file into a directory that the script renames. The old name was made again in silence, also for root, since only a file with new contents was checked for that | Fixed: it is the tie that a new file there gives (`home/renamed-into-renamed-directory`) |
+| 5 s016, 11 s011 | The rank renames or links a file into a directory that the script renames. The old name was made again in silence, also for root, since only a file with new contents was checked for that | Fixed: it is the tie that a new file there gives (`home/renamed-into-renamed-directory`). That alone changed neither sequence, since each needs a second plan, which forgot the first one's renames (`home/renamed-directory-and-second-plan`) |
 | 11 s045 | The rank renames a colleague's file into a directory that the script removes. The file outlasts the removal, as promised. The judge misses that, since the rank's copy has another owner than the real file | No bug of ferry's; root's equal tree passes |
