@@ -80,7 +80,7 @@ Whether the cleaner has also taken a file [cannot be told](bugs/decoy-outlives-i
 Seeds 0 to 11 of `returns/generated` have 600 sequences. On 14f9e0fc 487 were equal to plain shells, and ferry named 57 with a failing status. With this rule 484 are equal, and it names 60.
 In each of the three, the script had overwritten a file of the job's on a node with a new agent. No version is lost before or after, and the same 8 sequences leave a wrong tree.
 
-A second reader (a model) has traced the eight. All are an ordinary user's.
+A second reader (a model) has traced the eight. All are an ordinary user's. With the fix below, 62 are named and 6 are wrong.
 
 | Seed and sequence | Cause | State |
 |---|---|---|
