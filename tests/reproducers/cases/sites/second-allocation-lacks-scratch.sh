@@ -7,6 +7,7 @@ printf '#!/bin/sh\n/usr/bin/install -d -o $SLURM_JOB_UID -m 700 %s\n' "$PWD/disk
 printf '#!/bin/sh\n/bin/rm -rf %s\n' "$PWD/disk/$name" >epilog
 chmod +x prolog epilog
 SLURM_SETTINGS=$(printf '%s\n' "Prolog=$PWD/prolog" "Epilog=$PWD/epilog" PrologFlags=Alloc) start_slurm 3
+for node in 0 1 2; do nsenter --mount --target "$(<"$SCRATCH/slurmd-$node")" mount -o remount,size=64M "$PWD/disk"; done # less than the disk that stands in for it
 chown 1 "$SCRATCH" "$TMPDIR" orders
 as_user=(setpriv --reuid 1 --regid 1 --init-groups env "HOME=$TMPDIR")
 echo "ferry run --bind-to none --spares 1 -n 2 --hand-back --rejoin auto --wdir $PWD/disk/$name $PWD/program $PWD/orders" >script
