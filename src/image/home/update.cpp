@@ -167,16 +167,30 @@ Result<> check_mounted(const std::string& root, const Versions& versions) {
               versions.first_mount);
 }
 
+// A plan that is made again has only the rest, so it does not see the renames that have clashed
+// with steps which are done.
+void join_renames(std::vector<Clash>& earlier, Plan& plan) {
+  for (const Clash& clash : std::exchange(earlier, {})) {
+    if (std::ranges::none_of(plan.clashes, [&](const Clash& own) {
+          return own.is_renamed && own.path == clash.path;
+        }))
+      plan.clashes.push_back(clash);
+  }
+  std::ranges::copy_if(plan.clashes, std::back_inserter(earlier), &Clash::is_renamed);
+}
+
 Result<Plan> plan_and_carry_out(const std::string& root, const Versions& versions,
                                 Circumstances circumstances, const Supply& supply,
                                 bool& needs_steps) {
   const RewriteList rewrites(root, circumstances.tag);
   circumstances.half_written = rewrites.read();
+  std::vector<Clash> renames;
   for (int attempt = 1;;) {
     std::error_code shows_below;
     std::filesystem::create_directories(root, shows_below);
     const RealFiles real = FERRY_TRY(RealFiles::open(root));
     Plan plan = FERRY_TRY(make_plan(versions, circumstances, real));
+    join_renames(renames, plan);
     needs_steps |= !plan.steps.empty() || !plan.clashes.empty();
     const auto early_steps = supply.needs_room ? steps_that_make_room(plan, versions, real) : 0;
     if (!early_steps && !plan.saved_in.empty()) {
