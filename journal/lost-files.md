@@ -17,7 +17,9 @@ Not all did. What is open is among the [known issues](../docs/known-issues.md).
 | Open | No part has ended | 4 |
 | All | | 100 |
 
-A file that is only named does not come home. The fixes also brought two new bugs: [a shared lock file becomes read-only in a move](closed-view.md#what-is-left), and [a job of root's takes a service's directory for its own](roots-of-root.md#what-is-left).
+A file that is only named does not come home. The fixes also brought new bugs, of which four are open: [a shared lock file becomes read-only in a move](closed-view.md#what-is-left), [a job of root's takes a service's directory for its own](roots-of-root.md#what-is-left),
+[a removal whose time is not known gives a false 125](ties.md#a-removal-and-a-write-of-the-same-contents-at-home), and [a seal can stay for good](seals.md#a-seal-that-nothing-removes).
+`make generated-returns` still fails: 6 of the 600 sequences that were run [leave a wrong tree](ties.md#what-the-rule-costs), and none loses a version.
 
 ## The rows
 
@@ -53,7 +55,7 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by harm. F
 | F26 | Root's `drain --here` missed other users' stores from before a boot, or of 0.2.0 | **Fixed.** The part about 0.2.0 has no test | `returns/drain-here-after-a-boot` | [drain-here-beside-waiting-store](bugs/drain-here-beside-waiting-store.md) | |
 | F27 | `ferry recover` kept no copy for a node that was about to be reclaimed | **Fixed.** | `returns/recover-to-reclaimed-node` | [only-copy-sent-to-doomed-node](bugs/only-copy-sent-to-doomed-node.md) | |
 | F28 | A drain missed a disk that was mounted during the job and then made read-only | **Fixed.** | `returns/late-disk-made-read-only` | [drain-of-read-only-disk](bugs/drain-of-read-only-disk.md) | |
-| F29 | An empty root lost its first node on a spare that could not write it | **Partly open.** Fixed, unless the spare's disk hangs at the arrival, or the spare can show no cover for the root | `returns/empty-root-used-on-read-only-spare` | [root-passed-over-by-a-spare](bugs/root-passed-over-by-a-spare.md) | |
+| F29 | An empty root lost its first node on a spare that could not write it | **Partly open.** Fixed, and refused (`mounts`) for a used root if the spare has only a smaller disk for it. Open if the spare's disk hangs at the arrival, or the spare can show no cover for the root | `returns/empty-root-used-on-read-only-spare` | [root-passed-over-by-a-spare](bugs/root-passed-over-by-a-spare.md) | |
 | F30 | A root with a bind mount or a left-out path lost its first node on such a spare | **Fixed.** | `returns/empty-root-used-on-read-only-spare`, `returns/passed-over-root-hides-input` | [passed-over-root-travels-in-part](bugs/passed-over-root-travels-in-part.md) | |
 | F31 | Root's removal of one name from a store counts as the ranks' own | **Limit.** | None | [ties](ties.md) | Yes |
 | F32 | An epilog takes the store of a killed job | **Limit.** `ferry recover` exits 1 | `returns/store-taken-by-epilog` | [ties](ties.md) | Yes |
