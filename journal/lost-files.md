@@ -39,7 +39,7 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by harm. F
 | F10 | A killed rank's printed lines were lost | **Fixed.** Output is a terminal where the launcher gives one | `launchers/killed-rank-keeps-its-lines` | [launchers-rules](launchers-rules.md) | |
 | F11 | `ferry srun -t` cut a checkpoint short | **Fixed.** | `launchers/checkpoint-at-time-limit` | [launchers-rules](launchers-rules.md) | |
 | F12 | Removing `--same-everywhere` input freed no room after a move | **Fixed.** The removal fails from the launch, and works without the option | `home/undeclared-input-can-be-changed`, `home/same-everywhere-own-mount` | [read-only-input](read-only-input.md) | |
-| F13 | After a move, such a removal failed in another user's process, or without descriptors | **Fixed.** It fails before a move too | `home/same-everywhere-is-read-only` | [read-only-input](read-only-input.md) | |
+| F13 | After a move, such a removal failed in another user's process, or without descriptors | **Fixed.** It fails before a move too. The part about descriptors has no test | `home/same-everywhere-is-read-only` | [read-only-input](read-only-input.md) | |
 | F14 | A static program found removed input in ferry's hidden annex | **Fixed.** There is no annex | `home/same-everywhere-own-mount` | [read-only-input](read-only-input.md) | |
 | F15 | Input stayed in that annex after a lost store or a read-only disk | **Fixed.** There is no annex. The test covers the stores of 0.3.0 | `returns/old-store-gives-input-back` | [read-only-input](read-only-input.md) | |
 | F16 | A hard link out of `--same-everywhere` input failed after a move | **Fixed.** It fails before a move too | `home/same-everywhere-is-read-only` | [read-only-input](read-only-input.md) | |
