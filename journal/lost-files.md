@@ -126,4 +126,4 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by harm. F
 | F97 | An outsider first opens a rank's file on a server after the move | **Limit.** It was one before | `test_limit_an_outsider_that_first_opens_the_file_after_the_move_writes_from_another_client` | [file-servers](file-servers.md) | Only [earlier](limits-checked.md), with a remedy that nobody has tried |
 | F98 | A process outside the job gets a lock that is changing hosts | **Partly open.** Refused (`lock-gap`) if the source shows that process. An unseen one is a limit. Open for a rank of another ferry job | `state/reader-lets-writer-take-lock`, `limits/outside-reader-takes-lock` | [lock-gap](lock-gap.md) | Yes. It failed for another job's rank |
 | F99 | A first node that returns after the job shows outdated files to other programs | **Limit.** It was one before | None | [silent-first-node](silent-first-node.md) | No |
-| F100 | While the job runs, its script reads an outdated checkpoint on the first node, with no error | **Open.** Nothing was tried. The journal argues that a first node cannot know which files are outdated | None | [ties](ties.md) | |
+| F100 | While the job runs, its script reads an outdated checkpoint on the first node, with no error | **Open.** Nothing was tried. The journal argues that a first node cannot know which files are outdated | `home/script-saves-checkpoint` | [ties](ties.md) | |

@@ -120,3 +120,8 @@ The point was first called `source.files`, which broke the collection of every s
 `test_process_outside_the_job_that_takes_the_lock_stops_the_job` once waited in vain for the lock to be free, at a load of 90. It pauses the destination's agent, and then lets the source release the lock, which it did 16 ms later.
 The agent has the new process try for the lock, at first every 20 µs. A try that has begun goes on without the agent, and one that gets its CPU late takes the lock. That this happened is inferred: the logs show only that somebody held it.
 The test now also waits until the new process is at rest. Its assertions are as before.
+
+## A step that Slurm kept waiting
+
+`sites/heir-keeps-unrelated-files` and `sites/heir-loses-its-own-restart` each failed once in their set-up, with no output. In 150 runs, 24 at once, the first failed once more. Its script's second plain `srun` had waited for 39 s, with no step left on any node and no process of ferry's.
+That it had asked before Slurm knew of the first step's end, and was not woken, is inferred. These two are the only cases with several plain steps in a row. Those steps now have `--overlap`, and so need no free CPUs.

@@ -6,10 +6,10 @@ echo old >"$(disk_of 2)/notes"
 began=$(date +%s)
 await 5 eval '(($(date +%s) > began))' # Slurm's times are in seconds.
 cat >script <<END
-srun mkdir disk/small
-srun -N 1 -n 1 -w n2 sh -c 'sleep 0.1; echo result >disk/small/result'
+srun --overlap mkdir disk/small
+srun --overlap -N 1 -n 1 -w n2 sh -c 'sleep 0.1; echo result >disk/small/result'
 ferry run --bind-to none --spares 1 -n 2 --hand-back $MODEL
-srun -N 1 -n 1 -w n2 cat disk/notes disk/small/result
+srun --overlap -N 1 -n 1 -w n2 cat disk/notes disk/small/result
 END
 submit --nodes=3
 write_restarts 0 1

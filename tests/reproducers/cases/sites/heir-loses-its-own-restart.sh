@@ -3,10 +3,10 @@
 . "$CASES/slurm.bash"
 start_slurm 3
 cat >script <<END
-srun sh -c 'cd $PWD/disk; mkdir large small; echo day 0 >small/restart'
-srun -N 1 -w n2 sh -c 'echo day 9 >$PWD/disk/small/restart'
+srun --overlap sh -c 'cd $PWD/disk; mkdir large small; echo day 0 >small/restart'
+srun --overlap -N 1 -w n2 sh -c 'echo day 9 >$PWD/disk/small/restart'
 ferry run --bind-to none --spares 1 -n 2 --hand-back --wdir $PWD/disk/large $PWD/program $PWD/orders || exit
-srun -N 1 -n 1 -w n2 cat $PWD/disk/small/restart
+srun --overlap -N 1 -n 1 -w n2 cat $PWD/disk/small/restart
 END
 salloc --quiet --nodes=3 sh script >"$OUT" 2>"$ERR" &
 JOB=$!
