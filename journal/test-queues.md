@@ -20,7 +20,14 @@ The expected failures have moved to `make open-bugs`, since they guard no fix. T
 
 ## Figures
 
-FIGURES
+On 32 cores, one run each. 1,212 of the 3,801 tests only wait: they have 16,300 of the 29,100 s, and 1,600 of the 11,800 CPU seconds.
+
+| Run | `jobs` | All of `make test` |
+|---|---|---|
+| One queue, with every test taken for half a CPU, beside other work | 1,133 s | Not comparable, since the sanitized builds failed |
+| Two queues with measured times, in a fresh clone with empty caches, on a quiet machine | 647 s | 15 minutes 26 s |
+
+The build takes 90 s. The limit is now the three computing lanes, whose 131 CPU-minutes share 8 CPUs until `jobs` ends: ASan's lane took 834 s, lint 738 and TSan's 666. **The goal of 15 minutes from nothing is missed by half a minute.**
 
 ## What went wrong
 

@@ -15,7 +15,14 @@ The first two rows are single runs on a machine with other work, so they give on
 | Batches of up to twelve sources of one directory | About 33 |
 | Each layer also precompiles the headers of its own that most batches include | 26.7, with 5,000 more lines of source |
 
-FIGURES
+On a machine with 32 cores that ran nothing else, with no cache, three runs each in turn. The second round has `-O1` for the unit tests, which made no difference beyond the noise.
+
+| Round | 14f9e0fc | With batches | Ratio of the medians |
+|---|---|---|---|
+| ba86d101 | 81.5, 84.5, 71.0 | 47.4, 45.1, 34.8 | 0.55 |
+| 640f8f52 | 78.9, 72.0, 77.5 | 42.9, 40.4, 45.4 | 0.55 |
+
+**The goal of a half is missed there,** though the development machine gave 0.46. Next to try: a precompiled header for the guest's wrappers, which have none, and batches across the unit tests' small directories.
 
 ## Why batches alone were not enough
 

@@ -24,6 +24,7 @@ enum class Topic : std::uint8_t {
   late_signals,  // signals that arrived after a move took the image
   home,          // local files return to their first node
   transfer,      // source and destination
+  seals,         // a first node learns of a copy that will not return
 };
 
 }  // namespace ferry::protocol

@@ -1,6 +1,7 @@
 #include "agent/moves/exited_files.h"
 
 #include "agent/home/store_notes.h"
+#include "agent/moves/seals.h"
 #include "image/files/exited_files.h"
 #include "image/local/changes.h"
 #include "image/local/departure.h"
@@ -74,6 +75,11 @@ bool ExitedFiles::sync(const AcceptedLosses& accepted) {
 void ExitedFiles::remove(const std::vector<StorePtr>& unchanged) {
   if (move_context_.ended) return;
   for (const StorePtr& store : unchanged) {
+    std::map<NodeId, CopyDiscarded> news;
+    for (const Rank rank : move_context_.stores.exited_with(store))
+      news[move_context_.context.spec.first_nodes[rank]].ranks.push_back(rank);
+    for (const auto& [node, copy] : news)
+      move_context_.context.mesh.send(node, net::Topic::seals, copy);
     move_context_.stores.forget(store);
     worker_.run(
         [store, log = move_context_.context.store_log, discarding = move_context_.begin_discard()] {

@@ -24,6 +24,7 @@ bool MountSync::sync() {
       [this](Result<> outcome) {
         outcome_ = std::move(outcome);
         is_syncing_ = false;
+        seals_.lift_if_needless();
         move_context_.on_change();
       });
   return false;

@@ -49,16 +49,35 @@ Seals::Seals(MoveContext& move_context)
     : move_context_(move_context),
       id_(image::local::seal_id(move_context.context.spec.id,
                                 move_context.name_of(move_context.context.self))),
-      renewal_(move_context.context.loop) {}
+      renewal_(move_context.context.loop) {
+  move_context.context.mesh.subscribe<CopyDiscarded>(
+      net::Topic::seals, [this](NodeId, const CopyDiscarded& copy) {
+        discarded_.insert(copy.ranks.begin(), copy.ranks.end());
+        lift_if_needless();
+      });
+}
 
 // Only a move that has committed has a return, which removes the seal.
-std::vector<std::string> Seals::left_roots() const {
+bool Seals::has_copy_away() const {
   const Context& context = move_context_.context;
   const auto has_left = [&](const home::StoreEntry& copy) {
-    return copy.first_node == context.store_log->writer() && !copy.ranks.empty();
+    return copy.first_node == context.store_log->writer() &&
+           std::ranges::any_of(
+               copy.ranks, [this](const auto& each) { return !discarded_.contains(each.rank); });
   };
-  if (std::ranges::none_of(context.store_log->ask(&home::StoreTable::all), has_left)) return {};
-  return move_context_.stores.departures()->roots();
+  return std::ranges::any_of(context.store_log->ask(&home::StoreTable::all), has_left);
+}
+
+std::vector<std::string> Seals::left_roots() const {
+  return has_copy_away() ? move_context_.stores.departures()->roots() : std::vector<std::string>();
+}
+
+void Seals::lift_if_needless() {
+  if (discarded_.empty() || has_copy_away()) return;
+  if (!worker_) worker_.emplace(move_context_.context.loop);
+  worker_->run([roots = move_context_.stores.departures()->roots(), id = id_] {
+    for (const std::string& root : roots) image::local::remove_seal(root, id);
+  });
 }
 
 std::vector<int> Seals::staying_processes() const {

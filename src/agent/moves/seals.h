@@ -5,6 +5,11 @@
 
 namespace ferry::agent {
 
+// To a first node: the copy of these ranks, which have exited and changed nothing, is discarded.
+struct CopyDiscarded {
+  std::vector<Rank> ranks;
+};
+
 class Seals {
  public:
   explicit Seals(MoveContext& move_context);
@@ -15,7 +20,11 @@ class Seals {
   // While ranks stay after others have left, the seals say until when.
   void on_rank_change();
 
+  // No return removes the seals once every copy is discarded. Call it after each sealing too.
+  void lift_if_needless();
+
  private:
+  bool has_copy_away() const;
   std::vector<std::string> left_roots() const;
   std::vector<int> staying_processes() const;
   void open_for_staying_ranks();
@@ -25,6 +34,7 @@ class Seals {
   std::uint64_t id_;
   Fd mark_;                       // shows the agents of other jobs that they may renew these seals
   std::uint64_t departures_ = 0;  // at the last look
+  std::set<Rank> discarded_;
   bool is_renewing_ = false;
   net::Timer renewal_;
   std::optional<net::FileWorker> worker_;  // most agents never need its thread
