@@ -125,3 +125,8 @@ The test now also waits until the new process is at rest. Its assertions are as 
 
 `sites/heir-keeps-unrelated-files` and `sites/heir-loses-its-own-restart` each failed once in their set-up, with no output. In 150 runs, 24 at once, the first failed once more. Its script's second plain `srun` had waited for 39 s, with no step left on any node and no process of ferry's.
 That it had asked before Slurm knew of the first step's end, and was not woken, is inferred. These two are the only cases with several plain steps in a row. Those steps now have `--overlap`, and so need no free CPUs.
+
+## A timeout that hides a refusal
+
+`limits/status-names-running-static-program` failed in one of three whole runs: its dry run gave only "timed out after 10 s". That refusal is tried again every 200 ms, so the timeout probably fell into an attempt and replaced the reason.
+That is ferry's fault, and is not mended. The case is unchanged, and is listed as a race among the open bugs.
