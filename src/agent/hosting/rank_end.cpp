@@ -19,6 +19,7 @@
 #include "image/files/exited_files.h"
 #include "image/files/written_file_systems.h"
 #include "image/keeper/pid_range.h"
+#include "image/local/closed_view.h"
 #include "image/local/outside_roots.h"
 #include "image/parts/raw_listings.h"
 
@@ -158,11 +159,13 @@ bool Ranks::begin_search(Rank rank, Hosted& hosted) {
   hosted.search.emplace(context_.loop);
   hosted.is_searching = true;
   hosted.search->run(
-      [left = *hosted.process->left_host(), store, is_last,
-       scope = local_scope(context_, rank, {}, {})] {
+      [left = *hosted.process->left_host(), store, is_last, keeper = hosted.process->keeper_pid(),
+       scope = local_scope(context_, rank, {}, {})]() -> Result<std::set<std::string>> {
         using image::local::Unwatched;
-        return written_outside(left, store.get(), scope,
-                               is_last ? Unwatched::walked : Unwatched::skipped);
+        std::set<std::string> files = FERRY_TRY(written_outside(
+            left, store.get(), scope, is_last ? Unwatched::walked : Unwatched::skipped));
+        if (!scope.system_changes) files.merge(FERRY_TRY(written_in_closed_view(keeper, left, scope)));
+        return files;
       },
       [this, rank, &hosted](Result<std::set<std::string>> paths) {
         if (!paths)

@@ -68,6 +68,7 @@ struct FileRule {
   FileId real;
   FileId virtual_id;
   FileTimes times;  // as the process knew them, but `modified` is the copy's when it came
+  std::uint64_t is_read_only = 0;  // the copy of another user's file that the user may not write
 };
 constexpr std::size_t file_rules_max = 256 * 1024;  // in one table
 
@@ -82,6 +83,16 @@ inline FileTimes to_virtual(FileTimes times, FileId real, bool is_directory,
   if (times.changed <= arrived && (is_directory || times.modified == rule->times.modified))
     times.changed = rule->times.changed;
   return times;
+}
+
+// A new file may have got the inode of a copy that has been removed. Where the time of birth is not
+// known, any change makes the file a new one.
+inline bool stands_for_read_only(FileId real, FileTimes times, std::span<const FileRule> files,
+                                 Duration arrived) {
+  const auto rule = std::ranges::lower_bound(files, real, {}, &FileRule::real);
+  return rule != files.end() && rule->real == real && rule->is_read_only != 0 &&
+         times.modified == rule->times.modified &&
+         (times.born != 0s ? times.born : times.changed) <= arrived;
 }
 
 // Both lists are sorted by their real numbers.

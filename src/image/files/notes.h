@@ -64,9 +64,13 @@ inline bool is_network_note(std::string_view name) {
 // host's own.
 constexpr std::string_view served_note_suffix = ".served";
 
-// For local/departure.h: a name in a local directory that the user cannot list, at or below which
-// the process has opened a file for writing.
-constexpr std::string_view unlisted_note_suffix = ".unlisted";
+// For local/departure.h: a name by which the process has reached a local file, and which no walk
+// may find. It is in a directory that the user cannot list, or is a symbolic link.
+constexpr std::string_view way_note_suffix = ".way";
+
+// For local/closed_view.h: the first local file that a moved process has opened for writing on each
+// mount.
+constexpr std::string_view written_mount_note_suffix = ".written";
 
 // Programs recreate cache files, and every node has its own under the same names.
 inline bool is_cache(std::string_view path) {

@@ -18,6 +18,7 @@
 #include "image/files/exclusive_mark.h"
 #include "image/guest/coordination.h"
 #include "image/guest/descriptors_of_file.h"
+#include "image/guest/forbidden_copies.h"
 #include "image/guest/kept_errno.h"
 #include "image/guest/next.h"
 #include "image/guest/notes.h"
@@ -28,9 +29,9 @@ using namespace ferry::image;
 
 namespace {
 
-void note_opened(int descriptor, int flags) {
+void note_opened(int descriptor, const char* name, int flags) {
   drop_outdated_pages(descriptor);
-  note_use(descriptor);
+  note_use(descriptor, name);
   if (in_mpi_file_open) note_mpi_file(descriptor);
   if ((flags & O_ACCMODE) != O_RDONLY) note_open_for_write(descriptor, flags);
 }
@@ -77,11 +78,12 @@ FILE* opening_tmpfile_stream(Open open) {
 template <class Open>
 int opening(int directory, const char* name, int flags, Open open) {
   const FreshPath fresh(directory, name);
+  if (forbids_open(directory, name, flags)) return -1;
   const int descriptor = (flags & (O_TMPFILE | O_PATH)) == O_TMPFILE
                              ? opening_tmpfile((flags & O_EXCL) != 0, open, close)
                              : open();
   if (descriptor < 0) return open_file_of_other_process(name, flags, directory);
-  note_opened(descriptor, flags);
+  note_opened(descriptor, name, flags);
   return descriptor;
 }
 
@@ -95,8 +97,10 @@ int flags_of(const char* mode) {
 template <class Open>
 FILE* opening_stream(const char* name, const char* mode, Open open) {
   const FreshPath fresh(name);
+  const int exclusive = std::strchr(mode, 'x') != nullptr ? O_EXCL : 0;
+  if (forbids_open(AT_FDCWD, name, flags_of(mode) | exclusive)) return nullptr;
   FILE* const stream = open();
-  if (stream != nullptr) note_opened(fileno(stream), flags_of(mode));
+  if (stream != nullptr) note_opened(fileno(stream), name, flags_of(mode));
   return stream;
 }
 
@@ -212,13 +216,14 @@ int fclose(FILE* stream) {
 int link(const char* old_name, const char* name) noexcept {
   const FreshPath fresh_old(old_name);
   const FreshPath fresh(name);
-  return FERRY_NEXT(link)(old_name, name);
+  return forbids_link(AT_FDCWD, old_name, 0) ? -1 : FERRY_NEXT(link)(old_name, name);
 }
 
 int linkat(int old_directory, const char* old_name, int directory, const char* name,
            int flags) noexcept {
   const FreshPath fresh_old(old_directory, old_name);
   const FreshPath fresh(directory, name);
+  if (forbids_link(old_directory, old_name, flags)) return -1;
   return naming(old_directory, old_name, flags, [&] {
     return FERRY_NEXT(linkat)(old_directory, old_name, directory, name, flags);
   });

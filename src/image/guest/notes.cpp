@@ -10,28 +10,36 @@
 #include "image/files/notes.h"
 #include "image/guest/coordination.h"
 #include "image/guest/kept_errno.h"
+#include "image/guest/local_notes.h"
 #include "image/guest/locate.h"
 #include "image/guest/network_notes.h"
 #include "image/guest/state.h"
-#include "image/guest/unlisted_notes.h"
 
 // System calls are made directly wherever this library has taken the C library's name.
 namespace ferry::image {
 
 // Each host numbers its devices in its own way.
-void note_use(int descriptor) {
-  static std::array<std::atomic<std::uint64_t>, 64> known;
+void note_use(int descriptor, const char* name) {
+  static std::array<std::atomic<std::uint64_t>, 64> known;  // those of file servers
+  static std::array<std::atomic<std::uint64_t>, 64> local;
   const KeptErrno kept;
   struct statx found{};
-  if (syscall(SYS_statx, descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_TYPE, &found) !=
-          0 ||
-      !(S_ISREG(found.stx_mode) || S_ISDIR(found.stx_mode)))
+  if (syscall(SYS_statx, descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC,
+              STATX_TYPE | STATX_UID | STATX_NLINK, &found) != 0 ||
+      !(S_ISREG(found.stx_mode) || S_ISDIR(found.stx_mode)) || found.stx_nlink == 0)
     return;
   const std::uint64_t device = id_of(found).device;
   const std::uint64_t key = hash_of({device, move_count()});
-  if (known[key % known.size()].exchange(key) == key) return;
+  if (known[key % known.size()] == key) return;
+  Path path;
   struct stat status{};
-  if (Path path; find_on_network(descriptor, path, status) && !is_system_path(path.view(), true))
+  if (local[key % local.size()] == key || !find_on_network(descriptor, path, status)) {
+    local[key % local.size()] = key;
+    const uid_t user = syscall(SYS_geteuid);
+    return note_way_to(descriptor, name, user != 0 && found.stx_uid == user);
+  }
+  known[key % known.size()] = key;
+  if (!is_system_path(path.view(), true))
     write_note(ShortPath().append("{}/{:x}{}", notes_directory, device, served_note_suffix), path);
 }
 
@@ -40,8 +48,9 @@ void note_open_for_write(int descriptor, int flags) {
   Path path;
   struct stat status{};
   if (!find_on_network(descriptor, path, status)) {
-    if (S_ISREG(status.st_mode) && status.st_nlink > 0) note_if_unlisted(descriptor);
-    return;
+    if (!S_ISREG(status.st_mode) || status.st_nlink == 0 || syscall(SYS_geteuid) == 0) return;
+    if (status.st_uid != syscall(SYS_geteuid)) note_way_to(descriptor, nullptr, true);
+    return note_written_mount(descriptor);
   }
   refresh_status(descriptor, status);
   note_file_system(path, status.st_dev);

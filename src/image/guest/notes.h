@@ -6,8 +6,8 @@
 
 namespace ferry::image {
 
-// For a file on the host's own disks these leave no note, but see unlisted_notes.h.
-void note_use(int descriptor);  // after any open
+// For a file on the host's own disks these leave only those of local_notes.h.
+void note_use(int descriptor, const char* name);  // after any open; the name may be null
 void note_open_for_write(int descriptor, int flags);
 
 void note_raw_listing(int directory);  // before getdents; in unwrapped/raw_calls.cpp

@@ -118,7 +118,7 @@ int symlinkat(Name target, int directory, Name name) noexcept {
 DIR* opendir(Name name) {
   const FreshPath fresh(name);
   DIR* const listing = FERRY_NEXT(opendir)(name);
-  if (listing != nullptr) ferry::image::note_use(dirfd(listing));
+  if (listing != nullptr) ferry::image::note_use(dirfd(listing), nullptr);
   if (listing == nullptr) ferry::image::forbid_entry_of_other_process(name);
   return listing;
 }

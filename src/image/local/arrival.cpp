@@ -14,11 +14,13 @@
 #include "image/local/credentials.h"
 #include "image/local/disk_room.h"
 #include "image/local/empty_copies.h"
+#include "image/local/in_time.h"
 #include "image/local/left_stores.h"
+#include "image/local/mounted_directories.h"
 #include "image/local/new_root.h"
 #include "image/local/outside_roots.h"
 #include "image/local/paths.h"
-#include "image/local/pinned_files.h"
+#include "image/local/view_upkeep.h"
 #include "image/local/root_links.h"
 #include "image/local/table_room.h"
 #include "image/local/tree_sender.h"
@@ -41,14 +43,19 @@ Result<Fd> open_nearest(const std::string& path) {
 // The source has looked for the trial stores once its next plan comes.
 Result<Plan> receive_plan(Stream& stream) {
   Result<Plan> plan = receive_message<Plan>(stream);
-  if (!plan || plan->may_be_served.empty()) return plan;
+  if (!plan || (plan->may_be_served.empty() && plan->neighbours.empty())) return plan;
   std::vector<std::string> trials;
   for (const std::string& root : plan->may_be_served) {
-    const std::string trial = trial_store_in(root);
-    if (works_in_time([trial] { return mkdir(trial.c_str(), S_IRWXU) == 0; }))
-      trials.push_back(trial);
+    if (const Result<std::string> trial = in_time([root] { return make_trial_store(root); }))
+      trials.push_back(*trial);
   }
-  plan = send_message(stream, trials).and_then([&] { return receive_message<Plan>(stream); });
+  std::vector<std::string> present = plan->neighbours;
+  std::erase_if(present, [](const std::string& path) {
+    return !works_in_time([path] { return S_ISDIR(status_at(AT_FDCWD, path).value_or(Status()).mode); });
+  });
+  plan = send_message(stream, Findings{trials, present}).and_then([&] {
+    return receive_message<Plan>(stream);
+  });
   for (const std::string& trial : trials)
     works_in_time([trial] { return rmdir(trial.c_str()) == 0; });
   return plan;
@@ -80,7 +87,7 @@ struct Arrival::State {
   std::vector<StoreSite> sites;  // one for each of the plan's roots
   std::list<NewRoot> roots;      // likewise
   std::optional<std::vector<Bind>> binds;
-  std::shared_ptr<PinnedFiles> pinned;  // among those
+  std::shared_ptr<ViewUpkeep> upkeep;
   std::set<std::string> warnings;
   std::uint64_t memory_bytes = 0;
   std::shared_ptr<EmptyCopies> empty = std::make_shared<EmptyCopies>();
@@ -262,8 +269,14 @@ struct Arrival::State {
     binds = FERRY_TRY(prepare_covers());
     for (NewRoot& root : roots) FERRY_TRY(follow_own_links(root.stored(), mounts));
     for (const auto& [path, view] : views) binds->insert(binds->end(), view.begin(), view.end());
-    pinned = std::make_shared<PinnedFiles>(*binds);
+    upkeep = std::make_shared<ViewUpkeep>(*binds, stored_roots(), closed_view());
     return {};
+  }
+
+  // What the ranks write on their first node is in its place.
+  std::optional<ClosedView> closed_view() const {
+    if (!plan || !plan->view || scope.is_first_node) return std::nullopt;
+    return ClosedView(*plan->view, scope);
   }
 
   Result<std::vector<Bind>> prepare_covers() {
@@ -338,12 +351,9 @@ Result<> Arrival::sync() {
   return {};
 }
 
-// What the ranks write on their first node is in its place.
 Result<> Arrival::mount_for(int pid) {
-  if (state_->pinned) state_->pinned->add_rank(pid);
-  const std::optional<Plan>& plan = state_->plan;
-  if (plan && plan->view && !state_->scope.is_first_node)
-    FERRY_TRY(close_view(pid, *plan->view, state_->scope));
+  if (state_->upkeep) state_->upkeep->add_rank(pid);
+  if (const std::optional<ClosedView> view = state_->closed_view()) FERRY_TRY(view->close(pid));
   return state_->binds ? bind_for(pid, *state_->binds) : Result<>();
 }
 
@@ -399,7 +409,7 @@ std::shared_ptr<Store> Arrival::commit() {
   std::vector<HeldRoot> held;
   for (NewRoot& root : state_->roots) held.push_back(root.hand_over());
   return std::make_shared<Store>(std::move(held), state_->plan->working_directories, state_->empty,
-                                 state_->plan->left_host, state_->pinned);
+                                 state_->plan->left_host, state_->upkeep);
 }
 
 }  // namespace ferry::image::local

@@ -2,9 +2,13 @@
 
 #include <fcntl.h>
 
+#include "base/hang_watch.h"
+#include "image/files/noted.h"
 #include "image/files/notes.h"
+#include "image/keeper/static_programs.h"
 #include "image/local/paths.h"
 #include "image/local/root_links.h"
+#include "image/proc.h"
 
 namespace ferry::image::local {
 namespace {
@@ -13,6 +17,14 @@ namespace {
 constexpr auto always_open = std::to_array<std::string_view>(
     {"/proc", "/sys", "/dev", "/run", scratch_mount, notes_directory, guest_mount});
 
+// This host's own file at that path, if the process sees that too and not a copy.
+std::optional<Status> real_file_seen_by(int pid, const std::string& path) {
+  const WorkingAt working(path);
+  const std::optional<Status> real = status_at(AT_FDCWD, path);
+  const std::optional<Status> seen = status_at(AT_FDCWD, seen_by(pid, path));
+  return real && seen && real->id == seen->id ? real : std::nullopt;
+}
+
 class ViewCloser {
  public:
   ViewCloser(const ViewPlan& plan, const Scope& scope, const Disks& here)
@@ -20,19 +32,28 @@ class ViewCloser {
         points_(dividing_points(here, plan.disks)),
         unshared_(unshared_points(here, plan.disks)),
         open_(staying_paths(scope, here.mounts)) {
-    for (const std::string& path : plan.open) {
-      if (is_own_disk(path)) open_.insert(resolved(path, mounts_));
+    for (const auto* paths : {&plan.open, &plan.others_files}) {
+      for (const std::string& path : *paths) {
+        if (is_own_disk(path) && (paths == &plan.open || is_regular_file(path)))
+          open_.insert(resolved(path, mounts_));
+      }
     }
   }
 
-  // `seen` are the rank's mounts. An open path becomes a mount before the one around it is closed.
-  std::vector<Bind> steps(const Mounts& seen) const {
+  // An open path becomes a mount before the one around it is closed.
+  std::vector<Bind> openings() const {
     std::vector<Bind> steps;
     for (const std::string& path : open_) {
       if (path != "/" && must_close(directory_of(path)) && is_own_disk(path) &&
           mount_at(path, mounts_)->point != path && status_at(AT_FDCWD, path))
         steps.push_back({path, path});
     }
+    return steps;
+  }
+
+  // `seen` are the rank's mounts.
+  std::vector<Bind> closings(const Mounts& seen) const {
+    std::vector<Bind> steps;
     for (const Mount& mount : seen) {
       if (mount.is_writable && is_on_local_disk(mount.point, seen) && must_close(mount.point))
         steps.push_back({.to = mount.point});
@@ -40,15 +61,15 @@ class ViewCloser {
     return steps;
   }
 
+  bool must_close(const std::string& path) const {
+    return is_own_disk(path) && !is_within_any(path, always_open) && !is_within_any(path, open_);
+  }
+
  private:
   bool is_own_disk(const std::string& path) const {
     std::string point = path;
     while (point != "/" && !points_.contains(point)) point = directory_of(point);
     return is_on_local_disk(path, mounts_) && std::ranges::binary_search(unshared_, point);
-  }
-
-  bool must_close(const std::string& path) const {
-    return is_own_disk(path) && !is_within_any(path, always_open) && !is_within_any(path, open_);
   }
 
   const Mounts& mounts_;
@@ -59,10 +80,38 @@ class ViewCloser {
 
 }  // namespace
 
-Result<> close_view(int pid, const ViewPlan& plan, const Scope& scope) {
+Result<> ClosedView::close(int pid) const {
   const Disks here = FERRY_TRY(describe_disks());
-  const Mounts seen = without_covered(FERRY_TRY(read_mounts(pid)));
-  return bind_for(pid, ViewCloser(plan, scope, here).steps(seen));
+  const ViewCloser closer(plan_, scope_, here);
+  std::vector<Bind> steps = closer.openings();
+  std::ranges::move(closer.closings(without_covered(FERRY_TRY(read_mounts(pid)))),
+                    std::back_inserter(steps));
+  return bind_for(pid, steps);
+}
+
+// The kernel puts a new mount beneath a store that is shown at the same path.
+Result<> ClosedView::close_new_mounts(int pid) const {
+  const Disks here = FERRY_TRY(describe_disks());
+  Mounts seen = without_covered(FERRY_TRY(read_mounts(pid)));
+  std::erase_if(seen, [&](const Mount& each) { return !std::ranges::count(here.mounts, each); });
+  std::vector<Bind> steps = ViewCloser(plan_, scope_, here).closings(seen);
+  std::erase_if(steps, [&](const Bind& step) { return !real_file_seen_by(pid, step.to); });
+  return bind_for(pid, steps);
+}
+
+// A static program leaves no notes, so it may have written any file that was open.
+Result<std::set<std::string>> written_in_closed_view(int pid, const LeftHost& left,
+                                                     const Scope& scope) {
+  std::set<std::string> paths = noted_paths(pid, {written_mount_note_suffix});
+  if (read_link(seen_by(pid, keeper::raw_lister_path)))
+    paths.insert(left.others_files.begin(), left.others_files.end());
+  const Disks here = FERRY_TRY(describe_disks());
+  const ViewCloser closer({left.disks, left.staying}, scope, here);
+  std::erase_if(paths, [&](const std::string& path) {
+    const auto status = closer.must_close(path) ? real_file_seen_by(pid, path) : std::nullopt;
+    return !status || status->size == 0 || status->times.modified < left.arrived;
+  });
+  return paths;
 }
 
 }  // namespace ferry::image::local

@@ -12,6 +12,7 @@ struct CopiedFile {
   Duration copy_modified{};
   std::string path;  // as the ranks see it
   bool is_working_directory = false;
+  bool is_read_only = false;  // at the source it is another user's, which the user may not write
 };
 
 }  // namespace ferry::image::local

@@ -11,8 +11,10 @@
 #include "image/files/noted.h"
 #include "image/files/notes.h"
 #include "image/local/canary.h"
+#include "image/local/closed_view.h"
 #include "image/local/credentials.h"
 #include "image/local/mounted_directories.h"
+#include "image/local/neighbours.h"
 #include "image/local/outside_mappers.h"
 #include "image/local/outside_roots.h"
 #include "image/local/paths.h"
@@ -387,6 +389,8 @@ struct Departure::State {
   std::optional<Sources> sources;  // from the first pass on
   std::stop_source cut;
   MountedDirectories mounted;
+  std::vector<std::string> neighbours;  // that stay; see neighbours.h
+  std::vector<std::string> others_files;  // see ViewPlan
 
   // When the ranks began to see this host's disks.
   Duration arrived() const {
@@ -415,13 +419,44 @@ struct Departure::State {
     return paths;
   }
 
-  // A link within a root travels with that.
+  // The ranks run on after the first pass, and might begin to use one.
+  Result<> leave_out_neighbours() {
+    if (neighbours.empty()) return {};
+    const SystemChanges::Report report = FERRY_TRY(scope.system_changes->collect());
+    for (const std::string& path : neighbours) {
+      if (has_changed_in(path, report))
+        return fail_transient("it has begun to use {} during the move", path);
+      sources->left_out.insert(path);
+      for (Source& source : sources->all) {
+        if (is_within(path, source.path))
+          source.rules.excluded.insert(relative_to(path, source.path));
+      }
+    }
+    return {};
+  }
+
+  // A link within a root travels with that, unless it is another user's in a shared directory.
+  void drop_travelling_links(const std::vector<Tree>& trees) {
+    std::erase_if(sources->links, [&](const RootLink& link) {
+      const Source* const source = sources->source_of(link.path);
+      if (source == nullptr) return false;
+      if (source->stored != nullptr || !scope.known_paths.contains(link.path) ||
+          !is_within(link.path, source->path))
+        return true;
+      const Tree& tree = trees[source - sources->all.data()];
+      const auto directory = std::ranges::find(
+          tree, directory_of(relative_to(link.path, source->rules.root)), &Directory::path);
+      return directory != tree.end() &&
+             std::ranges::count(directory->entries, last_name_of(link.path), &Entry::name) > 0;
+    });
+  }
+
   std::vector<RootLink> links_to(const Source& source) const {
     if (source.stored != nullptr) return source.stored->links;
     std::vector<RootLink> links = sources->links;
     std::erase_if(links, [&](const RootLink& link) {
       return !(is_within(link.target, source.path) || is_within(source.path, link.target)) ||
-             link.target == "/" || sources->source_of(link.path) != nullptr;
+             link.target == "/";
     });
     return links;
   }
@@ -484,10 +519,14 @@ struct Departure::State {
     std::ranges::copy(points, std::back_inserter(question.may_be_served));
     mounted = MountedDirectories(sources->mounts, destination.mounts);
     std::ranges::copy(mounted.points(), std::back_inserter(question.may_be_served));
+    if (scope.system_changes && !store && !sources->roots.widened.empty())
+      question.neighbours = find_busy_neighbours(sources->roots, scope, sources->mounts,
+                                                 FERRY_TRY(scope.system_changes->collect()));
     std::vector<std::string> served;
-    if (!question.may_be_served.empty()) {
+    if (!question.may_be_served.empty() || !question.neighbours.empty()) {
       FERRY_TRY(send_message(stream, question));
-      auto trials = FERRY_TRY(receive_message<std::vector<std::string>>(stream));
+      auto [trials, present] = FERRY_TRY(receive_message<Findings>(stream));
+      neighbours = std::move(present);
       mounted.take_trials(trials);
       served = served_roots(trials, points);
     }
@@ -534,9 +573,39 @@ struct Departure::State {
     return plan;
   }
 
+  // A lock file is empty, or nearly so.
+  void choose_others_files(const std::vector<Tree>& trees) {
+    std::set<std::pair<std::uint64_t, std::string>> by_size;
+    for (const std::string& path : sources->roots.everybodys_files)
+      by_size.emplace(status_at(AT_FDCWD, path).value_or(Status()).size, path);
+    for (std::size_t index = 0; index < trees.size(); ++index) {
+      for (const Directory& directory : trees[index]) {
+        const std::string path = joined(sources->all[index].rules.root, directory.path);
+        for (const Entry& file : directory.others_files)
+          by_size.emplace(file.status.size, joined(path, file.name));
+      }
+    }
+    if (store && store->left_host()) others_files = store->left_host()->others_files;
+    for (const auto& [size, path] : by_size) {
+      if (others_files.size() < others_files_max && std::ranges::count(others_files, path) == 0)
+        others_files.push_back(path);
+    }
+  }
+
+  // The next host would show the ranks its own file in place of one that they have written here.
+  Result<> check_nothing_written_here(std::span<const int> pids) const {
+    if (geteuid() == 0 || !store || !store->left_host() || scope.is_first_node) return {};
+    for (const int pid : pids) {
+      for (const std::string& path :
+           FERRY_TRY(written_in_closed_view(pid, *store->left_host(), scope)))
+        FERRY_TRY(refuse_changed_outside(path, scope.accepted));
+    }
+    return {};
+  }
+
   Result<ViewPlan> plan_view() const {
     const Roots& roots = sources->roots;
-    ViewPlan view{FERRY_TRY(describe_disks()), roots.writable_outside};
+    ViewPlan view{FERRY_TRY(describe_disks()), roots.writable_outside, others_files};
     view.open.insert(view.open.end(), roots.staying.begin(), roots.staying.end());
     for (const Mount& mount : sources->mounts) {
       if (!is_on_local_disk(mount.point, sources->mounts) && !mounted.is_bare(mount.point))
@@ -551,12 +620,13 @@ struct Departure::State {
     plan.beside_new_caches = sources->outside->beside_new_caches();
     if (geteuid() != 0 && !scope.accepted.has(Loss::local_files))
       plan.view = FERRY_TRY(plan_view());
-    const std::vector<std::string>& writable = sources->roots.writable_outside;
-    if (is_last && (scope.system_changes || !writable.empty()) &&
-        !scope.accepted.has(Loss::local_files)) {
+    if (is_last && plan.view) {
+      plan.left_host = {plan.view->disks, plan.view->open, sources->roots.writable_outside,
+                        others_files};
+    } else if (is_last && scope.system_changes && !scope.accepted.has(Loss::local_files)) {
       std::set<std::string> staying = sources->roots.staying;
       staying.merge(mounted.served());
-      plan.left_host = {FERRY_TRY(describe_disks()), {staying.begin(), staying.end()}, writable};
+      plan.left_host = {FERRY_TRY(describe_disks()), {staying.begin(), staying.end()}};
     }
     if (trees.empty()) return plan;
     for (std::size_t index = 0; index < trees.size(); ++index) {
@@ -649,9 +719,9 @@ struct Departure::State {
   }
 
   // The first pass chooses the roots, and searches other users' directories.
-  Result<> take_unlisted_names(std::span<const int> pids) {
+  Result<> take_noted_ways(std::span<const int> pids) {
     for (const int pid : pids) {
-      for (const std::string& path : noted_paths(pid, {unlisted_note_suffix})) {
+      for (const std::string& path : noted_paths(pid, {way_note_suffix})) {
         if (scope.known_paths.insert(path).second && sources)
           return fail_transient("it has begun to use {} during the move", path);
       }
@@ -686,8 +756,9 @@ struct Departure::State {
   Result<> send_pass(Stream& stream, std::span<const int> pids, bool is_last) {
     TableRoom room(scope.free_memory, sources ? TableRoom::Pass::later : TableRoom::Pass::first);
     const bool is_first = !sources;
-    FERRY_TRY(take_unlisted_names(pids));
+    FERRY_TRY(take_noted_ways(pids));
     if (is_first) FERRY_TRY(choose_sources(stream));
+    FERRY_TRY(leave_out_neighbours());
     if (is_first && !sources->roots.paths.empty())
       sources->links = find_links(sources->roots.links, scope, sources->mounts);
     FERRY_TRY(check_unchanged(sources->roots.writable_outside, sources->mounts, arrived(),
@@ -703,6 +774,9 @@ struct Departure::State {
       trees.push_back(FERRY_TRY(walk_source(source, room)));
     }
     FERRY_TRY(check_none_left_behind(*sources, trees));
+    FERRY_TRY(check_nothing_written_here(pids));
+    if (is_first) choose_others_files(trees);
+    if (is_first) drop_travelling_links(trees);
     if (!is_last) FERRY_TRY(check_count(trees));
     if (is_first) FERRY_TRY(check_mappers(trees, pids));
     const Plan plan = FERRY_TRY(plan_for(trees, pids, is_last));

@@ -6,6 +6,10 @@
 
 namespace ferry::image::local {
 
+// At the destination: makes a trial store in the directory, and gives its path. On a local disk
+// it lies further down if the user may write only there.
+Result<std::string> make_trial_store(const std::string& directory);
+
 class MountedDirectories {
  public:
   MountedDirectories() = default;
@@ -24,6 +28,7 @@ class MountedDirectories {
   bool is_bare(const std::string& point) const { return bare_.contains(point); }
 
  private:
+  Mounts source_;
   std::vector<std::string> points_;
   std::set<std::string> served_;
   std::set<std::string> bare_;

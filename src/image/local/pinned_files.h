@@ -12,15 +12,11 @@ class PinnedFiles {
  public:
   explicit PinnedFiles(const std::vector<Bind>& binds);  // before they are made
 
-  void add_rank(int pid);  // whose namespace has those binds
-
-  // Only one thread may call it, once all ranks have been added.
-  void renew();
+  std::vector<Bind> take_replaced();  // since the last call
 
  private:
   Fd events_;
   std::multimap<std::pair<int, std::string>, Bind> binds_;  // by watch and name
-  std::map<int, std::string> namespaces_;                   // by pid, which may be used again
 };
 
 }  // namespace ferry::image::local

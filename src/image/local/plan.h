@@ -4,8 +4,7 @@
 // "origin" and "baseline" and the removal times if it is the first pass from a store, then the
 // steps, and then what is new in the ledger. The Arrival answers a pass that has roots and is not
 // the last, when it has synced it, with the directories of its store. A plan with `may_be_served`
-// is no pass: the Arrival makes a trial store in each of those roots, and answers with their
-// directories.
+// or `neighbours` is no pass: the Arrival answers it with its Findings.
 #pragma once
 
 #include "image/local/canary.h"
@@ -62,6 +61,14 @@ struct RootPlan {
 struct ViewPlan {
   Disks disks;
   std::vector<std::string> open;  // what stays by rule, or may not be the destination's alone
+  // Other users' that the job may write at the source, such as lock files. They stay writable, and
+  // one in which the ranks leave contents is named at their end.
+  std::vector<std::string> others_files;
+};
+
+struct Findings {
+  std::vector<std::string> trials;      // the stores that it has made in those that may be served
+  std::vector<std::string> neighbours;  // those that it has too
 };
 
 struct Plan {
@@ -75,6 +82,7 @@ struct Plan {
   AcceptedLosses accepted;
   std::vector<KnownNames> beside_new_caches;  // see check_no_name_returns()
   std::vector<std::string> may_be_served;
+  std::vector<std::string> neighbours;  // see neighbours.h
   std::optional<ViewPlan> view;       // none if the ranks' view is to stay open
   std::optional<LeftHost> left_host;  // in the last plan, if the ranks may write outside the roots
 };

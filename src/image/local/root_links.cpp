@@ -5,6 +5,7 @@
 
 #include <filesystem>
 
+#include "image/files/notes.h"
 #include "image/local/paths.h"
 #include "image/proc.h"
 
@@ -52,6 +53,9 @@ std::vector<RootLink> find_links(const std::vector<std::string>& met, const Scop
       std::ranges::move(list_directory(directory).value_or(FilePaths()), std::back_inserter(ways));
   }
   ways.insert(ways.end(), met.begin(), met.end());
+  for (const std::string& path : scope.known_paths) {
+    if (!is_system_path(path, true)) ways.emplace_back(path);
+  }
   ways.insert(ways.end(), scope.declared.local.begin(), scope.declared.local.end());
   ways.insert(ways.end(),
               {scope.working_directory, scope.temporary_directory, scope.home_directory});

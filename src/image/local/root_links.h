@@ -7,7 +7,7 @@
 namespace ferry::image::local {
 
 // On a first node: those that the search for roots has `met`, those in "/" and where else sites put
-// them, and those on the way to the job's directories.
+// them, and those on the way to the job's directories and its known paths.
 std::vector<RootLink> find_links(const std::vector<std::string>& met, const Scope& scope,
                                  const Mounts& mounts);
 

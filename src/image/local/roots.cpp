@@ -109,7 +109,10 @@ class RootFinder {
     for (const char* path : standard_roots) named.insert(resolved(path, mounts_));
     if (!scope_.home_directory.empty()) named.insert(resolved(scope_.home_directory, mounts_));
     for (const std::string& path : roots_.work_directories) {
-      if (is_root_user_ && !declared_.contains(path)) named.insert(widened(path));
+      if (!is_root_user_ || declared_.contains(path)) continue;
+      const std::string top = widened(path);
+      if (named.insert(top).second && (is_the_systems(top) || !all_points_.contains(top)))
+        roots_.widened.push_back(top);
     }
     for (const std::string& path : named) FERRY_TRY(start_at(path, true));
     for (const std::string& point : unshared_) {
@@ -223,9 +226,8 @@ class RootFinder {
     // A system's file that everybody may write, such as a daemon's log, was not given to the user.
     const bool is_everybodys =
         is_system && (status->mode & S_IWOTH) != 0 && status->owner != geteuid();
-    if (S_ISREG(status->mode) && may_hold_users_files(path) && !is_everybodys &&
-        could_write(path, *status))
-      roots_.writable_outside.push_back(path);
+    if (S_ISREG(status->mode) && may_hold_users_files(path) && could_write(path, *status))
+      (is_everybodys ? roots_.everybodys_files : roots_.writable_outside).push_back(path);
     return {};
   }
 

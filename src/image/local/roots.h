@@ -17,6 +17,8 @@ struct Roots {
   // What an ordinary user may change outside the roots. It does not travel.
   // For root, see outside_roots.h.
   std::vector<std::string> writable_outside;
+  std::vector<std::string> everybodys_files;  // in the system's directories
+  std::vector<std::string> widened;  // those of root's that are roots only for a directory in them
   std::vector<std::string> links;  // symbolic ones of root's or the user's, outside the roots
   std::set<std::string> staying;   // see staying_paths()
   std::set<std::string> work_directories;  // the job's, without symbolic links

@@ -10,11 +10,11 @@ namespace ferry::image::local {
 
 Store::Store(std::vector<HeldRoot> roots, std::vector<std::string> working_directories,
              std::shared_ptr<const EmptyCopies> empty, std::optional<LeftHost> left_host,
-             std::shared_ptr<PinnedFiles> pinned)
+             std::shared_ptr<ViewUpkeep> upkeep)
     : working_directories_(std::move(working_directories)),
       empty_(std::move(empty)),
       left_host_(std::move(left_host)),
-      pinned_(std::move(pinned)) {
+      upkeep_(std::move(upkeep)) {
   for (HeldRoot& root : roots) {
     roots_.push_back(std::move(root.stored));
     std::ranges::move(root.locks, std::back_inserter(locks_));
@@ -43,7 +43,7 @@ void Store::watch(OnDamage on_damage) {
   if (watch_) return;
   // The ranks already run here. The next move and the job's end check the store in any case.
   const Result<> started = catching([&] {
-    watch_ = std::make_unique<StoreWatch>(roots_, working_directories_, empty_, pinned_,
+    watch_ = std::make_unique<StoreWatch>(roots_, working_directories_, empty_, upkeep_,
                                           std::move(on_damage));
     return Result<>();
   });

@@ -14,7 +14,7 @@
 namespace ferry::image::local {
 
 class EmptyCopies;
-class PinnedFiles;
+class ViewUpkeep;
 class StoreWatch;
 
 // A stored root, and the locks that tell cleaners and other hosts on this machine that it is in
@@ -29,6 +29,7 @@ struct LeftHost {
   Disks disks;
   std::vector<std::string> staying;           // see staying_paths()
   std::vector<std::string> writable_outside;  // see Roots
+  std::vector<std::string> others_files;      // see ViewPlan
   Duration arrived{};  // when the ranks left it, by the clock of this host's files
 };
 
@@ -37,7 +38,7 @@ class Store {
  public:
   Store(std::vector<HeldRoot> roots, std::vector<std::string> working_directories,
         std::shared_ptr<const EmptyCopies> empty = {}, std::optional<LeftHost> left_host = {},
-        std::shared_ptr<PinnedFiles> pinned = {});
+        std::shared_ptr<ViewUpkeep> upkeep = {});
   ~Store();
 
   // These ask no disk.
@@ -65,7 +66,7 @@ class Store {
   std::vector<std::string> working_directories_;
   std::shared_ptr<const EmptyCopies> empty_;  // null if nobody has watched
   std::optional<LeftHost> left_host_;
-  std::shared_ptr<PinnedFiles> pinned_;  // may be null
+  std::shared_ptr<ViewUpkeep> upkeep_;  // may be null
   std::mutex mutex_;                     // for `watch_`
   std::unique_ptr<StoreWatch> watch_;
 };

@@ -11,7 +11,7 @@
 #include "image/local/canary.h"
 #include "image/local/decoys.h"
 #include "image/local/empty_copies.h"
-#include "image/local/pinned_files.h"
+#include "image/local/view_upkeep.h"
 #include "image/local/removal_times.h"
 #include "image/local/stop_files.h"
 
@@ -20,12 +20,12 @@ namespace ferry::image::local {
 class StoreWatch::Watcher {
  public:
   Watcher(std::vector<StoredRoot> roots, std::vector<std::string> working_directories,
-          std::shared_ptr<const EmptyCopies> empty, std::shared_ptr<PinnedFiles> pinned,
+          std::shared_ptr<const EmptyCopies> empty, std::shared_ptr<ViewUpkeep> upkeep,
           Store::OnDamage on_damage)
       : roots_(std::move(roots)),
         working_directories_(std::move(working_directories)),
         empty_(std::move(empty)),
-        pinned_(std::move(pinned)),
+        upkeep_(std::move(upkeep)),
         on_damage_(std::move(on_damage)) {}
 
   void run() {
@@ -43,7 +43,7 @@ class StoreWatch::Watcher {
         for (StopFiles& each : stop_files) each.note(event);
       });
       for (StopFiles& each : stop_files) each.update();
-      if (pinned_) pinned_->renew();
+      if (upkeep_) upkeep_->renew_names();
       if (Clock::now() >= renewal) {
         for (const StoredRoot& root : roots_) {
           std::ignore = renew_canary(root);
@@ -68,8 +68,11 @@ class StoreWatch::Watcher {
 
  private:
   void wait() const {
-    std::array<pollfd, 2> sources{{{events_.get(), POLLIN}, {wake_.get(), POLLIN}}};
+    std::array<pollfd, 3> sources{{{events_.get(), POLLIN},
+                                   {wake_.get(), POLLIN},
+                                   {upkeep_ ? upkeep_->mount_table() : -1, POLLPRI}}};
     poll(sources.data(), sources.size(), timeouts::store_check_interval / 1ms);
+    if (sources.back().revents != 0) upkeep_->close_new_mounts();
   }
 
   bool is_intact() {
@@ -86,7 +89,7 @@ class StoreWatch::Watcher {
   const std::vector<StoredRoot> roots_;
   const std::vector<std::string> working_directories_;
   const std::shared_ptr<const EmptyCopies> empty_;
-  const std::shared_ptr<PinnedFiles> pinned_;
+  const std::shared_ptr<ViewUpkeep> upkeep_;
   std::mutex mutex_;  // for `on_damage_`
   Store::OnDamage on_damage_;
   Fd events_{inotify_init1(IN_NONBLOCK | IN_CLOEXEC)};
@@ -97,9 +100,9 @@ class StoreWatch::Watcher {
 
 StoreWatch::StoreWatch(std::vector<StoredRoot> roots, std::vector<std::string> working_directories,
                        std::shared_ptr<const EmptyCopies> empty,
-                       std::shared_ptr<PinnedFiles> pinned, Store::OnDamage on_damage)
+                       std::shared_ptr<ViewUpkeep> upkeep, Store::OnDamage on_damage)
     : watcher_(std::make_shared<Watcher>(std::move(roots), std::move(working_directories),
-                                         std::move(empty), std::move(pinned),
+                                         std::move(empty), std::move(upkeep),
                                          std::move(on_damage))),
       thread_(start_thread_without_signals([watcher = watcher_] { watcher->run(); })) {}
 

@@ -11,7 +11,7 @@ namespace ferry::image::local {
 class StoreWatch {
  public:
   StoreWatch(std::vector<StoredRoot> roots, std::vector<std::string> working_directories,
-             std::shared_ptr<const EmptyCopies> empty, std::shared_ptr<PinnedFiles> pinned,
+             std::shared_ptr<const EmptyCopies> empty, std::shared_ptr<ViewUpkeep> upkeep,
              Store::OnDamage on_damage);
   ~StoreWatch();  // asks no disk; `on_damage` is not called afterwards
 

@@ -160,9 +160,17 @@ bool replace_mount(int tree, const Bind& bind) {
          umount2(bind.to.c_str(), MNT_DETACH | UMOUNT_NOFOLLOW) == 0;
 }
 
+bool add_mount(int tree, const Bind& bind) {
+  mount_attr access{.attr_set = bind.is_read_only ? MOUNT_ATTR_RDONLY : 0U,
+                    .propagation = MS_PRIVATE};
+  return mount_setattr(tree, "", AT_EMPTY_PATH | AT_RECURSIVE, &access, sizeof access) == 0 &&
+         move_mount(tree, "", AT_FDCWD, bind.to.c_str(), MOVE_MOUNT_F_EMPTY_PATH) == 0;
+}
+
 // As make_binds(). The copy hides the sources from the ranks, so they are taken in a namespace of
 // this child's own.
-BindFailure replace_binds(int user, int mounts, const std::vector<Bind>& binds,
+template <bool (*attach)(int, const Bind&)>
+BindFailure bind_hidden(int user, int mounts, const std::vector<Bind>& binds,
                           std::vector<int>& trees) {
   if ((user >= 0 && setns(user, CLONE_NEWUSER) != 0) || unshare(CLONE_NEWNS) != 0)
     return {0, errno};
@@ -171,7 +179,7 @@ BindFailure replace_binds(int user, int mounts, const std::vector<Bind>& binds,
         open_tree(AT_FDCWD, binds[index].from.c_str(), OPEN_TREE_CLONE | AT_SYMLINK_NOFOLLOW);
   if (setns(mounts, CLONE_NEWNS) != 0) return {0, errno};
   for (std::size_t index = 0; index < binds.size(); ++index) {
-    if (trees[index] >= 0 && !replace_mount(trees[index], binds[index])) return {index, errno};
+    if (trees[index] >= 0 && !attach(trees[index], binds[index])) return {index, errno};
   }
   return {};
 }
@@ -284,12 +292,23 @@ Result<> check_view(const StoredRoot& root, const RootPlan& earlier_plan, const 
   return {};
 }
 
+bool is_regular_file(const std::string& path) {
+  struct statx found{};
+  return statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | AT_STATX_DONT_SYNC,
+               STATX_TYPE, &found) == 0 &&
+         S_ISREG(found.stx_mode);
+}
+
 Result<> bind_for(int pid, const std::vector<Bind>& binds) {
   return mount_in_child(pid, binds, make_binds);
 }
 
 Result<> rebind_for(int pid, const std::vector<Bind>& binds) {
-  return mount_in_child(pid, binds, replace_binds);
+  return mount_in_child(pid, binds, bind_hidden<replace_mount>);
+}
+
+Result<> bind_hidden_for(int pid, const std::vector<Bind>& binds) {
+  return mount_in_child(pid, binds, bind_hidden<add_mount>);
 }
 
 }  // namespace ferry::image::local

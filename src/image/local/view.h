@@ -31,11 +31,17 @@ std::vector<RenamedPath> find_renamed(const StoredRoot& root, const Tree& tree);
 // has lost since the earlier one. Another attempt makes a view without it.
 Result<> check_view(const StoredRoot& root, const RootPlan& earlier_plan, const RootPlan& plan);
 
+// A file server that is mounted there is not asked.
+bool is_regular_file(const std::string& path);
+
 // In the mount namespace of that process.
 Result<> bind_for(int pid, const std::vector<Bind>& binds);
 
 // Likewise, for single files that have been replaced since. Each new mount takes the old one's
 // place all at once, which needs Linux 6.5.
 Result<> rebind_for(int pid, const std::vector<Bind>& binds);
+
+// As bind_for(), once a copy hides the sources from the process.
+Result<> bind_hidden_for(int pid, const std::vector<Bind>& binds);
 
 }  // namespace ferry::image::local

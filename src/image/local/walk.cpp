@@ -101,11 +101,19 @@ class Walker {
     if (!status && (has_vanished(errno) || (directory.is_shared && errno == EACCES))) return {};
     if (!status)
       return refuse_unreadable(joined(rules_.root, joined(directory.path, name)), rules_.accepted);
-    if (rules_.placeholders.contains({status->id.inode, status->times.born})) {
+    if (rules_.placeholders.contains({status->id.inode, status->times.born}) ||
+        (rules_.is_store && directory.is_shared &&
+         status->times.modified == late_placeholder_time)) {
       directory.placeholders.push_back({name, *status});
       return {};
     }
-    if (!can_travel(*status) || !is_taken(opened, name, *status, directory)) return {};
+    if (!can_travel(*status)) return {};
+    if (!is_taken(opened, name, *status, directory)) {
+      if (rules_.searches_others && user_ != 0 && S_ISREG(status->mode) &&
+          directory.others_files.size() < others_files_max && may(opened, name, W_OK))
+        directory.others_files.push_back({name, *status});
+      return {};
+    }
     Entry entry{name, *status};
     if (S_ISLNK(status->mode)) {
       entry.target = link_target_at(opened, name);
@@ -162,6 +170,11 @@ class Walker {
           directory->path != "." && !rules_.entered.contains(directory->path) &&
           (user_ == 0 || !may(top_, directory->path, W_OK)))
         dropped.insert(directory->path);
+    }
+    for (const Directory& directory : tree) {
+      if (!dropped.contains(directory.path)) continue;
+      for (const Entry& file : directory.others_files)
+        tree.front().others_files.push_back({joined(directory.path, file.name), file.status});
     }
     std::erase_if(tree, [&](const Directory& each) { return dropped.contains(each.path); });
   }

@@ -9,6 +9,13 @@
 
 namespace ferry::image::local {
 
+// The time of modification of a placeholder that is made after the arrival, and so is on no record.
+// It is in whole seconds and before 2038, so every file system can keep it.
+constexpr Duration late_placeholder_time = std::chrono::seconds(0x7fe7'7919);
+
+// So many of other users' files stay writable for moved ranks. Each takes a mount in each rank.
+constexpr std::size_t others_files_max = 256;
+
 struct Entry {
   std::string name;
   Status status;
@@ -23,6 +30,9 @@ struct Directory {
   bool is_shared = false;
   std::vector<Entry> entries;  // in the order of the listing
   std::vector<Entry> placeholders;
+  // In the walk that `searches_others`: other users' files that stay, and that an ordinary user may
+  // write. Those of directories that are not in the tree are in its first, by their paths.
+  std::vector<Entry> others_files;
 };
 
 // Each directory comes before those in it.

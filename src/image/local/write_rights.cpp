@@ -13,14 +13,20 @@
 namespace ferry::image::local {
 namespace {
 
+constexpr const char* access_acl_name = "system.posix_acl_access";
+
+std::string read_acl(const std::string& path) {
+  std::string bytes(XATTR_SIZE_MAX, '\0');
+  const ssize_t size = lgetxattr(path.c_str(), access_acl_name, bytes.data(), bytes.size());
+  bytes.resize(std::max<ssize_t>(size, 0));
+  return bytes;
+}
+
 // A file without an ACL gets the one entry that stands for its group.
-std::vector<posix_acl_xattr_entry> read_acl(const std::string& path) {
+std::vector<posix_acl_xattr_entry> entries_of_acl(const std::string& bytes) {
   constexpr std::size_t header = sizeof(posix_acl_xattr_header);
-  std::vector<char> bytes(XATTR_SIZE_MAX);
-  const ssize_t size =
-      lgetxattr(path.c_str(), "system.posix_acl_access", bytes.data(), bytes.size());
-  if (size <= 0) return {{.e_tag = ACL_GROUP_OBJ, .e_perm = ACL_WRITE, .e_id = 0}};
-  std::vector<posix_acl_xattr_entry> entries((static_cast<std::size_t>(size) - header) /
+  if (bytes.size() <= header) return {{.e_tag = ACL_GROUP_OBJ, .e_perm = ACL_WRITE, .e_id = 0}};
+  std::vector<posix_acl_xattr_entry> entries((bytes.size() - header) /
                                              sizeof(posix_acl_xattr_entry));
   std::memcpy(entries.data(), &bytes[header], entries.size() * sizeof(posix_acl_xattr_entry));
   return entries;
@@ -31,10 +37,10 @@ bool is_in_group(gid_t group) {
 }
 
 // In the order of acl(5). The mode's bits for the group are an ACL's mask.
-bool grants_writing(const std::string& path, const Status& status) {
+bool grants_writing(const std::string& acl, const Status& status) {
   if (status.owner == geteuid()) return (status.mode & S_IWUSR) != 0;
   std::optional<bool> by_group;
-  for (const posix_acl_xattr_entry& entry : read_acl(path)) {
+  for (const posix_acl_xattr_entry& entry : entries_of_acl(acl)) {
     const bool grants = (entry.e_perm & ACL_WRITE) != 0 && (status.mode & S_IWGRP) != 0;
     if (entry.e_tag == ACL_USER && entry.e_id == geteuid()) return grants;
     if ((entry.e_tag == ACL_GROUP_OBJ && is_in_group(status.group)) ||
@@ -48,7 +54,13 @@ bool grants_writing(const std::string& path, const Status& status) {
 
 bool could_write(const std::string& path, const Status& status) {
   return faccessat(AT_FDCWD, path.c_str(), W_OK, AT_EACCESS) == 0 ||
-         (errno == EROFS && grants_writing(path, status));
+         (errno == EROFS && grants_writing(read_acl(path), status));
+}
+
+bool is_others_read_only(const Status& status, const Metadata& metadata) {
+  if (geteuid() == 0 || status.owner == geteuid()) return false;
+  const auto acl = std::ranges::find(metadata.attributes, access_acl_name, &ExtendedAttribute::name);
+  return !grants_writing(acl != metadata.attributes.end() ? acl->value : "", status);
 }
 
 }  // namespace ferry::image::local

@@ -1,0 +1,59 @@
+#include "image/local/view_upkeep.h"
+
+#include <fcntl.h>
+
+#include "base/log.h"
+#include "image/proc.h"
+
+namespace ferry::image::local {
+namespace {
+
+std::string mount_namespace_of(int pid) {
+  return read_link(proc_path(pid, "ns/mnt")).value_or("");
+}
+
+}  // namespace
+
+ViewUpkeep::ViewUpkeep(const std::vector<Bind>& binds, const std::vector<StoredRoot>& roots,
+                       std::optional<ClosedView> closed)
+    : pinned_(binds), late_(roots), closed_(std::move(closed)) {
+  if (closed_) mount_table_.reset(open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC));
+}
+
+void ViewUpkeep::add_rank(int pid) {
+  namespaces_[pid] = mount_namespace_of(pid);
+}
+
+std::vector<int> ViewUpkeep::living_ranks() const {
+  std::vector<int> pids;
+  for (const auto& [pid, name_space] : namespaces_) {
+    if (mount_namespace_of(pid) == name_space) pids.push_back(pid);
+  }
+  return pids;
+}
+
+void ViewUpkeep::close_new_mounts() const {
+  if (!closed_) return;
+  for (const int pid : living_ranks()) {
+    if (const Result<> closed = closed_->close_new_mounts(pid); !closed)
+      log_warning("a rank can write on a new mount: {}", closed.error().message);
+  }
+}
+
+void ViewUpkeep::renew_names() {
+  std::vector<Bind> replaced = pinned_.take_replaced();
+  const std::vector<Bind> added = late_.prepare(replaced);
+  if (replaced.empty() && added.empty()) return;
+  bool has_failed = false;
+  for (const int pid : living_ranks()) {
+    if (const Result<> renewed = rebind_for(pid, replaced); !renewed)
+      log_warning("a rank keeps the old version of a file: {}", renewed.error().message);
+    if (const Result<> shown = bind_hidden_for(pid, added); !shown) {
+      log_warning("the ranks do not see a new name: {}", shown.error().message);
+      has_failed = true;
+    }
+  }
+  late_.finish(!has_failed);
+}
+
+}  // namespace ferry::image::local

@@ -1,0 +1,35 @@
+// Keeps the ranks' view in step with what this host does after their arrival.
+#pragma once
+
+#include "image/local/closed_view.h"
+#include "image/local/late_names.h"
+#include "image/local/pinned_files.h"
+
+namespace ferry::image::local {
+
+class ViewUpkeep {
+ public:
+  // Before the binds are made. `closed` is none if the view stays open.
+  ViewUpkeep(const std::vector<Bind>& binds, const std::vector<StoredRoot>& roots,
+             std::optional<ClosedView> closed);
+
+  void add_rank(int pid);  // whose namespace gets those binds
+
+  // It has POLLPRI once after each change of this host's mounts.
+  int mount_table() const { return mount_table_.get(); }
+
+  // Only one thread may call these, once all ranks have been added.
+  void close_new_mounts() const;
+  void renew_names();
+
+ private:
+  std::vector<int> living_ranks() const;
+
+  PinnedFiles pinned_;
+  LateNames late_;
+  std::optional<ClosedView> closed_;
+  Fd mount_table_;
+  std::map<int, std::string> namespaces_;  // by pid, which may be used again
+};
+
+}  // namespace ferry::image::local
