@@ -164,7 +164,8 @@ bool Ranks::begin_search(Rank rank, Hosted& hosted) {
         using image::local::Unwatched;
         std::set<std::string> files = FERRY_TRY(written_outside(
             left, store.get(), scope, is_last ? Unwatched::walked : Unwatched::skipped));
-        if (!scope.system_changes) files.merge(FERRY_TRY(written_in_closed_view(keeper, left, scope)));
+        if (!scope.system_changes)
+          files.merge(FERRY_TRY(written_in_closed_view(keeper, left, scope)));
         return files;
       },
       [this, rank, &hosted](Result<std::set<std::string>> paths) {

@@ -89,6 +89,15 @@ Result<Words> find_runtimes_variables(const protocol::Part& part) {
   return assignments;
 }
 
+// A command that succeeds if the node's fstab has a mount at or above the path that is not made.
+std::string test_of_missing_mount(fs::path path) {
+  std::string test = "{ false";
+  for (; path.has_relative_path(); path = path.parent_path())
+    test += fmt::format(" || {{ findmnt -sM {0} && ! findmnt -M {0}; }}",
+                        quoted_for_shell(path.native()));
+  return test + "; } >/dev/null 2>&1";
+}
+
 // The command under which any node enters the program's container, with ferry's own files in it.
 // The runtime mounts the working directory, and fails for a missing source of any other mount.
 Result<Words> describe_entry(const protocol::JobSpec& spec, const protocol::Program& program) {
@@ -105,7 +114,8 @@ Result<Words> describe_entry(const protocol::JobSpec& spec, const protocol::Prog
   if (std::error_code missing; fs::is_directory(part.working_directory, missing) &&
                                !image::is_networked(part.working_directory) &&
                                !is_exported(part.working_directory))
-    script += fmt::format("; mkdir -p -m 700 {} 2>/dev/null", working);
+    script += fmt::format("; {} || mkdir -p -m 700 {} 2>/dev/null",
+                          test_of_missing_mount(part.working_directory), working);
   script += fmt::format("; cd {}; ", working);
   script += fmt::format(start_of_runtime, agent_announcement);
   own_paths.insert(own_paths.end(), {own_executable(), installed_file("")});

@@ -119,6 +119,12 @@ class MapBuilder {
 
 }  // namespace
 
+bool IdMap::has_mixed_disk() const {
+  return std::ranges::any_of(files, [&](const FileRule& file) {
+    return file.virtual_id.device != image::to_virtual(file.real, devices, {}, moves).device;
+  });
+}
+
 IdMap map_after_move(const IdMap& at_source, const std::vector<IdPair>& pairs,
                      std::uint64_t origin) {
   MapBuilder builder(at_source, origin, pairs.size());

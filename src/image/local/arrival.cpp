@@ -20,12 +20,12 @@
 #include "image/local/new_root.h"
 #include "image/local/outside_roots.h"
 #include "image/local/paths.h"
-#include "image/local/view_upkeep.h"
 #include "image/local/root_links.h"
 #include "image/local/table_room.h"
 #include "image/local/tree_sender.h"
 #include "image/local/unused_disks.h"
 #include "image/local/view.h"
+#include "image/local/view_upkeep.h"
 #include "image/wire.h"
 
 namespace ferry::image::local {
@@ -51,7 +51,8 @@ Result<Plan> receive_plan(Stream& stream) {
   }
   std::vector<std::string> present = plan->neighbours;
   std::erase_if(present, [](const std::string& path) {
-    return !works_in_time([path] { return S_ISDIR(status_at(AT_FDCWD, path).value_or(Status()).mode); });
+    return !works_in_time(
+        [path] { return S_ISDIR(status_at(AT_FDCWD, path).value_or(Status()).mode); });
   });
   plan = send_message(stream, Findings{trials, present}).and_then([&] {
     return receive_message<Plan>(stream);
@@ -266,7 +267,7 @@ struct Arrival::State {
               {own.from, joined(alias.path, relative_to(own.to, alias.original))});
       }
     }
-    binds = FERRY_TRY(prepare_covers());
+    binds = FERRY_TRY(prepare_covers(mounts));
     for (NewRoot& root : roots) FERRY_TRY(follow_own_links(root.stored(), mounts));
     for (const auto& [path, view] : views) binds->insert(binds->end(), view.begin(), view.end());
     upkeep = std::make_shared<ViewUpkeep>(*binds, stored_roots(), closed_view());
@@ -279,11 +280,28 @@ struct Arrival::State {
     return ClosedView(*plan->view, scope);
   }
 
-  Result<std::vector<Bind>> prepare_covers() {
-    std::map<std::string, std::vector<const StoredRoot*>> missing;
+  std::vector<std::string> root_paths() {
+    std::vector<std::string> paths;
+    for (NewRoot& root : roots) paths.push_back(root.stored().record.root);
+    return paths;
+  }
+
+  Result<std::vector<Bind>> prepare_covers(const Mounts& mounts) {
+    std::map<std::string, std::vector<MissingPath>> missing;
     for (std::size_t index = 0; NewRoot & root : roots) {
       if (const std::string& cover = sites[index++].cover; !cover.empty())
-        missing[cover].push_back(&root.stored());
+        missing[cover].push_back({root.stored().record.root, &root.stored()});
+      for (const Alias& alias : root.stored().record.aliases) {
+        if (root.stored().is_hidden || is_within_any(alias.path, root_paths()) ||
+            !S_ISDIR(status_at(AT_FDCWD, root.stored().host_path(alias.original))
+                         .value_or(Status())
+                         .mode))
+          continue;
+        FERRY_TRY(root.make_missing(alias.path));
+        if (const auto cover =
+                is_absent(alias.path) ? find_coverable_above(alias.path, mounts) : std::nullopt)
+          missing[*cover].push_back({alias.path, &root.stored()});
+      }
     }
     std::vector<Bind> all;
     for (const auto& [directory, below] : missing)
@@ -358,9 +376,7 @@ Result<> Arrival::mount_for(int pid) {
 }
 
 std::vector<std::string> Arrival::roots() const {
-  std::vector<std::string> paths;
-  for (NewRoot& root : state_->roots) paths.push_back(root.stored().record.root);
-  return paths;
+  return state_->root_paths();
 }
 
 std::uint64_t Arrival::memory_bytes() const {

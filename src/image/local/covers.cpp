@@ -32,7 +32,7 @@ Result<> make_mount_point(const std::string& path, bool is_directory) {
 
 // A file server that is mounted there is not asked.
 Result<> show_in_cover(const std::string& real, const std::string& twin, std::vector<Bind>& binds) {
-  struct statx found{};
+  struct statx found {};
   constexpr int flags = AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | AT_STATX_DONT_SYNC;
   if (status_at(AT_FDCWD, twin) || statx(AT_FDCWD, real.c_str(), flags, STATX_TYPE, &found) != 0)
     return {};
@@ -51,19 +51,21 @@ std::optional<std::string> find_coverable_above(const std::string& path, const M
   std::string nearest = directory_of(path);
   while (nearest != "/" && !S_ISDIR(status_at(AT_FDCWD, nearest).value_or(Status()).mode))
     nearest = directory_of(nearest);
-  if (nearest == "/" || !names_to_cover(nearest)) return std::nullopt;
+  if ((nearest == "/" && type_at("/", mounts) == "rootfs") || !names_to_cover(nearest))
+    return std::nullopt;
   return nearest;
 }
 
 Result<std::vector<Bind>> prepare_cover(const std::string& directory,
-                                        const std::vector<const StoredRoot*>& roots) {
+                                        const std::vector<MissingPath>& missing) {
   const WorkingAt working(directory);
-  const std::string cover = roots.front()->file("cover");
+  const std::string cover =
+      fmt::format("{}/cover/{:x}", missing.front().root->directory, note_hash(directory));
   const std::optional<std::vector<Name>> names = names_to_cover(directory);
   if (!names) return fail_errno("cannot list {}", directory);
-  for (const StoredRoot* root : roots) {
-    const std::string real = real_path_of(root->record.root);
-    if (!is_within(real, directory)) return fail_transient("{} has changed", root->record.root);
+  for (const auto& [path, root] : missing) {
+    const std::string real = real_path_of(path);
+    if (!is_within(real, directory)) return fail_transient("{} has changed", path);
     FERRY_TRY(make_mount_point(joined(cover, relative_to(real, directory)), !root->is_file));
   }
   std::vector<Bind> binds{{.from = cover, .to = directory, .is_read_only = true}};

@@ -7,11 +7,18 @@
 
 namespace ferry::image::local {
 
-// None if the nearest directory is "/", cannot be listed, or has too many entries.
+// None if the nearest directory cannot be listed or has too many entries, or is a "/" that the
+// kernel does not let go.
 std::optional<std::string> find_coverable_above(const std::string& path, const Mounts& mounts);
 
-// For the `roots` that are missing below `directory`. The cover is kept in the first one's store.
+// A root, or a second path to a part of one.
+struct MissingPath {
+  std::string path;
+  const StoredRoot* root = nullptr;
+};
+
+// For what is missing below `directory`. The cover is kept in the store of the first one's root.
 Result<std::vector<Bind>> prepare_cover(const std::string& directory,
-                                        const std::vector<const StoredRoot*>& roots);
+                                        const std::vector<MissingPath>& missing);
 
 }  // namespace ferry::image::local

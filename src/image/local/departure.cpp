@@ -191,6 +191,21 @@ void take_single_files(Sources& sources) {
   }
 }
 
+// A job of root's may work in another user's home, which is known by its keys. A project has none.
+void add_homes_above_work(Scope& scope) {
+  if (geteuid() != 0) return;
+  const Mounts mounts = describe_disks().value_or(Disks()).mounts;
+  for (std::string path = resolved(scope.working_directory, mounts);
+       path.starts_with('/') && path != "/" && is_on_local_disk(path, mounts);
+       path = directory_of(path)) {
+    const WorkingAt working(path);
+    const auto has = [&](const char* name) {
+      return status_at(AT_FDCWD, joined(path, name)).value_or(Status()).owner != 0;
+    };
+    if (has(".ssh") || has(".gnupg") || has(".aws")) scope.other_homes.push_back(path);
+  }
+}
+
 // The ranks have seen something else at its path, which travels in its place if they could write
 // it.
 bool is_superseded(const StoredRoot& root, const Roots& real,
@@ -327,10 +342,16 @@ std::uint64_t room_for(const Status& status) {
   return std::max(status.allocated_bytes, std::min(status.size, page_bytes));
 }
 
-bool may_remove_any_name(int top, const Directory& directory) {
+// A copy is the user's own, so this host's real directory tells the owner.
+bool may_remove_any_name(const Source& source, const Directory& directory) {
   const uid_t user = geteuid();
-  return faccessat(top, directory.path.c_str(), W_OK, AT_EACCESS) == 0 &&
-         (user == 0 || directory.status.owner == user || (directory.status.mode & S_ISVTX) == 0);
+  const WorkingAt working(source.path);
+  const Status real =
+      source.stored == nullptr
+          ? directory.status
+          : status_at(AT_FDCWD, joined(source.path, directory.path)).value_or(directory.status);
+  return faccessat(source.top.get(), directory.path.c_str(), W_OK, AT_EACCESS) == 0 &&
+         (user == 0 || real.owner == user || (directory.status.mode & S_ISVTX) == 0);
 }
 
 KnownNames known_names_in(int top, const std::string& path) {
@@ -389,7 +410,7 @@ struct Departure::State {
   std::optional<Sources> sources;  // from the first pass on
   std::stop_source cut;
   MountedDirectories mounted;
-  std::vector<std::string> neighbours;  // that stay; see neighbours.h
+  std::vector<std::string> neighbours;    // that stay; see neighbours.h
   std::vector<std::string> others_files;  // see ViewPlan
 
   // When the ranks began to see this host's disks.
@@ -503,6 +524,7 @@ struct Departure::State {
   // what all other nodes share.
   Result<> choose_sources(Stream& stream) {
     const auto destination = FERRY_TRY(receive_message<Disks>(stream));
+    if (!store) add_homes_above_work(scope);
     Result<Sources> found = open_sources(scope, store.get(), destination, arrived());
     if (!found && found.error().loss != Loss::local_files) return tl::unexpected(found.error());
     // The reason for that refusal may lie in what is served.
@@ -552,7 +574,7 @@ struct Departure::State {
     for (const Directory& directory : tree) {
       if (!directory.is_shared) continue;
       plan.shared_directories.push_back(directory.path);
-      if (may_remove_any_name(source.top.get(), directory))
+      if (may_remove_any_name(source, directory))
         plan.known_names.push_back(known_names_in(source.top.get(), directory.path));
     }
     plan.links = links_to(source);

@@ -16,8 +16,9 @@ constexpr std::size_t late_names_max = 1024;
 // A name that an ordinary user may write stays free for the job's own file. On this host's, the
 // write would fail.
 bool must_show_late(const std::string& path, const Status& real) {
-  return real.owner != geteuid() && (geteuid() == 0 || !(S_ISREG(real.mode) || S_ISDIR(real.mode)) ||
-                                     faccessat(AT_FDCWD, path.c_str(), W_OK, AT_EACCESS) != 0);
+  return real.owner != geteuid() &&
+         (geteuid() == 0 || !(S_ISREG(real.mode) || S_ISDIR(real.mode)) ||
+          faccessat(AT_FDCWD, path.c_str(), W_OK, AT_EACCESS) != 0);
 }
 
 bool make_late_placeholder(int directory, const std::string& name, bool is_directory) {

@@ -13,6 +13,8 @@ class LateNames {
  public:
   explicit LateNames(const std::vector<StoredRoot>& roots);
 
+  int events() const { return events_.get(); }  // readable when a name has changed
+
   // Removes the placeholders of names that have gone, and gives the mounts that new ones need.
   // Adds to `replaced` those of earlier new names that may stand for another file now.
   std::vector<Bind> prepare(std::vector<Bind>& replaced);

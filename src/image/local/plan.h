@@ -83,7 +83,7 @@ struct Plan {
   std::vector<KnownNames> beside_new_caches;  // see check_no_name_returns()
   std::vector<std::string> may_be_served;
   std::vector<std::string> neighbours;  // see neighbours.h
-  std::optional<ViewPlan> view;       // none if the ranks' view is to stay open
+  std::optional<ViewPlan> view;         // none if the ranks' view is to stay open
   std::optional<LeftHost> left_host;  // in the last plan, if the ranks may write outside the roots
 };
 

@@ -19,8 +19,8 @@ struct Roots {
   std::vector<std::string> writable_outside;
   std::vector<std::string> everybodys_files;  // in the system's directories
   std::vector<std::string> widened;  // those of root's that are roots only for a directory in them
-  std::vector<std::string> links;  // symbolic ones of root's or the user's, outside the roots
-  std::set<std::string> staying;   // see staying_paths()
+  std::vector<std::string> links;    // symbolic ones of root's or the user's, outside the roots
+  std::set<std::string> staying;     // see staying_paths()
   std::set<std::string> work_directories;  // the job's, without symbolic links
   std::string working_directory;           // the one among them in which the job was started
 };

@@ -67,7 +67,7 @@ class Store {
   std::shared_ptr<const EmptyCopies> empty_;  // null if nobody has watched
   std::optional<LeftHost> left_host_;
   std::shared_ptr<ViewUpkeep> upkeep_;  // may be null
-  std::mutex mutex_;                     // for `watch_`
+  std::mutex mutex_;                    // for `watch_`
   std::unique_ptr<StoreWatch> watch_;
 };
 

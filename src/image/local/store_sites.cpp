@@ -1,6 +1,7 @@
 #include "image/local/store_sites.h"
 
 #include <fcntl.h>
+#include <mntent.h>
 #include <sys/statvfs.h>
 #include <unistd.h>
 
@@ -39,8 +40,23 @@ bool has_type_of(const RootPlan& root, const std::string& path) {
 }
 
 std::uint64_t free_gibibytes_at(const std::string& path) {
-  struct statvfs disk{};
+  struct statvfs disk {};
   return statvfs(path.c_str(), &disk) == 0 ? disk.f_bavail * disk.f_frsize / gibibyte : 0;
+}
+
+bool allows_programs(const std::string& path) {
+  struct statvfs disk {};
+  return statvfs(path.c_str(), &disk) != 0 || (disk.f_flag & ST_NOEXEC) == 0;
+}
+
+std::vector<std::string> points_in_fstab() {
+  std::vector<std::string> points;
+  const std::unique_ptr<FILE, int (*)(FILE*)> table(setmntent("/etc/fstab", "re"), endmntent);
+  mntent entry{};
+  std::array<char, PATH_MAX> texts{};
+  while (table && getmntent_r(table.get(), &entry, texts.data(), texts.size()) != nullptr)
+    points.emplace_back(entry.mnt_dir);
+  return points;
 }
 
 class SiteChooser {
@@ -58,7 +74,9 @@ class SiteChooser {
     }
     for (std::size_t index = 0; StoreSite & site : sites) {
       const RootPlan& root = plan_.roots[index++];
-      site = site.directory.empty() ? FERRY_TRY(outside(root)) : beside(root).value_or(site);
+      site = site.directory.empty()
+                 ? FERRY_TRY(outside(root))
+                 : where_programs_run(root).value_or(beside(root).value_or(site));
     }
     return sites;
   }
@@ -74,14 +92,30 @@ class SiteChooser {
     });
   }
 
-  // The first node has a disk there, and this host may yet mount one.
+  // The first node has a disk there, or this host's fstab has, so this host may yet mount one.
   bool is_under_bare_mount_point(const RootPlan& root) const {
-    const std::string& point = root.first_mount;
-    if (point.empty() || std::ranges::count(mounts_, point, &Mount::point) > 0) return false;
-    const WorkingAt working(point);
-    const Fd directory(open(point.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
-    const auto names = list_names(directory.get());
-    return names && names->empty() && is_on_local_disk(point, mounts_);
+    const auto is_bare = [&](const std::string& point) {
+      const WorkingAt working(point);
+      return point.starts_with('/') && is_within(root.path, point) &&
+             std::ranges::count(mounts_, point, &Mount::point) == 0 &&
+             is_on_local_disk(point, mounts_) &&
+             S_ISDIR(status_at(AT_FDCWD, point).value_or(Status()).mode);
+    };
+    return is_bare(root.first_mount) || std::ranges::any_of(listed_points_, is_bare);
+  }
+
+  // The ranks may yet build a program in a root that they have not used.
+  std::optional<StoreSite> where_programs_run(const RootPlan& root) const {
+    if (!root.is_unused || !root.may_execute || allows_programs(root.path)) return std::nullopt;
+    const std::uint64_t size = std::min(root.disk_bytes, writable_size_of(root.path));
+    std::vector<std::string> others = usable_roots_;
+    std::erase_if(others, [&](const std::string& path) {
+      return !allows_programs(path) || writable_size_of(path) < size ||
+             (!root.first_mount.empty() && type_at(path, mounts_) == "tmpfs");
+    });
+    const std::string best = best_of(others, root);
+    if (best.empty() || cover_for(root) != "") return std::nullopt;
+    return StoreSite{.directory = best, .is_makeshift = true};
   }
 
   // Another place on the root's own disk, if that is better. A late mount would hide a store in the
@@ -192,6 +226,7 @@ class SiteChooser {
   const Scope& scope_;
   SiteProbe probe_;
   Mounts mounts_;
+  std::vector<std::string> listed_points_ = points_in_fstab();
   std::vector<std::string> usable_roots_;
 };
 
@@ -202,7 +237,7 @@ Result<std::vector<StoreSite>> choose_sites(const Plan& plan, const Scope& scope
 }
 
 std::uint64_t writable_size_of(const std::string& path) {
-  struct statvfs disk{};
+  struct statvfs disk {};
   if (statvfs(path.c_str(), &disk) != 0 || (disk.f_flag & ST_RDONLY) != 0) return 0;
   return disk.f_blocks * disk.f_frsize;
 }

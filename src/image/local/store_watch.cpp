@@ -8,12 +8,13 @@
 
 #include "base/thread_without_signals.h"
 #include "base/timeouts/file_systems.h"
+#include "base/timeouts/image.h"
 #include "image/local/canary.h"
 #include "image/local/decoys.h"
 #include "image/local/empty_copies.h"
-#include "image/local/view_upkeep.h"
 #include "image/local/removal_times.h"
 #include "image/local/stop_files.h"
+#include "image/local/view_upkeep.h"
 
 namespace ferry::image::local {
 
@@ -67,11 +68,15 @@ class StoreWatch::Watcher {
   }
 
  private:
-  void wait() const {
-    std::array<pollfd, 3> sources{{{events_.get(), POLLIN},
+  // After an event about a name it rests, so that a busy /tmp wakes it only a few times a second.
+  void wait() {
+    std::array<pollfd, 4> sources{{{upkeep_ && !rests_ ? upkeep_->name_events() : -1, POLLIN},
+                                   {events_.get(), POLLIN},
                                    {wake_.get(), POLLIN},
                                    {upkeep_ ? upkeep_->mount_table() : -1, POLLPRI}}};
-    poll(sources.data(), sources.size(), timeouts::store_check_interval / 1ms);
+    poll(sources.data(), sources.size(),
+         (rests_ ? timeouts::change_events_rest : timeouts::store_check_interval) / 1ms);
+    rests_ = sources.front().revents != 0;
     if (sources.back().revents != 0) upkeep_->close_new_mounts();
   }
 
@@ -94,13 +99,14 @@ class StoreWatch::Watcher {
   Store::OnDamage on_damage_;
   Fd events_{inotify_init1(IN_NONBLOCK | IN_CLOEXEC)};
   Fd wake_{eventfd(0, EFD_CLOEXEC)};
+  bool rests_ = false;
   std::atomic<bool> is_ending_ = false;
   std::atomic<bool> must_review_ = false;
 };
 
 StoreWatch::StoreWatch(std::vector<StoredRoot> roots, std::vector<std::string> working_directories,
-                       std::shared_ptr<const EmptyCopies> empty,
-                       std::shared_ptr<ViewUpkeep> upkeep, Store::OnDamage on_damage)
+                       std::shared_ptr<const EmptyCopies> empty, std::shared_ptr<ViewUpkeep> upkeep,
+                       Store::OnDamage on_damage)
     : watcher_(std::make_shared<Watcher>(std::move(roots), std::move(working_directories),
                                          std::move(empty), std::move(upkeep),
                                          std::move(on_damage))),

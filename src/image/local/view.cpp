@@ -4,6 +4,7 @@
 #include <sched.h>
 #include <sys/mount.h>
 #include <sys/statvfs.h>
+#include <sys/syscall.h>
 #include <sys/wait.h>
 #include <unistd.h>
 
@@ -28,7 +29,7 @@ class ViewMaker {
     const std::string below = relative_to(path, record_.root);
     const Fd directory = open_below(top_.get(), directory_of(below), O_PATH | O_DIRECTORY);
     if (!directory || is_within_any(path, shown_) || status_at(top_.get(), below)) return false;
-    struct statx real{};
+    struct statx real {};
     // A file server that is mounted there is not asked.
     if (statx(AT_FDCWD, real_path.c_str(),
               AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | AT_STATX_DONT_SYNC, STATX_TYPE, &real) != 0)
@@ -113,6 +114,12 @@ bool close_mount(const std::string& point) {
   return !opened || mount_setattr(opened.get(), "", AT_EMPTY_PATH, &access, sizeof access) == 0;
 }
 
+// A process does not see a mount on its root, so the two change places for all in the namespace.
+bool become_root(int tree) {
+  return fchdir(tree) == 0 && syscall(SYS_pivot_root, ".", ".") == 0 &&
+         umount2(".", MNT_DETACH) == 0;
+}
+
 // Runs in the child of a process with threads, so it allocates nothing. All sources are taken
 // first, since the first bind hides them. Another user's entry may have gone meanwhile.
 BindFailure make_binds(int user, int mounts, const std::vector<Bind>& binds,
@@ -138,6 +145,8 @@ BindFailure make_binds(int user, int mounts, const std::vector<Bind>& binds,
                        (binds[index].covers_link ? 0 : MOVE_MOUNT_T_SYMLINKS)) != 0 &&
         !is_harmless(index))
       return {index, errno};
+    if (trees[index] >= 0 && binds[index].to == "/" && !become_root(trees[index]))
+      return {index, errno};
   }
   return {};
 }
@@ -146,9 +155,9 @@ BindFailure make_binds(int user, int mounts, const std::vector<Bind>& binds,
 // the placeholder for a moment.
 bool replace_mount(int tree, const Bind& bind) {
   constexpr unsigned beneath = 0x200;  // MOVE_MOUNT_BENEATH
-  struct statx old{};
-  struct stat now{};
-  struct statvfs mount{};
+  struct statx old {};
+  struct stat now {};
+  struct statvfs mount {};
   if (statx(AT_FDCWD, bind.to.c_str(), AT_SYMLINK_NOFOLLOW, STATX_INO, &old) != 0 ||
       (old.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0 || fstat(tree, &now) != 0 ||
       now.st_ino == old.stx_ino || statvfs(bind.to.c_str(), &mount) != 0)
@@ -171,7 +180,7 @@ bool add_mount(int tree, const Bind& bind) {
 // this child's own.
 template <bool (*attach)(int, const Bind&)>
 BindFailure bind_hidden(int user, int mounts, const std::vector<Bind>& binds,
-                          std::vector<int>& trees) {
+                        std::vector<int>& trees) {
   if ((user >= 0 && setns(user, CLONE_NEWUSER) != 0) || unshare(CLONE_NEWNS) != 0)
     return {0, errno};
   for (std::size_t index = 0; index < binds.size(); ++index)
@@ -293,7 +302,7 @@ Result<> check_view(const StoredRoot& root, const RootPlan& earlier_plan, const 
 }
 
 bool is_regular_file(const std::string& path) {
-  struct statx found{};
+  struct statx found {};
   return statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | AT_STATX_DONT_SYNC,
                STATX_TYPE, &found) == 0 &&
          S_ISREG(found.stx_mode);

@@ -18,6 +18,8 @@ class ViewUpkeep {
   // It has POLLPRI once after each change of this host's mounts.
   int mount_table() const { return mount_table_.get(); }
 
+  int name_events() const { return late_.events(); }
+
   // Only one thread may call these, once all ranks have been added.
   void close_new_mounts() const;
   void renew_names();

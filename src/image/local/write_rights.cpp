@@ -59,7 +59,8 @@ bool could_write(const std::string& path, const Status& status) {
 
 bool is_others_read_only(const Status& status, const Metadata& metadata) {
   if (geteuid() == 0 || status.owner == geteuid()) return false;
-  const auto acl = std::ranges::find(metadata.attributes, access_acl_name, &ExtendedAttribute::name);
+  const auto acl =
+      std::ranges::find(metadata.attributes, access_acl_name, &ExtendedAttribute::name);
   return !grants_writing(acl != metadata.attributes.end() ? acl->value : "", status);
 }
 

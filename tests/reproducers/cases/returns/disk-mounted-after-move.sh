@@ -8,7 +8,7 @@ WORK=/var/tmp start_job -n 1 --spares 1 "${SHARED[@]}"
 rank 0 'echo "day 9" >log'
 control || must_drain $N0
 inside $N1 sh -ec 'mount -t tmpfs late /var/disk'
-rank 0 '(echo result >/var/disk/result) 2>/dev/null; true'
+rank 0 '(echo result >/var/disk/result) 2>/dev/null || true'
 await 20 try_rank 0 'test ! -w /var/disk' || fail "the rank can still write on the new disk"
 rank 0 'echo "day 18" >>log; xargs <log'
 end_job

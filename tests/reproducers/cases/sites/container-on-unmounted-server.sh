@@ -7,7 +7,11 @@ make_site 2
 mkdir -p bin served server/run
 printf '#!/bin/sh\nshift 3\nexec "$@"\n' >bin/apptainer
 chmod +x bin/apptainer
-if [[ -n ${SERVES_ITSELF:-} ]]; then
+if [[ ${SERVES_ITSELF:-} == without-table ]]; then
+  echo "head:/served $TOP/served fuse.sshfs defaults" >fstab
+  inside $N1 mount --bind "$TOP/fstab" /etc/fstab || skip "needs an /etc/fstab"
+  mount --bind server served
+elif [[ -n ${SERVES_ITSELF:-} ]]; then
   mkdir -p lib/nfs
   printf '%s\t*(rw,sync)\n' "$TOP/served" >lib/nfs/etab
   mount -t overlay -o "lowerdir=$TOP/lib:/var/lib" exports /var/lib && mount --bind server served
