@@ -23,6 +23,7 @@ Before a store is mounted in a rank's namespace, `mount_setattr` makes each loca
 | A path at which the source has a file server, or any mount that is not a local disk | The spare may be that server. It is closed only if the spare has made a trial store there, and the source has been told that it does not exist |
 | Credentials, ferry's own files, `/run` and `/dev` | They are each node's own by rule. `/dev/shm` has a store, and other users' entries in it are a driver's locks |
 | Single files that could not become roots | ferry knows of them, and names a changed one at the rank's end |
+| Up to 256 files of other users that the job may write at the source | They are lock files and logs; see below |
 | Everything, on the group's first node | What is written there is in its place |
 | Everything, for root | [Its watch](roots-of-root.md) names what is left behind, and the job goes on. Root writes in `/var` and `/etc` for good reasons |
 | Everything, with `--accept local-files` | The user has accepted that files stay behind |
@@ -31,9 +32,27 @@ Before a store is mounted in a rank's namespace, `mount_setattr` makes each loca
 
 One more child process for each arriving rank, which was not timed. A write that used to be lost now fails with `EROFS`, and a script that ignores that still exits with 0.
 
+## Other users' files
+
+At first these were closed too, and a job that only locked one failed after a move, where release 0.3.0 went on (`returns/shared-lock-file-closed-after-move`, found by a reviewer, a model).
+
+| Option | Result |
+|---|---|
+| Leave them open | A write is lost in silence. Only reasoned about |
+| Leave them open, and name each that has changed | Every daemon's log would fail the job. Only reasoned about |
+| Refuse the move if a rank has opened one | It misses a lock that is first taken after the move, and bars a healthy drain. Only reasoned about |
+| **Leave them open, and name one that a rank has opened for writing and that has new contents** | Chosen. A lock costs nothing, and a line in a log gives 125 (`returns/shared-file-written-after-move`) |
+
+The library notes the first file that a moved rank writes on each mount, and each such file is a mount. A static program leaves no note, so after one every changed file counts.
+A file that only the spare has stays closed, since the job could not have written it at home.
+
+## Mounts that come later
+
+The store's thread waits on the host's table of mounts, and closes each new one in every rank (`returns/disk-mounted-after-move`). To make the ranks' mounts private would leave no gap, but they would then miss a file server that is mounted later, and keep a failed disk busy. That was only reasoned about.
+The trial store for a bare mount point is made in the first of 4,096 directories that the user may write, and not only in its top (`returns/users-result-deep-under-first-nodes-mount`).
+
 ## What is left
 
-- A disk that is mounted on the spare after the arrival is not closed.
-- Nor is a bare mount point in whose top the user may not write, since no trial store can be made there. That move needs `--accept mounts`.
-- Another user's file that the job may write on both nodes is closed too, so a job that only locks it fails after a move, where release 0.3.0 went on (`returns/shared-lock-file-closed-after-move`, found by a reviewer, a model).
-  No fix was built. If it stayed open, a write would be lost in silence. A check at the rank's end would take each bystander's write for the job's, and a lock on a copy would exclude nobody. A note of each such file that a rank has opened for writing could refuse the move.
+- The kernel gives a mount that propagates its own flags, and has no way to hold it back. So a new disk is writable until that thread has run.
+- A bare mount point in which no trial store can be made looks like the server's own directory, and stays open. That move needs `--accept mounts`.
+- In both, the note on the mount names the first file that a rank has written, with status 125. It misses a static program, and a rank that has removed its first file again.

@@ -49,13 +49,13 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by harm. F
 | F20 | Root's writes outside its roots stayed in silence on a node where other ranks had begun | **Fixed by naming it.** They still stay there, but are named, with status 125 | `returns/roots-result-on-busy-node` | [roots-of-root](roots-of-root.md) | |
 | F21 | A user's single file outside the roots was changed on the spare in silence | **Fixed.** Up to 64 readable files travel. Others are refused or named | `returns/users-single-file-written-after-move`, `returns/single-file-comes-home` | [stores-outside-roots](stores-outside-roots.md) | |
 | F22 | A job of root's left behind another user's file that it had rewritten | **Refused.** | `returns/root-rewrites-strangers-file` | [roots-of-root](roots-of-root.md) | |
-| F23 | Files behind a directory that cannot be listed stayed behind | **Partly open.** Fixed if a rank writes them through the C library, or a variable or argument names them. Open for others that are only read, or that a static program writes | `returns/directory-behind-unlistable-one`, `returns/input-behind-unlistable-directory` | [directory-behind-unlistable-one](bugs/directory-behind-unlistable-one.md) | |
+| F23 | Files behind a directory that cannot be listed stayed behind | **Partly, the rest a limit.** Fixed if a rank has opened them through the C library, or a variable or argument names them | `returns/directory-behind-unlistable-one`, `returns/input-behind-unlistable-directory`, `returns/input-read-behind-unlistable-directory` | [directory-behind-unlistable-one](bugs/directory-behind-unlistable-one.md) | |
 | F24 | Root's result stayed in silence on a disk that only the spare has | **Fixed by naming it.** It comes home only from a directory above the working directory. Elsewhere it is named, with status 125 | `returns/roots-result-on-unrelated-disk-of-spare`, `returns/roots-result-on-disk-of-second-spare` | [roots-of-root](roots-of-root.md) | |
-| F25 | A result stayed in silence in a spare's bare mount point | **Partly open.** Root's stays and is named, with status 125, and a user's write fails. Open for a user who may not write in the mount point's top | `returns/roots-result-under-first-nodes-mount`, `returns/users-result-under-first-nodes-mount` | [closed-view](closed-view.md) | |
+| F25 | A result stayed in silence in a spare's bare mount point | **Partly, the rest a limit.** Root's stays and is named, with status 125, and a user's write fails. Where no trial store can be made, only a rank's first file is named | `returns/roots-result-under-first-nodes-mount`, `returns/users-result-under-first-nodes-mount`, `returns/users-result-deep-under-first-nodes-mount` | [closed-view](closed-view.md) | |
 | F26 | Root's `drain --here` missed other users' stores from before a boot, or of 0.2.0 | **Fixed.** The part about 0.2.0 has no test | `returns/drain-here-after-a-boot` | [drain-here-beside-waiting-store](bugs/drain-here-beside-waiting-store.md) | |
 | F27 | `ferry recover` kept no copy for a node that was about to be reclaimed | **Fixed.** | `returns/recover-to-reclaimed-node` | [only-copy-sent-to-doomed-node](bugs/only-copy-sent-to-doomed-node.md) | |
 | F28 | A drain missed a disk that was mounted during the job and then made read-only | **Fixed.** | `returns/late-disk-made-read-only` | [drain-of-read-only-disk](bugs/drain-of-read-only-disk.md) | |
-| F29 | An empty root lost its first node on a spare that could not write it | **Partly open.** Fixed, and refused (`mounts`) for a used root if the spare has only a smaller disk for it. Open if the spare's disk hangs at the arrival, or the spare can show no cover for the root | `returns/empty-root-used-on-read-only-spare` | [root-passed-over-by-a-spare](bugs/root-passed-over-by-a-spare.md) | |
+| F29 | An empty root lost its first node on a spare that could not write it | **Partly open.** Fixed, and refused (`mounts`) for a used root if the spare has only a smaller disk for it. Open if the spare's disk hangs at the arrival, or the root lies in a directory that cannot be listed | `returns/empty-root-used-on-read-only-spare`, `returns/unused-top-directory-that-spare-lacks` | [root-passed-over-by-a-spare](bugs/root-passed-over-by-a-spare.md) | |
 | F30 | A root with a bind mount or a left-out path lost its first node on such a spare | **Fixed.** | `returns/empty-root-used-on-read-only-spare`, `returns/passed-over-root-hides-input` | [passed-over-root-travels-in-part](bugs/passed-over-root-travels-in-part.md) | |
 | F31 | Root's removal of one name from a store counts as the ranks' own | **Limit.** | None | [ties](ties.md) | Yes |
 | F32 | An epilog takes the store of a killed job | **Limit.** `ferry recover` exits 1 | `returns/store-taken-by-epilog` | [ties](ties.md) | Yes |
@@ -80,7 +80,7 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by harm. F
 | F51 | Places were lost after `ferry recover` if a first node had taken another's ranks | **Fixed.** | `sites/first-node-keeps-place-after-recover`, `sites/place-without-a-spare` | [places-lost-after-recover](bugs/places-lost-after-recover.md) | |
 | F52 | After a hand-back, Slurm's own `srun` gave tasks other nodes' files | **Partly, the rest a limit.** Fixed in a shell that has evaluated `ferry slurm-env`. Elsewhere it is a limit | `sites/places-lost-in-plain-srun` | [places](places.md) | Yes |
 | F53 | Root's private `/tmp` did not reach the heir's | **Fixed.** The test skips if `TMPDIR` is below `/tmp` | `sites/roots-private-tmp-misses-heir` | [roots-private-tmp-misses-heir](bugs/roots-private-tmp-misses-heir.md) | |
-| F54 | A container job on a file server made its directory on a node without that mount | **Partly open.** Fixed for the kernel's NFS server. Open for other servers | `sites/container-launched-on-file-server` | [container-on-unmounted-server](bugs/container-on-unmounted-server.md) | |
+| F54 | A container job on a file server made its directory on a node without that mount | **Partly, the rest a limit.** Fixed for the kernel's NFS server, and for any mount in the node's fstab | `sites/container-launched-on-file-server`, `sites/container-launched-on-other-server` | [container-on-unmounted-server](bugs/container-on-unmounted-server.md) | |
 | F55 | Two jobs that left a node in turn before its reboot got a false 125 | **Fixed.** | `returns/two-jobs-leave-in-turn-before-reboot` | [two-jobs-and-a-reboot](bugs/two-jobs-and-a-reboot.md) | |
 | F56 | Another program renews its file before and after a reboot, and the job gets a false 125 | **Limit.** Both versions stay | `returns/bystanders-file-and-a-reboot` | [ties](ties.md) | Yes |
 | F57 | Parted ranks and a new agent gave a false 125 | **Partly, the rest a limit.** Fixed. A write in the last second before a kill is a limit | `returns/parted-ranks-and-a-reboot`, `returns/staying-rank-meets-its-duplicate`, `returns/staying-ranks-last-write` | [seals](seals.md) | Yes |
@@ -90,16 +90,16 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by harm. F
 | F61 | A moved rank does not see what is added to a log on its first node | **Limit.** | `home/wrapper-reads-launchers-log` | [ties](ties.md) | Yes |
 | F62 | A query at home of a moved rank's SQLite database gives 125 | **Limit.** Both versions stay | `home/database-read-at-home` | [ties](ties.md) | Yes |
 | F63 | `tar` fails on a store within a root | **Partly open.** Fixed if `/var/tmp` is on the root's disk. Otherwise open, and the listed case still fails | `returns/tar-beside-returned-group`, `home/store-seen-by-script` (still fails) | [stores-outside-roots](stores-outside-roots.md) | |
-| F64 | A moved rank read the old version of another user's replaced file | **Partly open.** From Linux 6.5 on it sees the new one within about a second. Open for added names, so the listed case still fails | `returns/replaced-input-reaches-moved-rank`, `returns/staged-input-renewed-on-spare` (still fails) | [spares-entries-are-pinned](bugs/spares-entries-are-pinned.md) | |
-| F65 | A link to a root went unnoticed if the spare lacked it | **Partly open.** Refused for links that the search meets. Open for other users' links, and in root's jobs | `returns/deep-link-differs-on-spare` | [deeper-link-differs-on-spare](bugs/deeper-link-differs-on-spare.md) | |
+| F64 | A moved rank read the old version of another user's replaced file | **Partly, the rest a limit.** It sees replaced, added and removed names after a moment. New names that the user may write are a limit | `returns/replaced-input-reaches-moved-rank`, `returns/staged-input-renewed-on-spare`, `returns/others-names-come-and-go` | [spares-entries-are-pinned](bugs/spares-entries-are-pinned.md) | |
+| F65 | A link to a root went unnoticed if the spare lacked it | **Partly, the rest a limit.** Refused for links that the search meets, that the job names, or through which a rank has opened a file | `returns/deep-link-differs-on-spare`, `returns/colleagues-link-differs-on-spare`, `returns/deep-link-differs-in-roots-job` | [deeper-link-differs-on-spare](bugs/deeper-link-differs-on-spare.md) | |
 | F66 | A stop file does not reach a group beside unmoved ranks | **Limit.** | `late/stop-file-beside-unmoved-rank`, `late/stop-file-beside-static-program` | [ties](ties.md) | Yes |
 | F67 | A stop file with contents stays on the spare | **Limit.** | None | [ties](ties.md) | Yes |
 | F68 | A moved rank misses an outsider's stores to a mapped file that the rank had closed | **Partly, the rest a limit.** Refused (`local-sharing`) in the job's own directories. Elsewhere it is a limit | `home/closed-file-mapped-at-home` | [closed-file-mapped-at-home](bugs/closed-file-mapped-at-home.md) | Yes. For a mapping that exists already it is a choice |
 | F69 | A move missed a stuck process's mapping of the rank's file | **Partly open.** Refused. Open if the rank has passed the descriptor to that process over a socket | `process/stuck-stranger-maps-untouched-page` | [stuck-stranger-maps-untouched-page](bugs/stuck-stranger-maps-untouched-page.md) | The proof for the rest failed |
 | F70 | A pid in a lock file is taken for stale | **Partly open.** Fixed for `ps -p` and root's set-group-ID programs. Open for a static program | `test_ps_finds_a_neighbour`, `process/pid-lock-of-static-program` (still fails) | [pids-of-neighbours](pids-of-neighbours.md) | |
-| F71 | A new directory in a btrfs subvolume showed another device | **Partly open.** Fixed where the job works. A new directory outside that subvolume now shows the wrong device | `sites/new-directory-in-subvolume` | [new-directory-in-subvolume](bugs/new-directory-in-subvolume.md) | |
-| F72 | A moved rank may link a colleague's read-only file | **Limit.** | `home/link-to-colleagues-file` | [copy-of-colleagues-file-is-own](bugs/copy-of-colleagues-file-is-own.md) | Yes |
-| F73 | A moved rank may change its copy of a colleague's read-only file | **Open.** Two ways were tried outside ferry, and each breaks a plain script | None | [copy-of-colleagues-file-is-own](bugs/copy-of-colleagues-file-is-own.md) | |
+| F71 | A new directory in a btrfs subvolume showed another device | **Fixed.** | `sites/new-directory-in-subvolume`, `sites/new-directories-in-two-subvolumes` | [new-directory-in-subvolume](bugs/new-directory-in-subvolume.md) | |
+| F72 | A moved rank may link a colleague's read-only file | **Partly, the rest a limit.** The link fails as at home, unless a static program makes it | `home/link-to-colleagues-file` | [copy-of-colleagues-file-is-own](bugs/copy-of-colleagues-file-is-own.md) | Yes, for the kernel's part |
+| F73 | A moved rank may change its copy of a colleague's read-only file | **Partly open.** An open for writing and a link fail as at home. Open for rights, times, attributes and static programs | `home/colleagues-file-stays-read-only`, `home/link-to-colleagues-file` | [copy-of-colleagues-file-is-own](bugs/copy-of-colleagues-file-is-own.md) | |
 | F74 | Code that passes no wrapper sees a file server's old names or pages | **Partly, the rest a limit.** Old pages are fixed for static and Go programs. The rest is a limit | `process/old-pages-of-static-program` | [call-filter](call-filter.md) | Yes |
 | F75 | Code that passes no wrapper lists a directory in another order after a move | **Partly, the rest a limit.** Refused (`listing-order`) for a library of Go's. Hand-written calls and a later static program are a limit | `process/listing-order-of-ended-go-library`, `process/listing-order-of-later-static-program` | [call-filter](call-filter.md) | Yes |
 | F76 | An ordinary user's static programs miss the user's other groups | **Partly open.** Nothing has changed for users. It is a limit after a failed attempt, but open for static Go programs, for which the attempt was safe | `process/groups-of-static-program` | [call-filter](call-filter.md) | Yes. It failed for static Go |
@@ -107,12 +107,12 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by harm. F
 | F78 | An outsider gets a moving `flock` for writing | **Partly open.** Refused (`lock-gap`) if the source shows that process. An unseen one is a limit. Open for a rank of another ferry job | `state/reader-lets-writer-take-lock` | [lock-gap](lock-gap.md) | Yes. It failed for another job's rank |
 | F79 | With parted ranks, a hard link comes home as a copy | **Partly open.** Two forms are fixed. The listed random case stays open, and its cause is not known | `merge/link-made-between-moves`, `merge/link-broken-between-moves`, `merge/parted-ranks-link-at-random` (still fails) | [parted-copies](parted-copies.md) | |
 | F80 | An outside reader of a moving lock hung the job | **Fixed by naming it.** At a deadline the job stops with 125, and names the file | `test_a_reader_that_waits_for_another_ranks_lock_stops_the_job_at_the_deadline` | [lock-gap](lock-gap.md) | |
-| F81 | A disk that the spare mounted late hid the store | **Partly open.** Fixed for an empty mount point of a disk that the first node has. Otherwise the job still ends with 125 | `returns/spares-disk-is-mounted-late`, `returns/empty-root-under-late-mount` | [spares-disk-is-mounted-late](bugs/spares-disk-is-mounted-late.md) | |
+| F81 | A disk that the spare mounted late hid the store | **Partly open.** Fixed for a disk that the first node or the spare's fstab has. Otherwise the job still ends with 125 | `returns/spares-disk-is-mounted-late`, `returns/empty-root-under-late-mount`, `returns/late-mount-on-littered-directory`, `returns/late-mount-known-only-to-fstab` | [spares-disk-is-mounted-late](bugs/spares-disk-is-mounted-late.md) | |
 | F82 | A moved rank cannot replace another user's entry in a directory that is not sticky | **Partly open.** Fixed for a file that a variable or an argument names. Open for others | `returns/colleagues-restart-replaced-on-shared-disk` | [staged-file-on-shared-disk](bugs/staged-file-on-shared-disk.md) | |
 | F83 | After a move, root cannot remove or rename its working directory | **Partly open.** Fixed for one such as `/data/run`. Open for a top directory, and for one directly in `/home`, another user's directory or the system's | `process/root-removes-its-working-directory` | [roots-of-root](roots-of-root.md) | |
-| F84 | An unused scratch directory vanished in a move | **Partly open.** Fixed, unless it is directly below `/` or in a directory that cannot be listed | `sites/empty-scratch-vanishes` | [empty-root-vanishes](bugs/empty-root-vanishes.md) | |
+| F84 | An unused scratch directory vanished in a move | **Partly open.** Fixed, unless it is in a directory that cannot be listed | `sites/empty-scratch-vanishes`, `returns/unused-top-directory-that-spare-lacks` | [empty-root-vanishes](bugs/empty-root-vanishes.md) | |
 | F85 | After a roll, outdated files fill a disk | **Open.** Nothing was tried. A refusal would also bar harmless drains | `sites/roll-fills-the-disk` (still fails) | None | |
-| F86 | A program that is built after a move cannot run on a `noexec` spare | **Partly open.** Refused (`mounts`) for a root that the job has used. Open for an unused one | `sites/program-built-for-noexec-spare` | [spare-is-mounted-noexec](bugs/spare-is-mounted-noexec.md) | |
+| F86 | A program that is built after a move cannot run on a `noexec` spare | **Partly open.** Refused (`mounts`) for a root that the job has used. Fixed for an unused one if the spare has another disk as large, and open otherwise | `sites/program-built-for-noexec-spare`, `returns/program-built-in-unused-root` | [spare-is-mounted-noexec](bugs/spare-is-mounted-noexec.md) | |
 | F87 | If a cleaner took only a decoy, the job ended with 125 and `ferry recover` refused | **Partly, the rest a limit.** `ferry recover` delivers the files, and exits 1. The 125 is a limit | `late/cleaner-takes-only-a-decoy`, `late/decoy-bars-recover`, `late/decoy-of-removed-file-ends-job` | [ties](ties.md) | Yes |
 | F88 | Files that fit only as XFS clones did not come home | **Partly open.** Fixed for equal files. Open for changed clones, which stay in the store with status 125 | `sites/clones-do-not-fit-at-home` | [clones-do-not-fit-at-home](bugs/clones-do-not-fit-at-home.md) | |
 | F89 | Another job rewrites its files on a wiped first node, and the job gets a false 125 | **Limit.** Both versions stay | `returns/other-job-rewrites-on-wiped-disk` | [ties](ties.md) | Yes |

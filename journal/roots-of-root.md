@@ -32,6 +32,18 @@ Root may write anywhere, so its roots are named directories and mounts, and `fer
 - If the source mounts a server where the destination has a plain directory, the destination makes a trial store there. Only if the source sees it is the destination the server.
 - A spare's own disk becomes a root at the next move, and goes home to that spare. So a file that the job has written there refuses that move, unless `--local-dir` names it.
 
+## A service beside the job
+
+The wider root took in a service's directory. A reviewer (a model) ran a job in `/data/run` beside `/data/service`: after a drain and a reboot it ended with 125, where release 0.3.0 gave 0 (`returns/service-beside-roots-job`), and the service's socket was missing.
+
+| Option | Why not |
+|---|---|
+| Leave out every neighbour that the job has not changed | A rank would read the spare's `/data/input` in place of its own, in silence |
+| Leave out each that another program has changed | The script's log directory would vanish on a spare that lacks it |
+| **Leave out one with a socket or with another program's change, if the spare has it too** | Chosen. `returns/service-socket-beside-roots-job` has all three kinds |
+
+The first two were only reasoned about. A script that refills an old neighbour on several nodes during the job looks like a service, and its moved rank reads the spare's, as in release 0.3.0. A variable or an argument that names the directory makes it travel.
+
 ## Wrong guesses
 
 - A watch on the spare's disks looked enough for the first hole. But a second drain took that disk for a root, and its result went "home" to the spare with status 0 (`returns/roots-result-on-disk-of-passed-spare`).
@@ -47,6 +59,5 @@ A job that works in `/data/jobs/run` now carries `/data`, if root owns it. `--sa
 
 - A result outside the roots is named, with status 125, but not brought home. No store has its earlier state.
 - Root cannot rename or remove its working directory after a move if that is still the root: a top directory, or one in another user's directory or in the system's.
-- The wider root takes in a neighbouring service's directory. A reviewer (a model) ran a job in `/data/run` beside `/data/service`: after a drain and a reboot it ended with 125, where release 0.3.0 gave 0 (`returns/service-beside-roots-job`). The service's socket was missing after the move, and `ferry recover --gone` put the first node's files into the spare's `/data/service`.
-  To widen by one level only would not help here. Without widening, root cannot rename its working directory.
+- A service's directory that shows no use during the job still travels with the wider root. Nothing tells it from staged input.
 - Where the kernel does not tell who has made a change, as in a container, a bystander's change in `/tmp` refuses root's move as the job's would. Both leave the same traces.

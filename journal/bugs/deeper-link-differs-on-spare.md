@@ -5,11 +5,12 @@
 **Cause.** Only the links in `/`, and those on the way to the job's directories, were compared.
 
 **Fix.** Those in `/mnt`, `/opt`, `/srv`, `/usr/local` and `/var` are compared too, and so is each link of root's or the user's that the search for roots meets. One that leads to a root with files of the user's, and differs, refuses the move. They are resolved once, in the first pass.
+Any owner's link is compared if a variable or an argument names it, or a rank has opened a local file through it by an absolute path. The library notes that, for root too.
 
 **Cost.** Such a refusal can concern a link that the job does not use.
 
-**Test.** `returns/deeper-link-differs-on-spare` and `returns/deep-link-differs-on-spare`.
+**Test.** `returns/deeper-link-differs-on-spare`, `returns/colleagues-link-differs-on-spare`, `returns/deep-link-differs-in-roots-job` and `returns/deep-link-differs-on-spare`.
 
 **Found by.** An independent tester (a model).
 
-**Still open.** Other users' links are not compared, since they would refuse moves. The search looks at no links among the system's programs, and a job of root's has no search.
+**Limit.** Another link that the job first uses after the move looks like one that it never uses, and to compare all would let any user's link bar every drain. A use by a static program, by `chdir` or by a relative path leaves no note either.

@@ -4,10 +4,10 @@
 
 **Cause.** A root with no file counted as unused, whatever had happened in its top directory. A destination passes over such a root if it cannot write it.
 
-**Fix.** The root gets a store [outside its root](../stores-outside-roots.md), and the ranks see it in a cover. Where no cover is possible, as directly below `/`, a root that the job uses refuses the move. It counts as used once a name has come or gone at its top since the ranks began to see it. A directory that all may write is exempt, and so is a change that the arrival of a store explains.
+**Fix.** The root gets a store [outside its root](../stores-outside-roots.md), and the ranks see it in a cover. A process does not see a mount on `/`, so that cover becomes the root by `pivot_root`. Where no cover is possible, a root that the job uses refuses the move. It counts as used once a name has come or gone at its top since the ranks began to see it. A directory that all may write is exempt, and so is a change that the arrival of a store explains.
 
 **Cost.** Without a cover, a root that the ranks first use after the move still vanishes. Nothing tells it from one that they never use.
 
-**Test.** `returns/empty-root-vanishes`, `returns/empty-root-used-on-a-spare`, `returns/untouched-root-that-spare-lacks` and `sites/empty-scratch-vanishes`.
+**Test.** `returns/empty-root-vanishes`, `returns/empty-root-used-on-a-spare`, `returns/untouched-root-that-spare-lacks`, `returns/unused-top-directory-that-spare-lacks` and `sites/empty-scratch-vanishes`.
 
 **Found by.** An independent tester (a model).

@@ -4,11 +4,12 @@
 
 **Cause.** Only the job's own home was searched for credentials. 0670d2fc made more of other users' trees travel.
 
-**Fix.** None. 2733173a tried this: Root's walk takes no entry of another user's that has a credential's name.
+**Fix.** Another user's directory at or above the working directory counts as a home if it has `.ssh`, `.gnupg` or `.aws`. Its credentials stay, and the ranks see the destination's.
+Earlier, 2733173a tried this: Root's walk takes no entry of another user's that has a credential's name.
 But a project's `.docker` or `.npmrc` then vanished from the moved rank's view without a word (`returns/roots-job-loses-project-files`, `returns/roots-job-loses-users-settings`). That is worse, so it is undone.
 
-**Cost.** None.
+**Cost.** A home with none of the three is not recognised. The name server is not asked, since it may hang.
 
-**Test.** `returns/roots-job-carries-users-keys`, an expected failure.
+**Test.** `returns/roots-job-carries-users-keys`.
 
 **Found by.** An independent tester (a model).

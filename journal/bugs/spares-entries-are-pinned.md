@@ -12,10 +12,13 @@
 | Unmount, then mount | 31,703 of 42,323 reads got the empty placeholder |
 | Mount beneath the old mount, then unmount that | All of 13,099 reads were right. It needs Linux 6.5 |
 
-**Cost.** An inotify instance for each store that shows such a file, and a short child for each rank at each replacement. The thread looks once a second, so that a busy `/tmp` does not wake it for each new name.
+A name that is added later gets a placeholder and a mount under a hidden name, and then its own by a rename, so no rank sees it empty. A fixed time of modification marks that placeholder, so the store's record need not change. The placeholder of a name that has gone is removed, which takes its mounts along.
+The test also showed that a second move hid each name that the first spare lacked, since the copy of a sticky directory is the user's own. The real directory's owner now decides.
 
-**Test.** `returns/replaced-input-reaches-moved-rank`. `returns/staged-input-renewed-on-spare` is expected to fail.
+**Cost.** An inotify instance for each store that shows such a file, and a short child for each rank at each replacement. The thread rests for 250 ms after each look, so that a busy `/tmp` does not wake it for each new name.
 
-**Still open.** A name that is added later stays unseen. It would need a placeholder in the copy, on the store's record before a departure or a loss of power could take it for the job's file, and a mount in each rank for each file that any user makes in `/tmp`.
+**Test.** `returns/replaced-input-reaches-moved-rank`, `returns/staged-input-renewed-on-spare` and `returns/others-names-come-and-go`.
+
+**Limit.** The kernel does not make a writer wait for a watcher, so the rank sees each change a moment late. A new name that an ordinary user may write is not shown: on a closed mount the job's own write under that name would fail, and on an open one it would stay behind.
 
 **Found by.** An independent tester (a model).

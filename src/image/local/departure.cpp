@@ -645,6 +645,11 @@ struct Departure::State {
     if (is_last && plan.view) {
       plan.left_host = {plan.view->disks, plan.view->open, sources->roots.writable_outside,
                         others_files};
+      // These stay open, but only a proof that they are served excuses a write there.
+      std::erase_if(plan.left_host->staying, [&](const std::string& path) {
+        return std::ranges::count(mounted.points(), path) > 0 && !mounted.served().contains(path) &&
+               !sources->roots.staying.contains(path);
+      });
     } else if (is_last && scope.system_changes && !scope.accepted.has(Loss::local_files)) {
       std::set<std::string> staying = sources->roots.staying;
       staying.merge(mounted.served());
