@@ -1,6 +1,6 @@
 #%Module1.0
-# Load it after the MPI's own module. FERRY_SPARES then gives each job its spares.
-module-whatis "ferry @PROJECT_VERSION@: makes mpirun and mpiexec start their jobs under ferry"
+# Load it after the MPI's own module. /etc/ferry/ferry.conf gives the options.
+module-whatis "ferry @PROJECT_VERSION@: makes mpirun, mpiexec and srun start their jobs under ferry"
 conflict ferry-mpirun
 
 set prefix [file normalize [file dirname $ModulesCurrentModulefile]/../../..]

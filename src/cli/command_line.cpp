@@ -35,13 +35,84 @@ std::optional<int> parse(CLI::App& app, std::vector<std::string> arguments) {
   }
 }
 
-int run_subcommand(const Subcommand& subcommand, std::vector<std::string> arguments) {
+// ferry starts these itself, for a job that has its options. A file that is spoilt meanwhile must
+// not keep them from draining a node.
+bool reads_site_files(std::span<const std::string> arguments) {
+  const auto is_internal = [](std::string_view word) {
+    return word == "--one-job" || word.starts_with("--holder") || word.starts_with("--turn");
+  };
+  const std::string& command = arguments.front();
+  if (command == "watch" || command == "rejoin") return false;
+  if (arguments.size() == 2 && arguments.back() == "--help") return false;
+  return std::ranges::none_of(arguments, is_internal) || command == "run" || command == "srun";
+}
+
+bool takes_option(const Subcommand& subcommand, const std::string& option) {
+  CLI::App app;
+  Syntax syntax(app);
+  const Action action = subcommand.declare(syntax);
+  return syntax.has_option(option);
+}
+
+// The commands that a setting is for. Above the sections, an option that a launch has is only the
+// launch's: `timeout` and `job` mean something else to a drain.
+Result<std::set<std::string>> commands_of(const Setting& setting,
+                                          std::span<const Subcommand> subcommands) {
+  std::set<std::string> commands;
+  for (const Subcommand& subcommand : subcommands) {
+    const std::string name = subcommand.name;
+    const bool is_launch = name == "run" || name == "srun";
+    if (!setting.command.empty() && name != setting.command &&
+        !(is_launch && setting.command == "run"))
+      continue;
+    if (!is_launch && (commands.contains("run") || commands.contains("srun"))) break;
+    if (takes_option(subcommand, setting.option)) commands.insert(name);
+  }
+  if (!commands.empty()) return commands;
+  if (setting.command.empty())
+    return fail("{}: no command has the option {}", setting.place(), setting.option);
+  if (std::ranges::count(subcommands, setting.command, &Subcommand::name) == 0)
+    return fail("{}: its section is [{}], which is no command", setting.place(), setting.command);
+  return fail("{}: 'ferry {}' has no option {}", setting.place(), setting.command, setting.option);
+}
+
+Result<> load_settings(std::span<const Subcommand> subcommands, const std::string& command,
+                       Syntax& syntax) {
+  for (const Setting& setting : FERRY_TRY(read_site_files())) {
+    if (FERRY_TRY(commands_of(setting, subcommands)).contains(command)) syntax.add_setting(setting);
+  }
+  return {};
+}
+
+Result<> apply_setting(CLI::Option& option, const Setting& setting) {
+  const bool is_flag = option.get_items_expected_max() == 0;
+  const std::optional<bool> is_on = is_switched_on(setting);
+  if (is_flag && !is_on) return fail("write true or false, not '{}'", *setting.value);
+  if (!is_flag && !setting.value) return fail("it needs '= {}'", option.get_option_text());
+  try {
+    option.add_result(is_flag ? fmt::to_string(*is_on) : *setting.value)->run_callback();
+    return {};
+  } catch (const CLI::ConversionError&) {
+    return fail("write a number, not '{}'", *setting.value);
+  } catch (const CLI::ParseError& error) {
+    return fail("{}", error.what());
+  }
+}
+
+int run_subcommand(std::span<const Subcommand> subcommands, const Subcommand& subcommand,
+                   std::vector<std::string> arguments) {
   CLI::App app(subcommand.summary, fmt::format("ferry {}", subcommand.name));
   Syntax syntax(app);
   const Action action = subcommand.declare(syntax);
+  if (reads_site_files(arguments)) {
+    if (const Result<> loaded = load_settings(subcommands, subcommand.name, syntax); !loaded)
+      return give_up(exit_bad_usage, loaded.error());
+  }
   const Result<Syntax::Words> words = syntax.apply_filter({arguments.begin() + 1, arguments.end()});
   if (!words) return give_up(exit_bad_usage, words.error());
   if (const auto exit_status = parse(app, *words)) return *exit_status;
+  if (const Result<> applied = syntax.apply_settings(); !applied)
+    return give_up(exit_bad_usage, applied.error());
   const Result<int> outcome = action();
   return outcome ? *outcome : give_up(exit_failure, outcome.error());
 }
@@ -121,12 +192,47 @@ void Syntax::describe(const std::string& names, const char* value_name, const ch
   app_.add_flag(names)->description(help)->option_text(value_name);
 }
 
+bool Syntax::has_option(const std::string& name) const {
+  if (name == "--help" || name == "--version") return false;
+  return filtered_.contains(name) || app_.get_option_no_throw(name) != nullptr;
+}
+
+// Within a file, the lines for a list add up.
+void Syntax::add_setting(const Setting& setting) {
+  const CLI::Option* option = app_.get_option_no_throw(setting.option);
+  const bool is_list = option != nullptr && option->get_items_expected_max() > 1;
+  std::erase_if(settings_, [&](const Setting& earlier) {
+    return earlier.option == setting.option &&
+           !(is_list && earlier.file == setting.file && earlier.line < setting.line);
+  });
+  settings_.push_back(setting);
+}
+
+std::vector<Setting> Syntax::filtered_settings() const {
+  std::vector<Setting> settings = settings_;
+  std::erase_if(settings, [&](const Setting& one) { return !filtered_.contains(one.option); });
+  return settings;
+}
+
+Result<> Syntax::apply_settings() {
+  for (const Setting& setting : settings_) {
+    if (filtered_.contains(setting.option)) continue;
+    CLI::Option& option = *app_.get_option(setting.option);
+    if (option.count() > 0 && !is_from_file(setting.option)) continue;
+    from_files_.insert(setting.option);
+    if (const Result<> applied = apply_setting(option, setting); !applied)
+      return fail("{}: {}", setting.place(), applied.error().message);
+  }
+  return {};
+}
+
 int run_command_line(std::span<const Subcommand> subcommands, std::vector<std::string> arguments) {
   fill_closed_standard_descriptors();
   if (arguments.size() == 2 && arguments[0] == "help") arguments = {arguments[1], "--help"};
   const std::string first = arguments.empty() ? "" : arguments[0];
   for (const Subcommand& subcommand : subcommands) {
-    if (first == subcommand.name) return run_subcommand(subcommand, std::move(arguments));
+    if (first == subcommand.name)
+      return run_subcommand(subcommands, subcommand, std::move(arguments));
   }
   if (first == "--version" || first == "-V") {
     fmt::print("ferry {}\n", FERRY_VERSION);

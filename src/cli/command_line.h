@@ -3,12 +3,14 @@
 
 #include <functional>
 #include <optional>
+#include <set>
 #include <span>
 #include <string>
 #include <vector>
 
 #include "base/log.h"
 #include "base/result.h"
+#include "cli/site_files.h"
 
 namespace CLI {
 class App;
@@ -51,8 +53,22 @@ class Syntax {
 
   void job_option(std::string& name);
 
+  // Site files give defaults for the filter's options too, which has to read those itself.
+  void add_filtered(std::string_view name) { filtered_.emplace(name); }
+  std::vector<Setting> filtered_settings() const;
+
+  bool has_option(const std::string& name) const;
+  void add_setting(const Setting& setting);  // it overrides those of other files
+  Result<> apply_settings();                 // to the options that the parse has not met
+
+  // After the parse: whether that option, such as "--spares", has its value from a site file.
+  bool is_from_file(const std::string& name) const { return from_files_.contains(name); }
+
  private:
   CLI::App& app_;
+  std::set<std::string> filtered_;
+  std::vector<Setting> settings_;
+  std::set<std::string> from_files_;
   Filter filter_;
 };
 

@@ -22,6 +22,8 @@
 #include "cli/launch/shell_words.h"
 #include "cli/launch_line/dialects.h"
 #include "cli/launch_line/notes.h"
+#include "cli/launch_line/srun_stand_in.h"
+#include "cli/launch_line/step_files.h"
 #include "cli/logging/logging.h"
 #include "cli/mpi/environment.h"
 #include "cli/reach.h"
@@ -32,6 +34,7 @@
 #include "net/interfaces.h"
 #include "scheduler/allocation.h"
 #include "scheduler/needed_nodes.h"
+#include "scheduler/variables.h"
 
 namespace ferry::cli {
 namespace {
@@ -234,6 +237,35 @@ Result<> plan_streams(const RunArguments& options, protocol::JobSpec& spec) {
   return {};
 }
 
+// A site file speaks for all launches, so it must not make one fail that it does not fit.
+void drop_unfit_defaults(const Syntax& syntax, RunArguments& options) {
+  const auto drop = [&](bool is_unfit, const char* name, auto& value) {
+    if (is_unfit && syntax.is_from_file(name)) value = {};
+  };
+  RunOptions& job = options.job;
+  if (syntax.is_from_file("--spares")) job.default_spares = *std::exchange(job.spares, {});
+  drop(std::getenv("FERRY_SSH") != nullptr, "--ssh", job.ssh);
+  drop(names_nodes(options) || scheduler::in_allocation(), "--local", job.stand_ins);
+  const bool has_no_nodes = job.stand_ins || !(names_nodes(options) || scheduler::in_allocation());
+  drop(job.launcher == "slurm" ? job.stand_ins || !scheduler::in_allocation() : has_no_nodes,
+       "--launcher", job.launcher);
+  const bool stands = job.launcher == "none";
+  const bool is_slurms = scheduler::in_allocation() && !job.stand_ins &&
+                         (job.launcher.empty() || job.launcher == "slurm");
+  const bool is_heterogeneous = is_slurms && !scheduler::variable("SLURM_HET_SIZE").empty();
+  drop(stands, "--agent-prefix", job.agent_prefix);
+  drop(!is_slurms || is_heterogeneous, "--hand-back", options.hand_back);
+  drop(stands || job.native || is_heterogeneous, "--rejoin", options.rejoin);
+  drop(!is_slurms || options.rejoin != "auto", "--rejoin-options", options.rejoin_options);
+  drop(!is_slurms || options.rejoin != "auto", "--replace-after", options.replace_seconds);
+  drop(job.native, "--auto-drain", options.auto_drain_config.auto_drain);
+  drop(job.native, "--health-command", options.auto_drain_config.health_command);
+  drop(job.native, "--interface", options.interfaces);
+  if (job.native && syntax.is_from_file("--link")) options.link = "auto";
+  drop(options.detach, "--event-log", options.event_log);
+  drop(options.detach, "--timeout", options.timeout_seconds);
+}
+
 Result<Plan> plan_job(const RunArguments& options) {
   const std::string& name = options.job.job_name;
   if (!name.empty() && job_answers(name)) {
@@ -322,7 +354,12 @@ int run(RunArguments& options) {
   if (!log_options) return give_up(exit_bad_usage, log_options.error());
   options.job.log_directory = log_options->directory;
   Result<Plan> plan = plan_job(options);
+  const StepTurn turn =
+      options.stand_in.srun.empty() ? StepTurn() : take_turn_as_step(options, plan);
+  if (turn.outdates_plan) plan = plan_job(options);
   if (!plan) return give_up(exit_bad_usage, plan.error());
+  if (const Result<> opened = open_step_files(options.files); !opened)
+    return give_up(exit_bad_usage, opened.error());
   const bool is_open_mpis =
       options.job.dialect == Dialect::open_mpi_4 || options.job.dialect == Dialect::open_mpi_5;
   if (const Result<> set_up = mpi::set_up_environments(plan->spec, is_open_mpis); !set_up) {
@@ -377,7 +414,10 @@ Action declare_launch(Syntax& syntax, void (*declare_dialect)(Syntax&, LaunchLin
   syntax.flag("--detach", options->detach, "Return once the job has started; see 'ferry attach'");
   syntax.option("--keep-output", "SECONDS", options->keep_seconds,
                 "How long a job that ends with no launcher waits for one (default a day)");
-  return [options] { return run(*options); };
+  return [options, &syntax] {
+    drop_unfit_defaults(syntax, *options);
+    return run(*options);
+  };
 }
 
 }  // namespace

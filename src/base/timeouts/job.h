@@ -35,6 +35,8 @@ constexpr Duration default_notice = 30s;
 constexpr Duration agent_start = 2min;
 // Between the questions of a launch that waits for Slurm to resume its allocation.
 constexpr Duration resumption_poll_interval = 2s;
+// Between the tries of a step that waits for the nodes of the script's other steps.
+constexpr Duration step_turn_poll_interval = 100ms;
 // How long to wait for each agent to describe its CPU, so that a dead one fails the launch.
 constexpr Duration cpu_query = 15s;
 // How long to wait for an agent that is still clearing up after its last job.

@@ -4,6 +4,8 @@
 #include <sys/stat.h>
 #include <unistd.h>
 
+#include "cli/console/error_stream.h"
+
 namespace ferry::cli {
 namespace {
 
@@ -34,7 +36,7 @@ Result<Written> write_to_terminal(const std::vector<protocol::output::Printer::T
                                   std::size_t bytes_done) {
   std::size_t count = 0;
   for (const auto& text : texts) {
-    pollfd room{.fd = text.is_error ? STDERR_FILENO : STDOUT_FILENO, .events = POLLOUT};
+    pollfd room{.fd = text.is_error ? program_error_descriptor : STDOUT_FILENO, .events = POLLOUT};
     if (count > 0 && poll(&room, 1, 0) != 1) break;
     const std::size_t start = count == 0 ? bytes_done : 0;
     const Result<std::size_t> bytes = write_what_fits(room.fd, as_bytes(text.text).subspan(start));

@@ -4,6 +4,7 @@
 
 #include <string>
 
+#include "base/fd.h"
 #include "base/result.h"
 
 namespace ferry::cli {
@@ -15,5 +16,8 @@ Result<> append_allocation_note(const std::string& allocation, const std::string
 
 // Empty if there is none.
 std::string read_allocation_note(const std::string& allocation, const std::string& subject);
+
+// For locks.
+Result<Fd> open_allocation_note(const std::string& allocation, const std::string& subject);
 
 }  // namespace ferry::cli

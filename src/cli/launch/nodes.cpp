@@ -303,7 +303,9 @@ Result<std::size_t> count_spares(const RunOptions& options, std::size_t nodes) {
   }
   const char* text = std::getenv("FERRY_SPARES");
   // A script's small steps on one node have no use for a spare.
-  if (text == nullptr || *text == '\0' || nodes == 1) return 0;
+  if (nodes == 1) return 0;
+  if (text == nullptr || *text == '\0')
+    return std::min<std::size_t>(options.default_spares, nodes - 1);
   if (const auto spares = parse_number<std::uint32_t>(text); spares && *spares < nodes) {
     return *spares;
   }

@@ -13,6 +13,7 @@
 #include "base/text.h"
 #include "base/text_file.h"
 #include "cli/launch/binding_rules.h"
+#include "cli/launch/default_spares.h"
 #include "cli/launch/kept_places.h"
 #include "cli/launch/programs.h"
 #include "cli/launch/rules.h"
@@ -211,9 +212,11 @@ Result<Plan> make_plan(const RunOptions& options) {
   const std::vector<RankFileEntry> rank_file = FERRY_TRY(read_rank_file(options.rank_file));
   Nodes nodes = FERRY_TRY(find_nodes_of_job(options, rank_file));
   const agent::CpuTopology own_cpus = agent::read_cpu_topology();
-  const Mapping mapping =
-      FERRY_TRY(rank_file.empty() ? map_onto_places(options, nodes, own_cpus)
-                                  : map_by_rank_file(options, nodes, rank_file));
+  const auto map = [&] {
+    return rank_file.empty() ? map_onto_places(options, nodes, own_cpus)
+                             : map_by_rank_file(options, nodes, rank_file);
+  };
+  const Mapping mapping = FERRY_TRY(map_beside_default_spares(options, nodes, map));
   const JobId job = random_number();
   AgentOptions agents = FERRY_TRY(describe_agents(options, nodes.launcher, job));
   agents.components = nodes.components;

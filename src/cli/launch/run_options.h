@@ -68,6 +68,7 @@ struct RunOptions {
   std::vector<std::string> step_options;  // for the srun that starts the agents
   protocol::LineLabel label = protocol::LineLabel::none;
   std::optional<std::uint32_t> spares;
+  std::uint32_t default_spares = 0;  // from a site file
   bool oversubscribe = false;
   std::optional<std::uint32_t> stand_ins;
   std::optional<std::uint32_t> slots;

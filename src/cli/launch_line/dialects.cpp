@@ -1,9 +1,12 @@
 #include "cli/launch_line/dialects.h"
 
+#include <algorithm>
 #include <filesystem>
 
 #include "base/text.h"
+#include "cli/launch_line/srun_stand_in.h"
 #include "cli/launch_line/tables.h"
+#include "scheduler/allocation.h"
 
 namespace ferry::cli {
 namespace {
@@ -94,6 +97,37 @@ Result<> look_ahead(const OptionTable& table, const Syntax::ValueCount& own_opti
   return {};
 }
 
+// The line overrides a site file's option under any of its names, and a file's nodes with its own.
+void choose_settings(const OptionTable& table, Spelling spelling,
+                     const Syntax::ValueCount& own_options, std::span<const Setting> settings,
+                     LaunchLine& line) {
+  if (settings.empty()) return;
+  LaunchLine trial = line;
+  trial.defaults.clear();
+  if (!read_launch_line(table, spelling, own_options, trial)) return;
+  line.part_file_text = trial.part_file_text;
+  const bool has_nodes = names_nodes(trial) || scheduler::in_allocation() ||
+                         std::ranges::count(trial.own_words, "--local") > 0 ||
+                         std::ranges::any_of(trial.own_words, [](std::string_view word) {
+                           return word.starts_with("--local=");
+                         });
+  for (const Setting& setting : settings) {
+    const auto is_named = [&](std::string_view names) {
+      return std::ranges::count(split(names, ","), setting.option) > 0;
+    };
+    const bool is_for_nodes = is_named("--host,--hosts,--hostfile,--machinefile,--nodelist");
+    if (std::ranges::none_of(trial.named, is_named) && !(is_for_nodes && has_nodes))
+      line.settings.push_back(setting);
+  }
+}
+
+Result<> read_words(const OptionTable& table, Spelling spelling,
+                    const Syntax::ValueCount& own_options, LaunchLine& line) {
+  if (spelling == Spelling::any_dashes) FERRY_TRY(look_ahead(table, own_options, line));
+  FERRY_TRY(read_launch_line(table, spelling, own_options, line));
+  return settle_dialect(spelling, line);
+}
+
 // The switches in these tables are those of mpirun and srun. They let a launch line stay as it is;
 // no gain in speed was measured. Each is off where its launcher has it off: turn it on as one would
 // there. See journal/launch-lines.md.
@@ -101,18 +135,26 @@ void declare(Syntax& syntax, LaunchLine& line, const OptionTable& table, Spellin
              const std::vector<std::string>& defaults) {
   for (const LauncherOption& option : table) {
     if (option.help != nullptr) syntax.describe(option.names, option.values, option.help);
+    for (const std::string_view name : split(option.names, ",")) syntax.add_filtered(name);
   }
-  syntax.filter([=, &line](Syntax::Words words, const auto& own_options) -> Result<Syntax::Words> {
-    line.defaults = defaults;
-    line.unread.assign(words.begin(), words.end());
-    if (spelling == Spelling::any_dashes) FERRY_TRY(look_ahead(table, own_options, line));
-    FERRY_TRY(read_launch_line(table, spelling, own_options, line));
-    FERRY_TRY(settle_dialect(spelling, line));
-    return line.own_words;
-  });
+  syntax.filter(
+      [=, &line, &syntax](Syntax::Words words, const auto& own_options) -> Result<Syntax::Words> {
+        line.defaults = defaults;
+        if (spelling == Spelling::getopt) begin_stand_in(line, words);
+        line.unread.assign(words.begin(), words.end());
+        choose_settings(table, spelling, own_options, syntax.filtered_settings(), line);
+        const Result<> read = read_words(table, spelling, own_options, line);
+        if (!line.stand_in.srun.empty()) check_line_of_stand_in(line, read);
+        FERRY_TRY(read);
+        return line.own_words;
+      });
 }
 
 }  // namespace
+
+bool names_nodes(const LaunchLine& line) {
+  return !line.job.parts.front().host_lists.empty() || !line.job.parts.front().host_file.empty();
+}
 
 bool follows_intel_mpi(const LaunchLine& line) {
   if (choose_dialect(line) != Dialect::hydra || line.emulated == "hydra") return false;

@@ -10,4 +10,6 @@ bool follows_intel_mpi(const LaunchLine& line);  // by what has been read of it
 void declare_mpirun_options(Syntax& syntax, LaunchLine& line);
 void declare_srun_options(Syntax& syntax, LaunchLine& line);
 
+bool names_nodes(const LaunchLine& line);
+
 }  // namespace ferry::cli

@@ -35,7 +35,12 @@ class Reader {
 
   // A variable may be left from another MPI, so it does not tell whose line this is.
   Result<> read_defaults() {
-    auto words = std::exchange(line_.unread, {line_.defaults.begin(), line_.defaults.end()});
+    auto words = std::exchange(line_.unread, {});
+    for (const Setting& setting : line_.settings) {
+      if (const Result<> read = read_setting(setting); !read)
+        return fail("{}: {}", setting.place(), read.error().message);
+    }
+    line_.unread.assign(line_.defaults.begin(), line_.defaults.end());
     FERRY_TRY(read_part());
     line_.origins.clear();
     line_.unread = std::move(words);
@@ -43,6 +48,15 @@ class Reader {
   }
 
  private:
+  Result<> read_setting(const Setting& setting) {
+    const LauncherOption* option = find(setting.option);
+    if (*option->values != '\0')
+      return read_option(setting.value ? setting.option + "=" + *setting.value : setting.option);
+    const std::optional<bool> is_on = is_switched_on(setting);
+    if (!is_on) return fail("write true or false, not '{}'", *setting.value);
+    return *is_on ? read_option(setting.option) : Result<>();
+  }
+
   std::string take() {
     std::string word = std::move(line_.unread.front());
     line_.unread.pop_front();
@@ -73,13 +87,19 @@ class Reader {
       line_.unread.push_front("-" + *std::exchange(attached, std::nullopt));
     }
     line_.origins.insert(option->origin);
+    line_.named.insert(option->names);
     const std::string value = FERRY_TRY(read_values(name, option->values, attached));
     const bool needs_value = *option->values != '\0' && *option->values != '[';
     if (needs_value && value.empty() && !option->may_be_empty)
       return fail("{0} has an empty value; write {0} {1}, or drop it", name, option->values);
     const Result<> handled = option->handle({line_, name, value});
     if (handled) return {};
-    return fail("{}{}{}: {}", name, value.empty() ? "" : " ", value, handled.error().message);
+    const std::string refusal =
+        fmt::format("{}{}{}: {}", name, value.empty() ? "" : " ", value, handled.error().message);
+    if (line_.stand_in.srun.empty()) return fail("{}", refusal);
+    // The stand-in reads on, to find where the options end.
+    if (line_.stand_in.refusal.empty()) line_.stand_in.refusal = refusal;
+    return {};
   }
 
   Result<std::string> read_values(const std::string& name, std::string_view values,
@@ -174,12 +194,12 @@ Result<> queue_part_file(LaunchLine& line) {
   return {};
 }
 
+}  // namespace
+
 bool asks_only_for_text(const LaunchLine& line) {
   const std::array<std::string, 4> options{"-h", "--help", "-V", "--version"};
   return std::ranges::find_first_of(line.own_words, options) != line.own_words.end();
 }
-
-}  // namespace
 
 Result<> read_launch_line(const OptionTable& table, Spelling spelling,
                           const Syntax::ValueCount& own_options, LaunchLine& line) {

@@ -13,8 +13,26 @@ namespace ferry::cli {
 // Which launcher has an option. One that only one has tells whose line it is.
 enum class Origin : std::uint8_t { shared, open_mpi, hydra };
 
+struct StepFiles {
+  std::string output;  // empty for the launcher's own stream
+  std::string error;
+  bool appends = false;
+};
+
+struct SrunStandIn {
+  std::string srun;  // Slurm's own; empty unless this command stands in for it
+  std::vector<std::string> words;
+  std::string refusal;  // the first that the line has met
+  bool is_exact = false;
+  bool overlaps = false;
+};
+
 struct LaunchLine {
   RunOptions job;
+  StepFiles files;
+  SrunStandIn stand_in;
+  std::set<std::string> named;    // the launcher's options that were read, as the table has them
+  std::vector<Setting> settings;  // of the site files, for those that the line does not name
   std::vector<std::string> own_words;                    // for ferry's own options
   std::map<std::string, std::set<std::string>> ignored;  // the options for each reason
   std::set<Origin> origins;
@@ -56,6 +74,8 @@ using OptionTable = std::vector<LauncherOption>;
 
 // With any_dashes, as for mpirun, -np is --np. With getopt, as for srun, -ln4 is -l -n 4.
 enum class Spelling : std::uint8_t { any_dashes, getopt };
+
+bool asks_only_for_text(const LaunchLine& line);  // such as --help
 
 // Leaves the words for ferry's own options in the line.
 Result<> read_launch_line(const OptionTable& table, Spelling spelling,

@@ -55,7 +55,8 @@ void add_map(const protocol::JobSpec& spec, std::vector<std::string>& notes) {
 std::vector<std::string> launch_notes(const LaunchLine& line, const Plan& plan) {
   std::vector<std::string> notes = plan.notes;
   notes.erase(std::unique(notes.begin(), notes.end()), notes.end());
-  Ignored ignored = line.ignored;
+  // Whoever wrote a line for Slurm's srun knows nothing of ferry, and can do nothing about these.
+  Ignored ignored = line.stand_in.srun.empty() ? line.ignored : Ignored();
   add_ignored_variables(line.job, plan.spec, ignored);
   if (plan.launcher != Launcher::slurm && !line.job.step_options.empty()) {
     ignored["srun does not start this job"] = {line.job.step_options.begin(),

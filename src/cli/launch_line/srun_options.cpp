@@ -3,6 +3,7 @@
 #include "base/text.h"
 #include "base/text_file.h"
 #include "cli/launch_line/handlers.h"
+#include "cli/launch_line/step_files.h"
 #include "cli/launch_line/tables.h"
 
 namespace ferry::cli {
@@ -194,6 +195,25 @@ Result<> read_kill_on_bad_exit(const Given& given) {
   return {};
 }
 
+Handler name_file(std::string StepFiles::* stream) {
+  return [stream](const Given& given) -> Result<> {
+    given.line.files.*stream = FERRY_TRY(expand_file_pattern(given.value));
+    return {};
+  };
+}
+
+Result<> read_open_mode(const Given& given) {
+  const std::string mode = lower_case(given.value);
+  given.line.files.appends = mode.starts_with('a');
+  if (given.line.files.appends || mode.starts_with('t')) return {};
+  return fail("write append or truncate");
+}
+
+Result<> read_exact(const Given& given) {
+  given.line.stand_in.is_exact = true;
+  return ignore("ferry's ranks claim their CPUs themselves")(given);
+}
+
 // They describe the step, and the agents' step is the ranks'.
 Result<> pass_to_slurm(const Given& given) {
   const char* equals = given.name.starts_with("--") && !given.value.empty() ? "=" : "";
@@ -216,8 +236,6 @@ Result<> complete_srun_line(LaunchLine& line) {
 }
 
 OptionTable srun_options() {
-  constexpr const char* redirect =
-      "redirect ferry's own streams, or write sh -c 'exec PROGRAM >out.$SLURM_PROCID 2>&1'";
   constexpr const char* for_allocations = "they shape an allocation, and the job has its own";
   return {
       {"-n,--ntasks", "N", set_ranks, "Ranks (default those of the allocation)"},
@@ -251,19 +269,23 @@ OptionTable srun_options() {
       {"-v,--verbose", "", show_map},
       {"-K,--kill-on-bad-exit", "[0|1]", read_kill_on_bad_exit},
       {"-u,--unbuffered", "", set([](LaunchLine& line, Text) { line.job.is_unbuffered = true; })},
-      {"-k,--no-kill,-Q,--quiet,--overlap,-s,--oversubscribe,--spread-job", "", accept},
+      {"-o,--output", "FILE", name_file(&StepFiles::output), "The file for the ranks' output"},
+      {"-e,--error", "FILE", name_file(&StepFiles::error), "A file of its own for their errors"},
+      {"--open-mode", "append|truncate", read_open_mode},
+      {"--overlap", "", set([](LaunchLine& line, Text) { line.stand_in.overlaps = true; })},
+      {"-k,--no-kill,-Q,--quiet,-s,--oversubscribe,--spread-job", "", accept},
       {"-X,--disable-status,--quit-on-interrupt", "", accept},
       {"--propagate", "[LIMITS]", pass_to_slurm},
       {"--mem,--mem-per-cpu,--cpu-freq,--gres,-C,--constraint,--comment", "TEXT", pass_to_slurm},
       {"--mpi,--network", "TYPE", ignore(ferry_carries_messages)},
       {"--resv-ports", "[N]", ignore(ferry_carries_messages)},
-      {"--exclusive,--exact", "[TYPE]", ignore("ferry's ranks claim their CPUs themselves")},
+      {"--exclusive,--exact", "[TYPE]", read_exact},
       {"-W,--wait", "SECONDS", ignore("ferry waits for every rank")},
       {"-p,--partition,-A,--account,-q,--qos,--reservation,--ntasks-per-socket", "TEXT",
        ignore(for_allocations)},
       {"--het-group,--pack-group", "N",
        refuse("write ferry srun FIRST : SECOND, with a part for each component in turn")},
-      {"-o,--output,-e,--error,-i,--input,--open-mode", "FILE", refuse(redirect)},
+      {"-i,--input", "FILE", refuse("redirect ferry's own input, which rank 0 gets")},
       {"--mem-bind,--mem_bind", "TYPE", refuse("start the program under numactl")},
       {"-G,--gpus,--gpus-per-node,--gpus-per-task,--gpu-bind", "TEXT",
        refuse("a rank that uses a GPU cannot move, so write srun itself")},

@@ -87,7 +87,7 @@ void read_remote_shell_variable(LaunchLine& line) {
 }
 
 std::vector<std::string> srun_defaults() {
-  constexpr std::array<std::pair<const char*, const char*>, 11> variables{
+  constexpr std::array<std::pair<const char*, const char*>, 12> variables{
       {{"SRUN_CPUS_PER_TASK", "--cpus-per-task"},
        {"SLURM_CPU_BIND", "--cpu-bind"},
        {"SLURM_DISTRIBUTION", "--distribution"},
@@ -95,6 +95,7 @@ std::vector<std::string> srun_defaults() {
        {"SLURM_KILL_BAD_EXIT", "--kill-on-bad-exit"},
        {"SLURM_THREADS_PER_CORE", "--threads-per-core"},
        {"SLURM_NTASKS_PER_CORE", "--ntasks-per-core"},
+       {"SLURM_OPEN_MODE", "--open-mode"},
        {"SLURM_EXPORT_ENV", "--export"},
        {"SRUN_EXPORT_ENV", "--export"},
        {"SLURM_REMOTE_CWD", "--chdir"},
@@ -116,6 +117,7 @@ std::vector<std::string> srun_defaults() {
   }
   for (const auto& [name, option] : {std::pair("SLURM_LABELIO", "--label"),
                                      {"SLURM_OVERCOMMIT", "--overcommit"},
+                                     {"SLURM_OVERLAP", "--overlap"},
                                      {"SLURM_UNBUFFEREDIO", "--unbuffered"}}) {
     if (const std::string value = variable(name); !value.empty() && value != "0")
       words.emplace_back(option);

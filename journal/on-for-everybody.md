@@ -1,0 +1,31 @@
+# Defaults from files, and a stand-in for srun
+
+## The problem
+
+A site could not switch ferry on for everybody. `--hand-back`, `--rejoin` and the health options had no variable, `FERRY_SPARES=1` made `mpirun -np $SLURM_NTASKS` fail, and `srun` had no stand-in.
+An independent tester (a model) found this under real Slurm, as a cluster's administrator.
+
+## Reading the files
+
+| Option | Result |
+|---|---|
+| CLI11's reader (2.1.2) | Rejected after reading its source. It cuts a value at `#` even within quotes, splits a value at blanks and commas, skips lines of under three letters, and knows no line numbers. A health command would be misread in silence |
+| Put the file's words in front of the command line | Lists would add up where the line should override, and Open MPI 5's rules take the first of two `-n` |
+| **Three regular expressions for a line; CLI11 converts and checks the values** | Chosen |
+
+`timeout` above the sections could mean the job's time limit or a drain's. A name that a launch has is therefore only the launch's.
+
+The first idea was to treat a default like a given option. But `hand-back` would then have failed every job on a login node, so a default that does not fit a launch is dropped.
+
+## Which steps ferry runs
+
+| Option | Result |
+|---|---|
+| Only programs that link an MPI | Wrappers, `env`, Python and containers hide that. Not built |
+| A list of programs that are no MPI jobs, such as `cp` | Never complete. And after a hand-back it is the copy-out that needs ferry's numbering of tasks. Not built |
+| **Every step that ferry can run as Slurm would** | Chosen. The rest goes to Slurm, with a line on standard error unless it plainly is no MPI job |
+
+ferry's agents run in a step with `--overlap`, so Slurm does not make two stand-ins wait for each other. They take locks on the bytes of one file instead, a byte for each node.
+Steps that share a node by CPUs would need Slurm's whole packing, so they go to Slurm. The two kinds do not see each other, which can crowd a node and changes no result.
+
+No timing was measured.

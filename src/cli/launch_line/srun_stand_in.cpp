@@ -1,0 +1,155 @@
+#include "cli/launch_line/srun_stand_in.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <algorithm>
+#include <filesystem>
+#include <thread>
+
+#include "base/timeouts/job.h"
+#include "cli/launch/allocation_notes.h"
+#include "scheduler/allocation.h"
+#include "scheduler/variables.h"
+
+namespace ferry::cli {
+namespace {
+
+// An MPI's own launcher starts its daemons with srun.
+bool starts_daemons(const LaunchLine& line) {
+  const std::vector<std::string>& command = line.job.parts.front().command;
+  const std::string name = command.empty() ? "" : std::filesystem::path(command[0]).filename();
+  return name == "orted" || name == "prted" || name.starts_with("hydra_");
+}
+
+bool is_one_task(const LaunchLine& line) {
+  return line.job.parts.size() == 1 && line.job.parts.front().ranks == 1;
+}
+
+// The script's own $SLURM_NNODES and $SLURM_NTASKS still count the nodes that have left, and srun
+// would wait for them for ever. A later option overrides an earlier one.
+Syntax::Words options_for_remaining_nodes(const LaunchLine& line) {
+  const auto all = scheduler::own_nodes(std::nullopt);
+  const std::size_t gone = scheduler::gone_nodes().size();
+  if (!all || gone == 0 || line.job.parts.size() != 1) return {};
+  const PartOptions& part = line.job.parts.front();
+  const std::size_t left = all->size() - gone;
+  Syntax::Words options;
+  if (part.node_count && part.node_count->least > left)
+    options.push_back(fmt::format("--nodes={}", left));
+  if (!options.empty() && part.ranks == part.node_count->least) {
+    options.push_back(fmt::format("--ntasks={}", left));
+  } else if (part.ranks) {
+    options.emplace_back("--overcommit");
+  }
+  return options;
+}
+
+// A reason is for a step that may well be an MPI job.
+[[noreturn]] void hand_to_slurm(const LaunchLine& line, const std::string& reason) {
+  if (!reason.empty() && !is_one_task(line) && !starts_daemons(line))
+    say("Slurm's srun runs this step, so it cannot move: {}", reason);
+  const auto variables = scheduler::find_current_variables();
+  for (const auto& [name, value] : variables.value_or(std::map<std::string, std::string>()))
+    setenv(name.c_str(), value.c_str(), 1);
+  Syntax::Words words = line.stand_in.words;
+  if (const std::size_t command = line.job.parts.front().command.size(); command > 0) {
+    const Syntax::Words more = options_for_remaining_nodes(line);
+    auto program = words.end() - static_cast<std::ptrdiff_t>(command);
+    if (program != words.begin() && program[-1] == "--") --program;
+    words.insert(program, more.begin(), more.end());
+  }
+  words.insert(words.begin(), line.stand_in.srun);
+  std::vector<char*> arguments;
+  for (std::string& word : words) arguments.push_back(word.data());
+  arguments.push_back(nullptr);
+  execv(arguments[0], arguments.data());
+  say("cannot run {}: {}", line.stand_in.srun, std::strerror(errno));
+  _exit(exit_failure);
+}
+
+// Slurm packs such steps side by side into the CPUs of each node.
+bool leaves_room_for_its_like(const LaunchLine& line, const protocol::JobSpec& spec) {
+  const auto cpus_per_task = line.job.parts.front().mapping.binding.units_per_rank;
+  if (!line.stand_in.is_exact && !cpus_per_task) return false;
+  std::uint64_t cpus = 0;
+  for (const protocol::NodeSpec& node : spec.nodes) cpus += node.allocated_cpus;
+  return std::uint64_t{2} * spec.rank_count() * cpus_per_task.value_or(1) <= cpus;
+}
+
+// Each node is a byte of a file, and its step has a lock on that. Where the file system has no
+// locks, steps share nodes.
+bool lock_byte(const Fd& file, std::size_t byte, short type) {
+  const struct flock range{.l_type = type, .l_start = static_cast<off_t>(byte), .l_len = 1};
+  return fcntl(file.get(), F_OFD_SETLK, &range) == 0 || (errno != EAGAIN && errno != EACCES);
+}
+
+std::vector<std::string> claim_nodes(StepTurn& turn, std::span<const std::string> candidates,
+                                     std::size_t count) {
+  const Fd& file = turn.claims;
+  const auto byte_of = [](const std::string& node) { return std::hash<std::string>()(node) >> 33; };
+  constexpr std::size_t chooser = std::size_t{1} << 31;  // held by one step at a time
+  for (std::vector<std::string> claimed;; claimed.clear()) {
+    const bool may_choose = lock_byte(file, chooser, F_WRLCK);
+    for (const std::string& node : candidates) {
+      if (may_choose && claimed.size() < count && lock_byte(file, byte_of(node), F_WRLCK))
+        claimed.push_back(node);
+    }
+    if (claimed.size() < count) {
+      for (const std::string& node : claimed) lock_byte(file, byte_of(node), F_UNLCK);
+    }
+    lock_byte(file, chooser, F_UNLCK);
+    if (claimed.size() == count) return claimed;
+    turn.outdates_plan = true;
+    std::this_thread::sleep_for(timeouts::step_turn_poll_interval);
+  }
+}
+
+}  // namespace
+
+void begin_stand_in(LaunchLine& line, Syntax::Words& words) {
+  if (words.size() < 2 || words.front() != "--in-place-of") return;
+  line.stand_in.srun = words[1];
+  words.erase(words.begin(), words.begin() + 2);
+  line.stand_in.words = words;
+  line.stand_in.is_exact =
+      !(scheduler::variable("SLURM_EXACT") + scheduler::variable("SLURM_EXCLUSIVE")).empty();
+}
+
+void check_line_of_stand_in(const LaunchLine& line, const Result<>& read) {
+  const bool is_no_launch = asks_only_for_text(line) || line.named.contains("--pty") ||
+                            line.named.contains("--jobid") || !scheduler::in_allocation();
+  if (is_no_launch) hand_to_slurm(line, "");
+  if (!line.stand_in.refusal.empty()) hand_to_slurm(line, line.stand_in.refusal);
+  if (!read) hand_to_slurm(line, read.error().message);
+}
+
+StepTurn take_turn_as_step(LaunchLine& line, const Result<Plan>& plan) {
+  if (!plan) hand_to_slurm(line, plan.error().message);
+  const protocol::JobSpec& spec = plan->spec;
+  if (starts_daemons(line) || (is_one_task(line) && spec.nodes.front().slots > 1))
+    hand_to_slurm(line, "");
+  if (leaves_room_for_its_like(line, spec))
+    hand_to_slurm(line, "it asks for no more than half of the CPUs, as steps side by side do");
+  if (line.stand_in.overlaps) return {};
+  StepTurn turn{open_allocation_note(spec.agents.allocation, "steps").value_or(Fd())};
+  std::vector<std::string> planned;
+  for (const NodeId node : std::set(spec.first_nodes.begin(), spec.first_nodes.end()))
+    planned.push_back(spec.nodes[node].name);
+  PartOptions& part = line.job.parts.front();
+  std::vector<std::string> candidates = planned;
+  if (line.job.parts.size() == 1 && part.host_lists.empty() && part.host_file.empty() &&
+      part.skipped_nodes == 0) {
+    for (const protocol::NodeSpec& node : spec.nodes) {
+      if (std::ranges::count(planned, node.name) == 0) candidates.push_back(node.name);
+    }
+  }
+  if (auto claimed = claim_nodes(turn, candidates, planned.size()); claimed != planned) {
+    part.host_lists = std::move(claimed);
+    line.job.spares = 0;
+    turn.outdates_plan = true;
+  }
+  return turn;
+}
+
+}  // namespace ferry::cli
