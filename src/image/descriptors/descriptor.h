@@ -52,7 +52,7 @@ struct PipeEnd {
   Bytes unread;
 };
 
-// Of a pair or a connection whose other end the tree has too, or has closed.
+// Of a pair or a connection whose other end the tree has too, or has closed. Or it has no peer.
 struct SocketEnd {
   std::uint64_t self = 0;
   std::uint64_t peer = 0;
@@ -65,6 +65,7 @@ struct SocketEnd {
   std::string name;           // of a connection: the path of the listener that accepted it
   bool is_accepted = false;   // that name is this end's, and not its peer's
   std::int32_t peer_pid = 0;  // from SO_PEERCRED, as the rank sees it; that process may have ended
+  bool is_unconnected = false;
 };
 
 // A Unix socket in the scratch directory, where only the tree can reach it. No connection waits.

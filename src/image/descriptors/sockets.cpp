@@ -5,6 +5,7 @@
 #include <linux/rtnetlink.h>
 #include <linux/sock_diag.h>
 #include <linux/unix_diag.h>
+#include <poll.h>
 #include <sys/socket.h>
 #include <sys/un.h>
 
@@ -35,11 +36,18 @@ bool leads_to_owner_service(int socket) {
   return unix_name(socket, getpeername) == keeper::owner_service_path;
 }
 
-// Also before it is connected: a program has no use for such a socket until then.
-bool is_for_owner_service(int socket) {
-  return leads_to_owner_service(socket) ||
-         (option_of(socket, SO_TYPE) == SOCK_SEQPACKET && unix_name(socket, getsockname) == "" &&
-          !unix_name(socket, getpeername));
+// The caller will repeat a mere question. A call may also be over, and a child that was forked
+// during it keeps the socket for good.
+bool needs_owner_service(int socket) {
+  pollfd state{socket, POLLIN};
+  return leads_to_owner_service(socket) && fcntl(socket, F_GETSIG) != keeper::question_mark &&
+         (poll(&state, 1, 0) != 1 || (state.revents & POLLHUP) == 0 || unread_bytes(socket) > 0);
+}
+
+// As a socket for the owner service is at first.
+bool is_unconnected(int socket) {
+  return option_of(socket, SO_TYPE) == SOCK_SEQPACKET && unix_name(socket, getsockname) == "" &&
+         !unix_name(socket, getpeername);
 }
 
 // What only the kernel's socket diagnostics know.
@@ -168,7 +176,7 @@ bool is_calling_owner_service(int pid) {
                     .starts_with("socket:"))
              return false;
            const Result<Fd> socket = borrow(pidfd->get(), number);
-           return socket && is_for_owner_service(socket->get());
+           return socket && needs_owner_service(socket->get());
          });
 }
 
@@ -181,9 +189,16 @@ Result<Target> capture_socket(const FdInfo& seen, const std::vector<FdInfo>& all
   const std::string name = unix_name(socket.get(), getsockname).value_or("");
   if (is_in_scratch(name) && option_of(socket.get(), SO_ACCEPTCONN) != 0)
     return capture_listener(seen, socket.get(), name);
-  if (is_for_owner_service(socket.get()))
+  if (needs_owner_service(socket.get()))
     return fail_transient("it has a Unix socket in a call that has yet to end (descriptor {})",
                           seen.number);
+  if (is_unconnected(socket.get()) || leads_to_owner_service(socket.get())) {
+    return SocketEnd{.self = seen.status.st_ino,
+                     .type = SOCK_SEQPACKET,
+                     .send_buffer_bytes = option_of(socket.get(), SO_SNDBUF),
+                     .options = FERRY_TRY(read_options(socket.get())),
+                     .is_unconnected = true};
+  }
   if (!is_half_of_a_pair(socket.get())) return foreign();
   const Diagnosis found = FERRY_TRY(diagnose(seen.status.st_ino));
   SocketEnd end{.self = seen.status.st_ino,
@@ -255,7 +270,7 @@ Result<Fd> SocketMaker::open(const ListeningSocket& listener) {
 
 Result<> SocketMaker::connect(const SocketEnd& end, const std::vector<Descriptor>& all,
                               const FindOwner& process) {
-  if (connections_.contains(end.peer)) return {};
+  if (end.is_unconnected || connections_.contains(end.peer)) return {};
   const SocketOwner other = FERRY_TRY(process(end.peer_pid));
   if (end.name.empty()) {
     connections_[end.self] = FERRY_TRY(make_pair_in(other.tracee, end.type));
@@ -272,6 +287,12 @@ Result<> SocketMaker::connect(const SocketEnd& end, const std::vector<Descriptor
 }
 
 Result<Fd> SocketMaker::open(const SocketEnd& end, const std::vector<Descriptor>& all) {
+  if (end.is_unconnected) {
+    Fd made(socket(AF_UNIX, end.type | SOCK_CLOEXEC, 0));
+    if (!made) return fail_errno("cannot make a socket");
+    FERRY_TRY(finish(end, made.get()));
+    return made;
+  }
   if (auto waiting = second_ends_.extract(end.self)) return std::move(waiting.mapped());
   auto made = connections_.extract(end.self);
   if (!made) return fail("the image's sockets are malformed");

@@ -13,7 +13,8 @@ namespace ferry::image {
 // Whether mark_transient() was called on it.
 bool is_transient(const FdInfo& seen);
 
-// A process has such a socket for some microseconds, and cannot be captured meanwhile.
+// A process has such a socket for some microseconds. Unless the call is a mere question, it cannot
+// be captured meanwhile.
 bool is_call_to_owner_service(const FdInfo& seen);
 bool is_calling_owner_service(int pid);
 

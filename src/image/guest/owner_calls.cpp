@@ -52,12 +52,17 @@ OwnerReply receive_reply(long socket, std::span<char> room) {
 
 OwnerReply exchange(keeper::OwnerRequest request, int file, std::span<const char> data,
                     std::span<char> room) {
-  const long socket = syscall(SYS_socket, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0);
-  if (socket < 0) return -errno;
-  const OwnerReply reply =
-      send_request(socket, request, file, data) ? receive_reply(socket, room) : -errno;
-  syscall(SYS_close, socket);
-  return reply;
+  const bool is_question = request.call == OwnerCall::get_owners;
+  for (;;) {
+    const std::uint64_t moves = move_count();
+    const long socket = syscall(SYS_socket, AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0);
+    if (socket < 0) return -errno;
+    if (is_question) syscall(SYS_fcntl, socket, F_SETSIG, keeper::question_mark);
+    const OwnerReply reply =
+        send_request(socket, request, file, data) ? receive_reply(socket, room) : -errno;
+    syscall(SYS_close, socket);
+    if (!is_question || move_count() == moves) return reply;
+  }
 }
 
 OwnerReply exchange_about(Location file, keeper::OwnerRequest request, std::span<const char> data,
@@ -70,6 +75,28 @@ OwnerReply exchange_about(Location file, keeper::OwnerRequest request, std::span
   const OwnerReply reply = exchange(request, static_cast<int>(opened), data, room);
   syscall(SYS_close, opened);
   return reply;
+}
+
+// The name comes first, since a move might have to refuse a descriptor of the file. The service
+// cannot follow a name through /proc/self.
+std::optional<keeper::FileOwners> ask_for_owners(Location file, FileId id) {
+  keeper::FileOwners owners;
+  const std::span room(reinterpret_cast<char*>(&owners), sizeof owners);
+  const keeper::OwnerRequest request{OwnerCall::get_owners, 0,
+                                     file.follows_link ? 0 : AT_SYMLINK_NOFOLLOW};
+  const std::string_view name = file.name != nullptr ? file.name : "";
+  if (!name.empty() && exchange(request, name[0] == '/' ? -1 : file.directory, name, room) == 0 &&
+      FileId{owners.device, owners.inode} == id)
+    return owners;
+  return exchange_about(file, request, {}, room) == 0 ? std::optional(owners) : std::nullopt;
+}
+
+// A user who has the overflow id would otherwise pay for each file of its own.
+bool may_hide_ids(uid_t user, gid_t group) {
+  using keeper::overflow_id;
+  return (user == overflow_id && geteuid() != overflow_id) ||
+         (group == overflow_id &&
+          (getegid() != overflow_id || exists(keeper::unmapped_groups_path)));
 }
 
 }  // namespace
@@ -88,14 +115,15 @@ OwnerReply ask_about_process(keeper::OwnerRequest request, std::span<const char>
   return exchange(request, file, data, room);
 }
 
-gid_t true_group_of(Location file, gid_t shown) {
-  if (shown != keeper::overflow_id || !exists(keeper::unmapped_groups_path)) return shown;
+void correct_owners(Location file, FileId id, uid_t& user, gid_t& group) {
+  if (!may_hide_ids(user, group) || !exists(keeper::owner_service_path)) return;
   const KeptErrno kept;
-  const OwnerReply group = exchange_about(file, {OwnerCall::get_group}, {}, {});
-  return group < 0 ? shown : static_cast<gid_t>(group);
+  const std::optional<keeper::FileOwners> owners = ask_for_owners(file, id);
+  if (owners && user == keeper::overflow_id) user = owners->user;
+  if (owners && group == keeper::overflow_id) group = owners->group;
 }
 
-// Only root may give a file away, and the overflow id stands for a group that is not the user's.
+// Only root may give a file away. A caller with the overflow id does not know the true group.
 int finish_chown(int result, Location file, uid_t user, gid_t group) {
   const bool keeps_user = user == static_cast<uid_t>(-1) || user == geteuid();
   if (result == 0 || errno != EINVAL || !keeps_user || group == keeper::overflow_id) return result;

@@ -48,12 +48,12 @@ mode_t mode_of(const struct statx& status) {
   return status.stx_mode;
 }
 
-gid_t& group_of(struct stat& status) {
-  return status.st_gid;
+void set_owners(struct stat& status, const Location& location) {
+  correct_owners(location, id_of(status), status.st_uid, status.st_gid);
 }
 
-gid_t& group_of(struct statx& status) {
-  return status.stx_gid;
+void set_owners(struct statx& status, const Location& location) {
+  correct_owners(location, id_of(status), status.stx_uid, status.stx_gid);
 }
 
 // On x86-64 these are one type under two names.
@@ -86,8 +86,7 @@ int describe_process(ProcessOwner owner, struct statx* status) {
 
 template <class Status>
 void translate(const Location& location, Status& status) {
-  gid_t& group = group_of(status);
-  group = true_group_of(location, group);
+  set_owners(status, location);
   const FileTimes times = to_virtual(times_of(status), id_of(status), S_ISDIR(mode_of(status)));
   if (times != times_of(status)) set_times(status, times);
   set_id(status, to_virtual(id_of(status)));

@@ -5,6 +5,7 @@
 #pragma once
 
 #include <array>
+#include <csignal>
 #include <cstdint>
 
 namespace ferry::image::keeper {
@@ -19,6 +20,17 @@ constexpr const char* unmapped_groups_path = "/var/local/ferry-guest/unmapped-gr
 // What the kernel shows in place of an id that is not mapped.
 constexpr std::uint32_t overflow_id = 65534;
 
+// F_SETSIG marks the socket of a call that changes nothing. A move gives the process an unconnected
+// socket in its place, and the caller asks again.
+constexpr int question_mark = SIGPWR;
+
+struct FileOwners {
+  std::uint64_t device = 0;
+  std::uint64_t inode = 0;
+  std::uint32_t user = 0;
+  std::uint32_t group = 0;
+};
+
 inline constexpr std::array acl_names{"system.posix_acl_access", "system.posix_acl_default"};
 
 constexpr std::size_t process_file_bytes_max = 4096;
@@ -32,7 +44,9 @@ constexpr std::size_t listed_processes_max = 1024;  // in one reply
 
 enum class OwnerCall : std::uint32_t {
   list_groups,  // the reply has them
-  get_group,    // the result is the file's group, if it is one of the user's
+  // The reply has FileOwners. If the request has a name, the file is the directory in which that
+  // starts, or none for the caller's working directory.
+  get_owners,
   set_group,
   get_acl,         // the reply has it
   set_acl,         // the request has it
@@ -47,7 +61,7 @@ enum class OwnerCall : std::uint32_t {
 struct OwnerRequest {
   OwnerCall call = OwnerCall::list_groups;
   std::uint32_t argument = 0;  // the group, the pid, or an index into `acl_names`
-  std::int32_t flags = 0;      // of setxattr, or the signal
+  std::int32_t flags = 0;      // of setxattr or fstatat, or the signal
 };
 
 // A result or a negated errno. Its data follow it in one packet.

@@ -7,6 +7,7 @@
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/sysmacros.h>
 #include <sys/un.h>
 #include <sys/xattr.h>
 #include <unistd.h>
@@ -15,6 +16,7 @@
 #include <cstring>
 
 #include "base/packet.h"
+#include "image/keeper/callers_path.h"
 #include "image/keeper/node_processes.h"
 #include "image/keeper/old_pages.h"
 #include "image/keeper/owner_requests.h"
@@ -44,14 +46,26 @@ OwnerReply or_errno(const Result<>& result) {
 }
 
 // The caller has just asked the file's server.
-OwnerReply get_group(int file) {
+OwnerReply get_owners(int file, Bytes& reply) {
   struct statx status{};
-  if (statx(file, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_GID, &status) != 0) return -errno;
-  return group_member(status.stx_gid) != 0 ? status.stx_gid : OwnerReply{-EINVAL};
+  if (statx(file, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_UID | STATX_GID | STATX_INO,
+            &status) != 0)
+    return -errno;
+  const FileOwners owners{makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino,
+                          status.stx_uid, status.stx_gid};
+  std::ranges::copy(std::as_bytes(std::span(&owners, 1)), std::back_inserter(reply));
+  return 0;
+}
+
+std::string caller_in_proc(int connection) {
+  ucred caller{};
+  socklen_t size = sizeof caller;
+  getsockopt(connection, SOL_SOCKET, SO_PEERCRED, &caller, &size);
+  return fmt::format("/proc/{}", caller.pid);
 }
 
 // `data` is that of the request, and becomes that of the reply.
-OwnerReply execute(const OwnerRequest& request, int file, Bytes& data,
+OwnerReply execute(int connection, const OwnerRequest& request, int file, Bytes& data,
                    const NodeProcesses& processes) {
   const Bytes given = std::exchange(data, {});
   // The calls for attributes take no descriptor that has only a path.
@@ -63,8 +77,12 @@ OwnerReply execute(const OwnerRequest& request, int file, Bytes& data,
       std::ranges::copy(std::as_bytes(std::span(groups)), std::back_inserter(data));
       return std::ssize(groups);
     }
-    case OwnerCall::get_group:
-      return get_group(file);
+    case OwnerCall::get_owners: {
+      if (given.empty()) return get_owners(file, data);
+      const Fd named =
+          open_as(caller_in_proc(connection), file, std::string(as_text(given)), request.flags);
+      return get_owners(named.get(), data);
+    }
     case OwnerCall::set_group:
       return or_errno(fchownat(file, "", -1, request.argument, AT_EMPTY_PATH));
     case OwnerCall::get_acl: {
@@ -115,7 +133,7 @@ void answer(int connection, const NodeProcesses& processes) {
   Fd file(number);
   if (size < ssize_t{sizeof request} || (message.msg_flags & MSG_TRUNC) != 0) return;
   Bytes data(room.begin(), room.begin() + (size - sizeof request));
-  OwnerReply reply = execute(request, file.get(), data, processes);
+  OwnerReply reply = execute(connection, request, file.get(), data, processes);
   file.reset();  // the caller may go on to remove it, or to unmount its disk
   parts = {{{&reply, sizeof reply}, {data.data(), data.size()}}};
   message = {.msg_iov = parts.data(), .msg_iovlen = parts.size()};
