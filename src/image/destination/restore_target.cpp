@@ -15,6 +15,7 @@
 #include "image/numa/binding.h"
 #include "image/precopy/early_layout.h"
 #include "image/proc.h"
+#include "image/properties/call_filter.h"
 #include "image/properties/compare.h"
 #include "image/threads/call_timeout.h"
 #include "image/threads/vdso_handlers.h"
@@ -266,6 +267,7 @@ Result<> RestoreTarget::make_ready(const Image& image) {
   for (std::size_t i = 0; i < image.threads.size(); ++i)
     FERRY_TRY(
         restore_properties(tracee_, host_ids_[i], image.threads[i].properties, image.inherited));
+  FERRY_TRY(restore_call_filter(tracee_, image.attributes.limits));
   FERRY_TRY(raise_limits(tracee_.pid(), image.attributes.limits, process_.accepted));
   FERRY_TRY(restore_limits(tracee_.pid(), image.attributes.limits));
   FERRY_TRY(compare_threads_with(image));

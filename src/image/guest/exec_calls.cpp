@@ -84,7 +84,7 @@ int preloaded(const char* path, const char* directories, Words environment, Star
 template <class Start>
 int starting(const char* path, const char* directories, Words words, Words environment,
              Start start) {
-  return ferry::image::with_roots_group(
+  return ferry::image::by_way_of_keeper(
       path, directories, words, [&](const char* program, Words all) {
         return preloaded(program, directories, environment,
                          [&](Words mended) { return start(program, all, mended); });

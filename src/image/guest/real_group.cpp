@@ -6,12 +6,15 @@
 #include <cstdlib>
 #include <string_view>
 
+#include "image/guest/descriptors_of_file.h"
+#include "image/keeper/call_filter.h"
+
 namespace ferry::image {
 namespace {
 
 const char* find_keeper() {
   Dl_info library{};
-  if (geteuid() != 0 || dladdr(reinterpret_cast<void*>(&find_keeper), &library) == 0)
+  if (dladdr(reinterpret_cast<void*>(&find_keeper), &library) == 0)
     return nullptr;
   static std::array<char, PATH_MAX> path{};
   const std::string_view own = library.dli_fname;
@@ -29,6 +32,13 @@ const char* const keeper_path = find_keeper();
 }
 
 }  // namespace
+
+bool needs_keeper_first(const char* path, const struct stat& status) {
+  bool needs = keeper::changes_roots_group(path, status);
+  with_descriptor_of(path, id_of(status),
+                     [&](int file) { needs |= keeper::call_filter_for(file).has_value(); });
+  return needs;
+}
 
 const char* keeper_beside_library() {
   return keeper_path != nullptr && syscall(SYS_access, keeper_path, X_OK) == 0 ? keeper_path

@@ -16,6 +16,7 @@
 
 #include "base/codec.h"
 #include "base/spawn.h"
+#include "image/keeper/call_filter.h"
 #include "image/keeper/pid_behind.h"
 #include "image/keeper/process_stat.h"
 #include "image/keeper/set_group_programs.h"
@@ -139,6 +140,7 @@ Result<> execute(const Orders& orders) {
     const std::string program = find_program(orders.arguments[0]);
     note_first_program(program.c_str(), ProgramFile::interpreters_max);
     take_group_of(program.c_str());
+    filter_calls_of(program.c_str());
   }
   execvp(orders.arguments[0].c_str(), pointers_to(orders.arguments).data());
   return fail_errno("cannot run {}", orders.arguments[0]);

@@ -22,6 +22,7 @@
 #include "base/overloaded.h"
 #include "base/packet.h"
 #include "base/timeouts/image.h"
+#include "image/keeper/call_filter.h"
 #include "image/keeper/change_watch.h"
 #include "image/keeper/child.h"
 #include "image/keeper/cpu_limits.h"
@@ -340,8 +341,9 @@ int main(int count, char** arguments) {
   prctl(PR_SET_NAME, "ferry-keeper");  // it may have been run by a descriptor's number
   if (count > 1 && arguments[1] == ferry::image::local::watch_argument)
     return watch_changes({arguments + 2, arguments + count}) ? 0 : 1;
-  if (count > 2 && arguments[1] == std::string_view(set_group_argument)) {
+  if (count > 2 && arguments[1] == std::string_view(prepare_argument)) {
     take_group_of(arguments[2]);
+    filter_calls_of(arguments[2]);
     syscall(SYS_execve, arguments[2], arguments + 3, environ);  // the wrapper might come back here
     perror(arguments[2]);
     return 126;

@@ -51,6 +51,7 @@ enum class OwnerCall : std::uint32_t {
   get_acl,         // the reply has it
   set_acl,         // the request has it
   drop_old_pages,  // see old_pages.h
+  answer_calls,    // the file is the listener of a CallFilter, and the argument its address
   send_signal,
   list_processes,  // the reply has ListedProcess records, for the pids after the argument
   connect,  // the file is a socket, and the request has a path in another rank's scratch directory

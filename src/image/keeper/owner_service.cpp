@@ -14,9 +14,11 @@
 
 #include <algorithm>
 #include <cstring>
+#include <set>
 
 #include "base/packet.h"
 #include "image/keeper/callers_path.h"
+#include "image/keeper/filtered_calls.h"
 #include "image/keeper/node_processes.h"
 #include "image/keeper/old_pages.h"
 #include "image/keeper/owner_requests.h"
@@ -96,6 +98,8 @@ OwnerReply execute(int connection, const OwnerRequest& request, int file, Bytes&
     case OwnerCall::drop_old_pages:
       drop_pages_kept_by_writers();
       return 0;
+    case OwnerCall::answer_calls:
+      return 0;
     case OwnerCall::send_signal:
       return or_errno(processes.send_signal(static_cast<int>(request.argument), request.flags));
     case OwnerCall::list_processes: {
@@ -116,8 +120,10 @@ OwnerReply execute(int connection, const OwnerRequest& request, int file, Bytes&
   return -EINVAL;
 }
 
+using Filters = std::map<int, std::uint32_t>;  // the address of each listener's
+
 // A request that is malformed gets no reply.
-void answer(int connection, const NodeProcesses& processes) {
+void answer(int connection, Filters& filters, const NodeProcesses& processes) {
   static std::array<std::byte, XATTR_SIZE_MAX> room;
   OwnerRequest request;
   std::array<iovec, 2> parts{{{&request, sizeof request}, {room.data(), room.size()}}};
@@ -134,6 +140,7 @@ void answer(int connection, const NodeProcesses& processes) {
   if (size < ssize_t{sizeof request} || (message.msg_flags & MSG_TRUNC) != 0) return;
   Bytes data(room.begin(), room.begin() + (size - sizeof request));
   OwnerReply reply = execute(connection, request, file.get(), data, processes);
+  if (request.call == OwnerCall::answer_calls && file) filters[file.release()] = request.argument;
   file.reset();  // the caller may go on to remove it, or to unmount its disk
   parts = {{{&reply, sizeof reply}, {data.data(), data.size()}}};
   message = {.msg_iov = parts.data(), .msg_iovlen = parts.size()};
@@ -145,23 +152,35 @@ void serve(int keeper, const NodeProcesses& processes) {
   const auto packet = receive_packet(keeper);
   if (!packet || (*packet)->descriptors.empty()) return;
   const int listener = (*packet)->descriptors.front().get();
-  std::vector<pollfd> events{{keeper, POLLIN}, {listener, POLLIN}};
-  while (events[0].revents == 0) {
+  std::set<int> connections;
+  Filters filters;
+  for (;;) {
+    std::vector<pollfd> events{{keeper, POLLIN}, {listener, POLLIN}};
+    for (const int connection : connections) events.push_back({connection, POLLIN});
+    for (const auto& [filter, address] : filters) events.push_back({filter, POLLIN});
     if (poll(events.data(), events.size(), -1) < 0) continue;
-    for (auto connection = events.end() - 1; connection > events.begin() + 1; --connection) {
-      if (connection->revents == 0) continue;
-      answer(connection->fd, processes);
-      close(connection->fd);
-      connection = events.erase(connection);
+    if (events[0].revents != 0) return;
+    for (const auto [number, asked, found] : std::span(events).subspan(2)) {
+      if (found == 0) continue;
+      if (connections.erase(number) > 0) {
+        answer(number, filters, processes);
+        close(number);
+      } else if ((found & POLLIN) != 0) {
+        answer_filtered_call(number, filters[number], processes);
+      } else if ((found & POLLHUP) != 0) {
+        filters.erase(number);
+        close(number);
+      }
     }
     const int accepted = events[1].revents != 0 ? accept(listener, nullptr, nullptr) : -1;
-    if (accepted >= 0) events.push_back({accepted, POLLIN});
+    if (accepted >= 0) connections.insert(accepted);
   }
 }
 
 [[noreturn]] void become_service(int keeper, const Identity& identity) {
   dup2(keeper, STDIN_FILENO);
   closefrom(STDERR_FILENO + 1);
+  raise_descriptor_limit();
   if (chdir("/") == 0) serve(STDIN_FILENO, NodeProcesses(identity));
   _exit(0);
 }

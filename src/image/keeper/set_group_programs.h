@@ -14,9 +14,9 @@
 
 namespace ferry::image::keeper {
 
-// `ferry-keeper --set-group PATH WORDS...` calls take_group_of(), and executes PATH. The library
-// cannot, since the caller of posix_spawn must keep its groups.
-constexpr const char* set_group_argument = "--set-group";
+// `ferry-keeper --prepare PATH WORDS...` calls take_group_of() and filter_calls_of(), and executes
+// PATH. The library cannot, since the caller of posix_spawn must stay as it is.
+constexpr const char* prepare_argument = "--prepare";
 constexpr const char* real_group_variable = "FERRY_REAL_GROUP";
 
 // Whether that is all that keeps the library out of this executable file. It allocates nothing.

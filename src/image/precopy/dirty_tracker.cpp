@@ -8,6 +8,7 @@
 #include "image/borrow.h"
 #include "image/memory/page_scan.h"
 #include "image/proc.h"
+#include "image/trace/seccomp_filters.h"
 #include "image/trace/calls.h"
 #include "image/trace/smaps.h"
 
@@ -53,7 +54,7 @@ Result<std::vector<Range>> mappings_around(int pid, const Ranges& ranges) {
 
 Result<> check_no_seccomp_filter(Tracee& stopped) {
   for (const auto& [thread, context] : stopped.threads()) {
-    if (leading_number(value_after(FERRY_TRY(read_proc(thread, "status")), "Seccomp:")) != 0)
+    if (count_foreign_filters(thread, FERRY_TRY(read_proc(thread, "status"))) != 0)
       return fail("it runs under a seccomp filter");
   }
   return {};

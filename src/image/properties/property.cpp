@@ -10,6 +10,7 @@
 
 #include "image/proc.h"
 #include "image/properties/prctl_settings.h"
+#include "image/trace/seccomp_filters.h"
 
 namespace ferry::image {
 namespace {
@@ -39,9 +40,11 @@ Result<> add_status(Properties& properties, int thread) {
   for (const std::string_view line : lines_of(status)) {
     if (line.ends_with(" kB")) continue;
     const std::string_view name = line.substr(0, line.find(':'));
+    if (name.starts_with("Seccomp")) continue;
     const std::size_t start = name.starts_with("NS") ? line.rfind('\t') : name.size() + 1;
     properties.push_back({std::string(name), on_one_line(line.substr(start))});
   }
+  properties.push_back({"Seccomp_filters", std::to_string(count_foreign_filters(thread, status))});
   return {};
 }
 

@@ -11,6 +11,7 @@
 #include "base/hang_watch.h"
 #include "base/timeouts/image.h"
 #include "image/proc.h"
+#include "image/trace/seccomp_filters.h"
 #include "image/trace/tracee.h"
 #include "image/trace/vdso.h"
 
@@ -27,12 +28,8 @@ bool holds_stub(const RemoteMemory& memory) {
   return memory.read(stub::code, present) && std::ranges::equal(present, stub::machine_code());
 }
 
-// The strict mode counts as one.
 std::uint64_t seccomp_filters_of(int thread) {
-  const std::string status = read_proc(thread, "status").value_or("");
-  return value_after(status, "Seccomp:") == "1"
-             ? 1
-             : leading_number(value_after(status, "Seccomp_filters:"));
+  return count_foreign_filters(thread, read_proc(thread, "status").value_or(""));
 }
 
 bool is_killed(int pid) {
