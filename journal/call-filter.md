@@ -36,11 +36,29 @@ With `SA_RESTART`, notifications gave no `EINTR` in any run, and neither did the
 | Option | Why not |
 |---|---|
 | Filter only programs whose handlers restart calls | The filter goes in at the `exec`, the handler comes later, and a filter cannot be taken off |
-| Filter only static Go programs | Safe for them, but it ends no entry below, and their static children inherit the filter. Each move would have to build it anew. This is the one to build if users' Go tools meet these limits |
 | Filter only calls that are sure to fail today, such as a `chown` to an unmapped group | It still gives `EINTR`, if rarely, and `stat` stays wrong |
 | Wrap the handler, and repeat an interrupted call | The signal's frame has `-EINTR` in place of the call's number |
 | Force `SA_RESTART`, and let a wrapper turn other calls' restarts into `EINTR` | In a loop, the frame of a restart equals that of a signal just before the instruction |
 | After a move, filter all calls from outside the C library | The filter outlasts an `exec`, and the new C library lies elsewhere. So every later program would be filtered whole |
+
+## The filter that stayed
+
+It takes the calls of one instruction, chosen so that `EINTR` cannot show there. "Below 4 GiB" would also have caught a Go program's static C children, which lie at the same addresses.
+
+| Program | Instruction | Why no `EINTR` |
+|---|---|---|
+| Static Go, with no segment for thread-local storage and so no C library | That of the runtime's `Syscall6`, found by its 14 bytes | All handlers restart calls |
+| Static with glibc, at a fixed address | That of `kill` | A true `kill` never gives it. So the service rewrites the nine bytes after the instruction, and the function repeats itself |
+
+- The rewriting needs a moment after the `exec` and before any handler. The filter also takes `set_tid_address`, which the C library calls just then. So a program that executes itself again is rewritten again.
+- Go 1.23 and later find a process by `pidfd_open`, and take its `ESRCH` for the end. For a live process outside, the service answers `ENOSYS`, and Go then uses `kill`.
+- The first attempt followed names through `/proc/PID/root`, where an absolute link leads back to the host's own root. The service now uses `openat2`. What it cannot follow, and each file with mapped ids, goes on to the kernel.
+- A move must know the filter, and only root can read one. The process notes kind and address in its soft `RLIMIT_LOCKS`, which is inherited exactly as a filter is. The destination installs the filter last, since a child would inherit it with no listener of its own.
+- Without `WAIT_KILLABLE_RECV` a restart could send a signal twice, so older kernels than 5.19 get no filter.
+
+Without the filter a Go `stat` took 1.6 to 2.4 µs, and with it 56 to 108 µs, in three runs at a load of 65 on 32 cores. Only an ordinary user's Go programs pay that.
+
+[Root's files](bugs/roots-files-shown-as-nobodys.md) cannot share the mechanism. They need a filter in every rank, and the kernel allows a process one listener. That would have left none for this filter, for a twin, or for the program's own.
 
 ## What was done without a filter
 
@@ -65,7 +83,7 @@ The second is the table above. The third is [the argument of the two ranks](raw-
 
 | Limit | Why no setting helps | Case that asserts it |
 |---|---|---|
-| Other groups | Without privilege a user namespace maps one group, and a kept pid needs that namespace. A privileged keeper would end this, at sites that install one | `process/groups-of-static-program` |
+| Other groups, where the filter does not reach | Without privilege a user namespace maps one group, and a kept pid needs that namespace. A privileged keeper would end this, at sites that install one | `process/groups-of-static-program` |
 | Processes outside the job | A pid namespace shows no process of its parent | |
 | Inode numbers, in instructions and in a static program that starts later | No call chooses an inode's number | `limits/ids-of-later-static-program` |
 | The order of a listing, likewise | ext4 orders by a seed of each disk, which only root can set. [An overlay](static-programs.md#the-order-of-a-listing) kept the order and broke `rename` | `process/listing-order-of-later-static-program` |
@@ -74,4 +92,6 @@ The second is the table above. The third is [the argument of the two ranks](raw-
 | A start time from `/proc` | No call sets it, and the one offset of a time namespace serves the clock. The C library's streams read by internal calls, so only a filter on `read` would see them | `limits/start-time-by-scanf` |
 | Raw guard pages on Linux 6.13 to 6.18 | These kernels do not mark the mapping. 6.13 and 6.14 do not show the page either. The later ones do, but only to a search of all page tables, which every rank would pay for in its freeze. [The loss](harmless-changes.md) is a missing `SIGSEGV` | None, for want of such a kernel |
 
-A second reader (a model) has checked these proofs. Two parts do not hold, and are known issues: the filter was safe for static Go programs, so their groups and outside processes are unfinished work, and on Linux 6.15 to 6.18 guard pages are a matter of cost. The filter never answered a listing or a cache, but its `EINTR` does not depend on the call.
+The filter does not reach a Go program with a C library, whose C code may set any handler. Nor does it reach another static program that runs under an inherited filter: a second listener gets `EBUSY`, and the first filter cannot be widened without catching C programs.
+
+A second reader (a model) has checked the proofs in the table. Two parts did not hold. The filter was safe for static Go programs, which now have it. On Linux 6.15 to 6.18 guard pages are a matter of cost, and a known issue. The filter never answered a listing or a cache, but its `EINTR` does not depend on the call.

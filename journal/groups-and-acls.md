@@ -21,7 +21,7 @@ All but the last were only reasoned about.
 Before the keeper enters the namespace, it forks a process that stays outside. That has the user's own rights, and no others. It listens on a socket
 that only the rank's mounts show. The preloaded library passes it the file's descriptor:
 
-- after a `stat` that shows 65534, if the user has other groups. The answer replaces the group only if it is one of the user's;
+- after a `stat` that shows 65534, [if the file's name does not do](bugs/roots-files-shown-as-nobodys.md);
 - after a `chown` or a write of an ACL that has failed with `EINVAL`;
 - after a read of an ACL;
 - for `getgroups`, without a file. A program that compares a file's group with that list would otherwise think that it had lost a right.
@@ -34,7 +34,7 @@ The agent could have served these. But a rank's children have no line to it, and
 | `stat` of a file of a project's group | 4.9 µs | 36 µs |
 | `stat` of one of root's files | 3.5 µs | 41 µs |
 
-A user without other groups, and root, pay nothing. Each rank of an ordinary user has one more sleeping process.
+Root pays nothing. Each rank of an ordinary user has one more sleeping process.
 
 ## Moves
 
@@ -45,4 +45,4 @@ stops it again, up to 100 times. In the same test, the last 10 of 20 drains, who
 ## What is left
 
 A static program [stops the job](static-programs.md#groups). A raw system call passes no wrapper. It sees 65534, and its `chown` fails with `EINVAL`, as before. So does a process that has no free descriptor.
-Other users' ids, and groups that are not the user's, still read as 65534. The number is assumed: a host with another `kernel.overflowgid` behaves as before.
+The number 65534 is assumed: a host with another `kernel.overflowgid` behaves as before.

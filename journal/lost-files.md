@@ -96,13 +96,13 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by harm. F
 | F67 | A stop file with contents stays on the spare | **Limit.** | None | [ties](ties.md) | Yes |
 | F68 | A moved rank misses an outsider's stores to a mapped file that the rank had closed | **Partly, the rest a limit.** Refused (`local-sharing`) in the job's own directories. Elsewhere it is a limit | `home/closed-file-mapped-at-home` | [closed-file-mapped-at-home](bugs/closed-file-mapped-at-home.md) | Yes. For a mapping that exists already it is a choice |
 | F69 | A move missed a stuck process's mapping of the rank's file | **Partly open.** Refused. Open if the rank has passed the descriptor to that process over a socket | `process/stuck-stranger-maps-untouched-page` | [stuck-stranger-maps-untouched-page](bugs/stuck-stranger-maps-untouched-page.md) | The proof for the rest failed |
-| F70 | A pid in a lock file is taken for stale | **Partly open.** Fixed for `ps -p` and root's set-group-ID programs. Open for a static program | `test_ps_finds_a_neighbour`, `process/pid-lock-of-static-program` (still fails) | [pids-of-neighbours](pids-of-neighbours.md) | |
+| F70 | A pid in a lock file is taken for stale | **Partly open.** Fixed for `ps -p`, root's set-group-ID programs, static Go programs, and static programs with glibc at a fixed address. Open for other static programs | `test_ps_finds_a_neighbour`, `process/pid-lock-of-static-program`, `process/pid-lock-of-static-pie` (still fails) | [pids-of-neighbours](pids-of-neighbours.md) | |
 | F71 | A new directory in a btrfs subvolume showed another device | **Partly open.** Fixed where the job works. A new directory outside that subvolume now shows the wrong device | `sites/new-directory-in-subvolume` | [new-directory-in-subvolume](bugs/new-directory-in-subvolume.md) | |
 | F72 | A moved rank may link a colleague's read-only file | **Limit.** | `home/link-to-colleagues-file` | [copy-of-colleagues-file-is-own](bugs/copy-of-colleagues-file-is-own.md) | Yes |
 | F73 | A moved rank may change its copy of a colleague's read-only file | **Open.** Two ways were tried outside ferry, and each breaks a plain script | None | [copy-of-colleagues-file-is-own](bugs/copy-of-colleagues-file-is-own.md) | |
 | F74 | Code that passes no wrapper sees a file server's old names or pages | **Partly, the rest a limit.** Old pages are fixed for static and Go programs. The rest is a limit | `process/old-pages-of-static-program` | [call-filter](call-filter.md) | Yes |
 | F75 | Code that passes no wrapper lists a directory in another order after a move | **Partly, the rest a limit.** Refused (`listing-order`) for a library of Go's. Hand-written calls and a later static program are a limit | `process/listing-order-of-ended-go-library`, `process/listing-order-of-later-static-program` | [call-filter](call-filter.md) | Yes |
-| F76 | An ordinary user's static programs miss the user's other groups | **Partly open.** Nothing has changed for users. It is a limit after a failed attempt, but open for static Go programs, for which the attempt was safe | `process/groups-of-static-program` | [call-filter](call-filter.md) | Yes. It failed for static Go |
+| F76 | An ordinary user's static programs miss the user's other groups | **Partly, the rest a limit.** Fixed for static Go programs without cgo. For a program with a C library an attempt failed | `process/static-go-program`, `process/groups-of-static-program` | [call-filter](call-filter.md) | Yes, but for a second Go program under the first's filter |
 | F77 | Code that passes no wrapper sees other inode numbers after a move | **Partly, the rest a limit.** Fixed for `syscall()`, and refused (`file-attributes`) for a running static or Go program. Hand-written calls and a later static program are a limit | `limits/ids-by-raw-call`, `limits/ids-of-running-static-program`, `limits/ids-of-later-static-program` | [call-filter](call-filter.md) | Yes |
 | F78 | An outsider gets a moving `flock` for writing | **Partly open.** Refused (`lock-gap`) if the source shows that process. An unseen one is a limit. Open for a rank of another ferry job | `state/reader-lets-writer-take-lock` | [lock-gap](lock-gap.md) | Yes. It failed for another job's rank |
 | F79 | With parted ranks, a hard link comes home as a copy | **Partly open.** Two forms are fixed. The listed random case stays open, and its cause is not known | `merge/link-made-between-moves`, `merge/link-broken-between-moves`, `merge/parted-ranks-link-at-random` (still fails) | [parted-copies](parted-copies.md) | |
@@ -117,7 +117,7 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by harm. F
 | F88 | Files that fit only as XFS clones did not come home | **Partly open.** Fixed for equal files. Open for changed clones, which stay in the store with status 125 | `sites/clones-do-not-fit-at-home` | [clones-do-not-fit-at-home](bugs/clones-do-not-fit-at-home.md) | |
 | F89 | Another job rewrites its files on a wiped first node, and the job gets a false 125 | **Limit.** Both versions stay | `returns/other-job-rewrites-on-wiped-disk` | [ties](ties.md) | Yes |
 | F90 | Another program rewrites its file in the job's directory after a reboot, and the job gets a false 125 | **Limit.** Both versions stay | `returns/bystanders-file-in-jobs-directory` | [ties](ties.md) | Yes |
-| F91 | An ordinary user's rank sees root's files as nobody's | **Open.** Nothing was tried for 0.4.0 | `apps/ssh-refuses-sites-settings` (still fails), `apps/winbind-distrusts-its-socket` (still fails) | [roots-files-shown-as-nobodys](bugs/roots-files-shown-as-nobodys.md) | |
+| F91 | An ordinary user's rank sees root's files as nobody's | **Fixed.** Code that passes no wrapper is under F76 | `apps/ssh-refuses-sites-settings`, `apps/winbind-distrusts-its-socket`, `apps/owners-of-files` | [roots-files-shown-as-nobodys](bugs/roots-files-shown-as-nobodys.md) | |
 | F92 | A standing agent did not make its removed `TMPDIR` again | **Fixed.** | `returns/old-tmpdir-removed-between-jobs` | [tmpdir-removed-between-jobs](bugs/tmpdir-removed-between-jobs.md) | |
 | F93 | After a roll of all nodes under Slurm, no files came home | **Fixed.** | `sites/first-allocation-ends-before-job`, `test_a_roll_of_all_nodes_leaves_the_results_as_they_are` | [roll-under-slurm-calls-all-nodes-gone](bugs/roll-under-slurm-calls-all-nodes-gone.md) | |
 | F94 | A `chmod` on the spare of a file outside the roots gave 125 | **Fixed.** | `returns/bystander-changes-single-file` | [bystander-changes-single-file](bugs/bystander-changes-single-file.md) | |

@@ -9,7 +9,7 @@ Two tests showed it, and `process/pid-lock-of-static-program` now does too. Any 
 |---|---|---|
 | One pid namespace for each group | Tried in a small program, and not in ferry. A late process can join by `set_tid`. But a namespace has one counter: when both halves of a parted group had started 3 children, all 3 pids of the late half were taken. With a range for each half it joined | Not built. See below |
 | A placeholder in each rank's namespace for each of the node's processes | Tried in a small program. `kill` finds one, and it takes 0.2 ms to make. The host had 1,176 processes, and took 1.7 ms to list | No. A process that is newer than the last look seems dead, a signal reaches only the placeholder, and 192 ranks would need 36,672 for each other alone |
-| A seccomp filter on `kill` | Built, and it passed the case | No. It gives [`EINTR`](call-filter.md) |
+| A seccomp filter on `kill` | Built, and it passed the case | Not for all programs, since it gives `EINTR`. [Kept where that cannot show](call-filter.md#the-filter-that-stayed) |
 | A filter that calls every foreign pid alive | Only reasoned about | No. A dead owner's lock would never be broken |
 | **The library lists the node's processes** | | Kept |
 | **Root takes a program's group before its `exec`** | | Kept |
@@ -43,7 +43,7 @@ The program then has its usual ids, but not the loader's secure mode. That mode 
 
 ## What is left
 
-**A static program takes a neighbour for dead.** This is open, since a namespace for each group would end it, and also the hang at a mutex that inherits priority. It is no small change:
+**A static program without the filter takes a neighbour for dead.** That is one with musl, or at a random address. This is open, since a namespace for each group would end it, and also the hang at a mutex that inherits priority. It is no small change:
 44 source files name the keeper's pid, and a rank is defined as all that runs in its namespace. The keeper would become a subreaper under an init of the group, and each part of a parted group would need a range of pids that no part has used.
 It would do nothing for the lock of a process outside the job, which [stays a limit](call-filter.md#what-is-left-and-why) for static programs.
 

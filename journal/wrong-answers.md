@@ -42,9 +42,9 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by cause. 
 | W15 | Ranks lacked six of their launcher's variables | **Fixed.** | `launchers/variables-of-the-launcher` | [small-differences-from-launchers](bugs/small-differences-from-launchers.md) | |
 | W16 | Open MPI's variables applied under Hydra's rules | **Fixed.** | `launchers/open-mpis-variables-under-hydra` | [open-mpis-variable-changes-hydras-rules](bugs/open-mpis-variable-changes-hydras-rules.md) | |
 | W17 | A host that was named by an alias lost the script's resource limits | **Fixed.** | `launchers/own-host-by-address` | [own-host-by-short-name](bugs/own-host-by-short-name.md) | |
-| W18 | An ordinary user's static programs miss the user's other groups | **Partly open.** Nothing has changed for users. It is a limit after a failed attempt, but open for static Go programs, for which the attempt was safe | `process/groups-of-static-program` | [call-filter](call-filter.md) | Yes. It failed for static Go |
+| W18 | An ordinary user's static programs miss the user's other groups | **Partly, the rest a limit.** Fixed for static Go programs without cgo. For a program with a C library an attempt failed | `process/static-go-program`, `process/static-go-program-moves`, `process/groups-of-static-program` | [call-filter](call-filter.md) | Yes, but for a second Go program under the first's filter |
 | W19 | `ps -p` took a neighbouring rank's pid lock for stale | **Fixed.** | `test_ps_finds_a_neighbour` | [pids-of-neighbours](pids-of-neighbours.md) | |
-| W20 | Static and set-ID programs take a neighbour's pid lock for stale | **Partly open.** Fixed for root's set-group-ID programs. Open for a static program beside another rank, and for a set-user-ID program that root starts. A static program beside an outside process is a limit | `test_a_rank_respects_the_dot_lock_of_a_process_of_its_host_while_that_lives`, `process/pid-lock-of-static-program` (still fails) | [pids-of-neighbours](pids-of-neighbours.md) | Yes. It failed for static Go |
+| W20 | Static and set-ID programs take a neighbour's pid lock for stale | **Partly open.** Fixed for root's set-group-ID programs, static Go programs, and static programs with glibc at a fixed address. Other static programs, and a set-user-ID program that root starts, are open beside another rank, and a limit beside an outside process | `process/pid-lock-of-static-program`, `process/static-kill-beside-timer`, `process/pid-lock-of-static-pie` (still fails) | [pids-of-neighbours](pids-of-neighbours.md) | Yes, for the limit |
 | W21 | After a move, hand-written system calls and io_uring see a file server's old names | **Limit.** An attempt failed | None | [call-filter](call-filter.md) | Yes |
 | W22 | After a move, such calls and static programs see a file server's old pages | **Partly, the rest a limit.** Fixed for static and Go programs. Hand-written calls, io_uring, another user's writer and mapped pages are a limit | `process/old-pages-of-static-program` | [call-filter](call-filter.md) | Yes |
 | W23 | A `getdents` that ferry has missed lists in another order after a move | **Partly, the rest a limit.** Refused (`listing-order`) for a library of Go's. Hand-written calls are a limit | `process/listing-order-of-ended-go-library` | [call-filter](call-filter.md) | Yes |
@@ -75,6 +75,7 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by cause. 
 | J4 | SIGQUIT ended the launcher, where Hydra passes it on | **Fixed.** | `launchers/signals-to-the-launcher` | [launchers-rules](launchers-rules.md) | |
 | J5 | A launcher that was started with SIGXCPU ignored passed it on, and ended the ranks | **Fixed.** | `launchers/signals-to-the-launcher` | [launchers-rules](launchers-rules.md) | |
 | J6 | Open MPI's parameter for the stack limit took effect too late | **Fixed.** | `mpi/stack-limit-by-parameter` | [stack-limit-by-parameter](bugs/stack-limit-by-parameter.md) | |
+| J7 | An ordinary user's rank saw root's files as nobody's | **Fixed.** Code that passes no wrapper is under W18 | `apps/ssh-refuses-sites-settings`, `apps/winbind-distrusts-its-socket`, `apps/owners-of-files` | [roots-files-shown-as-nobodys](bugs/roots-files-shown-as-nobodys.md) | |
 | J11 | A serial MPI tool that a rank started failed | **Partly open.** Fixed under all four MPIs. Under Open MPI 5, a tool that lacks only the `OMPI_*` variables is still stopped by name | `mpi/serial-tool-of-a-rank-fails` | [who-is-the-rank](who-is-the-rank.md) | |
 | J12 | A tool with a stub of MPI stopped the job | **Fixed.** | `mpi/stub-tool-started-by-exec` | [who-is-the-rank](who-is-the-rank.md) | |
 | J13 | A tool that asked `dlsym` for MPI stopped the job | **Partly open.** Fixed until the tool's first `dlopen`. After that it finds `MPI_Init`, and a call stops the job by name | `mpi/helper-asks-dlsym-for-mpi` | [who-is-the-rank](who-is-the-rank.md) | |

@@ -4,12 +4,19 @@
 
 **Cause.** The rank's user namespace maps only the user, so `stat` gave 65534 for root.
 
-**Fix.** None. This attempt (57f013a7) was undone: The [owner service](../groups-and-acls.md) tells a file's owner in the same reply as its group.
+**Fix.** The [owner service](../groups-and-acls.md) tells a file's owner and group. The first attempt (57f013a7) did only that, and was undone: each question held a socket, so threads that kept asking barred every drain, and a child that was forked meanwhile barred it for good.
 
-An independent tester (a model) showed a worse bug. Each such `stat` held a socket for a moment. Threads that kept asking barred every drain, and a child that was forked meanwhile barred it for good (`apps/threads-stat-roots-file`, `apps/fork-during-stat-of-roots-file`). By the code, users with other groups have that bug still.
+Now a move may cut a question off. The socket has a mark, the new process gets an unconnected one under that number, and the caller asks again. To leave the descriptor out would let another thread take its number.
+The question also sends the file's name, and no longer a descriptor, which a move would have to carry or refuse. The caller compares the inode in the answer, and opens the file only if the service has found another or none, as behind `/proc/self`.
 
-**Cost.** None now. Of the attempt: A user with no other groups now also pays for each `stat` of another's file: 107 µs against 5 µs, in one run on a busy machine. A twin cannot ask the service. User 65534 still sees all files as its own.
+| Option | Why not |
+|---|---|
+| A seccomp notification, which holds no descriptor | It took 10 µs in a small program. But every rank would need the filter, and a process can have [only one listener](../call-filter.md#the-filter-that-stayed) |
+| A System V queue | Its id means another queue after a move, and it outlives a killed keeper |
+| Show root for every unmapped owner | `ssh` would then trust another user's file |
 
-**Test.** `apps/ssh-refuses-sites-settings`, and `apps/winbind-distrusts-its-socket` where winbind is installed. These cases are expected failures.
+**Cost.** A user with no other groups now also pays for each `stat` of another's file: 47 to 59 µs against 1.2 µs, in three runs at a load of 65 on 32 cores. Python asks 909 times as it imports numpy. A twin cannot ask the service. A user with the ids 65534:65534 still sees all files as its own.
+
+**Test.** `apps/ssh-refuses-sites-settings`, `apps/winbind-distrusts-its-socket` and `apps/owners-of-files`. For drains, `apps/threads-stat-roots-file` and `apps/fork-during-stat-of-roots-file`.
 
 **Found by.** An independent tester (a model).

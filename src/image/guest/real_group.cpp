@@ -14,8 +14,7 @@ namespace {
 
 const char* find_keeper() {
   Dl_info library{};
-  if (dladdr(reinterpret_cast<void*>(&find_keeper), &library) == 0)
-    return nullptr;
+  if (dladdr(reinterpret_cast<void*>(&find_keeper), &library) == 0) return nullptr;
   static std::array<char, PATH_MAX> path{};
   const std::string_view own = library.dli_fname;
   fmt::format_to_n(path.data(), path.size() - 1, "{}ferry-keeper",

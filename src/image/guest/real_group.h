@@ -22,8 +22,7 @@ int by_way_of_keeper(const char* name, const char* directories, char* const* wor
   search_for(name, directories, [&](const char* path) {
     struct stat status{};
     if (!keeper::is_executable_file(path, status)) return false;
-    const char* const keeper =
-        needs_keeper_first(path, status) ? keeper_beside_library() : nullptr;
+    const char* const keeper = needs_keeper_first(path, status) ? keeper_beside_library() : nullptr;
     if (keeper == nullptr) return true;
     std::size_t count = 0;
     while (words[count] != nullptr) ++count;

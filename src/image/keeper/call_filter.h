@@ -26,9 +26,11 @@ constexpr unsigned call_filter_flags = SECCOMP_FILTER_FLAG_NEW_LISTENER | 1U << 
                                        SECCOMP_FILTER_FLAG_SPEC_ALLOW;
 
 // Go's Syscall6 moves its arguments, and enters the kernel.
-constexpr std::string_view go_call_code = "\x49\x89\xf2\x48\x89\xfa\x48\x89\xce\x48\x89\xdf\x0f\x05";
+constexpr std::string_view go_call_code =
+    "\x49\x89\xf2\x48\x89\xfa\x48\x89\xce\x48\x89\xdf\x0f\x05";
 // mov eax, SYS_kill; syscall; cmp rax, -4095; jae error; ret
-constexpr std::string_view kill_code{"\xb8\x3e\0\0\0\x0f\x05\x48\x3d\x01\xf0\xff\xff\x73\x01\xc3", 16};
+constexpr std::string_view kill_code{"\xb8\x3e\0\0\0\x0f\x05\x48\x3d\x01\xf0\xff\xff\x73\x01\xc3",
+                                     16};
 constexpr std::size_t kill_call_bytes = 7;  // to the end of the system call
 // What follows the call: cmp al, -EINTR; je start; test eax, eax; js error; ret
 constexpr std::string_view repeating_kill_tail = "\x3c\xfc\x74\xf5\x85\xc0\x78\x01\xc3";
