@@ -236,6 +236,11 @@ Result<Sources> open_sources(const Scope& scope, const Store* store, const Disks
   Sources sources{FERRY_TRY(find_roots(scope, here, destination, shown))};
   sources.mounts = here.mounts;
   if (store == nullptr) take_single_files(sources);
+  if (store != nullptr && store->left_host()) {
+    // The ranks' notes tell whether they have written these.
+    for (const std::string& path : store->left_host()->others_files)
+      std::erase(sources.roots.writable_outside, path);
+  }
   for (const std::string& path : sources.roots.paths) sources.all.push_back({path});
   for (const StoredRoot& root : stored) {
     if (is_superseded(root, sources.roots, shown)) continue;
