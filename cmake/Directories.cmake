@@ -6,23 +6,29 @@ function(ferry_precompile target)
 endfunction()
 
 # Compiles the target's sources in batches, since most of a source's time goes into what its neighbours
-# include too. A batch has only sources of one directory, whose private names must therefore differ.
-# Any further arguments are sources to compile alone: those with <linux/tcp.h>, which clashes with the
-# C library's header. See journal/unity-builds.md.
+# include too. A batch has the sources of one directory, or those of the target's small directories.
+# Their private names must therefore differ. Any further arguments are sources to compile alone: those
+# with <linux/tcp.h>, which clashes with the C library's header. See journal/unity-builds.md.
 function(ferry_compile_in_batches target)
   set_property(SOURCE ${ARGN} PROPERTY SKIP_UNITY_BUILD_INCLUSION ON)
-  set(batch_size 12)
+  set(batch_size 20)
+  set(own_batch_min 7)
   get_target_property(sources ${target} SOURCES)
   list(FILTER sources INCLUDE REGEX "\\.cpp$")
   foreach(source ${sources})
     cmake_path(ABSOLUTE_PATH source)
-    cmake_path(RELATIVE_PATH source)
     cmake_path(GET source PARENT_PATH directory)
-    string(MAKE_C_IDENTIFIER "${directory}" directory)
-    list(LENGTH seen_${directory} earlier)
-    list(APPEND seen_${directory} ${source})
+    file(GLOB neighbours ${directory}/*.cpp)
+    list(LENGTH neighbours count)
+    cmake_path(RELATIVE_PATH directory)
+    string(MAKE_C_IDENTIFIER "${directory}" group)
+    if(count LESS own_batch_min)
+      set(group small)
+    endif()
+    list(LENGTH seen_${group} earlier)
+    list(APPEND seen_${group} ${source})
     math(EXPR batch "${earlier} / ${batch_size}")
-    set_property(SOURCE ${source} PROPERTY UNITY_GROUP ${directory}${batch})
+    set_property(SOURCE ${source} PROPERTY UNITY_GROUP ${group}${batch})
   endforeach()
   set_target_properties(${target} PROPERTIES UNITY_BUILD ON UNITY_BUILD_MODE GROUP)
 endfunction()

@@ -8,7 +8,7 @@
 namespace ferry::net {
 namespace {
 
-using Endpoint = asio::ip::udp::endpoint;
+using UdpEndpoint = asio::ip::udp::endpoint;
 
 // An answer is as short as its request, and is never answered.
 struct Datagram {
@@ -21,7 +21,7 @@ constexpr std::array<char, 8> sign_of_life_kind{"ferry."};
 
 class Port {
  public:
-  using Handler = std::function<void(const Port&, const Datagram&, const Endpoint& sender)>;
+  using Handler = std::function<void(const Port&, const Datagram&, const UdpEndpoint& sender)>;
 
   Port(Loop& loop, Fd socket, Handler handle, Task on_closed = {})
       : socket_(std::move(socket)),
@@ -31,14 +31,14 @@ class Port {
     watch_.when_readable([this] { receive(); });
   }
 
-  void send(const Datagram& datagram, const Endpoint& to) const {
+  void send(const Datagram& datagram, const UdpEndpoint& to) const {
     (void)sendto(socket_.get(), &datagram, sizeof datagram, 0, to.data(), to.size());
   }
 
  private:
   void receive() {
     Datagram datagram;
-    Endpoint sender;
+    UdpEndpoint sender;
     socklen_t size = sender.capacity();
     const ssize_t count =
         recvfrom(socket_.get(), &datagram, sizeof datagram, 0, sender.data(), &size);
@@ -54,7 +54,7 @@ class Port {
   Task on_closed_;
 };
 
-Fd make_socket(const Endpoint& endpoint) {
+Fd make_socket(const UdpEndpoint& endpoint) {
   return Fd(socket(endpoint.protocol().family(), SOCK_DGRAM | SOCK_NONBLOCK | SOCK_CLOEXEC, 0));
 }
 
@@ -62,7 +62,8 @@ Fd make_socket(const Endpoint& endpoint) {
 Pending send_datagram(Loop& loop, const Address& address, const Datagram& datagram,
                       Port::Handler handle, Task on_closed) {
   asio::error_code unknown;
-  const Endpoint agent(asio::ip::make_address(last_found_ip(loop, address), unknown), address.port);
+  const UdpEndpoint agent(asio::ip::make_address(last_found_ip(loop, address), unknown),
+                          address.port);
   if (agent.address().is_loopback() && on_closed) on_closed();
   Fd socket = unknown || agent.address().is_loopback() ? Fd() : make_socket(agent);
   // Only a connected socket hears of a closed port.
@@ -85,14 +86,14 @@ void keep_sign_of_life(Loop& loop, std::uint64_t sender) {
 }  // namespace
 
 Pending serve_echo(Loop& loop, int listener) {
-  Endpoint own;
+  UdpEndpoint own;
   socklen_t size = own.capacity();
   if (getsockname(listener, own.data(), &size) != 0 || own.address().is_loopback()) return nullptr;
   Fd socket = make_socket(own);
   if (bind(socket.get(), own.data(), size) != 0) return nullptr;
   return std::make_shared<Port>(
       loop, std::move(socket),
-      [&loop](const Port& port, const Datagram& datagram, const Endpoint& sender) {
+      [&loop](const Port& port, const Datagram& datagram, const UdpEndpoint& sender) {
         if (datagram.kind == request_kind) port.send({answer_kind, datagram.number}, sender);
         if (datagram.kind == sign_of_life_kind) keep_sign_of_life(loop, datagram.number);
       });
@@ -100,7 +101,7 @@ Pending serve_echo(Loop& loop, int listener) {
 
 Pending request_echo(Loop& loop, const Address& address, Task on_echo, Task on_closed) {
   const std::uint64_t number = random_number();
-  const auto hear = [number, on_echo](const Port&, const Datagram& datagram, const Endpoint&) {
+  const auto hear = [number, on_echo](const Port&, const Datagram& datagram, const UdpEndpoint&) {
     if (datagram.kind == answer_kind && datagram.number == number) on_echo();
   };
   return send_datagram(loop, address, {request_kind, number}, hear, std::move(on_closed));

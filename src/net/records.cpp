@@ -21,7 +21,7 @@ constexpr std::uint64_t bulk_bytes_min = 8 * mebibyte;
 constexpr int bulk_buffer_bytes = 2 * mebibyte;
 
 // The size has its own check, because a reader that trusted a damaged size could wait for ever.
-struct Header {
+struct RecordHeader {
   std::uint32_t size = 0;
   std::uint32_t size_inverted = 0;
 };
@@ -36,7 +36,7 @@ void wait_until(int socket, short events) {
 Result<> RecordWriter::append(ByteView bytes) {
   while (!bytes.empty()) {
     const auto size = static_cast<std::uint32_t>(std::min(bytes.size(), record_bytes_max));
-    const Header header{size, ~size};
+    const RecordHeader header{size, ~size};
     const std::size_t start = unsent_;
     unsent_ += sizeof header + size + tag_bytes;
     if (buffer_.size() < unsent_) buffer_.resize(unsent_);
@@ -78,7 +78,7 @@ Result<> RecordReader::read(MutableByteView bytes) {
 }
 
 Result<MutableByteView> RecordReader::next_record() {
-  Header header;
+  RecordHeader header;
   std::memcpy(&header, FERRY_TRY(take(sizeof header)).data(), sizeof header);
   if (header.size != ~header.size_inverted || header.size > record_bytes_max)
     return fail("the connection is damaged: a record has an impossible size");

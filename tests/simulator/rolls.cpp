@@ -22,13 +22,13 @@ constexpr Duration faults_end = 4min;
 constexpr Duration whole_time = 40min;
 
 // A campaign in which one of these never happens has lost its teeth.
-constexpr std::array must_happen = {"agents of replaced machines that left",
-                                    "commands followed by a later roll",
-                                    "commands whose end was lost",
-                                    "commands that failed",
-                                    "faults: roots lost",
-                                    "nodes that came back too late",
-                                    "rolls taken over"};
+constexpr std::array must_happen_in_rolls = {"agents of replaced machines that left",
+                                             "commands followed by a later roll",
+                                             "commands whose end was lost",
+                                             "commands that failed",
+                                             "faults: roots lost",
+                                             "nodes that came back too late",
+                                             "rolls taken over"};
 
 template <class Machine>
 struct Process {
@@ -339,7 +339,7 @@ bool try_rolls(std::uint64_t first_seed, std::uint64_t count) {
   }
   for (const auto& [what, times] : total) fmt::print("{:12} {}\n", times, what);
   const auto has_happened = [&](const char* what) { return total.contains(what); };
-  const bool thorough = count < 500 || std::ranges::all_of(must_happen, has_happened);
+  const bool thorough = count < 500 || std::ranges::all_of(must_happen_in_rolls, has_happened);
   fmt::print("{} rolls {}\n", count, thorough ? "kept every promise" : "left a case untried");
   return thorough;
 }

@@ -17,9 +17,9 @@ namespace {
 using namespace protocol::home;
 using enum StoreStage;
 
-constexpr std::size_t rank_count = 2;
+constexpr std::size_t store_ranks = 2;
 constexpr JobId job = 1;
-using Versions = std::array<int, rank_count>;  // of each rank's own file
+using Versions = std::array<int, store_ranks>;  // of each rank's own file
 
 // A node or the launcher. Its log is written in the background.
 struct Party {
@@ -83,7 +83,7 @@ class Site {
 
   void check() {
     const StoreEntries open = all_logs().open();
-    for (Rank rank = 0; rank < rank_count; ++rank) {
+    for (Rank rank = 0; rank < store_ranks; ++rank) {
       if (home_[rank] == synced_[rank] || is_lost_[rank]) continue;
       const auto has_it = [&](const Store& store) {
         return store.exists && store.is_active && store.files[rank] == synced_[rank];
@@ -98,7 +98,7 @@ class Site {
 
   // All that may happen between two steps.
   void step() {
-    for (Rank rank = 0; runs_ && rank < rank_count; ++rank) {
+    for (Rank rank = 0; runs_ && rank < store_ranks; ++rank) {
       if (!is_frozen_[rank]) (places_[rank] ? places_[rank]->files : home_)[rank] = ++synced_[rank];
     }
     launcher_.note(any_node().memory.for_report());
@@ -110,17 +110,17 @@ class Site {
 
   void crash(Party& node) {
     node.crash();
-    for (Rank rank = 0; rank < rank_count; ++rank) runs_ &= &node_of(rank) != &node;
+    for (Rank rank = 0; rank < store_ranks; ++rank) runs_ &= &node_of(rank) != &node;
     if (!one_in(6)) return;
     ++node.disk;
     has_lost_disk_ = true;
     for (Store& store : stores_) store.exists &= store.holder != &node;
-    for (Rank rank = 0; rank < rank_count; ++rank)
+    for (Rank rank = 0; rank < store_ranks; ++rank)
       is_lost_[rank] |= places_[rank] && places_[rank]->holder == &node;
   }
 
   void lose_home() {
-    for (Rank rank = 0; rank < rank_count; ++rank) is_lost_[rank] |= places_[rank] == nullptr;
+    for (Rank rank = 0; rank < store_ranks; ++rank) is_lost_[rank] |= places_[rank] == nullptr;
     home_ = {};
     check();
   }
@@ -130,7 +130,7 @@ class Site {
     const Rank first = std::countr_zero(mask);
     Party& source = node_of(first);
     if (&source == &destination) return;
-    for (Rank rank = 0; rank < rank_count; ++rank)
+    for (Rank rank = 0; rank < store_ranks; ++rank)
       is_frozen_[rank] = (mask >> rank) % 2 == 1 && places_[rank] == places_[first];
     const StoreEntry copy{.job = job,
                           .holder = destination.name,
@@ -169,7 +169,7 @@ class Site {
   }
 
   void commit(StoreEntry copy, Party& source, Store* left, Store& store) {
-    for (Rank rank = 0; rank < rank_count; ++rank) {
+    for (Rank rank = 0; rank < store_ranks; ++rank) {
       if (!std::exchange(is_frozen_[rank], false)) continue;
       copy.ranks.push_back({rank, ++epochs_[rank]});
       places_[rank] = &store;
@@ -196,7 +196,7 @@ class Site {
   void deliver(Store& store, const Waivers& waivers) {
     Party& holder = *store.holder;
     if (strikes(4)) return holder.note({at_stage(store.entry, stranded)});
-    for (Rank rank = 0; rank < rank_count; ++rank)
+    for (Rank rank = 0; rank < store_ranks; ++rank)
       home_[rank] = std::max(home_[rank], store.files[rank]);
     step();
     const bool stays =
@@ -257,10 +257,10 @@ class Site {
   std::array<Party, 3> nodes_{{{"n0"}, {"n1"}, {"n2"}}};
   Party launcher_;
   std::list<Store> stores_;
-  std::array<Store*, rank_count> places_{};  // null at the real paths of n0
-  std::array<Epoch, rank_count> epochs_{};
-  std::array<bool, rank_count> is_frozen_{};
-  std::array<bool, rank_count> is_lost_{};  // with the only disk that had its last version
+  std::array<Store*, store_ranks> places_{};  // null at the real paths of n0
+  std::array<Epoch, store_ranks> epochs_{};
+  std::array<bool, store_ranks> is_frozen_{};
+  std::array<bool, store_ranks> is_lost_{};  // with the only disk that had its last version
   Versions home_{};
   Versions synced_{};
   bool runs_ = true;

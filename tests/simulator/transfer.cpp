@@ -14,7 +14,7 @@ namespace transfer = protocol::transfer;
 constexpr Duration stormy_time = 20s;
 constexpr Duration whole_time = 10min;
 
-Weather draw_weather(Dice& dice) {
+Weather draw_transfer_weather(Dice& dice) {
   return {dice.one_of({0u, 5u, 30u}), dice.one_of({0u, 20u}), dice.one_of({0u, 2u, 20u})};
 }
 
@@ -29,7 +29,7 @@ TransferTrial::TransferTrial(Stage& stage, std::uint32_t rank_count, bool has_fa
     : stage_(stage),
       has_faults_(has_faults),
       failure_percent_(stage.dice.one_of({0u, 2u, 10u})),
-      network_(stage, node_count, has_faults ? draw_weather(stage.dice) : Weather()) {
+      network_(stage, node_count, has_faults ? draw_transfer_weather(stage.dice) : Weather()) {
   for (NodeId node = 0; node < node_count; ++node)
     agents_.push_back(std::make_shared<Actor>(stage.scheduler));
   std::vector<transfer::Members> groups;

@@ -13,7 +13,7 @@
 namespace ferry::image {
 namespace {
 
-constexpr std::string_view advice = "start jobs on mixed CPUs with --common-cpu";
+constexpr std::string_view cpu_advice = "start jobs on mixed CPUs with --common-cpu";
 
 std::string host_cpu_vendor() {
   unsigned last_leaf = 0;
@@ -62,7 +62,7 @@ std::string arithmetic_added_here(const CpuFeatures& known) {
 
 // For a process that can see the real CPU.
 Result<> check_same_features(const CpuNeeds& needs, const AcceptedLosses& accepted) {
-  const std::string_view cause = needs.limit ? needs.limit_gap : advice;
+  const std::string_view cause = needs.limit ? needs.limit_gap : cpu_advice;
   if (const std::string missing = missing_here(needs.features); !missing.empty()) {
     return accepted.check(Loss::cpu,
                           "the destination's CPU lacks {}, and using that would end the job; {}",
@@ -103,7 +103,7 @@ CpuNeeds current_cpu_needs(std::span<const int> pids, CpuNeeds needs) {
 Result<> check_cpu(const CpuNeeds& needs, const AcceptedLosses& accepted) {
   // The C library uses these features, so the user cannot accept their loss.
   if (const auto missing = missing_here(needs.limit.value_or(needs.features)); !missing.empty())
-    return fail("the destination's CPU lacks {}, which it may use; {}", missing, advice);
+    return fail("the destination's CPU lacks {}, which it may use; {}", missing, cpu_advice);
   if (!needs.limit || !needs.limit_gap.empty()) FERRY_TRY(check_same_features(needs, accepted));
   if (const std::string missing = missing_here(needs.built_in); !missing.empty()) {
     FERRY_TRY(accepted.check(

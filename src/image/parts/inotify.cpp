@@ -17,7 +17,7 @@
 namespace ferry::image {
 namespace {
 
-constexpr std::string_view part_name = "inotify";
+constexpr std::string_view inotify_part_name = "inotify";
 constexpr std::string_view link_name = "anon_inode:inotify";
 
 using QueueId = std::pair<std::int32_t, std::int32_t>;  // the source's pid, and the descriptor
@@ -76,7 +76,7 @@ class InotifySource : public SourcePart {
     std::vector<Queue> queues;
     for (const Descriptor& descriptor : all_descriptors(*rank().image)) {
       const auto* claim = std::get_if<Section>(&descriptor.target);
-      if (claim == nullptr || claim->part != part_name) continue;
+      if (claim == nullptr || claim->part != inotify_part_name) continue;
       const auto id = FERRY_TRY(decode<QueueId>(claim->bytes));
       queues.push_back({id, empty_.at(id).watches});
     }
@@ -156,7 +156,7 @@ class InotifyDestination : public DestinationPart {
 }  // namespace
 
 StatePart inotify_part() {
-  return make_part<InotifySource, InotifyDestination>(part_name);
+  return make_part<InotifySource, InotifyDestination>(inotify_part_name);
 }
 
 }  // namespace ferry::image
