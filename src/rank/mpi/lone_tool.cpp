@@ -36,14 +36,20 @@ bool lacks_open_mpis_variables() {
   return lacks("OMPI_COMM_WORLD_RANK") && lacks("OMPI_COMM_WORLD_SIZE");
 }
 
-// These are the variables by which each library finds its own launcher. Without them Open MPI 5
-// would still join mpirun's job, but here it has lost its settings too.
+// These are the variables by which each library finds its own launcher. With only some of them,
+// Open MPI fails under mpirun, or joins its job, and nothing tells a tool from a rank.
 bool has_lost_its_launcher(std::string_view version) {
   if (!version.starts_with("Open MPI")) return lacks("PMI_FD");
-  if (lacks_pmix_variables()) return true;
-  if (!lacks_open_mpis_variables()) return false;
-  if (version.starts_with("Open MPI v4.")) return true;
-  if (Endpoint::instance().size() == 1) return false;
+  if (version.starts_with("Open MPI v4.") ? lacks_open_mpis_variables()
+                                          : lacks(protocol::pmix_server_variable))
+    return true;
+  if (!lacks_pmix_variables() && !lacks_open_mpis_variables()) return false;
+  if (Endpoint::instance().size() == 1) return lacks_pmix_variables();
+  if (lacks_pmix_variables()) {
+    pmi::refuse(
+        "a program has started MPI without PMIX_RANK, but with others of its launcher's variables; "
+        "remove all of OMPI_* and PMIX_* to run it alone, or keep all (see docs/mpi.md)");
+  }
   pmi::refuse(
       "a program has started MPI without the variables OMPI_*, but with PMIX_*; remove both to run "
       "it alone, or keep both (see docs/mpi.md)");
