@@ -5,8 +5,8 @@
 
 #include <algorithm>
 
-#include "image/files/lock_gate_file.h"
 #include "image/files/sharers.h"
+#include "image/keeper/copy_marks.h"
 #include "image/proc.h"
 
 namespace ferry::image {
@@ -19,11 +19,12 @@ bool can_be_free(const Descriptor& descriptor, const Lock& lock) {
          (lock.kind == Lock::Kind::flock || (descriptor.flags & O_ACCMODE) == O_WRONLY);
 }
 
-// Stand-in nodes have other agents and their ranks on this host. The lock fence holds those back.
-bool is_of_ferry(int pid) {
+// Stand-in nodes have other agents and their ranks on this host. The lock fence holds those back,
+// but no rank of another job.
+bool is_of_job(int pid, const std::string& job) {
   return inode_at(proc_path(pid, "exe"), AT_STATX_DONT_SYNC) ==
              inode_at(proc_path(getpid(), "exe"), AT_STATX_DONT_SYNC) ||
-         inode_at(seen_by(pid, lock_gate_path)).has_value();
+         read_link(seen_by(pid, keeper::job_path)) == job;
 }
 
 bool has_open(int pid, const std::string& path, const std::optional<Inode>& inode) {
@@ -42,8 +43,9 @@ Result<> check_no_outsider_at_gap(int pid, const Descriptor& descriptor, HostSur
   if (lock == descriptor.locks.end() || accepted.has(Loss::lock_gap)) return {};
   const std::optional<Inode> inode =
       inode_at(proc_path(pid, fmt::format("fd/{}", descriptor.number)), AT_STATX_DONT_SYNC);
+  const std::string job = read_link(seen_by(pid, keeper::job_path)).value_or("");
   for (const int other : host.possible_holders(lock->path)) {
-    if (pid_namespace_of(other) == pid_namespace_of(pid) || is_of_ferry(other) ||
+    if (pid_namespace_of(other) == pid_namespace_of(pid) || is_of_job(other, job) ||
         !has_open(other, lock->path, inode))
       continue;
     Result<> refusal =

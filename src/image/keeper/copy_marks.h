@@ -8,6 +8,9 @@ namespace ferry::image::keeper {
 // copy's signals for the last time.
 constexpr const char* host_name_path = "/var/local/ferry-guest/host-name";
 
+// A link that is equal for all ranks of a job.
+constexpr const char* job_path = "/var/local/ferry-guest/job";
+
 // A copy has this link until its host lets it run.
 constexpr const char* unreleased_path = "/var/local/ferry-guest/unreleased";
 
