@@ -4,6 +4,7 @@
 #include <linux/magic.h>
 #include <sys/mman.h>
 #include <sys/vfs.h>
+#include <sys/xattr.h>
 
 #include <memory>
 #include <mutex>
@@ -103,8 +104,8 @@ bool is_rest_unmapped(const Fd& file, Range part, const MappingsByOffset& shown)
 // hugetlbfs.
 bool is_rest_unmapped(const std::string& way, const MappingsByOffset& shown) {
   const Fd file(open(way.c_str(), O_RDONLY | O_NOATIME | O_NONBLOCK | O_CLOEXEC));
-  struct stat status{};
-  struct statfs disk{};
+  struct stat status {};
+  struct statfs disk {};
   if (fstat(file.get(), &status) != 0 || fstatfs(file.get(), &disk) != 0 ||
       disk.f_type == HUGETLBFS_MAGIC)
     return false;
@@ -116,9 +117,22 @@ bool is_rest_unmapped(const std::string& way, const MappingsByOffset& shown) {
   return true;
 }
 
+// Only these pass descriptors. A service's output often goes to the system's log.
+bool has_unix_socket(int pid) {
+  return std::ranges::any_of(list_proc(pid, "fd").value_or(std::vector<int>()), [&](int number) {
+    const std::string link = proc_path(pid, fmt::format("fd/{}", number));
+    std::array<char, 32> protocol{};
+    return number != STDOUT_FILENO && number != STDERR_FILENO &&
+           read_link(link).value_or("").starts_with("socket:") &&
+           getxattr(link.c_str(), "system.sockprotoname", protocol.data(), protocol.size()) > 0 &&
+           std::string_view(protocol.data()).starts_with("UNIX");
+  });
+}
+
 }  // namespace
 
-HiddenMappers::HiddenMappers(int pid) : pid_(pid) {
+HiddenMappers::HiddenMappers(int pid, int stuck_pid)
+    : pid_(pid), may_have_ranks_descriptors_(has_unix_socket(stuck_pid)) {
   for (const int each : list_proc(getpid(), "..").value_or(std::vector<int>()))
     maps_[each] = read_maps_unless_stuck(each).value_or("");
 }
@@ -145,6 +159,7 @@ bool HiddenMappers::is_open_only_in_rank(const File& file, const std::string& wa
   if (is_open_to_no_other(Fd(open(way.c_str(), O_RDONLY | O_NONBLOCK | O_CLOEXEC)),
                           file.written ? Others::in_any_way : Others::writing))
     return true;
+  if (may_have_ranks_descriptors_) return false;
   const std::string own_space = pid_namespace_of(pid_);
   for (const auto& [pid, maps] : maps_) {
     if (pid_namespace_of(pid) != own_space) continue;

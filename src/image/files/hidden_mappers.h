@@ -13,7 +13,7 @@ namespace ferry::image {
 class HiddenMappers {
  public:
   // Reads the mappings of all the host's processes that show them. `pid` is in the rank.
-  explicit HiddenMappers(int pid);
+  HiddenMappers(int pid, int stuck_pid);
 
   // False only if none of the rest has this file of the rank's mapped. The rank must be stopped.
   bool may_use(const File& file) const;
@@ -23,6 +23,7 @@ class HiddenMappers {
   bool is_open_only_in_rank(const File& file, const std::string& way) const;
 
   int pid_;
+  bool may_have_ranks_descriptors_;
   std::map<int, std::string> maps_;
 };
 
