@@ -2,31 +2,40 @@
 
 #include <fcntl.h>
 #include <sys/mman.h>
-
-#include <algorithm>
+#include <unistd.h>
 
 #include "image/memory/page_scan.h"
-#include "image/memory/vm_flags.h"
 #include "image/proc.h"
 
 namespace ferry::image {
 
+bool kernel_leaves_guards_unmarked() {
+  static const bool is_unmarked = [] {
+    void* const page = mmap(nullptr, page_bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+    const bool has_guards = madvise(nullptr, 0, guard_install) == 0;
+    const bool is_marked =
+        madvise(page, page_bytes, guard_install) == 0 &&
+        read_proc(getpid(), "smaps").value_or("").find(" gu ") != std::string::npos;
+    munmap(page, page_bytes);
+    return has_guards && !is_marked;
+  }();
+  return is_unmarked;
+}
+
 Result<> find_guards(int pid, Layout& layout, bool has_installed_guards,
-                     const AcceptedLosses& accepted) {
+                     const AcceptedLosses& accepted, bool may_be_anywhere) {
   const Fd pagemap = FERRY_TRY(open_file(proc_path(pid, "pagemap"), O_RDONLY));
-  const auto is_marked = [](const Mapping& mapping) { return has_flag(mapping.vm_flags, "gu"); };
-  const bool may_be_anywhere = has_installed_guards && madvise(nullptr, 0, guard_install) == 0 &&
-                               std::ranges::none_of(layout.mappings, is_marked);
   for (Mapping& mapping : layout.mappings) {
     if (!mapping.may_have_guards && !may_be_anywhere) continue;
     const Result<Ranges> found =
         scan_pages(pagemap.get(), mapping.range, {.all_of = page_is::guard});
-    if (!found && may_be_anywhere) {
+    if (!found && may_be_anywhere && has_installed_guards) {
       return accepted.check(
           Loss::guard_pages,
           "it has guard pages from MADV_GUARD_INSTALL, which Linux shows only since 6.15");
     }
     mapping.guards = found.value_or(Ranges());
+    mapping.may_have_guards |= !mapping.guards.empty();
     if (mapping.contents == Contents::all_pages && !mapping.guards.empty()) {
       return fail("a guard at {:#x} hides a page of shared memory or of a file that is gone",
                   mapping.guards.front().start);

@@ -11,10 +11,14 @@ namespace ferry::image {
 constexpr int guard_install = 102;
 constexpr long mseal_call = 462;
 
-// Searches the mappings that may have guards. If the program is known to have installed some and
-// the kernel names no such mapping, it searches all. Before Linux 6.15 no search finds them.
+// True for Linux 6.13 to 6.18, which have guards and do not say which mappings have any.
+bool kernel_leaves_guards_unmarked();
+
+// Searches the mappings that may have guards. Before Linux 6.15 no search finds them, so a program
+// that is known to have installed some is refused.
 Result<> find_guards(int pid, Layout& layout, bool has_installed_guards,
-                     const AcceptedLosses& accepted);
+                     const AcceptedLosses& accepted,
+                     bool may_be_anywhere = kernel_leaves_guards_unmarked());
 
 // Call this before the mapping is locked or sealed. If the loss of guards is accepted, a failure
 // leaves plain memory.

@@ -38,15 +38,6 @@ Result<> check_movable(const SmapsEntry& entry) {
   return {};
 }
 
-// The kernel reports this since Linux 6.19. On older kernels a search of all memory would take too
-// long. But the C library puts guards in the stacks of threads, which are small and have no huge
-// pages.
-bool may_have_guards(const SmapsEntry& entry) {
-  constexpr std::uint64_t stacks_bytes_max = 32 * mebibyte;
-  return entry.has("gu") ||
-         (entry.has("nh") && entry.inode == 0 && entry.private_bytes <= stacks_bytes_max);
-}
-
 bool is_anonymous(const SmapsEntry& entry) {
   return !entry.shared() && (!entry.name.starts_with('/') || entry.name == "/dev/zero" ||
                              entry.name == "/anon_hugepage (deleted)");
@@ -63,7 +54,7 @@ Mapping shape_of(const SmapsEntry& entry) {
   Mapping mapping{.range = entry.range,
                   .protection = entry.protection(),
                   .vm_flags = std::string(entry.flags),
-                  .may_have_guards = may_have_guards(entry),
+                  .may_have_guards = entry.has("gu"),
                   .used_bytes = entry.private_bytes};
   mapping.flags = (entry.shared() ? MAP_SHARED : MAP_PRIVATE) |
                   (entry.has("gd") ? MAP_GROWSDOWN : 0) | (entry.has("nr") ? MAP_NORESERVE : 0);

@@ -14,6 +14,7 @@ SCRIPTS = Path(__file__).parent / "guest"
 # Installing these would start services on the host, or change how it boots.
 PACKAGES = ["busybox-static", "nfs-kernel-server", "nfs-common", "rpcbind", "libnfsidmap1",
             "libevent-core-2.1-7", "libwrap0", "libdevmapper1.02.1"]
+KERNEL = os.environ.get("FERRY_LAB_KERNEL", "")  # the file of a package, in place of apt's kernel
 UNUSED = ["./usr/share", "*/kernel/sound", "*/drivers/gpu", "*/drivers/media", "*/drivers/scsi",
           "*/drivers/net/ethernet", "*/drivers/net/wireless"]
 BOOT_MODULES = ["virtio_pci", "virtio_net", "virtio_rng", "virtio_blk",
@@ -29,7 +30,10 @@ def run(*command, **options):
 def _download(directory):
     kernel = re.search(r"Depends: (linux-image-\S+)", run("apt-cache", "depends", "linux-image-amd64"))
     assert kernel, "apt knows no kernel: run apt-get update"
-    run("apt-get", "download", "-qq", "-o", "APT::Sandbox::User=root", kernel[1], *PACKAGES, cwd=directory)
+    packages = PACKAGES if KERNEL else [kernel[1], *PACKAGES]
+    run("apt-get", "download", "-qq", "-o", "APT::Sandbox::User=root", *packages, cwd=directory)
+    if KERNEL:
+        shutil.copy(KERNEL, directory)
     return directory.glob("*.deb")
 
 
@@ -52,12 +56,12 @@ def _cached_root():
     cache.mkdir(exist_ok=True)
     with (cache / "lock").open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
-        if not contents.exists() or contents.read_text() != repr(PACKAGES + UNUSED):
+        if not contents.exists() or contents.read_text() != repr([*PACKAGES, *UNUSED, KERNEL]):
             contents.unlink(missing_ok=True)
             shutil.rmtree(root, ignore_errors=True)
             with tempfile.TemporaryDirectory(dir=cache) as downloads:
                 _unpack(_download(Path(downloads)), root)
-            contents.write_text(repr(PACKAGES + UNUSED))
+            contents.write_text(repr([*PACKAGES, *UNUSED, KERNEL]))
     return root
 
 

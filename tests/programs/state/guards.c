@@ -1,4 +1,6 @@
 // Guards from MADV_GUARD_INSTALL stay where they were, and hide nothing else.
+#include <sys/syscall.h>
+
 #include "state.h"
 
 enum { guard_install = 102, guard_remove = 103, large_bytes = 32 << 20 };
@@ -14,28 +16,25 @@ static bool is_guard(const char* address) {
 
 // In the middle of three pages.
 static char* guarded(char* memory) {
-  return madvise(memory + page, page, guard_install) == 0 ? memory : NULL;
+  return syscall(SYS_madvise, memory + page, page, guard_install) == 0 ? memory : NULL;
 }
 
 static bool is_guarded(const char* memory) {
   return !is_guard(memory) && is_guard(memory + page) && !is_guard(memory + 2 * page);
 }
 
-// Before Linux 6.19 only the guards of stacks can be found.
-static bool kernel_marks_guards(void) {
-  FILE* maps = fopen("/proc/self/smaps", "r");
-  char line[512];
-  bool found = false;
-  while (fgets(line, sizeof line, maps))
-    found |= !strncmp(line, "VmFlags:", 8) && strstr(line, " gu");
-  fclose(maps);
-  return found;
+// Linux 6.13 and 6.14 have guards, and do not show them.
+static bool kernel_shows_guard(const char* address) {
+  const int map = open("/proc/self/pagemap", O_RDONLY);
+  uint64_t entry = 0;
+  CHECK(pread(map, &entry, 8, (uintptr_t)address / page * 8) == 8 && close(map) == 0);
+  return entry >> 58 & 1;
 }
 
 int main(void) {
   const int anonymous = MAP_PRIVATE | MAP_ANONYMOUS;
   char* stack = guarded(map(3 * page, anonymous | MAP_STACK, -1));
-  if (!stack || !kernel_marks_guards()) return skip("the kernel does not show guards");
+  if (!stack || !kernel_shows_guard(stack + page)) return skip("the kernel does not show guards");
   begin();
   CHECK(pipe(channel) == 0);
   char* locked = guarded(map(3 * page, anonymous, -1));

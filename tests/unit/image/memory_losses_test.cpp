@@ -56,13 +56,13 @@ TEST(MemoryLosses, GuardsNeedAKernelThatHasThem) {
 }
 
 // The layout is as Linux 6.15 to 6.18 show it: no flag says that the mapping has a guard.
-TEST(MemoryLosses, GuardsThatTheProgramHasInstalledAreFoundWithoutTheKernelsHint) {
+TEST(MemoryLosses, GuardsOfRawCallsAreFoundWithoutTheKernelsHint) {
   if (!kernel_shows_guards()) GTEST_SKIP() << "the kernel does not show guards";
   void* const memory =
       mmap(nullptr, mebibyte, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
   ASSERT_EQ(madvise(memory, page_bytes, guard_install), 0);
   Layout layout{.mappings = {{.range = {reinterpret_cast<Address>(memory), mebibyte}}}};
-  must(find_guards(getpid(), layout, true, {}));
+  must(find_guards(getpid(), layout, false, {}, true));
   EXPECT_EQ(size_of(layout.mappings.front().guards), page_bytes);
   munmap(memory, mebibyte);
 }
