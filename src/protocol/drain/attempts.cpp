@@ -64,6 +64,9 @@ void DrainTask::end_attempt(move::Outcome outcome, Instant now) {
         again ? fmt::format("retrying in {:g} s", delay) : "giving up");
   }
   uncharged_messages_ += outcome.control_messages;
+  // A timeout that cuts a retry short must not hide why the rank had to wait.
+  if (attempts.postponed && cancelled() && outcome.reason == cancel_reason_)
+    publish(*attempts.postponed);
   attempts.postponed.reset();
   const bool has_cost_nothing = outcome.ending == Ending::refused || attempts.is_called_off;
   if (again && postpones(outcome.retry_policy) && has_cost_nothing) {

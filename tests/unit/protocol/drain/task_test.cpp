@@ -348,6 +348,17 @@ TEST_F(Drain, WaitsForATransientObstacleUntilItsTimeout) {
   EXPECT_THAT(end.outcomes, SizeIs(1));
 }
 
+TEST_F(Drain, ATimeoutThatEndsARetryStillReportsTheLastRefusal) {
+  start_with_one_rank({.timeout = 10s});
+  end_move(0, Ending::refused, RetryPolicy::wait);
+  pass(10s);
+  const std::string reason = take<AbortMove>().at(0).reason;
+  node.leaving.erase(0);
+  task->on_move_ended({0, 0, destinations.at(0), 0, Ending::refused, reason}, false, now, now);
+  advance();
+  EXPECT_THAT(completion().outcomes, testing::Contains(Field(&move::Outcome::reason, "why")));
+}
+
 TEST_F(Drain, DoesNotWaitForALastingObstacle) {
   start_with_one_rank({.timeout = 1h});
   EXPECT_EQ(fail_always(Ending::refused, RetryPolicy::remove_obstacle), 5);
