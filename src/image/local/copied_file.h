@@ -12,6 +12,7 @@ struct CopiedFile {
   Duration copy_modified{};
   std::string path;  // as the ranks see it
   bool is_working_directory = false;
+  bool is_top = false;  // the directory of a root
 };
 
 }  // namespace ferry::image::local

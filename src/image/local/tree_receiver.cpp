@@ -255,7 +255,7 @@ Result<> TreeReceiver::sync(const std::vector<std::string>& others) {
 
 void TreeReceiver::add_copied_files(std::vector<CopiedFile>& files) const {
   files.reserve(files.size() + copied_.size());
-  if (copied_.contains(".")) files.push_back(copied_.at("."));
+  if (copied_.contains(".")) files.emplace_back(copied_.at(".")).is_top = true;
   for (const auto& [path, listing] : listings_) {
     for (const CopiedFile* const file : listing) files.push_back(*file);
   }

@@ -41,7 +41,9 @@ Result<bool> LocalFiles::try_out(Stream& stream, ByteView disks) const {
   const local::Estimate estimate = FERRY_TRY(departure_.inspect(destination));
   FERRY_TRY(send_section(stream, local_files_part_name, LocalStage(LocalTrial{estimate.usage})));
   FERRY_TRY(receive_message<bool>(stream));
-  return !estimate.usage.empty();
+  return std::ranges::any_of(estimate.usage, [](const local::RootUsage& root) {
+    return root.is_file || root.usage.inodes > 0;
+  });
 }
 
 Result<> LocalFiles::try_listings(Stream& stream, ByteView disks,

@@ -45,7 +45,7 @@ class LocalFiles {
   void cut_short() { departure_.cut_short(); }
 
   // For a dry run, in place of send_ahead(). `disks` is the destination's Restorer::disks().
-  // Returns whether any root would travel.
+  // Returns whether more than empty directories would travel.
   Result<bool> try_out(Stream& stream, ByteView disks) const;
 
   // Before send_ahead() or try_out(), for ranks of which one has run `program`; see
