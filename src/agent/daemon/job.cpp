@@ -21,6 +21,7 @@
 #include "agent/moves/moves.h"
 #include "agent/moves/spreading.h"
 #include "agent/request.h"
+#include "agent/stop_handover.h"
 #include "agent/tree/suspension_watch.h"
 #include "agent/tree/time_limit.h"
 #include "agent/tree/tree.h"
@@ -405,7 +406,11 @@ struct Job::Parts {
     home_service.note_ranks_gone(spec.id);
     if (!output.settled()) return;
     leaving = true;
-    tree.leave([this] { finish(); });
+    tree.leave([this] {
+      if (tree.may_have_missed_stop() && spec.agents.launcher != protocol::Launcher::stand_in)
+        hand_stop_over({spec.name, context.credentials, spec.nodes}, tree.launcher());
+      finish();
+    });
   }
 
   // The first nodes' agents stay meanwhile, since the root dismisses nobody before all have left.

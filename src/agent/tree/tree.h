@@ -68,6 +68,7 @@ class Tree {
 
   // Whether this node has ended the job only for itself. The job may still run elsewhere.
   bool has_given_up() const { return membership_->has_given_up(); }
+  bool may_have_missed_stop() const { return membership_->may_have_missed_stop(); }
 
   // Call this after the job's end, once the ranks are gone and their output is settled. `done` is
   // called when no other node needs this node, or at a timeout.

@@ -2,6 +2,7 @@
 
 #include <csignal>
 
+#include "agent/stop_handover.h"
 #include "agent/tree/membership.h"
 #include "agent/tree/wait_notice.h"
 #include "base/log.h"
@@ -9,7 +10,6 @@
 #include "cli/console/feed.h"
 #include "cli/console/full_disk.h"
 #include "cli/console/terminal.h"
-#include "cli/watch/kept_stop.h"
 #include "protocol/output/outlet.h"
 
 namespace ferry::cli {
@@ -248,7 +248,7 @@ void Console::State::conclude() {
     ending.job_exit.reason =
         "the job has not confirmed the order to stop, so it may go on until this host reaches it; "
         "`ferry stop` ends it from any other";
-    if (on_end) hand_stop_over({spec.name, mesh.credentials(), spec.nodes}, incarnation);
+    if (on_end) agent::hand_stop_over({spec.name, mesh.credentials(), spec.nodes}, incarnation);
   }
   if (on_end && ending.binding && membership->facts().launched && !ending.missing_output.empty())
     say("the last output of {} may be missing", ending.missing_output);

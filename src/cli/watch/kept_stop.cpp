@@ -1,28 +1,17 @@
 #include "cli/watch/kept_stop.h"
 
-#include <fcntl.h>
-#include <sys/mman.h>
 #include <unistd.h>
 
 #include <csignal>
 #include <thread>
 
 #include "base/codec.h"
-#include "base/installation.h"
-#include "base/log.h"
-#include "base/spawn.h"
 #include "base/timeouts/job.h"
 #include "base/timeouts/rejoin.h"
 #include "cli/status/inquiry.h"
 
 namespace ferry::cli {
 namespace {
-
-struct StopHandover {
-  JobId job = 0;
-  std::string key;
-  std::vector<protocol::NodeSpec> nodes;
-};
 
 // True if nothing is left to do. Spares alone would end, and the ranks would run on.
 Result<bool> try_to_stop(const Contact& contact, Incarnation launcher) {
@@ -39,27 +28,11 @@ Result<bool> try_to_stop(const Contact& contact, Incarnation launcher) {
   return false;
 }
 
-Result<pid_t> start_watch_for_stop(const Contact& contact, Incarnation launcher) {
-  const Fd nothing = FERRY_TRY(open_file("/dev/null", O_RDWR));
-  const Fd input(memfd_create("ferry-stop", MFD_CLOEXEC));
-  const auto& [job, key, is_ticket] = contact.credentials;
-  FERRY_TRY(write_all(input.get(), encode(StopHandover{job, key.to_hex(), contact.nodes})));
-  lseek(input.get(), 0, SEEK_SET);
-  return spawn({{own_executable(), "watch", "--job", agent::format_job_id(job),
-                 fmt::format("--stop-for={}", launcher)},
-                {input.get(), nothing.get(), nothing.get()}});
-}
-
 }  // namespace
-
-void hand_stop_over(const Contact& contact, Incarnation launcher) {
-  if (const Result<pid_t> pid = start_watch_for_stop(contact, launcher); !pid)
-    say("cannot keep the order to stop: {}", pid.error().message);
-}
 
 Result<> keep_stop(Incarnation launcher) {
   const std::string input = FERRY_TRY(read_to_end(STDIN_FILENO));
-  const auto [job, key, nodes] = FERRY_TRY(decode<StopHandover>(as_bytes(input)));
+  const auto [job, key, nodes] = FERRY_TRY(decode<agent::StopHandover>(as_bytes(input)));
   const Contact contact{
       agent::format_job_id(job), {job, FERRY_TRY(net::Key::from_hex(key))}, nodes};
   const Instant limit = Clock::now() + timeouts::default_unattended;

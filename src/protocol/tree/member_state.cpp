@@ -154,7 +154,7 @@ void MemberState::end(const Ending& ending) {
 
 void MemberState::order_stop(const JobExit& job_exit) {
   is_stop_unconfirmed |= is_launcher() && !facts.ending;
-  end({.job_exit = job_exit, .has_missed_ranks = facts.launched});
+  end({.job_exit = job_exit, .has_missed_ranks = true});
   facts.ending->is_ordered = news_for_parent = true;
 }
 
