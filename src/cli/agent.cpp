@@ -10,6 +10,7 @@
 #include "agent/contact.h"
 #include "agent/daemon/daemon.h"
 #include "agent/drained_boot.h"
+#include "agent/hosting/leftovers.h"
 #include "agent/hosting/scratch_directories.h"
 #include "agent/kept_release.h"
 #include "agent/local_scope.h"
@@ -148,17 +149,21 @@ Result<int> serve(const AgentArguments& options) {
 
   using Lifetime = agent::Daemon::Lifetime;
   net::Loop loop;
-  agent::Daemon node(loop, std::move(socket), key,
-                     options.one_job ? Lifetime::one_job : Lifetime::standing, name);
+  std::optional<agent::Daemon> node(std::in_place, loop, std::move(socket), key,
+                                    options.one_job ? Lifetime::one_job : Lifetime::standing, name);
+  bool has_had_sigterm = false;
   const std::set<pid_t> slurm = scheduler::senders_of_step_signals();
-  const AgentSignals signals(loop, [&](int number, pid_t sender) {
-    if (slurm.contains(sender)) node.take_step_signal(number);
-    if (number == SIGINT || number == SIGTERM) node.shut_down(number);
+  const AgentSignals signals(loop, options.one_job, [&](int number, pid_t sender) {
+    if (slurm.contains(sender)) node->take_step_signal(number);
+    if (number == SIGINT || number == SIGTERM) node->shut_down(number);
+    has_had_sigterm |= number == SIGTERM;
   });
   // Announce only now, because the process that started this agent may signal it as soon as it
   // reads the line.
   if (!options.background) FERRY_TRY(announce(options, *address));
   loop.run();
+  node.reset();
+  if (!has_had_sigterm) agent::await_leftovers();
   log_info("agent exits");
   return 0;
 }

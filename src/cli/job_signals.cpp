@@ -18,11 +18,14 @@ std::vector<int> signals_meant_for_job() {
 }
 
 // The kernel queues a blocked signal even if it is ignored.
-Fd block_agent_signals() {
+Fd block_agent_signals(bool hears_job_control) {
   sigset_t set;
   sigemptyset(&set);
   for (const int number : signals_meant_for_job()) sigaddset(&set, number);
   for (const int number : {SIGINT, SIGTERM, SIGURG, SIGWINCH}) sigaddset(&set, number);
+  if (hears_job_control) {
+    for (const int number : {SIGTSTP, SIGCONT}) sigaddset(&set, number);
+  }
   pthread_sigmask(SIG_BLOCK, &set, nullptr);
   return Fd(signalfd(-1, &set, SFD_NONBLOCK | SFD_CLOEXEC));
 }
@@ -33,8 +36,10 @@ void ignore_signals_meant_for_job() {
   for (const int number : signals_meant_for_job()) std::ignore = std::signal(number, SIG_IGN);
 }
 
-AgentSignals::AgentSignals(net::Loop& loop, Handler handle)
-    : signals_(block_agent_signals()), watch_(loop, signals_.get()), handle_(std::move(handle)) {
+AgentSignals::AgentSignals(net::Loop& loop, bool hears_job_control, Handler handle)
+    : signals_(block_agent_signals(hears_job_control)),
+      watch_(loop, signals_.get()),
+      handle_(std::move(handle)) {
   ignore_signals_meant_for_job();
   read_signals();
 }

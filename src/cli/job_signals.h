@@ -12,11 +12,12 @@ namespace ferry::cli {
 void ignore_signals_meant_for_job();
 
 // Ignores them too, but tells of each on the loop, and also of SIGINT, SIGTERM, SIGURG and
-// SIGWINCH. The process's other threads must block them all.
+// SIGWINCH. The process's other threads must block them all. One that no terminal controls
+// `hears_job_control` too: SIGTSTP and SIGCONT.
 class AgentSignals {
  public:
   using Handler = std::function<void(int number, pid_t sender)>;  // -1 if no process has sent it
-  AgentSignals(net::Loop& loop, Handler handle);
+  AgentSignals(net::Loop& loop, bool hears_job_control, Handler handle);
 
  private:
   void read_signals();

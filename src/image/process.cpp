@@ -167,6 +167,10 @@ void Process::send_signal(int number) {
   state_->kept->ask(keeper::Signal{number});
 }
 
+void Process::let_run_on() {
+  state_->kept->ask(keeper::Outlast{});
+}
+
 Result<> Process::block_lock_calls(const std::set<std::uint64_t>& inodes) {
   FERRY_TRY(state_->identity);  // without namespaces it does not find the gate
   return state_->lock_gate.block(keeper_pid(), inodes);

@@ -70,6 +70,7 @@ class Process {
   std::vector<std::string> process_names() const;
   bool is_ending() const;  // or has ended, with all its processes
   void send_signal(int number);
+  void let_run_on();  // from now on, neither this object's end nor the host's kills its processes
   Result<> deliver(ByteView late_signals);  // from Checkpointer::late_signals() on the last host
   Result<> deliver_to_all(int number);      // likewise, for one of Slurm's that it has missed
 

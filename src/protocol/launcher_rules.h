@@ -18,14 +18,19 @@ enum class RankLasts : std::uint8_t {
   while_any_process_runs,
 };
 
+// What becomes of the processes that a rank has not waited for.
+enum class Leftovers : std::uint8_t {
+  live_on,
+  live_on_at_launcher,  // elsewhere they are in a step, whose end kills them
+  killed,
+};
+
 // Which ends of a rank let the others run on. A rank within MPI always ends the job.
 enum class LoneFailure : std::uint8_t { none, exit, exit_or_signal };
 
 struct LauncherRules {
   RankLasts rank_lasts = RankLasts::while_output_is_open;
-  // Whether processes that outlast a rank are meant to be killed. ferry must kill them in any case,
-  // and where their launcher would let them finish, the job has not succeeded.
-  bool kills_leftovers = false;
+  Leftovers leftovers = Leftovers::live_on;
   LoneFailure before_mpi = LoneFailure::none;
   LoneFailure after_mpi = LoneFailure::none;  // besides what the rank's MPI allows
   bool has_highest_status = false;            // of the ranks that fail alone; else they are ORed

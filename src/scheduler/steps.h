@@ -50,7 +50,7 @@ Question<Steps> steps_of(const std::string& allocation);
 Result<bool> has_rebooted_node(const protocol::JobSpec& spec);
 
 // After the job: waits for the agents' steps to end, and cancels those that linger. Returns
-// whether any did.
-Result<bool> await_steps(const protocol::JobSpec& spec);
+// whether any did. They are left alone as soon as `must_stay` holds.
+Result<bool> await_steps(const protocol::JobSpec& spec, const std::function<bool()>& must_stay);
 
 }  // namespace ferry::scheduler

@@ -81,10 +81,11 @@ std::string warning_of_killed(std::string_view who, const std::vector<std::strin
                               bool fails_job) {
   if (names.empty()) return "";
   return fmt::format(
-      "ferry: {}: killed {}, still running {:g} s after the rank had ended; give --leftovers wait "
-      "to let such a command finish{}\n",
+      "ferry: {}: killed {}, still running {:g} s after the rank had ended{}; give --leftovers "
+      "wait to let such a command finish{}\n",
       who, fmt::join(std::set(names.begin(), names.end()), ", "),
       to_seconds(timeouts::last_processes),
+      fails_job ? " away from its first node, to which later files could not go home" : "",
       fails_job ? ", or --leftovers kill if its loss is no failure" : "");
 }
 

@@ -9,6 +9,7 @@
 #include "agent/hosting/endings.h"
 #include "agent/hosting/hosted.h"
 #include "agent/hosting/left_files.h"
+#include "agent/hosting/leftovers.h"
 #include "agent/hosting/rank_variables.h"
 #include "agent/local_scope.h"
 #include "base/log.h"
@@ -196,6 +197,26 @@ bool Ranks::begin_saving(Rank rank, Hosted& hosted) {
   return true;
 }
 
+bool Ranks::would_launcher_kill_leftovers(Rank rank) const {
+  using enum protocol::Leftovers;
+  const protocol::JobSpec& spec = context_.spec;
+  return spec.rules.leftovers == killed || (spec.rules.leftovers == live_on_at_launcher &&
+                                            !spec.nodes[spec.first_nodes[rank]].runs_launcher);
+}
+
+// What they wrote on another node's disk, or in a store, would never go home.
+bool Ranks::let_leftovers_run_on(Rank rank, Hosted& hosted) {
+  image::Process& process = *hosted.process;
+  const bool is_away = process.store() || (process.left_host() && !context_.is_first_node_of(rank));
+  if (ending_ || is_away || would_launcher_kill_leftovers(rank) || !process.has_processes())
+    return false;
+  log_info("rank {}: leaves {} running", rank, fmt::join(process.process_names(), ", "));
+  process.let_run_on();
+  if (context_.spec.rules.leftovers == protocol::Leftovers::live_on_at_launcher)
+    keep_step_for(context_.spec.id, process.keeper_pid());
+  return true;
+}
+
 void Ranks::end_if_over(Rank rank) {
   // The rank's last messages decide what its exit means, so they are read after these looks.
   const bool waits = must_wait(rank, *alive(rank));
@@ -218,8 +239,9 @@ void Ranks::end_if_over(Rank rank) {
   report.exited = !ending_;
   if (report.exited && job_exit) report.exit_status = job_exit->exit_status;
   std::string warning;
-  if (!ending_ || hosted->is_spared()) {
-    const bool fails_job = report.exited && !job_exit && !context_.spec.rules.kills_leftovers;
+  const bool runs_on = let_leftovers_run_on(rank, *hosted);
+  if (!runs_on && (!ending_ || hosted->is_spared())) {
+    const bool fails_job = report.exited && !job_exit && !would_launcher_kill_leftovers(rank);
     warning = warning_of_killed(describe(rank), hosted->process->process_names(), fails_job);
     if (fails_job && !warning.empty()) report.exit_status = protocol::exit_stopped_by_ferry;
   }
@@ -239,7 +261,7 @@ void Ranks::end_if_over(Rank rank) {
     if (report.exited) report.exit_status = protocol::exit_stopped_by_ferry;
   }
   ++departures_;
-  await_cleanup(rank, hosted->process->keeper_pid());
+  await_cleanup(rank, hosted->process->keeper_pid(), runs_on);
   if (Fd notes = image::hold_notes(hosted->process->keeper_pid()))
     notes_of_exited_[rank] = std::make_shared<Fd>(std::move(notes));
   hosted_[rank] = std::make_unique<Hosted>(report);
@@ -248,8 +270,8 @@ void Ranks::end_if_over(Rank rank) {
 }
 
 // A keeper that hangs on a disk, or waits for a process that does, must not keep the job from
-// ending.
-void Ranks::await_cleanup(Rank rank, int keeper_pid) {
+// ending. Nor must one whose processes run on. Both refuse a drain of this node.
+void Ranks::await_cleanup(Rank rank, int keeper_pid, bool runs_on) {
   Result<Fd> keeper = image::open_pidfd(keeper_pid);
   if (!keeper) return;
   Cleanup& cleanup =
@@ -258,6 +280,7 @@ void Ranks::await_cleanup(Rank rank, int keeper_pid) {
     const auto over = cleanups_.extract(rank);
     handlers_.on_change(rank);
   });
+  cleanup.is_overdue = runs_on;
   cleanup.deadline.after(timeouts::file_system_hang, [this, rank] {
     cleanups_.at(rank)->is_overdue = true;
     handlers_.on_change(rank);

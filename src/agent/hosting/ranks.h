@@ -117,8 +117,10 @@ class Ranks {
   bool begin_search(Rank rank, Hosted& hosted);
   std::string directory_for_left_files(Rank rank) const;
   bool begin_saving(Rank rank, Hosted& hosted);
+  bool would_launcher_kill_leftovers(Rank rank) const;
+  bool let_leftovers_run_on(Rank rank, Hosted& hosted);
   void end_if_over(Rank rank);
-  void await_cleanup(Rank rank, int keeper_pid);
+  void await_cleanup(Rank rank, int keeper_pid, bool runs_on);
   void terminate_all(Duration grace);
   void kill_all();
   static void kill(Hosted& hosted);

@@ -1,5 +1,7 @@
 #include "agent/hosting/step_signals.h"
 
+#include <csignal>
+
 #include "agent/hosting/ranks.h"
 #include "base/log.h"
 #include "scheduler/step_signals.h"
@@ -13,12 +15,23 @@ StepSignals::StepSignals(const protocol::JobSpec& spec, Ranks& ranks)
 
 void StepSignals::on_own_signal(int number) {
   if (!own_) return;
+  if (number == SIGTSTP || number == SIGCONT) return pass_job_control_on(number);
   own_->merge(log_.settled);
   own_->raise(number, own_->of(number) + 1);
   log_info("job: Slurm has sent this node signal {}", number);
   if (!slurm_signals_ranks_) return;
   for (const protocol::RankReport& report : ranks_.reports())
     had_[report.rank].raise(number, had_[report.rank].of(number) + 1);
+}
+
+// Slurm suspends a task by SIGTSTP and then SIGSTOP, which under proctrack/pgid reach only the
+// agent. They concern this allocation's nodes alone, so they get no number and follow no rank.
+void StepSignals::pass_job_control_on(int number) {
+  const bool was_suspended = std::exchange(is_suspended_, number == SIGTSTP);
+  if (slurm_signals_ranks_ || (!was_suspended && !is_suspended_)) return;
+  for (const protocol::RankReport& report : ranks_.reports()) {
+    if (const auto process = ranks_.process(report.rank)) process->send_signal(number);
+  }
 }
 
 void StepSignals::on_news(const protocol::tree::StepSignalLog& log) {

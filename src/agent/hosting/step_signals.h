@@ -32,12 +32,14 @@ class StepSignals {
 
  private:
   void make_up(Rank rank);
+  void pass_job_control_on(int number);
 
   Ranks& ranks_;
   std::optional<Counts> own_;
   const bool slurm_signals_ranks_;  // then they get from here only what a move has made them miss
   protocol::tree::StepSignalLog log_;
   std::map<Rank, Counts> had_;
+  bool is_suspended_ = false;
 };
 
 }  // namespace ferry::agent

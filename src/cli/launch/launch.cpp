@@ -4,6 +4,7 @@
 #include "agent/daemon/cpu_survey.h"
 #include "agent/daemon/offering.h"
 #include "agent/home/launch_note.h"
+#include "agent/hosting/leftovers.h"
 #include "agent/kept_release.h"
 #include "base/log.h"
 #include "cli/launch/ended_steps.h"
@@ -86,7 +87,9 @@ void Launch::start_watch() {
 void Launch::await_agents() {
   agents_.await_exit([this] { on_step_done()({}); });
   (void)await_step();
-  if (spec_.agents.launcher == Launcher::slurm && scheduler::await_steps(spec_).value_or(false))
+  const auto must_stay = [this] { return agent::is_step_kept(spec_.id); };
+  if (spec_.agents.launcher == Launcher::slurm &&
+      scheduler::await_steps(spec_, must_stay).value_or(false))
     note_ended_step(spec_.agents.allocation, spec_.agents.step_name);
 }
 

@@ -7,6 +7,7 @@ namespace ferry::cli {
 namespace {
 
 using protocol::LauncherRules;
+using protocol::Leftovers;
 using protocol::LoneFailure;
 using protocol::RankLasts;
 
@@ -24,7 +25,7 @@ LauncherRules rules_of_srun(const RunOptions& options, const scheduler::StepSett
                                        : LoneFailure::exit_or_signal;
   return {
       .rank_lasts = site.kills_leftovers ? RankLasts::no_longer : RankLasts::while_output_is_open,
-      .kills_leftovers = site.kills_leftovers,
+      .leftovers = site.kills_leftovers ? Leftovers::killed : Leftovers::live_on,
       .before_mpi = lone_failure,
       .after_mpi = lone_failure,
       .has_highest_status = true,
@@ -37,20 +38,23 @@ scheduler::StepSettings settings_of_site(protocol::Launcher launcher) {
   return scheduler::ask(scheduler::step_settings()).value_or(scheduler::StepSettings());
 }
 
-LauncherRules rules_of_launcher(const RunOptions& options, protocol::Launcher launcher) {
+LauncherRules rules_of_launcher(const RunOptions& options, const scheduler::StepSettings& site) {
   if (options.dialect == Dialect::hydra) return rules_of_hydra(options);
-  if (options.dialect == Dialect::srun) return rules_of_srun(options, settings_of_site(launcher));
+  if (options.dialect == Dialect::srun) return rules_of_srun(options, site);
   return {.dropped_writes_max = 10, .output_is_terminal = true};
 }
 
 }  // namespace
 
 LauncherRules rules_for(const RunOptions& options, protocol::Launcher launcher) {
-  LauncherRules rules = rules_of_launcher(options, launcher);
+  const scheduler::StepSettings site = settings_of_site(launcher);
+  LauncherRules rules = rules_of_launcher(options, site);
+  if (site.kills_leftovers)
+    rules.leftovers = std::max(rules.leftovers, Leftovers::live_on_at_launcher);
   if (options.leftovers == "wait") rules.rank_lasts = RankLasts::while_any_process_runs;
   if (options.leftovers == "kill") {
     rules.rank_lasts = std::min(rules.rank_lasts, RankLasts::while_output_is_open);
-    rules.kills_leftovers = true;
+    rules.leftovers = Leftovers::killed;
   }
   return rules;
 }

@@ -138,7 +138,7 @@ class Keeper {
       FERRY_TRY(make_private_directories(path));
       Fd made(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
       flock(made.get(), LOCK_SH);
-      struct stat status{};
+      struct stat status {};
       if (fstat(made.get(), &status) != 0 || status.st_nlink == 0) continue;
       if (status.st_uid != geteuid()) return fail("{} belongs to user {}", path, status.st_uid);
       scratch_lock_ = std::move(made);
@@ -227,8 +227,8 @@ class Keeper {
   }
 
   void serve(const Fd& deaths) {
-    for (;;) {
-      std::array<pollfd, 4> events{{{host_socket, POLLIN},
+    for (int host = host_socket; host >= 0 || has_children();) {
+      std::array<pollfd, 4> events{{{host, POLLIN},
                                     {deaths.get(), POLLIN},
                                     {pid_requests_.get(), POLLIN},
                                     {mount_use_.notice(), POLLPRI}}};
@@ -238,7 +238,10 @@ class Keeper {
       const int wait_ms = wait ? static_cast<int>(*wait / 1ms) : -1;
       if (poll(events.data(), events.size(), wait_ms) < 0) continue;
       const auto& [order, death, pid_request, new_mounts] = events;
-      if (order.revents != 0 && !execute()) return;
+      if (order.revents != 0 && !execute()) {
+        if (!outlasts_host_) return;
+        host = -1;
+      }
       if (new_mounts.revents != 0) mount_use_.follow_host();
       signalfd_siginfo notice{};
       std::ignore = read(deaths.get(), &notice, sizeof notice);
@@ -264,6 +267,7 @@ class Keeper {
                           [&](const Signal& signal) { signal_child(signal.number); },
                           [&](const GuardStore& store) { stores_.push_back(store); },
                           [&](const ReleaseStores&) { stores_.clear(); },
+                          [&](const Outlast&) { outlasts_host_ = true; },
                           [&](const ListUnusedMounts&) {
                             std::ignore = write_all(packet.descriptors.at(0).get(),
                                                     encode(mount_use_.list_unused()));
@@ -281,6 +285,11 @@ class Keeper {
     } else if (group_ != 0 && getpid() == 1) {
       kill(-group_, number);
     }
+  }
+
+  static bool has_children() {
+    siginfo_t ended{};
+    return waitid(P_ALL, 0, &ended, WEXITED | WNOHANG | WNOWAIT) == 0;
   }
 
   void reap() {
@@ -310,6 +319,7 @@ class Keeper {
   std::vector<GuardStore> stores_;
   int child_ = 0;  // until it has ended
   int group_ = 0;
+  bool outlasts_host_ = false;
   std::optional<PidRange> pid_range_;
   RangeBooking booking_;
   std::optional<std::string> host_proc_;  // if the child is to have its pid there

@@ -1,6 +1,6 @@
 // What a host and a keeper say to each other, one packet each. The keeper is the parent of one
 // process and the init of its namespaces. It ends them all when the host's end of the socket
-// closes.
+// closes, unless it has been told to outlast that.
 #pragma once
 
 #include <optional>
@@ -108,8 +108,11 @@ struct GuardStore {
 // The host lives, and removes its unfinished stores itself.
 struct ReleaseStores {};
 
+// The processes that are left may run on after the host has gone. The keeper ends with the last.
+struct Outlast {};
+
 using Request = std::variant<AccessPidCounter, AccessStartTimes, Signal, ListUnusedMounts,
-                             GuardStore, ReleaseStores>;
+                             GuardStore, ReleaseStores, Outlast>;
 
 // ---- From the keeper: Isolated if there are to be namespaces, then Started, then a wait status.
 

@@ -28,9 +28,14 @@ std::optional<JobExit> job_exit_on_failures(const JobSpec& spec,
   const auto first =
       std::ranges::find_if(entries, [](const auto& e) { return e.exit_status != 0; });
   if (first == entries.end()) return std::nullopt;
-  JobExit job_exit{0,
-                   fmt::format("rank {} on node {} exited with status {}", first - entries.begin(),
-                               spec.nodes[first->view.location.node].name, first->exit_status)};
+  // An agent also gives this status to a rank that has exited with 0 and lost something, and says
+  // what.
+  const std::string end = first->exit_status == exit_stopped_by_ferry
+                              ? "counts as failed, with status"
+                              : "exited with status";
+  JobExit job_exit{
+      0, fmt::format("rank {} on node {} {} {}", first - entries.begin(),
+                     spec.nodes[first->view.location.node].name, end, first->exit_status)};
   for (const RankTable::Entry& entry : entries) {
     job_exit.exit_status = spec.rules.has_highest_status
                                ? std::max<int>(job_exit.exit_status, entry.exit_status)

@@ -68,11 +68,11 @@ void leave_step(pid_t srun) {
   kill(-srun, SIGKILL);
 }
 
-Result<bool> await_steps(const protocol::JobSpec& spec) {
+Result<bool> await_steps(const protocol::JobSpec& spec, const std::function<bool()>& must_stay) {
   const Instant limit = Clock::now() + timeouts::agent_sigkill;
   for (;; std::this_thread::sleep_for(timeouts::step_end_poll_interval)) {
     const Steps steps = FERRY_TRY(ask(steps_of(spec.agents.allocation)));
-    if (!steps.has(spec.agents.step_name)) return false;
+    if (!steps.has(spec.agents.step_name) || must_stay()) return false;
     if (Clock::now() <= limit) continue;
     std::vector<std::string> cancel = {"scancel", "--quiet", "--signal=KILL"};
     for (const Step& step : steps.listed) {
