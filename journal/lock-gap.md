@@ -22,12 +22,13 @@ To take a lock, a process must have the file open. So the source looks for such 
 | Look at the destination too | Each arriving rank would scan all of `/proc` in its freeze, and other machines stay unseen anyway |
 
 A POSIX lock on a descriptor that can read is never free, and is not refused. Nor is a lock on a file that travels.
-Ranks do not count, since stand-in nodes have the job's other ranks on the same host and the fence holds those back. So another ferry job's ranks are missed too.
+The job's own ranks do not count, since stand-in nodes have them on the same host and the fence holds those back. At first no rank counted, which missed those of another job.
+They are now told apart by the link that already keeps signals within a job (`state/other-job-has-locked-file-open`). It holds the job's first pid and its size, so one job in 15,000 of equal size is still missed.
 
 **The limit.** Take two runs, in one of which an outsider on another machine, or one that first opens the file after the look, tries the lock in the gap. They are equal at the source until the commit.
 To refuse that run is to refuse both. An ordinary user may not read another user's descriptors, so the same holds for those.
 The two `test_limit_` tests of `test_lock_gap.py` show it.
-A second reader (a model) has checked this proof. It does not cover another ferry job's rank on the source, which could be seen, so that is a known issue. An outsider at the destination could be seen too, but one on a third machine could not.
+A second reader (a model) has checked this proof. An outsider at the destination could be seen too, but one on a third machine could not.
 
 ## The deadline
 

@@ -35,7 +35,7 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by harm. F
 | F6 | A removal in a mount below such input, or on a full disk, deleted the spare's | **Fixed.** The input is read-only | `home/same-everywhere-with-mount-below`, `home/same-everywhere-own-mount` | [read-only-input](read-only-input.md) | |
 | F7 | A file in `$FERRY_SCRATCH` was removed without a message | **Fixed.** Regular files are copied to the temporary directory, and named | `process/files-left-in-scratch` | [result-left-in-scratch](bugs/result-left-in-scratch.md) | |
 | F8 | Under MPICH, `MPI_Abort` ran no `atexit` handler | **Fixed.** The handlers have 2.5 s | `mpi/abort-runs-exit-handlers` | [abort-drops-open-files](bugs/abort-drops-open-files.md) | |
-| F9 | A rank's background command was killed after 5 s, with status 0 | **Partly open.** It finishes under Hydra's rules. Where the launcher would let it outlast the job, as Open MPI's does, it is still killed by default, but named, with status 125 | `launchers/background-command-finishes`, `process/daemon-is-named` | [launchers-rules](launchers-rules.md) | The proof for the kill failed |
+| F9 | A rank's background command was killed after 5 s, with status 0 | **Partly, the rest a limit.** It outlasts the job where its launcher would let it. After a move to another machine it is killed and named, with status 125, since an attempt lost its file | `launchers/background-command-finishes`, `process/daemon-outlasts-job`, `control/daemon-under-slurm`, `process/daemon-of-moved-rank` | [launchers-rules](launchers-rules.md) | Not yet |
 | F10 | A killed rank's printed lines were lost | **Fixed.** Output is a terminal where the launcher gives one | `launchers/killed-rank-keeps-its-lines` | [launchers-rules](launchers-rules.md) | |
 | F11 | `ferry srun -t` cut a checkpoint short | **Fixed.** | `launchers/checkpoint-at-time-limit` | [launchers-rules](launchers-rules.md) | |
 | F12 | Removing `--same-everywhere` input freed no room after a move | **Fixed.** The removal fails from the launch, and works without the option | `home/undeclared-input-can-be-changed`, `home/same-everywhere-own-mount` | [read-only-input](read-only-input.md) | |
@@ -95,7 +95,7 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by harm. F
 | F66 | A stop file does not reach a group beside unmoved ranks | **Limit.** | `late/stop-file-beside-unmoved-rank`, `late/stop-file-beside-static-program` | [ties](ties.md) | Yes |
 | F67 | A stop file with contents stays on the spare | **Limit.** | None | [ties](ties.md) | Yes |
 | F68 | A moved rank misses an outsider's stores to a mapped file that the rank had closed | **Partly, the rest a limit.** Refused (`local-sharing`) in the job's own directories. Elsewhere it is a limit | `home/closed-file-mapped-at-home` | [closed-file-mapped-at-home](bugs/closed-file-mapped-at-home.md) | Yes. For a mapping that exists already it is a choice |
-| F69 | A move missed a stuck process's mapping of the rank's file | **Partly open.** Refused. Open if the rank has passed the descriptor to that process over a socket | `process/stuck-stranger-maps-untouched-page` | [stuck-stranger-maps-untouched-page](bugs/stuck-stranger-maps-untouched-page.md) | The proof for the rest failed |
+| F69 | A move missed a stuck process's mapping of the rank's file | **Partly, the rest a limit.** Refused, also if that process may have got the descriptor over a socket that it still has. One that has closed all its sockets is a limit, after an attempt that barred ordinary drains | `process/stuck-stranger-maps-untouched-page`, `process/stuck-stranger-has-ranks-descriptor` | [stuck-stranger-maps-untouched-page](bugs/stuck-stranger-maps-untouched-page.md) | Not yet |
 | F70 | A pid in a lock file is taken for stale | **Partly open.** Fixed for `ps -p` and root's set-group-ID programs. Open for a static program | `test_ps_finds_a_neighbour`, `process/pid-lock-of-static-program` (still fails) | [pids-of-neighbours](pids-of-neighbours.md) | |
 | F71 | A new directory in a btrfs subvolume showed another device | **Partly open.** Fixed where the job works. A new directory outside that subvolume now shows the wrong device | `sites/new-directory-in-subvolume` | [new-directory-in-subvolume](bugs/new-directory-in-subvolume.md) | |
 | F72 | A moved rank may link a colleague's read-only file | **Limit.** | `home/link-to-colleagues-file` | [copy-of-colleagues-file-is-own](bugs/copy-of-colleagues-file-is-own.md) | Yes |
@@ -104,7 +104,7 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by harm. F
 | F75 | Code that passes no wrapper lists a directory in another order after a move | **Partly, the rest a limit.** Refused (`listing-order`) for a library of Go's. Hand-written calls and a later static program are a limit | `process/listing-order-of-ended-go-library`, `process/listing-order-of-later-static-program` | [call-filter](call-filter.md) | Yes |
 | F76 | An ordinary user's static programs miss the user's other groups | **Partly open.** Nothing has changed for users. It is a limit after a failed attempt, but open for static Go programs, for which the attempt was safe | `process/groups-of-static-program` | [call-filter](call-filter.md) | Yes. It failed for static Go |
 | F77 | Code that passes no wrapper sees other inode numbers after a move | **Partly, the rest a limit.** Fixed for `syscall()`, and refused (`file-attributes`) for a running static or Go program. Hand-written calls and a later static program are a limit | `limits/ids-by-raw-call`, `limits/ids-of-running-static-program`, `limits/ids-of-later-static-program` | [call-filter](call-filter.md) | Yes |
-| F78 | An outsider gets a moving `flock` for writing | **Partly open.** Refused (`lock-gap`) if the source shows that process. An unseen one is a limit. Open for a rank of another ferry job | `state/reader-lets-writer-take-lock` | [lock-gap](lock-gap.md) | Yes. It failed for another job's rank |
+| F78 | An outsider gets a moving `flock` for writing | **Partly, the rest a limit.** Refused (`lock-gap`) if the source shows that process, which may be a rank of another ferry job. An unseen one is a limit | `state/reader-lets-writer-take-lock`, `state/other-job-has-locked-file-open`, `limits/outside-reader-takes-lock` | [lock-gap](lock-gap.md) | Yes |
 | F79 | With parted ranks, a hard link comes home as a copy | **Partly open.** Two forms are fixed. The listed random case stays open, and its cause is not known | `merge/link-made-between-moves`, `merge/link-broken-between-moves`, `merge/parted-ranks-link-at-random` (still fails) | [parted-copies](parted-copies.md) | |
 | F80 | An outside reader of a moving lock hung the job | **Fixed by naming it.** At a deadline the job stops with 125, and names the file | `test_a_reader_that_waits_for_another_ranks_lock_stops_the_job_at_the_deadline` | [lock-gap](lock-gap.md) | |
 | F81 | A disk that the spare mounted late hid the store | **Partly open.** Fixed for an empty mount point of a disk that the first node has. Otherwise the job still ends with 125 | `returns/spares-disk-is-mounted-late`, `returns/empty-root-under-late-mount` | [spares-disk-is-mounted-late](bugs/spares-disk-is-mounted-late.md) | |
@@ -124,6 +124,6 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by harm. F
 | F95 | Output is lost if the launcher's disk stays full | **Limit.** The status is 125 | `control/disk-stays-full` | [brief-full-disk](bugs/brief-full-disk.md) | Yes |
 | F96 | `rename` and `link` between two roots fail after a move | **Limit.** It was one before. The kernel forbids both across mounts | None | None | No |
 | F97 | An outsider first opens a rank's file on a server after the move | **Limit.** It was one before | `test_limit_an_outsider_that_first_opens_the_file_after_the_move_writes_from_another_client` | [file-servers](file-servers.md) | Only [earlier](limits-checked.md), with a remedy that nobody has tried |
-| F98 | A process outside the job gets a lock that is changing hosts | **Partly open.** Refused (`lock-gap`) if the source shows that process. An unseen one is a limit. Open for a rank of another ferry job | `state/reader-lets-writer-take-lock`, `limits/outside-reader-takes-lock` | [lock-gap](lock-gap.md) | Yes. It failed for another job's rank |
+| F98 | A process outside the job gets a lock that is changing hosts | **Partly, the rest a limit.** Refused (`lock-gap`) if the source shows that process, which may be a rank of another ferry job. An unseen one is a limit | `state/reader-lets-writer-take-lock`, `state/other-job-has-locked-file-open`, `limits/outside-reader-takes-lock` | [lock-gap](lock-gap.md) | Yes |
 | F99 | A first node that returns after the job shows outdated files to other programs | **Limit.** It was one before | None | [silent-first-node](silent-first-node.md) | No |
 | F100 | While the job runs, its script reads an outdated checkpoint on the first node, with no error | **Open.** Nothing was tried. The journal argues that a first node cannot know which files are outdated | `home/script-saves-checkpoint` | [ties](ties.md) | |

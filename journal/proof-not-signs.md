@@ -41,8 +41,10 @@ It now leaves only if it has no store, no move and no output to hand over. Other
 | Option | Verdict |
 |---|---|
 | The launcher waits | Ctrl-C would hang for as long as the cut lasts |
-| The spares keep the order, and go on searching | Not built. If the hosts have truly lost power, the spares stay busy and refuse the user's next job. And it does nothing for a launcher that reaches no node |
+| The spares' agents keep the order, and go on searching | Not built. If the hosts have truly lost power, the spares stay busy and refuse the user's next job. And it does nothing for a launcher that reaches no node |
 | The launcher leaves the order with a process on its host | Chosen: `ferry watch --stop-for`. It needs no new message |
+
+Each spare that leaves the job with an order that no rank is known to have had now starts the same process. So the order outlasts the launcher's host, and the spare's agent is free for the next job (`control/stop-outlasts-launchers-host`).
 
 That process gives the order only to a root that has a running rank, and gives way to a later launcher. It ends once no agent is left, or after a day.
 My first version found the job by its contact file, and gave up at once: the spares that had had the order had removed that file. It now gets the contact from the launcher.
@@ -58,7 +60,8 @@ A firewall that resets TCP, rejects UDP with "port unreachable" and lets nothing
 Only the first option above would end it, at the cost that is named there. So this is a choice of the design, and not a law.
 A second reader (a model) has therefore put it back among the known issues: that option was never built (`control/firewall-mimics-host-without-agent`).
 
-A stop is lost if the launcher's host goes down before the cut ends. No machine that the ranks can reach has the order then.
+A stop is lost if the launcher's host and all spares that have heard it go down before the cut ends. No running machine has the order then, and the ranks have seen the same packets as in a cut without a stop.
+It is also given up after a day. Machines that are gone for good look like a longer cut, so without some bound each such job would leave a process that polls for ever. In both cases the launcher has said that the job may go on.
 
 ## A test that could not fail
 

@@ -19,7 +19,8 @@ We had guessed that one list of variables would do for Open MPI. Under Open MPI 
 | Only `PMIX_*`, or only `PMIX_RANK` | Fails in `MPI_Init` |
 
 Open MPI 5 goes by `PMIX_*` instead, and runs alone without them (the control run of `mpi/tool-lacks-only-pmix`). So each series has its own rule.
-Where `mpirun` would fail, ferry runs the tool alone, since that was plainly meant. Open MPI 5 without only `OMPI_*` is still refused: it would have to join the job without ferry's settings.
+Where `mpirun` would fail, ferry first ran the tool alone, since that seemed plainly meant. That was wrong: ranks whose wrapper unset only `PMIX_RANK` each ran as a job of one rank, with status 0.
+Such a program is now stopped by name (`mpi/ranks-lack-only-pmix-rank`). Open MPI 5 without only `OMPI_*` is refused too: it would have to join the job without ferry's settings.
 ferry serves PMIx within the process and set no variable for it, so nothing showed their removal. It now sets one, `PMIX_FERRY_SERVER`.
 
 ## How a tool runs alone

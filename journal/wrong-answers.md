@@ -31,8 +31,8 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by cause. 
 | W4 | Signals that somebody sent to two agents reached a rank | **Fixed.** | `control/signal-to-agents-reaches-handler` | [signal-to-agents-kills-moved-rank](bugs/signal-to-agents-kills-moved-rank.md) | |
 | W5 | Ranks in a second allocation got a signal twice | **Partly, the rest a limit.** The listed case is fixed. A signal that only silent agents have had still counts twice, which is a limit | `control/woken-spare-repeats-signal` | [step-signals](step-signals.md) | Yes |
 | W6 | Ranks in a second allocation missed a signal | **Partly, the rest a limit.** The listed case is fixed. Where Slurm signals every process, a miss after two faults is a limit | `control/last-relay-hides-signal` | [step-signals](step-signals.md) | Yes |
-| W7 | After an attach in a cut, signals were missed or came in another order | **Partly open.** The miss was mended from a reading of the code, and no test shows that. The order is a limit | None | [attach-in-cut-loses-signals](bugs/attach-in-cut-loses-signals.md) | Yes. It rests on a choice, and nothing else was tried |
-| W8 | A rank's background command was killed after 5 s, with status 0 | **Partly open.** It finishes under Hydra's rules. Where the launcher would let it outlast the job, as Open MPI's does, it is still killed by default, but named, with status 125 | `launchers/background-command-finishes`, `process/daemon-is-named` | [launchers-rules](launchers-rules.md) | The proof for the kill failed |
+| W7 | After an attach in a cut, signals were missed or came in another order | **Partly, the rest a limit.** The miss is fixed. The order of two launchers' signals is a limit | `control/queued-signal-of-earlier-launcher` | [attach-in-cut-loses-signals](bugs/attach-in-cut-loses-signals.md) | Yes. It rests on a choice, and nothing else was tried |
+| W8 | A rank's background command was killed after 5 s, with status 0 | **Partly, the rest a limit.** It outlasts the job where its launcher would let it. After a move to another machine it is killed and named, with status 125, since an attempt lost its file | `launchers/background-command-finishes`, `process/daemon-outlasts-job`, `control/daemon-under-slurm`, `process/daemon-of-moved-rank` | [launchers-rules](launchers-rules.md) | Not yet |
 | W9 | A killed rank's printed lines were lost | **Fixed.** Output is a terminal where the launcher gives one | `launchers/killed-rank-keeps-its-lines` | [launchers-rules](launchers-rules.md) | |
 | W10 | `ferry srun -t` cut a checkpoint short | **Fixed.** | `launchers/checkpoint-at-time-limit` | [launchers-rules](launchers-rules.md) | |
 | W11 | Under MPICH, `MPI_Abort` ran no `atexit` handler | **Fixed.** The handlers have 2.5 s | `mpi/abort-runs-exit-handlers` | [abort-drops-open-files](bugs/abort-drops-open-files.md) | |
@@ -51,21 +51,21 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by cause. 
 | W24 | A static program that first runs after a move lists in another order | **Limit.** An attempt failed | `process/listing-order-of-later-static-program` | [call-filter](call-filter.md) | Yes |
 | W25 | Code that passes no wrapper sees other inode numbers after a move | **Partly, the rest a limit.** Fixed for `syscall()`, and refused (`file-attributes`) for a running static or Go program. Hand-written calls and a later static program are a limit | `limits/ids-by-raw-call`, `limits/ids-of-running-static-program`, `limits/ids-of-later-static-program` | [call-filter](call-filter.md) | Yes |
 | W26 | `scanf` reads a new start time from `/proc` after a move | **Limit.** | `limits/start-time-by-scanf` | [call-filter](call-filter.md) | Yes |
-| W27 | A tool that lacked only the `PMIX_*` variables joined the job | **Fixed.** In return, ranks that unset only `PMIX_RANK` now each run alone, with status 0 | `mpi/tool-lacks-only-pmix` | [who-is-the-rank](who-is-the-rank.md) | |
+| W27 | A tool that lacked only the `PMIX_*` variables joined the job | **Fixed.** Where `mpirun` fails for a part of the variables, the job is stopped by name | `mpi/tool-lacks-only-pmix`, `mpi/ranks-lack-only-pmix-rank` | [who-is-the-rank](who-is-the-rank.md) | |
 | W28 | The calls of a stub of MPI reached the true MPI | **Fixed.** | `mpi/stub-without-init` | [who-is-the-rank](who-is-the-rank.md) | |
 | W29 | Nodes that were cut off called a finished job failed | **Fixed.** | `control/cut-off-nodes-fail-finished-job`, `control/cut-off-nodes-save-false-failure` | [proof-not-signs](proof-not-signs.md) | |
-| W30 | A stop that only spares had heard was dropped | **Partly open.** The launcher's host keeps the order. It is lost if that host goes down first, or after a day | `control/stop-confirmed-by-spare-alone` | [proof-not-signs](proof-not-signs.md) | |
+| W30 | A stop that only spares had heard was dropped | **Partly, the rest a limit.** The launcher's host and each spare that has heard it keep the order. Its loss with all of them, or after a day, is a limit | `control/stop-confirmed-by-spare-alone`, `control/stop-outlasts-launchers-host` | [proof-not-signs](proof-not-signs.md) | Not yet |
 | W31 | A repeated roll skipped a machine that had replaced a node | **Fixed.** | `operator/roll-skips-later-successor` | [roll-skips-later-successor](bugs/roll-skips-later-successor.md) | |
 | W32 | A stopped `recvmsg` lost a descriptor | **Partly, the rest a limit.** Fixed for `recvmsg`, and refused for `recvmmsg`. That a running call returns short is a limit | `state/running-recvmsg-loses-descriptor`, `state/stopped-recvmmsg-loses-descriptor` | [stopped-calls](stopped-calls.md) | Yes |
 | W33 | A stopped `recvmsg` lost its credentials | **Partly, the rest a limit.** Refused while the thread sleeps in the call. That a running call returns short without them is a limit | `state/stopped-recvmsg-loses-credentials` | [stopped-calls](stopped-calls.md) | Yes |
 | W34 | A move changed the order of edge-triggered epoll events | **Partly, the rest a limit.** Fixed for ready files. The place of a file that has ceased to be ready is a limit | `state/order-of-mixed-events` | [order-of-ready-events](bugs/order-of-ready-events.md) | Yes |
-| W35 | A move missed a stuck process's mapping of the rank's file | **Partly open.** Refused. Open if the rank has passed the descriptor to that process over a socket | `process/stuck-stranger-maps-untouched-page` | [stuck-stranger-maps-untouched-page](bugs/stuck-stranger-maps-untouched-page.md) | The proof for the rest failed |
+| W35 | A move missed a stuck process's mapping of the rank's file | **Partly, the rest a limit.** Refused, also if that process may have got the descriptor over a socket that it still has. One that has closed all its sockets is a limit, after an attempt that barred ordinary drains | `process/stuck-stranger-maps-untouched-page`, `process/stuck-stranger-has-ranks-descriptor` | [stuck-stranger-maps-untouched-page](bugs/stuck-stranger-maps-untouched-page.md) | Not yet |
 | W36 | After a hand-back, Slurm's own `srun` gave tasks other nodes' files | **Partly, the rest a limit.** Fixed in a shell that has evaluated `ferry slurm-env`. Elsewhere it is a limit | `sites/places-lost-in-plain-srun` | [places](places.md) | Yes |
-| W37 | A process outside the job gets a lock that is changing hosts | **Partly open.** Refused (`lock-gap`) if the source shows that process. An unseen one is a limit. Open for a rank of another ferry job | `state/reader-lets-writer-take-lock`, `limits/outside-reader-takes-lock` | [lock-gap](lock-gap.md) | Yes. It failed for another job's rank |
+| W37 | A process outside the job gets a lock that is changing hosts | **Partly, the rest a limit.** Refused (`lock-gap`) if the source shows that process, which may be a rank of another ferry job. An unseen one is a limit | `state/reader-lets-writer-take-lock`, `state/other-job-has-locked-file-open`, `limits/outside-reader-takes-lock` | [lock-gap](lock-gap.md) | Yes |
 | W38 | An outsider later writes the rank's file from another client, or keeps a nameless one | **Limit.** It was one before | `limits/nameless-file-of-outsider`, `test_limit_an_outsider_that_first_opens_the_file_after_the_move_writes_from_another_client` | [file-servers](file-servers.md) | Only [earlier](limits-checked.md), with remedies that nobody has tried |
 | W39 | A pid lock looks stale across a move | **Limit.** | `test_a_rank_and_a_process_that_it_has_left_take_each_other_for_dead` | [pids-of-neighbours](pids-of-neighbours.md) | Yes |
 | W40 | A signal to a moved rank's old pid is dropped as that process ends | **Limit.** | None | [step-signals](step-signals.md) | Yes |
-| W41 | Guard pages from a raw system call become plain memory in a move | **Partly open.** Nothing has changed for users. It is a limit on Linux 6.13 and 6.14, and open on 6.15 to 6.18 | None | [call-filter](call-filter.md) | Yes. It failed for 6.15 to 6.18 |
+| W41 | Guard pages from a raw system call become plain memory in a move | **Partly, the rest a limit.** Fixed where the kernel shows them to a scan. It is a limit on Linux 6.13 and 6.14 | `MemoryLosses.GuardsOfRawCallsAreFoundWithoutTheKernelsHint`, and the lab's `guards` on Linux 6.16 | [guards-on-older-kernels](bugs/guards-on-older-kernels.md) | Yes |
 | W42 | A message on a freed communicator turns up on a later one | **Limit.** The program is faulty, and `mpirun` does the same | `mpi/late-message-in-later-communicator` | [late-message-in-later-communicator](bugs/late-message-in-later-communicator.md) | Yes |
 | W43 | Output is lost if the launcher's disk stays full | **Limit.** The status is 125 | `control/disk-stays-full` | [brief-full-disk](bugs/brief-full-disk.md) | Yes |
 | W44 | A replacement node lacked the job's `--constraint` | **Fixed.** | `control/replacement-after-first-allocation` | [second-allocation-lacks-terms](bugs/second-allocation-lacks-terms.md) | |
@@ -83,7 +83,7 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by cause. 
 | J17 | Nodes that were cut off took a drained node for dead | **Fixed.** | `TreeOutage.NorIfItsRanksHaveGoneToANodeThatWasDrainedWhenTheCutBegan` | [proof-not-signs](proof-not-signs.md) | |
 | J18 | A replaced agent and its successor both counted as the node | **Partly open.** Fixed for a node's first agent, with a test that was not run before the fix. Open for two agents that have both rejoined | `TreeOutage.ANodesFirstAgentGivesWayToASuccessorThatHasNeverHeardOfIt` | [proof-not-signs](proof-not-signs.md) | |
 | J19 | A roll gave ranks to a node that rebooted late | **Refused.** A roll needs `--reboot` or `--no-reboot` | `operator/reboot-after-the-grace` | [reboot-after-the-grace](bugs/reboot-after-the-grace.md) | |
-| J31 | `mremap` fails during a pre-copy | **Open.** A fix failed in a small program | `limits/mremap-of-part-replaced-in-pre-copy` (still fails) | [mremap-of-part-replaced-in-pre-copy](bugs/mremap-of-part-replaced-in-pre-copy.md) | |
+| J31 | `mremap` fails during a pre-copy | **Open.** Two fixes failed in small programs | `limits/mremap-of-part-replaced-in-pre-copy` (still fails) | [mremap-of-part-replaced-in-pre-copy](bugs/mremap-of-part-replaced-in-pre-copy.md) | |
 | J32 | `mbind` names a NUMA node that the destination lacks | **Partly, the rest a limit.** Refused (`numa-nodes`) for a rank with a policy. One that sets its first policy later is a limit | `test_a_machine_with_one_node_is_refused_unless_accepted_and_then_warns` | [mbind-after-move-to-fewer-nodes](bugs/mbind-after-move-to-fewer-nodes.md) | Yes. A wrapper was not tried |
 | J33 | With `--common-cpu`, generated code dies of SIGILL after a move | **Limit.** | `limits/cpuid-in-generated-code` | [common-cpu](common-cpu.md) | Yes |
 | J34 | With `--common-cpu`, a library with code for a newer CPU dies of SIGILL after a move | **Limit.** | `limits/library-partly-for-newer-cpu` | [common-cpu](common-cpu.md) | Yes |

@@ -12,4 +12,4 @@
 
 **Found by.** An independent tester (a model).
 
-**Since.** Queued signals travel as a list, so none is taken for another. The order on two sides of a cut is [a limit](../step-signals.md#what-cannot-be-done).
+**Since.** Queued signals travel as a list, so none is taken for another (`control/queued-signal-of-earlier-launcher`). The order on two sides of a cut is [a limit](../step-signals.md#what-cannot-be-done).

@@ -17,7 +17,17 @@
 | Written once | `EFAULT` | `EFAULT` |
 
 The first write gives the new part a list of anonymous pages of its own, since its neighbours' flags differ, and the kernel never joins two such lists. So the retry helps only a program that has not used its memory, and it would need a wrapper of `mremap`.
-`UFFD_FEATURE_EVENT_UNMAP` would hold the thread in a `MAP_FIXED` over tracked memory, but not in an `mmap` beside it, and would make each `munmap` wait for the agent. Soft-dirty bits change no mapping's flags. Neither was tried.
+
+Another idea was `UFFD_FEATURE_EVENT_UNMAP`, which holds the thread in a `MAP_FIXED` over tracked memory until the tracker has read the event. A second program registered the new part before that read:
+
+| The new part, written once | `mremap` over the whole |
+|---|---|
+| Over the middle | Succeeds |
+| Beside the end, where nothing was mapped | `EFAULT`, since there is no event. Without tracking it succeeds |
+| Over the middle, with the tracker paused for 2 s | Succeeds, but the `mmap` waits those 2 s |
+
+So it mends half of the bug, and a paused agent would then hold each `munmap` of a rank that is meant to run on. It was not built into ferry.
+Soft-dirty bits change no mapping's flags. They were not tried, since the kernel at hand lacks them.
 
 **Test.** `limits/mremap-of-part-replaced-in-pre-copy` is expected to fail.
 

@@ -5,9 +5,9 @@ The result is right, but the ranks take the CPUs of the job that has preempted t
 
 **Cause.** Slurm stops the process group of its task, which is the agent. Each rank has a group of its own.
 
-**Fix.** None yet. Slurm sends SIGTSTP shortly before SIGSTOP, so the agent could stop its ranks then, and continue them at SIGCONT. That has to agree with a move that is under way, and with Ctrl-Z.
+**Fix.** Slurm sends SIGTSTP shortly before SIGSTOP. The agent passes that to its ranks, and then the SIGCONT that follows. Neither gets a number, since Slurm suspends each allocation by itself.
 
-**Cost.** None.
+**Cost.** A rank that catches or ignores SIGTSTP still runs on. To send SIGSTOP in its place would be wrong for `scancel --signal=TSTP`, which looks the same to the agent.
 
 **Test.** `control/ranks-run-on-in-suspension-under-pgid`.
 
