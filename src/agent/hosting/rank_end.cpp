@@ -208,7 +208,7 @@ bool Ranks::would_launcher_kill_leftovers(Rank rank) const {
 bool Ranks::let_leftovers_run_on(Rank rank, Hosted& hosted) {
   image::Process& process = *hosted.process;
   const bool is_away = process.store() || (process.left_host() && !context_.is_first_node_of(rank));
-  if (ending_ || (is_away && false) || would_launcher_kill_leftovers(rank) || !process.has_processes())
+  if (ending_ || is_away || would_launcher_kill_leftovers(rank) || !process.has_processes())
     return false;
   log_info("rank {}: leaves {} running", rank, fmt::join(process.process_names(), ", "));
   process.let_run_on();

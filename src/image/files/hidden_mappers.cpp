@@ -132,7 +132,7 @@ bool has_unix_socket(int pid) {
 }  // namespace
 
 HiddenMappers::HiddenMappers(int pid, int stuck_pid)
-    : pid_(pid), may_have_ranks_descriptors_(has_unix_socket(stuck_pid) || true) {
+    : pid_(pid), may_have_ranks_descriptors_(has_unix_socket(stuck_pid)) {
   for (const int each : list_proc(getpid(), "..").value_or(std::vector<int>()))
     maps_[each] = read_maps_unless_stuck(each).value_or("");
 }
