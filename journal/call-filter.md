@@ -72,6 +72,6 @@ The second is the table above. The third is [the argument of the two ranks](raw-
 | Old names, for instructions and a ring's first path | Only root can drop a whole cache, and a user must name each path. No filter sees a ring's requests | |
 | Old pages, for those, and beside another user's writer | The first name no file beforehand, and an ordinary user cannot see another's descriptors. Mapped pages cannot be dropped | |
 | A start time from `/proc` | No call sets it, and the one offset of a time namespace serves the clock. The C library's streams read by internal calls, so only a filter on `read` would see them | `limits/start-time-by-scanf` |
-| Raw guard pages on Linux 6.13 to 6.18 | These kernels do not mark the mapping. 6.13 and 6.14 do not show the page either. The later ones do, but only to a search of all page tables, which every rank would pay for in its freeze. [The loss](harmless-changes.md) is a missing `SIGSEGV` | None, for want of such a kernel |
+| Raw guard pages on Linux 6.13 and 6.14 | These kernels neither mark the mapping nor show the page. [Later ones are searched](bugs/guards-on-older-kernels.md). [The loss](harmless-changes.md) is a missing `SIGSEGV` | None, for want of such a kernel |
 
-A second reader (a model) has checked these proofs. Two parts do not hold, and are known issues: the filter was safe for static Go programs, so their groups and outside processes are unfinished work, and on Linux 6.15 to 6.18 guard pages are a matter of cost. The filter never answered a listing or a cache, but its `EINTR` does not depend on the call.
+A second reader (a model) has checked these proofs. One part does not hold, and is a known issue: the filter was safe for static Go programs, so their groups and outside processes are unfinished work. The filter never answered a listing or a cache, but its `EINTR` does not depend on the call.

@@ -32,14 +32,21 @@ Under `mpirun` the launcher returns and the command lives on. A post-processor a
 
 | Option | |
 |---|---|
-| Let the keeper outlast the job | The only exact one, and only reasoned about. It cannot work where ferry is meant to run. Under Slurm the step's end kills the keeper. A moved rank's store has gone home by then, so later writes would be lost. A drain could not confirm the node. The answer would depend on whether the rank had moved |
+| Let the keeper outlast the job | Chosen in the end. It was first rejected without a try, for the four reasons below |
 | Always wait | Loses no data, but a wrapper's `vmstat 5 >log 2>&1 &` then holds the allocation until its time limit, and the script never saves the result |
 | Wait for those that use CPU, or that ignore SIGHUP | A guess. A monitor does both |
-| Kill after 5 s, name it, and exit with 125 | Chosen. The user learns it in the first test run, and `--leftovers wait` or `kill` says which it was |
+| Kill after 5 s, name it, and exit with 125 | Chosen first. A script with a forgotten monitor then failed where `mpirun` gives 0. It stays only for a rank that has moved to another machine |
 
-So under Open MPI's rules the command is still killed unless the user has said otherwise, but no longer with status 0. A script with a forgotten monitor now fails where it passed, and the changelog says so.
+A second reader (a model) rejected the first choice, since the exact option had not been tried. Only one of the reasons against it held:
 
-A second reader (a model) has checked this proof. It does not cover a rank that has never moved, under ssh, and the exact option was not tried. So the kill is among the [known issues](../docs/known-issues.md), and no limit.
+| The fear | What a try showed |
+|---|---|
+| Under Slurm the step's end kills the keeper | It kills `mpirun`'s leftovers too, except on the script's node, where `mpirun` needs no step. There the agent closes its port and waits for the keeper, and the launcher leaves that step alone (`control/daemon-under-slurm`) |
+| A drain could not confirm the node | It is refused by name, as for a keeper that hangs (`process/daemon-of-exited-rank`) |
+| A moved rank's later writes would be lost | True. With 7734840e such a command lived on, the job ended with 0, and the first node never got its file (`process/daemon-of-moved-rank`). 97d36f06 removed that |
+| The answer would depend on whether the rank had moved | Only the status does, and the message says why |
+
+For a moved rank, the files must be home when the launcher returns, and the command writes later. To wait for it hangs on a monitor. So that kill is a limit, which no second reader has checked yet.
 Python's `multiprocessing` with all three ways to start, a serial tool that starts Open MPI alone, and `exec > >(tee log)` all end with 0.
 
 Under Hydra's rules ferry waits exactly as Hydra does. The first idea was to look for the agent's socket, which all processes inherit. But ferry's wrappers keep that open through `close_range`, so a daemon has it too.

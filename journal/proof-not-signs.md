@@ -47,6 +47,7 @@ It now leaves only if it has no store, no move and no output to hand over. Other
 Each spare that leaves the job with an order that no rank is known to have had now starts the same process. So the order outlasts the launcher's host, and the spare's agent is free for the next job (`control/stop-outlasts-launchers-host`).
 
 That process gives the order only to a root that has a running rank, and gives way to a later launcher. It ends once no agent is left, or after a day.
+The new case found one more hole. An order counted as confirmed if the spare had not yet heard that the launch was complete, so a cut just after the launch lost it in silence. Only a running rank's node, or the proof that all ranks are gone, confirms it now.
 My first version found the job by its contact file, and gave up at once: the spares that had had the order had removed that file. It now gets the contact from the launcher.
 
 ## Two agents of one node

@@ -11,10 +11,11 @@ That had been rejected for fear of a lease that outlasts its agent. But the rank
 To refuse for every file in reach would be simpler, and would let any stuck process bar a drain, on just the node that is failing.
 
 **What is left.** A lease does not count the rank's own open file. If the rank has passed that to the stuck process over a socket, only a present page shows the mapping. No call tells how often an open file is held, and the process's own list is what cannot be read.
-A second reader (a model) has kept this among the known issues, since a wider refusal would end it.
+A second reader (a model) asked for a wider refusal. 7734840e never trusted the lease through the rank's descriptor. That barred the drain of a rank with an ordinary temporary file beside an unrelated stuck process (`process/stuck-stranger-near-files`), and 97d36f06 removed it.
+That lease is now distrusted if the stuck process has a Unix socket other than its output, which its list of descriptors shows without the lock. One that has closed all its sockets too leaves no trace, and is a limit.
 
-**Cost.** Only beside a stuck process: a written file is now refused if the job has it open twice, has it only mapped, or has it on overlayfs, where a mapping holds the file below.
+**Cost.** Only beside a stuck process: a written file is now refused if the job has it open twice, has it only mapped, or has it on overlayfs, where a mapping holds the file below. Beside one with a Unix socket, every file that the rank has open for writing is refused.
 
-**Test.** `process/stuck-stranger-maps-untouched-page`. `process/stuck-stranger-near-files` still moves.
+**Test.** `process/stuck-stranger-maps-untouched-page`, `process/stuck-stranger-has-ranks-descriptor`. `process/stuck-stranger-near-files` still moves.
 
 **Found by.** An independent tester (a model).
