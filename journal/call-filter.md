@@ -95,4 +95,3 @@ The second is the table above. The third is [the argument of the two ranks](raw-
 The filter does not reach a Go program with a C library, whose C code may set any handler. Nor does it reach another static program that runs under an inherited filter: a second listener gets `EBUSY`, and the first filter cannot be widened without catching C programs.
 
 A second reader (a model) has checked the proofs in the table. Two parts did not hold. The filter was safe for static Go programs, which now have it. On Linux 6.15 to 6.18 guard pages are a matter of cost, and a known issue. The filter never answered a listing or a cache, but its `EINTR` does not depend on the call.
-A second reader (a model) has checked these proofs. One part does not hold, and is a known issue: the filter was safe for static Go programs, so their groups and outside processes are unfinished work. The filter never answered a listing or a cache, but its `EINTR` does not depend on the call.
