@@ -24,6 +24,8 @@
 //   source.twin-running  with the twin running, before it gets any of the log
 //   source.twin-wait     with the rank frozen, before the twin gets the end of the log
 //   source.comparison    while the destination ends the twin and digests its pages
+//   seals.lift           before a first node removes the seals of a copy that was discarded
+//   exited.discard       before a drain discards the unchanged copy of ranks that have exited
 //   abort.discard        after an abort, before the move's files are removed
 //
 // These stop the return of local files after the job, likewise in a worker.
@@ -31,6 +33,8 @@
 //   home.staged          with the files in the staging directory, before any has its name
 //   home.step            after a name has changed
 //   home.durable         at the holder, before it removes the store
+//   early.staged         while the job runs, with early copies on the list and without their names
+//   early.named          likewise, when they have their names and the list does not say so
 #pragma once
 
 #include <cstdlib>

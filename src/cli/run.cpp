@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "agent/home/left_seals.h"
 #include "agent/output/saved_output.h"
 #include "agent/tree/time_limit.h"
 #include "base/loss.h"
@@ -209,7 +210,7 @@ Result<std::vector<std::string>> plan_interfaces(const RunArguments& options) {
 
 // A regular file is sent with the job. Any other input has to wait for a launcher.
 Result<std::optional<std::string>> input_of_detached_job() {
-  struct stat input{};
+  struct stat input {};
   if (fstat(STDIN_FILENO, &input) != 0 || !S_ISREG(input.st_mode)) return std::nullopt;
   if (input.st_size > detached_input_bytes_max) {
     return fail(
@@ -330,6 +331,8 @@ int run(RunArguments& options) {
   }
   if (const Result<> current = check_up_to_date(plan->spec); !current)
     return give_up(protocol::exit_stopped_by_ferry, current.error());
+  if (plan->spec.agents.launcher != protocol::Launcher::stand_in)
+    plan->spec.records = agent::home::read_known_records();
   if (!plan->has_files) return give_up(protocol::exit_stopped_by_ferry, plan->has_files.error());
   const std::vector<std::string> notes = launch_notes(options, *plan);
   if (const Result<> shared = share_equal_parts(plan->spec); !shared)

@@ -7,6 +7,7 @@
 #include "agent/home/store_log.h"
 #include "base/timeouts/commands.h"
 #include "cli/attach.h"
+#include "cli/home/holders_wait.h"
 #include "cli/home/launcher_mark.h"
 #include "cli/status/inquiry.h"
 #include "cli/status/suspension.h"
@@ -34,6 +35,17 @@ Contact hosts_of_ranks(const Contact& contact, const protocol::tree::Overview& o
   return hosts;
 }
 
+Contact holders_of_stores(const Contact& contact, const protocol::tree::Overview& overview) {
+  Contact holders{contact.name, contact.credentials};
+  for (NodeId node = 0; node < std::min(overview.nodes.size(), contact.nodes.size()); ++node) {
+    const auto& entries = overview.nodes[node].report.store_entries;
+    if (std::ranges::count(entries, contact.nodes[node].name, &protocol::home::StoreEntry::holder) >
+        0)
+      holders.nodes.push_back(contact.nodes[node]);
+  }
+  return holders;
+}
+
 // The launcher brings files to a node that has rebooted only after the job's agents have gone.
 // One on another host shows only by its log, which it removes or settles when it has done that.
 bool launcher_brings_files(JobId job, bool was_launcher_here) {
@@ -56,8 +68,8 @@ bool lacks_launcher(const Contact& contact) {
          !overview->facts.ending->was_taken;
 }
 
-Result<int> await_end(const Contact& contact, const Contact& hosts, bool has_other_launcher,
-                      bool was_launcher_here) {
+Result<int> await_end(const Contact& contact, const Contact& hosts, const Contact& holders,
+                      bool has_other_launcher, bool was_launcher_here) {
   const Instant limit = Clock::now() + timeouts::stop;
   while (any_agent_answers(contact) || !is_over(hosts)) {
     if (has_other_launcher && lacks_launcher(contact)) {
@@ -70,9 +82,13 @@ Result<int> await_end(const Contact& contact, const Contact& hosts, bool has_oth
     }
     std::this_thread::sleep_for(timeouts::stop_poll_interval);
   }
+  const auto files_are_away = [&] {
+    return fail("job {} has stopped, but its local files are not at home yet", contact.name);
+  };
+  if (has_other_launcher && !was_launcher_here && !await_holders(holders, limit))
+    return files_are_away();
   while (has_other_launcher && launcher_brings_files(contact.credentials.job, was_launcher_here)) {
-    if (Clock::now() > limit)
-      return fail("job {} has stopped, but its local files are not at home yet", contact.name);
+    if (Clock::now() > limit) return files_are_away();
     std::this_thread::sleep_for(timeouts::stop_poll_interval);
   }
   return 0;
@@ -87,8 +103,8 @@ Result<int> stop(const std::string& job) {
   // The agents stay until somebody has taken the output, which a suspended launcher cannot.
   const bool has_other_launcher = overview.attended && !is_suspended(overview.facts);
   if (!has_other_launcher) FERRY_TRY(attach(contact, {}));
-  return await_end(contact, hosts_of_ranks(contact, overview), has_other_launcher,
-                   was_launcher_here);
+  return await_end(contact, hosts_of_ranks(contact, overview), holders_of_stores(contact, overview),
+                   has_other_launcher, was_launcher_here);
 }
 
 }  // namespace

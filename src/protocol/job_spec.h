@@ -152,6 +152,12 @@ struct TimeLimit {
   Duration used{};  // when the spec was sent
 };
 
+// What the launcher's $FERRY_HOME knows of earlier jobs; see agent/home/left_seals.h.
+struct KnownRecords {
+  std::uint64_t id = 0;     // of the directory of records; zero if it has none
+  std::vector<JobId> jobs;  // that it still has on record
+};
+
 struct JobSpec {
   JobId id = 0;
   std::string name;
@@ -178,6 +184,7 @@ struct JobSpec {
   std::vector<std::string> interfaces;  // names or subnets; empty to take the fastest network
   std::vector<std::string> accepted;    // names of the losses that every move may cause
   DeclaredDirectories declared;
+  KnownRecords records;
 
   std::uint32_t rank_count() const { return first_nodes.size(); }
   std::uint32_t node_count() const { return nodes.size(); }

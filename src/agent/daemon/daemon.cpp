@@ -7,6 +7,7 @@
 #include "agent/contact.h"
 #include "agent/daemon/closed_host.h"
 #include "agent/drained_boot.h"
+#include "agent/home/left_seals.h"
 #include "base/log.h"
 #include "base/overloaded.h"
 #include "base/timeouts/job.h"
@@ -58,8 +59,8 @@ bool is_sound(const protocol::Offer& offer) {
   const NodeId node_count = offer.spec.node_count();
   return offer.nodes.first < offer.nodes.end && offer.nodes.end <= node_count &&
          has_sound_programs(offer.spec) &&
-         std::ranges::all_of(
-             offer.spec.first_nodes, [&](NodeId node) { return node < node_count; });
+         std::ranges::all_of(offer.spec.first_nodes,
+                             [&](NodeId node) { return node < node_count; });
 }
 
 // Checks that the call was meant for this node. A process that has taken the port of a dead node
@@ -392,9 +393,24 @@ void Daemon::reserve(ConnectionPointer parent, protocol::Offer offer) {
       std::make_unique<Offering>(loop_, reservation_->offer.spec, key_.key, others,
                                  [this](const Result<>& outcome) { answer_parent(outcome); });
   time_out_after(timeouts::reserved_agent, "the launcher did not start the job");
+  const protocol::JobSpec& spec = reservation_->offer.spec;
+  const NodeId self = reservation_->offer.nodes.first;
+  if (spec.agents.launcher == protocol::Launcher::stand_in || spec.first_ranks_on(self).empty())
+    return;
+  ++reservation_->awaited_answers;
+  reservation_->seal_check = std::make_unique<net::Worker>(loop_);
+  reservation_->seal_check->run(
+      [spec, self] {
+        return Result<Result<>>(tl::in_place, agent::home::check_left_seals(spec, self));
+      },
+      [this, name = spec.nodes[self].name](const Result<Result<>>& checked) {
+        if (!checked || *checked) return answer_parent({});
+        answer_parent(fail("cannot use node {}: {}", name, checked->error().message));
+      });
 }
 
 void Daemon::answer_parent(const Result<>& outcome) {
+  if (outcome && --reservation_->awaited_answers > 0) return;
   reservation_->accepted = outcome.has_value();
   if (outcome) return reply(*reservation_->parent, protocol::Accepted{});
   log_warning("job {}: not started: {}", reservation_->offer.spec.name, outcome.error().message);

@@ -11,6 +11,7 @@
 #include "agent/health/local_drain_socket.h"
 #include "agent/host_duty.h"
 #include "net/listener.h"
+#include "net/worker.h"
 
 namespace ferry::agent {
 
@@ -40,6 +41,8 @@ class Daemon {
     ConnectionPointer parent;
     std::unique_ptr<Offering> others;
     bool accepted = false;
+    int awaited_answers = 1;
+    std::unique_ptr<net::Worker> seal_check;
   };
 
   net::Listener::Handlers listener_handlers();

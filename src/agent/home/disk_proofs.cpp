@@ -1,6 +1,8 @@
 #include "agent/home/disk_proofs.h"
 
+#include "agent/home/left_seals.h"
 #include "agent/home/traces.h"
+#include "image/local/early_list.h"
 #include "image/local/in_time.h"
 #include "image/local/paths.h"
 #include "image/proc.h"
@@ -18,6 +20,20 @@ void give_earlier_receipts_back(const RootReceipt& receipt) {
     if (!local::read_receipt(receipt.root, id))
       local::write_receipt(receipt.root, id, {receipt.left_out});
   }
+}
+
+// It goes with the seals that it stands for.
+bool take_spare_seal(local::MarkId id) {
+  bool is_doomed = false;
+  for (const std::string& place : places_of_spare_seal()) {
+    const auto seal = local::in_time([=]() -> Result<std::optional<local::Seal>> {
+      return local::read_seal(place, spare_seal_id(id));
+    });
+    if (!seal || !*seal) continue;
+    is_doomed |= (*seal)->doomed_boot == image::boot_id();
+    local::remove_seal(place, spare_seal_id(id));
+  }
+  return is_doomed;
 }
 
 }  // namespace
@@ -58,6 +74,8 @@ void DiskProofs::write(const ReceiptOrder& order, const image::home::Recipient::
         const std::string& boot = each.second.doomed_boot;
         return tenure.site != Site::kept && !boot.empty() && boot == image::boot_id();
       });
+  const local::MarkId id = local::seal_id(address.job, address.first_node);
+  if (!order.roots.empty() && take_spare_seal(id)) summary.is_at_risk |= tenure.site != Site::kept;
   const bool is_kept = order.keeps_copy_if(summary.is_at_risk);
   for (const RootReceipt& receipt : order.roots) {
     if (std::ranges::count(summary.unproven_roots, receipt.root) > 0) continue;
@@ -65,7 +83,8 @@ void DiskProofs::write(const ReceiptOrder& order, const image::home::Recipient::
       give_earlier_receipts_back(receipt);
     const bool has_receipt = is_kept && local::write_receipt(receipt.root, receipt.id);
     if (!is_kept) local::remove_receipt(receipt.root, receipt.id);
-    local::remove_seal(receipt.root, local::seal_id(address.job, address.first_node));
+    local::remove_early_list(receipt.root, id);
+    local::remove_seal(receipt.root, id);
     if (const auto found = whereabouts_of(receipt.root, HasReceipt{has_receipt}))
       summary.whereabouts.push_back(*found);
   }

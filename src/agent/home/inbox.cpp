@@ -5,6 +5,7 @@
 #include "agent/home/returns_directory.h"
 #include "agent/home/store_log.h"
 #include "agent/home/traces.h"
+#include "image/home/early_copies.h"
 #include "image/local/in_time.h"
 #include "image/local/paths.h"
 
@@ -162,6 +163,17 @@ void Inbox::take(const std::string& self, Address address, ReceiptOrder order,
       with_surroundings(std::move(address), self), std::move(order),
       [parcel = std::move(parcel)](auto& recipient, const Address& to) {
         return recipient.take(to, *parcel);
+      },
+      std::move(done));
+}
+
+void Inbox::receive_early(JobId job, const std::string& self, std::shared_ptr<Stream> stream,
+                          OnDone done) {
+  if (!worker_) worker_.emplace(loop_, net::ThreadStart::with_first_work);
+  worker_->run(
+      [id = image::local::seal_id(job, self), stream = std::move(stream)]() -> Result<Summary> {
+        const auto at_point = [](std::string_view point) { HoldPoint::block(point); };
+        return Summary{.paths = FERRY_TRY(image::home::take_early_copies(id, *stream, at_point))};
       },
       std::move(done));
 }

@@ -20,6 +20,9 @@ class Inbox {
                std::shared_ptr<Stream> stream, OnDone done);
   void take(const std::string& self, Address address, protocol::home::ReceiptOrder order,
             std::shared_ptr<const image::home::Parcel> parcel, OnDone done);
+  // No return begins before this has ended, but it does not make the inbox busy.
+  void receive_early(JobId job, const std::string& self, std::shared_ptr<Stream> stream,
+                     OnDone done);
   void look_for(protocol::home::Traces traces, OnDone done);
 
   void forget(JobId job);

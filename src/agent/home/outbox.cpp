@@ -376,7 +376,7 @@ void Outbox::ask_first_node(Item& item, const Traces& traces) {
     return keep(item, Kind::waiting, "it cannot say whether it still has them: " + to.reason);
   }
   shipment_.emplace(loop_, worker(), rounds_.front().authority, to,
-                    Bring{.job = item.outcome.job, .traces = traces}, item.parcel,
+                    Bring{.job = item.outcome.job, .traces = traces}, Shipment::Send(),
                     net::Packets::usual, go_on);
 }
 
@@ -510,18 +510,19 @@ void Outbox::ship(Item& item, const FirstNode& to, const std::string& gone_node)
       std::ranges::all_of(*item.parcel, [](const auto& root) { return root.lost_file.empty(); });
   if (is_whole && gone_node.empty() && !item.is_at_risk)
     bring.ranks = last_users_of(*item.log, *item.store);
-  shipment_.emplace(loop_, worker(), rounds_.front().authority, to, bring, item.parcel,
-                    is_retry ? net::Packets::small : net::Packets::usual,
-                    [this, &item, kind, name = to.name](const Result<Summary>& summary) {
-                      if (kind == Kind::returned && rounds_.front().gather.is_gone(name))
-                        return settle_too(item, name, summary);
-                      if (shipment_->needs_command())
-                        return await_command(item, summary.error().message);
-                      if (summary || shipment_->has_reached_agent())
-                        return conclude(item, kind, Receipt::lasting, summary);
-                      unreached_[item.outcome.first_node] = summary.error().message;
-                      keep(item, Kind::waiting, summary.error().message);
-                    });
+  shipment_.emplace(
+      loop_, worker(), rounds_.front().authority, to, bring,
+      [parcel = item.parcel](Stream& stream) { return image::home::send(*parcel, stream); },
+      is_retry ? net::Packets::small : net::Packets::usual,
+      [this, &item, kind, name = to.name](const Result<Summary>& summary) {
+        if (kind == Kind::returned && rounds_.front().gather.is_gone(name))
+          return settle_too(item, name, summary);
+        if (shipment_->needs_command()) return await_command(item, summary.error().message);
+        if (summary || shipment_->has_reached_agent())
+          return conclude(item, kind, Receipt::lasting, summary);
+        unreached_[item.outcome.first_node] = summary.error().message;
+        keep(item, Kind::waiting, summary.error().message);
+      });
 }
 
 // The job may have ended without this node. If the other writers' logs are at hand, they may show

@@ -56,11 +56,17 @@ void note_outdated_roots(StoreLog& log, const Parcel& parcel) {
     if (!root.has_changes) continue;
     StoreEntry entry = entry_of(root.stored, log.writer(), StoreStage::live);
     entry.outdated_root = root.stored.record.root;
-    for (const auto& [path, before] : root.versions.before) {
+    const auto is_outdated = [&](const std::string& path, const local::FileState& before) {
       const auto after = root.versions.after.find(path);
-      if (!S_ISREG(before.mode) ||
-          (after != root.versions.after.end() &&
-           local::have_equal_contents(before, after->second)) ||
+      return S_ISREG(before.mode) && (after == root.versions.after.end() ||
+                                      !local::have_equal_contents(before, after->second));
+    };
+    // If the group has only added files, any that left shows that the disk is the old one.
+    const bool has_outdated_file = std::ranges::any_of(root.versions.before, [&](const auto& file) {
+      return is_outdated(file.first, file.second);
+    });
+    for (const auto& [path, before] : root.versions.before) {
+      if (!S_ISREG(before.mode) || (has_outdated_file && !is_outdated(path, before)) ||
           (!entry.outdated_file.empty() && before.changed >= entry.outdated_change))
         continue;
       entry.outdated_file = local::joined(entry.outdated_root, path);

@@ -49,6 +49,10 @@ void note_receipt(StoreLog& log, const std::vector<protocol::home::RankEpoch>& r
   }
 }
 
+Message answer_of(const Result<Summary>& summary) {
+  return summary ? Message(Applied{*summary}) : Refused{summary.error().message};
+}
+
 }  // namespace
 
 Service::Service(net::Loop& loop, net::Task on_change)
@@ -103,6 +107,10 @@ void Service::note_nodes(const protocol::JobSpec& spec) {
 // A store that is lost while it is empty is no loss, so the log must know when it no longer is.
 void Service::note_stores(JobId id, const Outbox::Stores& stores) {
   KnownJob& job = jobs_.at(id);
+  if (!job.early_rounds && !job.is_brought_back && !stores.empty())
+    job.early_rounds = std::make_unique<EarlyRounds>(
+        loop_, id, job.authority, std::bind_front(early_home_of, std::cref(job)));
+  if (job.early_rounds) job.early_rounds->note_stores(stores);
   if (job.is_brought_back || stores.empty()) return job.use_check.cancel();
   const std::vector<std::weak_ptr<image::local::Store>> watched(stores.begin(), stores.end());
   const auto check = [log = job.log, watched] {
@@ -127,11 +135,23 @@ bool Service::is_only_copy(const KnownJob& job, const image::local::Store& store
          });
 }
 
+// A successor has files of its own, and gets the group's only at the end.
+std::optional<FirstNode> Service::early_home_of(const KnownJob& job,
+                                                const image::local::Store& store,
+                                                const image::local::StoredRoot& root) {
+  if (!is_only_copy(job, store)) return std::nullopt;
+  const FirstNode& first =
+      job.nodes[job.first_nodes.at(copy_of(*job.log, store).ranks.front().rank)];
+  return first.name == root.record.home_node && first.former.empty() ? std::optional(first)
+                                                                     : std::nullopt;
+}
+
 net::Pending Service::bring_back(JobId id, const Outbox::Stores& stores, net::Task done) {
   note_stores(id, stores);
   KnownJob& job = jobs_.at(id);
   job.is_brought_back = true;
   job.use_check.cancel();
+  job.early_rounds.reset();
   for (const auto& store : stores)
     outbox_.add(store, job.log->writer(), is_only_copy(job, *store), job.nodes_at_risk);
   outbox_.stop_watching(stores, [this, id] { note_ranks_gone(id); });
@@ -158,6 +178,7 @@ void Service::note_ranks_gone(JobId id) {
 void Service::end_job(JobId id) {
   note_ranks_gone(id);
   jobs_.at(id).use_check.cancel();
+  jobs_.at(id).early_rounds.reset();
   jobs_.at(id).real_paths_mark = Fd();
   jobs_.at(id).has_ended = true;
   jobs_.at(id).expiry.after(timeouts::home_linger, [this, id] {
@@ -171,8 +192,8 @@ void Service::end_job(JobId id) {
 }
 
 bool Service::is_needed() const {
-  return !callers_.empty() || inbox_.is_busy() || outbox_.is_busy() ||
-         std::ranges::any_of(jobs_, [this](const auto& job) {
+  return !std::ranges::all_of(callers_, &Caller::is_early) || inbox_.is_busy() ||
+         outbox_.is_busy() || std::ranges::any_of(jobs_, [this](const auto& job) {
            return job.second.awaits_command || has_news(job.first);
          });
 }
@@ -217,6 +238,7 @@ void Service::adopt(std::shared_ptr<net::Connection> connection,
   const Authority authority = knows(credentials.job) ? jobs_.at(credentials.job).authority
                                                      : Authority{credentials, hello.permit};
   const CallerPointer& caller = callers_.emplace_back(new Caller{authority, hello.node});
+  caller->is_early = hello.is_early;
   const std::weak_ptr weak(caller);
   caller->line.emplace(
       loop_, std::move(connection),
@@ -226,9 +248,19 @@ void Service::adopt(std::shared_ptr<net::Connection> connection,
 
 void Service::hear(const CallerPointer& caller, const Message& message) {
   if (const auto* question = std::get_if<Gather>(&message)) return gather(caller, *question);
+  if (std::holds_alternative<AwaitReturn>(message)) {
+    caller->is_holder = caller->awaits_return = true;
+    return answer_those_who_wait();
+  }
   const auto* bring = std::get_if<Bring>(&message);
   if (bring == nullptr) return;
   caller->is_holder = true;
+  if (bring->is_early) {
+    caller->brought = *bring;
+    return takes_early_copies(bring->job)
+               ? give_ticket(*caller)
+               : caller->line->send(Refused{"its job is ending, or ranks work in its files"});
+  }
   // Only a command knows whether the first allocation lasts, whose script needs the files there.
   if (bring->is_unasked && knows(bring->job) && jobs_.at(bring->job).is_borrowed) {
     jobs_.at(bring->job).awaits_command = true;
@@ -244,6 +276,21 @@ void Service::hear(const CallerPointer& caller, const Message& message) {
   if (!knows(bring->job) || jobs_.at(bring->job).is_still) return give_ticket(*caller);
   caller->patience.emplace(loop_).after(timeouts::home_ranks_end,
                                         [waiting = caller.get()] { give_ticket(*waiting); });
+}
+
+bool Service::takes_early_copies(JobId job) const {
+  return knows(job) && !jobs_.at(job).is_still && jobs_.at(job).ranks_left != Duration::max();
+}
+
+// A launcher's first question may be followed by others, so its line must have closed.
+void Service::answer_those_who_wait() {
+  for (const CallerPointer& caller : callers_) {
+    const JobId job = caller->authority.credentials.job;
+    const bool is_awaited = knows(job) && !jobs_.at(job).was_asked &&
+                            std::ranges::any_of(outbox_.outcomes(job), &Outcome::is_undelivered);
+    if (!is_awaited && std::exchange(caller->awaits_return, false))
+      caller->line->send(Gathered{outbox_.outcomes(job)});
+  }
 }
 
 // As during the job, a command that hangs has failed, and one that cannot be run has not.
@@ -274,6 +321,14 @@ void Service::offer_stream(std::uint64_t ticket, std::unique_ptr<Stream>& stream
   Caller& caller = **found;
   caller.stream = std::move(stream);
   const JobId job = caller.brought.job;
+  if (caller.brought.is_early) {
+    if (!takes_early_copies(job)) return caller.line->send(Refused{"its job is ending"});
+    return inbox_.receive_early(job, caller.self, caller.stream,
+                                [weak = std::weak_ptr(*found)](const Result<Summary>& summary) {
+                                  if (const CallerPointer sender = weak.lock())
+                                    sender->line->send(answer_of(summary));
+                                });
+  }
   Inbox::Address address{job, caller.self, tenure_of(job),
                          history_prefix(caller.brought, caller.self)};
   if (!caller.brought.gone_node.empty())
@@ -293,8 +348,7 @@ Inbox::OnDone Service::answer_to(const CallerPointer& caller) {
     if (summary && knows(job) &&
         (*jobs_.at(job).has_own_records || jobs_.at(job).log->has_restored_launch_note()))
       note_receipt(*jobs_.at(job).log, ranks, *summary);
-    if (const CallerPointer sender = weak.lock())
-      sender->line->send(summary ? Message(Applied{*summary}) : Refused{summary.error().message});
+    if (const CallerPointer sender = weak.lock()) sender->line->send(answer_of(summary));
     on_change_();
   };
 }
@@ -331,6 +385,7 @@ void Service::drop(const CallerPointer& caller) {
   if (const JobId job = caller->authority.credentials.job; !caller->is_holder && knows(job))
     jobs_.at(job).awaits_command = false;
   callers_.remove(caller);
+  answer_those_who_wait();
   on_change_();
 }
 

@@ -4,6 +4,7 @@
 
 #include <atomic>
 
+#include "agent/home/early_rounds.h"
 #include "agent/home/outbox.h"
 
 namespace ferry::agent::home {
@@ -73,6 +74,7 @@ class Service {
     std::shared_ptr<StoreLog> log;
     // The launcher's host has another $FERRY_HOME. A worker sets this.
     std::shared_ptr<std::atomic<bool>> has_own_records = std::make_shared<std::atomic<bool>>();
+    std::unique_ptr<EarlyRounds> early_rounds;  // from its first store until its end
     net::Timer use_check;
     net::Timer expiry;
   };
@@ -84,6 +86,8 @@ class Service {
     std::optional<Gather> question;  // the last
     Bring brought;
     bool is_holder = false;  // or else a command
+    bool is_early = false;   // see Hello
+    bool awaits_return = false;
     std::optional<net::Timer> patience;
     net::Pending health_check;
     std::uint64_t ticket = 0;
@@ -93,11 +97,16 @@ class Service {
 
   void hear(const CallerPointer& caller, const Message& message);
   void gather(const CallerPointer& caller, const Gather& question);
+  bool takes_early_copies(JobId job) const;
+  void answer_those_who_wait();
   void check_health(Caller& caller);
   static void give_ticket(Caller& caller);
   Inbox::OnDone answer_to(const CallerPointer& caller);
   void drop(const CallerPointer& caller);
   static bool is_only_copy(const KnownJob& job, const image::local::Store& store);
+  static std::optional<FirstNode> early_home_of(const KnownJob& job,
+                                                const image::local::Store& store,
+                                                const image::local::StoredRoot& root);
   image::home::Tenure tenure_of(JobId job) const;
 
   net::Loop& loop_;

@@ -6,14 +6,14 @@
 namespace ferry::agent::home {
 
 Shipment::Shipment(net::Loop& loop, net::FileWorker& worker, const Authority& authority,
-                   FirstNode to, Bring bring, std::shared_ptr<const image::home::Parcel> parcel,
-                   net::Packets packets, std::function<void(Result<Summary>)> done)
+                   FirstNode to, Bring bring, Send send, net::Packets packets,
+                   std::function<void(Result<Summary>)> done)
     : loop_(loop),
       worker_(worker),
       authority_(authority),
       to_(std::move(to)),
       bring_(bring),
-      parcel_(std::move(parcel)),
+      send_(std::move(send)),
       done_(std::move(done)) {
   if (packets == net::Packets::small) small_packets_ = net::use_small_packets(loop, to_.address);
   dial_ = dial_line(loop, to_.address, authority_.credentials, [this](auto connection) {
@@ -28,7 +28,7 @@ Shipment::~Shipment() {
 void Shipment::open_line(std::shared_ptr<net::Connection> connection) {
   line_.emplace(loop_, std::move(connection), std::bind_front(&Shipment::hear, this),
                 [this](const Error& error) { finish(tl::unexpected(error)); });
-  line_->send(protocol::home::Hello{authority_.permit, to_.name});
+  line_->send(protocol::home::Hello{authority_.permit, to_.name, bring_.is_early});
   line_->send(bring_);
 }
 
@@ -49,7 +49,7 @@ void Shipment::hear(const Message& message) {
 
 void Shipment::send(std::shared_ptr<Stream> stream) {
   stream_ = stream;
-  worker_.run([parcel = parcel_, stream] { return image::home::send(*parcel, *stream); },
+  worker_.run([work = send_, stream] { return work(*stream); },
               [this, alive = std::weak_ptr(alive_)](const Result<>& sent) {
                 if (!alive.expired() && !sent) finish(tl::unexpected(sent.error()));
               });

@@ -1,4 +1,4 @@
-// Sends one parcel to the agent of its first node.
+// Sends one parcel, or early copies, to the agent of its first node.
 #pragma once
 
 #include "agent/home/line.h"
@@ -16,10 +16,11 @@ struct Authority {
 
 class Shipment {
  public:
+  using Send = std::function<Result<>(Stream&)>;  // runs on the worker
+
   // `done` may destroy this. With a summary, the files are durable there.
   Shipment(net::Loop& loop, net::FileWorker& worker, const Authority& authority, FirstNode to,
-           Bring bring, std::shared_ptr<const image::home::Parcel> parcel, net::Packets packets,
-           std::function<void(Result<Summary>)> done);
+           Bring bring, Send send, net::Packets packets, std::function<void(Result<Summary>)> done);
   ~Shipment();
 
   bool has_reached_agent() const { return line_.has_value(); }
@@ -36,7 +37,7 @@ class Shipment {
   Authority authority_;
   FirstNode to_;
   Bring bring_;
-  std::shared_ptr<const image::home::Parcel> parcel_;
+  Send send_;
   std::function<void(Result<Summary>)> done_;
   bool needs_command_ = false;
   net::Pending small_packets_;

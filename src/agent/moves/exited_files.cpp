@@ -1,5 +1,6 @@
 #include "agent/moves/exited_files.h"
 
+#include "agent/hold_point.h"
 #include "agent/home/store_notes.h"
 #include "agent/moves/seals.h"
 #include "image/files/exited_files.h"
@@ -78,14 +79,20 @@ void ExitedFiles::remove(const std::vector<StorePtr>& unchanged) {
     std::map<NodeId, CopyDiscarded> news;
     for (const Rank rank : move_context_.stores.exited_with(store))
       news[move_context_.context.spec.first_nodes[rank]].ranks.push_back(rank);
-    for (const auto& [node, copy] : news)
-      move_context_.context.mesh.send(node, net::Topic::seals, copy);
     move_context_.stores.forget(store);
-    worker_.run(
-        [store, log = move_context_.context.store_log, discarding = move_context_.begin_discard()] {
-          if (const Result<> removed = home::discard(*log, *store); !removed)
-            say("an unchanged copy of the job's local files stays: {}", removed.error().message);
-        });
+    const auto discarding = move_context_.begin_discard();
+    worker_.run([store, log = move_context_.context.store_log, discarding] {
+      HoldPoint::block("exited.discard");
+      if (const Result<> removed = home::discard(*log, *store); !removed)
+        say("an unchanged copy of the job's local files stays: {}", removed.error().message);
+    });
+    // Until the discard is on record, a return of the copy needs the seals.
+    worker_.run([] { return Result<>(); },
+                [this, news, discarding](const Result<>& has_ended) {
+                  if (!has_ended) return;
+                  for (const auto& [node, copy] : news)
+                    move_context_.context.mesh.send(node, net::Topic::seals, copy);
+                });
   }
 }
 

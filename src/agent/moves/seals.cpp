@@ -1,13 +1,12 @@
 #include "agent/moves/seals.h"
 
-#include <sys/mman.h>
-#include <unistd.h>
-
+#include "agent/hold_point.h"
+#include "agent/home/left_seals.h"
+#include "agent/home/record.h"
 #include "agent/home/store_log.h"
-#include "agent/process_marks.h"
-#include "base/text.h"
 #include "base/timeouts/home.h"
-#include "image/local/seal.h"
+#include "image/home/early_copies.h"
+#include "image/local/early_list.h"
 #include "image/local/unused_disks.h"
 #include "image/local/writers.h"
 #include "image/proc.h"
@@ -18,29 +17,35 @@ namespace {
 using image::local::MarkId;
 using image::local::Seal;
 
-constexpr std::string_view seal_mark_prefix = "ferry-seals ";
-
-// Those jobs have had this node until now, so they need not doubt what this one has written here.
-std::vector<MarkId> seals_of_living_agents() {
-  std::vector<MarkId> ids;
-  for (const ProcessMark& mark :
-       find_process_marks(seal_mark_prefix).value_or(std::vector<ProcessMark>())) {
-    const auto id = parse_number<MarkId>(mark.name.substr(seal_mark_prefix.size()), 16);
-    if (id && mark.user == geteuid()) ids.push_back(*id);
-  }
-  return ids;
+// Seals are written and lifted by different threads.
+std::unique_lock<std::mutex> lock_seals() {
+  static std::mutex mutex;
+  return std::unique_lock(mutex);
 }
 
-// What earlier departures have noted stays. The last two may be noted by different threads.
-void add_to_seal(const std::string& root, MarkId id, Seal seal) {
-  static std::mutex mutex;
-  const std::scoped_lock lock(mutex);
+// What earlier departures have noted stays.
+bool add_to_seal(const std::string& root, MarkId id, Seal seal) {
+  const auto lock = lock_seals();
   const Seal earlier = image::local::read_seal(root, id).value_or(Seal());
-  if (earlier.has_all_files && !seal.has_all_files) return;
+  if (earlier.has_all_files && !seal.has_all_files) return true;
   std::set inodes(earlier.mapped_inodes.begin(), earlier.mapped_inodes.end());
   inodes.insert(seal.mapped_inodes.begin(), seal.mapped_inodes.end());
   seal.mapped_inodes.assign(inodes.begin(), inodes.end());
-  image::local::write_seal(root, id, seal);
+  return image::local::write_seal(root, id, seal);
+}
+
+// A spare seal is there before the roots are tried, since one of them may hang.
+void seal_roots(const std::vector<std::string>& roots, MarkId id, const Seal& seal) {
+  std::vector<std::string> places;
+  if (!seal.doomed_boot.empty()) places = home::places_of_spare_seal();
+  const MarkId spare_id = home::spare_seal_id(id);
+  const Seal spare{.doomed_boot = seal.doomed_boot, .job = seal.job, .records_id = seal.records_id};
+  const auto place = std::ranges::find_if(places, [&](const std::string& each) {
+    return image::local::write_seal(each, spare_id, spare);
+  });
+  bool has_sealed_all = true;
+  for (const std::string& root : roots) has_sealed_all &= add_to_seal(root, id, seal);
+  if (has_sealed_all && place != places.end()) image::local::remove_seal(*place, spare_id);
 }
 
 }  // namespace
@@ -75,9 +80,26 @@ std::vector<std::string> Seals::left_roots() const {
 void Seals::lift_if_needless() {
   if (discarded_.empty() || has_copy_away()) return;
   if (!worker_) worker_.emplace(move_context_.context.loop);
-  worker_->run([roots = move_context_.stores.departures()->roots(), id = id_] {
-    for (const std::string& root : roots) image::local::remove_seal(root, id);
-  });
+  *are_needed_ = false;
+  worker_->run(
+      [roots = move_context_.stores.departures()->roots(), id = id_, are_needed = are_needed_] {
+        HoldPoint::block("seals.lift");
+        const auto lock = lock_seals();
+        if (*are_needed) return;
+        for (const std::string& root : roots) {
+          image::home::withdraw_early_copies(root, id, [](const auto&) { return true; });
+          image::local::remove_early_list(root, id);
+          image::local::remove_seal(root, id);
+        }
+      });
+}
+
+// A removal that is still waiting for its thread must spare this seal.
+Seal Seals::begin_sealing() {
+  *are_needed_ = true;
+  if (!mark_) mark_ = home::mark_seals_as_live(id_);
+  const protocol::JobSpec& spec = move_context_.context.spec;
+  return {.job = spec.id, .records_id = spec.records.id, .directories = home::directories_of(spec)};
 }
 
 std::vector<int> Seals::staying_processes() const {
@@ -91,13 +113,13 @@ std::vector<int> Seals::staying_processes() const {
 net::Task Seals::after_drain() {
   const std::vector<std::string> roots = left_roots();
   if (roots.empty() || move_context_.ended) return [] {};
-  if (!mark_)
-    mark_ = Fd(memfd_create(fmt::format("{}{:x}", seal_mark_prefix, id_).c_str(), MFD_CLOEXEC));
-  Seal seal{.has_all_files = true};
+  Seal seal = begin_sealing();
+  seal.has_all_files = true;
   if (move_context_.is_doomed) seal.doomed_boot = image::boot_id();
   const auto seal_all = [roots, seal, id = id_] {
-    for (const std::string& root : roots) add_to_seal(root, id, seal);
-    for (const MarkId other : seals_of_living_agents()) {
+    seal_roots(roots, id, seal);
+    // Those jobs have had this node until now, so they need not doubt what this one has written.
+    for (const MarkId other : home::seals_of_living_agents()) {
       for (const std::string& root : roots) image::local::renew_seal(root, other);
     }
     return true;
@@ -120,8 +142,9 @@ void Seals::open_for_staying_ranks() {
       [&](const auto& each) { return each.exited || move_context_.leaving.contains(each.rank); });
   if (pids.empty() || are_leaving) return;
   if (!worker_) worker_.emplace(move_context_.context.loop);
-  worker_->run([roots, pids, id = id_] {
-    const Seal seal{.mapped_inodes = image::local::Writers(pids, true).mapped_inodes()};
+  worker_->run([roots, pids, id = id_, blank = begin_sealing()] {
+    Seal seal = blank;
+    seal.mapped_inodes = image::local::Writers(pids, true).mapped_inodes();
     for (const std::string& root : roots) add_to_seal(root, id, seal);
   });
   renewal_.every(timeouts::home_seal_renewal, [this] { renew(); });

@@ -1,7 +1,10 @@
 // Seals the roots whose files have left this node's real paths; see image/local/seal.h.
 #pragma once
 
+#include <atomic>
+
 #include "agent/moves/move_context.h"
+#include "image/local/seal.h"
 
 namespace ferry::agent {
 
@@ -24,6 +27,7 @@ class Seals {
   void lift_if_needless();
 
  private:
+  image::local::Seal begin_sealing();
   bool has_copy_away() const;
   std::vector<std::string> left_roots() const;
   std::vector<int> staying_processes() const;
@@ -35,6 +39,7 @@ class Seals {
   Fd mark_;                       // shows the agents of other jobs that they may renew these seals
   std::uint64_t departures_ = 0;  // at the last look
   std::set<Rank> discarded_;
+  std::shared_ptr<std::atomic<bool>> are_needed_ = std::make_shared<std::atomic<bool>>();
   bool is_renewing_ = false;
   net::Timer renewal_;
   std::optional<net::FileWorker> worker_;  // most agents never need its thread

@@ -32,5 +32,11 @@ constexpr Duration home_log_expiry = 2160h;
 constexpr Duration home_order_margin = 200ms;
 // How long cleaners that go by age are kept from a store that waits for `ferry recover`.
 constexpr Duration home_store_wait = 720h;
+// The least interval between a holder's looks for files that a running group has changed.
+constexpr Duration early_interval = 1s;
+// How long such a file must then stay as it is to count as finished.
+constexpr Duration early_quiet = 500ms;
+// How long a file waits that its first node has not taken. That node may be off for days.
+constexpr Duration early_retry = 5s;
 
 }  // namespace ferry::timeouts

@@ -7,7 +7,7 @@
 #include "agent/contact.h"
 #include "agent/home/store_log.h"
 #include "cli/home/recorded_job.h"
-#include "image/local/seal.h"
+#include "image/local/early_list.h"
 #include "image/wire.h"
 
 namespace ferry::cli {
@@ -39,6 +39,8 @@ std::optional<NodeId> find_first_node(const protocol::JobSpec& spec, const std::
 
 Result<> check_machine(const protocol::JobSpec& spec, NodeId node, const StoreEntry& store) {
   Gather question{.job = store.job, .old_files = {{seal_of(store)}}};
+  question.old_files.push_back({image::local::early_list_path(
+      store.outdated_root, image::local::seal_id(store.job, store.first_node))});
   if (!store.outdated_file.empty())
     question.old_files.push_back({store.outdated_file, store.outdated_change});
   CallSetting setting = FERRY_TRY(plan_calls({agent::home::record_of(spec)}, {}, question));

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "base/log.h"
+#include "image/home/early_copies.h"
 #include "image/home/heirs.h"
 #include "image/home/history_file.h"
 #include "image/home/neighbours.h"
@@ -10,6 +11,7 @@
 #include "image/home/store_marks.h"
 #include "image/local/changes.h"
 #include "image/local/decoys.h"
+#include "image/local/early_list.h"
 #include "image/local/paths.h"
 #include "image/local/readable_copy.h"
 #include "image/local/staging.h"
@@ -158,6 +160,8 @@ Result<SurveyedRoot> survey_root(const local::StoredRoot& stored, local::Decoys 
     local::add_unusual_rights(path, state, present);
   }
   local::Ledger ledger = FERRY_TRY(local::read_ledger(stored));
+  // The first node may have files that the group has since changed or removed.
+  if (local::has_early_copies(ledger)) root.has_changes = root.outdates_files = true;
   ledger.merge(ledger.news_from(present));
   root.versions = {std::move(found.origin), std::move(found.now), std::move(ledger),
                    std::move(found.details)};
@@ -269,6 +273,7 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
                               fmt::format("ferry-{:08x}", address.job >> 32),
                               history,
                               own_output};
+  circumstances.is_successor = is_successor;
   circumstances.is_heir = address.tenure.is_heir || is_successor;
   if (address.tenure.is_heir) circumstances.allocation_began = address.tenure.allocation_began;
   if (circumstances.is_heir)
@@ -299,7 +304,14 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
         outdated_duplicates(address.news_prefix, record.root, versions));
   if (shares_news && versions.has_changes)
     circumstances.restored_by_others = restored_by_others(address.news_prefix, record.root);
+  const local::MarkId mark = local::seal_id(address.job, record.home_node);
+  EarlyBase early;
+  if (is_first_node && versions.has_changes && !versions.is_file)
+    early = FERRY_TRY(read_early_base(record.root, mark, rest ? *rest : versions));
+  if (early.versions) rest = std::move(early.versions);
+  circumstances.half_written = early.half_written;
   Plan plan = FERRY_TRY(merge_into(record.root, rest ? *rest : versions, circumstances, supply));
+  plan.history.named.merge(early.named);
   if (shares_news)
     leave_news(address.find_others_news_prefixes, record.root, versions, plan.history);
   if (shares_settled)

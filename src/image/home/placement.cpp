@@ -92,6 +92,13 @@ Result<> rewrite_beside_copy(Planning& planning, const std::string& path, Slot& 
   return {};
 }
 
+// Every machine has settings, caches and logs of its own under the same names as the others.
+bool may_be_staged_for_successor(const Planning& planning, const Slot& slot) {
+  return planning.given.is_successor && slot.file && S_ISREG(slot.file->mode) &&
+         !slot.real_path.empty() && ('/' + slot.real_path).find("/.") == std::string::npos &&
+         !planning.has_writer(slot);
+}
+
 // The node lacks a link of a file that keeps its inode, as after a loss of power.
 Result<> link_to_staying_files(Planning& planning) {
   std::map<std::uint64_t, const Slot*> staying;  // by the group's inode
@@ -278,9 +285,10 @@ Result<> put_beside(Planning& planning, const std::string& path, const Slot& tak
       taken.file && is_version(*taken.file, find(planning.given.earlier.written, path));
   const bool is_input = planning.site == Site::foreign && !is_output(planning, after, taken);
   // Either may be the one that the next job expects under that name.
-  const bool is_tie = is_input && taken.file && is_from_allocation(planning, *taken.file) &&
-                      planning.owns(*taken.file) && taken.before != nullptr &&
-                      is_from_allocation(planning, *taken.before);
+  const bool is_tie =
+      is_input && taken.file && planning.owns(*taken.file) && taken.before != nullptr &&
+      (may_be_staged_for_successor(planning, taken) ||
+       (is_from_allocation(planning, *taken.file) && is_from_allocation(planning, *taken.before)));
   planning.plan.clashes.push_back(
       {taken.path(), beside, false, is_duplicate, false, is_input, is_tie});
   if (Slot& target = *FERRY_TRY(planning.tree.slot(beside)); !target.file)

@@ -9,11 +9,6 @@
 namespace ferry::image::home {
 namespace {
 
-bool stays_below_root(const std::string& path) {
-  const auto names = split(path, "/");
-  return !names.empty() && path.front() != '/' && std::ranges::count(names, "..") == 0;
-}
-
 // A disk that was replaced has another root. On one that has gone back, some file is older than it
 // was when it left.
 void judge_disk(Planning& planning) {
@@ -39,6 +34,11 @@ bool takes_something_away(const History& earlier, const Step& step) {
 }
 
 }  // namespace
+
+bool stays_below_root(const std::string& path) {
+  const auto names = split(path, "/");
+  return !names.empty() && path.front() != '/' && std::ranges::count(names, "..") == 0;
+}
 
 const local::FileDetail& Planning::detail_of(const std::string& path) const {
   static const local::FileDetail none;

@@ -68,6 +68,7 @@ struct Circumstances {
   bool has_room_to_save = true;               // in Plan::saved_in
   bool is_heir = false;                       // see Tenure
   Duration allocation_began{};                // likewise
+  bool is_successor = false;                  // the node has replaced the first one
   // The node's directory for one of the group's that the ranks see through a bind mount.
   std::map<std::string, std::string> own_directories;
   FileStates restored_by_others;  // what other jobs have brought back as it had left
@@ -127,6 +128,8 @@ struct Plan {
   std::vector<std::string> unsaved;   // only the copy has these, for want of room or of rights
   std::string disk_failure;  // why the disk is not proven to have a copy that has no changes
 };
+
+bool stays_below_root(const std::string& path);
 
 // An error if a path would lead out of the root, or a real file cannot be read.
 Result<Plan> make_plan(const Versions& versions, const Circumstances& circumstances,

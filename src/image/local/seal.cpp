@@ -22,38 +22,6 @@ constexpr std::string_view seal_kind = "seal";
 constexpr std::string_view receipt_kind = "receipt";
 constexpr const char* earlier_receipts_file = "receipts";
 
-std::string mark_name(std::string_view kind, MarkId id) {
-  return fmt::format("{}{}-{:016x}", store_prefix, kind, id);
-}
-
-// A root keeps its time of modification, if the user may set that.
-class MarkedRoot {
- public:
-  explicit MarkedRoot(const std::string& root)
-      : top_(open(root.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC)),
-        status_(status_at(top_.get(), "")) {}
-
-  int top() const { return top_.get(); }
-
-  bool finish_change() const {
-    if (!status_) return false;
-    const std::array times{timespec{.tv_nsec = UTIME_OMIT}, to_timespec(status_->times.modified)};
-    futimens(top(), times.data());
-    return fsync(top()) == 0;
-  }
-
- private:
-  Fd top_;
-  std::optional<Status> status_;
-};
-
-// In a directory like /tmp, another user may have taken the name.
-Fd open_own_mark(const std::string& path, int flags) {
-  Fd file(open(path.c_str(), flags | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
-  const std::optional<Status> status = status_at(file.get(), "");
-  return status && S_ISREG(status->mode) && status->owner == geteuid() ? std::move(file) : Fd();
-}
-
 enum class SyncFirst : bool { no, yes };
 
 bool write_mark_now(const std::string& root, const std::string& name, ByteView bytes,
@@ -61,7 +29,7 @@ bool write_mark_now(const std::string& root, const std::string& name, ByteView b
   if (const Fd disk(open(root.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
       !disk || (sync == SyncFirst::yes && syncfs(disk.get()) != 0))
     return false;
-  const MarkedRoot marked(root);
+  const TimedDirectory marked(root);
   unlinkat(marked.top(), name.c_str(), 0);
   const Fd file = open_below(marked.top(), name, O_WRONLY | O_CREAT | O_EXCL, S_IRUSR | S_IWUSR);
   if (file && write_all(file.get(), bytes) && fsync(file.get()) == 0 && marked.finish_change())
@@ -85,14 +53,53 @@ std::optional<Mark> read_mark(const Fd& file) {
   return mark ? std::optional(*mark) : std::nullopt;
 }
 
+}  // namespace
+
+std::string mark_name(std::string_view kind, MarkId id) {
+  return fmt::format("{}{}-{:016x}", store_prefix, kind, id);
+}
+
+TimedDirectory::TimedDirectory(const std::string& path)
+    : TimedDirectory(Fd(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC))) {}
+
+bool TimedDirectory::finish_change() const {
+  if (!status_) return false;
+  const std::array times{timespec{.tv_nsec = UTIME_OMIT}, to_timespec(status_->times.modified)};
+  futimens(top(), times.data());
+  return fsync(top()) == 0;
+}
+
+// In a directory like /tmp, another user may have taken the name.
+Fd open_own_mark(const std::string& path, int flags) {
+  Fd file(open(path.c_str(), flags | O_NOFOLLOW | O_NONBLOCK | O_CLOEXEC));
+  const std::optional<Status> status = status_at(file.get(), "");
+  return status && S_ISREG(status->mode) && status->owner == geteuid() ? std::move(file) : Fd();
+}
+
 void remove_mark(const std::string& root, const std::string& name) {
   works_in_time([root, name] {
-    const MarkedRoot marked(root);
+    const TimedDirectory marked(root);
     return unlinkat(marked.top(), name.c_str(), 0) == 0 && marked.finish_change();
   });
 }
 
-}  // namespace
+std::vector<MarkId> marks_in(const std::string& root, std::string_view kind) {
+  const WorkingAt working(root);
+  const std::string prefix = fmt::format("{}{}-", store_prefix, kind);
+  const Fd top(open(root.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!top) return {};
+  keep_access_time(top.get());
+  std::vector<MarkId> ids;
+  for (const Name& name : list_names(top.get()).value_or(std::vector<Name>())) {
+    if (has_prefix_and_id(name.text, prefix))
+      ids.push_back(parse_number<MarkId>(name.text.substr(prefix.size()), 16).value_or(0));
+  }
+  return ids;
+}
+
+std::vector<MarkId> seals_in(const std::string& root) {
+  return marks_in(root, seal_kind);
+}
 
 MarkId seal_id(std::uint64_t job, const std::string& first_node) {
   return digest_of(as_bytes(fmt::format("{:x} {}", job, first_node)));
@@ -102,8 +109,8 @@ std::string seal_path(const std::string& root, MarkId id) {
   return joined(root, mark_name(seal_kind, id));
 }
 
-void write_seal(const std::string& root, MarkId id, const Seal& seal) {
-  write_mark(root, mark_name(seal_kind, id), encode(seal), SyncFirst{seal.has_all_files});
+bool write_seal(const std::string& root, MarkId id, const Seal& seal) {
+  return write_mark(root, mark_name(seal_kind, id), encode(seal), SyncFirst{seal.has_all_files});
 }
 
 void renew_seal(const std::string& root, MarkId id) {
@@ -146,18 +153,11 @@ void remove_receipt(const std::string& root, MarkId id) {
 
 // One that leaves paths out cannot be passed on by its id alone.
 std::vector<MarkId> receipts_in(const std::string& root) {
-  const WorkingAt working(root);
-  const std::string prefix = fmt::format("{}{}-", store_prefix, receipt_kind);
-  const Fd top(open(root.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!top) return {};
-  keep_access_time(top.get());
-  std::vector<MarkId> ids;
-  for (const Name& name : list_names(top.get()).value_or(std::vector<Name>())) {
-    if (!has_prefix_and_id(name.text, prefix)) continue;
-    const MarkId id = parse_number<MarkId>(name.text.substr(prefix.size()), 16).value_or(0);
-    if (const auto receipt = read_receipt(root, id); receipt && receipt->left_out.empty())
-      ids.push_back(id);
-  }
+  std::vector<MarkId> ids = marks_in(root, receipt_kind);
+  std::erase_if(ids, [&](MarkId id) {
+    const auto receipt = read_receipt(root, id);
+    return !receipt || !receipt->left_out.empty();
+  });
   return ids;
 }
 

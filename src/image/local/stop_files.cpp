@@ -6,6 +6,7 @@
 #include "base/log.h"
 #include "image/files/file.h"
 #include "image/local/changes.h"
+#include "image/local/early_list.h"
 #include "image/local/paths.h"
 #include "image/local/walk.h"
 #include "image/proc.h"
@@ -185,7 +186,7 @@ void StopFiles::pass_on(const std::string& path, Naming naming) {
   const Fd original = open_below(open_real(".", O_PATH).get(), path, O_PATH);
   const std::optional<Status> status = original ? status_at(original.get(), "") : std::nullopt;
   if (!status || !S_ISREG(status->mode) || status->owner != geteuid() ||
-      status->size > stop_file_bytes_max)
+      status->size > stop_file_bytes_max || is_early_copy(root_.record.root, status->id.inode))
     return;
   if (place_below(root_.tree(), path).status())
     return log_info("{} is not passed on; the ranks have {}", shown, root_.host_path(shown));

@@ -131,6 +131,7 @@ struct Outcome {
   bool is_needed_again = false;  // it was kept, and must be delivered once more
 
   bool is_done() const { return kind == Kind::returned || kind == Kind::settled; }
+  bool is_undelivered() const { return kind == Kind::waiting || kind == Kind::failed; }
 };
 
 // The node whose place the first node had when the files left it. That machine may have been
@@ -167,6 +168,7 @@ struct FirstNode {
 struct Hello {
   Permit permit{};   // for an agent that has not served the caller's job, nor was started for it
   std::string node;  // the name of the node that is called
+  bool is_early = false;  // as in Bring; the callee may leave at any time
 };
 
 // One that has been changed later does not count.
@@ -245,6 +247,7 @@ struct Bring {
   std::vector<RankEpoch> ranks;  // of the copy, if this is all of it and the holder would keep none
   ReceiptOrder receipts;
   HealthCheck health_check;  // the Gather's
+  bool is_early = false;     // the job runs, and these are early copies; Summary::paths answers
 };
 struct Ticket {
   std::uint64_t number = 0;  // of the stream
@@ -257,8 +260,11 @@ struct Refused {
   std::string reason;
   bool needs_command = false;  // only since the Bring was unasked
 };
+// Answered by Gathered, once the holder has no store that waits for the launcher.
+struct AwaitReturn {};
 struct Beat {};  // both ends of a connection send it, for as long as they need each other
 
-using Message = std::variant<Beat, Hello, Gather, Gathered, Bring, Ticket, Applied, Refused>;
+using Message =
+    std::variant<Beat, Hello, Gather, Gathered, Bring, Ticket, Applied, Refused, AwaitReturn>;
 
 }  // namespace ferry::protocol::home

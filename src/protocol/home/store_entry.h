@@ -49,7 +49,7 @@ struct StoreEntry {
   // Its root, if it is settled only since nobody could read that root's seal on the first node.
   std::string unchanged_root;
   std::string outdated_root;  // likewise, if its changes have gone to the first node's successor
-  // Then also the oldest file that the group has changed or removed, for a disk that took no seal.
+  // Then also the oldest file that left, if possible an outdated one, for a disk that took no seal.
   std::string outdated_file;
   Duration outdated_change{};  // its last on the first node; a Unix time
 

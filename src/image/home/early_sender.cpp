@@ -1,0 +1,203 @@
+#include "image/home/early_sender.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include "base/timeouts/home.h"
+#include "image/home/planning.h"
+#include "image/local/credentials.h"
+#include "image/local/early_list.h"
+#include "image/local/paths.h"
+#include "image/local/walk.h"
+#include "image/proc.h"
+
+namespace ferry::image::home {
+namespace {
+
+// Each has a descriptor until it is sent. The others go in the next rounds.
+constexpr std::size_t offered_files_max = 128;
+// A file is sent again no sooner than this rate allows, so that a long history takes little of the
+// network.
+constexpr double early_bytes_per_second = 16 * mebibyte;
+
+// A file that has shrunk meanwhile is filled up with zeros, and does not count as finished.
+Result<> send_contents(Stream& stream, int file, const FileState& offered) {
+  Bytes block;
+  for (std::uint64_t at = 0; at < offered.size; at += block.size()) {
+    block.assign(std::min<std::uint64_t>(offered.size - at, block_bytes_max), {});
+    if (pread(file, block.data(), block.size(), static_cast<off_t>(at)) < 0)
+      return fail_errno("cannot read a file of the store");
+    FERRY_TRY(send_block(stream, block));
+  }
+  const std::optional<local::Status> now = local::status_at(file, "");
+  return send_message(stream, now && looks_like(local::state_of(*now, {}, 0), offered));
+}
+
+}  // namespace
+
+struct EarlySender::Lists {
+  FileStates origin;
+  FileStates baseline;
+  FileStates passed;
+  local::Originals originals;
+  std::map<Identity, std::string> first_names;
+};
+
+// Only the user's own files go ahead, and none with several names.
+void EarlySender::list(int directory, const std::string& path, FileStates& found) const {
+  const Fd opened = local::open_below(directory, last_name_of(path), O_RDONLY | O_DIRECTORY);
+  if (!opened) return;
+  keep_access_time(opened.get());
+  for (const auto& name : local::list_names(opened.get()).value_or(std::vector<local::Name>())) {
+    const std::optional<local::Status> status = local::status_at(opened.get(), name.text);
+    if (!status || local::is_own_name(name.text) || local::is_ticket_name(name.text)) continue;
+    const bool is_own_file =
+        S_ISREG(status->mode) && status->links == 1 && status->owner == geteuid();
+    if (!is_own_file && !S_ISDIR(status->mode)) continue;
+    const std::string below = local::joined(path, name.text);
+    found[below] = local::state_of(*status, {}, 0);
+    if (S_ISDIR(status->mode)) list(opened.get(), below, found);
+  }
+}
+
+Result<bool> EarlySender::look() {
+  if (!top_) {
+    has_offered_ = local::has_early_copies(FERRY_TRY(local::read_ledger(stored_)));
+    top_ = FERRY_TRY(open_file(stored_.tree(), O_PATH | O_DIRECTORY));
+  }
+  const Duration previous_look = std::exchange(last_look_, local::file_time_now());
+  FileStates found{
+      {".", local::state_of(local::status_at(top_.get(), "").value_or(local::Status()), {}, 0)}};
+  list(top_.get(), ".", found);
+  const auto is_recent = [&](const auto& entry) {
+    return !local::is_before_tick_of(previous_look, entry.second.changed);
+  };
+  if (!std::exchange(has_waiting_files_, false) && std::ranges::none_of(found, is_recent))
+    return false;
+  const auto originals = FERRY_TRY(local::Originals::read(stored_));
+  if (!originals) return false;
+  Lists lists{FERRY_TRY(local::read_origin(stored_)),
+              FERRY_TRY(local::read_states(stored_.file("baseline"))),
+              FERRY_TRY(local::read_passed(stored_)), *originals};
+  for (const auto& [path, state] : lists.origin) lists.first_names[identity_of(state)] = path;
+  std::erase_if(sent_, [&](const auto& entry) { return !found.contains(entry.first); });
+  // The newest go first, so that files which the node declines keep no others waiting.
+  std::multimap<Duration, std::string, std::greater<>> changed;
+  for (const auto& [path, now] : found) {
+    if (S_ISREG(now.mode) && is_changed(path, now, lists)) changed.emplace(now.changed, path);
+  }
+  for (const auto& [time, path] : changed) add_file(path, found, lists);
+  directories_.clear();
+  if (!open_.empty() && !has_offered_) {
+    if (const Result<> noted = local::note_early_copies(stored_); !noted) {
+      finish({});
+      return tl::unexpected(noted.error());
+    }
+    has_offered_ = true;
+  }
+  const bool may_have_lost_names = std::ranges::any_of(
+      found, [&](const auto& entry) { return S_ISDIR(entry.second.mode) && is_recent(entry); });
+  if (open_.empty()) offer_.clear();
+  return !open_.empty() || (has_offered_ && may_have_lost_names);
+}
+
+bool EarlySender::is_changed(const std::string& path, const FileState& now,
+                             const Lists& lists) const {
+  if (lists.passed.contains(path)) return false;
+  if (const auto sent = sent_.find(path); sent != sent_.end())
+    return !sent->second.taken || !looks_like(now, *sent->second.taken);
+  const FileState* first = find(lists.baseline, path);
+  return first == nullptr || first->size != now.size || first->modified != now.modified;
+}
+
+std::optional<OfferedFile> EarlySender::describe(const std::string& path, const Lists& lists) {
+  const Fd place = local::open_below(top_.get(), path, O_PATH);
+  const std::optional<local::Status> status = local::status_at(place.get(), "");
+  const Result<Metadata> metadata = local::metadata_at(place.get());
+  if (!status || !metadata || metadata->restrictions != 0) return {};
+  OfferedFile file{path, local::state_of(*status, *metadata, 0), *metadata};
+  if (const FileState* left = find(lists.origin, path)) file.left = *left;
+  const Identity original = lists.originals.of(path, identity_of(file.state));
+  file.has_kept_inode = file.left && original == identity_of(*file.left);
+  if (!file.has_kept_inode && lists.first_names.contains(original)) {
+    file.old_path = lists.first_names.at(original);
+    file.old_state = lists.origin.at(file.old_path);
+  }
+  if (S_ISDIR(status->mode)) return file;
+  if (!S_ISREG(status->mode)) return {};
+  Fd opened = open_file(path_to(place.get()), O_RDONLY | O_NONBLOCK | O_NOATIME).value_or(Fd());
+  const bool has_holes =
+      status->size > 0 && std::cmp_less(lseek(opened.get(), 0, SEEK_HOLE), status->size);
+  if (!opened || has_holes) return {};
+  open_[path] = std::move(opened);
+  return file;
+}
+
+// The return renames a directory as a whole, and closes it before any file appears in it.
+bool EarlySender::add_directory(const std::string& path, const FileStates& found,
+                                const Lists& lists) {
+  if (directories_.contains(path)) return directories_.at(path);
+  std::optional<OfferedFile> directory;
+  if (path == "." || add_directory(local::directory_of(path), found, lists))
+    directory = describe(path, lists);
+  const FileState* first = find(lists.baseline, path);
+  const bool may_go =
+      directory && S_ISDIR(directory->state.mode) && directory->old_path.empty() &&
+      (!directory->left || ((directory->has_kept_inode || path == ".") && first != nullptr &&
+                            have_equal_rights(directory->state, *first)));
+  if (may_go) offer_.push_back(std::move(*directory));
+  return directories_[path] = may_go;
+}
+
+void EarlySender::add_file(const std::string& path, const FileStates& found, const Lists& lists) {
+  const auto sent = sent_.find(path);
+  if (open_.size() == offered_files_max ||
+      (sent != sent_.end() && Clock::now() < sent->second.next_offer)) {
+    has_waiting_files_ = true;
+    return;
+  }
+  if (!add_directory(local::directory_of(path), found, lists)) return;
+  std::optional<OfferedFile> file = describe(path, lists);
+  if (!file || !S_ISREG(file->state.mode)) return;
+  if (sent != sent_.end() && sent->second.taken) {
+    file->has_kept_inode = identity_of(file->state) == identity_of(*sent->second.taken);
+  } else if (!file->left) {  // an earlier store may have sent it
+    file->has_kept_inode = file->state.born <= stored_.record.activated;
+  }
+  offer_.push_back(std::move(*file));
+}
+
+Result<> EarlySender::send(Stream& stream) {
+  FERRY_TRY(send_message(stream, stored_.record.root));
+  FERRY_TRY(send_message(stream, stored_.record.generation));
+  FERRY_TRY(send_each(stream, offer_));
+  std::vector<std::string> lost = FERRY_TRY(receive_each<std::string>(stream));
+  std::erase_if(lost, [this](const std::string& path) {
+    return local::open_below(top_.get(), path, O_PATH) || !local::has_vanished(errno);
+  });
+  FERRY_TRY(send_each(stream, lost));
+  while (const auto index = FERRY_TRY(receive_message<std::optional<std::uint64_t>>(stream))) {
+    if (*index >= offer_.size() || !open_.contains(offer_[*index].path))
+      return fail("a file was asked for that was not offered");
+    const OfferedFile& file = offer_[*index];
+    FERRY_TRY(send_contents(stream, open_.at(file.path).get(), file.state));
+  }
+  return {};
+}
+
+void EarlySender::finish(const std::vector<std::string>& taken) {
+  for (const OfferedFile& file : std::exchange(offer_, {})) {
+    if (S_ISDIR(file.state.mode)) continue;
+    Sent& sent = sent_[file.path];
+    const bool was_taken = std::ranges::count(taken, file.path) > 0;
+    if (was_taken) sent.taken = file.state;
+    has_waiting_files_ |= !was_taken;
+    const std::chrono::duration<double> pause(static_cast<double>(file.state.size) /
+                                              early_bytes_per_second);
+    sent.next_offer = Clock::now() + std::chrono::duration_cast<Duration>(pause) +
+                      (was_taken ? Duration() : timeouts::early_retry);
+  }
+  open_.clear();
+}
+
+}  // namespace ferry::image::home
