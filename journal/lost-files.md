@@ -43,7 +43,7 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by harm. F
 | F14 | A static program found removed input in ferry's hidden annex | **Fixed.** There is no annex | `home/same-everywhere-own-mount` | [read-only-input](read-only-input.md) | |
 | F15 | Input stayed in that annex after a lost store or a read-only disk | **Fixed.** There is no annex. The test covers the stores of 0.3.0 | `returns/old-store-gives-input-back` | [read-only-input](read-only-input.md) | |
 | F16 | A hard link out of `--same-everywhere` input failed after a move | **Fixed.** It fails before a move too | `home/same-everywhere-is-read-only` | [read-only-input](read-only-input.md) | |
-| F17 | No copy was kept for a node with a deadline whose agent was killed | **Partly open.** Fixed, unless that node's disk took no seal | `returns/deadline-node-loses-its-agent` | [no-copy-for-doomed-node](bugs/no-copy-for-doomed-node.md) | |
+| F17 | No copy was kept for a node with a deadline whose agent was killed | **Fixed.** | `returns/deadline-node-loses-its-agent`, `returns/deadline-node-takes-no-seal` | [no-copy-for-doomed-node](bugs/no-copy-for-doomed-node.md) | |
 | F18 | A node that leaves the allocation between two jobs takes earlier files along | **Limit.** | `sites/drained-node-goes-between-runs` | [ties](ties.md) | Yes |
 | F19 | In an unprivileged container, root's writes outside its roots stayed on the spare in silence | **Fixed by naming it.** They still stay there, but are named, with status 125. An overlay stands in for the container in the test | `process/root-writes-result-in-container` | [roots-of-root](roots-of-root.md) | |
 | F20 | Root's writes outside its roots stayed in silence on a node where other ranks had begun | **Fixed by naming it.** They still stay there, but are named, with status 125 | `returns/roots-result-on-busy-node` | [roots-of-root](roots-of-root.md) | |
@@ -65,13 +65,13 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by harm. F
 | F36 | A kept copy was not delivered to an old image with newly staged input | **Fixed.** | `returns/kept-copy-beside-restaged-backup` | [kept-copy-beside-restaged-restart](bugs/kept-copy-beside-restaged-restart.md) | |
 | F37 | A cleaner that spares an entry, or needs no boot, counts as the user | **Limit.** | None | [ties](ties.md) | Yes |
 | F38 | An old disk that merely lacked the output was taken for up to date | **Fixed.** | `returns/old-disk-lacks-kept-output` | [kept-copy-dropped-without-proof](bugs/kept-copy-dropped-without-proof.md) | |
-| F39 | A job began on outdated files if no record could be read | **Refused.** A launch whose `$FERRY_HOME` never had the record is not barred | `returns/rerun-without-readable-record` | [rerun-while-home-stalls](bugs/rerun-while-home-stalls.md) | |
-| F40 | A job began on the outdated files of a replaced machine | **Partly open.** Refused, unless that disk took no seal and the job had only added files | `returns/rerun-on-machine-with-successor`, `returns/rerun-on-replaced-machine-without-seal` | [rerun-on-replaced-machine](bugs/rerun-on-replaced-machine.md) | |
+| F39 | A job began on outdated files if no record could be read | **Refused.** If `$FERRY_HOME` lacks the record, the seal refuses a job with the same working or declared directory | `returns/rerun-without-readable-record`, `returns/rerun-with-another-home` | [rerun-while-home-stalls](bugs/rerun-while-home-stalls.md), [seals](seals.md#the-bar) | |
+| F40 | A job began on the outdated files of a replaced machine | **Refused.** | `returns/rerun-on-machine-with-successor`, `returns/rerun-on-replaced-machine-without-seal`, `returns/rerun-on-replaced-machine-that-lacks-output` | [rerun-on-replaced-machine](bugs/rerun-on-replaced-machine.md) | |
 | F41 | `drain --here` missed waiting stores while `$FERRY_HOME` stalled | **Refused.** The test failed once in nine runs, and the cause that was then mended is not confirmed | `returns/drain-here-while-home-stalls` | [rerun-while-home-stalls](bugs/rerun-while-home-stalls.md) | |
-| F42 | `ferry stop` waited for a rebooted node's files only on the launcher's host | **Partly open.** Fixed on hosts that see the launcher's `$FERRY_HOME` | `returns/stop-from-another-host` | [stop-returns-before-files](bugs/stop-returns-before-files.md) | |
+| F42 | `ferry stop` waited for a rebooted node's files only on the launcher's host | **Fixed.** | `returns/stop-from-another-host`, `returns/stop-with-another-home` | [stop-returns-before-files](bugs/stop-returns-before-files.md) | |
 | F43 | `ferry recover` exited 0 without a store of 0.2.0 on an unmounted second disk | **Fixed.** | `returns/old-store-under-littered-mount-point` | [old-store-on-one-of-two-disks](bugs/old-store-on-one-of-two-disks.md) | |
 | F44 | An heir kept a staged file that the ranks had removed before they left | **Partly, the rest a limit.** Fixed for files that were staged in the allocation, in the job's directories. Others are a limit | `sites/heir-keeps-file-removed-before-drain`, `sites/heir-keeps-unrelated-files` | [places](places.md) | Yes |
-| F45 | Outside Slurm, a machine that replaced a node kept its own staged input | **Partly open.** Fixed for names that the group has, or has removed since it left. Earlier removals are a limit. Open for a newer file outside the job's directories | `sites/successor-keeps-staged-input` | [places](places.md) | Yes. It failed for the newer file |
+| F45 | Outside Slurm, a machine that replaced a node kept its own staged input | **Partly, the rest a limit.** Fixed for names that the group has, or has removed since it left. A newer file outside the job's directories gives 125. Earlier removals and hidden files are a limit | `sites/successor-keeps-staged-input`, `sites/successor-has-newer-input-elsewhere` | [places](places.md) | Yes, but not for hidden files |
 | F46 | An heir kept newer staged input outside the job's directories | **Refused.** The next launch is refused, if both versions date from the allocation | `sites/heir-has-newer-input-elsewhere` | [places](places.md) | |
 | F47 | A rank on an heir looked in the scratch directory that is named after the heir | **Fixed.** | `sites/next-run-has-spares-scratch-name` | [next-run-has-spares-scratch-name](bugs/next-run-has-spares-scratch-name.md) | |
 | F48 | A new list of all remaining nodes was reordered | **Refused.** | `sites/new-list-in-own-order` | [places](places.md) | |
@@ -126,4 +126,4 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by harm. F
 | F97 | An outsider first opens a rank's file on a server after the move | **Limit.** It was one before | `test_limit_an_outsider_that_first_opens_the_file_after_the_move_writes_from_another_client` | [file-servers](file-servers.md) | Only [earlier](limits-checked.md), with a remedy that nobody has tried |
 | F98 | A process outside the job gets a lock that is changing hosts | **Partly open.** Refused (`lock-gap`) if the source shows that process. An unseen one is a limit. Open for a rank of another ferry job | `state/reader-lets-writer-take-lock`, `limits/outside-reader-takes-lock` | [lock-gap](lock-gap.md) | Yes. It failed for another job's rank |
 | F99 | A first node that returns after the job shows outdated files to other programs | **Limit.** It was one before | None | [silent-first-node](silent-first-node.md) | No |
-| F100 | While the job runs, its script reads an outdated checkpoint on the first node, with no error | **Open.** Nothing was tried. The journal argues that a first node cannot know which files are outdated | `home/script-saves-checkpoint` | [ties](ties.md) | |
+| F100 | While the job runs, its script reads an outdated checkpoint on the first node, with no error | **Partly, the rest a limit.** Finished files reach the first node within seconds. That delay, a node that nothing reaches, and the files that wait for the return are a limit | `home/script-saves-checkpoint`, `home/script-follows-log` | [early-copies](early-copies.md) | No |

@@ -39,7 +39,8 @@ An earlier step's output in the very directory that the ranks have changed is st
 
 Outside the job's directories, a newer file of the heir's may be staged input or another model's restart file. If both versions are from the allocation, the next launch on the heir is refused. Older files do not count, or any file in `/tmp` would refuse it.
 
-A second reader (a model) has checked these limits. That of removed files holds. A machine that replaces a node has no such refusal for a newer file, and none was tried, so that is a known issue.
+A second reader (a model) has checked these limits. That of removed files holds.
+Outside Slurm no allocation dates the files, so a newer file on a machine that replaces a node is a tie, and the job ends with 125 (`sites/successor-has-newer-input-elsewhere`). Hidden files and those that are being written do not count, or each machine's `.bash_history` would fail a healthy job.
 
 ## Slurm's own srun
 

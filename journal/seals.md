@@ -44,17 +44,25 @@ A second reader (a model) has checked both arguments, and they hold. A shorter r
 ## The bar
 
 A first design had every seal bar every launch, unless a record explained it. That was not built. Each launch would search each first node's disks, which may hang. A seal whose job runs under another `$FERRY_HOME`, or whose node was silent with nothing outdated, would refuse sound launches.
-So the record still bars, and a node is asked for its seal only where the record cannot decide: one that had no agent at the job's end, and one that was replaced. A record that cannot be read refuses the launch. A launch whose `$FERRY_HOME` has never had the record, or has lost it, is still not barred.
+So the record still bars, and a node is asked for its seal only where the record cannot decide: one that had no agent at the job's end, and one that was replaced. A record that cannot be read refuses the launch.
+
+A launch whose `$FERRY_HOME` had never had the record, or had lost it, was not barred at first. It now reads the seals in a few local directories while the agents are reserved, and gives up on a disk that hangs (`returns/rerun-with-another-home`).
+The seal has the id of the directory of records, so a missing record means "closed" if the ids are equal, and "unknown" if not. A note for each closed job was rejected, since every path that forgot to write one would bar healthy launches.
+An unknown seal bars only a job with one of the same directories, and only if its agent has left the node. Otherwise a job on a node that was handed back could be refused for an unrelated one that still runs.
+A disk that took no seal, and a `$FERRY_HOME` without the record, are exactly what a node looks like that has never had the job. That is a limit.
 
 ## A seal that nothing removes
 
 If a first node is off at the job's end and the group has changed nothing, no file there can be outdated. So the copy and the record go, as they did before there were seals, and no return ever reaches that node.
-Its seal stays, one for each such job and root. No later job can tell it from that of a job which runs under another `$FERRY_HOME`. To keep the record for the seal's sake would make each such job ask for `ferry recover`.
-A note that the next launch on that node acts on, like that of a replaced machine, has not been tried. A second reader (a model) found this with `returns/seal-stays-on-node-that-was-off`.
+Its seal stayed, one for each such job and root. To keep the record for the seal's sake would make each such job ask for `ferry recover`.
+The next launch on that node now removes it, since the id in the seal shows that its record was closed. A second reader (a model) found this with `returns/seal-stays-on-node-that-was-off`.
 
 A drain also discards the unchanged copy of ranks that have exited, so that has no return either. The short audit found such a seal in `fringes`: in 41 of 96 runs under load, and in none of 204 since. The first guess was a seal that was written after its removal, but the logs had no return for that group at all.
 The holder now tells the first node, which removes its seals once all ranks that have left it are accounted for (`returns/seal-of-discarded-copy`). To decide this at the root was rejected, since a holder's report can be older than its discard.
-The message is sent once, so the seal still stays if the first node is off or has just left the job.
+The message is sent once, so the seal waits for the next launch if the first node is off or has just left the job.
+
+That message used to leave before the discard was on record. A holder that lost power in between kept a copy whose return found no seal (`returns/seal-outlasts-unlogged-discard`). It now follows the discard.
+The removal also ran on another thread than the sealing, so a slow one could take the seal of ranks that had left later. A sealing now cancels any removal that has not begun, and both hold one lock. That race was found by reading, and has no test.
 
 ## A copy that stays is inert
 

@@ -35,7 +35,7 @@ A drain's exit 0 promises that the node may lose power. So nothing that a moved 
 ### A first node cannot know which files will become outdated
 
 The node may be cut off from the commit on, and the group may change any file afterwards. To show no outdated file, it would have to hide every file that has travelled, those of the script and of other jobs too. A disk that has turned read-only can hide none.
-So a program at home can read an outdated file. A program that decides by such a file to do nothing, as `cp -u` does, leaves no trace at all.
+So a program at home can read an outdated file, until [an early copy](early-copies.md) reaches it. A program that decides by such a file to do nothing, as `cp -u` does, leaves no trace at all.
 
 ### Two nodes share one path
 

@@ -13,3 +13,4 @@
 **Found by.** An independent tester (a model).
 
 **Since then.** The [seal](../seals.md) has the boot in which the node had a deadline, so a new agent knows it (`returns/deadline-node-loses-its-agent`). A field in the ledger would have ended with the job.
+A disk that was full or had failed took no seal. The node then leaves one in `/dev/shm`, which lasts as long as the boot for which it speaks (`returns/deadline-node-takes-no-seal`).

@@ -12,4 +12,4 @@
 
 **Found by.** An independent tester (a model).
 
-**Since then.** The old machine is barred for as long as its disk has the [seal](../seals.md) (`returns/rerun-on-machine-with-successor`). A disk that had failed at the drain has none, so the oldest file that the job has changed serves too (`returns/rerun-on-replaced-machine-without-seal`). If the job has only added files, such a disk has nothing outdated, and looks like a new one.
+**Since then.** The old machine is barred for as long as its disk has the [seal](../seals.md) (`returns/rerun-on-machine-with-successor`). A disk that had failed at the drain has none, so the oldest file that the job has changed serves too (`returns/rerun-on-replaced-machine-without-seal`). If the job has only added files, the oldest file that left shows that the disk is the old one (`returns/rerun-on-replaced-machine-that-lacks-output`).

@@ -13,3 +13,4 @@
 **Found by.** An independent tester (a model).
 
 **Since then.** It waits on any host that has the launcher's log (`returns/stop-from-another-host`). There it cannot see that the launcher has given up, so it then fails only after its 60 s.
+A host without that log asks the holders, whose agents stay until the launcher has dealt with their stores. They answer when its line closes (`returns/stop-with-another-home`).

@@ -272,17 +272,18 @@ class EarlyRoot {
   // Whoever appends here meanwhile loses nothing, and the return then keeps both versions.
   Result<> extend(const Staged& staged) const {
     const Fd source = FERRY_TRY(open_file(staged.name, O_RDONLY));
-    const Fd target =
-        local::open_below(real_.top(), staged.file->path, O_WRONLY | O_APPEND | O_NONBLOCK);
+    const Fd place = local::open_below(real_.top(), staged.file->path, O_PATH);
+    const Fd target = FERRY_TRY(open_file(path_to(place.get()), O_WRONLY | O_APPEND | O_NONBLOCK));
     Bytes block(block_bytes_max);
-    for (auto at = static_cast<off_t>(staged.here->size); target;) {
+    for (auto at = static_cast<off_t>(staged.here->size);;) {
       const ssize_t count = pread(source.get(), block.data(), block.size(), at);
       if (count <= 0) break;
       FERRY_TRY(write_all(target.get(), ByteView(block).first(count)));
       at += count;
     }
-    if (real_.status_of(staged.file->path).size != staged.file->state.size ||
-        !set_time_of_modification(target.get(), staged.file->state.modified) ||
+    if (real_.status_of(staged.file->path).size != staged.file->state.size)
+      return fail("it has another size than the group's");
+    if (!set_time_of_modification(target.get(), staged.file->state.modified) ||
         fsync(target.get()) != 0)
       return fail_errno("cannot append to it");
     return {};

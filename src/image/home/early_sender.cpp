@@ -182,10 +182,12 @@ Result<> EarlySender::send(Stream& stream) {
     const OfferedFile& file = offer_[*index];
     FERRY_TRY(send_contents(stream, open_.at(file.path).get(), file.state));
   }
+  has_sent_ = true;
   return {};
 }
 
 void EarlySender::finish(const std::vector<std::string>& taken) {
+  if (!std::exchange(has_sent_, false)) last_look_ = {};  // so that no lost name is forgotten
   for (const OfferedFile& file : std::exchange(offer_, {})) {
     if (S_ISDIR(file.state.mode)) continue;
     Sent& sent = sent_[file.path];

@@ -33,6 +33,7 @@ class EarlySender {
   Duration last_look_{};  // by the clock of the files
   bool has_waiting_files_ = false;
   bool has_offered_ = false;  // this store, or an earlier one
+  bool has_sent_ = false;     // the whole of this offer
   std::map<std::string, Sent> sent_;
   std::map<std::string, bool> directories_;  // of this look: whether files in them may go
   std::vector<OfferedFile> offer_;

@@ -1,0 +1,45 @@
+# Early copies: a script must not save an old checkpoint
+
+## The problem
+
+A drained first node kept its files as they were until the job ended. A script that copied the checkpoint every hour therefore saved the one from before the drain, with no error, for as long as the job ran (`home/script-saves-checkpoint`).
+The journal had called that inherent, since [a first node cannot know which files will become outdated](ties.md#a-first-node-cannot-know-which-files-will-become-outdated). That proof holds only for a node that nothing reaches.
+
+## Options
+
+Only the last was built. The others fell on reading, so they have no numbers.
+
+| Option | Verdict |
+|---|---|
+| Set each outdated file aside at home as soon as the group changes it | The backup would fail in place of being wrong, and `tail -f` would lose its log. It needs the same messages and the same list as a copy |
+| Run the whole return again and again | A return reads every changed file, opens up modes, and reports ties. All of that needs ranks that have ended |
+| Keep the version that left beside each copy, and undo all copies before the return | The return would stay as it is. But it needs room for three versions, truncates a log under its reader, and a rename changes the time by which a restaged file is known |
+| Hold a lease on each file at home, and fetch the file when somebody opens it | It would close the delay. But it takes a descriptor for each file, which keeps a drained node's disk from being unmounted. A name that is new has no file to hold a lease on, and the reader would get the old inode, which then could not be replaced at once |
+| **Send finished files ahead, and list them on the first node's disk** | Chosen. [The manual](../docs/early-copies.md) has the rules |
+
+## How the return stays the same
+
+A copy never decides anything. It takes a name only if that is free, or has the untouched version that left or an earlier copy. In every other case the file waits, and the return judges it as before.
+
+The return meets two kinds of copy. One that equals the group's last version looks like the work of a return that was cut short, which the plan could already finish. An outdated one is put in the place of the version that left, so the plan sees a file that only the group has changed.
+To treat both kinds in the second way was rejected: the plan would then not note the file as the job's output, and another node's files could take its name.
+
+The list has the next version before the rename and the present one after it, and both are synced. So after a loss of power the node's file is one of the two, or an append that was cut short. That is set aside like a rewrite that was cut short.
+
+A group that makes a file and removes it again has changed nothing, so no return would have come to remove the copy. The store's ledger therefore gets one line before the first copy is sent. The ledger follows every move, so the format of stores is unchanged.
+
+## What is left, and why
+
+- **The delay.** A rank's write cannot wait for the first node, which has no duty. So a reader there can come first, whatever the interval. The holder looks once a second, and a file must then rest for half a second.
+- **Finished is a guess.** A lease would tell whether a file has a writer, but it fails a rank's `open` with `O_NONBLOCK` in that instant. A writer that rests for half a second shows its half-written file to the script, as it would under `mpirun`, until the next copy.
+- **Files that both sides use** have two versions, and neither may replace the other.
+
+## What went wrong
+
+- The first append wrote at the start of the log. `open_below` sets the flags of each descriptor anew, and so dropped `O_APPEND`. `home/script-follows-log` showed that at its first run.
+- A copy of a small file looks like a stop file to another group that has moved to that node, so the list is asked first (`returns/early-copy-is-no-stop-file`).
+
+## Tests
+
+`home/script-saves-checkpoint` used to read the checkpoint some milliseconds after the rank's write, and accepted a failed read. It now waits for the new version, and accepts no failure.
+The others are `home/script-follows-log`, `returns/script-changes-early-copy`, `returns/early-copy-outlives-its-file`, `returns/power-lost-before-early-copy` and `returns/power-lost-in-early-copy`.
