@@ -37,6 +37,8 @@ A group that makes a file and removes it again has changed nothing, so no return
 ## What went wrong
 
 - The first append wrote at the start of the log. `open_below` sets the flags of each descriptor anew, and so dropped `O_APPEND`. `home/script-follows-log` showed that at its first run.
+- A copy that the script had renamed came back under its first name too (seed 13, sequence s009 of `returns/generated` with `AWAITS_COPIES=1`). It now counts as the version that left.
+- The judge of those sequences took whatever the first node had for a version of the script's, and so called a replaced copy lost. It now leaves out what the rank alone has had under the same name, unless plain shells end with it.
 - A copy of a small file looks like a stop file to another group that has moved to that node, so the list is asked first (`returns/early-copy-is-no-stop-file`).
 
 ## Tests

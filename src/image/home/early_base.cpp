@@ -52,6 +52,21 @@ Result<std::optional<FileState>> find_version(const RealFiles& real, const Early
   return std::nullopt;
 }
 
+// The copies that have lost their names, and are in the root under others.
+Result<std::set<Identity>> find_renamed(const RealFiles& real, const local::EarlyList& list) {
+  std::set<std::uint64_t> inodes;
+  for (const EarlyCopy& copy : list.copies) {
+    if (copy.present && copy.present->born != Duration() && !FERRY_TRY(real.stat(copy.path)))
+      inodes.insert(copy.present->inode);
+  }
+  std::set<Identity> found;
+  if (inodes.empty()) return found;
+  for (const auto& [inode, path] : real.find(inodes)) {
+    if (const auto state = FERRY_TRY(real.stat(path))) found.insert(identity_of(*state));
+  }
+  return found;
+}
+
 // The group's file of that name descends from the copy if it did from the file that left.
 void count_as_left(const std::string& path, const FileState& version, Versions& versions) {
   const FileState* left = find(versions.before, path);
@@ -74,14 +89,18 @@ Result<EarlyBase> read_early_base(const std::string& root, local::MarkId id,
   if (list.copies.empty()) return EarlyBase();
   const RealFiles real = FERRY_TRY(RealFiles::open(root));
   make_room(real, id, list, versions);
+  const std::set<Identity> renamed = FERRY_TRY(find_renamed(real, list));
   EarlyBase base{versions};
   for (const EarlyCopy& copy : list.copies) {
     const std::optional<FileState> here = FERRY_TRY(real.stat(copy.path));
     const FileState* after = find(versions.after, copy.path);
     std::optional<FileState> version;
     if (here) version = FERRY_TRY(find_version(real, copy, *here));
-    // A return that was cut short may have renamed its directory.
-    if (!here && after == nullptr && copy.is_new) version = copy.present;
+    // The script may have renamed it, or a return that was cut short its directory.
+    if (!here && copy.present && renamed.contains(identity_of(*copy.present))) {
+      count_as_left(copy.path, *copy.present, *base.versions);
+      continue;
+    }
     if (here && !version && copy.present && copy.next &&
         identity_of(*here) == identity_of(*copy.next)) {
       base.half_written.insert(identity_of(*here));

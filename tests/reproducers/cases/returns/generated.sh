@@ -1,5 +1,6 @@
 # Generated sequences, in which a script and a moved rank work on the same files, each in a directory of its own.
 # SEED chooses the commands, the user, the moves and the fault. SEQUENCES is their number, and ONLY="s007 s012" picks some.
+# With AWAITS_COPIES=1 the script works only once the first node has early copies, unless a fault keeps them away.
 # No version may be lost. Unless ferry fails and points to the sequence, its tree must be that of plain shells: see judge.py.
 export SEED=${SEED:-16} SEQUENCES=${SEQUENCES:-50} SCRIPT_WORKS=1
 AS_USER=$((SEED % 2)) MOUNT=,errors=remount-ro
@@ -16,6 +17,14 @@ has_fault() { declare -F "$FAULT.$1" >/dev/null; }
 inject() { ! has_fault "$1" || "$FAULT.$1"; }
 list() { inside "$1" sh -c "! cd '$DISK/$2' || $LIST" || fail "set-up: cannot list the files of $1"; }
 rank_works() { rank 0 "sh $TOP/$1.sh >>$TOP/statuses 2>/dev/null"; }
+# The newest files go first, so each mark shows that one more round has passed.
+await_copies() {
+  [[ -n ${AWAITS_COPIES:-} ]] || return 0
+  for mark in $1.a $1.b; do
+    rank 0 "touch $mark"
+    await 15 on $N0 "test -e run/$mark" || [[ $FAULT != none ]] || fail "set-up: no early copy comes"
+  done
+}
 script_works() { ((SCRIPT_WORKS == 0)) || on $N0 "cd run; sh $TOP/$1.sh >>$TOP/statuses 2>/dev/null" || fail "set-up: no $1"; }
 
 # A drain syncs the node's disk, and a move does not.
@@ -44,9 +53,11 @@ inject before_move
 move_to $N1
 inject after_move
 rank_works rank-1
+await_copies first
 script_works script-1
 ((SEED % 3 == 0)) || move_to $N2
 rank_works rank-2
+await_copies second
 script_works script-2
 rank 0 "sync -f .; $LIST >$TOP/rank.tree"
 if ((SCRIPT_WORKS)); then list $N0 run; else cat left.tree; fi >script.tree

@@ -48,6 +48,12 @@ def interleavings(steps):
         yield before + order
 
 
+def stages_of_rank(steps):
+    """The steps that the rank has taken at each moment, without the script's."""
+    own = [step for step in steps if not step.phase.startswith("script")]
+    return [own[:count + 1] for count, step in enumerate(own) if step.phase.startswith("rank")]
+
+
 def versions(tree):
     return set(CONTENTS.findall("\n".join(tree.values()).replace("''", "")))
 
@@ -64,9 +70,12 @@ class Sequence:
         self.found = {path: entry for path, entry in found.items() if SCRIPT_WORKS or ".before-ferry-" not in path}
 
     def lost(self):
-        """Each side's new versions must remain, and the old ones that neither has given up."""
+        """Each side's new versions must remain, and the old ones that neither has given up. An early copy is not the script's."""
         left, rank, script = versions(self.left), versions(self.rank), versions(self.script)
-        return (((rank | script) - left) | (rank & script & versions(self.plain))) - KEPT
+        copied = versions({path: entry for tree in RANK_ALONE[self.name] for path, entry in self.script.items()
+                           if versions({path: tree.get(path, "")}) == versions({path: entry})})
+        written = script - (copied - versions(self.plain))
+        return (((rank | written) - left) | (rank & script & versions(self.plain))) - KEPT
 
     def is_reported(self):
         """The status is the whole job's, so it counts only for a sequence that ferry points to."""
@@ -135,6 +144,7 @@ SAID = Path("said").read_text()
 
 steps_of = chosen_sequences()
 in_order = plain_trees({name: [steps] for name, steps in steps_of.items()})
+RANK_ALONE = plain_trees({name: stages_of_rank(steps) for name, steps in steps_of.items()})
 sequences = [Sequence(name, steps, in_order[name][0]) for name, steps in steps_of.items()]
 reordered = plain_trees({one.name: list(interleavings(one.steps)) for one in sequences
                          if one.found != one.plain and not one.is_reported()})
