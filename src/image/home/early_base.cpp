@@ -29,7 +29,7 @@ void make_room(const RealFiles& real, local::MarkId id, const local::EarlyList& 
     if (!current.contains(path) && (before == nullptr || !have_equal_contents(*before, after)))
       needed_bytes += versions.details.at(path).allocated_bytes;
   }
-  struct statvfs disk {};
+  struct statvfs disk{};
   if (fstatvfs(real.top(), &disk) != 0 || disk.f_bavail * disk.f_frsize >= needed_bytes) return;
   withdraw_early_copies(real.root(), id, [&](const auto& path) { return !current.contains(path); });
 }

@@ -183,7 +183,7 @@ class EarlyRoot {
   }
 
   bool has_room_for(std::uint64_t bytes) const {
-    struct statvfs disk {};
+    struct statvfs disk{};
     std::uint64_t all_bytes = bytes;
     for (const auto& [path, copy] : copies_)
       all_bytes += copy.next.value_or(copy.present.value_or(FileState())).size;
