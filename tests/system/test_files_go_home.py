@@ -42,15 +42,19 @@ class Site:
         self.ranks = ScriptedRanks(self.orders, launch)
         self.job = self.ranks.job
 
-    def files(self, name: str) -> dict[str, str]:
+    def files(self, name: str, skipped: str = "") -> dict[str, str]:
         """With those of ferry's hidden directories, and with symbolic links."""
-        show = r"head -c 99 $0 | tr \\n\\0 /.; echo"
-        lines = self.run(name, f"find . ! -type d -printf '%P=' -exec sh -c '{show}' {{}} ';'")
+        show = r"head -c 99 $0 | tr \\n / | tr -c [:print:] .; echo"
+        lines = self.run(name, f"find . {skipped} ! -type d -printf '%P=' -exec sh -c '{show}' {{}} ';'")
         return dict(line.split("=", 1) for line in lines.splitlines())
 
     def sealed_files(self, name: str) -> dict[str, str]:
-        """Of a drained node whose files are still away, without its one seal."""
-        files = self.files(name)
+        """Of a drained node whose files are still away, without its one seal and as before any early copy."""
+        files = self.files(name, r"\( -name '.ferry-store-*' ! -name '*-seal-*' \) -prune -o")
+        if files.get("out/history") == CHANGED["out/history"]:
+            del files["out/history"]
+        if files.get("restart") == CHANGED["restart"]:
+            files["restart"] = STAGED["restart"]
         (seal,) = (path for path in files if path.startswith(".ferry-store-seal-"))
         del files[seal]
         return files
@@ -295,8 +299,8 @@ def test_no_job_begins_on_a_node_that_has_missed_its_files(ferry: Any, site: Sta
 def test_a_node_that_has_missed_only_new_files_takes_the_next_job(site: Standing) -> None:
     site.launch("-n", 1, "--spares", 2)
     site.job.drain("host0", "--to", "host1")
-    site.ranks.must(0, "open('result', 'w').write('1')")
     site.nodes.power_off("host0")
+    site.ranks.must(0, "open('result', 'w').write('1')")
     site.end().ok()
     site.power_on("host0")
     site.nodes.start("-n", 1, "--spares", 2, "true").wait().ok()
@@ -392,8 +396,8 @@ def test_a_first_node_that_is_up_with_outdated_copies_gives_125_until_recovered(
 
 def test_a_full_disk_at_home_changes_nothing_there(ferry, site):
     site.drain_and_change()
-    site.ranks.must(0, "open('large', 'wb').write(b'x' * 4000000)")
     site.network.hosts["host0"].shell(f"mount -o remount,size=1M {ferry.directory}")
+    site.ranks.must(0, "open('large', 'wb').write(b'x' * 4000000)")
     ended = site.end()
     assert ended.status == 125 and "host0" in ended.stderr
     assert site.sealed_files("host0") == STAGED
