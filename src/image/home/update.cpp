@@ -183,7 +183,7 @@ Result<Plan> plan_and_carry_out(const std::string& root, const Versions& version
                                 Circumstances circumstances, const Supply& supply,
                                 bool& needs_steps) {
   const RewriteList rewrites(root, circumstances.tag);
-  circumstances.half_written = rewrites.read();
+  circumstances.half_written.merge(rewrites.read());
   std::vector<Clash> renames;
   for (int attempt = 1;;) {
     std::error_code shows_below;
