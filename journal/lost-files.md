@@ -35,7 +35,7 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by harm. F
 | F6 | A removal in a mount below such input, or on a full disk, deleted the spare's | **Fixed.** The input is read-only | `home/same-everywhere-with-mount-below`, `home/same-everywhere-own-mount` | [read-only-input](read-only-input.md) | |
 | F7 | A file in `$FERRY_SCRATCH` was removed without a message | **Fixed.** Regular files are copied to the temporary directory, and named | `process/files-left-in-scratch` | [result-left-in-scratch](bugs/result-left-in-scratch.md) | |
 | F8 | Under MPICH, `MPI_Abort` ran no `atexit` handler | **Fixed.** The handlers have 2.5 s | `mpi/abort-runs-exit-handlers` | [abort-drops-open-files](bugs/abort-drops-open-files.md) | |
-| F9 | A rank's background command was killed after 5 s, with status 0 | **Partly open.** It finishes under Hydra's rules. Where the launcher would let it outlast the job, as Open MPI's does, it is still killed by default, but named, with status 125 | `launchers/background-command-finishes`, `process/daemon-is-named` | [launchers-rules](launchers-rules.md) | The proof for the kill failed |
+| F9 | A rank's background command was killed after 5 s, with status 0 | **Partly, the rest a limit.** It outlasts the job where its launcher would let it. After a move to another machine it is killed and named, with status 125, since an attempt lost its file | `launchers/background-command-finishes`, `process/daemon-outlasts-job`, `control/daemon-under-slurm`, `process/daemon-of-moved-rank` | [launchers-rules](launchers-rules.md) | Not yet |
 | F10 | A killed rank's printed lines were lost | **Fixed.** Output is a terminal where the launcher gives one | `launchers/killed-rank-keeps-its-lines` | [launchers-rules](launchers-rules.md) | |
 | F11 | `ferry srun -t` cut a checkpoint short | **Fixed.** | `launchers/checkpoint-at-time-limit` | [launchers-rules](launchers-rules.md) | |
 | F12 | Removing `--same-everywhere` input freed no room after a move | **Fixed.** The removal fails from the launch, and works without the option | `home/undeclared-input-can-be-changed`, `home/same-everywhere-own-mount` | [read-only-input](read-only-input.md) | |
@@ -43,7 +43,7 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by harm. F
 | F14 | A static program found removed input in ferry's hidden annex | **Fixed.** There is no annex | `home/same-everywhere-own-mount` | [read-only-input](read-only-input.md) | |
 | F15 | Input stayed in that annex after a lost store or a read-only disk | **Fixed.** There is no annex. The test covers the stores of 0.3.0 | `returns/old-store-gives-input-back` | [read-only-input](read-only-input.md) | |
 | F16 | A hard link out of `--same-everywhere` input failed after a move | **Fixed.** It fails before a move too | `home/same-everywhere-is-read-only` | [read-only-input](read-only-input.md) | |
-| F17 | No copy was kept for a node with a deadline whose agent was killed | **Partly open.** Fixed, unless that node's disk took no seal | `returns/deadline-node-loses-its-agent` | [no-copy-for-doomed-node](bugs/no-copy-for-doomed-node.md) | |
+| F17 | No copy was kept for a node with a deadline whose agent was killed | **Fixed.** | `returns/deadline-node-loses-its-agent`, `returns/deadline-node-takes-no-seal` | [no-copy-for-doomed-node](bugs/no-copy-for-doomed-node.md) | |
 | F18 | A node that leaves the allocation between two jobs takes earlier files along | **Limit.** | `sites/drained-node-goes-between-runs` | [ties](ties.md) | Yes |
 | F19 | In an unprivileged container, root's writes outside its roots stayed on the spare in silence | **Fixed by naming it.** They still stay there, but are named, with status 125. An overlay stands in for the container in the test | `process/root-writes-result-in-container` | [roots-of-root](roots-of-root.md) | |
 | F20 | Root's writes outside its roots stayed in silence on a node where other ranks had begun | **Fixed by naming it.** They still stay there, but are named, with status 125 | `returns/roots-result-on-busy-node` | [roots-of-root](roots-of-root.md) | |
@@ -65,13 +65,13 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by harm. F
 | F36 | A kept copy was not delivered to an old image with newly staged input | **Fixed.** | `returns/kept-copy-beside-restaged-backup` | [kept-copy-beside-restaged-restart](bugs/kept-copy-beside-restaged-restart.md) | |
 | F37 | A cleaner that spares an entry, or needs no boot, counts as the user | **Limit.** | None | [ties](ties.md) | Yes |
 | F38 | An old disk that merely lacked the output was taken for up to date | **Fixed.** | `returns/old-disk-lacks-kept-output` | [kept-copy-dropped-without-proof](bugs/kept-copy-dropped-without-proof.md) | |
-| F39 | A job began on outdated files if no record could be read | **Refused.** A launch whose `$FERRY_HOME` never had the record is not barred | `returns/rerun-without-readable-record` | [rerun-while-home-stalls](bugs/rerun-while-home-stalls.md) | |
-| F40 | A job began on the outdated files of a replaced machine | **Partly open.** Refused, unless that disk took no seal and the job had only added files | `returns/rerun-on-machine-with-successor`, `returns/rerun-on-replaced-machine-without-seal` | [rerun-on-replaced-machine](bugs/rerun-on-replaced-machine.md) | |
+| F39 | A job began on outdated files if no record could be read | **Refused.** If `$FERRY_HOME` lacks the record, the seal refuses a job with the same working or declared directory | `returns/rerun-without-readable-record`, `returns/rerun-with-another-home` | [rerun-while-home-stalls](bugs/rerun-while-home-stalls.md), [seals](seals.md#the-bar) | |
+| F40 | A job began on the outdated files of a replaced machine | **Refused.** | `returns/rerun-on-machine-with-successor`, `returns/rerun-on-replaced-machine-without-seal`, `returns/rerun-on-replaced-machine-that-lacks-output` | [rerun-on-replaced-machine](bugs/rerun-on-replaced-machine.md) | |
 | F41 | `drain --here` missed waiting stores while `$FERRY_HOME` stalled | **Refused.** The test failed once in nine runs, and the cause that was then mended is not confirmed | `returns/drain-here-while-home-stalls` | [rerun-while-home-stalls](bugs/rerun-while-home-stalls.md) | |
-| F42 | `ferry stop` waited for a rebooted node's files only on the launcher's host | **Partly open.** Fixed on hosts that see the launcher's `$FERRY_HOME` | `returns/stop-from-another-host` | [stop-returns-before-files](bugs/stop-returns-before-files.md) | |
+| F42 | `ferry stop` waited for a rebooted node's files only on the launcher's host | **Fixed.** | `returns/stop-from-another-host`, `returns/stop-with-another-home` | [stop-returns-before-files](bugs/stop-returns-before-files.md) | |
 | F43 | `ferry recover` exited 0 without a store of 0.2.0 on an unmounted second disk | **Fixed.** | `returns/old-store-under-littered-mount-point` | [old-store-on-one-of-two-disks](bugs/old-store-on-one-of-two-disks.md) | |
 | F44 | An heir kept a staged file that the ranks had removed before they left | **Partly, the rest a limit.** Fixed for files that were staged in the allocation, in the job's directories. Others are a limit | `sites/heir-keeps-file-removed-before-drain`, `sites/heir-keeps-unrelated-files` | [places](places.md) | Yes |
-| F45 | Outside Slurm, a machine that replaced a node kept its own staged input | **Partly open.** Fixed for names that the group has, or has removed since it left. Earlier removals are a limit. Open for a newer file outside the job's directories | `sites/successor-keeps-staged-input` | [places](places.md) | Yes. It failed for the newer file |
+| F45 | Outside Slurm, a machine that replaced a node kept its own staged input | **Partly, the rest a limit.** Fixed for names that the group has, or has removed since it left. A newer file outside the job's directories gives 125. Earlier removals and hidden files are a limit | `sites/successor-keeps-staged-input`, `sites/successor-has-newer-input-elsewhere` | [places](places.md) | Yes, but not for hidden files |
 | F46 | An heir kept newer staged input outside the job's directories | **Refused.** The next launch is refused, if both versions date from the allocation | `sites/heir-has-newer-input-elsewhere` | [places](places.md) | |
 | F47 | A rank on an heir looked in the scratch directory that is named after the heir | **Fixed.** | `sites/next-run-has-spares-scratch-name` | [next-run-has-spares-scratch-name](bugs/next-run-has-spares-scratch-name.md) | |
 | F48 | A new list of all remaining nodes was reordered | **Refused.** | `sites/new-list-in-own-order` | [places](places.md) | |
@@ -95,16 +95,16 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by harm. F
 | F66 | A stop file does not reach a group beside unmoved ranks | **Limit.** | `late/stop-file-beside-unmoved-rank`, `late/stop-file-beside-static-program` | [ties](ties.md) | Yes |
 | F67 | A stop file with contents stays on the spare | **Limit.** | None | [ties](ties.md) | Yes |
 | F68 | A moved rank misses an outsider's stores to a mapped file that the rank had closed | **Partly, the rest a limit.** Refused (`local-sharing`) in the job's own directories. Elsewhere it is a limit | `home/closed-file-mapped-at-home` | [closed-file-mapped-at-home](bugs/closed-file-mapped-at-home.md) | Yes. For a mapping that exists already it is a choice |
-| F69 | A move missed a stuck process's mapping of the rank's file | **Partly open.** Refused. Open if the rank has passed the descriptor to that process over a socket | `process/stuck-stranger-maps-untouched-page` | [stuck-stranger-maps-untouched-page](bugs/stuck-stranger-maps-untouched-page.md) | The proof for the rest failed |
 | F71 | A new directory in a btrfs subvolume showed another device | **Fixed.** | `sites/new-directory-in-subvolume`, `sites/new-directories-in-two-subvolumes` | [new-directory-in-subvolume](bugs/new-directory-in-subvolume.md) | |
 | F72 | A moved rank may link a colleague's read-only file | **Partly, the rest a limit.** The link fails as at home, unless a static program makes it | `home/link-to-colleagues-file` | [copy-of-colleagues-file-is-own](bugs/copy-of-colleagues-file-is-own.md) | Yes, for the kernel's part |
 | F73 | A moved rank may change its copy of a colleague's read-only file | **Partly open.** An open for writing and a link fail as at home. Open for rights, times, attributes and static programs | `home/colleagues-file-stays-read-only`, `home/link-to-colleagues-file` | [copy-of-colleagues-file-is-own](bugs/copy-of-colleagues-file-is-own.md) | |
 | F70 | A pid in a lock file is taken for stale | **Partly open.** Fixed for `ps -p`, root's set-group-ID programs, static Go programs, and static programs with glibc at a fixed address. Open for other static programs | `test_ps_finds_a_neighbour`, `process/pid-lock-of-static-program`, `process/pid-lock-of-static-pie` (still fails) | [pids-of-neighbours](pids-of-neighbours.md) | |
+| F69 | A move missed a stuck process's mapping of the rank's file | **Partly, the rest a limit.** Refused, also if that process may have got the descriptor over a socket that it still has. One that has closed all its sockets is a limit, after an attempt that barred ordinary drains | `process/stuck-stranger-maps-untouched-page`, `process/stuck-stranger-has-ranks-descriptor` | [stuck-stranger-maps-untouched-page](bugs/stuck-stranger-maps-untouched-page.md) | Not yet |
 | F74 | Code that passes no wrapper sees a file server's old names or pages | **Partly, the rest a limit.** Old pages are fixed for static and Go programs. The rest is a limit | `process/old-pages-of-static-program` | [call-filter](call-filter.md) | Yes |
 | F75 | Code that passes no wrapper lists a directory in another order after a move | **Partly, the rest a limit.** Refused (`listing-order`) for a library of Go's. Hand-written calls and a later static program are a limit | `process/listing-order-of-ended-go-library`, `process/listing-order-of-later-static-program` | [call-filter](call-filter.md) | Yes |
 | F76 | An ordinary user's static programs miss the user's other groups | **Partly, the rest a limit.** Fixed for static Go programs without cgo. For a program with a C library an attempt failed | `process/static-go-program`, `process/groups-of-static-program` | [call-filter](call-filter.md) | Yes, but for a second Go program under the first's filter |
 | F77 | Code that passes no wrapper sees other inode numbers after a move | **Partly, the rest a limit.** Fixed for `syscall()`, and refused (`file-attributes`) for a running static or Go program. Hand-written calls and a later static program are a limit | `limits/ids-by-raw-call`, `limits/ids-of-running-static-program`, `limits/ids-of-later-static-program` | [call-filter](call-filter.md) | Yes |
-| F78 | An outsider gets a moving `flock` for writing | **Partly open.** Refused (`lock-gap`) if the source shows that process. An unseen one is a limit. Open for a rank of another ferry job | `state/reader-lets-writer-take-lock` | [lock-gap](lock-gap.md) | Yes. It failed for another job's rank |
+| F78 | An outsider gets a moving `flock` for writing | **Partly, the rest a limit.** Refused (`lock-gap`) if the source shows that process, which may be a rank of another ferry job. An unseen one is a limit | `state/reader-lets-writer-take-lock`, `state/other-job-has-locked-file-open`, `limits/outside-reader-takes-lock` | [lock-gap](lock-gap.md) | Yes |
 | F79 | With parted ranks, a hard link comes home as a copy | **Partly open.** Two forms are fixed. The listed random case stays open, and its cause is not known | `merge/link-made-between-moves`, `merge/link-broken-between-moves`, `merge/parted-ranks-link-at-random` (still fails) | [parted-copies](parted-copies.md) | |
 | F80 | An outside reader of a moving lock hung the job | **Fixed by naming it.** At a deadline the job stops with 125, and names the file | `test_a_reader_that_waits_for_another_ranks_lock_stops_the_job_at_the_deadline` | [lock-gap](lock-gap.md) | |
 | F81 | A disk that the spare mounted late hid the store | **Partly open.** Fixed for a disk that the first node or the spare's fstab has. Otherwise the job still ends with 125 | `returns/spares-disk-is-mounted-late`, `returns/empty-root-under-late-mount`, `returns/late-mount-on-littered-directory`, `returns/late-mount-known-only-to-fstab` | [spares-disk-is-mounted-late](bugs/spares-disk-is-mounted-late.md) | |
@@ -124,6 +124,6 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by harm. F
 | F95 | Output is lost if the launcher's disk stays full | **Limit.** The status is 125 | `control/disk-stays-full` | [brief-full-disk](bugs/brief-full-disk.md) | Yes |
 | F96 | `rename` and `link` between two roots fail after a move | **Limit.** It was one before. The kernel forbids both across mounts | None | None | No |
 | F97 | An outsider first opens a rank's file on a server after the move | **Limit.** It was one before | `test_limit_an_outsider_that_first_opens_the_file_after_the_move_writes_from_another_client` | [file-servers](file-servers.md) | Only [earlier](limits-checked.md), with a remedy that nobody has tried |
-| F98 | A process outside the job gets a lock that is changing hosts | **Partly open.** Refused (`lock-gap`) if the source shows that process. An unseen one is a limit. Open for a rank of another ferry job | `state/reader-lets-writer-take-lock`, `limits/outside-reader-takes-lock` | [lock-gap](lock-gap.md) | Yes. It failed for another job's rank |
+| F98 | A process outside the job gets a lock that is changing hosts | **Partly, the rest a limit.** Refused (`lock-gap`) if the source shows that process, which may be a rank of another ferry job. An unseen one is a limit | `state/reader-lets-writer-take-lock`, `state/other-job-has-locked-file-open`, `limits/outside-reader-takes-lock` | [lock-gap](lock-gap.md) | Yes |
 | F99 | A first node that returns after the job shows outdated files to other programs | **Limit.** It was one before | None | [silent-first-node](silent-first-node.md) | No |
-| F100 | While the job runs, its script reads an outdated checkpoint on the first node, with no error | **Open.** Nothing was tried. The journal argues that a first node cannot know which files are outdated | `home/script-saves-checkpoint` | [ties](ties.md) | |
+| F100 | While the job runs, its script reads an outdated checkpoint on the first node, with no error | **Partly, the rest a limit.** Finished files reach the first node within seconds. That delay, a node that nothing reaches, and the files that wait for the return are a limit | `home/script-saves-checkpoint`, `home/script-follows-log` | [early-copies](early-copies.md) | No |
