@@ -51,6 +51,10 @@ void EarlySender::list(int directory, const std::string& path, FileStates& found
   for (const auto& name : local::list_names(opened.get()).value_or(std::vector<local::Name>())) {
     const std::optional<local::Status> status = local::status_at(opened.get(), name.text);
     if (!status || local::is_own_name(name.text) || local::is_ticket_name(name.text)) continue;
+    if (status->times.modified == local::late_placeholder_time ||
+        std::ranges::count(stored_.record.placeholders,
+                           local::Placeholder{status->id.inode, status->times.born}) > 0)
+      continue;
     const bool is_own_file =
         S_ISREG(status->mode) && status->links == 1 && status->owner == geteuid();
     if (!is_own_file && !S_ISDIR(status->mode)) continue;
