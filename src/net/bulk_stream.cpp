@@ -18,10 +18,18 @@ namespace {
 // late.
 constexpr int unsent_bytes_max = 512 * kibibyte;
 
-// Retransmissions of one packet, with growing waits. They take 6 s in all on a local network.
+// The headers of older systems lack these. Linux has them since 6.15, and ignores them before.
+constexpr int tcp_rto_max_ms = 44;
+constexpr int tcp_rto_min_us = 45;
+
+// Retransmissions of one packet, with growing waits. They take 3 to 6 s on a local network.
 constexpr int retransmits_max = 5;
 
 constexpr std::size_t bytes_between_loss_checks = mebibyte;
+
+void tune(int socket, int option, int value) {
+  (void)setsockopt(socket, IPPROTO_TCP, option, &value, sizeof value);
+}
 
 tcp_info state_of(int socket) {
   tcp_info state{};
@@ -32,9 +40,10 @@ tcp_info state_of(int socket) {
 
 // Reno is slow on a link that loses one packet in a hundred, and the host's own choice may not be.
 // A packet that was only overtaken is sent again too, and the receiver reports that.
-void use_default_congestion_control_if_lossy(int socket) {
+void adapt_if_lossy(int socket) {
   const tcp_info state = state_of(socket);
   if (state.tcpi_total_retrans <= state.tcpi_dsack_dups + state.tcpi_data_segs_out / 100) return;
+  tune(socket, tcp_rto_min_us, timeouts::lossy_stream_resend_min / 1us);
   if (const auto line = read_file("/proc/sys/net/ipv4/tcp_congestion_control"))
     (void)setsockopt(socket, IPPROTO_TCP, TCP_CONGESTION, line->data(), line->size() - 1);
 }
@@ -47,8 +56,10 @@ class RecordStream final : public Stream {
         writer_(socket_.fd(), socket_.export_key(TlsSocket::Sender::this_end)),
         reader_(socket_.fd(), socket_.export_key(TlsSocket::Sender::other_end)) {
     fail_when_silent(socket_.fd(), timeouts::state_stream_silence);
-    (void)setsockopt(socket_.fd(), IPPROTO_TCP, TCP_NOTSENT_LOWAT, &unsent_bytes_max,
-                     sizeof unsent_bytes_max);
+    tune(socket_.fd(), TCP_NOTSENT_LOWAT, unsent_bytes_max);
+    tune(socket_.fd(), tcp_rto_max_ms, timeouts::state_stream_resend_max / 1ms);
+    // A heartbeat then outlasts several lost packets in a row, on any kernel.
+    tune(socket_.fd(), TCP_THIN_LINEAR_TIMEOUTS, 1);
   }
 
   Result<> write(ByteView bytes) override {
@@ -56,7 +67,7 @@ class RecordStream final : public Stream {
     unchecked_bytes_ += bytes.size();
     if (unchecked_bytes_ >= bytes_between_loss_checks) {
       unchecked_bytes_ = 0;
-      use_default_congestion_control_if_lossy(socket_.fd());
+      adapt_if_lossy(socket_.fd());
     }
     FERRY_TRY(write_prefix(bytes));
     return unless_broken([&] { return writer_.flush(); });

@@ -13,8 +13,12 @@ constexpr Duration move_retry = 500ms;
 // How long the destination may be silent before the source aborts. The job may be stalled
 // meanwhile.
 constexpr Duration destination_silence = 2500ms;
-// The silence after which the source tests whether the destination's kernel accepts a connection.
+// The silence after which the source tests whether the kernels of the destination and of a few
+// other nodes accept a connection. It waits as long for the first of them.
 constexpr Duration destination_probe = 1s;
+// Replaces destination_silence while none of them does. The source's own link is then at fault, so
+// no other destination could be reached, and the job is stalled in any case.
+constexpr Duration source_outage = 30s;
 // Replaces destination_silence if that kernel accepts the connection and the rank still runs. The
 // agent may only lack a core.
 constexpr Duration starved_destination_silence = 8s;
@@ -45,6 +49,11 @@ constexpr Duration state_stream_dial = 10s;
 // How long a state stream may be silent. It is only a last resort: a move notices a silent partner
 // much sooner, and cancels.
 constexpr Duration state_stream_silence = 60s;
+// The longest pause before a state stream sends a lost packet again. It is the least that Linux
+// allows. Without it the pause doubles, and may outlast the time for which a flapping link is up.
+constexpr Duration state_stream_resend_max = 1s;
+// The shortest such pause on a path that loses many packets. Linux adds the round trip's variance.
+constexpr Duration lossy_stream_resend_min = 10ms;
 // How long a copy may lose packets before the MTU is blamed. It is much longer than
 // destination_silence.
 constexpr Duration copy_loss = 8s;

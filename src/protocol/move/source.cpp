@@ -4,6 +4,8 @@
 
 #include <fmt/core.h>
 
+#include <cmath>
+
 #include "base/check.h"
 #include "base/overloaded.h"
 
@@ -179,25 +181,47 @@ Instant Source::deadline() const {
 }
 
 Instant Source::connect_probe_due() const {
-  const bool wanted = expects_heartbeat() && step_ < Step::flushing && !silence_.probe_sent;
-  return wanted && silence_.began >= plan_.probe_cooldown_until
-             ? silence_.began + timing_.connect_probe
-             : never;
+  return expects_heartbeat() && !silence_.probe_sent ? silence_.began + timing_.connect_probe
+                                                     : never;
+}
+
+// The probes go on until the streams flow again, since the link may fail once more before that.
+void Source::on_probed(bool is_cut_off, Instant now) {
+  if (!expects_heartbeat() || !silence_.probe_sent) return;
+  silence_.is_cut_off = is_cut_off;
+  if (is_cut_off) {
+    silence_.outage = now - silence_.began;
+    silence_.answered = false;
+  }
+  if (waits_out_outage()) actions_.emplace_back(ConnectProbe{});
 }
 
 // If the destination's kernel accepts a connection, its agent is alive and probably short of CPU.
 // The source waits longer for such an agent, but only before the flush, while the rank still runs.
-Duration Source::silence_max() const {
-  return silence_.answered && step_ < Step::flushing ? timing_.starvation : timing_.silence;
+bool Source::seems_starved() const {
+  return silence_.answered && step_ < Step::flushing &&
+         silence_.began >= plan_.probe_cooldown_until;
 }
 
-// After one long wait has failed, the probes pause. Otherwise every port that accepts connections
-// and never answers would cost the drain one long wait.
+// An outage of this node's own link does not count against the destination. Before Linux 6.15 TCP
+// doubles its pauses without a bound, so the streams may then be silent for as long again.
+Duration Source::silence_max() const {
+  const Duration excused = (silence_.answered ? 2 : 1) * silence_.outage;
+  return std::max(seems_starved() ? timing_.starvation : timing_.silence,
+                  std::min({excused + timing_.silence, timing_.outage, timing_.node_timeout}));
+}
+
+// After one long wait has failed, a port that answers earns no other for a while. Otherwise every
+// port that accepts connections and never answers would cost the drain one long wait.
 void Source::give_up_on_silence(Instant now) {
-  if (silence_max() > timing_.silence)
-    actions_.emplace_back(ProbeCooldown{now + timing_.probe_cooldown});
-  abort(fmt::format("the destination was silent for {:g} s", to_seconds(silence_max())),
-        RetryPolicy::try_elsewhere, now);
+  const double seconds = std::round(10 * to_seconds(silence_max())) / 10;
+  if (silence_.is_cut_off) {
+    return abort(fmt::format("this node's own link was down: no node answered for {:g} s", seconds),
+                 RetryPolicy::try_later, now);
+  }
+  if (seems_starved()) actions_.emplace_back(ProbeCooldown{now + timing_.probe_cooldown});
+  abort(fmt::format("the destination was silent for {:g} s", seconds), RetryPolicy::try_elsewhere,
+        now);
 }
 
 Instant Source::timeout_at() const {

@@ -35,8 +35,9 @@ class Source {
                           // lives
     VoterId destination;
   };
-  struct ConnectProbe {
-  };  // on_connect_probe_answered(), if the destination's port takes a connection
+  // on_connect_probe_answered(), if the destination's port takes a connection, and on_probed()
+  // after timing.connect_probe.
+  struct ConnectProbe {};
   struct ProbeCooldown {  // the driver puts `until` into the plans of this node's later moves
     Instant until;
   };
@@ -62,6 +63,7 @@ class Source {
   void on_inspected(Instant now);
   void on_heartbeat(Instant now) { silence_ = {now}; }
   void on_connect_probe_answered() { silence_.answered = silence_.probe_sent; }
+  void on_probed(bool is_cut_off, Instant now);  // from every node that the driver has tried
   void on_streams_open(Instant now);
   void on_precopied(Instant now);
   void on_replayed(Instant now);
@@ -104,6 +106,7 @@ class Source {
   Incarnation destination_agent() const { return destination_.value().incarnation; }  // once it has
   Duration preparation() const { return preparation_; }  // 0 until the destination is prepared
   bool has_destination_lost_stream() const { return has_destination_lost_stream_; }
+  bool waits_out_outage() const { return silence_.outage > Duration(); }
   bool done() const { return step_ == Step::done; }
   const Outcome& outcome() const { return outcome_; }
 
@@ -130,6 +133,8 @@ class Source {
     Instant began;
     bool probe_sent = false;
     bool answered = false;
+    bool is_cut_off = false;  // by the last probe
+    Duration outage{};        // from `began` until the last probe that found this node cut off
   };
 
   void hear_destination(const FromDestination& message, Instant now);
@@ -147,6 +152,7 @@ class Source {
   void give_up_waiting(Instant now);
   Instant timeout_at() const;
   Instant connect_probe_due() const;
+  bool seems_starved() const;
   Duration silence_max() const;
   bool in_doubt() const { return step_ == Step::voting || step_ == Step::withdrawing; }
   bool expects_heartbeat() const { return step_ >= Step::booking && step_ <= Step::copying; }

@@ -12,6 +12,7 @@ struct Timing {
   Duration retry = timeouts::move_retry;
   Duration silence = timeouts::destination_silence;
   Duration connect_probe = timeouts::destination_probe;
+  Duration outage = timeouts::source_outage;
   Duration starvation = timeouts::starved_destination_silence;
   Duration probe_cooldown = timeouts::destination_probe_cooldown;
   Duration invitation = timeouts::witness_answer;

@@ -163,6 +163,11 @@ void Source::on_polled(Instant now) {
   advance(now);
 }
 
+void Source::on_probed(bool is_cut_off, Instant now) {
+  move_.on_probed(is_cut_off, now);
+  advance(now);
+}
+
 void Source::on_streams_open(Instant now) {
   if (step_ != Step::prepare) return;
   step_ = Step::send_cargo_ahead;

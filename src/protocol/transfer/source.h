@@ -72,6 +72,7 @@ class Source {
   void on_cargo_sent(Instant now);
   void on_heartbeat(Instant now) { move_.on_heartbeat(now); }
   void on_connect_probe_answered() { move_.on_connect_probe_answered(); }
+  void on_probed(bool is_cut_off, Instant now);
   void on_other_paths_chosen() { uses_other_paths_ = true; }  // than the listed address
   void on_streams_open(Instant now);
   void on_replayed(Rank rank, bool has_twin, Instant now);

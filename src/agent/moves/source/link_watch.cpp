@@ -24,6 +24,11 @@ void LinkWatch::add(const std::string& ip, int socket) {
 
 // It goes on after the last byte is written, because that byte may still be lost.
 void LinkWatch::sample() {
+  if (transfer_.machine.move().waits_out_outage()) {
+    mtu_state_.losing_for = {};
+    mtu_state_.starved_for += timeouts::copy_sample_interval;
+    return;
+  }
   const bool is_copying = transfer_.machine.move().phase() < protocol::MovePhase::commit;
   if (const auto failure = is_copying ? find_failed_path() : std::nullopt)
     return transfer_.abort(*failure);

@@ -27,14 +27,8 @@ void OutgoingLink::announce(protocol::MovePhase phase) {
   if (heartbeat_) heartbeat_->announce(phase);
 }
 
-void OutgoingLink::probe_port() {
-  const Context& context = transfer_.node.context;
-  probe_ = net::connect_to(
-      context.loop, context.spec.nodes[transfer_.destination()].address,
-      transfer_.node.timing.silence, [this](const Result<Fd>& socket) {
-        if (socket)
-          transfer_.feed([](Source& source, Instant) { source.on_connect_probe_answered(); });
-      });
+void OutgoingLink::probe_ports() {
+  probe_.emplace(transfer_);
 }
 
 void OutgoingLink::open_streams(std::size_t count_max, bool may_be_wide) {

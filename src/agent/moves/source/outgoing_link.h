@@ -6,6 +6,7 @@
 #include "agent/moves/move_heartbeat.h"
 #include "agent/moves/move_streams.h"
 #include "agent/moves/source/link_watch.h"
+#include "agent/moves/source/silence_probe.h"
 
 namespace ferry::agent {
 
@@ -18,7 +19,7 @@ class OutgoingLink {
 
   // Each tells the machine of its result.
   void open_heartbeat(move::VoterId destination);
-  void probe_port();
+  void probe_ports();
   void open_streams(std::size_t count_max, bool may_be_wide);  // and gives each rank its stand-ins
 
   void announce(protocol::MovePhase phase);  // to the destination, with the heartbeat
@@ -42,7 +43,7 @@ class OutgoingLink {
   CopyMemory& memory_;
   move::VoterId destination_;
   std::optional<MoveHeartbeat> heartbeat_;
-  net::Pending probe_;
+  std::optional<SilenceProbe> probe_;
   std::vector<net::Pending> dials_;  // and the search for paths
   net::Paths paths_;
   std::shared_ptr<StreamPool> pool_;

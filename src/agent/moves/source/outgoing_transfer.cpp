@@ -215,8 +215,9 @@ void OutgoingTransfer::act(Source::Locate locate) {
 }
 
 void OutgoingTransfer::act(move::Source::ConnectProbe) {
-  log_warning("{}: the destination is silent; probing its port", subject());
-  link_.probe_port();
+  if (!machine().move().waits_out_outage())
+    log_warning("{}: the destination is silent; probing its port", subject());
+  link_.probe_ports();
 }
 
 // The pre-copy needs to know how many CPUs the ranks have used meanwhile.

@@ -52,6 +52,7 @@ class Parties : public testing::Test {
       now += 50ms;
       if (heartbeat) source->on_heartbeat(now);
       if (heartbeat && destination) destination->on_heartbeat(now);
+      if (now == probe_ends) source->on_probed(is_cut_off, now);
       if (now >= source->deadline()) source->tick(now);
       if (destination && now >= destination->deadline()) destination->tick(now);
       if (now >= witness.deadline()) witness.tick(now);
@@ -108,6 +109,8 @@ class Parties : public testing::Test {
   std::uint64_t voter_ids = 0;
   bool heartbeat = false;
   bool kernel_answers = false;
+  bool is_cut_off = false;  // the source, as its probes find
+  Instant probe_ends = never;
   bool proceeds = true;
   bool flushes = true;
   bool copies = true;
@@ -149,6 +152,7 @@ class Parties : public testing::Test {
                    [&](Source::OpenHeartbeat) {},
                    [&](Source::ConnectProbe) {
                      if (kernel_answers) source->on_connect_probe_answered();
+                     probe_ends = now + timing.connect_probe;
                    },
                    [&](Source::ProbeCooldown probe_cooldown) {
                      probe_cooldown_until = probe_cooldown.until;

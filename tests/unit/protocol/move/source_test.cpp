@@ -88,6 +88,39 @@ TEST_F(MoveSource, KeepsNoFrozenRankWaitingForAStarvedDestination) {
   EXPECT_EQ(source->outcome().last_phase, MovePhase::copy);
 }
 
+TEST_F(MoveSource, WaitsOutAnOutageOfItsOwnLinkAndTheBackoffAfterIt) {
+  copies = false;
+  start();
+  is_cut_off = true;
+  pass(10s);
+  is_cut_off = false;
+  kernel_answers = true;
+  pass(10s);
+  heartbeat = true;
+  pass(10min);
+  EXPECT_FALSE(resumed_at_source);
+}
+
+TEST_F(MoveSource, BlamesItsOwnLinkIfThatStaysDown) {
+  copies = false;
+  start();
+  is_cut_off = true;
+  pass(timing.outage);
+  EXPECT_EQ(source->outcome().reason, "this node's own link was down: no node answered for 30 s");
+  EXPECT_EQ(source->outcome().retry_policy, RetryPolicy::try_later);
+}
+
+TEST_F(MoveSource, GivesUpSoonOnADestinationThatHasDiedDuringAnOutage) {
+  copies = false;
+  start();
+  is_cut_off = true;
+  pass(10s);
+  is_cut_off = false;
+  pass(timing.silence);
+  EXPECT_TRUE(resumed_at_source);
+  EXPECT_EQ(source->outcome().retry_policy, RetryPolicy::try_elsewhere);
+}
+
 TEST_F(MoveSource, PassesOnARefusal) {
   refusal = {"no room"};
   start();
