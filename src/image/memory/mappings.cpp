@@ -7,6 +7,7 @@
 #include <ranges>
 
 #include "image/files/devices.h"
+#include "image/memory/poisoned_pages.h"
 #include "image/memory/shared_holes.h"
 #include "image/memory/vm_flags.h"
 #include "image/proc.h"
@@ -103,6 +104,11 @@ class MappingInspector {
     FERRY_TRY(check_movable(entry));
     Mapping mapping = shape_of(entry);
     if (is_anonymous(entry)) return with_hugetlb_pages(std::move(mapping), entry);
+    if (stands_for_poisoned_pages(entry)) {
+      mapping.contents = Contents::all_pages;
+      mapping.bytes_sent_whole = entry.range.size;
+      return mapping;
+    }
     mapping.offset = entry.offset;
     mapping.file_writable = entry.shared() && entry.has("mw");
     const FileTable::Mapped mapped{.path = std::string(entry.name),

@@ -145,6 +145,23 @@ Result<ByteView> PageSender::read(const RemoteMemory& memory, const Ranges& page
   return contents;
 }
 
+Result<ByteView> PageSender::read_each(const RemoteMemory& memory, const Ranges& pages,
+                                       Ranges& unreadable) {
+  FERRY_CHECK(size_of(pages) <= buffer_.size());
+  pid_ = memory.pid();
+  for (std::size_t offset = 0; const Range& run : pages) {
+    for (Address page = run.start; page < run.end(); page += page_bytes, offset += page_bytes) {
+      const MutableByteView contents = buffer_.subspan(offset, page_bytes);
+      const Result<> copied = memory.read(page, contents);
+      if (copied) continue;
+      if (copied.error().error_number != EIO) return tl::unexpected(copied.error());
+      std::ranges::fill(contents, std::byte{});
+      append_page(unreadable, page);
+    }
+  }
+  return buffer_.first(size_of(pages));
+}
+
 Result<> PageSender::send(const Ranges& pages, const Needed& needed) {
   return send_from(pid_, pages, buffer_.first(size_of(pages)), needed);
 }

@@ -29,6 +29,8 @@ class PageSender {
       : stream_(stream), compression_(compression) {}
 
   Result<ByteView> read(const RemoteMemory& memory, const Ranges& pages);
+  // Reads page by page. A page that cannot be read is added to `unreadable`, and gives zeros.
+  Result<ByteView> read_each(const RemoteMemory& memory, const Ranges& pages, Ranges& unreadable);
 
   // send() sends those of the pages last read that the destination needs.
   using Needed = std::function<bool(Address page, ByteView contents)>;

@@ -35,7 +35,7 @@ Result<Ranges> find_pages(int pid, const Layout& layout, const Ranges& settled) 
   const Fd pagemap = FERRY_TRY(open_file(proc_path(pid, "pagemap"), O_RDONLY));
   Ranges pages;
   for (const Mapping& mapping : layout.mappings) {
-    if (mapping.contents == Contents::none) continue;
+    if (mapping.contents == Contents::none && !may_have_poisoned_page(mapping)) continue;
     const Range whole{mapping.range.start, mapping.bytes_sent_whole};
     for (const Range& run : difference({whole}, mapping.holes)) append(pages, run);
     if (whole.end() == mapping.range.end()) continue;
@@ -47,14 +47,13 @@ Result<Ranges> find_pages(int pid, const Layout& layout, const Ranges& settled) 
   return pages;
 }
 
-Result<PageSource> pages_of_frozen(const RemoteMemory& memory, const Layout& layout,
+Result<PageSource> pages_of_frozen(FrozenReader& reader, const Layout& layout,
                                    const Ranges& settled) {
+  const RemoteMemory& memory = reader.memory();
   Ranges pages = FERRY_TRY(find_pages(memory.pid(), layout, settled));
   // A search of a process that has been killed finds no pages, rather than failing.
   FERRY_TRY(memory.load<std::byte>(stub::code));
-  return PageSource{
-      std::move(pages), memory.pid(),
-      [&memory](PageSender& sender, const Ranges& batch) { return sender.read(memory, batch); }};
+  return PageSource{std::move(pages), memory.pid(), std::bind_front(&FrozenReader::read, &reader)};
 }
 
 Result<Ranges> send_pages(const PageSource& source, const Layout& layout, PageDigests& page_digests,

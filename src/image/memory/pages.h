@@ -5,6 +5,7 @@
 #include "image/memory/mappings.h"
 #include "image/memory/page_digests.h"
 #include "image/memory/page_stream.h"
+#include "image/memory/poisoned_pages.h"
 
 namespace ferry::image {
 
@@ -19,7 +20,7 @@ struct PageSource {
   PageSender::Compression compression = PageSender::Compression::while_it_pays;
 };
 
-Result<PageSource> pages_of_frozen(const RemoteMemory& memory, const Layout& layout,
+Result<PageSource> pages_of_frozen(FrozenReader& reader, const Layout& layout,
                                    const Ranges& settled);
 
 // Sends the lists of blocks, and then the pages. Returns the pages of `page_digests` that are

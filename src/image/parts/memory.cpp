@@ -4,6 +4,7 @@
 #include "image/destination/twin_host.h"
 #include "image/memory/near_memory.h"
 #include "image/memory/page_stream.h"
+#include "image/memory/poisoned_pages.h"
 #include "image/memory/sparse_blocks.h"
 #include "image/parts/each_process.h"
 #include "image/parts/list.h"
@@ -53,6 +54,7 @@ class MemoryDestination : public DestinationPart {
     for (const Image& each : rank().image.processes) {
       FERRY_TRY(receive_blocks(*streams.front(), tree.process(each)));
       FERRY_TRY(fill(tree.process(each), streams));
+      poisoned_[each.pid] = FERRY_TRY(receive_message<Ranges>(*streams.front()));
     }
     return drop_given_up_pages(*streams.front());
   }
@@ -63,7 +65,14 @@ class MemoryDestination : public DestinationPart {
     });
   }
 
-  Result<> verify() override { return rank().for_each(&RestoreTarget::compare_memory); }
+  // Poisoning may split a mapping, so it follows the comparison.
+  Result<> verify() override {
+    return rank().for_each([this](RestoreTarget& target, const Image& each) -> Result<> {
+      FERRY_TRY(target.compare_memory(each));
+      return poison_pages(target.tracee(), each.resources.layout, poisoned_[each.pid],
+                          rank().process->warnings);
+    });
+  }
 
  private:
   Result<> receive_blocks(Stream& stream, RestoreTarget& target) {
@@ -138,7 +147,8 @@ class MemoryDestination : public DestinationPart {
   std::optional<TwinHost> twin_;    // from the snapshot until the digests
   Ranges dense_blocks_;             // of the pages that come next
   bool has_had_twin_ = false;
-  Ranges exactly_tracked_;  // as the replay's request has them
+  std::map<std::int32_t, Ranges> poisoned_;  // by pid
+  Ranges exactly_tracked_;                   // as the replay's request has them
 };
 
 }  // namespace

@@ -325,9 +325,11 @@ Result<HeldMemory> MemorySource::compare_with_twin(Stream& stream) {
 // Returns the pages that the destination holds, and that the process no longer has.
 Result<Ranges> MemorySource::send_memory(const Image& of, HeldMemory held, Streams streams) {
   const Layout& layout = of.resources.layout;
-  const PageSource source =
-      FERRY_TRY(pages_of_frozen(rank().freezer.tree().process(of).memory(), layout, held.settled));
-  return send_pages(source, layout, held.digests, held.settled, streams);
+  FrozenReader reader(rank().freezer.tree().process(of).memory());
+  const PageSource source = FERRY_TRY(pages_of_frozen(reader, layout, held.settled));
+  Ranges given_up = FERRY_TRY(send_pages(source, layout, held.digests, held.settled, streams));
+  FERRY_TRY(send_message(*streams.front(), FERRY_TRY(reader.poisoned_pages())));
+  return given_up;
 }
 
 }  // namespace ferry::image

@@ -5,34 +5,16 @@
 #include <sys/ioctl.h>
 
 #include "base/catching.h"
-#include "image/borrow.h"
 #include "image/memory/page_scan.h"
 #include "image/proc.h"
-#include "image/trace/calls.h"
 #include "image/trace/smaps.h"
 
 namespace ferry::image {
 namespace {
 
 // The headers of older systems lack these.
-constexpr int user_mode_only = 1;
 constexpr std::uint64_t protect_unpopulated = 1 << 13;
 constexpr std::uint64_t protect_asynchronously = 1 << 15;
-
-// Only the process itself can create a userfaultfd for its memory.
-Result<Fd> make_userfaults(Tracee& tracee, int pidfd) {
-  FERRY_TRY(check_no_seccomp_filter(tracee));
-  Calls calls(tracee);
-  calls.add("track writes", SYS_userfaultfd, O_CLOEXEC | user_mode_only);
-  const int number = static_cast<int>(FERRY_TRY(calls.run()));
-  Result<Fd> borrowed = borrow(pidfd, number);
-  calls.add("close a descriptor", SYS_close, number);
-  FERRY_TRY(calls.run());
-  Fd userfaults = FERRY_TRY(std::move(borrowed));
-  uffdio_api wanted{.api = UFFD_API, .features = protect_unpopulated | protect_asynchronously};
-  if (ioctl(userfaults.get(), UFFDIO_API, &wanted) != 0) return fail_errno("cannot track writes");
-  return userfaults;
-}
 
 // The private, anonymous mappings that overlap `ranges`, with all that adjoin them.
 Result<std::vector<Range>> mappings_around(int pid, const Ranges& ranges) {
@@ -51,21 +33,14 @@ Result<std::vector<Range>> mappings_around(int pid, const Ranges& ranges) {
 
 }  // namespace
 
-Result<> check_no_seccomp_filter(Tracee& stopped) {
-  for (const auto& [thread, context] : stopped.threads()) {
-    if (leading_number(value_after(FERRY_TRY(read_proc(thread, "status")), "Seccomp:")) != 0)
-      return fail("it runs under a seccomp filter");
-  }
-  return {};
-}
-
 // Registers whole mappings and their neighbours, as they are now. The kernel does not join a
 // registered part with another, and mremap fails across such a split. A mapping that is replaced or
 // moved later is no longer tracked.
 Result<DirtyTracker> DirtyTracker::start(Tracee& tracee, int pidfd, const Ranges& ranges) {
   DirtyTracker tracker;
   tracker.pagemap_ = FERRY_TRY(open_file(proc_path(tracee.pid(), "pagemap"), O_RDONLY));
-  tracker.userfaults_ = FERRY_TRY(make_userfaults(tracee, pidfd));
+  tracker.userfaults_ =
+      FERRY_TRY(make_userfaults(tracee, pidfd, protect_unpopulated | protect_asynchronously));
   for (const Range& mapping : FERRY_TRY(mappings_around(tracee.pid(), ranges))) {
     uffdio_register request{{mapping.start, mapping.size}, UFFDIO_REGISTER_MODE_WP};
     ioctl(tracker.userfaults_.get(), UFFDIO_REGISTER, &request);

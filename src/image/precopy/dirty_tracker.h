@@ -9,12 +9,9 @@
 #include <functional>
 
 #include "image/memory/ranges.h"
-#include "image/trace/tracee.h"
+#include "image/trace/userfaults.h"
 
 namespace ferry::image {
-
-// A filter that does not know a call of ferry's may answer it by killing the process.
-Result<> check_no_seccomp_filter(Tracee& stopped);
 
 class DirtyTracker {
  public:

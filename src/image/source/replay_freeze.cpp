@@ -128,7 +128,8 @@ Result<HeldMemory> ReplaySource::compare(Stream& stream, const Layout& layout, R
   unchanged = log_->status().tracks_writes
                   ? intersection(unchanged, difference(pages_, union_of(buffered_, unbuffered_)))
                   : Ranges();
-  const Ranges pages = FERRY_TRY(find_pages(memory_.pid(), early_part_of(layout), unchanged));
+  const Ranges pages = difference(
+      FERRY_TRY(find_pages(memory_.pid(), early_part_of(layout), unchanged)), unreadable_);
   const DigestRequest request{pages, random_number(), std::move(unchanged)};
   const auto digest_own = [&] {
     return digest(digest_blocks_of(pages), request.seed).value_or(BlockDigests());

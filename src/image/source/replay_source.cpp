@@ -157,11 +157,11 @@ Result<> ReplaySource::send_unbuffered(Streams streams, PageDigests& page_digest
   log_info("pid {}: it stays stopped for {} MiB that do not fit into its buffer", memory_.pid(),
            size_of(unbuffered_) / mebibyte);
   const Layout& layout = snapshot_.image.resources.layout;
-  const PageSource source{
-      .pages = unbuffered_,
-      .pid = memory_.pid(),
-      .read = [&](PageSender& sender, const Ranges& batch) { return sender.read(memory_, batch); }};
+  FrozenReader reader(memory_);
+  const PageSource source{unbuffered_, memory_.pid(),
+                          std::bind_front(&FrozenReader::read, &reader)};
   FERRY_TRY(send_pages(source, layout, page_digests, difference(pages_, unbuffered_), streams));
+  unreadable_ = reader.unreadable_pages();
   let_run();
   return {};
 }

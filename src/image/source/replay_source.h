@@ -71,6 +71,7 @@ class ReplaySource {
   Ranges pages_;       // all that the process has
   Ranges buffered_;    // those of them that are sent from the buffer
   Ranges unbuffered_;  // and from the stopped process; the destination has the others
+  Ranges unreadable_;  // of those; a scan inside the process would fail on them
   Ranges kept_;        // of the early layout
   Instant stopped_at_;
   Instant taken_at_;
