@@ -14,6 +14,7 @@
 #include "agent/health/local_drain_socket.h"
 #include "agent/health/obstacle_watch.h"
 #include "agent/health/slow_node.h"
+#include "agent/health/software_watch.h"
 #include "agent/hosting/boards.h"
 #include "agent/hosting/ranks.h"
 #include "agent/link_broker/link_broker.h"
@@ -85,6 +86,7 @@ struct Job::Parts {
         moves(context, ranks, output, tree, link_broker, commands),
         slow_node_watch(context, ranks, tree, moves, link_broker.paths()),
         obstacle_watch(context, ranks, tree),
+        software_watch(context, ranks),
         health_command(context, tree, moves),
         suspension_watch(context, tree),
         spreading(context, ranks, tree, moves),
@@ -241,6 +243,7 @@ struct Job::Parts {
     link_broker.on_rank_change(rank);
     moves.on_rank_change(rank);
     obstacle_watch.on_rank_change(rank);
+    software_watch.on_rank_change(rank);
     home_service.note_stores(spec.id, moves.stores());
     home_service.note_real_paths(spec.id,
                                  std::ranges::any_of(ranks.reports(), [this](const auto& report) {
@@ -542,6 +545,7 @@ struct Job::Parts {
   Moves moves;
   SlowNodeWatch slow_node_watch;
   ObstacleWatch obstacle_watch;
+  SoftwareWatch software_watch;
   HealthCommand health_command;
   SuspensionWatch suspension_watch;
   Spreading spreading;

@@ -45,6 +45,10 @@ constexpr Duration sigterm_drain_retry_max = 5min;
 // The interval between checks of the ranks. It doubles until the checks take a negligible share of
 // a core.
 constexpr Duration obstacle_check_interval_min = 1s;
+// The same for the digests of their programs and libraries, which change only by dlopen or exec.
+constexpr Duration software_check_interval_min = 8s;
+// The same for threads that hang in a file system. It is a fraction of file_system_hang.
+constexpr Duration hung_rank_check_interval_min = 4s;
 // The longest period of any round in which an agent looks at its ranks.
 constexpr Duration round_period_max = 128s;
 // How long a transient obstacle may last before the user is told. A child process that lives longer

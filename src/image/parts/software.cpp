@@ -16,6 +16,7 @@
 #include "image/path_text.h"
 #include "image/proc.h"
 #include "image/software/c_library.h"
+#include "image/software/known_versions.h"
 #include "image/software/library_ids.h"
 
 namespace ferry::image {
@@ -68,8 +69,10 @@ class SoftwareSource : public SourcePart {
  public:
   using SourcePart::SourcePart;
 
-  Result<Claim> claim_mapping(const Inspection&, const TreeMember&,
+  Result<Claim> claim_mapping(const Inspection&, const TreeMember& member,
                               const SmapsEntry& entry) override {
+    if (const auto version = failed_disks_.version_of(member.host_pid, entry))
+      return Claim::take(encode(*version));
     if (!entry.name.starts_with("/memfd:")) return {};
     const SoftwareCopy* const copy = carried().with_inode({entry.device, entry.inode});
     return copy != nullptr ? Claim::take(encode(copy->file)) : Claim();
@@ -77,6 +80,7 @@ class SoftwareSource : public SourcePart {
 
   // A copy that the rank has open keeps its entry in the table, and so its offsets and its id.
   Result<> inspect(Inspection& found) override {
+    failed_disks_ = {};
     for (File& file : found.table.files()) {
       if (file.kind != FileKind::memfd) continue;
       if (const auto* const copy = carried().with_inode({file.device, file.stamp.inode}))
@@ -205,11 +209,20 @@ class SoftwareSource : public SourcePart {
       differing_.insert(FERRY_TRY(offered_at(index)));
     for (const std::uint32_t index : answer.wanted) {
       const SoftwareFile file = FERRY_TRY(offered_at(index));
-      const Fd source = FERRY_TRY(carried().open(keeper_pid(), file, O_RDONLY | O_NONBLOCK));
-      FERRY_TRY(send_copy(stream, source, file));
+      const Result<Fd> source = carried().open(keeper_pid(), file, O_RDONLY | O_NONBLOCK);
+      if (!source && source.error().error_number == EIO) {
+        return fail(
+            "the destination lacks this version of {}, and the disk that has it here has failed; "
+            "install it there",
+            file.path);
+      }
+      if (!source) return tl::unexpected(source.error());
+      FERRY_TRY(send_copy(stream, *source, file));
     }
     return {};
   }
+
+  FailedDisks failed_disks_;
 
   // As of the last inspection.
   std::map<FileIndex, SoftwareFile> used_;
