@@ -12,6 +12,7 @@
 #include "base/kernel_time.h"
 #include "base/text.h"
 #include "base/timeouts/health.h"
+#include "image/proc.h"
 #include "protocol/rank_messages.h"
 
 namespace ferry::agent {
@@ -34,6 +35,10 @@ double number_in(std::span<const std::string_view> words, std::size_t index) {
 double number_after(std::string_view label, std::string_view text) {
   const std::size_t place = text.find(label);
   return place == text.npos ? 0 : number_in(split(text.substr(place + label.size()), " \n"), 0);
+}
+
+double read_pressure(const char* file) {
+  return number_after("total=", read_file(file).value_or("")) / 1e6;
 }
 
 void read_cpus(Counters& counters) {
@@ -91,9 +96,13 @@ Counters::OfRank read_rank(int pid, const Counters::OfRank* before) {
   for (; !gone && thread != end(thread); thread.increment(gone)) read_thread(*thread, rank);
   const std::string io = read_file(directory + "io").value_or("");
   rank.io_bytes = number_after("read_bytes:", io) + number_after("write_bytes:", io);
+  constexpr std::size_t major_faults_field = 12;
+  if (const auto stat = image::read_stat(pid))
+    rank.major_faults = static_cast<double>(stat->at(major_faults_field));
   if (before == nullptr) return rank;
   const double seconds = to_seconds(rank.read_at - before->read_at);
   rank.io_bytes_per_second = (rank.io_bytes - before->io_bytes) / seconds;
+  rank.major_faults_per_second = (rank.major_faults - before->major_faults) / seconds;
   for (const auto& [id, now] : rank.threads) {
     const auto then = before->threads.find(id);
     if (then == before->threads.end()) continue;
@@ -120,6 +129,7 @@ void read_ranks_in_turn(const Counters& before, Counters& counters) {
 
 void add_rates(const Counters::OfRank& rank, NodeMetrics& metrics) {
   metrics.io_bytes_per_second += rank.io_bytes_per_second;
+  metrics.major_faults_per_second += rank.major_faults_per_second;
   for (const auto [running, queued] : rank.thread_rates) {
     metrics.busy_threads += running + queued >= busy_share_min && running >= queued / 20 ? 1 : 0;
     metrics.busiest = std::max(metrics.busiest, running + queued);
@@ -169,14 +179,16 @@ Counters read_counters(std::span<const WatchedRank> watched_ranks, const Counter
   read_interfaces(counters);
   for (const WatchedRank& watched_rank : watched_ranks) read_clocks(watched_rank, counters);
   read_ranks_in_turn(before, counters);
-  counters.io_stalled = number_after("total=", read_file("/proc/pressure/io").value_or("")) / 1e6;
+  counters.io_stalled = read_pressure("/proc/pressure/io");
+  counters.memory_stalled = read_pressure("/proc/pressure/memory");
   return counters;
 }
 
 NodeMetrics metrics_between(const Counters& before, const Counters& after) {
   const double seconds = to_seconds(after.read_at - before.read_at);
   NodeMetrics metrics{.waiting = 1,
-                      .io_pressure = (after.io_stalled - before.io_stalled) / seconds};
+                      .io_pressure = (after.io_stalled - before.io_stalled) / seconds,
+                      .memory_pressure = (after.memory_stalled - before.memory_stalled) / seconds};
   for (const auto& [pid, waited] : after.waited) {
     if (!before.waited.contains(pid)) continue;
     metrics.waiting = std::clamp((waited - before.waited.at(pid)) / seconds, 0.0, metrics.waiting);

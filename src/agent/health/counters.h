@@ -31,10 +31,12 @@ struct Counters {
     Instant read_at;
     std::map<int, OfThread> threads;
     double io_bytes = 0;
+    double major_faults = 0;
     cpu_set_t allowed_cpus{};  // the CPUs that any of its threads may use
     // For each second between its last two turns.
     std::vector<OfThread> thread_rates;
     double io_bytes_per_second = 0;
+    double major_faults_per_second = 0;
   };
   struct OfCpu {
     double busy = 0;
@@ -47,6 +49,7 @@ struct Counters {
   std::map<int, std::shared_ptr<const OfRank>> ranks;  // likewise
   std::map<int, OfCpu> cpus;
   double io_stalled = 0;
+  double memory_stalled = 0;
   std::map<std::string, std::pair<double, double>> network_bytes;  // in and out, by interface
 };
 

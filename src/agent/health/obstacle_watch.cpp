@@ -115,10 +115,16 @@ void ObstacleWatch::take(Finding finding) {
   has_new_obstacle_ |= !text.empty() && !stays;
   finding.since = stays ? last.since : Clock::now();
   last = finding;
-  ranks_.set_obstacle(finding.rank, stays ? text : "");
+  if (!hung_ranks_.hangs(finding.rank)) ranks_.set_obstacle(finding.rank, stays ? text : "");
   if (stays && (!finding.obstacle.transient ||
                 Clock::now() - finding.since > timeouts::transient_obstacle_max))
     announce(finding.rank, text);
+}
+
+// The next round finds again what the hang has hidden.
+void ObstacleWatch::take_hang(Rank rank, const std::string& obstacle) {
+  ranks_.set_obstacle(rank, obstacle);
+  if (!obstacle.empty()) announce(rank, obstacle);
 }
 
 void ObstacleWatch::announce(Rank rank, const std::string& obstacle) {

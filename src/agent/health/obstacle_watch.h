@@ -4,6 +4,7 @@
 
 #include <set>
 
+#include "agent/health/hung_ranks.h"
 #include "agent/hosting/ranks.h"
 #include "agent/tree/tree.h"
 #include "image/obstacle_check.h"
@@ -37,6 +38,7 @@ class ObstacleWatch {
   std::map<std::string, image::Neighbours> neighbours_if_alone() const;
   void check_ranks();
   void take(Finding finding);
+  void take_hang(Rank rank, const std::string& obstacle);
   void announce(Rank rank, const std::string& obstacle);
 
   Context& context_;
@@ -48,6 +50,7 @@ class ObstacleWatch {
   bool was_hurried_ = false;
   net::Timer timer_;
   net::Worker worker_;
+  HungRanks hung_ranks_{context_, ranks_, std::bind_front(&ObstacleWatch::take_hang, this)};
 };
 
 }  // namespace ferry::agent

@@ -38,14 +38,19 @@ bool made_others_wait(const MetricsReply& own, std::span<const MetricsReply> wel
          rise_of(own) < usual_rise - rise_min;
 }
 
+// A node that was slow from the start has no past to compare with. In a job that communicates much
+// it still waits, but the others wait longer by the time that it loses.
 bool sets_the_pace(const MetricsReply& own, std::span<const MetricsReply> well) {
-  return own.waiting < std::max(hardly_waits, least_waiting(well) / 2);
+  const double least = least_waiting(well);
+  return own.waiting < std::max(hardly_waits, least / 2) ||
+         (!own.waiting_before && least - own.waiting >= 1 - speed_ratio_max);
 }
 
 // The probes and the I/O pressure can show problems that do not slow the ranks.
 bool is_surely_felt(Indicator indicator, const NodeMetrics& own) {
   if (indicator != Indicator::slow_cpu)
-    return indicator == Indicator::run_queue || indicator == Indicator::steal;
+    return indicator == Indicator::run_queue || indicator == Indicator::steal ||
+           indicator == Indicator::paging;
   return never_waits(own);
 }
 
@@ -64,6 +69,8 @@ std::string describe(const Slowdown& slowdown) {
       return fmt::format("its CPU runs {} slower than it should", loss);
     case Indicator::memory:
       return fmt::format("other processes take {} of its memory bandwidth", loss);
+    case Indicator::paging:
+      return fmt::format("it lacks memory, and waits for pages {} of the time", loss);
     case Indicator::storage:
       break;
   }

@@ -26,6 +26,7 @@ constexpr double memory_loss_min = 0.4;
 constexpr double new_cpus_min = 0.5;
 constexpr double computing_min = 0.9;
 constexpr double own_io_bytes_per_second_min = 5e6;
+constexpr double major_faults_per_second_min = 20;
 
 // Ranks that outnumber their CPUs wait for each other, and would do so on any node.
 double loss_in_run_queue(const NodeMetrics& metrics) {
@@ -37,6 +38,12 @@ double loss_in_run_queue(const NodeMetrics& metrics) {
 double loss_to_storage(const NodeMetrics& metrics) {
   if (metrics.io_bytes_per_second > own_io_bytes_per_second_min) return 0;
   return std::min(metrics.io_pressure, 1 - metrics.busiest);
+}
+
+// The pressure is the whole node's, so it counts only while the ranks' own pages are read back.
+double loss_to_paging(const NodeMetrics& metrics) {
+  if (metrics.major_faults_per_second < major_faults_per_second_min) return 0;
+  return std::min(metrics.memory_pressure, 1 - metrics.busiest);
 }
 
 }  // namespace
@@ -84,7 +91,8 @@ MetricsWindow::Entry MetricsWindow::assess(const NodeMetrics& metrics,
   const double expected = std::max(usual_probe_rate_, never_waits(metrics) ? best_probe_rate : 0);
   const double slower = expected > 0 ? 1 - metrics.probe_rate / expected : 0;
   const std::array losses = {loss_in_run_queue(metrics), metrics.stolen,
-                             slower > clock_range ? slower : 0, loss_to_storage(metrics)};
+                             slower > clock_range ? slower : 0, loss_to_paging(metrics),
+                             loss_to_storage(metrics)};
   const auto* worst = std::ranges::max_element(losses);
   const auto indicator = static_cast<Indicator>(worst - losses.begin());
   const bool matters = indicator != Indicator::run_queue || metrics.queued >= queued_min;

@@ -9,7 +9,7 @@
 
 namespace ferry::protocol::health {
 
-enum class Indicator : std::uint8_t { run_queue, steal, slow_cpu, storage, memory };
+enum class Indicator : std::uint8_t { run_queue, steal, slow_cpu, paging, storage, memory };
 
 // Load and heat can change a healthy CPU's speed by this share.
 constexpr double clock_range = 0.3;

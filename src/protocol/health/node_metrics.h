@@ -21,6 +21,8 @@ struct NodeMetrics {
   double busiest = 0;              // the largest share that any thread ran or was queued
   double io_pressure = 0;          // the share in which some task of the node waited for storage
   double io_bytes_per_second = 0;  // of the ranks themselves
+  double memory_pressure = 0;      // the share in which some task of the node waited for memory
+  double major_faults_per_second = 0;  // of the ranks
 
   double probe_rate = 0;   // rounds of a fixed calculation in a second of CPU time
   double memory_rate = 0;  // bytes per second that one thread reads from outside the caches

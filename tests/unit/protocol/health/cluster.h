@@ -24,7 +24,8 @@ class Cluster {
     double stolen = 0;
     double stalled = 0;  // on storage
     double io_bytes_per_second = 0;
-    double memory = 1;  // speed, as the probe sees it
+    double major_faults_per_second = 0;  // if there are any, they cause the stalls
+    double memory = 1;                   // speed, as the probe sees it
     bool is_memory_bound = false;
     double other_cpus = 0;
     LinkQuality link{0, 100us, 1e9};
@@ -105,6 +106,8 @@ class Cluster {
             .busiest = on_cpu,
             .io_pressure = working * node.stalled,
             .io_bytes_per_second = node.io_bytes_per_second,
+            .memory_pressure = node.major_faults_per_second > 0 ? working * node.stalled : 0,
+            .major_faults_per_second = node.major_faults_per_second,
             .probe_rate = probe_rate * node.clock * (1 - noise()),
             .memory_rate = node.memory * (1 - noise()),
             .other_cpus = node.other_cpus,

@@ -127,6 +127,23 @@ TEST(StragglerDetector, AHogFromTheStartIsNamedButNotLeftWithoutLeave) {
   EXPECT_THAT(cluster.drains, IsEmpty());
 }
 
+TEST(StragglerDetector, AHogFromTheStartIsLeftInAJobThatCommunicatesMuch) {
+  Cluster cluster(2, 1);
+  cluster.network_time = 1;
+  cluster.nodes[1].share = 0.5;
+  cluster.run_for(1min);
+  EXPECT_THAT(cluster.drains, ElementsAre(Pair(1, 2)));
+}
+
+TEST_F(StragglerDetectorTest, ANodeThatThrashesIsNamedAlthoughItsRanksReadMuch) {
+  nodes[16].drained = nodes[17].drained = true;
+  nodes[3].stalled = 0.8;
+  nodes[3].io_bytes_per_second = 2e8;
+  nodes[3].major_faults_per_second = 5000;
+  cluster.run_for(1min);
+  EXPECT_THAT(cluster.watchmen[3].suspicion(), HasSubstr("it lacks memory"));
+}
+
 TEST(StragglerDetector, RanksThatQueueBehindEachOtherAreNoSign) {
   MetricsWindow window;
   for (int sample = 0; sample < 100; ++sample) {
