@@ -1,13 +1,13 @@
-# A job that Ctrl-Z holds cannot be drained
+# A job that Ctrl-Z held could not be drained
 
-**Symptom.** A drain of such a job fails after 5 s with "the rank did not answer; is it stopped?", even with a deadline.
+**Symptom.** A drain of such a job failed after 5 s with "the rank did not answer; is it stopped?", even with a deadline.
 
 **Cause.** A rank must run to flush its channels.
 
-**Fix.** None. The agent could continue the rank for the move, and stop it again. That was not built: the program would compute meanwhile, against [promise P89](../../tests/promises/list.md). `ferry status` says that Ctrl-Z holds the ranks, and `fg` or `ferry attach` lets the drain succeed.
+**Fix.** The source continues the rank for the flush. A new `SIGSTOP` waits among its held signals, and reaches it at whichever end gets the rank.
 
-**Cost.** A suspended job is lost with a node that is reclaimed.
+**Cost.** The program runs from the flush until the freeze, and for a moment after its arrival, and gets a `SIGCONT`. Letting only ferry's thread run was not built: a stopped thread of the program may hold the engine's lock.
 
-**Test.** `control/suspended-job-misses-deadline`, which is expected to fail.
+**Test.** `control/suspended-job-misses-deadline` and `dying/suspended-ranks-stay-stopped`.
 
 **Found by.** An independent tester (a model).

@@ -1,11 +1,19 @@
 #include "agent/moves/source/rank_hold.h"
 
+#include <csignal>
+
 namespace ferry::agent {
 
+// A rank that Ctrl-Z holds must run to close its links. The stop waits among its held signals, so
+// it takes effect again at whichever end gets the rank.
 RankHold::RankHold(MoveContext& node, Rank rank) : node_(node), rank_(rank) {
   node_.link_broker.hold(rank_);
   node_.ranks.hold_signals(rank_);
   node_.ranks.tell(rank_, protocol::Flush{});
+  const auto process = node_.ranks.process(rank_);
+  if (!process || !node_.tree.signals().stopped_by()) return;
+  process->send_signal(SIGCONT);
+  node_.ranks.signal(rank_, SIGSTOP);
 }
 
 void RankHold::pack(NodeId destination) {
