@@ -3,6 +3,7 @@
 from .answers import Answers
 from .commands import Commands
 from .clauses import Clauses
+from .dying import Dying
 from .emergencies import Emergencies
 from .endgames import Endgames
 from .full_nodes import FullNodes
@@ -19,6 +20,6 @@ from .trials import Trials
 
 class Checker(
     Outcome, Ranks, Commands, Answers, Endgames, Refusals, Nodes, Homes, Emergencies, Launchers, Site, Trials, Clauses,
-    Maintenance, FullNodes,
+    Maintenance, FullNodes, Dying,
 ):
     """Runs every method whose name begins with check_, and then `conclude`."""

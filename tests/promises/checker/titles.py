@@ -127,4 +127,7 @@ PROMISES = {
     132: "huge pages change nothing else",
     133: "root's commands reach every job",
     134: "root's drain keeps new jobs off",
+    136: "a copy outlasts a flapping link",
+    137: "a poisoned page moves as it is",
+    138: "a dead system disk is left",
 }

@@ -125,6 +125,7 @@ void file_traits(void), project(void), job_tmpdir(void), common_log(void);
 void process_state(void), oddity(void), note_launch(void), stay_aloof(void);
 u64 churn_memory(void), hash_memory(void);
 void tend_estate(void);
+void mind_memory_errors(void);
 void team_collectives(void), use_areas(void), look_for_children(void);
 void write_by_system_calls(u64* state, size_t words);
 void share_table(void), close_table(void), note_library(void);

@@ -67,6 +67,9 @@ class Site:
             lines += ["mknod -m 666 /run/full c 1 7", "mount --bind /run/full /dev/full"]
         if self.plan["tmpdir"] == "local":
             lines.append(stage_input(self.tmpdir))
+        if "system_disk_killer" in self.plan["actors"]:
+            image = "/run/system-disk"
+            lines += [f"mkfs.ext4 -q -d {ROOT}/programs {image} 32M >&2", f"mount -o loop {image} {ROOT}/programs"]
         if "syslog" in self.plan["actors"]:
             lines.append(f"install -d {DISK}/log; mount --bind {DISK}/log /var/log")
         if "library" in self.plan["load"]["with"] and (host.boots > 1 or host.name not in ["head", *self.plan["homes"]]):

@@ -3,6 +3,7 @@
 from .absences import *
 from .administrators import *
 from .clauses import *
+from .dying import *
 from .faults import *
 from .emergencies import *
 from .endgames import *

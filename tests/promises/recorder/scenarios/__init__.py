@@ -3,7 +3,7 @@
 import random
 
 # These fill SCENARIOS.
-from . import clauses, endurance, full_nodes, launchers, maintenance, moves, site, trials, whole_nodes
+from . import clauses, dying, endurance, full_nodes, launchers, maintenance, moves, site, trials, whole_nodes
 from .common import SCENARIOS
 
 MPIS = ["openmpi4", "mpich", "intel", "openmpi5"]
