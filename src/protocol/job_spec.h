@@ -103,6 +103,7 @@ struct AutoDrainConfig {
   std::string health_command;
   Duration health_period = timeouts::default_health_interval;
   Duration notice = timeouts::default_notice;  // after SIGTERM or a failed health command
+  std::int32_t late_signal = 0;  // for all ranks, if a drain will miss its deadline; 0 for none
 };
 
 enum class Launcher : std::uint8_t { stand_in, ssh, slurm, none };

@@ -100,6 +100,7 @@ bool Moves::serve(const std::shared_ptr<DrainTask>& task) {
               work(transfer_of(order.rank), order.rank,
                    [order](Outgoing& it) { it.ranks.at(order.rank).link_bytes_per_second = 1e9; });
             },
+            [](const drain::WarnOfLateness&) {},
             [&](drain::ProbePath probe) { probe_path(task, probe.node); },
             [&](drain::StartTwin& order) { start_twin(order.rank); },
             [&](drain::EndReplay& order) {

@@ -3,6 +3,7 @@
 #include "agent/memory/memory.h"
 #include "agent/moves/rank_profile.h"
 #include "base/log.h"
+#include "base/warning_signals.h"
 
 namespace ferry::agent {
 
@@ -188,7 +189,7 @@ void DrainDriver::act(drain::RenewForkGate gate) {
 }
 
 void DrainDriver::act(const drain::ReportProgress& report) {
-  move::Progress progress{.waiting_for = report.waiting_for};
+  move::Progress progress{.waiting_for = report.waiting_for, .why_late = why_late_};
   for (const OutgoingTransfer& transfer : transfers_) {
     for (const auto& [rank, leaving] : transfer.ranks())
       progress.moves.push_back(leaving.progress());
@@ -204,6 +205,16 @@ void DrainDriver::act(const drain::AdvanceHandover& advance) {
              : handover_.advance(!listeners_.empty(), {advance.accepted});
   if (!waiting_for) return machine_.on_handover_failed(waiting_for.error().message, sample());
   machine_.on_handover(std::move(*waiting_for), sample());
+}
+
+void DrainDriver::act(const drain::WarnOfLateness& warning) {
+  why_late_ = warning.reason;
+  if (warning.signal != 0) {
+    why_late_ +=
+        fmt::format("; all ranks get SIG{}, and run on until then", name_of_signal(warning.signal));
+    move_context_.tree.signal_job(warning.signal);
+  }
+  move_context_.tree.record(Note{Note::Kind::late, why_late_, true});
 }
 
 void DrainDriver::act(const drain::Log& log) {

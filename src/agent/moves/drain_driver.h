@@ -57,6 +57,7 @@ class DrainDriver final : public Driver<drain::DrainTask> {
   void act(const drain::RecordOutcome& record) { move_context_.tree.record(record.outcome); }
   void act(const drain::ReportProgress& report);
   void act(const drain::AdvanceHandover& advance);
+  void act(const drain::WarnOfLateness& warning);
   void act(const drain::Log& log);
   void act(const drain::Complete& complete);
 
@@ -67,6 +68,7 @@ class DrainDriver final : public Driver<drain::DrainTask> {
   std::optional<ExitedFilesTrial> trial_;  // takes its place in a dry run
   std::vector<std::shared_ptr<Client>> clients_;
   std::vector<OnEnd> listeners_;
+  std::string why_late_;  // as in move::Progress
   std::list<OutgoingTransfer> transfers_;
   std::map<NodeId, PathProbe> probes_;       // the latest to each node
   std::optional<PaceSampler> pace_sampler_;  // while the machine wants samples

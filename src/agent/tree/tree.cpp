@@ -251,6 +251,15 @@ std::vector<int> Tree::catch_up(const SignalLog& seen) {
   return signals().since(seen);
 }
 
+// All agents count in one series, so those that send at the same moment send only one signal.
+void Tree::signal_job(int number) {
+  constexpr Incarnation of_all_agents = 1;
+  SignalLog log = signals();
+  log.append(of_all_agents, number);
+  membership_.apply([&](Member& member, Instant now) { member.learn_signals(log, now); });
+  report_now();
+}
+
 tree::Record Tree::sample() const {
   tree::Record record{.report = handlers_.own_report(),
                       .predecessors = predecessors_,

@@ -99,6 +99,7 @@ class Tree {
   using SignalLog = protocol::tree::SignalLog;
   const SignalLog& signals() const { return membership_->facts().signals; }
   std::vector<int> catch_up(const SignalLog& seen);
+  void signal_job(int number);  // as a launcher does
 
   // For `ferry status`. Every node reports first. A reply that may be outdated, or wrongly call
   // nodes lost, is put off for a while. If no root has answered by then, it has what this node

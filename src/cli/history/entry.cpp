@@ -94,6 +94,7 @@ const std::map<std::string, std::string_view> wordings = {
     {"local_files", "a drain of {0} would carry {1}"},
     {"replaced", "{1}"},
     {"parted", "{1}"},
+    {"late", "the drain of {0} will miss its deadline: {1}"},
     {"attached", "a launcher began to follow the job"},
     {"ended", "the job ended with {1}"},
 };

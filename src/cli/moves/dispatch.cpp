@@ -1,7 +1,9 @@
 #include "cli/moves/dispatch.h"
 
 #include <list>
+#include <set>
 
+#include "base/log.h"
 #include "base/random.h"
 #include "base/refusal.h"
 #include "base/timeouts/commands.h"
@@ -12,7 +14,7 @@ namespace ferry::cli {
 namespace {
 
 // Orders can be repeated safely, so a broken connection is only a delay.
-constexpr int reconnections_max = 3;
+constexpr int reconnections_max = 3;  // in a row
 
 class Conversation {
  public:
@@ -67,6 +69,7 @@ class Conversation {
     if (!answer) return end(tl::unexpected(answer.error()));
     if (auto* completion = std::get_if<move::Completion>(&*answer)) return end(*completion);
     renew_timeout();
+    reconnections_ = 0;
     handlers_.on_progress(std::get<move::Progress>(*answer));
   }
 
@@ -109,12 +112,21 @@ Completions dispatch(const Contact& listed, const std::map<NodeId, move::Order>&
   }
   const Contact contact = with_new_addresses(loop, listed, nodes);
   ProgressLine line;
+  std::set<NodeId> late;
   Completions completions;
   std::list<Conversation> conversations;
   for (const auto& [key, order] : orders) {
     const NodeId node = key;
     Conversation::Handlers handlers{
-        .on_progress = [&, node](move::Progress progress) { line.show(node, std::move(progress)); },
+        .on_progress =
+            [&, node](move::Progress progress) {
+              if (!progress.why_late.empty() && late.insert(node).second) {
+                line.show(node, {});
+                say("the drain of {} will miss its deadline: {}", contact.nodes.at(node).name,
+                    progress.why_late);
+              }
+              line.show(node, std::move(progress));
+            },
         .on_end =
             [&, node](Result<move::Completion> completion) {
               line.show(node, {});

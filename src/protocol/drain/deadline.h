@@ -34,6 +34,8 @@ class Deadline {
   bool is_set() const { return at_ != never; }
   bool is_ahead(Instant now) const { return is_set() && now < at_; }
 
+  Duration time_left(Instant now) const { return at_ - now; }  // if it is set
+
   // The last moment for a freeze that is surely over in time. `preparation` is how long the moves
   // took to get ready, which shows how fast the two nodes get through the steps of a move.
   Instant latest_freeze(Duration copy_time, Duration preparation) const;

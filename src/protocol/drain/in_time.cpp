@@ -89,6 +89,29 @@ void DrainTask::leave(const LeaveNode& bad, const NodeState& node) {
   }
 }
 
+// What a pre-copy has sent counts as gone, since a deadline may come nearer in the middle of one.
+void DrainTask::warn_if_late(const NodeState& node, Instant now) {
+  if (is_late_ || !is_drain() || !is_before_deadline(now)) return;
+  const std::optional<Duration> all = copy_time(node);
+  if (!all) return;
+  double bytes = 1 + static_cast<double>(node.local_files.bytes);
+  double sent = 0;
+  for (const Rank rank : remaining(node)) bytes += static_cast<double>(bytes_of(rank, node));
+  for (const auto& [rank, move] : node.leaving) {
+    if (move.flushed) return;
+    if (move.precopy) sent += static_cast<double>(move.precopy->sent_bytes);
+  }
+  const double seconds = to_seconds(*all) * (1 - sent / bytes);
+  const double seconds_left = to_seconds(power_off_.time_left(now));
+  if (seconds <= seconds_left) return;
+  const int signal = spec_.auto_drain_config.late_signal;
+  is_late_ = true;
+  awaits_deadline_ = signal != 0;
+  actions_.emplace_back(WarnOfLateness{
+      fmt::format("its copy takes about {:.1f} s, and {:.1f} s are left", seconds, seconds_left),
+      signal});
+}
+
 // The job may rewrite the files that go ahead, and the freeze would then send them again.
 void DrainTask::supervise_cargo(const NodeState& node, Instant now) {
   if (spare_trial_.is_under_way() || options_.dry_run || now < latest_freeze(node)) return;

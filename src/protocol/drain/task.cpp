@@ -110,7 +110,9 @@ void DrainTask::advance(const NodeState& node, Instant now) {
     request_ = make_request(node, now);
     actions_.emplace_back(RequestPlacement{*request_});
   }
+  awaits_deadline_ &= is_before_deadline(now);
   if (!cancelled() && try_spares(node, now)) {
+    warn_if_late(node, now);
     choose_methods(node, now);
     end_costly_precopies(node);
     if (!request_) freeze_together(node, now);
@@ -180,8 +182,8 @@ bool DrainTask::holds_freeze(const NodeState& node) const {
     return entry.second.holds_freeze && node.running.contains(entry.first);
   };
   const auto is_failing = [&](Rank rank) { return node.leaving.at(rank).is_failing; };
-  return is_drain() &&
-         (std::ranges::any_of(attempts_, holds) || std::ranges::any_of(moving_, is_failing));
+  return is_drain() && (awaits_deadline_ || std::ranges::any_of(attempts_, holds) ||
+                        std::ranges::any_of(moving_, is_failing));
 }
 
 // If an attempt found a child process, the rank must not start another child before it is frozen.

@@ -120,6 +120,10 @@ struct AdvanceHandover {  // on_handover() or on_handover_failed(), before any o
   std::vector<std::string> accepted;
   DeclaredDirectories declared;
 };
+struct WarnOfLateness {  // at most once
+  std::string reason;
+  int signal = 0;  // for every rank of the job, unless it is 0
+};
 struct Log {
   LogLevel level = LogLevel::info;
   std::string line;
@@ -128,9 +132,10 @@ struct Complete {  // once, last
   move::Completion completion;
   std::string summary;  // the failure, with one rank's reason for those who get no outcomes
 };
-using Action = std::variant<RequestPlacement, StartTransfer, SteerMove, AbortMove, RenewForkGate,
-                            RecordOutcome, ReportProgress, AdvanceHandover, Log, Complete,
-                            MeasureLink, StartTwin, EndReplay, AskForStall, ProbePath>;
+using Action =
+    std::variant<RequestPlacement, StartTransfer, SteerMove, AbortMove, RenewForkGate,
+                 RecordOutcome, ReportProgress, AdvanceHandover, Log, Complete, MeasureLink,
+                 StartTwin, EndReplay, AskForStall, ProbePath, WarnOfLateness>;
 
 class DrainTask {
  public:
@@ -260,6 +265,7 @@ class DrainTask {
   Instant latest_freeze(const NodeState& node) const;
   bool try_spares(const NodeState& node, Instant now);
   void leave(const LeaveNode& bad, const NodeState& node);
+  void warn_if_late(const NodeState& node, Instant now);
   void supervise_cargo(const NodeState& node, Instant now);
   void choose_methods(const NodeState& node, Instant now);
 
@@ -285,9 +291,12 @@ class DrainTask {
   const std::optional<std::vector<Rank>> ranks_;
   move::MoveOptions options_;  // dry_run and cause never change; `accepted` includes the spec's
   const Instant began_;
-  Instant due_ = never;  // when options_.timeout ends; never if there is no timeout
-  Deadline power_off_;   // of all orders; the task outlasts it
-  Instant next_tick_;    // at most timeouts::drain_tick ahead
+  Instant due_ = never;   // when options_.timeout ends; never if there is no timeout
+  Deadline power_off_;    // of all orders; the task outlasts it
+  bool is_late_ = false;  // has said so; only turns true
+  // The ranks run on until the deadline, since they have been asked to save their state.
+  bool awaits_deadline_ = false;
+  Instant next_tick_;  // at most timeouts::drain_tick ahead
   // Has every rank that the task has tried to place. Entries are never removed.
   std::map<Rank, Attempts> attempts_;
   // The ranks whose moves have started and not ended, oldest first. Each is listed once, is in

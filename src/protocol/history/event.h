@@ -27,8 +27,9 @@ struct Note {
     local_files,  // what the node's drain would carry
     replaced,     // the node, which is the root, has given another node's place to a new machine
     parted,       // ranks wait for a shared window, and the move that would join them has failed
+    late,         // the node's drain has begun, and will miss its deadline
   };
-  static constexpr std::size_t kind_count = 17;
+  static constexpr std::size_t kind_count = 18;
 
   Kind kind = Kind::draining;
   std::string text;
@@ -39,7 +40,7 @@ constexpr std::string_view name_of(Note::Kind kind) {
   constexpr std::array<std::string_view, Note::kind_count> names = {
       "draining", "drained",    "drain_failed", "reopened", "suspected", "cleared",
       "stayed",   "cut",        "mended",       "stalled",  "unmovable", "rejoined",
-      "fallback", "long_drain", "local_files",  "replaced", "parted"};
+      "fallback", "long_drain", "local_files",  "replaced", "parted",    "late"};
   const auto index = static_cast<std::size_t>(kind);
   return index < names.size() ? names[index] : "unknown";
 }

@@ -111,6 +111,7 @@ struct RankProgress {
 struct Progress {
   std::vector<RankProgress> moves;
   std::string waiting_for;  // empty if the order waits for those moves
+  std::string why_late;     // empty unless the drain will miss its deadline
 };
 
 constexpr const char* job_is_ending = "the job is ending";  // the failure of every order then
