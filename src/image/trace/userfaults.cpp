@@ -7,12 +7,13 @@
 #include "image/borrow.h"
 #include "image/proc.h"
 #include "image/trace/calls.h"
+#include "image/trace/seccomp_filters.h"
 
 namespace ferry::image {
 
 Result<> check_no_seccomp_filter(Tracee& stopped) {
   for (const auto& [thread, context] : stopped.threads()) {
-    if (leading_number(value_after(FERRY_TRY(read_proc(thread, "status")), "Seccomp:")) != 0)
+    if (count_foreign_filters(thread, FERRY_TRY(read_proc(thread, "status"))) != 0)
       return fail("it runs under a seccomp filter");
   }
   return {};
