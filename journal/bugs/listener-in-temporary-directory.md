@@ -20,3 +20,6 @@ But the job's script or a parted rank then got `ECONNREFUSED`, and what a siblin
 `apps/listener-survives-moves`, `apps/listener-on-local-disk` and `apps/dead-destination-leaves-socket` do not get past their set-up.
 
 **Found by.** An independent tester (a model). Another found the faults of the attempt.
+
+**Why no third attempt was made.** When the drain looks, `apps/listener-on-local-disk` must move and `apps/listener-for-job-script` must keep a caller who comes later to the old node, and nothing in the kernel tells who will call.
+To serve both, the old node would have to forward connections, but a drained node has no duties. A rule that moves the socket only if the user has no other process on the node would help all nodes but the script's. It was not built. The same holds for a named pipe.
