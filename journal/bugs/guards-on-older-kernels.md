@@ -4,10 +4,11 @@
 
 **Cause.** Only Linux 6.19 marks the mappings that have guards, so ferry searched only threads' stacks. Before 6.15 no search shows them.
 
-**Fix.** The preloaded library notes `MADV_GUARD_INSTALL`. All mappings of such a process are searched, and if the kernel cannot do that, the move needs `--accept guard-pages`.
+**Fix.** The first fix searched all mappings only if the preloaded library had seen `MADV_GUARD_INSTALL`, and so missed raw calls. A kernel that has guards and marks no mapping now has all mappings of every process searched, which replaces the guess about stacks.
+If `PAGEMAP_SCAN` knows no guards, the pagemap's entries of the pages that seem swapped are read. If that shows none although the library has seen the call, the move needs `--accept guard-pages`.
 
-**Cost.** Those kernels search such a process's page tables in the freeze; not measured. Guards from a raw system call are still missed there, which is [a limit](../harmless-changes.md).
+**Cost.** Those kernels search each process's page tables once more in the freeze; not measured. On 6.13 and 6.14 guards from a raw system call are still missed, which is [a limit](../harmless-changes.md).
 
-**Test.** `MemoryLosses.GuardsThatTheProgramHasInstalledAreFoundWithoutTheKernelsHint`. The refusal on 6.13 and 6.14 has no test.
+**Test.** `MemoryLosses.GuardsOfRawCallsAreFoundWithoutTheKernelsHint`. The program `state/guards` now makes raw calls, and has passed in the lab on Debian's Linux 6.16.3, with `FERRY_LAB_KERNEL`. No kernel from 6.13 to 6.15 was at hand.
 
 **Found by.** A developer, by reading.
