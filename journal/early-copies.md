@@ -41,6 +41,11 @@ A group that makes a file and removes it again has changed nothing, so no return
 - The judge of those sequences took whatever the first node had for a version of the script's, and so called a replaced copy lost. It now leaves out what the rank alone has had under the same name, unless plain shells end with it.
 - A copy of a small file looks like a stop file to another group that has moved to that node, so the list is asked first (`returns/early-copy-is-no-stop-file`).
 
+## Generated sequences
+
+Eleven seeds of `returns/generated` ran with `AWAITS_COPIES=1`: 0, 1, 12 to 16, 19, 22, 24 and 26. After the two corrections above, none of their sequences loses a version.
+Three leave a wrong tree, and in each an ordinary user's rank [links its copy of a colleague's file](bugs/copy-of-colleagues-file-is-own.md), as it could before.
+
 ## Tests
 
 `home/script-saves-checkpoint` used to read the checkpoint some milliseconds after the rank's write, and accepted a failed read. It now waits for the new version, and accepts no failure.

@@ -38,3 +38,4 @@ So the ledger has a line for each regular file while it has several names (`merg
 The first attempt compared with the count of links on the first node. That failed at random, since a store on that node shares its inodes until it is removed.
 
 `merge/parted-ranks-link-at-random` has once lost a link without a second move, and that cause is not known. It passed 5 runs in a row, and 11 other seeds with every time of modification made equal, which was a wrong guess at its race.
+The order in which the two copies come home was a second wrong guess. A firewall held each copy back in turn, and the case's own seed passed in both orders: with the real times, with all times of a phase equal, and with all of them apart. It has not failed in 9 more runs of that seed, nor with 4 other seeds.

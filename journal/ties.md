@@ -70,6 +70,9 @@ A new inode under the job's own agent stays with status 0, as any file does that
 A file that the job had made, and that had a later version in the same inode on a node with a new agent, was taken for a bystander's. The job's version went to `removed.ferry-ID`, with status 0, and the next run read the prolog's restart file.
 That exception is deleted. `returns/new-output-staged-over` and `returns/bystanders-file-and-a-reboot` are the pair, and both now give 125.
 
+This is also why `tests/promises/run --seed 1 homecoming` ends with 125, and so counts as broken, where 14f9e0fc gives 0. A drained node comes back with an empty disk, and a neighbour begins its log anew there.
+The group has carried the first log, which was written during the job. A prolog's file in place of lost output would leave the same traces. The checker does not allow for that tie yet.
+
 ## A cleaner that takes a decoy
 
 Whether the cleaner has also taken a file [cannot be told](bugs/decoy-outlives-its-file.md). The job still ends with 125, and its first node is left alone, since four cases need its input under the old name.
