@@ -13,7 +13,7 @@ bool is_forbidden_copy(int directory, const char* name, int stat_flags) {
   const KeptErrno kept;
   for (std::uint64_t moves = 0; (moves = move_count()) > 0;) {
     const auto& [header, files] = guest_state()->ids;
-    struct statx found {};
+    struct statx found{};
     const bool is_forbidden =
         header.read_only_count > 0 &&
         syscall(SYS_statx, directory, name, stat_flags | AT_STATX_DONT_SYNC,

@@ -49,8 +49,8 @@ void write_way_note(const Path& path) {
 void note_first_link_in(std::string_view name) {
   if (is_system_path(name, true)) return;
   for_each_above(name, [](const Path& directory) {
-    struct stat link {};
-    struct stat rank {};
+    struct stat link{};
+    struct stat rank{};
     if (syscall(SYS_lstat, directory.c_str(), &link) != 0 || !S_ISLNK(link.st_mode)) return true;
     if (syscall(SYS_stat, scratch_mount, &rank) == 0 &&
         to_duration(link.st_ctim) < to_duration(rank.st_ctim))
@@ -82,7 +82,7 @@ void note_way_to(int descriptor, const char* name, bool is_users) {
 // Each host numbers its mounts in its own way.
 void note_written_mount(int descriptor) {
   static std::array<std::atomic<std::uint64_t>, 64> known;
-  struct statx found {};
+  struct statx found{};
   if (move_count() == 0 ||
       syscall(SYS_statx, descriptor, "", AT_EMPTY_PATH, STATX_MNT_ID, &found) != 0)
     return;

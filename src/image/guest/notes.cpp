@@ -23,7 +23,7 @@ void note_use(int descriptor, const char* name) {
   static std::array<std::atomic<std::uint64_t>, 64> known;  // those of file servers
   static std::array<std::atomic<std::uint64_t>, 64> local;
   const KeptErrno kept;
-  struct statx found {};
+  struct statx found{};
   if (syscall(SYS_statx, descriptor, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC,
               STATX_TYPE | STATX_UID | STATX_NLINK, &found) != 0 ||
       !(S_ISREG(found.stx_mode) || S_ISDIR(found.stx_mode)) || found.stx_nlink == 0)
@@ -32,7 +32,7 @@ void note_use(int descriptor, const char* name) {
   const std::uint64_t key = hash_of({device, move_count()});
   if (known[key % known.size()] == key) return;
   Path path;
-  struct stat status {};
+  struct stat status{};
   if (local[key % local.size()] == key || !find_on_network(descriptor, path, status)) {
     local[key % local.size()] = key;
     const uid_t user = syscall(SYS_geteuid);
@@ -46,7 +46,7 @@ void note_use(int descriptor, const char* name) {
 void note_open_for_write(int descriptor, int flags) {
   const KeptErrno kept;
   Path path;
-  struct stat status {};
+  struct stat status{};
   if (!find_on_network(descriptor, path, status)) {
     if (!S_ISREG(status.st_mode) || status.st_nlink == 0 || syscall(SYS_geteuid) == 0) return;
     if (status.st_uid != syscall(SYS_geteuid)) note_way_to(descriptor, nullptr, true);
@@ -63,7 +63,7 @@ void note_close(int descriptor, bool has_buffered_output) {
   const KeptErrno kept;
   const std::optional<FileAtOpen> at_open = find_change(descriptor, has_buffered_output);
   if (!at_open) return;
-  struct stat status {};
+  struct stat status{};
   if (Path path; find_on_network(descriptor, path, status))
     note_network_write(path, at_open->size == 0);
 }

@@ -38,7 +38,7 @@ FileId to_virtual_at(const Location& location, FileId real) {
   if (!find_real_path(location, path)) return id;
   for (std::string_view above = path.view(); above.rfind('/') + 1 > 1;) {
     above = above.substr(0, above.rfind('/'));
-    struct stat parent {};
+    struct stat parent{};
     if (syscall(SYS_stat, Path().append("{}", above).c_str(), &parent) != 0) continue;
     if (parent.st_dev != real.device) break;
     if (has_own_rule(id_of(parent))) return {to_virtual(id_of(parent)).device, id.inode};

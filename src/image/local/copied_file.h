@@ -13,7 +13,7 @@ struct CopiedFile {
   std::string path;  // as the ranks see it
   bool is_working_directory = false;
   bool is_read_only = false;  // at the source it is another user's, which the user may not write
-  bool is_top = false;  // the directory of a root
+  bool is_top = false;        // the directory of a root
 };
 
 }  // namespace ferry::image::local

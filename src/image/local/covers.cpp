@@ -32,7 +32,7 @@ Result<> make_mount_point(const std::string& path, bool is_directory) {
 
 // A file server that is mounted there is not asked.
 Result<> show_in_cover(const std::string& real, const std::string& twin, std::vector<Bind>& binds) {
-  struct statx found {};
+  struct statx found{};
   constexpr int flags = AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | AT_STATX_DONT_SYNC;
   if (status_at(AT_FDCWD, twin) || statx(AT_FDCWD, real.c_str(), flags, STATX_TYPE, &found) != 0)
     return {};

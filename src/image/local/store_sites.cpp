@@ -40,12 +40,12 @@ bool has_type_of(const RootPlan& root, const std::string& path) {
 }
 
 std::uint64_t free_gibibytes_at(const std::string& path) {
-  struct statvfs disk {};
+  struct statvfs disk{};
   return statvfs(path.c_str(), &disk) == 0 ? disk.f_bavail * disk.f_frsize / gibibyte : 0;
 }
 
 bool allows_programs(const std::string& path) {
-  struct statvfs disk {};
+  struct statvfs disk{};
   return statvfs(path.c_str(), &disk) != 0 || (disk.f_flag & ST_NOEXEC) == 0;
 }
 
@@ -237,7 +237,7 @@ Result<std::vector<StoreSite>> choose_sites(const Plan& plan, const Scope& scope
 }
 
 std::uint64_t writable_size_of(const std::string& path) {
-  struct statvfs disk {};
+  struct statvfs disk{};
   if (statvfs(path.c_str(), &disk) != 0 || (disk.f_flag & ST_RDONLY) != 0) return 0;
   return disk.f_blocks * disk.f_frsize;
 }

@@ -29,7 +29,7 @@ class ViewMaker {
     const std::string below = relative_to(path, record_.root);
     const Fd directory = open_below(top_.get(), directory_of(below), O_PATH | O_DIRECTORY);
     if (!directory || is_within_any(path, shown_) || status_at(top_.get(), below)) return false;
-    struct statx real {};
+    struct statx real{};
     // A file server that is mounted there is not asked.
     if (statx(AT_FDCWD, real_path.c_str(),
               AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | AT_STATX_DONT_SYNC, STATX_TYPE, &real) != 0)
@@ -155,9 +155,9 @@ BindFailure make_binds(int user, int mounts, const std::vector<Bind>& binds,
 // the placeholder for a moment.
 bool replace_mount(int tree, const Bind& bind) {
   constexpr unsigned beneath = 0x200;  // MOVE_MOUNT_BENEATH
-  struct statx old {};
-  struct stat now {};
-  struct statvfs mount {};
+  struct statx old{};
+  struct stat now{};
+  struct statvfs mount{};
   if (statx(AT_FDCWD, bind.to.c_str(), AT_SYMLINK_NOFOLLOW, STATX_INO, &old) != 0 ||
       (old.stx_attributes & STATX_ATTR_MOUNT_ROOT) == 0 || fstat(tree, &now) != 0 ||
       now.st_ino == old.stx_ino || statvfs(bind.to.c_str(), &mount) != 0)
@@ -302,7 +302,7 @@ Result<> check_view(const StoredRoot& root, const RootPlan& earlier_plan, const 
 }
 
 bool is_regular_file(const std::string& path) {
-  struct statx found {};
+  struct statx found{};
   return statx(AT_FDCWD, path.c_str(), AT_SYMLINK_NOFOLLOW | AT_NO_AUTOMOUNT | AT_STATX_DONT_SYNC,
                STATX_TYPE, &found) == 0 &&
          S_ISREG(found.stx_mode);
