@@ -34,7 +34,7 @@ std::vector<OutsiderWrite> list_outsider_writes() {
 }
 
 std::string pid_namespace_of(int pid) {
-  return read_link(proc_path(pid, "ns/uts")).value_or("");
+  return read_link(proc_path(pid, "ns/pid")).value_or("");
 }
 
 const NeighbourRank* HostSurvey::rank_in(const std::string& pid_namespace) {

@@ -10,7 +10,6 @@
 #include <ranges>
 
 #include "base/refusal.h"
-#include "image/keeper/pid_range.h"
 #include "image/proc.h"
 #include "image/threads/thread.h"
 
@@ -138,11 +137,8 @@ Result<TreeMembers> list_tree(int keeper_pid, std::int32_t first_pid, std::int32
 
 Result<bool> is_complete(int keeper_pid, const TreeMembers& members) {
   const std::vector<int> pids = FERRY_TRY(list_proc(keeper_pid, "root/proc"));
-  const std::string own = FERRY_TRY(read_link(proc_path(keeper_pid, "ns/uts")));
-  return std::ranges::all_of(pids, [&](int pid) {
-    return pid < keeper::pid_after_wrap || find_node(members, pid) != nullptr ||
-           read_link(proc_path(keeper_pid, fmt::format("root/proc/{}/ns/uts", pid))) != own;
-  });
+  return std::ranges::all_of(
+      pids, [&](int pid) { return pid <= TreeNode::keeper || find_node(members, pid) != nullptr; });
 }
 
 TreeMembers live_members(const TreeMembers& members) {

@@ -88,7 +88,7 @@ void before_new_pid() {
   constexpr int looks_max = timeouts::pid_counter_reset / timeouts::fork_gate_poll_interval;
   for (int look = 0; look < looks_max && is_true_of_range(has_reached_reserve); ++look) {
     // The pipe is opened only if need be, since a rank cannot move while it has that open.
-    if (!write_to_keeper(0)) return;
+    if (kill(1, SIGCHLD) != 0 && !write_to_keeper(0)) return;
     // Unlike the C library's sleep, this is no cancellation point.
     const timespec pause = to_timespec(timeouts::fork_gate_poll_interval);
     syscall(SYS_nanosleep, &pause, nullptr);

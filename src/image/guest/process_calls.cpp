@@ -169,7 +169,8 @@ int kill(pid_t pid, int number) noexcept {
 
 pid_t getppid() noexcept {
   const pid_t parent = FERRY_NEXT(getppid)();
-  return ferry::image::is_first_process() ? ferry::image::keeper::shown_parent : parent;
+  return parent == 1 && ferry::image::is_first_process() ? ferry::image::keeper::shown_parent
+                                                         : parent;
 }
 
 #pragma GCC visibility pop

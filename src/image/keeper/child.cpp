@@ -53,12 +53,7 @@ Result<Child> fork_with_hosts_pid(Identity identity, const std::string& host_pro
   for (int forks = 0, last = own_pid_in(host_proc), step = 2; forks < forks_max; ++forks) {
     const int expected = std::clamp(last + step, probe_target_id + 1, large_pid_max - hosts);
     identity.pid = expected + (remainder + hosts - expected % hosts) % hosts;
-    Result<Child> forked = fork_as(identity);
-    if (!forked && forked.error().error_number == EEXIST) {  // a neighbour has made the same guess
-      last = identity.pid;
-      continue;
-    }
-    Child child = FERRY_TRY(std::move(forked));
+    Child child = FERRY_TRY(fork_as(identity));
     const int outside = child.pid == 0 ? own_pid_in(host_proc)
                                        : FERRY_TRY(pid_behind(child.pidfd.get(), host_proc));
     if (outside == identity.pid) return child;
@@ -110,7 +105,7 @@ std::string find_program(const std::string& name) {
 }
 
 void note_first_program(const char* path, int interpreters_left) {
-  struct stat status {};
+  struct stat status{};
   if (!is_executable_file(path, status)) return;
   ProgramFile program;
   if (const Result<Fd> file = open_file(path, O_RDONLY)) program.read(file->get(), status);

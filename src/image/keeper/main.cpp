@@ -1,7 +1,6 @@
 // ferry-keeper: starts one process for a host, and leaves nothing of it behind, however the host
 // ends. It is a program of its own because a host has threads, and so cannot enter namespaces.
 #include <fcntl.h>
-#include <linux/sched.h>
 #include <poll.h>
 #include <sched.h>
 #include <sys/file.h>
@@ -27,7 +26,6 @@
 #include "image/keeper/change_watch.h"
 #include "image/keeper/child.h"
 #include "image/keeper/cpu_limits.h"
-#include "image/keeper/group_pids.h"
 #include "image/keeper/mount_use.h"
 #include "image/keeper/namespaces.h"
 #include "image/keeper/node_processes.h"
@@ -107,7 +105,7 @@ class Keeper {
     do kill_children();
     while (wait(nullptr) > 0);
     if (fchdir(host_root_.get()) != 0) return;
-    if (pid_range_) remove_unfinished(stores_);
+    if (getpid() == 1) remove_unfinished(stores_);
     std::error_code ignored;
     if (scratch_lock_) std::filesystem::remove_all(orders_.scratch_directory, ignored);
   }
@@ -141,7 +139,7 @@ class Keeper {
       FERRY_TRY(make_private_directories(path));
       Fd made(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
       flock(made.get(), LOCK_SH);
-      struct stat status {};
+      struct stat status{};
       if (fstat(made.get(), &status) != 0 || status.st_nlink == 0) continue;
       if (status.st_uid != geteuid()) return fail("{} belongs to user {}", path, status.st_uid);
       scratch_lock_ = std::move(made);
@@ -154,25 +152,10 @@ class Keeper {
   // like this one.
   Result<> isolate() {
     owner_service_ = FERRY_TRY(start_owner_service(*orders_.identity));
-    // The part that stays behind keeps its range, so a part that arrives takes another.
-    Identity& identity = *orders_.identity;
-    if (orders_.arguments.empty())
-      identity.range_choice =
-          (identity.range_choice + 1) % RangeChoices(identity.job_pids, identity.seat).size();
-    ucred agent{};
-    socklen_t size = sizeof agent;
-    getsockopt(host_socket, SOL_SOCKET, SO_PEERCRED, &agent, &size);
-    group_pids_ = FERRY_TRY(enter_group_pids(
-        identity, agent.pid, take_pid_range(identity, large_pid_max), make_pid_namespace));
-    FERRY_TRY(make_namespaces(identity));
+    FERRY_TRY(make_namespaces(*orders_.identity));
     Pipe turn = FERRY_TRY(make_pipe());
     int pidfd = -1;
-    const pid_t own_pid = probe_target_id + 1 + static_cast<pid_t>(identity.seat.index);
-    clone_args arguments{.flags = CLONE_PARENT | CLONE_PIDFD,
-                         .pidfd = reinterpret_cast<std::uintptr_t>(&pidfd),
-                         .set_tid = reinterpret_cast<std::uintptr_t>(&own_pid),
-                         .set_tid_size = 1};
-    const long init = syscall(SYS_clone3, &arguments, sizeof arguments);
+    const long init = syscall(SYS_clone, CLONE_PARENT | CLONE_PIDFD | SIGCHLD, 0, &pidfd, 0, 0);
     if (init < 0) return fail_errno("cannot start a namespace's init");
     if (init > 0) {
       // Under a watch of changes, this process's pids are not the host's. Its /proc still is.
@@ -181,18 +164,17 @@ class Keeper {
     }
     turn.write_end.reset();
     FERRY_TRY(read_to_end(turn.read_end.get()));  // so that the reports are in order
-    prctl(PR_SET_CHILD_SUBREAPER, 1);
+    FERRY_TRY(start_probe_target());
     FERRY_TRY(set_up_namespaces(*orders_.identity, orders_.read_only));
     FERRY_TRY(publish_owner_service(owner_service_));
     FERRY_TRY(publish_host_name(*orders_.identity));
-    pid_range_ = group_pids_.range;
+    pid_range_ = take_pid_range(*orders_.identity, FERRY_TRY(read_pid_max()));
     FERRY_TRY(publish_pid_range(*pid_range_));
     pid_requests_ = FERRY_TRY(open_pid_requests());
-    if (group_pids_.is_founder) FERRY_TRY(start_pid_counter(*pid_range_));
     if (orders_.arguments.empty()) return {};
     mount_use_.watch(std::exchange(orders_.fuse_mounts, {}));
     watch_for_overrun();
-    return {};
+    return start_pid_counter(*pid_range_);
   }
 
   // Where pids are few, any that the host could give lies in some rank's range.
@@ -239,7 +221,7 @@ class Keeper {
   void access(const AccessPidCounter& request, const Fd& pipe) {
     if (overrun_watch_) look_at_pid_counter();
     if (request.new_last_pid) mount_use_.watch(std::exchange(orders_.fuse_mounts, {}));
-    answer(access_pid_counter({}), pipe);
+    answer(access_pid_counter(request), pipe);
     if (!request.new_last_pid || !pid_range_) return;
     std::ignore = keep_pid_counter_in(*pid_range_);
     watch_for_overrun();
@@ -301,7 +283,7 @@ class Keeper {
   void signal_child(int number) const {
     if (child_ != 0) {
       kill(getpgid(child_) == child_ ? -child_ : child_, number);
-    } else if (group_ != 0 && pid_range_) {
+    } else if (group_ != 0 && getpid() == 1) {
       kill(-group_, number);
     }
   }
@@ -323,6 +305,10 @@ class Keeper {
   // Without namespaces, grandchildren become children as their parents die, and are killed in later
   // rounds.
   void kill_children() const {
+    if (getpid() == 1) {
+      kill(-1, SIGKILL);
+      return;
+    }
     signal_child(SIGKILL);
     std::istringstream children(read_file("/proc/thread-self/children").value_or(""));
     for (pid_t pid = 0; children >> pid;) kill(pid, SIGKILL);
@@ -336,7 +322,6 @@ class Keeper {
   int group_ = 0;
   bool outlasts_host_ = false;
   std::optional<PidRange> pid_range_;
-  GroupPids group_pids_;
   RangeBooking booking_;
   std::optional<std::string> host_proc_;  // if the child is to have its pid there
   std::optional<OverrunWatch> overrun_watch_;

@@ -18,7 +18,7 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int namespaces = CLONE_NEWNS | CLONE_NEWUTS | CLONE_NEWTIME;
+constexpr int namespaces = CLONE_NEWPID | CLONE_NEWNS | CLONE_NEWUTS | CLONE_NEWTIME;
 
 Result<> write_setting(const std::string& path, const std::string& text) {
   const Fd file = FERRY_TRY(open_file(path, O_WRONLY));
@@ -43,7 +43,7 @@ std::string offset_line(clockid_t clock, Duration offset) {
 // In a user namespace, the kernel requires that a new /proc treats access times as the old one
 // does.
 unsigned long access_time_flags() {
-  struct statvfs old {};
+  struct statvfs old{};
   statvfs("/proc", &old);
   const unsigned long directories = (old.f_flag & ST_NODIRATIME) != 0 ? MS_NODIRATIME : 0;
   if ((old.f_flag & ST_NOATIME) != 0) return directories | MS_NOATIME;
@@ -110,16 +110,12 @@ Result<> mount_in_new_tree(const std::string& path) {
 
 }  // namespace
 
-Result<> make_pid_namespace() {
-  // Root needs no user namespace, and would lose its rights to other users' files in one.
-  if (unshare(CLONE_NEWPID) == 0) return {};
-  FERRY_TRY(enter_user_namespace());
-  if (unshare(CLONE_NEWPID) != 0) return fail_errno("cannot make a pid namespace");
-  return {};
-}
-
 Result<> make_namespaces(const Identity& identity) {
-  if (unshare(namespaces) != 0) return fail_errno("cannot make mount and time namespaces");
+  // Root needs no user namespace, and would lose its rights to other users' files in one.
+  if (unshare(namespaces) != 0) {
+    FERRY_TRY(enter_user_namespace());
+    if (unshare(namespaces) != 0) return fail_errno("cannot make pid, mount and time namespaces");
+  }
   return write_setting("/proc/self/timens_offsets",
                        offset_line(CLOCK_MONOTONIC, identity.clocks.monotonic) +
                            offset_line(CLOCK_BOOTTIME, identity.clocks.boottime));

@@ -5,8 +5,6 @@
 
 namespace ferry::image::keeper {
 
-Result<> make_pid_namespace();
-
 // The caller's next child is the init of new namespaces.
 Result<> make_namespaces(const Identity& identity);
 
