@@ -160,7 +160,8 @@ std::vector<pid_t> list_other_processes(int proc) {
 
 int kill(pid_t pid, int number) noexcept {
   const int before = errno;
-  if (FERRY_NEXT(kill)(pid, number) == 0) return 0;
+  // Only a filter that a static program has left gives EINTR. See keeper/call_filter.h.
+  if (TEMP_FAILURE_RETRY(FERRY_NEXT(kill)(pid, number)) == 0) return errno = before, 0;
   if (errno != ESRCH) return -1;
   const long reply = ferry::image::signal_other_process(pid, number);
   errno = reply == 0 ? before : static_cast<int>(-reply);

@@ -17,7 +17,7 @@ bool has_filter_flags() {
 // A kernel that was started with proc_mem.force_override may forbid it.
 bool may_change_code() {
   const Result<Fd> memory = open_file("/proc/self/mem", O_WRONLY);
-  const char* const constant = kill_code.data();
+  const char* const constant = go_call_code.data();
   return memory && pwrite(memory->get(), constant, 1, reinterpret_cast<off_t>(constant)) == 1;
 }
 
@@ -27,9 +27,7 @@ bool may_change_code() {
 void filter_calls_of(const char* path) {
   const Result<Fd> file = open_file(path, O_RDONLY | O_NONBLOCK);
   const std::optional<CallFilter> filter = file ? call_filter_for(file->get()) : std::nullopt;
-  if (!filter || !has_filter_flags() ||
-      (filter->kind == CallFilter::Kind::kill && !may_change_code()))
-    return;
+  if (!filter || !has_filter_flags() || (filter->changes_code() && !may_change_code())) return;
   const Result<Fd> line = connect_to_owner_service(process_service_path);
   rlimit before{};
   getrlimit(RLIMIT_LOCKS, &before);

@@ -83,14 +83,28 @@ class FilteredCall {
     return std::cmp_equal(size, items.size_bytes()) ? Answer(result) : Answer();
   }
 
-  // The filter may have come from an earlier program, which had other code there.
+  // The filter may have come from an earlier program, so this one's file says where its kill is.
   void make_kill_repeat(std::uint32_t address) const {
-    std::string found(kill_code.size(), '\0');
-    copy(process_vm_readv, std::span(found), address - kill_call_bytes);
-    if (found != kill_code) return;
+    const Fd file(open((caller_ + "/exe").c_str(), O_RDONLY | O_CLOEXEC));
+    const std::optional<ProgramText> program = ProgramText::of(file.get());
+    const auto kill = program ? program->find_kill() : std::nullopt;
+    if (!kill || ((kill->first + kill_call_bytes - address) & place_in_page) != 0) return;
+    const auto& [original, repeating] = kill->second;
+    const std::uint64_t start = entry_point() - program->header.e_entry + kill->first;
+    std::string found(original.size(), '\0');
+    copy(process_vm_readv, std::span(found), start);
+    if (found != original) return;
     const Fd memory(open((caller_ + "/mem").c_str(), O_WRONLY | O_CLOEXEC));
     std::ignore =
-        pwrite(memory.get(), repeating_kill_tail.data(), repeating_kill_tail.size(), address);
+        pwrite(memory.get(), repeating.data(), repeating.size(), static_cast<off_t>(start));
+  }
+
+  std::uint64_t entry_point() const {
+    const Fd vector(open((caller_ + "/auxv").c_str(), O_RDONLY | O_CLOEXEC));
+    for (Elf64_auxv_t entry{}; read(vector.get(), &entry, sizeof entry) > 0;) {
+      if (entry.a_type == AT_ENTRY) return entry.a_un.a_val;
+    }
+    return 0;
   }
 
   // As in the preloaded library, the pid must lie beyond the range of the caller's namespace.

@@ -1,6 +1,6 @@
 # NO DRAIN: one rank writes its pid into a lock file, and its neighbour's static program asks whether that process lives.
 # Rule: as under mpirun, it does.
-cc ${LINKING:--static} -x c -o look - <<<'#include <signal.h>
+test -x look || ${COMPILER:-cc} ${LINKING:--static} -x c -o look - <<<'#include <signal.h>
 #include <stdio.h>
 #include <stdlib.h>
 int main(int count, char** words) { puts(kill(atoi(words[1]), 0) == 0 ? "held" : "stale"); }' ||

@@ -1,6 +1,6 @@
 # MUST MOVE: an ordinary user's static program has a timer whose handler does not restart calls. Before and after a move it keeps
 # asking for a process outside the job, for a dead one and for root's. No answer is EINTR, and none changes when it executes itself again.
-cc -static -O2 -x c -o program - <<<'#include <errno.h>
+${COMPILER:-cc} ${LINKING:--static} -O2 -x c -o program - <<<'#include <errno.h>
 #include <fcntl.h>
 #include <signal.h>
 #include <stdio.h>
