@@ -11,6 +11,7 @@
 #include "base/loss.h"
 #include "base/text.h"
 #include "base/timeouts/rejoin.h"
+#include "base/warning_signals.h"
 #include "cli/console/standard_input.h"
 #include "cli/directory_options.h"
 #include "cli/foreground.h"
@@ -56,6 +57,7 @@ struct RunArguments : LaunchLine {
   protocol::AutoDrainConfig auto_drain_config;
   std::optional<double> health_seconds;
   std::optional<double> notice_seconds;
+  std::optional<std::string> late_signal;
   std::string event_log;
   std::vector<std::string> accept;
   DeclaredDirectories directories;
@@ -119,6 +121,10 @@ void declare_auto_drain_config(Syntax& syntax, RunArguments& options) {
                 "The pause between two runs of the health command (default 5)");
   syntax.option("--notice", "SECONDS", options.notice_seconds,
                 "The time that a node has after SIGTERM or a failed health command (default 30)");
+  // Saves the work of a job that will lose a node; no gain in speed. Off, since a signal ends a
+  // program that does not expect it. Name the one for a restart file. See journal/dying-nodes.md.
+  syntax.option("--late-signal", "SIGNAL", options.late_signal,
+                "Send all ranks this signal, such as USR1, if a drain will miss its deadline");
   // Lets refused moves go on, also those that nobody ordered; no gain in speed. Off, since the loss
   // can change the result. Name one if the program is known not to depend on it. See
   // journal/new-refusals.md.
@@ -153,6 +159,10 @@ Result<protocol::AutoDrainConfig> plan_auto_drain_config(const RunArguments& opt
   }
   if (options.notice_seconds)
     auto_drain_config.notice = FERRY_TRY(checked_seconds("--notice", *options.notice_seconds));
+  if (options.late_signal) {
+    auto_drain_config.late_signal =
+        FERRY_TRY(parse_warning_signal("--late-signal", *options.late_signal));
+  }
   return auto_drain_config;
 }
 
