@@ -24,7 +24,7 @@ Waiting alone leaves TCP's backoff, which resends after 0.2, 0.6, 1.4, 3.0, 6.2 
 At that loss nearly all time goes to timeouts of at least 200 ms. So a stream that has lost over 1% gets `TCP_RTO_MIN_US` of 10 ms. Older kernels have neither option, and the release before did not finish at that loss either.
 `TCP_THIN_LINEAR_TIMEOUTS` is for the heartbeat on those kernels: five losses in a row would otherwise pass 2.5 s. These runs did not show its gain.
 
-A wrong guess: the transfer was thought to be the only victim. The command gave up after its fourth broken connection, in three of five runs, and exited with 1 while the drain went on. It now counts only those in a row.
+A wrong guess: the transfer was thought to be the only victim. The command gave up after its fourth broken connection, in three of five runs, and exited with 1 while the drain went on. It now counts only those in a row, and a link that was up for 3 s and down for 7 was left in 32 s. One outage of 15 s still ends the command.
 
 A reset of the source's connections after 3 s cost the attempt, and the drain went to another node, in 13 s in all.
 
