@@ -94,7 +94,7 @@ Result<ByteView> FrozenReader::read(PageSender& sender, const Ranges& batch) {
 }
 
 Result<Ranges> FrozenReader::poisoned_pages() const {
-  const Ranges pages = unreadable_pages();
+  Ranges pages = unreadable_pages();
   if (pages.empty()) return pages;
   const Fd pagemap = FERRY_TRY(open_file(proc_path(memory_.pid(), "pagemap"), O_RDONLY));
   const std::string smaps = FERRY_TRY(read_proc(memory_.pid(), "smaps"));
