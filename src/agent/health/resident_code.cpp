@@ -43,7 +43,8 @@ void hold_pages_of(int pid, const image::SmapsEntry& entry) {
 // The ranks' part comes first, since it is small enough for any limit.
 void keep_code_resident(std::span<const int> pids) {
   static std::mutex mutex;
-  static std::set<std::pair<std::string, std::uint64_t>> held;  // by path and offset
+  // By path and offset. It is never destroyed, since this may run while the agent exits.
+  static auto& held = *new std::set<std::pair<std::string, std::uint64_t>>;
   const auto is_new = [](const image::SmapsEntry& entry) {
     const std::scoped_lock lock(mutex);
     return held.emplace(entry.name, entry.offset).second;

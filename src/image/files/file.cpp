@@ -146,7 +146,7 @@ std::string path_to(int descriptor) {
 }
 
 Result<std::uint64_t> file_digest(const std::string& path) {
-  static DigestCache cache;
+  static DigestCache& cache = *new DigestCache;  // a worker may use it while the agent exits
   struct stat status{};
   if (stat(path.c_str(), &status) != 0) return fail_errno("cannot read {}", path);
   return cache.get(status, [&] { return read_digest(path, status.st_size); });

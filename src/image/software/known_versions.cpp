@@ -17,7 +17,7 @@ using MappedKey = std::pair<Inode, std::string>;
 using Versions = std::map<MappedKey, SoftwareFile>;
 
 std::mutex versions_mutex;
-Versions versions;
+Versions& versions = *new Versions;  // a worker may use it while the agent exits
 
 MappedKey mapped_key(const SmapsEntry& entry) {
   return {{entry.device, entry.inode}, std::string(entry.name)};

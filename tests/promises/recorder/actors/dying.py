@@ -26,7 +26,9 @@ def flapper(job, rng):
             others = [other for other in job.hosts if other != name]
             orders = []
             thread = job.aside(
-                lambda node: orders.append(_drain(job, rng, node, "flapping link", "--bandwidth", "8MB/s")), name
+                lambda node, ends: ends.append(_drain(job, rng, node, "flapping link", "--bandwidth", "8MB/s")),
+                name,
+                orders,
             )
             while thread.join(rng.uniform(3, 5)) or thread.is_alive():
                 with job.fault("cut", shape="flap", ways=[(names, others), (others, names)]):
