@@ -5,6 +5,7 @@
 
 #include "base/installation.h"
 #include "base/json.h"
+#include "cli/mpi/program_check.h"
 #include "cli/subcommands.h"
 #include "image/self_check.h"
 #include "link/rdma/loopback.h"
@@ -17,6 +18,7 @@ using image::Finding;
 
 struct CheckArguments {
   std::string job;
+  std::vector<std::string> programs;
   bool json = false;
 };
 
@@ -44,6 +46,10 @@ Finding check_rdma() {
   return {"rdma", false, fmt::format("{}, but {}", passed, limit.error().message), false};
 }
 
+bool passes(const Finding& finding) {
+  return finding.ok || !finding.required;
+}
+
 void print_json(bool ok, const std::vector<Finding>& findings) {
   Json report{{"ok", ok}, {"dirty_tracking", false}};
   for (const auto& [subject, passed, detail, required] : findings) {
@@ -58,15 +64,20 @@ void print_table(bool ok, const std::vector<Finding>& findings) {
     const char* failure = required ? "FAIL" : "WARN";
     fmt::print("{:<5}{:<12}{}\n", passed ? "ok" : failure, subject, detail);
   }
-  fmt::print("This host {} run and move ranks.\n", ok ? "can" : "cannot yet");
+  const bool is_host_ok = std::ranges::all_of(findings, [](const Finding& each) {
+    return passes(each) || each.subject == mpi::program_subject;
+  });
+  fmt::print("This host {} run and move ranks{}.\n", is_host_ok ? "can" : "cannot yet",
+             is_host_ok && !ok ? ", but not those of each program" : "");
 }
 
 int run(const CheckArguments& options) {
   std::vector<Finding> findings = image::check_host();
   findings.insert(findings.begin(), check_installation());
   findings.push_back(check_rdma());
-  const bool ok =
-      std::ranges::all_of(findings, [](const Finding& each) { return each.ok || !each.required; });
+  for (const std::string& program : options.programs)
+    std::ranges::move(mpi::check_program(program), std::back_inserter(findings));
+  const bool ok = std::ranges::all_of(findings, passes);
   (options.json ? print_json : print_table)(ok, findings);
   return ok ? 0 : exit_failure;
 }
@@ -75,6 +86,9 @@ int run(const CheckArguments& options) {
 
 Action declare_check(Syntax& syntax) {
   const auto options = std::make_shared<CheckArguments>();
+  syntax.operands(
+      "PROGRAM", options->programs, Syntax::Need::optional,
+      "Also start the MPI of each of these programs or libraries, without running them");
   syntax.option("--job", "NAME", options->job, "Ignored: the answer holds for every job");
   // A stable form for scripts; no gain in speed. Off, since people read the text. No journal entry.
   syntax.flag("--json", options->json, "Print the findings for scripts");

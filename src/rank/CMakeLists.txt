@@ -1,4 +1,4 @@
-ferry_library(rank USES ferry_protocol ferry_link ${CMAKE_DL_LIBS} EXCEPT ^mpi/open_mpi_4/)
+ferry_library(rank USES ferry_protocol ferry_link ${CMAKE_DL_LIBS} EXCEPT "^mpi/(open_mpi_4|preloads)/")
 find_package(PkgConfig REQUIRED)
 pkg_check_modules(PMIX REQUIRED pmix)  # for its headers alone
 target_include_directories(ferry_rank SYSTEM PRIVATE ${PMIX_INCLUDE_DIRS})
@@ -50,6 +50,7 @@ target_include_directories(libferry-cpuid PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(libferry-cpuid PRIVATE ${ZYDIS} ${CMAKE_DL_LIBS})
 
 add_subdirectory(mpi/open_mpi_4)
+add_subdirectory(mpi/preloads)
 
 # No function stands out on a message's path, and the calls between them are a good part of it.
 set(with_gcc --param=max-inline-insns-auto=100 --param=early-inlining-insns=40)

@@ -77,6 +77,7 @@ Result<std::vector<std::string>> rank_environment(const protocol::JobSpec& spec,
   }
   // The agent fills in the number. Without PMIX_NAMESPACE, no library looks for a server.
   if (gives_pmix_rank) variables.require("PMIX_RANK", "0");
+  FERRY_TRY(substitute_mpich(variables));
   FERRY_TRY(preload_library(variables));
   variables.require(protocol::time_origin_variable, std::to_string(began.count()));
   if (spec.native) {

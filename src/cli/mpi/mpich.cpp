@@ -1,4 +1,7 @@
 // MPICH (ch4:ofi) and its descendants.
+#include <filesystem>
+
+#include "base/installation.h"
 #include "cli/mpi/libraries.h"
 #include "protocol/mpi_variables.h"
 
@@ -30,6 +33,24 @@ void set_up_mpich(const protocol::JobSpec& spec, Variables& variables) {
   // This queue carries what a rank sends to itself. ferry reads it before each sleep. With an odd
   // number of cells it looks different each time while it is in use.
   variables.suggest("MPIR_CVAR_CH4_SHM_POSIX_IQUEUE_NUM_CELLS", "3");
+}
+
+// The loader takes a preloaded library for any that has its SONAME, whatever the program's run path
+// says. So empty libraries with the other MPICHs' names keep those out.
+Result<> substitute_mpich(Variables& variables) {
+  const std::filesystem::path library = variables.find("FERRY_MPICH").value_or("");
+  if (library.empty()) return {};
+  std::error_code error;
+  if (library.is_relative() || !is_regular_file(library, error) ||
+      library.native().find_first_of(": ") != std::string::npos)
+    return fail(
+        "FERRY_MPICH is '{}'; give the absolute path of an MPICH's libmpi.so.12, without spaces or "
+        "colons",
+        library.string());
+  for (const auto& stub : std::filesystem::directory_iterator(installed_file("mpich-names"), error))
+    variables.prepend("LD_PRELOAD", stub.path());
+  variables.prepend("LD_PRELOAD", library);
+  return {};
 }
 
 }  // namespace ferry::cli::mpi

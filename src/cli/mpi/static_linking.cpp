@@ -4,6 +4,7 @@
 
 #include <algorithm>
 #include <cstring>
+#include <optional>
 
 namespace ferry::cli::mpi {
 namespace {
@@ -23,10 +24,12 @@ std::vector<Record> records_in(ByteView bytes) {
 struct Symbols {
   bool defines_init = false;
   bool imports_mpi = false;
+  std::vector<std::string_view> imports;
 
   void add(const Elf64_Sym& symbol, std::string_view names) {
     std::string_view name = names.substr(std::min<std::size_t>(symbol.st_name, names.size()));
     name = name.substr(0, name.find('\0'));
+    if (symbol.st_shndx == SHN_UNDEF) imports.push_back(name.substr(0, name.find('@')));
     if (name.starts_with('P') || name.starts_with('p')) name.remove_prefix(1);
     if (symbol.st_shndx == SHN_UNDEF) {
       imports_mpi |= name.starts_with("MPI_") || name.starts_with("mpi_");
@@ -36,7 +39,11 @@ struct Symbols {
   }
 };
 
-Symbols symbols_of(ByteView file, const Elf64_Ehdr& header) {
+std::optional<Symbols> symbols_of(ByteView file) {
+  const auto headers = records_in<Elf64_Ehdr>(part_of(file, 0, sizeof(Elf64_Ehdr)));
+  if (headers.empty() || !as_text(file).starts_with(ELFMAG)) return std::nullopt;
+  const Elf64_Ehdr& header = headers.front();
+  if (header.e_ident[EI_CLASS] != ELFCLASS64) return std::nullopt;
   const auto sections =
       records_in<Elf64_Shdr>(part_of(file, header.e_shoff, header.e_shnum * sizeof(Elf64_Shdr)));
   const auto contents = [&](const Elf64_Shdr& section) {
@@ -65,12 +72,14 @@ bool has_words_of_a_library(std::string_view text) {
 }  // namespace
 
 bool has_mpi_linked_in(ByteView file) {
-  const auto header = records_in<Elf64_Ehdr>(part_of(file, 0, sizeof(Elf64_Ehdr)));
-  if (header.empty() || !as_text(file).starts_with(ELFMAG)) return false;
-  if (header.front().e_ident[EI_CLASS] != ELFCLASS64) return false;
-  const Symbols symbols = symbols_of(file, header.front());
+  const std::optional<Symbols> symbols = symbols_of(file);
   // A profiling tool defines MPI_Init too, but imports the rest.
-  return !symbols.imports_mpi && (symbols.defines_init || has_words_of_a_library(as_text(file)));
+  return symbols && !symbols->imports_mpi &&
+         (symbols->defines_init || has_words_of_a_library(as_text(file)));
+}
+
+std::vector<std::string_view> imports_of(ByteView file) {
+  return symbols_of(file).value_or(Symbols()).imports;
 }
 
 }  // namespace ferry::cli::mpi

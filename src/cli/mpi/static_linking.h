@@ -8,4 +8,7 @@ namespace ferry::cli::mpi {
 // `file` may have any contents.
 bool has_mpi_linked_in(ByteView file);
 
+// The names that it takes from libraries. They lie in `file`.
+std::vector<std::string_view> imports_of(ByteView file);
+
 }  // namespace ferry::cli::mpi

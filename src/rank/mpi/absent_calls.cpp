@@ -26,7 +26,10 @@ bool is_newer_than_mpi_3(std::string_view name) {
 }
 
 bool is_of_newer_c_library(std::string_view name) {
-  return name == "openat2" || name == "pidfd_spawn" || name == "pidfd_spawnp";
+  constexpr std::array<std::string_view, 8> names{"close_range", "closefrom",   "execveat",
+                                                  "getdents64",  "mknod",       "openat2",
+                                                  "pidfd_spawn", "pidfd_spawnp"};
+  return std::ranges::count(names, name) != 0;
 }
 
 bool starts_mpi(std::string_view name) {

@@ -54,6 +54,10 @@ std::string name_in(const std::string& version) {
   return !name.empty() ? name : "of unknown make";
 }
 
+bool is_open_mpi_5_or_6(std::string_view version) {
+  return version.starts_with("Open MPI v5.") || version.starts_with("Open MPI v6.");
+}
+
 // Only the first call has an effect.
 void prepare_library(const std::string& version) {
   static bool prepared = false;
@@ -61,14 +65,14 @@ void prepare_library(const std::string& version) {
   pmi::name_library(name_in(version));
   hide_absent_calls();
   if (version.starts_with("Open MPI v4.")) return prepare_open_mpi_4();
-  if (version.starts_with("Open MPI v5.")) return prepare_open_mpi_5();
-  if (version.starts_with("Open MPI")) pmi::refuse_library("is not of the series 4 or 5");
+  if (is_open_mpi_5_or_6(version)) return prepare_open_mpi_5(version);
+  if (version.starts_with("Open MPI")) pmi::refuse_library("is not of the series 4, 5 or 6");
   prepare_mpich(version);  // most others derive from MPICH; pmi::end_start_up() catches the rest
 }
 
 // Open MPI 4 finds ferry's PMI library by itself.
 void serve_pmi(std::string_view version) {
-  if (version.starts_with("Open MPI v5.")) return pmi::take_over_pmix();
+  if (is_open_mpi_5_or_6(version)) return pmi::take_over_pmix();
   if (!version.starts_with("Open MPI")) pmi::serve_on_descriptor();
 }
 

@@ -1,4 +1,5 @@
 // MPICH and its descendants reach the channels through libfabric.
+#include <dlfcn.h>
 #include <fmt/format.h>
 
 #include <cstdlib>
@@ -21,14 +22,22 @@ void refuse_other_devices(std::string_view version) {
   device = device.substr(0, device.find('\n'));
   if (device.find("ofi") != std::string_view::npos) return;
   pmi::refuse_library(
-      fmt::format("was built for {} and cannot load ferry's provider; use one configured "
-                  "--with-device=ch4:ofi",
+      fmt::format("was built for {} and cannot load ferry's provider; set FERRY_MPICH to the "
+                  "libmpi.so.12 of one configured "
+                  "--with-device=ch4:ofi, which takes its place (see docs/mpi.md)",
                   fmt::join(split(device, " \t"), " ")));
 }
 
 }  // namespace
 
 void prepare_mpich(std::string_view version) {
+  if (std::getenv("FERRY_MPICH") != nullptr &&
+      dlsym(RTLD_DEFAULT, "ompi_mpi_comm_world") != nullptr)
+    pmi::refuse_library("cannot take the place of the program's Open MPI; unset FERRY_MPICH");
+  if (version.find("CRAY MPICH") != version.npos)
+    pmi::refuse_library(
+        "starts only under Cray's launchers; set FERRY_MPICH to the libmpi.so.12 of an MPICH "
+        "configured --with-device=ch4:ofi, which takes its place (see docs/mpi.md)");
   if (pmi::job_is_native()) return;
   refuse_other_devices(version);
   take_over_buffered_sends();

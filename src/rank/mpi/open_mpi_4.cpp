@@ -33,7 +33,8 @@ void prepare_open_mpi_4() {
   }
   if (!reinterpret_cast<PlugIn*>(dlsym(module, plug_in_symbol))(endpoint_messenger())) {
     pmi::refuse_library(
-        "was configured differently from the one that ferry was built with; build ferry "
+        "has other structs than a release build of 4.1, as after --enable-debug; use such a build, "
+        "or build ferry "
         "with this one's ompi-c.pc in PKG_CONFIG_PATH");
   }
 }

@@ -1,5 +1,5 @@
-// Open MPI 5 keeps its own matching (ob1) and sends its fragments through a transport of ferry's.
-// Its tagged path on libfabric, like that of Open MPI 4, loses data.
+// Open MPI 5 and 6 keep their own matching (ob1) and send their fragments through a transport of
+// ferry's. Their tagged path on libfabric, like that of Open MPI 4, loses data.
 #include <dlfcn.h>
 #include <fmt/core.h>
 
@@ -29,12 +29,13 @@ void name_installation() {
 
 }  // namespace
 
-void prepare_open_mpi_5() {
+void prepare_open_mpi_5(std::string_view version) {
+  is_open_mpi_6 = version.starts_with("Open MPI v6.");
   name_installation();
   unsetenv("OMPI_MCA_pmix");
   unsetenv("PMI_FD");
   if (pmi::job_is_native()) return;
-  if (!open_mpi_5::add_component()) {
+  if (!open_mpi_5::add_component(version)) {
     pmi::refuse_library("has other structs than a release build; use one without --enable-debug");
   }
   take_over_buffered_sends();

@@ -24,6 +24,7 @@
 #include "base/timeouts/mpi_io.h"
 #include "rank/endpoint.h"
 #include "rank/export.h"
+#include "rank/mpi/libraries.h"
 #include "rank/mpi/one_sided/communicators.h"
 #include "rank/symbols.h"
 
@@ -66,7 +67,7 @@ int replace_pointers(dl_phdr_info* library, std::size_t /*size*/, void* wanted) 
   return 1;
 }
 
-// The beginning of Open MPI's record, in series 4 and 5.
+// The beginning of Open MPI's record, in series 4 to 6.
 struct SharedPointer {
   void* file;
   const int* lock_file;
@@ -91,12 +92,15 @@ bool poll_for_lock(int file) {
   return true;
 }
 
-// The beginning of Open MPI's record of a file, in series 4 and 5.
+// A part of Open MPI's record of a file.
 struct OpenFile {
-  std::array<std::uint64_t, 6> before;
   one_sided::Handle communicator;
   const char* name;
 };
+
+OpenFile* open_file_in(void* record) {
+  return reinterpret_cast<OpenFile*>(static_cast<std::uint64_t*>(record) + (is_open_mpi_6 ? 5 : 6));
+}
 
 // For the file that this thread is opening. Empty if its lock file can lie beside it.
 thread_local std::string name_for_lock_file;
@@ -159,12 +163,12 @@ void replace(const char* name, auto* wrapper) {
 // ranks of one node would then still have a pointer, in shared memory.
 FERRY_EXPORT void* mca_sharedfp_lockedfile_component_file_query(void* record, int* priority) {
   static const auto original = find_next<void*(void*, int*)>(__func__);
-  auto* const file = static_cast<OpenFile*>(record);
-  void* module = leaves_room_for_lock_file(file->name) ? original(file, priority) : nullptr;
+  auto* const file = open_file_in(record);
+  void* module = leaves_room_for_lock_file(file->name) ? original(record, priority) : nullptr;
   name_for_lock_file = choose_name_for_lock_file(*file, module != nullptr);
-  if (name_for_lock_file.empty()) return module != nullptr ? module : original(file, priority);
+  if (name_for_lock_file.empty()) return module != nullptr ? module : original(record, priority);
   const char* const name = std::exchange(file->name, name_for_lock_file.c_str());
-  module = original(file, priority);
+  module = original(record, priority);
   file->name = name;
   return module;
 }

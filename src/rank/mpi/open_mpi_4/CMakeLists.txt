@@ -9,7 +9,8 @@ endif()
 
 file(GLOB_RECURSE sources CONFIGURE_DEPENDS *.cpp *.h)
 ferry_module(ferry-open-mpi-4 ${sources})
-target_link_libraries(libferry-open-mpi-4 PRIVATE ferry_base PkgConfig::OPEN_MPI open-pal)
+find_library(OPEN_PAL open-pal HINTS ${OPEN_MPI_LIBRARY_DIRS} REQUIRED)
+target_link_libraries(libferry-open-mpi-4 PRIVATE ferry_base PkgConfig::OPEN_MPI ${OPEN_PAL})
 # Open MPI's inline lists swap two words at once.
 target_compile_options(libferry-open-mpi-4 PRIVATE $<$<STREQUAL:${CMAKE_SYSTEM_PROCESSOR},x86_64>:-mcx16>)
 target_include_directories(libferry-open-mpi-4 SYSTEM PRIVATE ${OPEN_MPI_INTERNALS})

@@ -29,8 +29,13 @@ struct Data {
   void pack_into(MutableByteView packed) const;
 };
 
+// A build --with-cuda has two more fields at the end, which only the library uses.
+struct RoomyConvertor : opal_convertor_t {
+  std::array<void*, 2> for_cuda;
+};
+
 // Packs or unpacks data from its start on, in parts of any size.
-class Convertor : opal_convertor_t {
+class Convertor : RoomyConvertor {
  public:
   enum class Direction { pack, unpack };
 

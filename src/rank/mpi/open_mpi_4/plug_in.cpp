@@ -5,6 +5,7 @@
 #include "protocol/mpi_variables.h"
 #include "rank/export.h"
 #include "rank/mpi/open_mpi_4/components.h"
+#include "rank/mpi/open_mpi_4/data.h"
 
 extern "C" mca_base_framework_t ompi_pml_base_framework;
 extern "C" mca_base_framework_t ompi_osc_base_framework;
@@ -14,12 +15,14 @@ namespace {
 
 #define FERRY_SAME_SIZE(type) (OBJ_CLASS(type)->cls_sizeof == sizeof(type))
 
-// Options such as --enable-debug and --with-cuda add fields to the structs that we reach into.
+// Options such as --enable-debug add fields to the structs that we reach into. The end of
+// ompi_proc_t depends on the transports that were built, and only they use it.
 bool layouts_agree() {
   return FERRY_SAME_SIZE(ompi_request_t) && FERRY_SAME_SIZE(ompi_message_t) &&
          FERRY_SAME_SIZE(ompi_communicator_t) && FERRY_SAME_SIZE(ompi_group_t) &&
-         FERRY_SAME_SIZE(ompi_proc_t) && FERRY_SAME_SIZE(ompi_win_t) &&
-         FERRY_SAME_SIZE(ompi_datatype_t) && FERRY_SAME_SIZE(opal_convertor_t);
+         FERRY_SAME_SIZE(opal_proc_t) && FERRY_SAME_SIZE(ompi_win_t) &&
+         FERRY_SAME_SIZE(ompi_datatype_t) &&
+         OBJ_CLASS(opal_convertor_t)->cls_sizeof <= sizeof(RoomyConvertor);
 }
 
 ompi_request_test_any_fn_t own_test_any = nullptr;

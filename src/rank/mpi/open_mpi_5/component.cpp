@@ -6,6 +6,7 @@
 
 #include "base/check.h"
 #include "protocol/mpi_variables.h"
+#include "rank/mpi/libraries.h"
 #include "rank/mpi/open_mpi_5/transport.h"
 #include "rank/mpi/open_mpi_5/unexpected.h"
 #include "rank/mpi/open_mpi_5/windows.h"
@@ -16,6 +17,8 @@ namespace ferry::rank::mpi::open_mpi_5 {
 namespace {
 
 Library library;
+// In the answer to add_peers(). All of a peer's bits are set if it can be reached.
+std::size_t bits_per_peer = 1;
 Component component{.header = {.framework = {{"btl"}, {3, 3, 0}}}};
 AllocatorComponent allocator_component{.header = {.framework = {{"allocator"}, {2, 0, 0}}}};
 Transport* transport = nullptr;  // stays, as sessions may start MPI again
@@ -51,7 +54,8 @@ int add_peers(Module*, std::size_t count, Process** processes, Peer* peers, void
   for (std::size_t index = 0; index < count; ++index) {
     if (processes[index]->rank == Endpoint::instance().rank() && !carries_own_messages) continue;
     peers[index] = peer_of(processes[index]->rank);
-    if (reachable != nullptr) library.set_bit(reachable, static_cast<int>(index));
+    for (std::size_t bit = 0; reachable != nullptr && bit < bits_per_peer; ++bit)
+      library.set_bit(reachable, static_cast<int>(index * bits_per_peer + bit));
   }
   return success;
 }
@@ -120,18 +124,24 @@ Module** start(int* module_count, bool /*progress_thread*/, bool threads) {
 }
 
 // A build for debugging has more fields.
-template <class Struct>
-bool has_size_of(const char* class_name) {
+bool has_size(const char* class_name, std::size_t bytes) {
   const auto* const found = find_next<Class>(class_name);
-  return found != nullptr && found->instance_bytes == sizeof(Struct);
+  return found != nullptr && found->instance_bytes == bytes;
 }
 
-// The list stays for the life of the process.
-void add_to(Framework& framework, ComponentHeader& header, std::vector<ComponentHeader*>& all) {
+// It stays for the life of the process.
+struct ComponentList {
+  ComponentHeader* own = nullptr;
+  std::vector<void*> all;
+};
+
+void add_to(Framework& framework, ComponentHeader& header, ComponentList& list) {
   std::string_view(protocol::provider_name)
       .copy(header.component.name.data(), header.component.name.size() - 1);
-  all.push_back(&header);
-  for (ComponentHeader** each = framework.built_in_components; all.back() != nullptr; ++each) {
+  auto& [own, all] = list;
+  own = &header;
+  all.push_back(is_open_mpi_6 ? static_cast<void*>(&own) : own);
+  for (void** each = framework.built_in_components; all.back() != nullptr; ++each) {
     all.push_back(each != nullptr ? *each : nullptr);
   }
   framework.built_in_components = all.data();
@@ -139,12 +149,17 @@ void add_to(Framework& framework, ComponentHeader& header, std::vector<Component
 
 }  // namespace
 
-bool add_component() {
+bool add_component(std::string_view version) {
+  // The second release candidate, which Debian has packaged, still has the transports of 5.
+  if (is_open_mpi_6 && !version.starts_with("Open MPI v6.0.0rc2")) {
+    bits_per_peer = 2;
+    component.header.framework.version = {3, 4, 0};
+  }
   auto* const framework = find_next<Framework>("opal_btl_base_framework");
   auto* const allocators = find_next<Framework>("opal_allocator_base_framework");
   if (framework == nullptr || allocators == nullptr ||
-      !has_size_of<ListItem>("opal_list_item_t_class") ||
-      !has_size_of<Descriptor>("mca_btl_base_descriptor_t_class")) {
+      !has_size("opal_list_item_t_class", sizeof(ListItem)) ||
+      !has_size("mca_btl_base_descriptor_t_class", sizeof(Descriptor))) {
     return false;
   }
   library.handlers = find_next<Handler>("mca_btl_base_active_message_trigger");
@@ -157,7 +172,7 @@ bool add_component() {
   component.start = start;
   component.progress = [] { return transport->progress(); };
   allocator_component.start = [](bool, void*, void*, void*) { return &unexpected_allocator(); };
-  static auto& lists = *new std::array<std::vector<ComponentHeader*>, 2>;
+  static auto& lists = *new std::array<ComponentList, 2>;
   add_to(*framework, component.header, lists[0]);
   add_to(*allocators, allocator_component.header, lists[1]);
   return true;
@@ -165,9 +180,10 @@ bool add_component() {
 
 bool add_window_component() {
   auto* const framework = find_next<Framework>("ompi_osc_base_framework");
-  if (framework == nullptr || !has_size_of<Window>("ompi_win_t_class")) return false;
-  static auto& list = *new std::vector<ComponentHeader*>;
-  add_to(*framework, window_component(), list);
+  const std::size_t window_bytes = is_open_mpi_6 ? window_bytes_of_6 : window_bytes_of_5;
+  if (framework == nullptr || !has_size("ompi_win_t_class", window_bytes)) return false;
+  static auto& list = *new ComponentList;
+  add_to(*framework, window_component(window_bytes), list);
   return true;
 }
 

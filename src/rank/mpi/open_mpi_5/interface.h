@@ -113,11 +113,15 @@ struct WindowModule {
   int (*free)() = nullptr;
 };
 
-struct Window {
-  std::array<void*, 34> unused;
+struct Window;
+
+// What a window ends with.
+struct WindowEnd {
   const WindowModule* module;
-  void* unused_by_ferry;
+  void* unused;
 };
+constexpr std::size_t window_bytes_of_5 = 288;
+constexpr std::size_t window_bytes_of_6 = 232;
 
 struct WindowComponent {
   ComponentHeader header;
@@ -173,7 +177,7 @@ struct Module {
 
 struct Framework {
   std::array<void*, 7> unused;
-  ComponentHeader** built_in_components;  // null ends the list
+  void** built_in_components;  // null ends the list; from 6 on, each leads to a pointer to a header
 };
 
 // On a communicator from a session, the first fragments for a peer have this kind and this header.

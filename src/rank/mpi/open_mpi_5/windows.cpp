@@ -10,6 +10,8 @@ constexpr int flavor_dynamic = 3;
 constexpr int model_unified = 0;
 constexpr int error_flavor = 70;
 
+std::size_t end_offset = 0;
+
 int succeed() {
   return success;
 }
@@ -36,7 +38,7 @@ void keep_hint(Window* window, const char* key, const char* initial) {
 }
 
 int make(Window* window, void**, std::size_t, int, Communicator*, void*, int, int* model) {
-  window->module = &module;
+  reinterpret_cast<WindowEnd*>(reinterpret_cast<std::byte*>(window) + end_offset)->module = &module;
   *model = model_unified;
   keep_hint(window, "no_locks", "false");
   return success;
@@ -44,7 +46,8 @@ int make(Window* window, void**, std::size_t, int, Communicator*, void*, int, in
 
 }  // namespace
 
-ComponentHeader& window_component() {
+ComponentHeader& window_component(std::size_t window_bytes) {
+  end_offset = window_bytes - sizeof(WindowEnd);
   static WindowComponent component{
       {.project = {{"ompi"}, {5, 0, 0}}, .framework = {{"osc"}, {3, 0, 0}}},
       succeed,

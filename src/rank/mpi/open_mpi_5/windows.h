@@ -7,6 +7,6 @@
 
 namespace ferry::rank::mpi::open_mpi_5 {
 
-ComponentHeader& window_component();
+ComponentHeader& window_component(std::size_t window_bytes);
 
 }  // namespace ferry::rank::mpi::open_mpi_5
