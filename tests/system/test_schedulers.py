@@ -5,6 +5,7 @@ The other schedulers, and Slurm's step manager, are played by their variables, f
 
 import os
 import shutil
+import subprocess
 from pathlib import Path
 
 import pytest
@@ -121,8 +122,11 @@ def test_slurms_resume_opens_no_node_that_was_drained_before_its_hand_back(ferry
     expect_all_chatter(finish_chatter(ferry, job).stdout, 2)
 
 
-def play_step_manager(ferry: Ferry) -> None:
-    put_on_path(ferry, "scontrol", f'{shutil.which("scontrol")} "$@" | sed "/BatchHost=/a StepMgrEnabled=Yes"')
+def play_step_manager(ferry: Ferry, is_silent: bool = False) -> None:
+    """squeue lists no step then, and scontrol only if that node answers."""
+    silence = 'case "$*" in *"show step"*) exit 0;; esac; ' if is_silent else ""
+    put_on_path(ferry, "scontrol", f'{silence}{shutil.which("scontrol")} "$@" | sed "/BatchHost=/a StepMgrEnabled=Yes"')
+    put_on_path(ferry, "squeue", f'case "$*" in *--steps*) exit 0;; esac; exec {shutil.which("squeue")} "$@"')
 
 
 @needs_root
@@ -144,13 +148,37 @@ def test_the_node_that_manages_the_steps_must_stay_on(ferry: Ferry) -> None:
 @pytest.mark.privileged
 def test_no_node_is_handed_back_while_the_step_manager_is_silent(ferry: Ferry) -> None:
     slurm = ferry.own(Slurm(ferry, 2))
-    play_step_manager(ferry)
-    put_on_path(ferry, "squeue", f'case "$*" in *--steps*) exit 0;; esac; exec {shutil.which("squeue")} "$@"')
+    play_step_manager(ferry, is_silent=True)
     job = start_under_salloc(slurm, 2, "-n", 2, "--spares", 1, "--hand-back", CHATTER)
     slurm.set_state("n1", "DRAIN")
     wait_for_message(job, "n1 is empty, but cannot be handed back yet: the node that manages")
     assert slurm.state_of("n1") == "draining"
     expect_all_chatter(finish_chatter(ferry, job).stdout, 2)
+
+
+@needs_root
+@pytest.mark.privileged
+def test_a_node_is_handed_back_under_the_step_manager(ferry: Ferry) -> None:
+    """Slurm has one from 24.05. `make newer-slurm` runs this with the true one."""
+    is_true = int(subprocess.check_output(["slurmd", "-V"], text=True).split()[1][:2]) >= 24
+    slurm = ferry.own(Slurm(ferry, 3, settings="PrologFlags=Contain\nSlurmctldParameters=enable_stepmgr" if is_true else ""))
+    if not is_true:
+        play_step_manager(ferry)
+    job = start_under_salloc(slurm, 3, "-n", 2, "--host", "n0:1,n1:1,n2:1", "--spares", 1, "--hand-back", CHATTER)
+    slurm.set_state("n1", "DRAIN")
+    job.wait_for(lambda: slurm.state_of("n1") == "drained", "Slurm to have n1 back")
+    assert "Slurm manages the job's steps there" in job.stderr
+    expect_all_chatter(finish_chatter(ferry, job).stdout, 2)
+
+
+@needs_root
+@pytest.mark.privileged
+@pytest.mark.parametrize("inherited", [["SLURM_MEM_PER_CPU=1", "SLURM_MEM_PER_NODE=1"], ["SLURM_MEM_PER_NODE=9000000"]],
+                         ids=["two", "too-much"])
+def test_memory_variables_of_the_submitting_job_stop_no_launch(ferry: Ferry, inherited: list[str]) -> None:
+    slurm = ferry.own(Slurm(ferry, 2, hardware="CPUs=2 RealMemory=4000", settings="SelectTypeParameters=CR_CPU_Memory"))
+    run = slurm.command("salloc", "--nodes=2", "--mem=3000", "env", *inherited, FERRY, "run", "-n", 2, "echo", "ran")
+    assert run.ok().lines() == ["ran", "ran"]
 
 
 @needs_root

@@ -82,6 +82,11 @@ std::vector<std::string> options_of_this_allocation(std::string_view job) {
   for (const auto& [name, option] : inherited) {
     if (!variable(name).empty()) options.push_back(option + variable(name));
   }
+  // The other of the two is left over from the job that has submitted this one.
+  if (!slurm::values_in(job, "MinMemoryNode").empty())
+    std::erase(options, "--mem-per-cpu=" + variable("SLURM_MEM_PER_CPU"));
+  if (!slurm::values_in(job, "MinMemoryCPU").empty())
+    std::erase(options, "--mem=" + variable("SLURM_MEM_PER_NODE"));
   // No variable shows these two.
   if (std::ranges::count(slurm::values_in(job, "MinMemoryNode"), "0") > 0) {
     std::erase_if(options, asks_for_memory);  // of the job that has submitted this one

@@ -40,13 +40,17 @@ std::uint64_t mebibytes_per_cpu(std::string_view job, std::uint64_t asked) {
   return asked;
 }
 
-// Agents take the job's limit from Slurm's variables. salloc sets none for a site's default, and a
-// shell outside the allocation has none.
+// Tells the agents the job's limit. Slurm's own variables will not do: salloc sets none for a
+// site's default, a shell outside the allocation has none, and a job inherits those of the job that
+// has submitted it.
 std::vector<std::string> memory_variables(const std::string& allocation) {
-  if (!variable("SLURM_MEM_PER_NODE").empty() && variable("SLURM_JOB_ID") == allocation) return {};
   const auto answer = ask(
       slurm::command({"scontrol", "show", "job", slurm::job_argument(allocation), "--details"}));
-  if (!answer) return {};
+  if (!answer) {
+    if (variable("SLURM_JOB_ID") != allocation) return {};
+    return {"FERRY_SLURM_MEM_PER_NODE=" + variable("SLURM_MEM_PER_NODE"),
+            "FERRY_SLURM_MEM_PER_CPU=" + variable("SLURM_MEM_PER_CPU")};
+  }
   const std::string& job = *answer;
   if (const auto sizes = values_in(job, "MinMemoryNode"); !sizes.empty())
     return {fmt::format("FERRY_SLURM_MEM_PER_NODE={}", mebibytes_in(sizes.front()))};
@@ -104,6 +108,10 @@ StepCommand step_command(std::span<const std::string> names, const protocol::Age
   }
   // With these, the step would get the CPUs and the memory of one task.
   arguments.insert(arguments.end(), {"--unset=SLURM_EXACT", "--unset=SLURM_EXCLUSIVE"});
+  // srun refuses two of these, or more than the job has. Without them the step gets all the job's
+  // memory.
+  arguments.insert(arguments.end(), {"--unset=SLURM_MEM_PER_NODE", "--unset=SLURM_MEM_PER_CPU",
+                                     "--unset=SLURM_MEM_PER_GPU"});
   // srun takes these for --verbose, which it refuses beside --quiet.
   arguments.insert(arguments.end(), {"--unset=SLURM_DEBUG", "--unset=SRUN_DEBUG"});
   const std::optional<std::size_t> component = component_of(names.front(), agents);

@@ -12,14 +12,50 @@
 namespace ferry::scheduler {
 namespace {
 
+bool is_listed(std::string_view id) {
+  return !id.ends_with(".batch") && !id.ends_with(".extern");
+}
+
+// The controller lists the shell of salloc by itself.
+bool has_only_shell(const Steps& steps) {
+  return std::ranges::all_of(steps.listed,
+                             [](const Step& step) { return step.id.ends_with(".interactive"); });
+}
+
 Steps parse_steps(std::string_view output) {
   Steps steps;
   for (const auto& words : slurm::rows_of_jobs(output)) {
-    if (words.size() < 2 || words[0].ends_with(".batch") || words[0].ends_with(".extern")) continue;
+    if (words.size() < 2 || !is_listed(words[0])) continue;
     steps.listed.push_back({std::string(words.size() > 2 ? words[2] : words[0]),
                             slurm::parse_nodes(words[1]), std::string(words[0])});
   }
   return steps;
+}
+
+Steps parse_managed_steps(std::string_view output) {
+  Steps steps;
+  for (const std::string_view line : split(output, "\n")) {
+    const auto ids = slurm::values_in(line, "StepId");
+    const auto nodes = slurm::values_in(line, "NodeList");
+    const auto names = slurm::values_in(line, "Name");
+    if (ids.empty() || nodes.empty() || !is_listed(ids[0])) continue;
+    steps.listed.push_back({std::string(names.empty() ? ids[0] : names[0]),
+                            slurm::parse_nodes(nodes[0]), std::string(ids[0])});
+  }
+  steps.is_in_doubt = has_only_shell(steps);
+  return steps;
+}
+
+// squeue asks for the steps of all jobs, and the controller names a step manager only to whoever
+// asks about one job.
+Question<Steps> managed_steps(const std::string& allocation, const Steps& in_doubt) {
+  const auto scontrol =
+      slurm::command({"scontrol", "--oneliner", "show", "step", slurm::job_argument(allocation)});
+  return [=](net::Loop& loop, Hear<Steps> hear) {
+    return scontrol(loop, [in_doubt, hear = std::move(hear)](const Result<std::string>& output) {
+      hear(output ? parse_managed_steps(*output) : in_doubt);
+    });
+  };
 }
 
 Question<std::optional<std::int64_t>> latest_time(const char* kind, const std::string& which,
@@ -42,13 +78,15 @@ bool Steps::has(std::string_view name) const {
 Question<Steps> steps_of(const std::string& allocation) {
   const auto squeue = slurm::squeue_about(allocation, {"--steps", "--format=%i %N %j"});
   return follow_up(read_as<Steps>(squeue, parse_steps), [allocation](const Result<Steps>& steps) {
-    // The controller lists the shell of salloc by itself.
-    const auto is_shell = [](const Step& step) { return step.id.ends_with(".interactive"); };
-    if (!steps || !std::ranges::all_of(steps->listed, is_shell)) return Question<Steps>();
-    return read_as<Steps>(slurm::description_of(allocation),
-                          [listed = steps->listed](std::string_view job) {
-                            return Steps{listed, slurm::has_step_manager(job)};
-                          });
+    if (!steps || !has_only_shell(*steps)) return Question<Steps>();
+    const auto judge = [listed = steps->listed](std::string_view job) {
+      return Steps{listed, slurm::has_step_manager(job)};
+    };
+    return follow_up(read_as<Steps>(slurm::description_of(allocation), judge),
+                     [allocation](const Result<Steps>& judged) {
+                       return judged && judged->is_in_doubt ? managed_steps(allocation, *judged)
+                                                            : Question<Steps>();
+                     });
   });
 }
 

@@ -13,13 +13,13 @@ CPUS = 2
 class Slurm:
     """The nodes n0, n1, ... are the hosts host0, host1, ...: their names in Slurm do not resolve."""
 
-    def __init__(self, ferry, count, hardware=f"CPUs={CPUS}", cores=None, binds=False, proctrack=None):
+    def __init__(self, ferry, count, hardware=f"CPUs={CPUS}", cores=None, binds=False, proctrack=None, settings=""):
         """With `cores`, each node runs on its own one of those, and Slurm binds only if `binds`.
 
         `proctrack` is cgroup by default, as at most sites. Without the freezer it is pgid, which signals the same processes.
         """
         self._proctrack = proctrack or ("cgroup" if has_freezer() else "pgid")
-        self.ferry = ferry
+        self.ferry, self._settings = ferry, settings
         self.hosts = {f"n{index}": f"host{index}" for index in range(count)}
         wrappers = {host: ["taskset", "--cpu-list", str(core)] for host, core in zip(self.hosts.values(), cores or [])}
         self.network = Network([*self.hosts.values(), "head"], wrappers=wrappers)
@@ -53,6 +53,7 @@ class Slurm:
             TaskPlugin=task/{"affinity" if binds else "none"}
             JobAcctGatherType=jobacct_gather/linux
             MailProg=/bin/true
+            {self._settings}
             {nodes}
             PartitionName=all Nodes=ALL Default=YES
             """)
