@@ -1,7 +1,6 @@
 #include "agent/contact.h"
 
 #include <fcntl.h>
-#include <pwd.h>
 #include <sys/stat.h>
 #include <unistd.h>
 
@@ -9,6 +8,7 @@
 #include <filesystem>
 #include <numeric>
 
+#include "agent/default_home.h"
 #include "agent/former_machines.h"
 #include "agent/job_key.h"
 #include "agent/launcher_addresses.h"
@@ -88,9 +88,7 @@ std::optional<NodeId> Contact::find_node(std::string_view node_name) const {
 std::string ferry_home() {
   const char* chosen = std::getenv("FERRY_HOME");
   if (chosen != nullptr && *chosen != '\0') return std::filesystem::absolute(chosen);
-  if (const char* home = std::getenv("HOME")) return std::string(home) + "/.ferry";
-  const passwd* user = getpwuid(geteuid());
-  return std::string(user != nullptr ? user->pw_dir : "") + "/.ferry";
+  return default_ferry_home();
 }
 
 std::string format_job_id(JobId job) {
@@ -146,7 +144,8 @@ Result<> replace_file(const std::string& path, std::string_view text) {
 
 Result<bool> write_contact(const Contact& contact) {
   const std::string path = contact_path(contact.credentials.job);
-  FERRY_TRY(make_private_directories(jobs_directory()));
+  if (const Result<> made = make_private_directories(jobs_directory()); !made)
+    return fail("{}; set FERRY_HOME to a directory in which you can write", made.error().message);
   (void)store_key(contact.credentials);        // or else commands ask an agent
   Result<Contact> found = read_contact(path);  // a loss of power may have left it empty
   const bool is_new = !found;

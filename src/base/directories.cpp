@@ -9,9 +9,9 @@ Result<> make_private_directories(const std::filesystem::path& path) {
   std::filesystem::path partial;
   for (const auto& part : path) {
     partial /= part;
-    if (mkdir(partial.c_str(), S_IRWXU) != 0 && access(partial.c_str(), F_OK) != 0) {
-      return fail_errno("cannot make the directory {}", partial.string());
-    }
+    if (mkdir(partial.c_str(), S_IRWXU) == 0) continue;
+    auto failure = fail_errno("cannot make the directory {}", partial.string());
+    if (access(partial.c_str(), F_OK) != 0) return failure;
   }
   return {};
 }
