@@ -50,6 +50,9 @@ class MetadataHandler(http.server.BaseHTTPRequestHandler):
 
     def do_GET(self):
         name, value = self.server.header
+        if self.path.startswith(self.server.held_paths):
+            self.rfile.read()  # until the caller gives up
+            return
         page = self.server.pages.get(self.path.partition("?")[0])
         self.reply(401 if self.headers[name] != value else 200 if page else 404, page or "absent")
 
@@ -58,6 +61,8 @@ class MetadataHandler(http.server.BaseHTTPRequestHandler):
 
 
 class MetadataService(http.server.HTTPServer):
+    held_paths = ()
+
     def __init__(self, cloud):
         super().__init__(("127.0.0.1", 0), MetadataHandler)
         self.header, quiet, self._notice = CLOUDS[cloud]
@@ -82,6 +87,16 @@ def test_only_a_reclaim_notice_for_this_machine_asks_for_a_drain(ferry, cloud):
         service.header = ("Refuses", "all")
         assert ferry.execute(RECLAIM, cloud, service.url).status == CANNOT_CHECK
     assert ferry.execute(RECLAIM, cloud, service.url).status == CANNOT_CHECK
+
+
+def test_azures_slow_first_answer_is_explained_and_drains_nothing(ferry):
+    with MetadataService("azure") as service:
+        service.held_paths = (AZURE_EVENTS,)
+        first = ferry.execute(RECLAIM, "azure", service.url)
+        assert first.status == CANNOT_CHECK and "switches a machine's events on" in first.stdout and "curl" not in first.stdout
+        service.held_paths = ()
+        service.post_notice()
+        assert ferry.execute(RECLAIM, "azure", service.url).status == DRAIN
 
 
 AWS = "/latest/meta-data/"
