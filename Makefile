@@ -25,6 +25,29 @@ deb: all
 	@scripts/install-packages --check deb
 	cpack --config $(BUILD)/CPackConfig.cmake -B $(BUILD)
 
+# One archive for any site with glibc 2.28 or later. It needs Debian 12 and micromamba.
+.PHONY: dist archive newer-slurm open-mpi-6
+dist:
+	@scripts/install-packages --check build
+	@scripts/make-dist $(BUILD)
+
+archive: everything dist
+	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest tests/archive -n 3
+
+# As root: the Slurm tests on the release that a later Debian has. SUITE may be sid.
+SUITE ?= trixie
+newer-slurm: everything
+	scripts/with-debian $(SUITE) "slurmctld slurmd slurm-client slurm-wlm-basic-plugins" \
+		env $(side_by_side) tests/system/test_slurm.py tests/system/test_roll_slurm.py tests/system/test_schedulers.py \
+		tests/reproducers/ -k "slurm or test_schedulers or step-manager" -m "not xfail"
+
+# As root: the tests of Open MPI 5, on 6. The Fortran example needs the bindings of Debian 12, and the
+# TCP transport of 6 does not join stand-in nodes.
+open-mpi-6: everything
+	scripts/with-debian sid "openmpi-bin openmpi-common libopenmpi-dev ibverbs-providers" \
+		env FERRY_TEST_OPEN_MPI_6=/usr/lib/x86_64-linux-gnu/openmpi $(side_by_side) \
+		tests/system -k "openmpi5 and not ocean and not native_job and not native_transports"
+
 examples:
 	@scripts/install-packages build examples
 	@$(call configure,ON,OFF)

@@ -41,4 +41,7 @@ set(CPACK_DEBIAN_PACKAGE_SECTION science)
 set(CPACK_DEBIAN_PACKAGE_SHLIBDEPS ON)
 set(CPACK_DEBIAN_PACKAGE_SUGGESTS
   "curl, ibverbs-providers, libibverbs1, openssh-client, slurm-client, smartmontools")
+if(FERRY_ARCHIVE_TOOLS)
+  include(Archive.cmake)
+endif()
 include(CPack)

@@ -12,6 +12,8 @@ target_include_directories(ferry_fmt SYSTEM PUBLIC
   $<TARGET_PROPERTY:fmt::fmt-header-only,INTERFACE_INCLUDE_DIRECTORIES>)
 
 # From the bottom layer up. A layer includes only from those before it.
+include(${PROJECT_SOURCE_DIR}/cmake/OlderSystem.cmake)
+
 foreach(layer base protocol link net image rank scheduler agent cli)
   add_subdirectory(${layer})
 endforeach()

@@ -12,4 +12,8 @@ endif()
 
 add_executable(ferry main.cpp)
 target_link_libraries(ferry PRIVATE ferry_cli)
+# The module of an older compiler puts its own runtime on LD_LIBRARY_PATH.
+if(NOT FERRY_SANITIZE)
+  target_link_options(ferry PRIVATE -static-libstdc++ -static-libgcc)
+endif()
 set_target_properties(ferry PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${FERRY_BIN_DIR})

@@ -6,7 +6,7 @@ import subprocess
 
 import pytest
 
-from harness import BUILD, FERRY, SOURCE, program
+from harness import BUILD, FERRY, SOURCE, Trial, program
 
 
 def output_of(*command, **options):
@@ -17,6 +17,10 @@ def check_runs_a_job(ferry, prefix):
     job = ferry.execute(prefix / "bin/ferry", "run", "--local", 2, "sh", "-c",
                         f"cat /proc/self/maps; exec {program('launch/ends')} return").ok()
     assert f"{prefix}/lib/ferry/libferry.so" in job.stdout and str(BUILD) not in job.stdout
+    ferry.program = prefix / "bin/ferry"
+    trial = Trial(ferry, "-n 2 --local 3 --spares 1")
+    trial.job.drain("local1")
+    trial.finish()
 
 
 @pytest.fixture
@@ -133,3 +137,11 @@ def test_only_the_demo_and_the_tests_install_packages(tmp_path, target, installs
     else:
         assert log.read_text() == ""
         assert "apt-get install --no-install-recommends libzstd-dev\n" in made.stderr
+
+
+def test_an_older_compilers_module_does_not_stop_ferry(ferry):
+    """Its C++ runtime lacks what ferry's compiler uses. These lack everything."""
+    for name in "libstdc++.so.6", "libgcc_s.so.1":
+        output_of("cc", "-shared", "-x", "c", "/dev/null", f"-Wl,-soname,{name}", "-o", ferry.directory / name)
+    run = ferry.run("--local", 2, "echo", "ran", env={"LD_LIBRARY_PATH": str(ferry.directory)})
+    assert run.ok().lines() == ["ran", "ran"]

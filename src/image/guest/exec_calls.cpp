@@ -136,14 +136,15 @@ int with_arguments(const char* first, va_list rest, Start start) {
   int name(pid_t* pid, const char* path, const posix_spawn_file_actions_t* actions,          \
            const posix_spawnattr_t* attributes, Words words, Words environment) {            \
     ferry::image::before_child();                                                            \
-    return starting(                                                                         \
-        path, directories, words, environment, [&](auto file, Words all, Words mended) {     \
-          pid_t own = 0;                                                                     \
-          pid_t* const child = pid != nullptr ? pid : &own;                                  \
-          const int error = FERRY_NEXT(name)(child, file, actions, attributes, all, mended); \
-          if (error == 0) ferry::image::check_child(*child);                                 \
-          return error;                                                                      \
-        });                                                                                  \
+    return starting(path, directories, words, environment,                                   \
+                    [&](auto file, Words all, Words mended) {                                \
+                      pid_t own = 0;                                                         \
+                      pid_t* const child = pid != nullptr ? pid : &own;                      \
+                      const auto next = FERRY_NEXT_VERSION(name, "GLIBC_2.15");              \
+                      const int error = next(child, file, actions, attributes, all, mended); \
+                      if (error == 0) ferry::image::check_child(*child);                     \
+                      return error;                                                          \
+                    });                                                                      \
   }
 
 // These are of glibc 2.39. Under an older one they are hidden: see rank/mpi/absent_calls.h.

@@ -2,6 +2,9 @@
 // numbers.
 #include "image/guest/stat_calls.h"
 
+#include <gnu/libc-version.h>
+
+#include <cstring>
 #include <utility>
 
 #include "base/hidden_rdma_devices.h"
@@ -124,37 +127,46 @@ void ferry::image::show_as_known(const Location& location, struct statx& status)
 }
 
 // Programs built before glibc 2.33 call the __xstat variants, whose first argument is always the
-// same.
-#define FERRY_STAT_CALLS(size)                                                                    \
-  int stat##size(const char* name, struct stat##size* status) noexcept {                          \
-    return translated(location_at(AT_FDCWD, name, 0), plain(status),                              \
-                      [&] { return FERRY_NEXT(stat##size)(name, status); });                      \
-  }                                                                                               \
-  int lstat##size(const char* name, struct stat##size* status) noexcept {                         \
-    return translated(location_at(AT_FDCWD, name, AT_SYMLINK_NOFOLLOW), plain(status),            \
-                      [&] { return FERRY_NEXT(lstat##size)(name, status); });                     \
-  }                                                                                               \
-  int fstat##size(int file, struct stat##size* status) noexcept {                                 \
-    return translated({file}, plain(status),                                                      \
-                      [&] { return FERRY_NEXT(fstat##size)(file, status); });                     \
-  }                                                                                               \
-  int fstatat##size(int directory, const char* name, struct stat##size* status,                   \
-                    int flags) noexcept {                                                         \
-    return translated(location_at(directory, name, flags), plain(status),                         \
-                      [&] { return FERRY_NEXT(fstatat##size)(directory, name, status, flags); }); \
-  }                                                                                               \
-  int __xstat##size(int, const char* name, struct stat##size* status) noexcept {                  \
-    return stat##size(name, status);                                                              \
-  }                                                                                               \
-  int __lxstat##size(int, const char* name, struct stat##size* status) noexcept {                 \
-    return lstat##size(name, status);                                                             \
-  }                                                                                               \
-  int __fxstat##size(int, int file, struct stat##size* status) noexcept {                         \
-    return fstat##size(file, status);                                                             \
-  }                                                                                               \
-  int __fxstatat##size(int, int directory, const char* name, struct stat##size* status,           \
-                       int flags) noexcept {                                                      \
-    return fstatat##size(directory, name, status, flags);                                         \
+// same. Such a C library has no others.
+#define FERRY_NEXT_STAT(name, older, ...)                                             \
+  (strverscmp(gnu_get_libc_version(), "2.33") < 0 ? FERRY_NEXT(older)(1, __VA_ARGS__) \
+                                                  : FERRY_NEXT(name)(__VA_ARGS__))
+
+#define FERRY_STAT_CALLS(size)                                                                     \
+  int __xstat##size(int, const char*, struct stat##size*) noexcept;                                \
+  int __lxstat##size(int, const char*, struct stat##size*) noexcept;                               \
+  int __fxstat##size(int, int, struct stat##size*) noexcept;                                       \
+  int __fxstatat##size(int, int, const char*, struct stat##size*, int) noexcept;                   \
+  int stat##size(const char* name, struct stat##size* status) noexcept {                           \
+    return translated(location_at(AT_FDCWD, name, 0), plain(status),                               \
+                      [&] { return FERRY_NEXT_STAT(stat##size, __xstat##size, name, status); });   \
+  }                                                                                                \
+  int lstat##size(const char* name, struct stat##size* status) noexcept {                          \
+    return translated(location_at(AT_FDCWD, name, AT_SYMLINK_NOFOLLOW), plain(status),             \
+                      [&] { return FERRY_NEXT_STAT(lstat##size, __lxstat##size, name, status); }); \
+  }                                                                                                \
+  int fstat##size(int file, struct stat##size* status) noexcept {                                  \
+    return translated({file}, plain(status),                                                       \
+                      [&] { return FERRY_NEXT_STAT(fstat##size, __fxstat##size, file, status); }); \
+  }                                                                                                \
+  int fstatat##size(int directory, const char* name, struct stat##size* status,                    \
+                    int flags) noexcept {                                                          \
+    return translated(location_at(directory, name, flags), plain(status), [&] {                    \
+      return FERRY_NEXT_STAT(fstatat##size, __fxstatat##size, directory, name, status, flags);     \
+    });                                                                                            \
+  }                                                                                                \
+  int __xstat##size(int, const char* name, struct stat##size* status) noexcept {                   \
+    return stat##size(name, status);                                                               \
+  }                                                                                                \
+  int __lxstat##size(int, const char* name, struct stat##size* status) noexcept {                  \
+    return lstat##size(name, status);                                                              \
+  }                                                                                                \
+  int __fxstat##size(int, int file, struct stat##size* status) noexcept {                          \
+    return fstat##size(file, status);                                                              \
+  }                                                                                                \
+  int __fxstatat##size(int, int directory, const char* name, struct stat##size* status,            \
+                       int flags) noexcept {                                                       \
+    return fstatat##size(directory, name, status, flags);                                          \
   }
 
 #pragma GCC visibility push(default)

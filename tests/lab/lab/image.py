@@ -16,6 +16,8 @@ PACKAGES = ["busybox-static", "nfs-kernel-server", "nfs-common", "rpcbind", "lib
             "libevent-core-2.1-7", "libwrap0", "libdevmapper1.02.1"]
 UNUSED = ["./usr/share", "*/kernel/sound", "*/drivers/gpu", "*/drivers/media", "*/drivers/scsi",
           "*/drivers/net/ethernet", "*/drivers/net/wireless"]
+# The file of another kernel's package, if any.
+OTHER_KERNEL = os.environ.get("FERRY_LAB_KERNEL", "").split()
 BOOT_MODULES = ["virtio_pci", "virtio_net", "virtio_rng", "virtio_blk",
                 "9pnet_virtio", "9p", "overlay", "crc32c_generic", "ext4"]
 
@@ -29,8 +31,9 @@ def run(*command, **options):
 def _download(directory):
     kernel = re.search(r"Depends: (linux-image-\S+)", run("apt-cache", "depends", "linux-image-amd64"))
     assert kernel, "apt knows no kernel: run apt-get update"
-    run("apt-get", "download", "-qq", "-o", "APT::Sandbox::User=root", kernel[1], *PACKAGES, cwd=directory)
-    return directory.glob("*.deb")
+    run("apt-get", "download", "-qq", "-o", "APT::Sandbox::User=root", *([] if OTHER_KERNEL else [kernel[1]]), *PACKAGES,
+        cwd=directory)
+    return [*directory.glob("*.deb"), *OTHER_KERNEL]
 
 
 def _unpack(packages, root):
@@ -52,12 +55,12 @@ def _cached_root():
     cache.mkdir(exist_ok=True)
     with (cache / "lock").open("w") as lock:
         fcntl.flock(lock, fcntl.LOCK_EX)
-        if not contents.exists() or contents.read_text() != repr(PACKAGES + UNUSED):
+        if not contents.exists() or contents.read_text() != repr(PACKAGES + UNUSED + OTHER_KERNEL):
             contents.unlink(missing_ok=True)
             shutil.rmtree(root, ignore_errors=True)
             with tempfile.TemporaryDirectory(dir=cache) as downloads:
                 _unpack(_download(Path(downloads)), root)
-            contents.write_text(repr(PACKAGES + UNUSED))
+            contents.write_text(repr(PACKAGES + UNUSED + OTHER_KERNEL))
     return root
 
 

@@ -1,0 +1,26 @@
+# What `make dist` adds to an installation. cmake/Archive.cmake is its toolchain.
+
+# Debian has no static Zydis, and its static xxHash lacks the code for AVX. Both need only glibc 2.14.
+foreach(name libZydis.so.4.0 libxxhash.so.0)
+  file(REAL_PATH /usr/lib/x86_64-linux-gnu/${name} library)
+  file(COPY_FILE ${library} ${FERRY_LIB_DIR}/${name} ONLY_IF_DIFFERENT)
+endforeach()
+set_target_properties(libferry-cpuid PROPERTIES BUILD_WITH_INSTALL_RPATH ON INSTALL_RPATH $ORIGIN)
+set_target_properties(ferry PROPERTIES BUILD_WITH_INSTALL_RPATH ON INSTALL_RPATH $ORIGIN/../lib/ferry)
+# A run path of the old kind comes before LD_LIBRARY_PATH.
+set_property(TARGET ferry libferry-cpuid APPEND PROPERTY LINK_OPTIONS LINKER:--disable-new-dtags)
+
+set(licences share/doc/ferry/licences)
+install(FILES licences.md DESTINATION ${licences} RENAME README.md)
+foreach(package libasio-dev libcli11-dev libexpected-dev libfabric-dev libfmt-dev libgcrypt20-dev
+    libgpg-error-dev libibverbs-dev libopenmpi-dev libpmix-dev libseccomp-dev libspdlog-dev libssl-dev
+    libstdc++-12-dev libxxhash-dev libzstd-dev libzydis-dev nlohmann-json3-dev)
+  file(REAL_PATH /usr/share/doc/${package}/copyright copyright)
+  install(FILES ${copyright} DESTINATION ${licences} RENAME ${package})
+endforeach()
+foreach(text Apache-2.0 BSD GPL-2 GPL-3 LGPL-2.1)
+  install(FILES /usr/share/common-licenses/${text} DESTINATION ${licences})
+endforeach()
+
+set(CPACK_GENERATOR TGZ)
+set(CPACK_PACKAGE_FILE_NAME ferry-${PROJECT_VERSION}-linux-x86_64)
