@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <csignal>
 
+#include "agent/home/left_seals.h"
 #include "agent/output/saved_output.h"
 #include "agent/tree/time_limit.h"
 #include "base/loss.h"
@@ -367,6 +368,8 @@ int run(RunArguments& options) {
   }
   if (const Result<> current = check_up_to_date(plan->spec); !current)
     return give_up(protocol::exit_stopped_by_ferry, current.error());
+  if (plan->spec.agents.launcher != protocol::Launcher::stand_in)
+    plan->spec.records = agent::home::read_known_records();
   if (!plan->has_files) return give_up(protocol::exit_stopped_by_ferry, plan->has_files.error());
   const std::vector<std::string> notes = launch_notes(options, *plan);
   if (const Result<> shared = share_equal_parts(plan->spec); !shared)

@@ -68,6 +68,7 @@ class Tree {
 
   // Whether this node has ended the job only for itself. The job may still run elsewhere.
   bool has_given_up() const { return membership_->has_given_up(); }
+  bool may_have_missed_stop() const { return membership_->may_have_missed_stop(); }
 
   // Call this after the job's end, once the ranks are gone and their output is settled. `done` is
   // called when no other node needs this node, or at a timeout.
@@ -99,6 +100,7 @@ class Tree {
   using SignalLog = protocol::tree::SignalLog;
   const SignalLog& signals() const { return membership_->facts().signals; }
   std::vector<int> catch_up(const SignalLog& seen);
+  void signal_job(int number);  // as a launcher does
 
   // For `ferry status`. Every node reports first. A reply that may be outdated, or wrongly call
   // nodes lost, is put off for a while. If no root has answered by then, it has what this node

@@ -42,7 +42,7 @@ void find_writes(int other, const HostPaths& theirs, const Files& ours, FileObst
 void doubt_mappings(int pid, int other, bool is_rank, const Files& ours,
                     const AcceptedLosses& accepted, FileObstacles& found) {
   if (accepted.has(Loss::local_sharing)) return;
-  const HiddenMappers hidden(pid);
+  const HiddenMappers hidden(pid, other);
   for (const auto& [inode, file] : ours) {
     if (file->kind == FileKind::named && inode_at(seen_by(other, file->path)) != inode) continue;
     if (!is_rank && !hidden.may_use(*file)) continue;

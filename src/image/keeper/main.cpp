@@ -22,6 +22,7 @@
 #include "base/overloaded.h"
 #include "base/packet.h"
 #include "base/timeouts/image.h"
+#include "image/keeper/call_filter.h"
 #include "image/keeper/change_watch.h"
 #include "image/keeper/child.h"
 #include "image/keeper/cpu_limits.h"
@@ -227,8 +228,8 @@ class Keeper {
   }
 
   void serve(const Fd& deaths) {
-    for (;;) {
-      std::array<pollfd, 4> events{{{host_socket, POLLIN},
+    for (int host = host_socket; host >= 0 || has_children();) {
+      std::array<pollfd, 4> events{{{host, POLLIN},
                                     {deaths.get(), POLLIN},
                                     {pid_requests_.get(), POLLIN},
                                     {mount_use_.notice(), POLLPRI}}};
@@ -238,7 +239,10 @@ class Keeper {
       const int wait_ms = wait ? static_cast<int>(*wait / 1ms) : -1;
       if (poll(events.data(), events.size(), wait_ms) < 0) continue;
       const auto& [order, death, pid_request, new_mounts] = events;
-      if (order.revents != 0 && !execute()) return;
+      if (order.revents != 0 && !execute()) {
+        if (!outlasts_host_) return;
+        host = -1;
+      }
       if (new_mounts.revents != 0) mount_use_.follow_host();
       signalfd_siginfo notice{};
       std::ignore = read(deaths.get(), &notice, sizeof notice);
@@ -264,6 +268,7 @@ class Keeper {
                           [&](const Signal& signal) { signal_child(signal.number); },
                           [&](const GuardStore& store) { stores_.push_back(store); },
                           [&](const ReleaseStores&) { stores_.clear(); },
+                          [&](const Outlast&) { outlasts_host_ = true; },
                           [&](const ListUnusedMounts&) {
                             std::ignore = write_all(packet.descriptors.at(0).get(),
                                                     encode(mount_use_.list_unused()));
@@ -281,6 +286,11 @@ class Keeper {
     } else if (group_ != 0 && getpid() == 1) {
       kill(-group_, number);
     }
+  }
+
+  static bool has_children() {
+    siginfo_t ended{};
+    return waitid(P_ALL, 0, &ended, WEXITED | WNOHANG | WNOWAIT) == 0;
   }
 
   void reap() {
@@ -310,6 +320,7 @@ class Keeper {
   std::vector<GuardStore> stores_;
   int child_ = 0;  // until it has ended
   int group_ = 0;
+  bool outlasts_host_ = false;
   std::optional<PidRange> pid_range_;
   RangeBooking booking_;
   std::optional<std::string> host_proc_;  // if the child is to have its pid there
@@ -340,8 +351,9 @@ int main(int count, char** arguments) {
   prctl(PR_SET_NAME, "ferry-keeper");  // it may have been run by a descriptor's number
   if (count > 1 && arguments[1] == ferry::image::local::watch_argument)
     return watch_changes({arguments + 2, arguments + count}) ? 0 : 1;
-  if (count > 2 && arguments[1] == std::string_view(set_group_argument)) {
+  if (count > 2 && arguments[1] == std::string_view(prepare_argument)) {
     take_group_of(arguments[2]);
+    filter_calls_of(arguments[2]);
     syscall(SYS_execve, arguments[2], arguments + 3, environ);  // the wrapper might come back here
     perror(arguments[2]);
     return 126;

@@ -31,8 +31,6 @@
 namespace ferry::image::keeper {
 namespace {
 
-constexpr const char* job_path = "/var/local/ferry-guest/job";
-
 std::string job_of(const Identity& identity) {
   return fmt::format("{} {}", identity.job_pids.first, identity.job_pids.count);
 }

@@ -171,7 +171,7 @@ class FileIdsDestination : public DestinationPart {
       FERRY_TRY(
           guard_against_old_cache(*rank().process, rank().image, *rank().files, used_fuse_mounts_));
     }
-    if (rank().group.copied.empty()) return {};
+    if (std::ranges::all_of(rank().group.copied, &local::CopiedFile::is_top)) return {};
     return guard_known_ids(*rank().process, rank().image, *rank().files);
   }
 
