@@ -31,7 +31,11 @@ def binaries_in(prefix):
 
 
 def test_it_needs_only_the_c_library_of_rhel_8_and_the_mpi(prefix):
-    others = {"ferry": {"libxxhash.so.0"}, "libferry-cpuid.so": {"libZydis.so.4.0"}, "libferry-open-mpi-4.so": {"libmpi.so.40", "libopen-pal.so.40"}}
+    others = {
+        "ferry": {"libxxhash.so.0"},
+        "libferry-cpuid.so": {"libZydis.so.4.0"},
+        "libferry-open-mpi-4.so": {"libmpi.so.40", "libopen-pal.so.40"},
+    }
     assert {"libxxhash.so.0", "libZydis.so.4.0", *others} < {path.name for path in binaries_in(prefix)}
     for path in binaries_in(prefix):
         listing = output_of("readelf", "--wide", "--dynamic", "--version-info", path)
@@ -43,7 +47,10 @@ def test_it_needs_only_the_c_library_of_rhel_8_and_the_mpi(prefix):
 
 def test_it_wraps_all_calls_that_the_usual_build_wraps(prefix):
     def wrappers(root):
-        return set(output_of("nm", "-D", "--defined-only", "--format=just-symbols", root / "lib/ferry/libferry.so").split())
+        return set(
+            output_of("nm", "-D", "--defined-only", "--format=just-symbols", root / "lib/ferry/libferry.so").split()
+        )
+
     assert wrappers(prefix) == wrappers(BUILD) > {"stat", "__xstat", "close_range"}
 
 
@@ -77,14 +84,20 @@ class OlderSystem:
             (usr / "bin" / tool.name).symlink_to(tool)
         if not (usr / "bin/sh").exists():
             (usr / "bin/sh").symlink_to("bash")
-        (usr / "bin/setpriv").write_text(f'#!/bin/sh\nshift 3\nexec chroot --userspec={NOBODY}:{NOBODY} --groups= --skip-chdir / "$@"\n')
+        (usr / "bin/setpriv").write_text(
+            f'#!/bin/sh\nshift 3\nexec chroot --userspec={NOBODY}:{NOBODY} --groups= --skip-chdir / "$@"\n'
+        )
         (usr / "bin/setpriv").chmod(0o755)
         self.inside = ["unshare", "--mount", "sh", "-ec", 'mount --bind "$0" /usr; exec "$@"', usr]
         self._version = version
 
     def example(self, name):
-        return self._mpi.compile(f"{name}-{self._version}", sorted((SOURCE / "examples" / name).glob("*.c")),
-                                 f"--sysroot={self._root}", f"-B{self._root}/usr/lib64")
+        return self._mpi.compile(
+            f"{name}-{self._version}",
+            sorted((SOURCE / "examples" / name).glob("*.c")),
+            f"--sysroot={self._root}",
+            f"-B{self._root}/usr/lib64",
+        )
 
 
 @pytest.mark.skipif(os.geteuid() != 0, reason="another /usr needs root")
@@ -92,6 +105,11 @@ class OlderSystem:
 def test_a_drain_on_the_c_library_of_rhel(ferry, prefix, version):
     system = OlderSystem(ferry, version)
     ferry.command("check", system.example("traffic"), inside=system.inside).ok()
-    trial = Trial(ferry, "-n 2 --local 3 --spares 1", mpi=system, start=functools.partial(ferry.start, inside=system.inside),
-                  wrapper=["sh", "-c", 'ls -l / >/dev/null && exec "$0" "$@"'])
+    trial = Trial(
+        ferry,
+        "-n 2 --local 3 --spares 1",
+        mpi=system,
+        start=functools.partial(ferry.start, inside=system.inside),
+        wrapper=["sh", "-c", 'ls -l / >/dev/null && exec "$0" "$@"'],
+    )
     assert f"glibc-{version}" in drain_and_finish(trial, prefix)

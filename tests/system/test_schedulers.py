@@ -161,7 +161,8 @@ def test_no_node_is_handed_back_while_the_step_manager_is_silent(ferry: Ferry) -
 def test_a_node_is_handed_back_under_the_step_manager(ferry: Ferry) -> None:
     """Slurm has one from 24.05. `make newer-slurm` runs this with the true one."""
     is_true = int(subprocess.check_output(["slurmd", "-V"], text=True).split()[1][:2]) >= 24
-    slurm = ferry.own(Slurm(ferry, 3, settings="PrologFlags=Contain\nSlurmctldParameters=enable_stepmgr" if is_true else ""))
+    settings = "PrologFlags=Contain\nSlurmctldParameters=enable_stepmgr" if is_true else ""
+    slurm = ferry.own(Slurm(ferry, 3, settings=settings))
     if not is_true:
         play_step_manager(ferry)
     job = start_under_salloc(slurm, 3, "-n", 2, "--host", "n0:1,n1:1,n2:1", "--spares", 1, "--hand-back", CHATTER)

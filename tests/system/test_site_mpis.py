@@ -33,9 +33,12 @@ def test_the_corners_of_mpi_work(ferry, mpi):
 
 def test_ranks_move(ferry, mpi):
     mpi.mpirun = lambda *arguments, **options: ferry.mpirun(
-        *[BUILD / "examples/traffic" if word == mpi.example("traffic") else word for word in arguments], **options)
+        *[BUILD / "examples/traffic" if word == mpi.example("traffic") else word for word in arguments], **options
+    )
     with_cuda = ["env", "OMPI_MCA_opal_cuda_support=1"]  # the default, except in conda-forge's settings
-    drain_twice(Trial(ferry, "-n 2 --local 4 --spares 2", settings=["--large", "1M", "--wildcard"], mpi=mpi, wrapper=with_cuda))
+    drain_twice(
+        Trial(ferry, "-n 2 --local 4 --spares 2", settings=["--large", "1M", "--wildcard"], mpi=mpi, wrapper=with_cuda)
+    )
 
 
 class BuiltElsewhere:
@@ -48,10 +51,23 @@ class BuiltElsewhere:
     def example(self, name):
         binary = self._directory / name
         if not binary.exists():
-            subprocess.run(["cc", "-O1", "-w", "-D_GNU_SOURCE", f"-I{self._mpich.prefix}/include", "-o", binary,
-                            *(SOURCE / "examples" / name).glob("*.c"), self._library, "-lm", "-pthread",
-                            f"-Wl,--unresolved-symbols=ignore-all,--disable-new-dtags,-rpath,{self._library.parent}"],
-                           check=True)
+            subprocess.run(
+                [
+                    "cc",
+                    "-O1",
+                    "-w",
+                    "-D_GNU_SOURCE",
+                    f"-I{self._mpich.prefix}/include",
+                    "-o",
+                    binary,
+                    *(SOURCE / "examples" / name).glob("*.c"),
+                    self._library,
+                    "-lm",
+                    "-pthread",
+                    f"-Wl,--unresolved-symbols=ignore-all,--disable-new-dtags,-rpath,{self._library.parent}",
+                ],
+                check=True,
+            )
         return binary
 
     def mpirun(self, *arguments, **options):
@@ -61,13 +77,26 @@ class BuiltElsewhere:
 
 def mock_of_cray_mpich(directory):
     """It has Cray's name and version text. Every other call ends the process."""
-    calls = subprocess.check_output(["nm", "-D", "--undefined-only", "--format=just-symbols", BUILD / "examples/traffic"], text=True)
+    calls = subprocess.check_output(
+        ["nm", "-D", "--undefined-only", "--format=just-symbols", BUILD / "examples/traffic"], text=True
+    )
     text = "MPI VERSION    : CRAY MPICH version 8.1.29.34 (ANL base 3.4a2)"
-    source = "".join(f"int {call}() {{ abort(); }} int P{call}() {{ abort(); }}" for call in {"MPI_Init", *calls.split()} if call.startswith("MPI_"))
-    source += "".join(f'int {prefix}MPI_Get_library_version(char* text) {{ strcpy(text, "{text}"); return 0; }}' for prefix in ("", "P"))
+    source = "".join(
+        f"int {call}() {{ abort(); }} int P{call}() {{ abort(); }}"
+        for call in {"MPI_Init", *calls.split()}
+        if call.startswith("MPI_")
+    )
+    source += "".join(
+        f'int {prefix}MPI_Get_library_version(char* text) {{ strcpy(text, "{text}"); return 0; }}'
+        for prefix in ("", "P")
+    )
     library = directory / "libmpi_gnu_123.so.12"
-    subprocess.run(["cc", "-w", "-shared", "-fPIC", f"-Wl,-soname,{library.name}", "-o", library, "-x", "c", "-"],
-                   input=source, text=True, check=True)
+    subprocess.run(
+        ["cc", "-w", "-shared", "-fPIC", f"-Wl,-soname,{library.name}", "-o", library, "-x", "c", "-"],
+        input=source,
+        text=True,
+        check=True,
+    )
     return library
 
 
@@ -89,7 +118,9 @@ def test_a_wrong_ferry_mpich_is_a_clear_error(ferry):
     ends = [program("launch/ends"), "return"]
     for value in "/absent/libmpi.so.12", "libmpi.so.12", "/usr":
         check_error(ferry.run("--local", 2, *ends, env={"FERRY_MPICH": value}), 125, "FERRY_MPICH", value)
-    check_error(ferry.run("--local", 2, *ends, env=BuiltElsewhere(ferry, DEBIAN).stand_in), 125, "Open MPI", "unset FERRY_MPICH")
+    check_error(
+        ferry.run("--local", 2, *ends, env=BuiltElsewhere(ferry, DEBIAN).stand_in), 125, "Open MPI", "unset FERRY_MPICH"
+    )
 
 
 def findings_on(ferry, path):
@@ -99,10 +130,16 @@ def findings_on(ferry, path):
 
 def build(ferry, name, *options, compiler="mpicc.openmpi"):
     """If any of its own code runs, it makes the file `ran`."""
-    source = ('#include <stdio.h>\n__attribute__((constructor)) void early() { fopen("ran", "w"); }\n'
-              "int main() {\n#ifdef CALL\nMPI_Init(0, 0); CALL();\n#endif\n}")
-    subprocess.run([compiler, "-w", "-x", "c", "-", "-x", "none", "-o", ferry.directory / name, *options],
-                   input=source, text=True, check=True)
+    source = (
+        '#include <stdio.h>\n__attribute__((constructor)) void early() { fopen("ran", "w"); }\n'
+        "int main() {\n#ifdef CALL\nMPI_Init(0, 0); CALL();\n#endif\n}"
+    )
+    subprocess.run(
+        [compiler, "-w", "-x", "c", "-", "-x", "none", "-o", ferry.directory / name, *options],
+        input=source,
+        text=True,
+        check=True,
+    )
     return f"./{name}"
 
 
@@ -121,11 +158,17 @@ def test_check_names_what_is_wrong_with_a_program(ferry):
     script.write_text("#!/bin/sh\ntouch ran\n")
     script.chmod(0o755)
     (ferry.directory / build(ferry, "set-id", "-DCALL=MPI_Finalize")).chmod(0o2755)
-    subprocess.run(["cc", "-shared", "-x", "c", "/dev/null", "-Wl,-soname,libgone.so", "-o", ferry.root / "libgone.so"], check=True)
-    for path, words in [("./absent", "no such program"), ("./script", "is a script"), ("./set-id", "set-ID"),
-                        (build(ferry, "static", "-static", compiler="cc"), "linked statically"),
-                        (build(ferry, "serial", compiler="cc"), "not linked with an MPI"),
-                        (build(ferry, "needy", "-Wl,--no-as-needed", ferry.root / "libgone.so"), "libgone.so")]:
+    subprocess.run(
+        ["cc", "-shared", "-x", "c", "/dev/null", "-Wl,-soname,libgone.so", "-o", ferry.root / "libgone.so"], check=True
+    )
+    for path, words in [
+        ("./absent", "no such program"),
+        ("./script", "is a script"),
+        ("./set-id", "set-ID"),
+        (build(ferry, "static", "-static", compiler="cc"), "linked statically"),
+        (build(ferry, "serial", compiler="cc"), "not linked with an MPI"),
+        (build(ferry, "needy", "-Wl,--no-as-needed", ferry.root / "libgone.so"), "libgone.so"),
+    ]:
         status, [(ok, detail)] = findings_on(ferry, path)
         assert (status, ok) == (1, False) and words in detail, detail
     assert not (ferry.directory / "ran").exists()
@@ -135,5 +178,9 @@ def test_check_names_what_is_wrong_with_a_program(ferry):
 def test_the_stand_in_for_mpirun_names_the_mpi(ferry, name, words):
     real = OtherMpi(ferry, name).prefix / "bin" if name else "/usr/bin"
     stand_ins = BUILD / "lib/ferry/launchers"
-    said = ferry.execute("env", f"PATH={stand_ins}:{stand_ins}:{real}:/usr/bin", "mpirun", "--version").ok().stdout.splitlines()
+    said = (
+        ferry.execute("env", f"PATH={stand_ins}:{stand_ins}:{real}:/usr/bin", "mpirun", "--version")
+        .ok()
+        .stdout.splitlines()
+    )
     assert words in said[0] and said[-1].startswith("ferry ")
