@@ -1,7 +1,7 @@
 find_library(ZSTD zstd REQUIRED)
 find_library(XXHASH xxhash REQUIRED)
 find_library(SECCOMP seccomp REQUIRED)
-ferry_library(image USES ferry_base ${ZSTD} ${XXHASH} ${SECCOMP} EXCEPT "^(keeper|guest|loader_hook|unwrapped|cpuid|scanner)/"
+ferry_library(image USES ferry_base ${ZSTD} ${XXHASH} ${SECCOMP} EXCEPT "^(keeper|privileged|guest|loader_hook|unwrapped|cpuid|scanner)/"
   PRECOMPILE <image/image.h>)
 ferry_compile_in_batches(ferry_image descriptors/socket_state.cpp memory/compression_choice.cpp)
 
@@ -29,3 +29,12 @@ target_link_libraries(ferry-keeper PRIVATE ferry_fmt)
 target_link_options(ferry-keeper PRIVATE -static-libstdc++ -static-libgcc -Wl,--gc-sections,--as-needed)
 set_target_properties(ferry-keeper PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${FERRY_LIB_DIR})
 add_dependencies(ferry_image ferry-keeper)
+
+# An administrator may copy this one and give it capabilities. The build and the packages give it none.
+add_executable(ferry-privileged-keeper privileged/main.cpp privileged/broker.cpp keeper/namespaces.cpp
+  ../base/check.cpp ../base/fd.cpp ../base/log.cpp)
+target_include_directories(ferry-privileged-keeper PRIVATE ${PROJECT_SOURCE_DIR}/src)
+target_link_libraries(ferry-privileged-keeper PRIVATE ferry_fmt)
+target_link_options(ferry-privileged-keeper PRIVATE -static-libstdc++ -static-libgcc -Wl,--gc-sections,--as-needed)
+set_target_properties(ferry-privileged-keeper PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${FERRY_LIB_DIR})
+add_dependencies(ferry_image ferry-privileged-keeper)

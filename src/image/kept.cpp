@@ -25,6 +25,7 @@
 #include "base/timeouts/image.h"
 #include "image/files/fuse_mounts.h"
 #include "image/keeper/pid_behind.h"
+#include "image/keeper/privileged_requests.h"
 #include "image/local/roots.h"
 #include "image/local/system_changes.h"
 #include "image/namespace_advice.h"
@@ -165,6 +166,9 @@ Result<> Kept::send_orders(const keeper::Orders& orders,
 Result<> Kept::await_start() {
   auto packet = receive_packet(socket());
   if (!packet) return fail("ferry-keeper ended before it started the process");
+  if (const std::string text(as_text((*packet)->bytes));
+      text.starts_with(keeper::privileged_complaint))
+    return tl::unexpected(Error{.message = text, .kind = ErrorKind::no_namespaces});
   const auto report = FERRY_TRY(decode<keeper::Report>((*packet)->bytes));
   if (const auto* error = std::get_if<Error>(&report))
     return tl::unexpected(with_advice(*error, false));

@@ -11,13 +11,18 @@ namespace {
 
 struct Obstacle {
   std::string_view setting, value, fix_value;
+  bool is_for_user_namespaces = false;
 };
 
-constexpr std::array<Obstacle, 5> obstacles{{{"user/max_user_namespaces", "0", "10000"},
+constexpr std::array<Obstacle, 5> obstacles{{{"user/max_user_namespaces", "0", "10000", true},
                                              {"user/max_pid_namespaces", "0", "10000"},
                                              {"user/max_mnt_namespaces", "0", "10000"},
                                              {"user/max_time_namespaces", "0", "10000"},
-                                             {"kernel/unprivileged_userns_clone", "0", "1"}}};
+                                             {"kernel/unprivileged_userns_clone", "0", "1", true}}};
+
+constexpr std::string_view other_remedy =
+    "root can also leave user namespaces off, and install ferry-privileged-keeper as "
+    "docs/privileged-keeper.md says";
 
 std::string apparmor_advice() {
   const std::filesystem::path keeper = installed_file("ferry-keeper");
@@ -36,12 +41,15 @@ std::string namespace_advice(const Error& denial, std::string_view settings_root
     const std::string text = read_file(fmt::format("{}/{}", settings_root, name)).value_or("");
     return text.substr(0, text.find('\n')) == value;
   };
-  for (const auto& [setting, value, fix_value] : obstacles) {
+  for (const auto& [setting, value, fix_value, is_for_user_namespaces] : obstacles) {
     if (is_set(setting, value))
-      return fmt::format("ask root to run: sysctl {}={}", setting, fix_value);
+      return fmt::format("ask root to run: sysctl {}={}{}", setting, fix_value,
+                         is_for_user_namespaces ? fmt::format("; {}", other_remedy) : "");
   }
   if (is_set("kernel/apparmor_restrict_unprivileged_userns", "1")) return apparmor_advice();
-  return "moves need Linux 5.13; in a container, allow namespaces and leave /proc unmasked";
+  return fmt::format(
+      "moves need Linux 5.13; in a container, allow namespaces and leave /proc unmasked; {}",
+      other_remedy);
 }
 
 }  // namespace ferry::image

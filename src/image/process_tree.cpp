@@ -10,6 +10,7 @@
 #include <ranges>
 
 #include "base/refusal.h"
+#include "image/keeper/privileged_requests.h"
 #include "image/proc.h"
 #include "image/threads/thread.h"
 
@@ -137,8 +138,10 @@ Result<TreeMembers> list_tree(int keeper_pid, std::int32_t first_pid, std::int32
 
 Result<bool> is_complete(int keeper_pid, const TreeMembers& members) {
   const std::vector<int> pids = FERRY_TRY(list_proc(keeper_pid, "root/proc"));
-  return std::ranges::all_of(
-      pids, [&](int pid) { return pid <= TreeNode::keeper || find_node(members, pid) != nullptr; });
+  return std::ranges::all_of(pids, [&](int pid) {
+    return pid <= TreeNode::keeper || pid == keeper::broker_pid ||
+           find_node(members, pid) != nullptr;
+  });
 }
 
 TreeMembers live_members(const TreeMembers& members) {
@@ -179,7 +182,9 @@ Result<TreeNodes> read_mmap_bases(const TreeMembers& members) {
   TreeNodes nodes;
   for (const TreeMember& member : members) {
     TreeNode& node = nodes.emplace_back(member.node);
-    if (!node.wait_status) node.mmap_base = FERRY_TRY(read_mmap_base(member.host_pid));
+    if (node.wait_status) continue;
+    node.mmap_base = FERRY_TRY(read_mmap_base(member.host_pid));
+    node.program = read_link(proc_path(member.host_pid, "exe")).value_or("");
   }
   return nodes;
 }

@@ -30,7 +30,8 @@ struct TreeNode {
   std::int32_t session = 0;                 // 0: the host's
   std::optional<std::int32_t> wait_status;  // of a zombie
   std::string name;
-  MmapBase mmap_base;  // once read_mmap_bases() has filled it in
+  MmapBase mmap_base;   // once read_mmap_bases() has filled it in
+  std::string program;  // likewise; its path
   // These two are known in the freeze. The main process and its wrappers are started before that,
   // and then have their parent thread whether it signals them or not.
   std::int32_t parent_thread = 0;  // if that is not the main one, and its end signals this process

@@ -19,6 +19,7 @@
 #include "image/properties/compare.h"
 #include "image/threads/call_timeout.h"
 #include "image/threads/vdso_handlers.h"
+#include "image/trace/chosen_pid.h"
 
 namespace ferry::image {
 namespace {
@@ -73,12 +74,10 @@ Result<RestoreTarget> RestoreTarget::fork(const TreeNode& node) {
   const int socket = FERRY_TRY(fd_passer_.pass(calls, theirs.get()));
   const bool is_orphan = node.parent == TreeNode::keeper;
   const clone_args arguments{.flags = is_orphan ? CLONE_PARENT : 0U,
-                             .exit_signal = is_orphan ? 0U : SIGCHLD,
-                             .set_tid = calls.place(node.pid),
-                             .set_tid_size = 1};
+                             .exit_signal = is_orphan ? 0U : SIGCHLD};
   advise_early_memory(calls, MADV_DONTFORK);
-  calls.add(fmt::format("start a process with pid {}", node.pid), SYS_clone3,
-            calls.place(arguments), sizeof arguments);
+  FERRY_TRY(add_clone(calls, broker_of(tracee_.pid()),
+                      fmt::format("start a process with pid {}", node.pid), arguments, node.pid));
   advise_early_memory(calls, MADV_DOFORK);
   fd_passer_.close(calls, socket);
   FERRY_TRY(calls.run());

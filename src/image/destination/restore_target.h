@@ -22,6 +22,7 @@ class RestoreTarget {
   // Until make_room(): starts another restore target, which has not been emptied. It is a child of
   // this one, or of this one's parent if the node's parent is the keeper.
   Result<RestoreTarget> fork(const TreeNode& node);
+  bool is_empty() const { return early_.mappings.empty() && threads_.empty(); }
   Tracee& tracee() { return tracee_; }
   SocketOwner as_socket_owner() { return {tracee_, fd_passer_}; }  // until open_descriptors()
   Result<> make_early_room(Layout early, const FileRestorer& files);

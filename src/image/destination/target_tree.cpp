@@ -6,6 +6,8 @@
 #include <sys/wait.h>
 
 #include "image/copy_marks.h"
+#include "image/files/file_id.h"
+#include "image/trace/chosen_pid.h"
 
 namespace ferry::image {
 namespace {
@@ -16,17 +18,19 @@ const TreeNode* find_node(const TreeNodes& nodes, std::int32_t pid) {
 }
 
 // An ordinary user's process would lose the capability with which it chooses its threads' ids.
+// Under ferry-privileged-keeper it has none.
 void keep_capability_over_exec(Calls& calls) {
   if (geteuid() == 0) return;
   const __user_cap_header_struct header{.version = _LINUX_CAPABILITY_VERSION_3};
   constexpr std::uint32_t mask = CAP_TO_MASK(CAP_SYS_ADMIN);
   const std::array<__user_cap_data_struct, 2> sets{{{mask, mask, mask}}};
-  calls.add("keep a capability", SYS_capset, calls.place(header), calls.place(sets));
-  calls.add("keep a capability", SYS_prctl, PR_CAP_AMBIENT, PR_CAP_AMBIENT_RAISE, CAP_SYS_ADMIN);
+  calls.attempt(SYS_capset, calls.place(header), calls.place(sets));
+  calls.attempt(SYS_prctl, PR_CAP_AMBIENT, PR_CAP_AMBIENT_RAISE, CAP_SYS_ADMIN);
 }
 
-// Only exec sets the base. The program is the keeper, and never gets to run.
-Result<> change_mmap_base(Tracee& restore_target, const MmapBase& base) {
+// Only exec sets the base. The program never gets to run, and is the keeper unless one is named.
+Result<> change_mmap_base(Tracee& restore_target, const MmapBase& base,
+                          const std::string& program = "/proc/self/exe") {
   const keeper::ExecSettings settings = exec_settings_for(base, hard_stack_limit());
   const Limit stack{settings.stack_limit,
                     FERRY_TRY(read_limits(restore_target.pid()))[RLIMIT_STACK].hard};
@@ -34,7 +38,7 @@ Result<> change_mmap_base(Tracee& restore_target, const MmapBase& base) {
   calls.add("set the stack limit", SYS_prlimit64, 0, RLIMIT_STACK, calls.place(stack), 0);
   calls.attempt(SYS_personality, settings.personality);
   keep_capability_over_exec(calls);
-  const Address path = calls.place_text("/proc/self/exe");
+  const Address path = calls.place_text(program);
   const Address words = calls.place(std::array<Address, 2>{path, 0});
   FERRY_TRY(calls.run());
   return restore_target.execute(path, words);
@@ -135,6 +139,43 @@ Result<> TargetTree::complete(const TreeImage& image) {
   FERRY_TRY(make_zombies(image.nodes));
   for (const Image& each : image.processes)
     descriptors_.open_files.add(each.pid, each.resources.descriptors);
+  return {};
+}
+
+bool TargetTree::must_execute_programs() const {
+  return broker_of(rank_.kept->keeper_pid()).has_value();
+}
+
+// The freeze finds out whether that was the right file.
+Result<> TargetTree::execute_main_program() {
+  const TreeNode& node = lineage_.back();
+  const auto program = open_file(seen_by(main().tracee().pid(), node.program), O_PATH);
+  return program && main().is_empty() ? execute_program(node, *program) : Result<>();
+}
+
+Result<> TargetTree::execute_program(const TreeNode& node, const Fd& program) {
+  RestoreTarget& target = processes_.at(node.pid);
+  struct stat wanted{};
+  struct stat found{};
+  if (fstat(program.get(), &wanted) == 0 &&
+      stat(proc_path(target.tracee().pid(), "exe").c_str(), &found) == 0 &&
+      id_of(wanted) == id_of(found))
+    return {};
+  if (!target.is_empty()) {
+    return fail(
+        "under ferry-privileged-keeper, the destination has found its program {} too late; try "
+        "--method stop-and-copy",
+        node.program);
+  }
+  FdPasser& passer = target.as_socket_owner().fd_passer;
+  Calls calls(target.tracee());
+  const int number = FERRY_TRY(passer.pass(calls, program.get()));
+  calls.add("keep a descriptor", SYS_fcntl, number, F_SETFD, 0);
+  FERRY_TRY(calls.run());
+  FERRY_TRY(change_mmap_base(target.tracee(), node.mmap_base, path_to(number)));
+  FERRY_TRY(target.empty(node.mmap_base));
+  passer.close(calls, number);
+  FERRY_TRY(calls.run());
   return {};
 }
 

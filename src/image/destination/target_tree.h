@@ -21,6 +21,12 @@ class TargetTree {
   RestoreTarget& main() { return processes_.at(lineage_.back().pid); }
   // Starts the rest, zombies too, and makes their sockets.
   Result<> complete(const TreeImage& image);
+
+  // Without a capability, only an exec sets /proc/PID/exe. It must come before any memory.
+  bool must_execute_programs() const;
+  Result<> execute_main_program();  // by its path
+  Result<> execute_program(const TreeNode& node, const Fd& program);
+
   RestoreTarget& process(const Image& image) { return processes_.at(image.pid); }
   std::vector<int> host_pids();
   OpenFiles& open_files() { return descriptors_.open_files; }

@@ -30,7 +30,7 @@ void filter_calls_of(const char* path) {
   if (!filter || !has_filter_flags() ||
       (filter->kind == CallFilter::Kind::kill && !may_change_code()))
     return;
-  const Result<Fd> line = connect_to_owner_service(process_service_path);
+  const Result<Fd> line = connect_to_service(process_service_path);
   rlimit before{};
   getrlimit(RLIMIT_LOCKS, &before);
   const rlimit note{filter->as_limit(), before.rlim_max};

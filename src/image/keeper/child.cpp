@@ -16,6 +16,7 @@
 
 #include "base/codec.h"
 #include "base/spawn.h"
+#include "image/keeper/broker_line.h"
 #include "image/keeper/call_filter.h"
 #include "image/keeper/pid_behind.h"
 #include "image/keeper/process_stat.h"
@@ -38,7 +39,16 @@ Result<Child> fork_as(const std::optional<Identity>& identity) {
                        .exit_signal = SIGCHLD,
                        .set_tid = reinterpret_cast<std::uintptr_t>(&identity->pid),
                        .set_tid_size = 1};
+  const std::optional<BrokerLine> broker = BrokerLine::find();
+  std::int32_t counter = 0;
+  if (broker) {
+    counter = FERRY_TRY(broker->ask({BrokerCall::set_last_pid, identity->pid - 1}));
+    arguments.set_tid = arguments.set_tid_size = 0;
+  }
   const long pid = syscall(SYS_clone3, &arguments, sizeof arguments);
+  // The child must not start another before the counter is back.
+  if (broker && pid == 0 && !broker->ask({BrokerCall::set_last_pid, counter})) _exit(126);
+  if (pid > 0 && pid != identity->pid) return fail("the pid {} is taken", identity->pid);
   if (pid < 0) return fail_errno("cannot start a process with pid {}", identity->pid);
   return Child{static_cast<int>(pid), Fd(pidfd)};
 }
@@ -51,7 +61,7 @@ Result<Child> fork_with_hosts_pid(Identity identity, const std::string& host_pro
   const auto hosts = static_cast<int>(identity.seat.host_count);
   const auto remainder = static_cast<int>(identity.seat.host_index);
   for (int forks = 0, last = own_pid_in(host_proc), step = 2; forks < forks_max; ++forks) {
-    const int expected = std::clamp(last + step, probe_target_id + 1, large_pid_max - hosts);
+    const int expected = std::clamp(last + step, broker_pid + 1, large_pid_max - hosts);
     identity.pid = expected + (remainder + hosts - expected % hosts) % hosts;
     Child child = FERRY_TRY(fork_as(identity));
     const int outside = child.pid == 0 ? own_pid_in(host_proc)

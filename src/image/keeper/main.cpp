@@ -32,6 +32,7 @@
 #include "image/keeper/owner_service.h"
 #include "image/keeper/pid_behind.h"
 #include "image/keeper/pid_counter.h"
+#include "image/keeper/privileged_start.h"
 #include "image/keeper/probe_target.h"
 #include "image/keeper/range_booking.h"
 #include "image/keeper/set_group_programs.h"
@@ -75,11 +76,11 @@ class Keeper {
  public:
   Result<> run() {
     std::vector<Fd> external_fds = FERRY_TRY(take_orders());
-    host_root_ = FERRY_TRY(open_file("/", O_PATH | O_DIRECTORY));
+    if (!host_root_) host_root_ = FERRY_TRY(open_file("/", O_PATH | O_DIRECTORY));
     if (!orders_.scratch_directory.empty()) FERRY_TRY(make_scratch_directory());
     if (!orders_.identity) {
       prctl(PR_SET_CHILD_SUBREAPER, 1);
-    } else if (auto isolated = isolate(); !isolated) {
+    } else if (auto isolated = isolate(external_fds); !isolated) {
       tell_host(Report{CannotIsolate{shortened(isolated.error())}});
       return {};
     }
@@ -112,7 +113,9 @@ class Keeper {
 
  private:
   Result<std::vector<Fd>> take_orders() {
-    std::optional<Packet> packet = FERRY_TRY(receive_packet(host_socket));
+    const Fd forwarded(getpid() == 1 ? forwarded_orders_fd : -1);
+    std::optional<Packet> packet =
+        FERRY_TRY(receive_packet(forwarded ? forwarded.get() : host_socket));
     if (!packet || packet->descriptors.empty()) return fail("the keeper got no orders");
     if (as_text(packet->bytes) != std::to_string(protocol::wire_version)) {
       return fail(
@@ -124,6 +127,11 @@ class Keeper {
     const std::string text = FERRY_TRY(read_to_end(descriptors.front().get()));
     orders_ = FERRY_TRY(decode<Orders>(as_bytes(text)));
     descriptors.erase(descriptors.begin());
+    if (forwarded) {
+      owner_service_ = std::move(descriptors.at(0));
+      host_root_ = std::move(descriptors.at(1));
+      descriptors.erase(descriptors.begin(), descriptors.begin() + 2);
+    }
     if (descriptors.size() > orders_.external_fd_numbers.size()) {
       lease_ = std::move(descriptors.back());
       descriptors.pop_back();
@@ -150,9 +158,14 @@ class Keeper {
 
   // Continues in a new process. That process is the init of the namespaces, and a child of the host
   // like this one.
-  Result<> isolate() {
+  Result<> become_init(const std::vector<Fd>& external_fds) {
     owner_service_ = FERRY_TRY(start_owner_service(*orders_.identity));
-    FERRY_TRY(make_namespaces(*orders_.identity));
+    if (Result<> made = make_namespaces(*orders_.identity); !made) {
+      if (!has_privileged_keeper()) return made;
+      std::vector descriptors{owner_service_.get(), host_root_.get()};
+      for (const Fd& external_fd : external_fds) descriptors.push_back(external_fd.get());
+      return execute_privileged_keeper(orders_, descriptors);
+    }
     Pipe turn = FERRY_TRY(make_pipe());
     int pidfd = -1;
     const long init = syscall(SYS_clone, CLONE_PARENT | CLONE_PIDFD | SIGCHLD, 0, &pidfd, 0, 0);
@@ -164,8 +177,22 @@ class Keeper {
     }
     turn.write_end.reset();
     FERRY_TRY(read_to_end(turn.read_end.get()));  // so that the reports are in order
+    return set_up_namespaces(*orders_.identity);
+  }
+
+  std::string path_of_host_proc() const {
+    return fmt::format("/proc/self/fd/{}/proc", host_root_.get());
+  }
+
+  // ferry-privileged-keeper has started this program anew, if it is the init already.
+  Result<> isolate(const std::vector<Fd>& external_fds) {
+    if (getpid() == 1) {
+      tell_host(Report{Isolated{own_pid_in(path_of_host_proc())}});
+    } else {
+      FERRY_TRY(become_init(external_fds));
+    }
     FERRY_TRY(start_probe_target());
-    FERRY_TRY(set_up_namespaces(*orders_.identity, orders_.read_only));
+    FERRY_TRY(make_read_only(orders_.read_only));
     FERRY_TRY(publish_owner_service(owner_service_));
     FERRY_TRY(publish_host_name(*orders_.identity));
     pid_range_ = take_pid_range(*orders_.identity, FERRY_TRY(read_pid_max()));
@@ -184,7 +211,7 @@ class Keeper {
       return pid_range_of(identity.job_pids, seat.index, pid_max, seat.neighbours);
     const RangeChoices choices(identity.job_pids, seat);
     if (!orders_.arguments.empty()) {
-      host_proc_ = fmt::format("/proc/self/fd/{}/proc", host_root_.get());
+      host_proc_ = path_of_host_proc();
       identity.range_choice = booking_.choose(choices, own_pid_in(*host_proc_));
     }
     booking_.share(choices[identity.range_choice]);

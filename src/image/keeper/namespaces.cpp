@@ -18,8 +18,6 @@ namespace {
 
 namespace fs = std::filesystem;
 
-constexpr int namespaces = CLONE_NEWPID | CLONE_NEWNS | CLONE_NEWUTS | CLONE_NEWTIME;
-
 Result<> write_setting(const std::string& path, const std::string& text) {
   const Fd file = FERRY_TRY(open_file(path, O_WRONLY));
   if (write(file.get(), text.data(), text.size()) < 0) return fail_errno("cannot write {}", path);
@@ -93,8 +91,10 @@ Result<> mount_in_new_tree(const std::string& path) {
   FERRY_TRY(mount_notes());
   FERRY_TRY(mount_memory(guest_mount, "mode=755"));
   std::error_code error;
-  for (const auto& entry :
-       fs::directory_iterator(fmt::format("/proc/self/fd/{}", covered.get()), error)) {
+  const fs::directory_iterator entries(fmt::format("/proc/self/fd/{}", covered.get()), error);
+  if (error && error != std::errc::permission_denied)
+    return fail("cannot list {}: {}", parent.native(), error.message());
+  for (const auto& entry : entries) {
     const fs::path twin = parent / entry.path().filename();
     if (twin == scratch_mount || twin == notes_directory || twin == guest_mount) continue;
     if (entry.is_symlink(error)) {
@@ -112,21 +112,25 @@ Result<> mount_in_new_tree(const std::string& path) {
 
 Result<> make_namespaces(const Identity& identity) {
   // Root needs no user namespace, and would lose its rights to other users' files in one.
-  if (unshare(namespaces) != 0) {
+  if (unshare(rank_namespaces) != 0) {
     FERRY_TRY(enter_user_namespace());
-    if (unshare(namespaces) != 0) return fail_errno("cannot make pid, mount and time namespaces");
+    if (unshare(rank_namespaces) != 0)
+      return fail_errno("cannot make pid, mount and time namespaces");
   }
-  return write_setting("/proc/self/timens_offsets",
-                       offset_line(CLOCK_MONOTONIC, identity.clocks.monotonic) +
-                           offset_line(CLOCK_BOOTTIME, identity.clocks.boottime));
+  return set_clock_offsets(identity.clocks);
 }
 
-Result<> set_up_namespaces(const Identity& identity, const ReadOnlyMounts& planned) {
+Result<> set_clock_offsets(const ClockOffsets& clocks) {
+  return write_setting("/proc/self/timens_offsets",
+                       offset_line(CLOCK_MONOTONIC, clocks.monotonic) +
+                           offset_line(CLOCK_BOOTTIME, clocks.boottime));
+}
+
+Result<> set_up_namespaces(const Identity& identity) {
   // As a slave mount, it still sees what the automounter mounts later.
   if (mount(nullptr, "/", nullptr, MS_REC | MS_SLAVE, nullptr) != 0) {
     return fail_errno("cannot make mounts private");
   }
-  FERRY_TRY(make_read_only(planned));
   const unsigned long flags = MS_NOSUID | MS_NODEV | MS_NOEXEC | access_time_flags();
   if (mount("proc", "/proc", "proc", flags, nullptr) != 0) return fail_errno("cannot mount /proc");
   FERRY_TRY(mount_in_new_tree(identity.scratch_path));

@@ -9,13 +9,13 @@
 
 namespace ferry::image::keeper {
 
-// `path` leads to the rank's `process_service_path`.
-inline Result<Fd> connect_to_owner_service(const std::string& path) {
+// `path` leads to the rank's `process_service_path` or `broker_path`.
+inline Result<Fd> connect_to_service(const std::string& path) {
   sockaddr_un address{.sun_family = AF_UNIX};
   path.copy(address.sun_path, sizeof address.sun_path - 1);
   Fd line(socket(AF_UNIX, SOCK_SEQPACKET | SOCK_CLOEXEC, 0));
   if (connect(line.get(), reinterpret_cast<sockaddr*>(&address), sizeof address) == 0) return line;
-  return fail_errno("cannot reach the owner service");
+  return fail_errno("cannot reach {}", path);
 }
 
 // The calls wait until the service has read this, so nobody need wait for its reply.

@@ -11,6 +11,7 @@
 
 #include "base/fd.h"
 #include "base/timeouts/image.h"
+#include "image/keeper/broker_line.h"
 
 namespace ferry::image::keeper {
 namespace {
@@ -20,6 +21,10 @@ Result<std::int32_t> read_number(const char* path) {
 }
 
 Result<> write_last_pid(std::int32_t pid) {
+  if (const auto broker = BrokerLine::find()) {
+    FERRY_TRY(broker->ask({BrokerCall::set_last_pid, pid}));
+    return {};
+  }
   const Fd file = FERRY_TRY(open_file(last_pid_path, O_WRONLY));
   if (write_all(file.get(), as_bytes(std::to_string(pid)))) return {};
   return fail_errno("cannot write {} to {}", pid, last_pid_path);

@@ -4,6 +4,7 @@
 #include <sys/mount.h>
 
 #include "base/fd.h"
+#include "image/keeper/broker_line.h"
 
 namespace ferry::image::keeper {
 namespace {
@@ -13,9 +14,22 @@ Fd open_point(const std::string& path) {
   return Fd(open(path.c_str(), O_PATH | O_CLOEXEC));
 }
 
+Result<> make_read_only_by(const BrokerLine& broker, const ReadOnlyMounts& planned) {
+  for (const std::string& path : planned.new_points) {
+    if (!open_point(path)) continue;
+    FERRY_TRY(broker.ask({BrokerCall::copy}, path));
+    FERRY_TRY(broker.ask({BrokerCall::attach}, path));
+  }
+  for (const std::string& path : planned.closed) {
+    if (open_point(path)) FERRY_TRY(broker.ask({BrokerCall::make_read_only}, path));
+  }
+  return {};
+}
+
 }  // namespace
 
 Result<> make_read_only(const ReadOnlyMounts& planned) {
+  if (const auto broker = BrokerLine::find()) return make_read_only_by(*broker, planned);
   for (const std::string& path : planned.new_points) {
     if (mount(path.c_str(), path.c_str(), nullptr, MS_BIND | MS_REC, nullptr) == 0) continue;
     const auto error = fail_errno("cannot mount {} on itself", path);

@@ -11,6 +11,7 @@
 #include "image/local/paths.h"
 #include "image/local/walk.h"
 #include "image/proc.h"
+#include "image/trace/chosen_pid.h"
 
 namespace ferry::image::local {
 namespace {
@@ -98,11 +99,14 @@ struct BindFailure {
 };
 
 // A store may lie in input that is read-only, if a later drain has named a directory above it.
+bool comes_from_store(const Bind& bind) {
+  return bind.from.find(store_prefix) != bind.from.npos;
+}
+
 bool set_access(int tree, const Bind& bind) {
-  const bool is_in_store = bind.from.find(store_prefix) != bind.from.npos;
   mount_attr access{};
   (bind.is_read_only ? access.attr_set : access.attr_clr) = MOUNT_ATTR_RDONLY;
-  return (!bind.is_read_only && !is_in_store) ||
+  return (!bind.is_read_only && !comes_from_store(bind)) ||
          mount_setattr(tree, "", AT_EMPTY_PATH, &access, sizeof access) == 0;
 }
 
@@ -138,6 +142,34 @@ BindFailure make_binds(int user, int mounts, const std::vector<Bind>& binds,
                        (binds[index].covers_link ? 0 : MOVE_MOUNT_T_SYMLINKS)) != 0 &&
         !is_harmless(index))
       return {index, errno};
+  }
+  return {};
+}
+
+// As make_binds(), under ferry-privileged-keeper.
+Result<> ask_for_binds(int pid, const keeper::BrokerLine& broker, const std::vector<Bind>& binds) {
+  using enum keeper::BrokerCall;
+  const WatchedThread watched(broker.pid());
+  const auto ask = [&](keeper::BrokerCall call, const Bind& bind,
+                       const std::string& path) -> Result<bool> {
+    const auto done = broker.ask({call, static_cast<std::int32_t>(&bind - binds.data())}, path);
+    if (!done && (done.error().error_number != ENOENT || bind.from != bind.to))
+      return tl::unexpected(done.error());
+    return done.has_value();
+  };
+  std::vector<const Bind*> left;
+  for (const Bind& bind : binds) {
+    const auto call = bind.is_read_only        ? copy_read_only
+                      : comes_from_store(bind) ? copy_writable
+                                               : copy;
+    if (bind.from.empty() || FERRY_TRY(ask(call, bind, bind.from))) left.push_back(&bind);
+  }
+  for (const Bind* bind : left) {
+    if (bind->from.empty() && !open_file(seen_by(pid, bind->to), O_PATH)) continue;
+    const auto call = bind->from.empty()  ? make_read_only
+                      : bind->covers_link ? attach_on_link
+                                          : attach;
+    FERRY_TRY(ask(call, *bind, bind->to));
   }
   return {};
 }
@@ -285,6 +317,7 @@ Result<> check_view(const StoredRoot& root, const RootPlan& earlier_plan, const 
 }
 
 Result<> bind_for(int pid, const std::vector<Bind>& binds) {
+  if (const auto broker = broker_of(pid)) return ask_for_binds(pid, *broker, binds);
   return mount_in_child(pid, binds, make_binds);
 }
 

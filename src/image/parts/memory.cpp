@@ -45,6 +45,11 @@ class MemoryDestination : public DestinationPart {
   Result<> receive(Streams streams) override {
     TargetTree& tree = rank().tree;
     const auto make_room = [&](RestoreTarget& target, const Image& each) -> Result<> {
+      if (const auto program = each.mm_fields.executable; program && tree.must_execute_programs()) {
+        FERRY_TRY(
+            tree.execute_program(*std::ranges::find(rank().image.nodes, each.pid, &TreeNode::pid),
+                                 FERRY_TRY(rank().files->open(*program, O_RDONLY))));
+      }
       FERRY_TRY(
           raise_limits(target.tracee().pid(), each.attributes.limits, rank().process->accepted));
       return target.make_room(each, *rank().files, tree.open_files());
@@ -82,7 +87,15 @@ class MemoryDestination : public DestinationPart {
     return rank().tracer.run([&] { return area.move_into_place(tracee); });
   }
 
+  // The program may be among the local files, whose first pass is over.
+  Result<> execute_ahead() {
+    if (!rank().tree.must_execute_programs()) return {};
+    if (rank().mount_local_copy) FERRY_TRY(rank().mount_local_copy());
+    return rank().tracer.run([&] { return rank().tree.execute_main_program(); });
+  }
+
   Result<> take(Layout& early, Streams streams) {
+    FERRY_TRY(execute_ahead());
     FERRY_TRY(rank().tracer.run(
         [&] { return rank().tree.main().make_early_room(std::move(early), *rank().files); }));
     return receive_blocks(*streams.front(), rank().tree.main());
@@ -102,6 +115,7 @@ class MemoryDestination : public DestinationPart {
   Result<> take(Snapshot& snapshot, Streams streams) {
     if (std::exchange(has_had_twin_, true)) return fail("the source has sent a second snapshot");
     if (rank().mount_local_copy) FERRY_TRY(rank().mount_local_copy());
+    FERRY_TRY(execute_ahead());
     Stream& stream = *streams.front();
     const int parts = snapshot.has_two_parts ? 2 : 1;
     FERRY_TRY(twin_

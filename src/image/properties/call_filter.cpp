@@ -20,8 +20,7 @@ Result<> restore_call_filter(Tracee& restore_target, const Limits& limits) {
   const Fd listener = FERRY_TRY(borrow(FERRY_TRY(open_pidfd(pid)).get(), number));
   calls.add("close the filter's listener", SYS_close, number);
   FERRY_TRY(calls.run());
-  const Fd line =
-      FERRY_TRY(keeper::connect_to_owner_service(seen_by(pid, keeper::process_service_path)));
+  const Fd line = FERRY_TRY(keeper::connect_to_service(seen_by(pid, keeper::process_service_path)));
   return keeper::hand_over(line, listener, *filter);
 }
 

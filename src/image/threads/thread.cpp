@@ -11,6 +11,7 @@
 #include "image/numa/binding.h"
 #include "image/proc.h"
 #include "image/threads/clocks.h"
+#include "image/trace/chosen_pid.h"
 
 namespace ferry::image {
 namespace {
@@ -130,12 +131,9 @@ Result<> create_threads(Tracee& restore_target, std::vector<std::int32_t> ids,
                         HostThreadIds& made) {
   std::erase_if(ids, [&](std::int32_t id) { return made.contains(id); });
   Calls calls(restore_target);
-  for (const std::int32_t id : ids) {
-    const clone_args arguments{
-        .flags = thread_flags, .set_tid = calls.place(id), .set_tid_size = 1};
-    calls.add(fmt::format("start thread {}", id), SYS_clone3, calls.place(arguments),
-              sizeof arguments);
-  }
+  const auto broker = broker_of(restore_target.pid());
+  for (const std::int32_t id : ids)
+    FERRY_TRY(add_clone(calls, broker, fmt::format("start thread {}", id), {thread_flags}, id));
   FERRY_TRY(calls.run());
   for (auto id = ids.begin(); const int host_id : restore_target.take_new_threads())
     made[*id++] = host_id;
