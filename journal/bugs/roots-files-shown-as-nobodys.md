@@ -15,8 +15,20 @@ The question also sends the file's name, and no longer a descriptor, which a mov
 | A System V queue | Its id means another queue after a move, and it outlives a killed keeper |
 | Show root for every unmapped owner | `ssh` would then trust another user's file |
 
-**Cost.** A user with no other groups now also pays for each `stat` of another's file: 47 to 59 µs against 1.2 µs, in three runs at a load of 65 on 32 cores. Python asks 909 times as it imports numpy. A twin cannot ask the service. A user with the ids 65534:65534 still sees all files as its own.
+**Cost.** A user with no other groups now also pays for each `stat` of another's file: 47 to 59 µs against 1.2 µs, in three runs at a load of 65 on 32 cores. Python asks 909 times as it imports numpy.
 
-**Test.** `apps/ssh-refuses-sites-settings`, `apps/winbind-distrusts-its-socket` and `apps/owners-of-files`. For drains, `apps/threads-stat-roots-file` and `apps/fork-during-stat-of-roots-file`.
+That showed, so the rank now keeps up to 4,093 answers on each host, by inode and time of change. A known file costs 3 µs. These are ranges of ten runs in one rank, at a load of 56 to 70:
+
+| In milliseconds | 0.3.0, with wrong owners | Asking each time | With known answers |
+|---|---|---|---|
+| `python3 -c "import numpy"` | 130 to 300 | 254 to 356 | 193 to 338 |
+| `find /usr/include` | 38 to 90 | 115 to 254 | 88 to 136 |
+| The same with `-size`, which asks about all 10,223 files | 150 to 276 | 622 to 1,092 | 714 to 1,039 |
+
+The gain for Python is within that noise, and a walk of more files than the table holds gains nothing. Only a repeated `stat` is clearly cheap again.
+
+A twin cannot ask the service. A user with the ids 65534:65534 still sees all files as its own.
+
+**Test.** `apps/ssh-refuses-sites-settings`, `apps/winbind-distrusts-its-socket` and `apps/owners-of-files`, and for known answers `apps/owner-changes`. For drains, `apps/threads-stat-roots-file` and `apps/fork-during-stat-of-roots-file`.
 
 **Found by.** An independent tester (a model).

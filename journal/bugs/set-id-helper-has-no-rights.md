@@ -15,6 +15,8 @@
 
 A rank needs the pid namespace to keep its pids in a move. So without privileges no process of a rank can gain such rights. The owner service could start the helper outside the rank, but it would then be no child of its caller, and could not move. That was not built.
 
-**Test.** `apps/set-id-helper-has-no-rights`, which is expected to fail.
+On a node without user namespaces, [the privileged keeper](../privileged-keeper.md) lets such programs work until the rank's first move.
+
+**Test.** `apps/set-id-helper-has-no-rights`, which is expected to fail, and `privileged/set-id-and-groups`.
 
 **Found by.** An independent tester (a model).

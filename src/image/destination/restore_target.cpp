@@ -19,7 +19,7 @@
 #include "image/properties/compare.h"
 #include "image/threads/call_timeout.h"
 #include "image/threads/vdso_handlers.h"
-#include "image/trace/chosen_pid.h"
+#include "image/chosen_pid.h"
 
 namespace ferry::image {
 namespace {

@@ -7,7 +7,7 @@
 
 #include "image/copy_marks.h"
 #include "image/files/file_id.h"
-#include "image/trace/chosen_pid.h"
+#include "image/chosen_pid.h"
 
 namespace ferry::image {
 namespace {

@@ -11,6 +11,7 @@
 #include <string_view>
 
 #include "image/guest/kept_errno.h"
+#include "image/guest/known_owners.h"
 #include "image/guest/next.h"
 
 namespace ferry::image {
@@ -115,10 +116,17 @@ OwnerReply ask_about_process(keeper::OwnerRequest request, std::span<const char>
   return exchange(request, file, data, room);
 }
 
-void correct_owners(Location file, FileId id, uid_t& user, gid_t& group) {
-  if (!may_hide_ids(user, group) || !exists(keeper::owner_service_path)) return;
+void correct_owners(Location file, FileId id, Duration changed, uid_t& user, gid_t& group) {
+  if (!may_hide_ids(user, group)) return;
   const KeptErrno kept;
-  const std::optional<keeper::FileOwners> owners = ask_for_owners(file, id);
+  const std::uint64_t moves = move_count();
+  KnownOwners known(id, changed);
+  std::optional<keeper::FileOwners> owners = known.find();
+  if (!owners && exists(keeper::owner_service_path)) {
+    owners = ask_for_owners(file, id);
+    if (owners && FileId{owners->device, owners->inode} == id && move_count() == moves)
+      known.note(*owners);
+  }
   if (owners && user == keeper::overflow_id) user = owners->user;
   if (owners && group == keeper::overflow_id) group = owners->group;
 }

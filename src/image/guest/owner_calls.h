@@ -19,8 +19,8 @@ std::optional<long> ask_owner_service(keeper::OwnerRequest request, std::optiona
 keeper::OwnerReply ask_about_process(keeper::OwnerRequest request, std::span<const char> data = {},
                                      std::span<char> room = {}, int file = -1);
 
-// Replaces the overflow ids in what the kernel's stat has given. `id` is the kernel's too.
-void correct_owners(Location file, FileId id, uid_t& user, gid_t& group);
+// Replaces the overflow ids in what the kernel's stat has given. The id and time are from that too.
+void correct_owners(Location file, FileId id, Duration changed, uid_t& user, gid_t& group);
 
 // `result` is that of a chown, which is repeated if the namespace could not name the group.
 int finish_chown(int result, Location file, uid_t user, gid_t group);

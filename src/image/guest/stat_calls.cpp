@@ -49,11 +49,11 @@ mode_t mode_of(const struct statx& status) {
 }
 
 void set_owners(struct stat& status, const Location& location) {
-  correct_owners(location, id_of(status), status.st_uid, status.st_gid);
+  correct_owners(location, id_of(status), times_of(status).changed, status.st_uid, status.st_gid);
 }
 
 void set_owners(struct statx& status, const Location& location) {
-  correct_owners(location, id_of(status), status.stx_uid, status.stx_gid);
+  correct_owners(location, id_of(status), times_of(status).changed, status.stx_uid, status.stx_gid);
 }
 
 // On x86-64 these are one type under two names.

@@ -14,6 +14,8 @@ namespace ferry::image::keeper {
 // has that name only in a user namespace, and always has the second.
 constexpr const char* owner_service_path = "/var/local/ferry-guest/owners";
 constexpr const char* process_service_path = "/var/local/ferry-guest/processes";
+// A directory, only in a user namespace: see guest/known_owners.h.
+constexpr const char* known_owners_path = "/var/local/ferry-guest/known-owners";
 // An empty file, if the user has groups that the namespace does not map.
 constexpr const char* unmapped_groups_path = "/var/local/ferry-guest/unmapped-groups";
 

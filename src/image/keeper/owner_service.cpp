@@ -212,6 +212,7 @@ Result<> publish_owner_service(const Fd& service) {
       link(owner_service_path, process_service_path) != 0)
     return fail_errno("cannot make {}", owner_service_path);
   if (!needs_user_namespace) unlink(owner_service_path);
+  if (needs_user_namespace) mkdir(known_owners_path, S_IRWXU);
   if (has_unmapped_groups && mknod(unmapped_groups_path, S_IFREG, 0) != 0)
     return fail_errno("cannot make {}", unmapped_groups_path);
   FERRY_TRY(send_packet(service.get(), as_bytes("listener"), std::array{listener.get()}));

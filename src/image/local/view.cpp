@@ -11,7 +11,7 @@
 #include "image/local/paths.h"
 #include "image/local/walk.h"
 #include "image/proc.h"
-#include "image/trace/chosen_pid.h"
+#include "image/chosen_pid.h"
 
 namespace ferry::image::local {
 namespace {

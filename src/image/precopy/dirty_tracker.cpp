@@ -9,7 +9,7 @@
 #include "image/memory/page_scan.h"
 #include "image/proc.h"
 #include "image/trace/calls.h"
-#include "image/trace/seccomp_filters.h"
+#include "image/seccomp_filters.h"
 #include "image/trace/smaps.h"
 
 namespace ferry::image {

@@ -10,7 +10,7 @@
 
 #include "image/proc.h"
 #include "image/properties/prctl_settings.h"
-#include "image/trace/seccomp_filters.h"
+#include "image/seccomp_filters.h"
 
 namespace ferry::image {
 namespace {

@@ -11,7 +11,7 @@
 #include "image/numa/binding.h"
 #include "image/proc.h"
 #include "image/threads/clocks.h"
-#include "image/trace/chosen_pid.h"
+#include "image/chosen_pid.h"
 
 namespace ferry::image {
 namespace {

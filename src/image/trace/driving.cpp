@@ -11,7 +11,7 @@
 #include "base/hang_watch.h"
 #include "base/timeouts/image.h"
 #include "image/proc.h"
-#include "image/trace/seccomp_filters.h"
+#include "image/seccomp_filters.h"
 #include "image/trace/tracee.h"
 #include "image/trace/vdso.h"
 
