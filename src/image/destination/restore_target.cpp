@@ -5,6 +5,7 @@
 #include <sys/mman.h>
 #include <sys/socket.h>
 
+#include "image/chosen_pid.h"
 #include "image/destination/restore_policies.h"
 #include "image/file_ids/guest_memory.h"
 #include "image/memory/file_ends.h"
@@ -19,7 +20,6 @@
 #include "image/properties/compare.h"
 #include "image/threads/call_timeout.h"
 #include "image/threads/vdso_handlers.h"
-#include "image/chosen_pid.h"
 
 namespace ferry::image {
 namespace {

@@ -5,9 +5,9 @@
 #include <sys/resource.h>
 #include <sys/wait.h>
 
+#include "image/chosen_pid.h"
 #include "image/copy_marks.h"
 #include "image/files/file_id.h"
-#include "image/chosen_pid.h"
 
 namespace ferry::image {
 namespace {

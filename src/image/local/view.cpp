@@ -8,10 +8,10 @@
 #include <unistd.h>
 
 #include "base/hang_watch.h"
+#include "image/chosen_pid.h"
 #include "image/local/paths.h"
 #include "image/local/walk.h"
 #include "image/proc.h"
-#include "image/chosen_pid.h"
 
 namespace ferry::image::local {
 namespace {

@@ -8,8 +8,8 @@
 #include "image/borrow.h"
 #include "image/memory/page_scan.h"
 #include "image/proc.h"
-#include "image/trace/calls.h"
 #include "image/seccomp_filters.h"
+#include "image/trace/calls.h"
 #include "image/trace/smaps.h"
 
 namespace ferry::image {

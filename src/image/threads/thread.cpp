@@ -8,10 +8,10 @@
 
 #include <bit>
 
+#include "image/chosen_pid.h"
 #include "image/numa/binding.h"
 #include "image/proc.h"
 #include "image/threads/clocks.h"
-#include "image/chosen_pid.h"
 
 namespace ferry::image {
 namespace {
