@@ -7,6 +7,7 @@
 #include <cerrno>
 #include <string_view>
 
+#include "image/guest/forbidden_copies.h"
 #include "image/guest/next.h"
 #include "image/guest/owner_calls.h"
 #include "image/guest/state.h"
@@ -60,6 +61,7 @@ int ferry::image::finish_setxattr(int result, Location file, const char* name, c
                        int flags) noexcept {                                                     \
     const Location file = location_of(target __VA_OPT__(, ) __VA_ARGS__);                        \
     const FreshPath fresh(file.name);                                                            \
+    if (forbids_change(file, acl_named(name) ? EPERM : EACCES)) return -1;                       \
     return finish_setxattr(FERRY_NEXT(prefix##setxattr)(target, name, value, size, flags), file, \
                            name, value, size, flags);                                            \
   }

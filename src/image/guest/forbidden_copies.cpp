@@ -13,7 +13,7 @@ bool is_forbidden_copy(int directory, const char* name, int stat_flags) {
   const KeptErrno kept;
   for (std::uint64_t moves = 0; (moves = move_count()) > 0;) {
     const auto& [header, files] = guest_state()->ids;
-    struct statx found {};
+    struct statx found{};
     const bool is_forbidden =
         header.read_only_count > 0 &&
         syscall(SYS_statx, directory, name, stat_flags | AT_STATX_DONT_SYNC,
@@ -41,6 +41,15 @@ bool forbids_open(int directory, const char* name, int flags) {
       !is_forbidden_copy(directory, name, (flags & O_NOFOLLOW) != 0 ? AT_SYMLINK_NOFOLLOW : 0))
     return false;
   errno = EACCES;
+  return true;
+}
+
+bool forbids_change(const Location& file, int error_number) {
+  if (error_number == 0 ||
+      !is_forbidden_copy(file.directory, file.name != nullptr ? file.name : "",
+                         AT_EMPTY_PATH | (file.follows_link ? 0 : AT_SYMLINK_NOFOLLOW)))
+    return false;
+  errno = error_number;
   return true;
 }
 

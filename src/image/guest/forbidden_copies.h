@@ -2,11 +2,17 @@
 // it forbids for the original. Like notes.h, these allocate nothing and take no lock.
 #pragma once
 
+#include "image/guest/state.h"
+
 namespace ferry::image {
 
 // Each sets errno as the kernel would for the original, if it gives true. The arguments are those
 // of openat, and of linkat.
 bool forbids_open(int directory, const char* name, int flags);
 bool forbids_link(int directory, const char* name, int flags);
+
+// For any other change, which the kernel would refuse with `error_number`. Zero stands for a call
+// that changes nothing.
+bool forbids_change(const Location& file, int error_number);
 
 }  // namespace ferry::image

@@ -13,6 +13,7 @@
 
 #include <cstdlib>
 
+#include "image/guest/forbidden_copies.h"
 #include "image/guest/next.h"
 #include "image/guest/notes.h"
 #include "image/guest/process_calls.h"
@@ -32,6 +33,15 @@ using ferry::image::FreshPath;
   Result function parameters {                                 \
     const FreshPath fresh(directory, name);                    \
     return FERRY_NEXT(function)(directory, name, __VA_ARGS__); \
+  }
+
+// For a call that fails with `error` on another user's read-only file.
+#define FERRY_CHANGING_CALL(function, parameters, at, at_flags, error, ...)                       \
+  int function parameters {                                                                       \
+    const FreshPath fresh(at, name);                                                              \
+    if (ferry::image::forbids_change({at, name, ((at_flags) & AT_SYMLINK_NOFOLLOW) == 0}, error)) \
+      return -1;                                                                                  \
+    return FERRY_NEXT(function)(__VA_ARGS__);                                                     \
   }
 
 // After a move glob lists through the wrappers, which revalidate each directory and keep its order.
@@ -59,6 +69,7 @@ using Name = const char*;
 
 int access(Name name, int mode) noexcept {
   const FreshPath fresh(name);
+  if (ferry::image::forbids_change({.name = name}, (mode & W_OK) != 0 ? EACCES : 0)) return -1;
   const int result = FERRY_NEXT(access)(name, mode);
   if (result == 0 || !ferry::image::owner_of_other_process(name)) return result;
   return FERRY_NEXT(access)(ferry::image::own_process_directory, mode);
@@ -72,9 +83,9 @@ ssize_t readlink(Name name, char* room, size_t size) noexcept {
 }
 
 // clang-format off
-FERRY_PATH_CALL(int, eaccess, (Name name, int mode) noexcept, name, mode)
-FERRY_PATH_CALL(int, euidaccess, (Name name, int mode) noexcept, name, mode)
-FERRY_PATH_CALL_AT(int, faccessat, (int directory, Name name, int mode, int flags) noexcept, mode, flags)
+FERRY_CHANGING_CALL(eaccess, (Name name, int mode) noexcept, AT_FDCWD, 0, (mode & W_OK) != 0 ? EACCES : 0, name, mode)
+FERRY_CHANGING_CALL(euidaccess, (Name name, int mode) noexcept, AT_FDCWD, 0, (mode & W_OK) != 0 ? EACCES : 0, name, mode)
+FERRY_CHANGING_CALL(faccessat, (int directory, Name name, int mode, int flags) noexcept, directory, flags, (mode & W_OK) != 0 ? EACCES : 0, directory, name, mode, flags)
 FERRY_PATH_CALL(int, chdir, (Name name) noexcept, name)
 FERRY_PATH_CALL(int, mknod, (Name name, mode_t mode, dev_t device) noexcept, name, mode, device)
 FERRY_PATH_CALL(char*, canonicalize_file_name, (Name name) noexcept, name)
@@ -86,15 +97,15 @@ FERRY_PATH_CALL_AT(ssize_t, __readlinkat_chk, (int directory, Name name, char* r
 FERRY_PATH_CALL_AT(ssize_t, readlinkat, (int directory, Name name, char* room, size_t size) noexcept, room, size)
 FERRY_PATH_CALL(int, mkdir, (Name name, mode_t mode) noexcept, name, mode)
 FERRY_PATH_CALL(int, mkfifo, (Name name, mode_t mode) noexcept, name, mode)
-FERRY_PATH_CALL(int, chmod, (Name name, mode_t mode) noexcept, name, mode)
-FERRY_PATH_CALL(int, lchmod, (Name name, mode_t mode) noexcept, name, mode)
-FERRY_PATH_CALL(int, truncate, (Name name, off_t size) noexcept, name, size)
-FERRY_PATH_CALL(int, truncate64, (Name name, off64_t size) noexcept, name, size)
-FERRY_PATH_CALL(int, utime, (Name name, const utimbuf* times) noexcept, name, times)
-FERRY_PATH_CALL(int, utimes, (Name name, const timeval times[2]) noexcept, name, times)
-FERRY_PATH_CALL(int, lutimes, (Name name, const timeval times[2]) noexcept, name, times)
-FERRY_PATH_CALL(int, removexattr, (Name name, Name key) noexcept, name, key)
-FERRY_PATH_CALL(int, lremovexattr, (Name name, Name key) noexcept, name, key)
+FERRY_CHANGING_CALL(chmod, (Name name, mode_t mode) noexcept, AT_FDCWD, 0, EPERM, name, mode)
+FERRY_CHANGING_CALL(lchmod, (Name name, mode_t mode) noexcept, AT_FDCWD, AT_SYMLINK_NOFOLLOW, EPERM, name, mode)
+FERRY_CHANGING_CALL(truncate, (Name name, off_t size) noexcept, AT_FDCWD, 0, EACCES, name, size)
+FERRY_CHANGING_CALL(truncate64, (Name name, off64_t size) noexcept, AT_FDCWD, 0, EACCES, name, size)
+FERRY_CHANGING_CALL(utime, (Name name, const utimbuf* times) noexcept, AT_FDCWD, 0, times == nullptr ? EACCES : EPERM, name, times)
+FERRY_CHANGING_CALL(utimes, (Name name, const timeval times[2]) noexcept, AT_FDCWD, 0, times == nullptr ? EACCES : EPERM, name, times)
+FERRY_CHANGING_CALL(lutimes, (Name name, const timeval times[2]) noexcept, AT_FDCWD, AT_SYMLINK_NOFOLLOW, times == nullptr ? EACCES : EPERM, name, times)
+FERRY_CHANGING_CALL(removexattr, (Name name, Name key) noexcept, AT_FDCWD, 0, EACCES, name, key)
+FERRY_CHANGING_CALL(lremovexattr, (Name name, Name key) noexcept, AT_FDCWD, AT_SYMLINK_NOFOLLOW, EACCES, name, key)
 FERRY_PATH_CALL(int, statfs, (Name name, struct statfs* status) noexcept, name, status)
 FERRY_PATH_CALL(int, statfs64, (Name name, struct statfs64* status) noexcept, name, status)
 FERRY_PATH_CALL(int, statvfs, (Name name, struct statvfs* status) noexcept, name, status)
@@ -102,9 +113,9 @@ FERRY_PATH_CALL(int, statvfs64, (Name name, struct statvfs64* status) noexcept, 
 FERRY_PATH_CALL(int, symlink, (Name target, Name name) noexcept, target, name)
 FERRY_PATH_CALL_AT(int, mkdirat, (int directory, Name name, mode_t mode) noexcept, mode)
 FERRY_PATH_CALL_AT(int, mkfifoat, (int directory, Name name, mode_t mode) noexcept, mode)
-FERRY_PATH_CALL_AT(int, fchmodat, (int directory, Name name, mode_t mode, int flags) noexcept, mode, flags)
-FERRY_PATH_CALL_AT(int, utimensat, (int directory, Name name, const timespec times[2], int flags) noexcept, times, flags)
-FERRY_PATH_CALL_AT(int, futimesat, (int directory, Name name, const timeval times[2]) noexcept, times)
+FERRY_CHANGING_CALL(fchmodat, (int directory, Name name, mode_t mode, int flags) noexcept, directory, flags, EPERM, directory, name, mode, flags)
+FERRY_CHANGING_CALL(utimensat, (int directory, Name name, const timespec times[2], int flags) noexcept, directory, flags, times == nullptr ? EACCES : EPERM, directory, name, times, flags)
+FERRY_CHANGING_CALL(futimesat, (int directory, Name name, const timeval times[2]) noexcept, directory, 0, times == nullptr ? EACCES : EPERM, directory, name, times)
 // clang-format on
 
 FERRY_GLOB()
