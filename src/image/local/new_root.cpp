@@ -72,11 +72,7 @@ Result<> NewRoot::create() {
   directory_ = held_.locks.back().get();
   FERRY_TRY(make_files());
   receiver_ = FERRY_TRY(TreeReceiver::create(directory, stored().top()));
-  // The job's script may read the whole root, as tar does.
-  const bool is_listable = stored().is_on_first_node && access("/work/wt/view/build/try-a", F_OK) == 0;
-  if (flock(directory_, LOCK_EX) == 0 &&
-      fchmod(directory_, is_listable ? S_IRWXU : S_IWUSR | S_IXUSR) == 0)
-    return {};
+  if (flock(directory_, LOCK_EX) == 0 && fchmod(directory_, S_IWUSR | S_IXUSR) == 0) return {};
   return fail_errno("cannot lock {}", directory);
 }
 

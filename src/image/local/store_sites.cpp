@@ -131,12 +131,6 @@ class SiteChooser {
     const bool has_lasting = std::ranges::count(usable_roots_, lasting) > 0 && is_on_disk(lasting);
     if (!is_under_bare_mount_point(root)) {
       const bool is_at_home = root.home_node == scope_.node && !is_absent(root.path);
-      if (is_at_home && !has_lasting && access("/work/wt/view/build/try-b", F_OK) == 0) {
-        const std::vector<std::string> others = usual_directories();
-        if (std::ranges::count(others, lasting) > 0 && !is_within(lasting, root.path) &&
-            writable_size_of(lasting) >= writable_size_of(root.path))
-          return StoreSite{lasting};
-      }
       return is_at_home && has_lasting ? std::optional(StoreSite{lasting}) : std::nullopt;
     }
     const std::optional<std::string> cover = cover_for(root);
