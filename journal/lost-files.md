@@ -95,7 +95,7 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by harm. F
 | F66 | A stop file does not reach a group beside unmoved ranks | **Limit.** | `late/stop-file-beside-unmoved-rank`, `late/stop-file-beside-static-program` | [ties](ties.md) | Yes |
 | F67 | A stop file with contents stays on the spare | **Limit.** | None | [ties](ties.md) | Yes |
 | F68 | A moved rank misses an outsider's stores to a mapped file that the rank had closed | **Partly, the rest a limit.** Refused (`local-sharing`) in the job's own directories. Elsewhere it is a limit | `home/closed-file-mapped-at-home` | [closed-file-mapped-at-home](bugs/closed-file-mapped-at-home.md) | Yes. For a mapping that exists already it is a choice |
-| F71 | A new directory in a btrfs subvolume showed another device | **Partly open.** Fixed where the job works. A new directory outside that subvolume now shows the wrong device | `sites/new-directory-in-subvolume` | [new-directory-in-subvolume](bugs/new-directory-in-subvolume.md) | |
+| F71 | A new directory in a btrfs subvolume showed another device | **Fixed.** | `sites/new-directory-in-subvolume`, `sites/new-directories-in-two-subvolumes` | [new-directory-in-subvolume](bugs/new-directory-in-subvolume.md) | |
 | F72 | A moved rank may link a colleague's read-only file | **Partly, the rest a limit.** The link fails as at home, unless a static program makes it | `home/link-to-colleagues-file` | [copy-of-colleagues-file-is-own](bugs/copy-of-colleagues-file-is-own.md) | Yes, for the kernel's part |
 | F73 | A moved rank may change its copy of a colleague's read-only file | **Partly open.** An open for writing and a link fail as at home. Open for rights, times, attributes and static programs | `home/colleagues-file-stays-read-only`, `home/link-to-colleagues-file` | [copy-of-colleagues-file-is-own](bugs/copy-of-colleagues-file-is-own.md) | |
 | F70 | A pid in a lock file is taken for stale | **Partly open.** Fixed for `ps -p`, root's set-group-ID programs, static Go programs, and static programs with glibc at a fixed address. Open for other static programs | `test_ps_finds_a_neighbour`, `process/pid-lock-of-static-program`, `process/pid-lock-of-static-pie` (still fails) | [pids-of-neighbours](pids-of-neighbours.md) | |

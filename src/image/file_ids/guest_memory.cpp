@@ -1,8 +1,9 @@
+#include "image/file_ids/guest_memory.h"
+
 #include <elf.h>
 #include <fcntl.h>
 
 #include "base/text.h"
-#include "image/file_ids/guest_memory.h"
 #include "image/proc.h"
 
 namespace ferry::image {
@@ -39,6 +40,7 @@ Result<Bytes> encode_id_table(const IdMap& map, Duration revalidate_until) {
   IdTable::Header header{map.moves, static_cast<std::uint32_t>(map.devices.size()),
                          static_cast<std::uint32_t>(map.files.size()), revalidate_until};
   header.read_only_count = std::ranges::count(map.files, 1, &FileRule::is_read_only);
+  header.has_mixed_disk = map.has_mixed_disk() ? 1 : 0;
   std::ranges::copy(map.devices, header.devices.begin());
   Bytes table(offsetof(IdTable, files) + std::span(map.files).size_bytes());
   std::ranges::copy(std::as_bytes(std::span(&header, 1)), table.begin());

@@ -36,7 +36,8 @@ struct IdTable {
     std::uint32_t file_count = 0;
     Duration revalidate_until{};        // on CLOCK_MONOTONIC; see files/revalidate.h
     Duration arrived{};                 // Unix time, once the copies of its files were complete
-    std::uint64_t read_only_count = 0;  // among the rules for files
+    std::uint32_t read_only_count = 0;  // among the rules for files
+    std::uint32_t has_mixed_disk = 0;   // see IdMap
     std::array<DeviceRule, device_rules_max> devices{};
   };
 

@@ -1,9 +1,10 @@
+#include "image/file_ids/id_map.h"
+
 #include <map>
 #include <memory_resource>
 #include <unordered_set>
 
 #include "base/random.h"
-#include "image/file_ids/id_map.h"
 #include "image/wire.h"
 
 namespace ferry::image {
@@ -117,6 +118,12 @@ class MapBuilder {
 };
 
 }  // namespace
+
+bool IdMap::has_mixed_disk() const {
+  return std::ranges::any_of(files, [&](const FileRule& file) {
+    return file.virtual_id.device != image::to_virtual(file.real, devices, {}, moves).device;
+  });
+}
 
 IdMap map_after_move(const IdMap& at_source, const std::vector<IdPair>& pairs,
                      std::uint64_t origin) {

@@ -16,6 +16,9 @@ struct IdMap {
   Duration arrived{};
 
   FileId to_virtual(FileId real) const { return image::to_virtual(real, devices, files, moves); }
+
+  // Whether one disk has copies that show different devices; see guest/parents_device.h.
+  bool has_mixed_disk() const;
 };
 
 // The ids of what the process regards as one file.

@@ -1,3 +1,5 @@
+#include "image/file_ids/restore.h"
+
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -7,7 +9,6 @@
 #include "image/file_ids/guest_memory.h"
 #include "image/file_ids/listing_order.h"
 #include "image/file_ids/loader.h"
-#include "image/file_ids/restore.h"
 #include "image/files/client_cache.h"
 #include "image/place_reader.h"
 #include "image/proc.h"
@@ -100,6 +101,29 @@ Result<std::vector<IdPair>> match_files(const std::vector<Guest>& guests, const 
   return matches;
 }
 
+// As the process has seen it; see guest/parents_device.h. Each directory must come before its
+// files.
+class SeenIds {
+ public:
+  explicit SeenIds(const IdMap& map) : map_(map), is_mixed_(map.has_mixed_disk()) {}
+
+  FileId of(const local::CopiedFile& file) {
+    FileId id = map_.to_virtual(file.source);
+    if (!is_mixed_) return id;
+    const auto parent = devices_.find(std::string_view(file.path).substr(0, file.path.rfind('/')));
+    if (parent != devices_.end() &&
+        !std::ranges::binary_search(map_.files, file.source, {}, &FileRule::real))
+      id.device = parent->second;
+    devices_[file.path] = id.device;
+    return id;
+  }
+
+ private:
+  const IdMap& map_;
+  bool is_mixed_;
+  std::map<std::string_view, std::uint64_t> devices_;  // by path
+};
+
 // The copies come first, so the rules for their file systems are the same for all ranks. New
 // files get the device of the first on their disk, which should be where the ranks work.
 std::vector<IdPair> with_copies(const GroupFiles& group, const IdMap& at_source,
@@ -107,6 +131,7 @@ std::vector<IdPair> with_copies(const GroupFiles& group, const IdMap& at_source,
   std::vector<IdPair> pairs;
   pairs.reserve(group.copied.size() + known.size());
   std::ptrdiff_t working = 0;
+  SeenIds seen(at_source);
   for (const local::CopiedFile& file : group.copied) {
     FileTimes times =
         to_virtual(file.times, file.source, false, at_source.files, at_source.arrived);
@@ -114,8 +139,7 @@ std::vector<IdPair> with_copies(const GroupFiles& group, const IdMap& at_source,
     const bool is_read_only =
         file.is_read_only ||
         stands_for_read_only(file.source, file.times, at_source.files, at_source.arrived);
-    pairs.push_back(
-        {at_source.to_virtual(file.source), file.source, file.copy, false, times, is_read_only});
+    pairs.push_back({seen.of(file), file.source, file.copy, false, times, is_read_only});
     if (file.is_working_directory) std::swap(*(pairs.begin() + working++), pairs.back());
   }
   pairs.insert(pairs.end(), known.begin(), known.end());

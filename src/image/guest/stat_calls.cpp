@@ -7,6 +7,7 @@
 #include "base/hidden_rdma_devices.h"
 #include "image/guest/next.h"
 #include "image/guest/owner_calls.h"
+#include "image/guest/parents_device.h"
 #include "image/guest/process_calls.h"
 #include "image/guest/state.h"
 
@@ -89,7 +90,7 @@ void translate(const Location& location, Status& status) {
   set_owners(status, location);
   const FileTimes times = to_virtual(times_of(status), id_of(status), S_ISDIR(mode_of(status)));
   if (times != times_of(status)) set_times(status, times);
-  set_id(status, to_virtual(id_of(status)));
+  set_id(status, to_virtual_at(location, id_of(status)));
   record_seen(id_of(status), mode_of(status), location);
 }
 
