@@ -64,6 +64,8 @@ TEST(MemoryLosses, GuardsOfRawCallsAreFoundWithoutTheKernelsHint) {
   Layout layout{.mappings = {{.range = {reinterpret_cast<Address>(memory), mebibyte}}}};
   must(find_guards(getpid(), layout, false, {}, true));
   EXPECT_EQ(size_of(layout.mappings.front().guards), page_bytes);
+  const Fd pagemap = must(open_file("/proc/self/pagemap", O_RDONLY));
+  EXPECT_EQ(size_of(must(read_guards(pagemap.get(), layout.mappings.front().range))), page_bytes);
   munmap(memory, mebibyte);
 }
 
