@@ -89,7 +89,7 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by harm. F
 | F60 | Output that a prolog staged over lost its name, with status 0 | **Fixed by naming it.** It still loses its name. Both versions stay and are named, with status 125 | `returns/new-output-staged-over` | [ties](ties.md) | |
 | F61 | A moved rank does not see what is added to a log on its first node | **Limit.** | `home/wrapper-reads-launchers-log` | [ties](ties.md) | Yes |
 | F62 | A query at home of a moved rank's SQLite database gives 125 | **Limit.** Both versions stay | `home/database-read-at-home` | [ties](ties.md) | Yes |
-| F63 | `tar` fails on a store within a root | **Partly open.** Fixed if `/var/tmp` is on the root's disk. Otherwise open, and the listed case still fails | `returns/tar-beside-returned-group`, `home/store-seen-by-script` (still fails) | [stores-outside-roots](stores-outside-roots.md) | |
+| F63 | `tar` fails on a store within a root | **Partly, the rest a limit.** Fixed if `/var/tmp` is on the root's disk. Two attempts for other roots were removed | `returns/tar-beside-returned-group`, `home/store-seen-by-script` | [stores-outside-roots](stores-outside-roots.md) | |
 | F64 | A moved rank read the old version of another user's replaced file | **Partly, the rest a limit.** It sees replaced, added and removed names after a moment. New names that the user may write are a limit | `returns/replaced-input-reaches-moved-rank`, `returns/staged-input-renewed-on-spare`, `returns/others-names-come-and-go` | [spares-entries-are-pinned](bugs/spares-entries-are-pinned.md) | |
 | F65 | A link to a root went unnoticed if the spare lacked it | **Partly, the rest a limit.** Refused for links that the search meets, that the job names, or through which a rank has opened a file | `returns/deep-link-differs-on-spare`, `returns/colleagues-link-differs-on-spare`, `returns/deep-link-differs-in-roots-job` | [deeper-link-differs-on-spare](bugs/deeper-link-differs-on-spare.md) | |
 | F66 | A stop file does not reach a group beside unmoved ranks | **Limit.** | `late/stop-file-beside-unmoved-rank`, `late/stop-file-beside-static-program` | [ties](ties.md) | Yes |
@@ -97,7 +97,7 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by harm. F
 | F68 | A moved rank misses an outsider's stores to a mapped file that the rank had closed | **Partly, the rest a limit.** Refused (`local-sharing`) in the job's own directories. Elsewhere it is a limit | `home/closed-file-mapped-at-home` | [closed-file-mapped-at-home](bugs/closed-file-mapped-at-home.md) | Yes. For a mapping that exists already it is a choice |
 | F71 | A new directory in a btrfs subvolume showed another device | **Fixed.** | `sites/new-directory-in-subvolume`, `sites/new-directories-in-two-subvolumes` | [new-directory-in-subvolume](bugs/new-directory-in-subvolume.md) | |
 | F72 | A moved rank may link a colleague's read-only file | **Partly, the rest a limit.** The link fails as at home, unless a static program makes it | `home/link-to-colleagues-file` | [copy-of-colleagues-file-is-own](bugs/copy-of-colleagues-file-is-own.md) | Yes, for the kernel's part |
-| F73 | A moved rank may change its copy of a colleague's read-only file | **Partly open.** An open for writing and a link fail as at home. Open for rights, times, attributes and static programs | `home/colleagues-file-stays-read-only`, `home/link-to-colleagues-file` | [copy-of-colleagues-file-is-own](bugs/copy-of-colleagues-file-is-own.md) | |
+| F73 | A moved rank may change its copy of a colleague's read-only file | **Partly, the rest a limit.** A change by name fails as at home. Static programs, `fchmod` and `futimens` are a limit | `home/colleagues-file-keeps-its-properties`, `home/colleagues-file-stays-read-only`, `home/link-to-colleagues-file` | [copy-of-colleagues-file-is-own](bugs/copy-of-colleagues-file-is-own.md) | |
 | F70 | A pid in a lock file is taken for stale | **Partly open.** Fixed for `ps -p`, root's set-group-ID programs, static Go programs, and static programs with glibc at a fixed address. Open for other static programs | `test_ps_finds_a_neighbour`, `process/pid-lock-of-static-program`, `process/pid-lock-of-static-pie` (still fails) | [pids-of-neighbours](pids-of-neighbours.md) | |
 | F69 | A move missed a stuck process's mapping of the rank's file | **Partly, the rest a limit.** Refused, also if that process may have got the descriptor over a socket that it still has. One that has closed all its sockets is a limit, after an attempt that barred ordinary drains | `process/stuck-stranger-maps-untouched-page`, `process/stuck-stranger-has-ranks-descriptor` | [stuck-stranger-maps-untouched-page](bugs/stuck-stranger-maps-untouched-page.md) | Not yet |
 | F74 | Code that passes no wrapper sees a file server's old names or pages | **Partly, the rest a limit.** Old pages are fixed for static and Go programs. The rest is a limit | `process/old-pages-of-static-program` | [call-filter](call-filter.md) | Yes |

@@ -36,11 +36,23 @@ The kernel puts a mount that propagates from the host beneath one that the names
 - A used root first went to any other disk, with a warning. A reviewer (a model) gave one spare a read-only scratch disk and a second one of 12 MiB, and the next spare a sound one of 64 MiB. The drain took the first, and the job's 30 MiB result failed with `ENOSPC`. Release 0.3.0 had refused that spare and taken the next.
   Now a place on another disk must be at least as large as the one that the job leaves, or the move is refused (`returns/spare-has-only-a-smaller-disk`). Sizes are compared, since free room changes between a dry run and the drain. To refuse every other disk would have barred the moves that this design is for.
 
+## A root that is a whole disk
+
+Commit 9ef5fa51 has two attempts for a store on the first node, and the next commit removes them.
+
+| Attempt | `tar` over the root | The user's `find -mtime +30 -delete` (`home/user-tidies-beside-returned-group`) | Why not |
+|---|---|---|---|
+| None | Exits 2 | The job goes on | |
+| The store can be listed | Exits 0, and packs the store's own files too | The job ends with 125, since the canary goes | It ends a healthy job |
+| The store lies in `/var/tmp`, if that disk is as large | Exits 0, and packs the seal too | The job goes on | See below |
+
+The second passed the 15 other cases that were run, which were chosen for a move back to the first node. But it does nothing where the scratch disk is the larger one, which is why sites have one.
+Where it applies, it takes the job's files off their fast disk or out of memory for the rest of the job, to spare a script one option. That cost was not timed.
+
 ## What is left
 
 - A root that is unused at the move, or a single file, may land on a smaller disk, and the job can fill that later.
-- Where a root is a whole disk, `tar` on the first node still meets the store (`home/store-seen-by-script`). Another disk may be far smaller, and a store that can be listed is open to the user's cleaners.
-- An unused root directly below `/` that the spare lacks still vanishes there.
+- Where a root is a whole disk, `tar` on the first node [still meets the store](#a-root-that-is-a-whole-disk).
 
 ## Tests
 

@@ -4,7 +4,7 @@
 
 **Cause.** An ordinary user's copy is the user's own. `chown` to the colleague fails with `EPERM`, and a user namespace maps only the user.
 
-**Fix.** The copy's rule in the table of inode numbers says that its original was read-only. The library's `open`, `fopen` and `link` then fail as the kernel would. The time of birth tells the copy from a new file with its inode.
+**Fix.** The copy's rule in the table of inode numbers says that its original was read-only. The library's `open`, `fopen`, `link`, `chmod`, `truncate`, `access` and its calls for times and attributes then fail as the kernel would. The time of birth tells the copy from a new file with its inode.
 Two ways to have the kernel refuse were tried by hand, as an ordinary user, and each breaks a plain script:
 
 | Way | Write | Link | What it breaks |
@@ -14,10 +14,12 @@ Two ways to have the kernel refuse were tried by hand, as an ordinary user, and 
 
 The link had been taken for a limit, on the wrong guess that only the kernel could refuse it.
 
-**Cost.** A rank that has such a copy makes one `statx` more in each open for writing.
+**Cost.** A rank that has such a copy makes one `statx` more in each such call.
 
-**Test.** `home/link-to-colleagues-file` and `home/colleagues-file-stays-read-only`.
+**Test.** `home/link-to-colleagues-file`, `home/colleagues-file-keeps-its-properties` and `home/colleagues-file-stays-read-only`.
 
 **Found by.** Generated sequences, written by an independent tester (a model).
 
-**Still open.** The library does not wrap `chmod`, `utimensat` or `truncate`, and a static program goes past it. A write to the copy then [stays in the store](colleagues-file-replaced.md), and ferry says so.
+**Limit.** Only the kernel could stop a static program, or a call that the library does not wrap, such as `fchmod`. Both ways above failed at that. A write to the copy then [stays in the store](colleagues-file-replaced.md), and ferry says so.
+
+**Still open.** The library does not guard the rights and times of a copy that the user may write, nor the names in the copy of a colleague's directory; that was not tried.
