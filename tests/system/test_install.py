@@ -114,6 +114,11 @@ def test_every_installed_binary_is_hardened(prefix):
         marks = ["BIND_NOW", "GNU_RELRO", r"GNU_STACK .* RW ", r"UND __stack_chk_fail\b"]
         if path.name != "libferry-cpuid.so":  # the compiler can prove all of its calls safe
             marks.append(r"UND __\w+_chk\b")
+        if path.name == "libferry-probe.so":  # its one function never returns
+            marks.remove(r"UND __stack_chk_fail\b")
+        if path.parent.name == "mpich-names":
+            assert " FUNC " not in listing
+            marks = marks[:3]
         for mark in marks:
             assert re.search(mark, listing), f"{path.name} lacks {mark}"
 
