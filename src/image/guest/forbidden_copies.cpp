@@ -44,6 +44,15 @@ bool forbids_open(int directory, const char* name, int flags) {
   return true;
 }
 
+bool forbids_change(const Location& file, int error_number) {
+  if (error_number == 0 ||
+      !is_forbidden_copy(file.directory, file.name != nullptr ? file.name : "",
+                         AT_EMPTY_PATH | (file.follows_link ? 0 : AT_SYMLINK_NOFOLLOW)))
+    return false;
+  errno = error_number;
+  return true;
+}
+
 bool forbids_link(int directory, const char* name, int flags) {
   const int follows = (flags & AT_SYMLINK_FOLLOW) != 0 ? 0 : AT_SYMLINK_NOFOLLOW;
   if (!is_forbidden_copy(directory, name, follows | (flags & AT_EMPTY_PATH)) ||

@@ -28,7 +28,7 @@ void filter_calls_of(const char* path) {
   const Result<Fd> file = open_file(path, O_RDONLY | O_NONBLOCK);
   const std::optional<CallFilter> filter = file ? call_filter_for(file->get()) : std::nullopt;
   if (!filter || !has_filter_flags() || (filter->changes_code() && !may_change_code())) return;
-  const Result<Fd> line = connect_to_owner_service(process_service_path);
+  const Result<Fd> line = connect_to_service(process_service_path);
   rlimit before{};
   getrlimit(RLIMIT_LOCKS, &before);
   const rlimit note{filter->as_limit(), before.rlim_max};
