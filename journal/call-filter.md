@@ -60,6 +60,22 @@ Without the filter a Go `stat` took 1.6 to 2.4 µs, and with it 56 to 108 µs, i
 
 [Root's files](bugs/roots-files-shown-as-nobodys.md) cannot share the mechanism. They need a filter in every rank, and the kernel allows a process one listener. That would have left none for this filter, for a twin, or for the program's own.
 
+## More programs
+
+After [the trial of a shared namespace](one-pid-namespace.md), three more kinds of program got the filter. With 14f9e0fc each took a live lock for stale.
+
+| Program | How | Case |
+|---|---|---|
+| Static with musl | Its `kill` begins by widening both arguments, which the kernel does not need. Those six bytes make room for the repetition | `process/pid-lock-of-musl-program`, `process/musl-kill-beside-timer` |
+| Static at a random address | The filter goes in before the address is drawn, so it compares only the place within a page. The service finds the code by the program's file and its entry point | `process/pid-lock-of-static-pie`, `process/static-pie-kill-beside-timer` |
+| Dynamic Go from Go's own linker | That linker takes no C code of the program's, so all handlers are Go's. It shows by the lack of `PT_GNU_EH_FRAME`. Only `kill` and `pidfd_open` are answered, so `stat` stays fast | `process/pid-lock-of-dynamic-go-program` |
+
+A child's `kill` may lie at the same place in its page by chance. A static child's is then rewritten too. A dynamic child's is repeated by the library, and `killpg` is not filtered.
+What remains is an unknown `kill` at that one place of 4,096, in a child of such a program, beside a handler that does not restart calls. It could get `EINTR`.
+
+A mark in a spare register would let the filter take only rewritten code, at any address. But that needs 19 bytes, where glibc's function has 16 and musl's 13.
+Placeholder processes were not tried again. They would hide the `ESRCH` by which the library knows to ask the service.
+
 ## What was done without a filter
 
 | What | Now | Case |
@@ -92,6 +108,6 @@ The second is the table above. The third is [the argument of the two ranks](raw-
 | A start time from `/proc` | No call sets it, and the one offset of a time namespace serves the clock. The C library's streams read by internal calls, so only a filter on `read` would see them | `limits/start-time-by-scanf` |
 | Raw guard pages on Linux 6.13 and 6.14 | These kernels neither mark the mapping nor show the page. [Later ones are searched](bugs/guards-on-older-kernels.md). [The loss](harmless-changes.md) is a missing `SIGSEGV` | None, for want of such a kernel |
 
-The filter does not reach a Go program with a C library, whose C code may set any handler. Nor does it reach another static program that runs under an inherited filter: a second listener gets `EBUSY`, and the first filter cannot be widened without catching C programs.
+The filter does not reach a Go program with C code of its own, which may set any handler. Nor does it reach another static program that runs under an inherited filter: a second listener gets `EBUSY`, and the first filter cannot be widened without catching C programs.
 
 A second reader (a model) has checked the proofs in the table. Two parts did not hold. The filter was safe for static Go programs, which now have it. On Linux 6.15 to 6.18 guard pages were a matter of cost, and are now searched for. The filter never answered a listing or a cache, but its `EINTR` does not depend on the call.

@@ -98,7 +98,7 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by harm. F
 | F71 | A new directory in a btrfs subvolume showed another device | **Fixed.** | `sites/new-directory-in-subvolume`, `sites/new-directories-in-two-subvolumes` | [new-directory-in-subvolume](bugs/new-directory-in-subvolume.md) | |
 | F72 | A moved rank may link a colleague's read-only file | **Partly, the rest a limit.** The link fails as at home, unless a static program makes it | `home/link-to-colleagues-file` | [copy-of-colleagues-file-is-own](bugs/copy-of-colleagues-file-is-own.md) | Yes, for the kernel's part |
 | F73 | A moved rank may change its copy of a colleague's read-only file | **Partly, the rest a limit.** A change by name fails as at home. Static programs, `fchmod` and `futimens` are a limit | `home/colleagues-file-keeps-its-properties`, `home/colleagues-file-stays-read-only`, `home/link-to-colleagues-file` | [copy-of-colleagues-file-is-own](bugs/copy-of-colleagues-file-is-own.md) | |
-| F70 | A pid in a lock file is taken for stale | **Partly open.** Fixed for `ps -p`, root's set-group-ID programs, static Go programs, and static programs with glibc at a fixed address. Open for other static programs | `test_ps_finds_a_neighbour`, `process/pid-lock-of-static-program`, `process/pid-lock-of-static-pie` (still fails) | [pids-of-neighbours](pids-of-neighbours.md) | |
+| F70 | A pid in a lock file is taken for stale | **Partly, the rest a limit.** Fixed for `ps -p`, root's set-group-ID programs, static programs with glibc or musl, and Go programs without C code. A limit for other programs without ferry's library | `test_ps_finds_a_neighbour`, `process/pid-lock-of-static-program`, `process/pid-lock-of-static-pie`, `process/pid-lock-of-musl-program`, `process/pid-lock-of-dynamic-go-program` | [pids-of-neighbours](pids-of-neighbours.md), [one-pid-namespace](one-pid-namespace.md) | |
 | F69 | A move missed a stuck process's mapping of the rank's file | **Partly, the rest a limit.** Refused, also if that process may have got the descriptor over a socket that it still has. One that has closed all its sockets is a limit, after an attempt that barred ordinary drains | `process/stuck-stranger-maps-untouched-page`, `process/stuck-stranger-has-ranks-descriptor` | [stuck-stranger-maps-untouched-page](bugs/stuck-stranger-maps-untouched-page.md) | Not yet |
 | F74 | Code that passes no wrapper sees a file server's old names or pages | **Partly, the rest a limit.** Old pages are fixed for static and Go programs. The rest is a limit | `process/old-pages-of-static-program` | [call-filter](call-filter.md) | Yes |
 | F75 | Code that passes no wrapper lists a directory in another order after a move | **Partly, the rest a limit.** Refused (`listing-order`) for a library of Go's. Hand-written calls and a later static program are a limit | `process/listing-order-of-ended-go-library`, `process/listing-order-of-later-static-program` | [call-filter](call-filter.md) | Yes |

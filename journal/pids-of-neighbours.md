@@ -7,7 +7,7 @@ Two tests showed it, and `process/pid-lock-of-static-program` now does too. Any 
 
 | Option | Found | |
 |---|---|---|
-| One pid namespace for each group | Tried in a small program, and not in ferry. A late process can join by `set_tid`. But a namespace has one counter: when both halves of a parted group had started 3 children, all 3 pids of the late half were taken. With a range for each half it joined | Not built. See below |
+| One pid namespace for each group | It passed the case, but a rank that had moved alone could not always return | [Built and removed](one-pid-namespace.md) |
 | A placeholder in each rank's namespace for each of the node's processes | Tried in a small program. `kill` finds one, and it takes 0.2 ms to make. The host had 1,176 processes, and took 1.7 ms to list | No. A process that is newer than the last look seems dead, a signal reaches only the placeholder, and 192 ranks would need 36,672 for each other alone |
 | A seccomp filter on `kill` | Built, and it passed the case | Not for all programs, since it gives `EINTR`. [Kept where that cannot show](call-filter.md#the-filter-that-stayed) |
 | A filter that calls every foreign pid alive | Only reasoned about | No. A dead owner's lock would never be broken |
@@ -43,9 +43,8 @@ The program then has its usual ids, but not the loader's secure mode. That mode 
 
 ## What is left
 
-**A static program without the filter takes a neighbour for dead.** That is one with musl, or at a random address. This is open, since a namespace for each group would end it, and also the hang at a mutex that inherits priority. It is no small change:
-44 source files name the keeper's pid, and a rank is defined as all that runs in its namespace. The keeper would become a subreaper under an init of the group, and each part of a parted group would need a range of pids that no part has used.
-It would do nothing for the lock of a process outside the job, which [stays a limit](call-filter.md#what-is-left-and-why) for static programs.
+**A program without the filter takes a neighbour for dead.** Since the filter [was widened](call-filter.md#more-programs), that is a Go program with C code of its own or at a random address, a static one whose `kill` has other code, or one that is set-user-ID to another user.
+[A namespace for each group](one-pid-namespace.md) ends that beside another rank, but its trial broke moves. It does nothing for the lock of a process outside the job, which [stays a limit](call-filter.md#what-is-left-and-why).
 
 **A lock across a move is a limit.** A pid names a process on one host. The outsider asks its own kernel, where the rank's process has ended, and ferry cannot leave a stand-in there, since a drained node may lose power.
 For the same reason the rank cannot ask that node about the outsider. No refusal can find such locks: a lock file is a file with a number in it, and the outsider may first write it after the move.

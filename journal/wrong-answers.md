@@ -44,7 +44,7 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by cause. 
 | W17 | A host that was named by an alias lost the script's resource limits | **Fixed.** | `launchers/own-host-by-address` | [own-host-by-short-name](bugs/own-host-by-short-name.md) | |
 | W18 | An ordinary user's static programs miss the user's other groups | **Partly, the rest a limit.** Fixed for static Go programs without cgo. For a program with a C library an attempt failed | `process/static-go-program`, `process/static-go-program-moves`, `process/groups-of-static-program` | [call-filter](call-filter.md) | Yes, but for a second Go program under the first's filter |
 | W19 | `ps -p` took a neighbouring rank's pid lock for stale | **Fixed.** | `test_ps_finds_a_neighbour` | [pids-of-neighbours](pids-of-neighbours.md) | |
-| W20 | Static and set-ID programs take a neighbour's pid lock for stale | **Partly open.** Fixed for root's set-group-ID programs, static Go programs, and static programs with glibc at a fixed address. Other static programs, and a set-user-ID program that root starts, are open beside another rank, and a limit beside an outside process | `process/pid-lock-of-static-program`, `process/static-kill-beside-timer`, `process/pid-lock-of-static-pie` (still fails) | [pids-of-neighbours](pids-of-neighbours.md) | Yes, for the limit |
+| W20 | Static and set-ID programs take a neighbour's pid lock for stale | **Partly, the rest a limit.** Fixed for root's set-group-ID programs, static programs with glibc or musl, and Go programs without C code. Other such programs, and a set-user-ID program that root starts, are a limit. Beside another rank it is not inherent: a trial ended it, and broke moves | `process/pid-lock-of-static-program`, `process/pid-lock-of-static-pie`, `process/pid-lock-of-musl-program`, `process/pid-lock-of-dynamic-go-program` | [pids-of-neighbours](pids-of-neighbours.md), [one-pid-namespace](one-pid-namespace.md) | Yes beside an outside process, and not yet beside a rank |
 | W21 | After a move, hand-written system calls and io_uring see a file server's old names | **Limit.** An attempt failed | None | [call-filter](call-filter.md) | Yes |
 | W22 | After a move, such calls and static programs see a file server's old pages | **Partly, the rest a limit.** Fixed for static and Go programs. Hand-written calls, io_uring, another user's writer and mapped pages are a limit | `process/old-pages-of-static-program` | [call-filter](call-filter.md) | Yes |
 | W23 | A `getdents` that ferry has missed lists in another order after a move | **Partly, the rest a limit.** Refused (`listing-order`) for a library of Go's. Hand-written calls are a limit | `process/listing-order-of-ended-go-library` | [call-filter](call-filter.md) | Yes |

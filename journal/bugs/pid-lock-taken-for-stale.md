@@ -12,4 +12,4 @@
 
 **Found by.** An independent tester (a model).
 
-**Later.** `ps -p` and root's set-group-ID programs [now see the owner too](../pids-of-neighbours.md). A static program still does not (`process/pid-lock-of-static-program`).
+**Later.** `ps -p` and root's set-group-ID programs [now see the owner too](../pids-of-neighbours.md). So do [most static programs](../call-filter.md#more-programs).
