@@ -47,7 +47,8 @@ std::string to_text(const Contact& contact) {
                {"release", protocol::release_name()},
                {"nodes", nodes}};
   const auto is_at_loopback = [](const protocol::NodeSpec& node) {
-    return net::is_loopback_ip(node.address.host) || node.address.host == "localhost";
+    return node.is_vacant() || net::is_loopback_ip(node.address.host) ||
+           node.address.host == "localhost";
   };
   if (std::ranges::all_of(contact.nodes, is_at_loopback)) {
     const auto [name, boot, network] = LoopbackHost::own();
@@ -81,7 +82,7 @@ std::vector<NodeId> Contact::all_nodes() const {
 
 std::optional<NodeId> Contact::find_node(std::string_view node_name) const {
   const auto node = std::ranges::find(nodes, node_name, &protocol::NodeSpec::name);
-  if (node == nodes.end()) return std::nullopt;
+  if (node == nodes.end() || node->is_vacant()) return std::nullopt;
   return node - nodes.begin();
 }
 

@@ -41,7 +41,7 @@ bool may_be_shut_down(const Contact& contact) {
 
 // The watch that `ferry run` started is gone if its host has rebooted.
 std::optional<pid_t> start_watch(const protocol::JobSpec& spec) {
-  if (!spec.rejoin_config.automatic) return std::nullopt;
+  if (!spec.rejoin_config.automatic && !spec.rejoin_config.borrows) return std::nullopt;
   std::vector<std::string> arguments = watch_arguments(spec.id);
   arguments.emplace_back("--stand-by");
   const Result<pid_t> pid = open_file("/dev/null", O_RDWR).and_then([&](const Fd& nothing) {

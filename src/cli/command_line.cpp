@@ -102,9 +102,9 @@ void Syntax::operands(const char* name, std::vector<std::string>& values, Need n
   app_.add_option(name, values, help)->required(need == Need::required);
 }
 
-void Syntax::filter(Filter filter) {
+void Syntax::filter(Filter filter, const char* operands) {
   filter_ = std::move(filter);
-  app_.add_option("PROGRAM")->description("The program and its arguments; ':' begins another part");
+  app_.add_option("PROGRAM")->description(operands);
   app_.set_version_flag("-V,--version", "ferry " FERRY_VERSION, "Print the version and exit");
 }
 

@@ -43,7 +43,8 @@ class Syntax {
   using ValueCount = std::function<std::optional<int>(const std::string& name)>;
   using Words = std::vector<std::string>;
   using Filter = std::function<Result<Words>(Words, const ValueCount&)>;
-  void filter(Filter filter);
+  void filter(Filter filter,
+              const char* operands = "The program and its arguments; ':' begins another part");
   Result<Words> apply_filter(Words words) const;
 
   // Only for the help: an option that the filter takes.

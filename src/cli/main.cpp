@@ -16,6 +16,7 @@ int main(int count, char** arguments) {
   const std::vector<Subcommand> subcommands = {
       {"run", "Run a job", declare_run},
       {"srun", "Run a job, with the options of srun", declare_srun},
+      {"sbatch", "Submit a script so that Slurm can take any one of its nodes", declare_sbatch},
       {"drain", "Move all ranks off nodes, so that they may lose power", declare_drain},
       {"undrain", "Let drained nodes take ranks again", declare_undrain},
       {"rejoin", "On a node that has left its job: serve the job again", declare_rejoin},
@@ -36,6 +37,7 @@ int main(int count, char** arguments) {
       {"slurm-env", "Print Slurm's variables as they should be after a hand-back",
        declare_slurm_env},
       {"watch", "Give nodes up and bring them back; 'ferry run' starts this", declare_watch},
+      {"keep", "Keep the nodes of a script; 'ferry sbatch' has Slurm start this", declare_keep},
   };
   return run_command_line(subcommands, {arguments + 1, arguments + count});
 }

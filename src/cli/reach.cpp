@@ -56,6 +56,7 @@ class Search {
   }
 
   void call(NodeId node) {
+    if (contact_.nodes.at(node).is_vacant()) return void(++gone_);
     calls_[node] = agent::request(loop_, contact_.nodes.at(node).address, contact_.credentials,
                                   request_, until(limit_, timeouts::agent_ping),
                                   [this, node](const auto& answer) { hear(node, answer); });

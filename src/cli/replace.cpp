@@ -1,6 +1,7 @@
 // ferry replace: another machine takes the place of a node that has left, as an empty spare.
 #include <thread>
 
+#include "base/text.h"
 #include "base/timeouts/rejoin.h"
 #include "cli/moves/options.h"
 #include "cli/moves/summary.h"
@@ -72,16 +73,18 @@ Result<> await_allocation(Contact& contact, const JobSpec& spec, NodeId node,
 
 // With `has_place`, an earlier command has entered the machine, and it may only lack its agent.
 Result<> bring_in(Contact& contact, const JobSpec& current, NodeId node, const Host& host,
-                  bool has_place) {
+                  bool has_place, const std::optional<Borrowed>& borrowed = {}) {
   if (has_place && serves(contact, node)) return {};
-  const JobSpec spec = has_place ? current : FERRY_TRY(plan_replacement(contact, node, host));
+  const JobSpec spec =
+      has_place ? current : FERRY_TRY(plan_replacement(contact, node, host, borrowed));
   Introduce introduce;
   if (!has_place)
     introduce = std::bind_front(enter_machine, std::ref(contact), node, spec.nodes[node]);
   if (spec.agents.launcher == Launcher::none)
     return await_standing_agent(contact, spec.nodes[node], node, introduce);
   const std::set<std::string> allocated = FERRY_TRY(allocated_nodes(spec));
-  if (spec.agents.launcher == Launcher::slurm && !allocated.contains(host.name))
+  if (spec.agents.launcher == Launcher::slurm && !allocated.contains(host.name) &&
+      spec.nodes[node].allocation.empty())
     return await_allocation(contact, current, node, host.name);
   if (const std::string obstacle = find_obstacle(spec, node, allocated); !obstacle.empty())
     return fail("cannot use {}: {}", host.name, obstacle);
@@ -93,7 +96,28 @@ Result<> bring_in(Contact& contact, const JobSpec& current, NodeId node, const H
   return {};
 }
 
-Result<int> run_replace(const MoveArguments& options) {
+struct ReplaceArguments : MoveArguments {
+  std::string borrowed;
+};
+
+Result<int> bring_in_borrowed(const ReplaceArguments& options) {
+  Contact contact = FERRY_TRY(find_job(options.job));
+  FERRY_TRY(inquire_and_update(contact));
+  const JobSpec spec = FERRY_TRY(fetch_spec(contact));
+  std::vector<std::string_view> words = split(options.borrowed, ",");
+  words.resize(3);
+  const NodeId like = parse_number<NodeId>(words[0]).value_or(spec.node_count());
+  const NodeId place = parse_number<NodeId>(words[1]).value_or(spec.node_count());
+  if (std::max(like, place) >= spec.node_count() || !spec.nodes[place].is_vacant())
+    return give_up(exit_bad_usage, {"--borrowed is for `ferry watch`, and needs a vacant place"});
+  const Host host = FERRY_TRY(parse_machine(options.operands.front(), spec));
+  FERRY_TRY(bring_in(contact, spec, place, host, false, Borrowed{like, std::string(words[2])}));
+  dispatch(contact, {{place, move::ReleaseOrder{}}}, never);  // answered once the root knows it
+  return 0;
+}
+
+Result<int> run_replace(const ReplaceArguments& options) {
+  if (!options.borrowed.empty()) return bring_in_borrowed(options);
   if (options.operands.size() != 2)
     return give_up(exit_bad_usage,
                    {"name the node that has left, and the machine that takes its place"});
@@ -126,10 +150,12 @@ Result<int> run_replace(const MoveArguments& options) {
 }  // namespace
 
 Action declare_replace(Syntax& syntax) {
-  const auto options = std::make_shared<MoveArguments>();
+  const auto options = std::make_shared<ReplaceArguments>();
   syntax.operands(
       "NODE", options->operands, Syntax::Need::required,
       "OLD NEW: a drained node or a lost spare, and the machine, as [USER@]HOST[:SLOTS]");
+  syntax.option("--borrowed", "LIKE,PLACE,ID", options->borrowed,
+                "For `ferry watch`: the one machine named gets a vacant place");
   options->declare_basics(syntax);
   return [options] { return run_replace(*options); };
 }

@@ -78,7 +78,9 @@ Result<std::vector<NodeId>> find_places(const Contact& contact, const Words& wor
 Result<std::vector<NodeId>> order_all_nodes(JobLink& job) {
   const std::vector<NodeId> own = nodes_on_this_host(job.contact().nodes);
   const std::set<NodeId> last(own.begin(), own.end());
-  return roll::order_all_nodes(FERRY_TRY(job.await_view()).nodes, last);
+  std::vector<NodeId> order = roll::order_all_nodes(FERRY_TRY(job.await_view()).nodes, last);
+  std::erase_if(order, [&](NodeId node) { return job.contact().nodes[node].is_vacant(); });
+  return order;
 }
 
 Result<roll::Settings> plan(const RollArguments& options, const Contact& contact,

@@ -25,6 +25,7 @@
 #include "cli/logging/logging.h"
 #include "cli/mpi/environment.h"
 #include "cli/reach.h"
+#include "cli/rejoin/seats.h"
 #include "cli/seconds.h"
 #include "cli/status/parting.h"
 #include "cli/subcommands.h"
@@ -49,6 +50,8 @@ struct RunArguments : LaunchLine {
   std::string rejoin_options;
   std::optional<double> replace_seconds;
   bool no_spread = false;
+  std::string borrow_command;
+  std::string release_command;
   protocol::AutoDrainConfig auto_drain_config;
   std::optional<double> health_seconds;
   std::optional<double> notice_seconds;
@@ -167,6 +170,13 @@ void declare_rejoin_config(Syntax& syntax, RunArguments& options) {
                 "More options for the sbatch that requests a node again");
   syntax.option("--replace-after", "SECONDS", options.replace_seconds,
                 "Request any other node for one that is out of service this long (default 600)");
+  // Lets a job do without idle spares; that gain was not measured. Off, since only the site knows
+  // where machines come from. Give it on a cloud, or with a pool of hosts. See
+  // journal/borrowed-machines.md.
+  syntax.option("--borrow-command", "COMMAND", options.borrow_command,
+                "A shell command that prints a host for the ranks of $FERRY_NODE, or exits 1");
+  syntax.option("--release-command", "COMMAND", options.release_command,
+                "A shell command to run when the job has given $FERRY_NODE up");
   // Saves the stall of a move back; that gain was not measured. Off, since a crowded node sets the
   // pace of all. Turn it on if ranks must stay where they were put. See journal/returning-nodes.md.
   syntax.flag("--no-spread", options.no_spread,
@@ -190,6 +200,14 @@ Result<protocol::RejoinConfig> plan_rejoin_config(const RunArguments& options, L
     return fail("--replace-after needs --rejoin auto, and a job under sbatch or salloc");
   protocol::RejoinConfig config{automatic, options.hand_back, !options.no_spread,
                                 FERRY_TRY(split_shell_words(options.rejoin_options))};
+  if (!options.borrow_command.empty() && (launcher == Launcher::slurm || options.job.native))
+    return fail(
+        "--borrow-command cannot go with --native, or with Slurm: there, give --rejoin auto");
+  if (!options.release_command.empty() && options.borrow_command.empty())
+    return fail("--release-command needs --borrow-command");
+  config.borrows = !options.borrow_command.empty() || (automatic && launcher == Launcher::slurm);
+  config.borrow_command = options.borrow_command;
+  config.release_command = options.release_command;
   config.replace_after = timeouts::default_replace_after;
   if (options.replace_seconds)
     config.replace_after = FERRY_TRY(checked_seconds("--replace-after", *options.replace_seconds));
@@ -248,6 +266,12 @@ Result<Plan> plan_job(const RunArguments& options) {
     return fail("--hand-back and --rejoin auto cannot go with a heterogeneous job; drop them");
   plan.spec.rejoin_config = FERRY_TRY(plan_rejoin_config(options, plan.launcher));
   if (plan.launcher == Launcher::slurm) scheduler::note_terms_of_allocation(plan.spec);
+  FERRY_TRY(seat_on_members(plan));
+  // A node that states no slots would have room for every drain, and nothing would be borrowed.
+  if (!options.borrow_command.empty() && !options.job.oversubscribe) {
+    const auto share = static_cast<std::uint32_t>(plan.spec.most_ranks_at_launch());
+    for (protocol::NodeSpec& node : plan.spec.nodes) node.slots = std::min(node.slots, share);
+  }
   FERRY_TRY(plan_streams(options, plan.spec));
   plan.spec.auto_drain_config = FERRY_TRY(plan_auto_drain_config(options));
   plan.spec.interfaces = FERRY_TRY(plan_interfaces(options));

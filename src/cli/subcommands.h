@@ -7,6 +7,8 @@ namespace ferry::cli {
 
 Action declare_run(Syntax& syntax);
 Action declare_srun(Syntax& syntax);  // in run.cpp
+Action declare_sbatch(Syntax& syntax);
+Action declare_keep(Syntax& syntax);
 Action declare_drain(Syntax& syntax);
 Action declare_undrain(Syntax& syntax);
 Action declare_rejoin(Syntax& syntax);

@@ -10,6 +10,7 @@
 #include "cli/job_signals.h"
 #include "cli/logging/logging.h"
 #include "cli/subcommands.h"
+#include "cli/watch/borrowing.h"
 #include "cli/watch/kept_stop.h"
 #include "cli/watch/scheduler_watch.h"
 #include "cli/watch/suspension_relay.h"
@@ -93,9 +94,20 @@ Result<int> watch(const WatchArguments& options) {
     if (!scheduler_watch) scheduler_watch.emplace(loop, *spec, contact->credentials, returns);
   };
   follow_claim();
+  std::optional<Borrowing> borrowing;
+  if (const protocol::RejoinConfig& config = spec->rejoin_config; config.borrows) {
+    const auto hand_back = [&](NodeId node) {
+      if (scheduler_watch) scheduler_watch->give_back(node);
+    };
+    borrowing.emplace(loop, *spec, *contact,
+                      config.borrow_command.empty() ? make_slurm_lender(loop, *spec, hand_back)
+                                                    : make_command_lender(loop, *spec),
+                      [&] { follow_replacements(UINT64_MAX, *contact, *spec); });
+  }
   const auto on_view = [&](std::span<const protocol::NodeView> nodes) {
     returns.update(nodes);
     follow_claim();
+    if (borrowing && (takes_over || claim.is_granted())) borrowing->on_view(nodes);
     if (scheduler_watch) return scheduler_watch->report_down_nodes(nodes);
     if (!claim.is_granted()) return;
     for (const NodeId node : returns.due()) returns.restart(node);
@@ -104,7 +116,7 @@ Result<int> watch(const WatchArguments& options) {
     if (scheduler_watch) scheduler_watch->cancel_requests(signalled);
   };
   const ViewPoll poll(
-      loop, *contact,
+      loop, *contact, borrowing ? timeouts::borrow_view_interval : timeouts::watch_poll_interval,
       {on_view, cancel_requests, [&] { loop.stop(); },
        [&] { return is_listed_by_scheduler(*spec); },
        [&](std::uint64_t replacements) { follow_replacements(replacements, *contact, *spec); }});
@@ -116,6 +128,7 @@ Result<int> watch(const WatchArguments& options) {
   });
   loop.run();
   cancel_requests(signalled);
+  if (borrowing) borrowing->finish();
   return 0;
 }
 

@@ -82,6 +82,7 @@ class Connecting {
         timer_(loop) {}
 
   void start(Duration timeout) {
+    if (address_.host.empty()) return connect_or_fail(failure(ECONNREFUSED));  // a vacant place
     timer_.after(timeout, [this] { finish(failure(ETIMEDOUT)); });
     if (const auto numeric = make_endpoint(address_.host, address_.port))
       return connect_or_fail(numeric);

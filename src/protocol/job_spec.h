@@ -42,7 +42,13 @@ struct NodeSpec {
   std::uint32_t allocated_cpus = 0;    // by a scheduler, at the launch; 0 if that is not known
   bool under_other_scheduler = false;  // one that ferry cannot ask
   bool manages_steps = false;          // for Slurm; it then also counts as running the script
+  // Only in a job that borrows: the name under which the launch line, or the job's script, knows
+  // the machine. A borrowed machine has that of the node which it relieves.
+  std::string role;
+  std::string allocation;  // Slurm's id of the one that has the machine, unless that is the first
 
+  // A job that borrows keeps places without a machine, since a destination needs a number.
+  bool is_vacant() const { return name.empty(); }
   Generation generation() const { return former.size(); }
 
   // A root that is cut off may give a place away that the job then gives to another machine. The
@@ -136,6 +142,9 @@ struct RejoinConfig {
   // The first allocation's, for a node that the scheduler chooses.
   std::string constraint;
   std::vector<std::string> excluded;
+  bool borrows = false;        // a drain that has no room waits for `ferry watch` to get a machine
+  std::string borrow_command;  // empty if Slurm lends the machines
+  std::string release_command;
 };
 
 // The source from which a launcher reads rank 0's input. It is described so that the next launcher
@@ -200,9 +209,28 @@ struct JobSpec {
     return most;
   }
 
-  // Whether two nodes are on one machine, as stand-in nodes are.
+  // Whether two nodes are on one machine, as stand-in nodes are. Only a stand-in node can be sure
+  // of that about a vacant place.
   bool share_a_host(NodeId one, NodeId other) const {
+    if (nodes[one].is_vacant() || nodes[other].is_vacant())
+      return agents.launcher == Launcher::stand_in;
     return nodes[one].address.host == nodes[other].address.host;
+  }
+
+  // The nodes with a machine, apart from `node`, from the next higher one round to the next lower.
+  std::vector<NodeId> others_after(NodeId node) const {
+    std::vector<NodeId> others;
+    for (NodeId step = 1; step < node_count(); ++step) {
+      if (const NodeId other = (node + step) % node_count(); !nodes[other].is_vacant())
+        others.push_back(other);
+    }
+    return others;
+  }
+
+  // Whether both have a machine, and one was borrowed to relieve the other.
+  bool share_a_role(NodeId one, NodeId other) const {
+    return one != other && !nodes[one].role.empty() && nodes[one].role == nodes[other].role &&
+           !nodes[one].is_vacant() && !nodes[other].is_vacant();
   }
 
   std::uint64_t count_replacements() const {

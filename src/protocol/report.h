@@ -111,6 +111,9 @@ struct NodeReport {
   bool quitting = false;  // its agent has had SIGTERM
   // Differs from `cordon` after a failed drain, which keeps the cordon.
   bool drain_under_way = false;
+  bool awaits_machine =
+      false;               // its drain has no room, or only crowded room, in a job that borrows
+  bool is_rolled = false;  // a roll has closed it, and expects it back
   std::uint32_t stalls_ready = all_stalls;  // of its drain
   std::uint64_t boot = 0;                   // changes when the node's machine reboots
   NetworkUse networks;

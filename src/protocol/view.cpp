@@ -45,6 +45,8 @@ NodeSummary summarize(const NodeReport& report) {
           .is_suspect = !report.suspicion.empty(),
           .quitting = report.quitting,
           .drain_under_way = report.drain_under_way,
+          .awaits_machine = report.awaits_machine,
+          .is_rolled = report.is_rolled,
           .boot = report.boot,
           .allocation = report.allocation,
           .disks = report.disks,

@@ -38,6 +38,8 @@ struct NodeSummary {
   bool is_suspect = false;
   bool quitting = false;
   bool drain_under_way = false;
+  bool awaits_machine = false;
+  bool is_rolled = false;
   std::uint64_t boot = 0;
   std::uint32_t allocation = 0;
   DiskIdentity disks;

@@ -26,6 +26,8 @@ Result<std::vector<AllocatedNode>> own_nodes(std::optional<std::uint32_t> step_c
 using Component = std::vector<AllocatedNode>;
 Result<std::vector<Component>> own_components();
 
+Result<std::string> describe_own_allocation();  // in the scheduler's words
+
 // At the launch: notes in the spec what a second allocation has to ask for.
 void note_terms_of_allocation(protocol::JobSpec& spec);
 

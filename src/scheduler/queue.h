@@ -46,7 +46,8 @@ struct Request {
   std::uint32_t cpus = 0;  // 0 for the site's default
   Instant ends_at = never;
   std::vector<std::string> options;  // the scheduler's own, which override the above
-  std::vector<std::string> command;  // it gets SIGTERM ahead of the time limit
+  std::vector<std::string> command;
+  bool warns = true;  // the command gets SIGTERM ahead of the time limit
 };
 Question<std::string> submit(const Request& request);  // gives the allocation's id
 

@@ -172,10 +172,11 @@ struct Job::Parts {
   protocol::LaunchReply replace(const protocol::ledger::Replacement& replacement) {
     if (auto objection = tree.replace(replacement)) return protocol::Declined{*objection};
     const protocol::NodeSpec& machine = replacement.machine;
-    tree.record(
-        Note{Note::Kind::replaced,
-             fmt::format("{} has taken the place of {}", machine.name, machine.former.back().name),
-             true});
+    const std::string& old = machine.former.back().name;
+    const std::string text = machine.is_vacant() ? old + " has been given back"
+                             : old.empty()       ? machine.name + " has been borrowed"
+                                                 : machine.name + " has taken the place of " + old;
+    tree.record(Note{Note::Kind::replaced, text, true});
     return protocol::Accepted{};
   }
 

@@ -12,11 +12,8 @@ namespace {
 namespace health = protocol::health;
 
 std::vector<NodeId> nodes_on_other_hosts(const Context& context) {
-  std::vector<NodeId> nodes;
-  for (NodeId step = 1; step < context.spec.node_count(); ++step) {
-    const NodeId node = (context.self + step) % context.spec.node_count();
-    if (!context.spec.share_a_host(node, context.self)) nodes.push_back(node);
-  }
+  std::vector<NodeId> nodes = context.spec.others_after(context.self);
+  std::erase_if(nodes, [&](NodeId node) { return context.spec.share_a_host(node, context.self); });
   return nodes;
 }
 

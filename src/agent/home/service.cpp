@@ -12,6 +12,7 @@
 #include "base/timeouts/home.h"
 #include "image/local/left_stores.h"
 #include "net/run_program.h"
+#include "protocol/borrow/roles.h"
 #include "scheduler/allocation.h"
 
 namespace ferry::agent::home {
@@ -74,6 +75,7 @@ void Service::begin_job(const protocol::JobSpec& spec, NodeId self, const Author
   job.from_launch = from_launch;
   job.is_borrowed = spec.agents.launcher == protocol::Launcher::slurm &&
                     scheduler::in_allocation() && !from_launch &&
+                    spec.nodes[self].allocation.empty() &&
                     scheduler::own_allocation() != spec.agents.allocation;
   job.directories = directories_of(spec);
   // A loss of power may have brought back what an aborted move had removed. The search clears that.
@@ -95,7 +97,7 @@ void Service::begin_job(const protocol::JobSpec& spec, NodeId self, const Author
 void Service::note_nodes(const protocol::JobSpec& spec) {
   KnownJob& job = jobs_.at(spec.id);
   job.nodes.clear();
-  for (const protocol::NodeSpec& node : spec.nodes)
+  for (const protocol::NodeSpec& node : protocol::borrow::as_homes(spec))
     job.nodes.push_back({.name = node.name, .address = node.address, .former = node.former});
   job.log->describe_job(spec);
 }

@@ -98,6 +98,7 @@ drain::NodeState DrainDriver::sample() const {
     if (!report.exited) node.running[report.rank] = report;
     node.has_exited_ranks |= report.exited;
   }
+  node.is_rolled = move_context_.is_rolled;
   for (const auto& [rank, transfer] : move_context_.leaving)
     node.leaving[rank] = transfer->state_of(rank);
   node.local_files = move_context_.local_files;

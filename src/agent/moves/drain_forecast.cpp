@@ -65,9 +65,7 @@ void DrainForecast::look() {
 // The next nodes in a ring, so that no node gets many probes. Those on other hosts come first.
 std::vector<NodeId> DrainForecast::choose_peers() const {
   const Context& context = move_context_.context;
-  std::vector<NodeId> peers;
-  for (NodeId step = 1; step < context.spec.node_count(); ++step)
-    peers.push_back((context.self + step) % context.spec.node_count());
+  std::vector<NodeId> peers = context.spec.others_after(context.self);
   const auto is_here = [&](NodeId node) { return context.spec.share_a_host(node, context.self); };
   if (!std::ranges::all_of(peers, is_here)) std::erase_if(peers, is_here);
   peers.resize(std::min(peers.size(), peers_max));

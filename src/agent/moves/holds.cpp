@@ -7,6 +7,8 @@ namespace ferry::agent {
 
 void Moves::write_holds() {
   move_context_.stays_closed = holds_.stays_closed();
+  move_context_.is_rolled = holds_.has(protocol::ledger::Holder::roll) ||
+                            holds_.has(protocol::ledger::Holder::other_roll);
   move_context_.show_duty();
   for (const auto& entry : holds_.take_writes()) move_context_.tree.write(entry);
 }

@@ -42,11 +42,12 @@ void LocalSurvey::start() {
 // A spare if there is one, since a drain would go there. The nodes divide themselves among them.
 NodeId LocalSurvey::choose_peer() const {
   const Context& context = move_context_.context;
-  const NodeId count = context.spec.node_count();
+  const std::vector<NodeId> others = context.spec.others_after(context.self);
   const NodeId first_spare = std::ranges::max(context.spec.first_nodes) + 1;
-  if (first_spare < count && context.self < first_spare)
-    return first_spare + context.self % (count - first_spare);
-  return (context.self + 1) % count;
+  std::vector<NodeId> spares = others;
+  std::erase_if(spares, [&](NodeId node) { return node < first_spare; });
+  if (!spares.empty() && context.self < first_spare) return spares[context.self % spares.size()];
+  return others.empty() ? context.self : others.front();
 }
 
 void LocalSurvey::ask_peer() {

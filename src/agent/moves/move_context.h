@@ -45,6 +45,7 @@ struct MoveContext {
   move::Timing timing{.node_timeout = context.spec.node_timeout};
   std::shared_ptr<Throttle> throttle = std::make_shared<Throttle>();
   protocol::Cordon cordon = protocol::Cordon::open;  // changed only by set_cordon()
+  bool is_rolled = false;                            // as in NodeReport
   bool stays_closed = false;                         // as in ledger::Holds
   bool is_doomed = false;  // it has had a deadline or has failed its health check, until it opens
   HostDuty duty;

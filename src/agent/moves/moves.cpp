@@ -212,6 +212,9 @@ void Moves::describe(protocol::NodeReport& report) const {
   report.cordon = move_context_.cordon;
   report.drain_under_way = std::ranges::any_of(
       tasks_, [](const DrainDriver& task) { return task.is_drain() && !task.machine().done(); });
+  report.awaits_machine = std::ranges::any_of(
+      tasks_, [](const DrainDriver& task) { return task.machine().awaits_machine(); });
+  report.is_rolled = move_context_.is_rolled;
   report.stalls_ready = stalls_ready();
   report.drain_estimate = forecast_.estimate();
   report.disks = image::own_disk_identity();

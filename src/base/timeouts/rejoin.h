@@ -36,6 +36,36 @@ constexpr Duration second_allocation_warning = 120s;
 // servers reboot in less.
 constexpr Duration default_replace_after = 10min;
 
+// ---- Borrowed machines.
+
+// The interval between views of a job that borrows. A drain with a deadline may wait for the next.
+constexpr Duration borrow_view_interval = 1s;
+// The bounds of the delay between two questions for a machine. It grows with the wait.
+constexpr Duration borrow_retry_min = 500ms;
+constexpr Duration borrow_retry_max = 30s;
+// How long a node stays drained before it is given back. Its drain's command ends meanwhile.
+constexpr Duration give_back_delay = 1s;
+// The delay after a failure to give a node back, as while another step runs there.
+constexpr Duration give_back_retry = 3s;
+// What a drain with a deadline keeps in hand, beyond twice its copy, when it stops waiting for a
+// machine and crowds the others. It has yet to measure the link and to prepare its moves.
+constexpr Duration crowding_margin = 8s;
+// How long a borrowed machine may stay without ranks beside the node that it was to relieve.
+constexpr Duration needless_machine = 10s;
+
+// ---- `ferry sbatch`.
+
+// The interval at which Slurm is asked about all allocations of one script.
+constexpr Duration members_poll_interval = 2s;
+// How long before its time limit an allocation gets a successor, unless that is over half its life.
+constexpr Duration successor_lead = 30min;
+// How long a node that the script's first allocation has just given up is waited for by name.
+constexpr Duration own_node_wait = 20s;
+// How long a script holds some of its nodes while it waits for the others, before it is requeued.
+constexpr Duration all_nodes_wait = 15min;
+// How long the script's next launch may have to wait for the local files of one node to move.
+constexpr Duration carry_files = 10min;
+
 // ---- `ferry roll`.
 
 // How long a node may take to return, after the command has ended. Firmware updates take long.

@@ -9,6 +9,13 @@
 namespace ferry::cli {
 namespace {
 
+// Only a drained node loses its place.
+bool was_given_back(const Contact& contact, NodeId node) {
+  const Result<protocol::JobSpec> spec = fetch_spec(contact);
+  return spec && spec->rejoin_config.borrows &&
+         spec->nodes[node].generation() > contact.nodes[node].generation();
+}
+
 // `missed` has the nodes that have gone since they were drained. They may be booting, unless the
 // agent has only exited.
 void judge_by_reports(const Contact& contact, const move::HoldOrder& hold,
@@ -22,7 +29,7 @@ void judge_by_reports(const Contact& contact, const move::HoldOrder& hold,
       failure =
           "it was drained, but the job does not confirm that it still is: " + view.error().message;
     } else if (view->nodes[node].report.cordon != protocol::Cordon::drained) {
-      failure = move::was_reopened;
+      if (!was_given_back(contact, node)) failure = move::was_reopened;
     } else if (const auto call = missed.find(node); call != missed.end()) {
       if (view->nodes[node].report.quitting && net::is_refusal(call->second.error())) continue;
       if (const Result<> held = hold_absent_node(contact, node, hold, limit, call->second); !held)

@@ -4,6 +4,7 @@
 #include <numeric>
 
 #include "cli/reach.h"
+#include "protocol/borrow/roles.h"
 #include "protocol/ledger/entries.h"
 #include "scheduler/queue.h"
 
@@ -92,7 +93,8 @@ bool Gathering::awaits_own_files(const std::string& holder) const {
 void Gathering::choose_refuges() {
   std::vector<NodeId> inside;
   for (NodeId node = setting_.spec.node_count(); node-- > 0;) {
-    if (!setting_.outside.contains(setting_.spec.nodes[node].name)) inside.push_back(node);
+    const protocol::NodeSpec& machine = setting_.spec.nodes[node];
+    if (!machine.is_vacant() && !setting_.outside.contains(machine.name)) inside.push_back(node);
   }
   std::vector<NodeId> choices = choose_heirs(inside);
   choices.insert(choices.end(), inside.begin(), inside.end());
@@ -134,7 +136,9 @@ Gather Gathering::question_for(const HolderReport& report) const {
   Gather gather = setting_.question;
   for (const NodeId node : first_nodes_of(report)) {
     FirstNode& first = gather.first_nodes.emplace_back(calls_.at(node).node());
-    if (setting_.outside.contains(first.name)) first.state = FirstNode::State::gone;
+    first.former = protocol::borrow::as_homes(setting_.spec)[node].former;
+    if (setting_.outside.contains(first.name) || setting_.spec.nodes[node].is_vacant())
+      first.state = FirstNode::State::gone;
   }
   if (!refuges_.contains(report.holder)) return gather;
   const FirstNode& refuge = calls_.at(refuges_.at(report.holder)).node();
@@ -153,7 +157,7 @@ void Gathering::finish() {
 
 // Those to which the holder still has to bring files.
 std::vector<NodeId> Gathering::first_nodes_of(const HolderReport& report) const {
-  const std::vector<protocol::NodeSpec>& nodes = setting_.spec.nodes;
+  const std::vector<protocol::NodeSpec> nodes = protocol::borrow::as_homes(setting_.spec);
   std::vector<NodeId> found;
   for (const Outcome& outcome : report.outcomes) {
     const auto node = find_home(nodes, outcome);
@@ -220,6 +224,7 @@ Result<Gathering::Reports> gather_from_all(const CallSetting& setting, StoreTabl
                                            const std::set<std::string>& must_answer) {
   std::vector<NodeId> nodes(setting.spec.node_count());
   std::iota(nodes.begin(), nodes.end(), 0);
+  std::erase_if(nodes, [&](NodeId node) { return setting.spec.nodes[node].is_vacant(); });
   return gather_from(nodes, setting, stores, must_answer);
 }
 
@@ -241,7 +246,8 @@ std::set<std::string> nodes_outside_allocation(const protocol::JobSpec& spec,
   if (allocated->empty()) return {};
   std::set<std::string> outside;
   for (const protocol::NodeSpec& node : spec.nodes) {
-    if (!allocated->contains(node.name)) outside.insert(node.name);
+    if (!node.is_vacant() && node.allocation.empty() && !allocated->contains(node.name))
+      outside.insert(node.name);
   }
   return outside;
 }

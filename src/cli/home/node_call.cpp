@@ -67,7 +67,8 @@ void NodeCall::open_line(std::shared_ptr<net::Connection> connection) {
 // A refusal shows that the node's kernel runs, and so does this command's running on it. But at a
 // loopback address that is this host's kernel, and the node was no more than its agent.
 void NodeCall::probe(const Error& why_no_agent) {
-  if (setting_.outside.contains(node_.name)) return give_up(why_no_agent);
+  if (setting_.outside.contains(node_.name) || setting_.spec.nodes[id_].is_vacant())
+    return give_up(why_no_agent);
   const auto go_on = [this, why_no_agent](const Result<Fd>& socket) {
     const protocol::Address& address = node_.address;
     const bool stands_in = is_loopback_ip(address.ip_at_launch) || is_loopback_ip(address.host);

@@ -11,6 +11,7 @@
 #include "cli/launch/own_host.h"
 #include "cli/launch/reminders.h"
 #include "image/local/in_time.h"
+#include "protocol/borrow/roles.h"
 #include "scheduler/steps.h"
 
 namespace ferry::cli {
@@ -48,7 +49,9 @@ Result<> Launch::start_agents_and_ranks() {
   FERRY_TRY(await_step());
   log_info("launch: the agents run");
   if (common_cpu_) FERRY_TRY(limit_to_common_cpu());
-  agent::Offering offering(loop_, spec_, root_key_, {0, spec_.node_count()}, on_step_done());
+  const protocol::NodeRange machines{0, spec_.node_count()};
+  if (spec_.rejoin_config.borrows) protocol::borrow::add_vacant_places(spec_);
+  agent::Offering offering(loop_, spec_, root_key_, machines, on_step_done());
   FERRY_TRY(await_step());
   log_info("launch: every node has accepted the job");
   FERRY_TRY(agent::write_contact({spec_.name, credentials_, spec_.nodes}));
@@ -78,7 +81,8 @@ void Launch::cancel(Error why) {
 }
 
 void Launch::start_watch() {
-  if (spec_.agents.launcher != Launcher::slurm && !spec_.rejoin_config.automatic) return;
+  const protocol::RejoinConfig& rejoin = spec_.rejoin_config;
+  if (spec_.agents.launcher != Launcher::slurm && !rejoin.automatic && !rejoin.borrows) return;
   const Result<> started = agents_.accompany(watch_arguments(spec_.id));
   if (!started) say("cannot start `ferry watch`: {}", started.error().message);
 }

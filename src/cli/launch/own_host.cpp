@@ -52,8 +52,9 @@ std::vector<NodeId> nodes_on_this_host(std::span<const protocol::NodeSpec> nodes
     if (is_own || without_domain(address.host) == name || without_domain(nodes[node].name) == name)
       found.push_back(node);
   }
-  if (found.size() == nodes.size()) found = by_address;
-  if (found.size() == nodes.size()) found.clear();
+  const auto machines = std::ranges::count(nodes, false, &protocol::NodeSpec::is_vacant);
+  if (std::ssize(found) == machines) found = by_address;
+  if (std::ssize(found) == machines) found.clear();
   return found;
 }
 
@@ -73,7 +74,8 @@ void mark_launchers_host(std::span<protocol::NodeSpec> nodes) {
 agent::HostDuty note_launchers_host(const protocol::JobSpec& spec) {
   const std::set<std::string> ips = own_ips();
   const auto stands_in = [&](const protocol::NodeSpec& node) {
-    return ips.contains(node.address.ip_at_launch) || is_loopback_ip(node.address.ip_at_launch);
+    return node.is_vacant() || ips.contains(node.address.ip_at_launch) ||
+           is_loopback_ip(node.address.ip_at_launch);
   };
   if (std::ranges::all_of(spec.nodes, stands_in)) return {};
   std::string text;

@@ -74,7 +74,7 @@ std::vector<std::string> possible_heirs(const Places& places, const protocol::Jo
   std::vector<std::string> spares;
   std::vector<std::string> idle;
   for (const protocol::NodeSpec& node : spec.nodes) {
-    if (taken.contains(node.name) || outside.contains(node.name)) continue;
+    if (node.is_vacant() || taken.contains(node.name) || outside.contains(node.name)) continue;
     idle.push_back(node.name);
     if (!places.has_own_place(node.name)) spares.push_back(node.name);
     if (!places.first_nodes.contains(node.name)) unused.push_back(node.name);

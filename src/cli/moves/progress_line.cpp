@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "base/hostlist.h"
+#include "base/log.h"
 #include "cli/units.h"
 
 namespace ferry::cli {
@@ -35,6 +36,11 @@ std::string describe(const ProgressByNode& progress) {
 }
 
 void ProgressLine::show(NodeId source, protocol::move::Progress progress) {
+  if (progress.waiting_for == protocol::move::borrowed_machine &&
+      !std::exchange(has_told_of_borrowing_, true)) {
+    draw("");
+    say("the job has no room for the ranks, so the drain waits for a borrowed machine");
+  }
   progress_[source] = std::move(progress);
   draw(describe(progress_));
 }

@@ -18,6 +18,7 @@ class ProgressLine {
   void draw(std::string text);
 
   ProgressByNode progress_;
+  bool has_told_of_borrowing_ = false;
   bool drawn_ = false;
 };
 

@@ -12,6 +12,7 @@
 #include "base/timeouts/commands.h"
 #include "base/timeouts/network.h"
 #include "base/timeouts/rejoin.h"
+#include "scheduler/members.h"
 #include "scheduler/steps.h"
 
 namespace ferry::cli {
@@ -127,7 +128,8 @@ AgentCommand restart_command(const protocol::JobSpec& spec, NodeId node,
   if (unless_boot) agent.push_back(fmt::format("--unless-boot={:x}", *unless_boot));
   if (was_open) agent.emplace_back("--was-open");
   if (spec.agents.launcher == protocol::Launcher::slurm) {
-    auto [arguments, secret] = scheduler::step_command({&target.name, 1}, spec.agents, agent);
+    const protocol::AgentOptions agents = scheduler::agents_in(target.allocation, spec);
+    auto [arguments, secret] = scheduler::step_command({&target.name, 1}, agents, agent);
     return {AgentCommand::Kind::supervisor, std::move(arguments), {node}, secret};
   }
   if (unless_boot && !spec.agents.prefix.empty()) {

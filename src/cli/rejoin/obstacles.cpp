@@ -33,7 +33,8 @@ std::string find_obstacle(const protocol::JobSpec& spec, NodeId node,
   if (spec.agents.launcher == protocol::Launcher::none)
     return fmt::format("start `ferry agent` or `{}` there", rejoin);
   if (spec.agents.launcher != protocol::Launcher::slurm) return "";
-  if (allocated.contains(name)) return find_obstacle_to_srun(spec, node);
+  if (allocated.contains(name) || !spec.nodes[node].allocation.empty())
+    return find_obstacle_to_srun(spec, node);
   return fmt::format(
       "it is not in the job's allocation; run `sbatch --nodelist={} --wrap '{}'`, with the CPUs "
       "and the time that it needs",

@@ -31,7 +31,8 @@ Result<protocol::Address> find_address(const protocol::JobSpec& spec, const Host
     return find_ip_as_ssh_does(loop, address, spec.agents, done);
   };
   address.ip_at_launch = FERRY_TRY(await<std::string>(loop, look_up));
-  const std::string& other_ip = spec.nodes.front().address.ip_at_launch;
+  const std::string& other_ip =
+      std::ranges::find(spec.nodes, false, &NodeSpec::is_vacant)->address.ip_at_launch;
   if (is_loopback_ip(address.ip_at_launch) == is_loopback_ip(other_ip)) return address;
   if (is_loopback_ip(other_ip))
     return fail("the job's agents listen only on their own host, where {} cannot reach them",
@@ -69,14 +70,21 @@ Result<> ask_root(const Contact& contact, const protocol::ledger::Replacement& r
 
 }  // namespace
 
-Result<protocol::JobSpec> plan_replacement(const Contact& contact, NodeId node, const Host& host) {
+Result<protocol::JobSpec> plan_replacement(const Contact& contact, NodeId node, const Host& host,
+                                           const std::optional<Borrowed>& borrowed) {
   protocol::JobSpec spec = FERRY_TRY(fetch_spec(contact));
   if (spec.native) return fail("the job was started with --native, so its ranks cannot move");
   const protocol::tree::Overview overview = FERRY_TRY(inquire(contact));
   NodeSpec machine = spec.nodes[node];
   if (const auto objection = find_objection(node, host.name, spec.nodes, overview))
-    return fail("cannot replace {}: {}", machine.name, *objection);
-  machine.former.push_back({std::exchange(machine.name, host.name)});
+    return borrowed ? fail("{}", *objection)
+                    : fail("cannot replace {}: {}", machine.name, *objection);
+  if (borrowed) machine = spec.nodes.at(borrowed->like);
+  machine.former = spec.nodes[node].former;
+  machine.former.push_back({spec.nodes[node].name});
+  machine.name = host.name;
+  machine.allocation = borrowed ? borrowed->allocation : "";
+  if (borrowed) machine.may_lack_no_kill = false;
   machine.address = FERRY_TRY(find_address(spec, host));
   machine.slots = host.slots.value_or(machine.slots);
   if (!host.user.empty()) machine.user = host.user;
@@ -85,6 +93,14 @@ Result<protocol::JobSpec> plan_replacement(const Contact& contact, NodeId node, 
   FERRY_TRY(check_is_no_other_node(spec, node, machine));
   spec.nodes[node] = std::move(machine);
   return spec;
+}
+
+Result<> vacate_place(const Contact& contact, NodeId node, NodeSpec machine) {
+  machine.former.push_back({std::exchange(machine.name, ""), unix_time()});
+  machine.address = {};
+  machine.allocation.clear();
+  machine.may_lack_no_kill = machine.under_other_scheduler = false;
+  return ask_root(contact, {node, machine});
 }
 
 std::optional<NodeId> find_earlier_success(const Contact& contact, const std::string& old,

@@ -6,9 +6,19 @@
 
 namespace ferry::cli {
 
+// A machine that gets a vacant place.
+struct Borrowed {
+  NodeId like = 0;  // whose role and slots it gets
+  std::string allocation;
+};
+
 // The job's spec as it will be, or why the machine cannot have the place. A host without a port
 // gets one when its agent starts.
-Result<protocol::JobSpec> plan_replacement(const Contact& contact, NodeId node, const Host& host);
+Result<protocol::JobSpec> plan_replacement(const Contact& contact, NodeId node, const Host& host,
+                                           const std::optional<Borrowed>& borrowed = {});
+
+// Takes a node that is drained or is a lost spare out of the job. Its place keeps its role.
+Result<> vacate_place(const Contact& contact, NodeId node, protocol::NodeSpec machine);
 
 // Once the machine's agent answers at `address`: has the root enter the machine and offer it the
 // job. An agent that the job turns down is dismissed. Until this call, nothing has changed.

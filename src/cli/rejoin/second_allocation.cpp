@@ -27,7 +27,8 @@ scheduler::Request request_for(const protocol::JobSpec& spec, NodeId node,
   if (machine != place.name) request.command.emplace_back("--replace");
   request.command.push_back(place.name);
   for (NodeId other = 0; other < spec.node_count(); ++other) {
-    if (other != node) request.excluded.push_back(spec.nodes[other].name);
+    if (other != node && !spec.nodes[other].is_vacant())
+      request.excluded.push_back(spec.nodes[other].name);
   }
   return request;
 }

@@ -109,6 +109,7 @@ std::vector<Node> group_by_state(const std::vector<Node>& nodes) {
 }
 
 std::string node_lines(std::vector<Node> nodes) {
+  std::erase_if(nodes, [](const Node& node) { return node.name.empty(); });
   if (nodes.size() > lines_of_single_nodes_max) nodes = group_by_state(nodes);
   std::size_t width = std::string_view("NODES").size();
   for (const Node& node : nodes) width = std::max(width, node.name.size());
@@ -313,6 +314,9 @@ Json nodes_as_json(const agent::Contact& job, const Overview& overview) {
                     {"in_touch", view.in_touch},
                     {"free_slots", view.report.free_slots},
                     {"free_memory_bytes", view.report.free_memory_bytes}});
+  }
+  for (std::size_t node = list.size(); node-- > 0;) {
+    if (job.nodes[node].is_vacant()) list.erase(node);
   }
   return list;
 }

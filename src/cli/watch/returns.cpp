@@ -28,7 +28,7 @@ void Returns::update(std::span<const protocol::NodeView> views) {
       node.released &= std::exchange(node.incarnation, report.incarnation) == report.incarnation;
     }
     // A lost node that has ranks either comes back with them, or ends the job.
-    node.absent = !in_touch && report.ranks.empty();
+    node.absent = !in_touch && report.ranks.empty() && !spec_.nodes[id].is_vacant();
     node.in_touch = in_touch;
     if (!in_touch) continue;
     node.released &= node.needs_reboot;
@@ -43,7 +43,11 @@ std::vector<NodeId> Returns::due() const {
       std::ranges::count_if(nodes_, [](const Node& node) { return node.attempt != nullptr; });
   for (NodeId id = 0; id < nodes_.size() && spec_.rejoin_config.automatic; ++id) {
     const Node& node = nodes_[id];
-    if (node.absent && !node.attempt && Clock::now() >= node.next_attempt) due.push_back(id);
+    if (!node.absent || node.attempt || Clock::now() < node.next_attempt) continue;
+    const auto has_relieved = [&](NodeId other) { return spec_.share_a_role(id, other); };
+    if (spec_.nodes[id].allocation.empty() && !spec_.nodes[id].is_vacant() &&
+        std::ranges::none_of(spec_.others_after(id), has_relieved))
+      due.push_back(id);
   }
   std::ranges::stable_sort(due, {}, [this](NodeId id) { return nodes_[id].next_attempt; });
   due.resize(std::clamp<std::ptrdiff_t>(attempts_max - busy, 0, std::ssize(due)));

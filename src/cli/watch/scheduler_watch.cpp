@@ -11,6 +11,7 @@
 #include "base/timeouts/commands.h"
 #include "base/timeouts/rejoin.h"
 #include "cli/status/inquiry.h"
+#include "scheduler/members.h"
 
 namespace ferry::cli {
 namespace {
@@ -43,6 +44,7 @@ SchedulerWatch::SchedulerWatch(net::Loop& loop, const protocol::JobSpec& spec,
 void SchedulerWatch::poll() {
   Nodes all(nodes_.size());
   std::iota(all.begin(), all.end(), 0);
+  std::erase_if(all, [this](NodeId id) { return spec_.nodes[id].is_vacant(); });
   programs_.ask(scheduler::states_of(names_of(all)), [this](const auto& states) {
     failed_polls_ = states ? 0 : failed_polls_ + 1;
     if (states) react(*states);
@@ -57,8 +59,9 @@ void SchedulerWatch::poll() {
 
 // A reboot needs the node out of the allocation, and the job needs it back afterwards.
 bool SchedulerWatch::leaves_for_reboot(NodeId id) const {
-  return nodes_[id].state.awaits_reboot && spec_.rejoin_config.hand_back &&
-         spec_.rejoin_config.automatic;
+  const protocol::RejoinConfig& config = spec_.rejoin_config;
+  return nodes_[id].state.awaits_reboot &&
+         ((config.hand_back && config.automatic) || !spec_.nodes[id].allocation.empty());
 }
 
 bool SchedulerWatch::is_wanted_back(NodeId id) const {
@@ -70,6 +73,7 @@ Standing SchedulerWatch::standing_of(NodeId id, const protocol::NodeStatus& stat
   const Node& node = nodes_[id];
   const protocol::NodeReport& report = status.report;
   const bool can_leave = !spec_.nodes[id].runs_batch_script;
+  if (spec_.nodes[id].is_vacant()) return Standing::stays;
   if (report.ranks.empty()) {
     if (!status.in_touch || !node.state.in_service)
       return can_leave ? Standing::returns : Standing::stays;
@@ -107,8 +111,31 @@ SchedulerWatch::Nodes SchedulerWatch::find_reboot_turns() const {
   return turns;
 }
 
-void SchedulerWatch::react(const scheduler::ByNode<scheduler::NodeState>& states) {
+// A node whose own allocation is preempted, or is near its time limit, is wanted back too.
+void SchedulerWatch::note_ends_of_members(scheduler::ByNode<scheduler::NodeState>& states) {
+  if (std::ranges::all_of(spec_.nodes, &std::string::empty, &protocol::NodeSpec::allocation))
+    return;
+  const Result<scheduler::Roster> roster = scheduler::read_roster(spec_.agents.allocation);
   for (NodeId id = 0; id < nodes_.size(); ++id) {
+    Instant& ends_at = nodes_[id].ends_at;
+    if (const auto* member = roster ? roster->find(spec_.nodes[id].allocation) : nullptr) {
+      const Instant end = roster->is_running_out(*member, Clock::now()) ? member->ends_at : never;
+      // A drain that is under way has to learn of a nearer end.
+      if (end != never && end + timeouts::watch_poll_interval < ends_at)
+        nodes_[id].actions.next_drain = {};
+      ends_at = end;
+    }
+    if (spec_.nodes[id].allocation.empty()) ends_at = never;
+    if (const auto state = states.find(spec_.nodes[id].name);
+        ends_at != never && state != states.end())
+      state->second = {.is_draining = true};
+  }
+}
+
+void SchedulerWatch::react(scheduler::ByNode<scheduler::NodeState> states) {
+  note_ends_of_members(states);
+  for (NodeId id = 0; id < nodes_.size(); ++id) {
+    if (spec_.nodes[id].is_vacant()) nodes_[id] = {};
     if (const auto state = states.find(spec_.nodes[id].name); state != states.end())
       note_state(id, state->second);
   }
@@ -117,7 +144,8 @@ void SchedulerWatch::react(const scheduler::ByNode<scheduler::NodeState>& states
   Nodes resumed;
   for (NodeId id = 0; id < nodes_.size(); ++id) {
     const NodeActions& actions = nodes_[id].actions;
-    if (nodes_[id].state.in_service && Clock::now() >= actions.next_undrain) resumed.push_back(id);
+    if (nodes_[id].state.in_service && Clock::now() >= actions.next_undrain && !actions.is_relieved)
+      resumed.push_back(id);
     if (!is_wanted_back(id) || Clock::now() < actions.next_drain) continue;
     if (returns_.is_absent(id)) {
       give_up_absent(id);
@@ -127,7 +155,7 @@ void SchedulerWatch::react(const scheduler::ByNode<scheduler::NodeState>& states
     if (can_wait && std::ranges::count(turns, id) == 0) continue;
     // After a failure, each node is drained separately. Otherwise one node that cannot be emptied
     // would block the others.
-    actions.tried ? drain({id}) : wanted.push_back(id);
+    actions.tried || nodes_[id].ends_at != never ? drain({id}) : wanted.push_back(id);
   }
   if (!wanted.empty()) drain(wanted);
   if (!resumed.empty()) undrain(resumed);
@@ -155,7 +183,7 @@ void SchedulerWatch::note_state(NodeId id, const scheduler::NodeState& state) {
   // The allocation may have kept the node as its last.
   if (!last.awaits_reboot && leaves_for_reboot(id) && node.actions.is_empty) hand_back(id);
   if (state.in_service || returns_.is_in_touch(id)) node.last_of_use = Clock::now();
-  if (!state.in_service) return;
+  if (!state.in_service || node.actions.is_relieved) return;
   allocations_.keep(id);
   if (!last.in_service) returns_.release(id);
   // `ferry undrain` cannot start an agent outside the allocation, and must not race with Returns.
@@ -186,23 +214,42 @@ void SchedulerWatch::give_up_absent(NodeId id) {
 
 void SchedulerWatch::hand_back(NodeId id) {
   nodes_[id].actions.is_empty = true;
-  if (spec_.rejoin_config.hand_back) allocations_.hand_back(id, leaves_for_reboot(id));
+  if (spec_.rejoin_config.hand_back && spec_.nodes[id].allocation.empty())
+    allocations_.hand_back(id, leaves_for_reboot(id));
+}
+
+void SchedulerWatch::give_back(NodeId id) {
+  if (!std::exchange(nodes_[id].actions.is_relieved, true)) hand_back(id);
+  allocations_.advance({});
 }
 
 void SchedulerWatch::drain(const Nodes& nodes) {
   say("Slurm wants {} back, so its ranks move away", compress_hostlist(names_of(nodes)));
-  for (const NodeId node : nodes) nodes_[node].actions = {.tried = true, .next_drain = never};
+  // A drain that waits for a borrowed machine has to be called off if its node is resumed.
+  for (const NodeId node : nodes) {
+    nodes_[node].actions = {true, never, spec_.rejoin_config.borrows ? Clock::now() : never};
+  }
   Programs::Arguments arguments = ferry_arguments("drain", nodes);
   arguments.insert(arguments.end(), {"--stay-on", "--reason", "Slurm wants the node back"});
-  programs_.run(std::move(arguments), [this, nodes](const Result<std::string>& output) {
+  if (const Instant end = nodes_[nodes.front()].ends_at; end != never && end > Clock::now())
+    arguments.push_back(fmt::format("--deadline={:.3f}", to_seconds(end - Clock::now())));
+  programs_.run(std::move(arguments), [this, nodes, names = names_of(nodes)](const auto& output) {
     relay(output);
+    bool tries_again = false;
     // A drain that fails also leaves its node cordoned.
-    for (const NodeId node : nodes) {
-      nodes_[node].actions = {true, output ? never : Clock::now() + timeouts::slurm_drain_retry,
-                              Clock::now()};
+    for (std::size_t index = 0; index < nodes.size(); ++index) {
+      const NodeId node = nodes[index];
+      NodeActions& actions = nodes_[node].actions;
+      const bool was_called_off = spec_.rejoin_config.borrows && actions.next_undrain == never;
+      if (spec_.nodes[node].name != names[index] || was_called_off) continue;
+      actions = {.tried = true,
+                 .next_drain = output ? never : Clock::now() + timeouts::slurm_drain_retry,
+                 .next_undrain = Clock::now(),
+                 .is_relieved = actions.is_relieved};
       if (output && !nodes_[node].state.in_service) hand_back(node);
+      tries_again = !output;
     }
-    if (!output) return say("trying again in {:g} s", to_seconds(timeouts::slurm_drain_retry));
+    if (tries_again) return say("trying again in {:g} s", to_seconds(timeouts::slurm_drain_retry));
     allocations_.advance({});
   });
 }

@@ -20,6 +20,9 @@ class SchedulerWatch {
   // not wait for them.
   void report_down_nodes(std::span<const protocol::NodeView> views);
 
+  // A borrowed machine has relieved this node of the first allocation.
+  void give_back(NodeId id);
+
   void cancel_requests(bool signalled) const { allocations_.cancel_requests(signalled); }
 
  private:
@@ -32,6 +35,7 @@ class SchedulerWatch {
     Instant next_undrain = never;
     bool found_absent = false;  // when the scheduler wanted the node back
     bool is_empty = false;      // it was drained, or found absent
+    bool is_relieved = false;   // so it is handed back even if it is in service
   };
 
   struct Node {
@@ -39,10 +43,12 @@ class SchedulerWatch {
     NodeActions actions;
     scheduler::NodeState state{.in_service = true};  // in the last answer
     Instant last_of_use = Clock::now();              // when it was last in service, or in the job
+    Instant ends_at = never;                         // if its own allocation is running out
   };
 
   void poll();
-  void react(const scheduler::ByNode<scheduler::NodeState>& states);
+  void react(scheduler::ByNode<scheduler::NodeState> states);
+  void note_ends_of_members(scheduler::ByNode<scheduler::NodeState>& states);
   void note_state(NodeId id, const scheduler::NodeState& state);
   bool leaves_for_reboot(NodeId id) const;
   bool is_wanted_back(NodeId id) const;

@@ -14,8 +14,12 @@ bool has_no_contact_file(const Contact& contact) {
   return access(agent::contact_path(contact.credentials.job).c_str(), F_OK) != 0;
 }
 
-ViewPoll::ViewPoll(net::Loop& loop, const Contact& contact, Handlers handlers)
-    : loop_(loop), contact_(contact), handlers_(std::move(handlers)), timer_(loop) {
+ViewPoll::ViewPoll(net::Loop& loop, const Contact& contact, Duration interval, Handlers handlers)
+    : loop_(loop),
+      contact_(contact),
+      interval_(interval),
+      handlers_(std::move(handlers)),
+      timer_(loop) {
   poll();
 }
 
@@ -54,7 +58,7 @@ void ViewPoll::hear(ByteView bytes) {
 void ViewPoll::end_poll(std::span<const protocol::NodeView> nodes) {
   handlers_.on_view(nodes);
   connection_.reset();
-  timer_.after(timeouts::watch_poll_interval, [this] { poll(); });
+  timer_.after(interval_, [this] { poll(); });
 }
 
 }  // namespace ferry::cli

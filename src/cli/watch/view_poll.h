@@ -24,7 +24,7 @@ class ViewPoll {
     std::function<void(std::uint64_t replacements)> on_reached;
   };
 
-  ViewPoll(net::Loop& loop, const Contact& contact, Handlers handlers);
+  ViewPoll(net::Loop& loop, const Contact& contact, Duration interval, Handlers handlers);
 
  private:
   void poll();
@@ -34,6 +34,7 @@ class ViewPoll {
 
   net::Loop& loop_;
   const Contact& contact_;
+  Duration interval_;
   Handlers handlers_;
   Instant reached_at_ = Clock::now();
   net::Pending search_;

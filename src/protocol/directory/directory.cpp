@@ -111,6 +111,7 @@ void Directory::avoid(NodeId node, Instant until, Instant now) {
 }
 
 bool Directory::usable(NodeId node, Instant now) const {
+  if (locations_.is_vacant(node)) return false;
   const auto avoided = avoided_until_.find(node);
   return avoided == avoided_until_.end() || avoided->second <= now;
 }

@@ -32,6 +32,8 @@ class Locations {
     return true;
   }
 
+  bool is_vacant(NodeId node) const { return spec_.nodes[node].is_vacant(); }
+
  private:
   const JobSpec& spec_;
   std::unordered_map<Rank, Location> moved_;  // the ranks with an epoch above 0; epochs only rise

@@ -38,6 +38,7 @@ std::string DrainTask::find_obstacle(const NodeState& node, Instant now) const {
       return fmt::format("rank {}: {}", rank, attempts_.at(rank).last_reason);
     const bool starting = awaits_mpi_init(node.running.at(rank), now);
     if (!starting && !node.sees_every_rank) return "nodes that are out of touch";
+    if (!starting && awaits_machine_) return move::borrowed_machine;
     return fmt::format("{} rank {}", starting ? "MPI_Init in" : "room for", rank);
   }
   if (!is_drain()) return "";

@@ -5,6 +5,7 @@
 #include "base/hostlist.h"
 #include "base/loss.h"
 #include "base/timeouts/moves.h"
+#include "base/timeouts/rejoin.h"
 #include "protocol/drain/task.h"
 #include "protocol/group.h"
 #include "protocol/placement/place.h"
@@ -44,11 +45,34 @@ std::vector<Rank> DrainTask::group_here(Rank rank, const NodeState& node) const 
   return ranks;
 }
 
+// A roll wants its node back, and so must not have it replaced.
+bool DrainTask::may_borrow(const NodeState& node) const {
+  return spec_.rejoin_config.borrows && is_drain() && options_.only.empty() && !node.is_rolled;
+}
+
+// A borrowed machine saves a second move, so it gets the time that a deadline surely leaves.
+bool DrainTask::must_crowd(const NodeState& node, Instant now) const {
+  if (!is_before_deadline(now) || !may_borrow(node)) return is_before_deadline(now);
+  Cargo cargo = node.local_files;
+  for (const Rank rank : remaining(node)) cargo.bytes += bytes_of(rank, node);
+  const Duration copy = cargo.copy_time(node.known_link_bytes_per_second);
+  return now >= power_off_.latest_freeze(2 * copy, {}) - timeouts::crowding_margin;
+}
+
+// If the machine that has come is of no use, the next would be none either.
+bool DrainTask::waits_for_machine(Rank rank, Lack lack, const NodeState& node) const {
+  if (!may_borrow(node) || lack == Lack::scattered) return false;
+  const bool was_turned_down = lack == Lack::memory || !attempts_.at(rank).last_reason.empty();
+  return !was_turned_down || std::ranges::none_of(spec_.others_after(self_), [this](NodeId other) {
+    return spec_.share_a_role(self_, other);
+  });
+}
+
 placement::Request DrainTask::make_request(const NodeState& node, Instant now) {
   placement::Request request{.source = self_,
                              .only = options_.only,
                              .may_part = may_part_groups(spec_, options_.accepted),
-                             .may_oversubscribe = options_.oversubscribe || is_before_deadline(now),
+                             .may_oversubscribe = options_.oversubscribe || must_crowd(node, now),
                              .all_or_none = !ranks_,
                              .dry_run = options_.dry_run,
                              .assumed = options_.assumed};
@@ -122,6 +146,7 @@ void DrainTask::on_placement(const placement::Placement& answer, std::uint32_t m
   const std::optional<placement::Request> request = std::exchange(request_, std::nullopt);
   uncharged_messages_ += messages;
   if (!request || is_outdated(*request, node, now)) return;
+  awaits_machine_ = false;
   if (!answer.placed.empty()) alternatives_ = answer.alternatives;
   std::map<NodeId, std::vector<placement::PlacedRank>> by_destination;
   for (const placement::PlacedRank& each : answer.placed)
@@ -192,6 +217,11 @@ void DrainTask::lack_room(Rank rank, Lack lack, const placement::Request& reques
   }
   attempts.bars_order = !ranks_ || lack == Lack::parting || lack == Lack::scattered;
   if (attempts.answers_without_room == 0) log(LogLevel::info, "rank {}: waiting for room", rank);
+  if (waits_for_machine(rank, lack, node)) {
+    awaits_machine_ = true;
+    attempts.answers_without_room = 1;
+    return;
+  }
   if (++attempts.answers_without_room < answers_without_room_max && !is_refused) return;
   if (is_before_deadline(now) && !is_refused) return attempts.forget_destinations();
   if (!attempts.last_reason.empty() && lack != Lack::parting) {

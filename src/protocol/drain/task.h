@@ -65,6 +65,7 @@ struct NodeState {
   std::uint32_t cpus = 1;
   std::function<bool()> has_spare_cpus = [] { return true; };
   bool has_exited_ranks = false;
+  bool is_rolled = false;  // as in NodeReport
   Cargo local_files;
   double link_limit = 0;  // in bytes a second, by the drivers of its interfaces; 0 if unknown
   // From before the order.
@@ -169,6 +170,7 @@ class DrainTask {
   bool is_before_deadline(Instant now) const { return power_off_.is_ahead(now); }
   bool wants_pace(const NodeState& node) const;  // whether on_pace() could still change the plan
   bool is_drain() const { return !ranks_ && !options_.dry_run; }
+  bool awaits_machine() const { return awaits_machine_ && !done_ && !cancelled(); }
   // For the node's report, which must go to the root at once when this changes.
   std::uint32_t stalls_ready() const { return common_stalls_.stalls_ready(); }
   bool cancelled() const { return !cancel_reason_.empty(); }
@@ -235,6 +237,9 @@ class DrainTask {
                       const placement::Placement& answer, const NodeState& node);
   void lack_room(Rank rank, placement::Lack lack, const placement::Request& request,
                  const NodeState& node, Instant now);
+  bool may_borrow(const NodeState& node) const;
+  bool must_crowd(const NodeState& node, Instant now) const;
+  bool waits_for_machine(Rank rank, placement::Lack lack, const NodeState& node) const;
   bool leaves_some_behind(Rank rank, const placement::Request& request) const;
   std::vector<Rank> left_out_of_order(Rank rank, const NodeState& node) const;  // of its group
   std::string describe_lack(Rank rank, placement::Lack lack, const NodeState& node) const;
@@ -304,6 +309,7 @@ class DrainTask {
   PaceMeter pace_meter_;
   PrecopyBudget precopy_budget_;
   std::optional<Rank> measuring_link_;   // before the pre-copies; it is in moving_
+  bool awaits_machine_ = false;          // the root's last answer had no room, and one may come
   bool has_new_pace_ = false;            // that precopy_budget_ has not seen
   std::vector<Rank> planned_;            // the ranks of moving_ that planner_ was made for
   std::vector<move::Outcome> outcomes_;  // in the order of their ends; only grows

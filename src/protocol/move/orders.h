@@ -115,6 +115,8 @@ struct Progress {
 
 constexpr const char* job_is_ending = "the job is ending";  // the failure of every order then
 
+constexpr const char* borrowed_machine = "a borrowed machine";  // what a drain may wait for
+
 constexpr const char* was_reopened = "it was drained, but has been opened to ranks again";
 
 // The last answer to every order.

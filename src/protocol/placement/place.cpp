@@ -1,6 +1,7 @@
 #include "protocol/placement/place.h"
 
 #include <algorithm>
+#include <set>
 #include <tuple>
 
 namespace ferry::protocol::placement {
@@ -48,12 +49,16 @@ class Chooser {
         request_(request),
         nodes_(nodes),
         share_(share),
-        rooms_(find_rooms(request, nodes, promised)) {}
+        rooms_(find_rooms(request, nodes, promised)) {
+    if (spec.rejoin_config.borrows && request.only.empty() && !request.may_oversubscribe)
+      leave_out_machines_of_others();
+  }
 
   void add(const LeavingGroup& group);
   Placement finish() &&;
 
  private:
+  void leave_out_machines_of_others();
   // A spare is filled up to one node's share before another is used.
   bool is_spare_for(const Room& room, std::size_t count) const {
     return room.load == 0 || (room.load <= room.followed && room.load + count <= share_);
@@ -62,7 +67,7 @@ class Chooser {
   auto cost_of_group(const Room& room, std::size_t count) const {
     return std::tuple(!is_spare_for(room, count), room.copies,
                       is_spare_for(room, count) ? 0 : room.load, room.followed == 0,
-                      room.has_other_software);
+                      !spec_.share_a_role(room.node, request_.source), room.has_other_software);
   }
   // A crowded node sets the pace of the whole job.
   auto cost_of_rank(const Room& room) const {
@@ -89,6 +94,20 @@ class Chooser {
   std::vector<Room> rooms_;  // by rising node, less what placement_ takes
   Placement placement_;
 };
+
+// A machine that was borrowed for one node is kept for that node's ranks and files.
+void Chooser::leave_out_machines_of_others() {
+  std::set<std::string_view> roles;
+  for (NodeId node = 0; node < nodes_.size(); ++node) {
+    const auto& [report, in_touch] = nodes_[node];
+    if (in_touch && report.awaits_machine && node != request_.source)
+      roles.insert(spec_.nodes[node].role);
+  }
+  std::erase_if(rooms_, [&](const Room& room) {
+    return room.load == 0 && roles.contains(spec_.nodes[room.node].role) &&
+           !spec_.share_a_role(room.node, request_.source);
+  });
+}
 
 // The `count` best that can take all the ranks.
 std::vector<const Room*> Chooser::rank_rooms(Ranks ranks, const Terms& terms,

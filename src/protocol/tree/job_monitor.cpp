@@ -433,6 +433,7 @@ bool JobMonitor::is_host_dead(NodeId node, std::optional<Incarnation> host) cons
 }
 
 bool JobMonitor::is_dead(NodeId node) const {
+  if (spec_.nodes[node].is_vacant()) return true;
   const NodeTable::Row* row = table_.latest_incarnation(node);
   return is_dead(row != nullptr ? row->record.identity() : Identity{node, 0});
 }

@@ -140,7 +140,7 @@ std::optional<std::string> Member::replace(const ledger::Replacement& replacemen
   if (auto objection = find_objection(node, machine.name, state_.spec.nodes, overview))
     return objection;
   write(replacement, now);
-  state_.actions.emplace_back(root_.describe_absence(node));
+  if (!machine.is_vacant()) state_.actions.emplace_back(root_.describe_absence(node));
   return std::nullopt;
 }
 

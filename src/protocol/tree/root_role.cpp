@@ -267,8 +267,8 @@ bool RootRole::is_left_behind() const {
   const std::ptrdiff_t in_touch = std::ranges::count_if(
       state_.table.rows(), [](const auto& entry) { return entry.second.record.in_touch; });
   // The launcher may have died with the hosts, and then the greater part keeps the status.
-  if (lead > 0 || (lead == 0 && 2 * in_touch >= std::ptrdiff_t{state_.spec.node_count()}))
-    return false;
+  const auto machines = std::ranges::count(state_.spec.nodes, false, &NodeSpec::is_vacant);
+  if (lead > 0 || (lead == 0 && 2 * in_touch >= machines)) return false;
   return lost_launcher_with_a_host();
 }
 
@@ -296,6 +296,7 @@ void RootRole::name_absentees() {
   const std::size_t enough = state_.actions.size() + absent_nodes_per_heartbeat;
   for (NodeId step = 0; step < state_.spec.node_count() && state_.actions.size() < enough; ++step) {
     absentee_cursor_ = (absentee_cursor_ + 1) % state_.spec.node_count();
+    if (state_.spec.nodes[absentee_cursor_].is_vacant()) continue;
     // A new agent might become the root, and would not know which ranks its node had.
     if (absentee_cursor_ < state_.self.node && job_monitor_->misses_ranks_of(absentee_cursor_))
       continue;

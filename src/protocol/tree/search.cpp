@@ -58,7 +58,7 @@ bool ParentSearch::wants_to_search() const {
 bool ParentSearch::probe(NodeId node) {
   if (node >= state_.spec.node_count() || node == state_.self.node || node == state_.parent_node())
     return false;
-  if (state_.table.in_touch(node)) return false;
+  if (state_.table.in_touch(node) || state_.spec.nodes[node].is_vacant()) return false;
   Probe probe{.root = state_.is_leaf() ? launcher_node : state_.root(),
               .launcher = state_.facts.launcher};
   if (state_.is_stop_unconfirmed) probe.stop = state_.facts.ending->job_exit;

@@ -25,7 +25,8 @@ std::optional<std::string> find_objection(NodeId node, const std::string& succes
   const auto is_there = [&](const RankView& rank) { return rank.location.node == node; };
   if (overview.facts.ending) return "the job has ended";
   if (!overview.facts.launched) return "the job is still starting";
-  if (successor != name && std::ranges::count(nodes, successor, &NodeSpec::name) > 0)
+  if (successor != name && !successor.empty() &&
+      std::ranges::count(nodes, successor, &NodeSpec::name) > 0)
     return fmt::format("{} is a node of the job already", successor);
   if (in_touch && report.cordon != Cordon::drained)
     return fmt::format("it is in service; run `ferry drain {}` first", name);

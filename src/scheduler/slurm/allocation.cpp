@@ -5,7 +5,7 @@
 
 #include "base/hostlist.h"
 #include "base/text.h"
-#include "scheduler/queue.h"
+#include "scheduler/members.h"
 #include "scheduler/slurm/commands.h"
 #include "scheduler/variables.h"
 
@@ -89,6 +89,18 @@ std::vector<std::string> options_of_this_allocation(std::string_view job) {
   }
   if (std::ranges::count(slurm::values_in(job, "TimeLimit"), "UNLIMITED") > 0)
     options.emplace_back("--time=UNLIMITED");
+  // The job's CPUs count only the threads that it uses.
+  for (const std::string_view counts : slurm::values_in(job, "ReqB:S:C:T")) {
+    if (const auto threads = parse_number<std::uint32_t>(counts.substr(counts.rfind(':') + 1)))
+      options.push_back(fmt::format("--threads-per-core={}", *threads));
+  }
+  if (std::ranges::count(slurm::values_in(job, "OverSubscribe"), "NO") > 0)
+    options.emplace_back("--exclusive");
+  for (const std::string_view resources : slurm::values_in(job, "TresPerNode")) {
+    std::vector<std::string_view> kinds = split(resources, ",");
+    for (std::string_view& kind : kinds) kind.remove_prefix(kind.starts_with("gres") ? 5 : 0);
+    options.push_back(fmt::format("--gres={}", fmt::join(kinds, ",")));
+  }
   return options;
 }
 
@@ -152,13 +164,16 @@ Result<std::vector<AllocatedNode>> own_nodes(std::optional<std::uint32_t> step_c
   return nodes;
 }
 
+Result<std::string> describe_own_allocation() {
+  return ask(slurm::command({"scontrol", "show", "job", slurm::job_argument(own_allocation())}));
+}
+
 // The user's own options come last, and so override the others. But sbatch refuses two kinds of
 // options for memory.
 void note_terms_of_allocation(protocol::JobSpec& spec) {
   std::vector<std::string>& options = spec.rejoin_config.sbatch_options;
-  const std::string job =
-      ask(slurm::command({"scontrol", "show", "job", slurm::job_argument(own_allocation())}))
-          .value_or("");
+  std::string job = allocation_of_ferry_sbatch().empty() ? "" : variable(terms_variable);
+  if (job.empty()) job = describe_own_allocation().value_or("");
   note_choice_of_nodes(job, spec.rejoin_config);
   std::vector<std::string> inherited = options_of_this_allocation(job);
   if (std::ranges::any_of(options, asks_for_memory)) std::erase_if(inherited, asks_for_memory);
@@ -169,7 +184,14 @@ void note_terms_of_allocation(protocol::JobSpec& spec) {
 
 Result<std::map<std::string, std::string>> find_current_variables() {
   const auto listed = expand_hostlist(variable("SLURM_JOB_NODELIST"));
-  const auto current = FERRY_TRY(ask(nodes_of(own_allocation())));
+  if (!allocation_of_ferry_sbatch().empty()) return {};  // every role gets a machine again
+  auto current = FERRY_TRY(ask(nodes_of(own_allocation())));
+  if (listed && !current.empty() && current.size() < listed->size()) {
+    const Roster roster = FERRY_TRY(read_roster(own_allocation()));
+    for (const Member& member : roster.members) {
+      if (!member.node.empty()) current.insert(member.role);
+    }
+  }
   std::vector<std::string> gone = gone_nodes();
   std::vector<std::string> kept;
   std::map<std::string, std::string> variables;

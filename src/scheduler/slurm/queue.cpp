@@ -114,8 +114,10 @@ Question<std::string> submit(const Request& request) {
     arguments.push_back(fmt::format("--time={}", left.count()));
   }
   // The first allocation may yet be extended, or the partition may set a limit of its own.
-  arguments.push_back(
-      fmt::format("--signal=B:TERM@{:g}", to_seconds(timeouts::second_allocation_warning)));
+  if (request.warns) {
+    arguments.push_back(
+        fmt::format("--signal=B:TERM@{:g}", to_seconds(timeouts::second_allocation_warning)));
+  }
   if (!request.machine && !request.constraint.empty())
     arguments.push_back("--constraint=" + request.constraint);
   std::ranges::copy(request.options, std::back_inserter(arguments));

@@ -55,7 +55,9 @@ Question<Steps> steps_of(const std::string& allocation) {
 Result<bool> has_rebooted_node(const protocol::JobSpec& spec) {
   std::vector<std::string> names;
   names.reserve(spec.nodes.size());
-  for (const protocol::NodeSpec& node : spec.nodes) names.push_back(node.name);
+  for (const protocol::NodeSpec& node : spec.nodes) {
+    if (!node.is_vacant()) names.push_back(node.name);
+  }
   const auto start =
       FERRY_TRY(ask(latest_time("job", slurm::job_argument(spec.agents.allocation), "StartTime")));
   const auto boot = FERRY_TRY(ask(latest_time("node", compress_hostlist(names), "BootTime")));

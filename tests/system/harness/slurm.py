@@ -31,7 +31,7 @@ class Slurm:
         self._start_controller()
         for node, host in self.hosts.items():
             self._start(host, "slurmd", "-D", "-N", node)
-        wait_until(lambda: self.command("sinfo", "-hNo", "%T").stdout.split() == count * ["idle"],
+        wait_until(lambda: set(self.command("sinfo", "-hNo", "%T").stdout.split()) == {"idle"},
                    "Slurm's nodes to be idle")
 
     def _configure(self, hardware, binds):

@@ -1,0 +1,30 @@
+#include "cli/keep/roles_plan.h"
+
+namespace ferry::cli {
+
+RolePlan plan_role(const scheduler::Roster& roster, const std::string& role,
+                   const std::set<std::string>& leaving, bool is_free) {
+  const bool is_first = roster.first.contains(role);
+  RolePlan plan{.holder = is_first ? nullptr : roster.holder_of(role)};
+  const bool is_wanted =
+      !is_first && (plan.holder == nullptr || leaving.contains(plan.holder->allocation));
+  for (const scheduler::Member& member : roster.members) {
+    if (member.role != role || &member == plan.holder) continue;
+    const bool is_fit = plan.successor == nullptr && !leaving.contains(member.allocation);
+    if (is_fit && (is_wanted || !is_free)) {
+      plan.successor = &member;
+    } else if (is_free || member.node.empty()) {
+      plan.needless.push_back(member.allocation);
+    }
+  }
+  plan.requests = is_wanted && plan.successor == nullptr;
+  plan.carries = is_wanted && plan.holder != nullptr && plan.successor != nullptr &&
+                 !plan.successor->node.empty();
+  return plan;
+}
+
+Instant time_to_warn(Instant noticed, Instant ends_at, Duration lead) {
+  return std::max(ends_at - lead, noticed + (ends_at - noticed) / 2);
+}
+
+}  // namespace ferry::cli

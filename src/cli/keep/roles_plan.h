@@ -1,0 +1,28 @@
+// What one role of a script needs done, by Slurm's queue alone. It has no I/O.
+#pragma once
+
+#include <set>
+
+#include "scheduler/members.h"
+
+namespace ferry::cli {
+
+struct RolePlan {
+  const scheduler::Member* holder = nullptr;
+  const scheduler::Member* successor = nullptr;  // waiting or running
+  bool requests = false;                         // a member
+  bool carries = false;                          // the holder's local files to the successor
+  std::vector<std::string> needless;             // allocations to end
+};
+
+// `leaving` has the allocations whose node Slurm wants back, or that are running out. A running
+// job may have asked for a successor by itself, and may have ranks there. So one is needless only
+// if the role `is_free` of jobs.
+RolePlan plan_role(const scheduler::Roster& roster, const std::string& role,
+                   const std::set<std::string>& leaving, bool is_free);
+
+// When the program is to be warned of a holder that has no successor. A grace time is shorter than
+// most leads, so half of the time since it was `noticed` is left for a successor to come.
+Instant time_to_warn(Instant noticed, Instant ends_at, Duration lead);
+
+}  // namespace ferry::cli

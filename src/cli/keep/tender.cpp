@@ -1,0 +1,172 @@
+#include "cli/keep/tender.h"
+
+#include <fcntl.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "base/installation.h"
+#include "base/log.h"
+#include "base/spawn.h"
+#include "base/timeouts/rejoin.h"
+#include "scheduler/allocation.h"
+#include "scheduler/cluster.h"
+
+namespace ferry::cli {
+
+using scheduler::Member;
+using scheduler::Roster;
+
+Result<Tender> Tender::make(std::optional<scheduler::Warning> warning) {
+  protocol::JobSpec spec;
+  const auto nodes = FERRY_TRY(scheduler::own_nodes(std::nullopt));
+  for (const scheduler::AllocatedNode& node : nodes) spec.nodes.push_back({node.name});
+  scheduler::note_terms_of_allocation(spec);
+  Tender tender;
+  tender.first_ = scheduler::own_allocation();
+  tender.terms_ = spec.rejoin_config;
+  tender.warning_ = std::move(warning);
+  for (const protocol::NodeSpec& node : spec.nodes)
+    tender.roles_[node.name].cpus = node.allocated_cpus;
+  tender.locks_.emplace(tender.first_);
+  return tender;
+}
+
+// The requests come first, so that they are in the queue when their nodes become free.
+Result<> Tender::split() {
+  const Roster before = FERRY_TRY(scheduler::read_roster(first_));
+  const std::string own = scheduler::own_node_name();
+  for (auto& [name, role] : roles_) {
+    if (name != own) request(name, role, before, name);
+    if (role.request_delay != Duration()) return fail("Slurm refuses an allocation for {}", name);
+  }
+  if (before.first.size() > 1) FERRY_TRY(scheduler::ask(scheduler::shrink(first_, {own})));
+  const Instant began = Clock::now();
+  Instant patience = began + timeouts::own_node_wait;
+  for (Instant limit = began + timeouts::all_nodes_wait;;
+       std::this_thread::sleep_for(std::clamp<Duration>(
+           (Clock::now() - began) / 8, timeouts::borrow_retry_min, timeouts::borrow_retry_max))) {
+    const Result<Roster> roster = scheduler::read_roster(first_);
+    if (!roster) continue;
+    const auto has_machine = [&](const auto& role) {
+      return roster->first.contains(role.first) || roster->holder_of(role.first) != nullptr;
+    };
+    if (std::ranges::all_of(roles_, has_machine)) return {};
+    if (Clock::now() > patience) {
+      patience = never;
+      std::ignore = scheduler::end_allocations(roster->waiting());
+    } else if (Clock::now() > limit) {
+      limit = never;
+      // Two scripts may each hold nodes for which the other waits.
+      say("other jobs have got some of the nodes first, so this one is requeued");
+      std::ignore = scheduler::requeue(first_);
+    } else {
+      serve(*roster);
+    }
+  }
+}
+
+void Tender::tend() {
+  has_begun_ = true;
+  for (;; std::this_thread::sleep_for(timeouts::members_poll_interval)) {
+    const Result<Roster> roster = scheduler::read_roster(first_);
+    if (roster && !roster->has_first) return void(scheduler::end_allocations(roster->all_but("")));
+    if (roster && !roster->is_ending) serve(*roster);
+  }
+}
+
+std::set<std::string> Tender::find_leaving(const Roster& roster) const {
+  const std::set<std::string> machines = machines_of(roster);
+  auto states = scheduler::ask(scheduler::states_of(std::vector(machines.begin(), machines.end())))
+                    .value_or(scheduler::ByNode<scheduler::NodeState>());
+  std::set<std::string> leaving;
+  for (const Member& member : roster.members) {
+    const scheduler::NodeState& state = states[member.node];
+    if (state.is_draining || state.is_failing || state.awaits_reboot ||
+        roster.is_running_out(member, Clock::now()))
+      leaving.insert(member.allocation);
+  }
+  return leaving;
+}
+
+void Tender::serve(const Roster& roster) {
+  const std::set<std::string> leaving = find_leaving(roster);
+  const std::vector<std::string> excluded = excluded_machines(roster);
+  std::vector<std::string> needless = roster.doubles;
+  for (auto& [name, role] : roles_) {
+    if (role.carrier != 0 && waitpid(role.carrier, nullptr, WNOHANG) != 0) role.carrier = 0;
+    const RolePlan plan = plan_role(roster, name, leaving, locks_->is_free(name));
+    follow_holder(name, role, plan);
+    needless.insert(needless.end(), plan.needless.begin(), plan.needless.end());
+    if (plan.requests && Clock::now() >= role.next_request) request(name, role, roster);
+    // A node that was given back meanwhile may be the only one to come.
+    if (plan.successor != nullptr && plan.successor->node.empty() && !role.excluded.empty() &&
+        std::exchange(role.excluded, excluded) != excluded)
+      std::ignore = scheduler::exclude_from(*plan.successor, excluded);
+    if (plan.carries) {
+      carry(name, role);
+    } else if (plan.holder != nullptr && roster.is_running_out(*plan.holder, Clock::now())) {
+      warn(role, *plan.holder);
+    }
+  }
+  std::ignore = scheduler::end_allocations(needless);
+}
+
+void Tender::follow_holder(const std::string& name, Role& role, const RolePlan& plan) {
+  const std::string holder = plan.holder != nullptr ? plan.holder->allocation : "";
+  if (holder == role.holder) return;
+  if (has_begun_ && !role.holder.empty() && !role.has_had_successor && locks_->is_free(name)) {
+    say("Slurm's job {} for {} has ended before another node came; later runs will lack the local "
+        "files that were there",
+        role.holder, name);
+  }
+  role.holder = holder;
+  role.has_had_successor = role.has_warned = false;
+  role.noticed_end = never;
+}
+
+std::vector<std::string> Tender::excluded_machines(const Roster& roster) const {
+  std::set<std::string> names = machines_of(roster);
+  names.insert(terms_.excluded.begin(), terms_.excluded.end());
+  return {names.begin(), names.end()};
+}
+
+void Tender::request(const std::string& name, Role& role, const Roster& roster,
+                     std::optional<std::string> machine) {
+  role.excluded = machine ? std::vector<std::string>() : excluded_machines(roster);
+  const auto id = scheduler::request_member(first_, roster, name,
+                                            {.machine = std::move(machine),
+                                             .excluded = role.excluded,
+                                             .constraint = terms_.constraint,
+                                             .cpus = role.cpus,
+                                             .options = terms_.sbatch_options},
+                                            roles_.size());
+  if (!id && role.request_delay == Duration())
+    say("cannot ask Slurm for a node for {}: {}", name, id.error().message);
+  role.request_delay = id ? Duration()
+                          : std::clamp(2 * role.request_delay, timeouts::members_poll_interval,
+                                       timeouts::borrow_retry_max);
+  role.next_request = Clock::now() + role.request_delay;
+}
+
+void Tender::carry(const std::string& name, Role& role) {
+  role.has_had_successor = true;
+  if (role.carrier != 0) return;
+  if (!has_begun_) return void(scheduler::end_allocations({role.holder}));  // it has no files yet
+  role.carrier = spawn({{own_executable(), "keep", "--carry", name, "--from", role.holder},
+                        {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}})
+                     .value_or(0);
+}
+
+void Tender::warn(Role& role, const Member& holder) {
+  role.noticed_end = std::min(role.noticed_end, Clock::now());
+  if (!has_begun_ || !warning_ || role.has_warned ||
+      Clock::now() < time_to_warn(role.noticed_end, holder.ends_at, warning_->lead))
+    return;
+  role.has_warned = scheduler::send_warning(first_, *warning_).has_value();
+  say("no node has come in place of {}, which Slurm takes in {:.0f} s; the job gets its signal {}",
+      holder.node, to_seconds(holder.ends_at - Clock::now()), warning_->signal);
+}
+
+}  // namespace ferry::cli

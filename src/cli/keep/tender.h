@@ -1,0 +1,57 @@
+// Keeps a machine for each role of a script that `ferry sbatch` has submitted. While a job runs,
+// its own `ferry watch` moves the ranks. Between jobs, this has the local files carried.
+#pragma once
+
+#include "cli/keep/roles_plan.h"
+#include "cli/rejoin/seats.h"
+#include "scheduler/submission.h"
+
+namespace ferry::cli {
+
+class Tender {
+ public:
+  // For this process's allocation, as its variables describe it.
+  static Result<Tender> make(std::optional<scheduler::Warning> warning);
+
+  // Gives each node an allocation of its own, and returns once all of them run.
+  Result<> split();
+
+  // Returns when the script's allocation has ended.
+  void tend();
+
+ private:
+  struct Role {
+    std::uint32_t cpus = 0;
+    std::string holder;  // the allocation that the next four are about
+    bool has_had_successor = false;
+    Instant noticed_end = never;
+    bool has_warned = false;
+    pid_t carrier = 0;
+    Instant next_request;
+    Duration request_delay{};           // 0 unless the last request has failed
+    std::vector<std::string> excluded;  // by the last request
+  };
+
+  Tender() = default;
+  std::set<std::string> find_leaving(const scheduler::Roster& roster) const;
+  void serve(const scheduler::Roster& roster);
+  void follow_holder(const std::string& name, Role& role, const RolePlan& plan);
+  void request(const std::string& name, Role& role, const scheduler::Roster& roster,
+               std::optional<std::string> machine = {});
+  void carry(const std::string& name, Role& role);
+  void warn(Role& role, const scheduler::Member& holder);
+  std::vector<std::string> excluded_machines(const scheduler::Roster& roster) const;
+
+  std::string first_;
+  protocol::RejoinConfig terms_;
+  std::optional<scheduler::Warning> warning_;
+  std::map<std::string, Role> roles_;
+  std::optional<RoleLocks> locks_;
+  bool has_begun_ = false;  // the script runs
+};
+
+// Waits until no job has ranks in the role, and then moves the local files of that allocation to
+// the role's next machine.
+Result<int> carry_files(const std::string& role, const std::string& holder);
+
+}  // namespace ferry::cli

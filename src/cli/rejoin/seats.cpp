@@ -1,0 +1,160 @@
+#include "cli/rejoin/seats.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <thread>
+
+#include "agent/contact.h"
+#include "base/hostlist.h"
+#include "base/log.h"
+#include "base/timeouts/rejoin.h"
+#include "cli/launch/allocation_notes.h"
+#include "scheduler/cluster.h"
+#include "scheduler/node_variables.h"
+#include "scheduler/steps.h"
+
+namespace ferry::cli {
+namespace {
+
+using scheduler::Roster;
+
+constexpr const char* borrowing_note = "borrows";
+
+std::string path_of_role_locks(const std::string& allocation) {
+  return fmt::format("{}/sbatch-{}.lock", agent::ferry_home(), allocation);
+}
+
+struct flock byte_of(const std::string& role, short kind) {
+  const auto offset = static_cast<off_t>(std::hash<std::string>()(role) >> 34);
+  return {.l_type = kind, .l_whence = SEEK_SET, .l_start = offset, .l_len = 1};
+}
+
+std::vector<std::string> roles_without_machine(const protocol::JobSpec& spec,
+                                               const Roster& roster) {
+  std::vector<std::string> roles;
+  for (const protocol::NodeSpec& node : spec.nodes) {
+    if (!roster.first.contains(node.name) && roster.holder_of(node.name) == nullptr)
+      roles.push_back(node.name);
+  }
+  return roles;
+}
+
+Result<Roster> await_machines(const protocol::JobSpec& spec) {
+  for (bool has_told = false;; std::this_thread::sleep_for(timeouts::members_poll_interval)) {
+    const Result<Roster> roster = scheduler::read_roster(spec.agents.allocation);
+    if (roster && !roster->has_first) return fail("the script's allocation has ended");
+    const std::vector<std::string> roles =
+        roster ? roles_without_machine(spec, *roster) : std::vector<std::string>();
+    if (roster && roles.empty()) return roster;
+    if (std::exchange(has_told, true)) continue;
+    say("waiting for Slurm{}", roster ? " to give a node in place of " + compress_hostlist(roles)
+                                      : ": " + roster.error().message);
+  }
+}
+
+// The ranks of a role then have no room but on its next machine, where its files belong.
+void leave_no_room(protocol::JobSpec& spec) {
+  for (protocol::NodeSpec& node : spec.nodes) node.slots = 0, node.may_lack_no_kill = false;
+  for (const NodeId node : spec.first_nodes) ++spec.nodes[node].slots;
+}
+
+// A step belongs to one allocation.
+void plan_steps(Plan& plan) {
+  std::map<std::string, std::vector<NodeId>> by_allocation;
+  for (NodeId node = 0; node < plan.spec.node_count(); ++node)
+    by_allocation[plan.spec.nodes[node].allocation].push_back(node);
+  plan.agent_commands.clear();
+  for (const auto& [allocation, nodes] : by_allocation) {
+    const protocol::AgentOptions agents = scheduler::agents_in(allocation, plan.spec);
+    std::vector<std::string> names;
+    for (const NodeId node : nodes) names.push_back(plan.spec.nodes[node].name);
+    auto [arguments, secret] =
+        scheduler::step_command(names, agents, agent_arguments({"0.0.0.0"}, "", agents));
+    plan.agent_commands.push_back(
+        {AgentCommand::Kind::supervisor, std::move(arguments), nodes, secret});
+  }
+}
+
+// Scripts name directories after their job, and so must the ranks.
+void keep_identity_of_script(protocol::Part& part) {
+  const std::string start = fmt::format("{}=", scheduler::fixed_names_variable);
+  auto entry = std::ranges::find_if(
+      part.environment, [&](const std::string& each) { return each.starts_with(start); });
+  if (entry == part.environment.end()) entry = part.environment.insert(entry, start);
+  *entry += "=SLURM_JOB_ID=SLURM_JOBID=SLURM_SUBMIT_DIR=SLURM_SUBMIT_HOST";
+}
+
+}  // namespace
+
+Result<> seat_on_members(Plan& plan) {
+  protocol::JobSpec& spec = plan.spec;
+  const bool is_split = !scheduler::allocation_of_ferry_sbatch().empty();
+  if (plan.launcher != Launcher::slurm ||
+      (!is_split && read_allocation_note(spec.agents.allocation, borrowing_note).empty()))
+    return {};
+  if (is_split) {
+    leave_no_room(spec);
+    static const RoleLocks locks(spec.agents.allocation);
+    for (const protocol::NodeSpec& node : spec.nodes) {
+      if (node.slots > 0 && std::getenv(carrier_variable) == nullptr) locks.share(node.name);
+    }
+    spec.rejoin_config.borrows = !spec.native;
+  }
+  const Roster roster =
+      FERRY_TRY(is_split ? await_machines(spec) : scheduler::read_roster(spec.agents.allocation));
+  std::vector<std::string> machines;
+  for (protocol::NodeSpec& node : spec.nodes) {
+    const scheduler::Member* member = roster.holder_of(node.name);
+    if (member == nullptr || roster.first.contains(node.name)) continue;
+    node.role = std::exchange(node.name, machines.emplace_back(member->node));
+    node.allocation = member->allocation;
+    node.runs_batch_script = node.manages_steps = node.may_lack_no_kill = false;
+  }
+  if (machines.empty()) return {};
+  const auto addresses = FERRY_TRY(scheduler::ask(scheduler::addresses_of(machines)));
+  for (protocol::NodeSpec& node : spec.nodes) {
+    if (addresses.contains(node.name)) node.address = {addresses.at(node.name)};
+  }
+  spec.rejoin_config.borrows = !spec.native;
+  std::ranges::for_each(spec.parts, keep_identity_of_script);
+  plan_steps(plan);
+  return {};
+}
+
+void note_that_script_borrows(const std::string& allocation) {
+  if (const Result<> noted = write_allocation_note(allocation, borrowing_note, "yes\n"); !noted)
+    say("the script's later runs will not find the borrowed node: {}", noted.error().message);
+}
+
+std::set<std::string> machines_of(const Roster& roster) {
+  std::set<std::string> names = roster.first;
+  for (const scheduler::Member& member : roster.members) {
+    if (!member.node.empty()) names.insert(member.node);
+  }
+  return names;
+}
+
+RoleLocks::RoleLocks(const std::string& allocation)
+    : file_(open(path_of_role_locks(allocation).c_str(), O_RDWR | O_CREAT | O_CLOEXEC, 0600)) {}
+
+void RoleLocks::remove(const std::string& allocation) {
+  unlink(path_of_role_locks(allocation).c_str());
+}
+
+void RoleLocks::share(const std::string& role) const {
+  struct flock lock = byte_of(role, F_RDLCK);
+  TEMP_FAILURE_RETRY(fcntl(file_.get(), F_OFD_SETLKW, &lock));
+}
+
+void RoleLocks::take(const std::string& role) const {
+  struct flock lock = byte_of(role, F_WRLCK);
+  TEMP_FAILURE_RETRY(fcntl(file_.get(), F_OFD_SETLKW, &lock));
+}
+
+bool RoleLocks::is_free(const std::string& role) const {
+  struct flock lock = byte_of(role, F_WRLCK);
+  return fcntl(file_.get(), F_OFD_GETLK, &lock) == 0 && lock.l_type == F_UNLCK;
+}
+
+}  // namespace ferry::cli

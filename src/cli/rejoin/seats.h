@@ -1,0 +1,37 @@
+// A script knows its nodes by the names that its allocation began with. A launch is planned with
+// those roles, and then gets the machines that have them now.
+#pragma once
+
+#include "base/fd.h"
+#include "cli/launch/plan.h"
+#include "scheduler/members.h"
+
+namespace ferry::cli {
+
+// Under `ferry sbatch` it waits until every role has a machine, and until no files are being
+// carried from one. Nothing is carried from a node with ranks until this process ends.
+Result<> seat_on_members(Plan& plan);
+
+// Spares the launches of all other scripts a question to the scheduler.
+void note_that_script_borrows(const std::string& allocation);
+
+std::set<std::string> machines_of(const scheduler::Roster& roster);
+
+// Launches share a role, and whoever carries its files has it alone. Closing the file lets go.
+class RoleLocks {
+ public:
+  explicit RoleLocks(const std::string& allocation);
+  static void remove(const std::string& allocation);
+
+  void share(const std::string& role) const;  // waits, as does the next
+  void take(const std::string& role) const;
+  bool is_free(const std::string& role) const;
+
+ private:
+  Fd file_;
+};
+
+// Set for the launch that carries a role's files, whose parent has the role.
+constexpr const char* carrier_variable = "FERRY_CARRIER";
+
+}  // namespace ferry::cli

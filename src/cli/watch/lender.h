@@ -1,0 +1,40 @@
+// Where a job's borrowed machines come from, and where its nodes go back to.
+#pragma once
+
+#include "cli/watch/programs.h"
+#include "protocol/borrow/borrower.h"
+
+namespace ferry::cli {
+
+class Lender {
+ public:
+  struct Loan {
+    std::string machine;
+    std::string allocation;  // if a scheduler has lent it
+  };
+
+  virtual ~Lender() = default;
+
+  // An error's message is as in Borrower::on_refusal(). `done` may be called at once.
+  virtual void ask(const protocol::borrow::Ask& wish, std::function<void(Result<Loan>)> done) = 0;
+  virtual void withdraw(const std::string& /*role*/) {}
+
+  // Whether the drained node's agent may be dismissed now.
+  virtual bool may_dismiss(NodeId /*node*/) { return true; }
+  // Then, whether its place may be vacated. `done` may be called at once.
+  virtual void may_vacate(NodeId /*node*/, std::function<void(bool)> done) { done(true); }
+  // The job no longer has this machine, or could not take it in.
+  virtual void release(const Loan& loan, bool has_joined, const std::string& role) = 0;
+
+  // When the watch ends. Blocks.
+  virtual void finish() = 0;
+};
+
+// Runs the job's --borrow-command and --release-command.
+std::unique_ptr<Lender> make_command_lender(net::Loop& loop, const protocol::JobSpec& spec);
+
+// `hand_back` has a node of the first allocation given up.
+std::unique_ptr<Lender> make_slurm_lender(net::Loop& loop, const protocol::JobSpec& spec,
+                                          std::function<void(NodeId)> hand_back);
+
+}  // namespace ferry::cli

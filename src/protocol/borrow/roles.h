@@ -1,0 +1,16 @@
+// A job that borrows has a role for each node of its launch. The machines of one role relieve each
+// other, and the local files of the role's ranks belong on the one that has served longest.
+#pragma once
+
+#include "protocol/job_spec.h"
+
+namespace ferry::protocol::borrow {
+
+// At the launch. There is a place for a borrowed machine beside each node, so that all can leave at
+// once, and one more for when the nodes that have left keep theirs.
+void add_vacant_places(JobSpec& spec);
+
+// The nodes, with each role's former machines listed at its present one.
+std::vector<NodeSpec> as_homes(const JobSpec& spec);
+
+}  // namespace ferry::protocol::borrow

@@ -1,0 +1,64 @@
+// The allocations of one node each that serve a first allocation's script until that ends. Each has
+// a role, which is the name under which the script knows its node. The scheduler's queue is their
+// only record, so nothing is forgotten when a process is killed.
+//
+// All but roster_of() block.
+#pragma once
+
+#include "scheduler/queue.h"
+
+namespace ferry::scheduler {
+
+struct Member {
+  std::string allocation;
+  std::string role;
+  std::string node;    // empty while it waits
+  std::string reason;  // for which it waits, if the scheduler has given one
+  Instant began = never;
+  Instant ends_at = never;
+  bool is_preempted = false;
+};
+
+struct Roster {
+  bool has_first = false;       // the first allocation has not ended
+  bool is_ending = false;       // though its processes may still run
+  std::set<std::string> first;  // its nodes
+  Instant first_ends_at = never;
+  std::vector<Member> members;       // in the order of their starts
+  std::vector<std::string> doubles;  // allocations on a node that the script had already
+
+  std::vector<std::string> all_but(std::string_view allocation) const;
+  std::vector<std::string> waiting() const;
+  // The oldest that runs. It has the role's local files, and is ended only once those have left.
+  const Member* holder_of(std::string_view role) const;
+  const Member* find(std::string_view allocation) const;
+  // Whether the scheduler will soon end it, though the first allocation goes on.
+  bool is_running_out(const Member& member, Instant now) const;
+};
+
+Question<Roster> roster_of(const std::string& first);
+Result<Roster> read_roster(const std::string& first);
+Roster parse_roster(std::string_view squeue, const std::string& first);
+
+std::string name_of_member(const std::string& first, const std::string& role);
+
+// How an agent is started in that allocation, or with an empty one in the first.
+protocol::AgentOptions agents_in(const std::string& allocation, const protocol::JobSpec& spec);
+constexpr const char* task_option = "--task";  // of `ferry keep`
+
+// The request's name, command and time are chosen here. Gives the allocation's id. `peers` is about
+// how many members there will be.
+Result<std::string> request_member(const std::string& first, const Roster& roster,
+                                   const std::string& role, Request request, std::size_t peers);
+
+Result<> exclude_from(const Member& waiting, std::span<const std::string> nodes);
+Result<> end_allocations(const std::vector<std::string>& allocations);
+
+// The id of the script's own allocation if `ferry sbatch` has submitted it, and otherwise empty.
+std::string allocation_of_ferry_sbatch();
+constexpr const char* sbatch_variable = "FERRY_SBATCH";
+
+// What Slurm said of the allocation whose terms the members get, if that is not the script's.
+constexpr const char* terms_variable = "FERRY_SBATCH_TERMS";
+
+}  // namespace ferry::scheduler

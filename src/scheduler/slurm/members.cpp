@@ -1,0 +1,188 @@
+#include "scheduler/members.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "base/hostlist.h"
+#include "base/installation.h"
+#include "base/text.h"
+#include "base/timeouts/rejoin.h"
+#include "scheduler/slurm/commands.h"
+#include "scheduler/variables.h"
+
+namespace ferry::scheduler {
+namespace {
+
+// Each ends with a bar, and may be empty.
+std::vector<std::string_view> fields_in(std::string_view line) {
+  std::vector<std::string_view> fields;
+  for (std::size_t end = 0; (end = line.find('|')) != line.npos; line.remove_prefix(end + 1))
+    fields.push_back(line.substr(0, end));
+  return fields;
+}
+
+// From [days-][hours:]minutes:seconds.
+std::optional<Duration> length_of(std::string_view text) {
+  const std::vector<std::string_view> words = split(text, "-:\n");
+  constexpr std::int64_t units[] = {1, 60, 60 * 60, 24 * 60 * 60};
+  std::int64_t seconds = 0;
+  for (std::size_t index = 0; index < words.size(); ++index) {
+    const auto count = parse_number<std::int64_t>(words[words.size() - 1 - index]);
+    if (!count || index >= std::size(units)) return std::nullopt;
+    seconds += *count * units[index];
+  }
+  return seconds > 0 ? std::optional(std::chrono::seconds(seconds)) : std::nullopt;
+}
+
+// A script on a node of its own may have more time than the members' partition gives.
+std::optional<Duration> longest_time_in(std::span<const std::string> options) {
+  std::string partition;
+  for (const std::string& option : options) {
+    if (option.starts_with("--partition=")) partition = option;
+  }
+  if (partition.empty()) return std::nullopt;
+  return length_of(
+      ask(slurm::command({"sinfo", "--noheader", "--summarize", "--format=%l", partition}))
+          .value_or(""));
+}
+
+}  // namespace
+
+std::string name_of_member(const std::string& first, const std::string& role) {
+  return fmt::format("ferry-{}-{}", first, role);
+}
+
+// See run_beside_batch_script().
+protocol::AgentOptions agents_in(const std::string& allocation, const protocol::JobSpec& spec) {
+  protocol::AgentOptions agents = spec.agents;
+  if (allocation.empty()) return agents;
+  agents.allocation = allocation;
+  if (spec.slurm_signals_every_process)
+    agents.step_options.insert(agents.step_options.end(), {own_executable(), "keep", task_option});
+  return agents;
+}
+
+std::vector<std::string> Roster::all_but(std::string_view allocation) const {
+  std::vector<std::string> ids = doubles;
+  for (const Member& member : members) ids.push_back(member.allocation);
+  std::erase(ids, allocation);
+  return ids;
+}
+
+std::vector<std::string> Roster::waiting() const {
+  std::vector<std::string> ids;
+  for (const Member& member : members) {
+    if (member.node.empty()) ids.push_back(member.allocation);
+  }
+  return ids;
+}
+
+const Member* Roster::holder_of(std::string_view role) const {
+  const auto found = std::ranges::find_if(
+      members, [&](const Member& member) { return member.role == role && !member.node.empty(); });
+  return found != members.end() ? &*found : nullptr;
+}
+
+const Member* Roster::find(std::string_view allocation) const {
+  const auto found = std::ranges::find(members, allocation, &Member::allocation);
+  return found != members.end() ? &*found : nullptr;
+}
+
+bool Roster::is_running_out(const Member& member, Instant now) const {
+  if (member.is_preempted) return true;
+  if (member.node.empty() || member.began == never || member.ends_at >= first_ends_at) return false;
+  return member.ends_at - now <
+         std::min(timeouts::successor_lead, (member.ends_at - member.began) / 2);
+}
+
+// The name comes last, since it may have any character.
+Roster parse_roster(std::string_view squeue, const std::string& first) {
+  enum Field : std::uint8_t { id, state, nodes, start, end, preemption, reason, name, count };
+  const std::string prefix = name_of_member(first, "");
+  const auto instant_of = [epoch = Clock::now() - unix_time()](std::string_view seconds) {
+    const auto time = parse_number<std::int64_t>(seconds);
+    return time && *time > 0 ? epoch + std::chrono::seconds(*time) : never;
+  };
+  Roster roster;
+  for (const std::string_view line : split(squeue, "\n")) {
+    const std::vector<std::string_view> fields = fields_in(line);
+    if (fields.size() < count) continue;
+    if (fields[id] == first) {
+      roster.has_first = fields[state] != "PENDING";  // as after a requeue
+      roster.is_ending = fields[state] == "COMPLETING";
+      roster.first = slurm::parse_nodes(fields[nodes]);
+      roster.first_ends_at = instant_of(fields[end]);
+    } else if (fields[name].starts_with(prefix) && fields[state] != "COMPLETING") {
+      Member& member = roster.members.emplace_back(std::string(fields[id]),
+                                                   std::string(fields[name].substr(prefix.size())));
+      if (fields[reason] != "None") member.reason = fields[reason];
+      if (fields[state] != "RUNNING" && fields[state] != "SUSPENDED") continue;
+      member.node = fields[nodes];
+      member.began = instant_of(fields[start]);
+      member.ends_at = instant_of(fields[end]);
+      member.is_preempted = instant_of(fields[preemption]) != never;
+    }
+  }
+  std::ranges::sort(roster.members, {}, [](const Member& member) {
+    return std::pair(member.began, parse_number<std::uint64_t>(member.allocation));
+  });
+  std::set<std::string> machines = roster.first;
+  std::erase_if(roster.members, [&](const Member& member) {
+    if (member.node.empty() || machines.insert(member.node).second) return false;
+    roster.doubles.push_back(member.allocation);
+    return true;
+  });
+  return roster;
+}
+
+Question<Roster> roster_of(const std::string& first) {
+  const auto squeue = slurm::command(
+      {"squeue", "--all", "--noheader", slurm::user_option(),
+       "--states=PENDING,CONFIGURING,RUNNING,SUSPENDED,RESIZING,STOPPED,SIGNALING,COMPLETING",
+       "--Format=JobID:0|,State:0|,NodeList:0|,StartTime:0|,EndTime:0|,PreemptTime:0|,Reason:0|,"
+       "Name:0|"});
+  return read_as<Roster>(squeue,
+                         [first](std::string_view output) { return parse_roster(output, first); });
+}
+
+Result<Roster> read_roster(const std::string& first) {
+  return ask(roster_of(first));
+}
+
+Result<std::string> request_member(const std::string& first, const Roster& roster,
+                                   const std::string& role, Request request, std::size_t peers) {
+  request.name = name_of_member(first, role);
+  request.warns = false;
+  request.options.insert(request.options.begin(), "--chdir=/");
+  request.command = {own_executable(),     "keep", "--node-for", first, "--peers",
+                     std::to_string(peers)};
+  request.ends_at = roster.first_ends_at;
+  if (const auto longest = longest_time_in(request.options)) {
+    request.ends_at = std::min(request.ends_at, Clock::now() + *longest);
+    std::erase(request.options, "--time=UNLIMITED");
+  }
+  const std::string output = FERRY_TRY(ask(submit(request)));
+  const auto rows = slurm::rows_of_jobs(output);
+  if (rows.empty()) return fail("sbatch names no job: {}", output);
+  return std::string(split(rows.back().front(), ";").front());
+}
+
+Result<> exclude_from(const Member& waiting, std::span<const std::string> nodes) {
+  return ask(slurm::order({"scontrol", "update", "JobId=" + waiting.allocation,
+                           "ExcNodeList=" + compress_hostlist(nodes)}));
+}
+
+Result<> end_allocations(const std::vector<std::string>& allocations) {
+  std::vector<std::string> scancel = {"scancel", "--quiet"};
+  scancel.insert(scancel.end(), allocations.begin(), allocations.end());
+  return allocations.empty() ? Result<>() : ask(slurm::order(scancel));
+}
+
+// A job that the script submits inherits the variable.
+std::string allocation_of_ferry_sbatch() {
+  const std::string id = variable(sbatch_variable);
+  return id == variable("SLURM_JOB_ID") ? id : "";
+}
+
+}  // namespace ferry::scheduler

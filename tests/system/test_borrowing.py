@@ -1,0 +1,168 @@
+"""A drain that has no room borrows a machine, and the job gives the drained one back."""
+
+import os
+import signal
+
+import pytest
+
+from harness import FERRY, SOURCE, is_alive, wait_until
+from harness.chatter import CHATTER, expect_all_chatter, finish_chatter
+from harness.processes import send_signal
+from harness.shared_site import SharedSite
+from harness.sshd import SshHosts
+
+POOL = SOURCE / "examples/host-pool/pool"
+COMMANDS = "--borrow-command", f"{POOL} borrow free", "--release-command", f"{POOL} release away"
+needs_root = pytest.mark.skipif(os.geteuid() != 0, reason="sshd, slurmd and network namespaces need root")
+
+
+def offer(ferry, *hosts):
+    with (ferry.directory / "free").open("a") as file:
+        file.write("".join(host + "\n" for host in hosts))
+    ferry.give(ferry.directory / "free")
+
+
+def released(ferry):
+    path = ferry.directory / "away"
+    return path.read_text().split() if path.exists() else []
+
+
+def placement(job):
+    return [rank["node"] for rank in job.status()["ranks"]]
+
+
+def names(job):
+    return sorted(node["name"] for node in job.status()["nodes"])
+
+
+def test_each_drain_borrows_a_machine_and_the_job_never_grows(ferry):
+    offer(ferry, "ada", "bob", "cy", "local1")
+    job = ferry.start("-n", 4, "--local", 2, *COMMANDS, CHATTER).wait_running()
+    assert names(job) == ["local0", "local1"]
+    machines = ["local0", "local1"]
+    for index, new in (1, "ada"), (0, "bob"), (1, "cy"), (0, "local1"):
+        old, machines[index] = machines[index], new
+        pid = job.node(old)["pid"]
+        assert "waits for a borrowed machine" in job.drain(old).stderr
+        assert placement(job) == [machines[0]] * 2 + [machines[1]] * 2
+        job.wait_for(lambda old=old: released(ferry)[-1:] == [old], f"{old} to be released")
+        wait_until(lambda pid=pid: not is_alive(pid), f"the agent of {old} to exit")
+        assert names(job) == sorted(machines)
+    expect_all_chatter(finish_chatter(ferry, job).stdout, 4)
+    assert released(ferry) == ["local1", "local0", "ada", "bob"]
+
+
+def test_without_a_machine_the_job_says_so_and_keeps_asking(ferry):
+    offer(ferry)
+    job = ferry.start("-n", 2, "--local", 2, *COMMANDS, CHATTER).wait_running()
+    drain = ferry.spawn(FERRY, "drain", "local1")
+    job.wait_for(lambda: "no machine has come in place of local1" in job.stderr, "the launcher to say so")
+    assert "lists no free host" in job.stderr and drain.is_running() and released(ferry) == []
+    offer(ferry, "local0", "ada")  # the first is the job's own
+    drain.wait().ok()
+    job.wait_for(lambda: released(ferry) == ["local1"], "local1 alone to be released")
+    assert placement(job) == ["local0", "ada"]
+    expect_all_chatter(finish_chatter(ferry, job).stdout, 2)
+
+
+def test_before_a_deadline_ranks_crowd_and_later_spread_out(ferry):
+    offer(ferry)
+    job = ferry.start("-n", 2, "--local", 2, *COMMANDS, CHATTER).wait_running()
+    job.ferry("drain", "--deadline", 12, "local1").ok()
+    assert placement(job) == ["local0", "local0"]
+    job.wait_for(lambda: released(ferry) == ["local1"], "local1 to be released")
+    offer(ferry, "ada")
+    job.wait_for(lambda: placement(job) == ["local0", "ada"], "the ranks to spread out")
+    expect_all_chatter(finish_chatter(ferry, job).stdout, 2)
+
+
+def test_a_roll_neither_borrows_nor_gives_its_nodes_up(ferry):
+    offer(ferry, "ada")
+    job = ferry.start("-n", 2, "--local", 3, "--spares", 1, *COMMANDS, CHATTER).wait_running()
+    job.ferry("roll", "--no-reboot", "--grace", 3, "--exec", "true", "local0").ok()
+    assert names(job) == ["local0", "local1", "local2"] and released(ferry) == []
+    expect_all_chatter(finish_chatter(ferry, job).stdout, 2)
+
+
+def test_the_commands_are_refused_where_they_cannot_work(ferry):
+    assert "needs --borrow-command" in ferry.run("--release-command", "true", "true").stderr
+    refused = ferry.run("--native", "--borrow-command", "true", "true")
+    assert refused.status == 2 and "--borrow-command cannot go with --native" in refused.stderr
+
+
+@needs_root
+@pytest.mark.privileged
+def test_all_nodes_get_their_notice_at_once_and_lose_power(ferry):
+    hosts = ferry.own(SshHosts(ferry, 6))
+    scratch = ferry.make_directory(ferry.root / "scratch")
+    for name in hosts.names:
+        hosts.network.make_private(name, scratch)
+    old, new = hosts.names[:3], hosts.names[3:]
+    offer(ferry, *new)
+    rank = f"echo before $FERRY_RANK >{scratch}/$FERRY_RANK; {CHATTER}; echo after >>{scratch}/$FERRY_RANK"
+    job = hosts.start("--host", ",".join(old), "-n", 6, "--notice", 120, "--local-dir", scratch, *COMMANDS,
+                      "sh", "-c", rank).wait_running()
+    send_signal([job.node(name)["pid"] for name in old], signal.SIGTERM)
+    job.wait_for(lambda: sorted(released(ferry)) == old, "all first nodes to be released", timeout=120)
+    for name in old:
+        hosts.power_off(name)
+    where = placement(job)
+    assert names(job) == new and sorted(where) == sorted(2 * new)
+    (ferry.directory / "stop").touch()
+    expect_all_chatter(job.wait().ok().stdout, 6)
+    for number, name in enumerate(where):
+        assert hosts.network.hosts[name].shell(f"cat {scratch}/{number}") == f"before {number}\nafter\n"
+
+
+RUN = f"ferry run --assume-no-kill --hand-back --rejoin auto {CHATTER}"
+
+
+def submit(user, nodes, commands, *options):
+    user.write("job", f"#!/bin/bash\n{commands}\n")
+    job = user.command("sbatch", "--parsable", "--no-kill", "-w", nodes, "-o", "out", "-e", "err", *options,
+                       "job").ok().stdout.strip()
+    wait_until(user.hosts_of_ranks, "the job to run")
+    return job
+
+
+def finish(site, user, job):
+    (user.home / "stop").touch()
+    assert wait_until(lambda: site.outcome_of(job), "the job's end") == "COMPLETED 0:0", user.read("err")
+
+
+@needs_root
+@pytest.mark.privileged
+def test_slurm_lends_a_node_on_the_same_terms_and_later_runs_use_it(ferry):
+    site = ferry.own(SharedSite(ferry, 3, hardware="Sockets=1 CoresPerSocket=2 ThreadsPerCore=2"))
+    (user,) = site.users
+    stage = "ferry srun sh -c 'echo $SLURM_PROCID >$SCRATCH/$SLURM_PROCID'"
+    fetch = "ferry srun sh -c 'echo $(cat $SCRATCH/$SLURM_PROCID) $SLURMD_NODENAME' | sort >fetched"
+    job = submit(user, "n[0-1]", f"set -e; {stage}; {RUN}; {fetch}", "--ntasks-per-node=2", "--threads-per-core=1")
+    wait_until(lambda: len(user.hosts_of_ranks()) == 4 and "chatter" in user.command(FERRY, "status").stdout, "the model")
+    cpus = site.command("sinfo", "-hp", "all", "-n", "n1", "-o", "%C").stdout
+    site.set_state("n1", "DRAIN")
+    wait_until(lambda: site.state_of("n1") == "drained", "n1 to be free")
+    assert user.hosts_of_ranks() == ["n0", "n0", "n2", "n2"]
+    assert site.command("sinfo", "-hp", "all", "-n", "n2", "-o", "%C").stdout == cpus
+    site.power_off("n1")
+    finish(site, user, job)
+    assert user.read("fetched") == "0 n0\n1 n0\n2 n2\n3 n2\n"
+    wait_until(lambda: not site.jobs(), "no allocation to be left")
+
+
+@needs_root
+@pytest.mark.privileged
+def test_two_jobs_race_for_one_free_node(ferry):
+    site = ferry.own(SharedSite(ferry, 5, users=2))
+    jobs = [submit(user, nodes, RUN, "--ntasks-per-node=2") for user, nodes in zip(site.users, ["n[0-1]", "n[2-3]"])]
+    site.set_state("n1,n3", "DRAIN")
+    (freed,) = wait_until(lambda: [node for node in ("n1", "n3") if site.state_of(node) == "drained"], "a winner")
+    loser, kept = (site.users[1], "n3") if freed == "n1" else (site.users[0], "n1")
+    wait_until(lambda: f"no machine has come in place of {kept}" in loser.read("err"), "the other job to say so")
+    site.set_state(freed, "RESUME")
+    wait_until(lambda: site.state_of(kept) == "drained", f"{kept} to be free")
+    assert loser.hosts_of_ranks()[2:] == [freed, freed]
+    for user, job in zip(site.users, jobs):
+        finish(site, user, job)
+        expect_all_chatter(user.read("out"), 4)
+    wait_until(lambda: not site.jobs(), "no allocation to be left")
