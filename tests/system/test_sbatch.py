@@ -1,0 +1,136 @@
+"""`ferry sbatch`: Slurm can take any one node of an unchanged script."""
+
+import os
+import signal
+
+import pytest
+
+from harness import FERRY, wait_until
+from harness.chatter import CHATTER, expect_all_chatter
+from harness.processes import send_signal
+from harness.shared_site import GRACE_SECONDS, SharedSite
+
+pytestmark = [pytest.mark.skipif(os.geteuid() != 0, reason="slurmd and network namespaces need root"),
+              pytest.mark.privileged]
+
+HEADER = "#!/bin/bash\n#SBATCH --nodes 2 -w n[0-1] --ntasks-per-node=2 # comment\n#SBATCH -o out -e err\n"
+STAGE = "ferry srun sh -c 'echo $SLURM_PROCID >$SCRATCH/$SLURM_JOB_ID.$SLURM_PROCID'"
+FETCH = ("ferry srun sh -c 'echo $(cat $SCRATCH/$0.$SLURM_PROCID) $SLURMD_NODENAME' $SLURM_JOB_ID"
+         " | sort >fetched")
+MODEL = f"mpirun -np $SLURM_NTASKS {CHATTER}"
+PAUSE = "touch paused; until [ -e stop ]; do sleep 0.2; done"
+
+
+def submit(site, commands, *options):
+    (user,) = site.users
+    user.write("job", f"{HEADER}{commands}\n")
+    return user, user.ferry_sbatch(*options, "job")
+
+
+def await_model(user):
+    wait_until(lambda: "3 line" in user.read("out") and user.hosts_of_ranks(), "the model to run")
+
+
+def expect_end(site, user, job, outcome):
+    (user.home / "stop").touch()
+    assert wait_until(lambda: site.outcome_of(job), "the job's end") == outcome, user.read("err")
+    wait_until(lambda: not site.jobs("-u", str(user.uid)), "no allocation to be left")
+
+
+def let_owner_take(site, node):
+    owner = site.claim(node)
+    wait_until(lambda: owner in site.jobs("-t", "running"), f"the owner to get {node}", timeout=GRACE_SECONDS)
+    site.power_off(node)
+
+
+@pytest.mark.parametrize("where", [[], ["--script-partition", "service"]], ids=["first_node", "service_node"])
+def test_the_script_sees_what_it_sees_under_sbatch(ferry, where):
+    site = ferry.own(SharedSite(ferry, 2))
+    (user,) = site.users
+    user.write("job", HEADER.replace("-o out -e err", "-o out-%x-%j") + """
+        printf '<%s>' "$@" "$PWD" $(ulimit -c) $(umask); greet
+        env | grep ^SLURM_ | grep -vE '^SLURM_(JOB_?ID|TASK_PID)=' | sort
+        echo $SLURM_JOB_ID >id; echo to stderr >&2; exit 7""")
+    outputs = []
+    for command in ["sbatch"], [FERRY, "sbatch", *where]:
+        ended = user.command("bash", "-c", 'greet() { echo hi; }; export -f greet; ulimit -Sc 9; exec "$@"', "-",
+                             *command, "-Wc1", "--mem", 1, "job", "a b", "--help")
+        job = user.read("id").strip()
+        assert (ended.status, ended.stdout) == (7, f"Submitted batch job {job}\n")
+        outputs.append(user.read(f"out-job-{job}"))
+    assert outputs[1] == outputs[0] and outputs[0].startswith("<a b><--help>")
+    wait_until(lambda: not site.jobs(), "no allocation to be left")
+
+
+@pytest.mark.parametrize("proctrack", [None, "linuxproc"])
+def test_an_owner_preempts_one_node(ferry, proctrack):
+    site = ferry.own(SharedSite(ferry, 3, proctrack=proctrack))
+    user, job = submit(site, f"set -e; {STAGE}; {MODEL}; {FETCH}; exit 3")
+    await_model(user)
+    let_owner_take(site, "n1")
+    assert user.hosts_of_ranks() == ["n0", "n0", "n2", "n2"]
+    expect_end(site, user, job, "FAILED 3:0")
+    expect_all_chatter(user.read("out"), 4)
+    assert user.read("fetched") == "0 n0\n1 n0\n2 n2\n3 n2\n"
+
+
+def test_between_two_runs_the_files_move_and_the_first_node_can_go(ferry):
+    site = ferry.own(SharedSite(ferry, 3))
+    user, job = submit(site, f"set -e; {STAGE}; {PAUSE}; {FETCH}", "--script-partition=service")
+    wait_until((user.home / "paused").exists, "the script to pause")
+    let_owner_take(site, "n0")
+    expect_end(site, user, job, "COMPLETED 0:0")
+    assert user.read("fetched") == "0 n2\n1 n2\n2 n1\n3 n1\n"
+
+
+def test_a_node_gets_a_successor_before_its_time_limit(ferry):
+    site = ferry.own(SharedSite(ferry, 3))
+    user, job = submit(site, f"set -e; {STAGE}; {MODEL}; {FETCH}")
+    await_model(user)
+    (member,) = site.jobs("-w", "n1")
+    site.command("scontrol", "update", f"JobId={member}", "EndTime=now+45").ok()
+    assert wait_until(lambda: site.outcome_of(member), "n1 to be given back").startswith("CANCELLED")
+    assert user.hosts_of_ranks() == ["n0", "n0", "n2", "n2"]
+    expect_end(site, user, job, "COMPLETED 0:0")
+    assert user.read("fetched") == "0 n0\n1 n0\n2 n2\n3 n2\n"
+
+
+def test_without_a_successor_the_script_is_warned(ferry):
+    site = ferry.own(SharedSite(ferry, 2))
+    user, job = submit(site, "trap 'echo warned; exit 4' USR1; touch paused; while sleep 0.2; do :; done",
+                       "--signal=B:USR1@90")
+    wait_until((user.home / "paused").exists, "the script to pause")
+    site.claim("n1")
+    assert wait_until(lambda: site.outcome_of(job), "the job's end", timeout=GRACE_SECONDS) == "FAILED 4:0"
+    assert user.read("out") == "warned\n" and "no node has come in place of n1" in user.read("err")
+
+
+@pytest.mark.parametrize("how", ["scancel", "kill"])
+def test_no_allocation_outlasts_the_scripts(ferry, how):
+    site = ferry.own(SharedSite(ferry, 3))
+    user, job = submit(site, MODEL)
+    await_model(user)
+    site.set_state("n1,n2", "DRAIN")
+    wait_until(lambda: site.jobs("-t", "pending"), "a request for a successor")
+    if how == "scancel":
+        user.command("scancel", job).ok()
+    else:
+        send_signal([pid for pid in site.processes_on("n0") if uid_of(pid) == user.uid], signal.SIGKILL)
+    wait_until(lambda: not site.jobs(), "no allocation to be left")
+
+
+def uid_of(pid):
+    try:
+        return os.stat(f"/proc/{pid}").st_uid
+    except FileNotFoundError:
+        return None
+
+
+def test_what_cannot_be_submitted_is_refused_by_name(ferry):
+    (ferry.directory / "plain").write_text("true\n")
+    (ferry.directory / "mixed").write_text("#!/bin/sh\n#SBATCH -N1\n#SBATCH hetjob\n#SBATCH -N2\n")
+    for words, reason in ((["plain"], "must begin with #!"), (["missing"], "missing"), (["-N"], "-N needs a value"),
+                          (["mixed"], "heterogeneous"), (["-N1", ":", "-N2", "plain"], "heterogeneous"),
+                          (["--wrap", "true", "plain"], "--wrap cannot go with a script")):
+        refused = ferry.command("sbatch", *words)
+        assert refused.status != 0 and reason in refused.stderr, words
