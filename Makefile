@@ -182,6 +182,11 @@ soak: everything
 nine-days: everything
 	FERRY_BUILD=$(BUILD) tests/nine_days/run $(NINE_DAYS)
 
+# SITE takes pytest's options: make site SITE="--site-takes 20 --site-seed 7"
+.PHONY: site
+site: everything
+	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest tests/system/test_site.py -s --site-users 8 --site-takes 200 $(SITE)
+
 # PROMISES takes scenarios and options: make promises PROMISES="--minutes 30 twins disks"
 .PHONY: promises promises-short
 promises: everything

@@ -1,5 +1,6 @@
 // ferry keep: what runs in the allocations of `ferry sbatch`, and in those of borrowed nodes.
 #include <fcntl.h>
+#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <csignal>
@@ -35,6 +36,7 @@ struct KeepArguments {
   std::string role;
   std::string holder;
   std::string description;
+  std::optional<std::uint32_t> launcher;
 };
 
 Result<int> describe_resources(const std::string& path) {
@@ -130,6 +132,19 @@ Result<int> tend_script(const std::string& path) {
   return 0;
 }
 
+Result<int> relay_signals(pid_t launcher) {
+  const Fd process(static_cast<int>(syscall(SYS_pidfd_open, launcher, 0)));
+  if (!process) return 0;
+  net::Loop loop;
+  const AgentSignals signals(loop, [&](int number, pid_t) {
+    syscall(SYS_pidfd_send_signal, process.get(), number, nullptr, 0);
+  });
+  net::Watch end(loop, process.get());
+  end.when_readable([&] { loop.stop(); });
+  loop.run();
+  return 0;
+}
+
 Result<int> keep(const KeepArguments& options) {
   const rlimit cores = first_core_limit();  // this holds no key, and its programs inherit the limit
   setrlimit(RLIMIT_CORE, &cores);
@@ -139,6 +154,7 @@ Result<int> keep(const KeepArguments& options) {
   if (!options.first.empty()) return keep_node(options.first, options.peers);
   if (!options.tended.empty()) return tend_script(options.tended);
   if (!options.role.empty()) return carry_files(options.role, options.holder);
+  if (options.launcher) return relay_signals(static_cast<pid_t>(*options.launcher));
   if (!options.description.empty()) return describe_resources(options.description);
   return give_up(exit_bad_usage, {"this is for Slurm to run; see 'ferry sbatch --help'"});
 }
@@ -161,6 +177,7 @@ Action declare_keep(Syntax& syntax) {
   syntax.option("--carry", "NODE", options->role, "Move that node's local files to its successor");
   syntax.option("--from", "ID", options->holder, "The allocation that has them");
   syntax.option("--describe-to", "FILE", options->description, "Write what this allocation has");
+  syntax.option("--signals-to", "PID", options->launcher, "Pass signals on to that launcher");
   return [options] { return keep(*options); };
 }
 

@@ -58,7 +58,8 @@ def test_the_script_sees_what_it_sees_under_sbatch(ferry, where):
         job = user.read("id").strip()
         assert (ended.status, ended.stdout) == (7, f"Submitted batch job {job}\n")
         outputs.append(user.read(f"out-job-{job}"))
-    assert outputs[1] == outputs[0] and outputs[0].startswith("<a b><--help>")
+    assert outputs[1].splitlines() == outputs[0].splitlines()
+    assert outputs[0].startswith("<a b><--help>")
     wait_until(lambda: not site.jobs(), "no allocation to be left")
 
 
@@ -103,6 +104,16 @@ def test_without_a_successor_the_script_is_warned(ferry):
     site.claim("n1")
     assert wait_until(lambda: site.outcome_of(job), "the job's end", timeout=GRACE_SECONDS) == "FAILED 4:0"
     assert user.read("out") == "warned\n" and "no node has come in place of n1" in user.read("err")
+
+
+def test_slurms_signals_reach_ranks_that_share_no_allocation_with_the_script(ferry):
+    site = ferry.own(SharedSite(ferry, 2))
+    user, job = submit(site, MODEL, "--script-partition=service")
+    await_model(user)
+    wait_until(lambda: "ferry-signals" in site.command("squeue", "--steps", "-ho", "%j").stdout, "the relay")
+    user.command("scancel", "--signal=USR1", job).ok()
+    wait_until(lambda: user.read("out").count(" signal ") == 4, "each rank's signal")
+    expect_end(site, user, job, "COMPLETED 0:0")
 
 
 @pytest.mark.parametrize("how", ["scancel", "kill"])

@@ -59,6 +59,8 @@ constexpr Duration needless_machine = 10s;
 constexpr Duration members_poll_interval = 2s;
 // How long before its time limit an allocation gets a successor, unless that is over half its life.
 constexpr Duration successor_lead = 30min;
+// The time limit of an allocation whose script has none. It is what Slurm itself then assumes.
+constexpr Duration longest_member = 365 * 24h;
 // How long a node that the script's first allocation has just given up is waited for by name.
 constexpr Duration own_node_wait = 20s;
 // How long a script holds some of its nodes while it waits for the others, before it is requeued.

@@ -7,9 +7,12 @@
 
 #include "agent/contact.h"
 #include "base/hostlist.h"
+#include "base/installation.h"
 #include "base/log.h"
+#include "base/spawn.h"
 #include "base/timeouts/rejoin.h"
 #include "cli/launch/allocation_notes.h"
+#include "scheduler/allocation.h"
 #include "scheduler/cluster.h"
 #include "scheduler/node_variables.h"
 #include "scheduler/steps.h"
@@ -76,6 +79,22 @@ void plan_steps(Plan& plan) {
   }
 }
 
+// Slurm's signals to the job go to the steps of the script's allocation. A job without an agent
+// there gets a step that passes them to its launcher.
+Result<> start_signal_relay(const protocol::JobSpec& spec, const Roster& roster) {
+  if (std::ranges::any_of(spec.nodes, &std::string::empty, &protocol::NodeSpec::allocation) ||
+      !roster.first.contains(scheduler::own_node_name()) ||
+      std::getenv(carrier_variable) != nullptr)
+    return {};
+  const protocol::AgentOptions agents{.allocation = spec.agents.allocation,
+                                      .step_name = "ferry-signals"};
+  const scheduler::StepCommand step =
+      scheduler::step_command(std::array{scheduler::own_node_name()}, agents,
+                              {own_executable(), "keep", "--signals-to", std::to_string(getpid())});
+  const Fd nothing = FERRY_TRY(open_file("/dev/null", O_RDWR));
+  return spawn({step.arguments, std::vector(3, nothing.get())}).map([](pid_t) {});
+}
+
 // Scripts name directories after their job, and so must the ranks.
 void keep_identity_of_script(protocol::Part& part) {
   const std::string start = fmt::format("{}=", scheduler::fixed_names_variable);
@@ -119,7 +138,7 @@ Result<> seat_on_members(Plan& plan) {
   spec.rejoin_config.borrows = !spec.native;
   std::ranges::for_each(spec.parts, keep_identity_of_script);
   plan_steps(plan);
-  return {};
+  return start_signal_relay(spec, roster);
 }
 
 void note_that_script_borrows(const std::string& allocation) {

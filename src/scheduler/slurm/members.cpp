@@ -157,11 +157,11 @@ Result<std::string> request_member(const std::string& first, const Roster& roste
   request.options.insert(request.options.begin(), "--chdir=/");
   request.command = {own_executable(),     "keep", "--node-for", first, "--peers",
                      std::to_string(peers)};
-  request.ends_at = roster.first_ends_at;
-  if (const auto longest = longest_time_in(request.options)) {
-    request.ends_at = std::min(request.ends_at, Clock::now() + *longest);
-    std::erase(request.options, "--time=UNLIMITED");
-  }
+  // Slurm does not show when the grace time of a job without a time limit ends.
+  std::erase(request.options, "--time=UNLIMITED");
+  request.ends_at =
+      std::min(roster.first_ends_at,
+               Clock::now() + longest_time_in(request.options).value_or(timeouts::longest_member));
   const std::string output = FERRY_TRY(ask(submit(request)));
   const auto rows = slurm::rows_of_jobs(output);
   if (rows.empty()) return fail("sbatch names no job: {}", output);

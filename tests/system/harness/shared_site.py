@@ -81,6 +81,15 @@ class SharedSite(Slurm):
     def _empty_scratch(self, host: str) -> None:
         self.network.hosts[host].shell(f"mount -t tmpfs -o mode=1777 scratch {self.scratch}")
 
+    def errors(self) -> str:
+        """The end of what the users' last jobs have printed on their standard error."""
+        files = sorted(self.ferry.root.glob("user*/err*"), key=lambda path: path.stat().st_mtime)
+        return "".join(f"{path}:\n{path.read_text()[-3000:]}" for path in files[-10:])
+
+    def __exit__(self, *error):
+        print(self.errors())
+        super().__exit__(*error)
+
     def state_of(self, node: str) -> str:
         return self.command("sinfo", "-hp", "all", "-n", node, "-o", "%T").stdout.strip()
 

@@ -1,0 +1,121 @@
+"""A shared site: users run unchanged scripts while owners, DRAINs and time limits take their nodes.
+
+`make site` runs the long form.
+"""
+
+import os
+import random
+import time
+from concurrent.futures import ThreadPoolExecutor
+from threading import Event
+
+import pytest
+
+from harness import example, wait_until
+from harness.shared_site import GRACE_SECONDS, SharedSite
+
+pytestmark = [pytest.mark.skipif(os.geteuid() != 0, reason="slurmd and network namespaces need root"),
+              pytest.mark.privileged]
+
+NODES_PER_JOB, FREE_NODES = 2, 2
+
+SCRIPT = """#!/bin/bash
+#SBATCH --nodes={nodes} --ntasks-per-node=1 --exclusive --time=60
+#SBATCH --output=out-%j --error=err-%j
+set -e
+export WORK=$SCRATCH/$SLURM_JOB_ID
+srun sh -c 'mkdir $WORK; cd $WORK; echo input $SLURM_PROCID >restart0; echo mesh $SLURM_PROCID >mesh'
+for segment in 1 2 3; do
+    mpirun -np $SLURM_NTASKS ./segment $segment
+    echo segment $segment is done
+    sleep 2
+done
+mkdir results-$SLURM_JOB_ID
+srun sh -c 'cp -r $WORK results-$0/$SLURM_PROCID; rm -r $WORK' $SLURM_JOB_ID
+exit 3
+"""
+
+SEGMENT = """#!/bin/sh
+set -e
+cd $WORK
+last=restart$(($1 - 1))
+cat $last mesh >restart$1
+{model} --rate 100 --steps {steps} >>restart$1
+cksum restart$1 >>log
+rm $last
+"""
+
+
+def result_of(site, user, job):
+    outcome = wait_until(lambda: time.sleep(1) or site.outcome_of(job), f"job {job} to end", timeout=900)
+    top = user.home / f"results-{job}"
+    files = {str(path.relative_to(top)): path.read_text() for path in top.rglob("*") if path.is_file()}
+    return outcome, user.read(f"out-{job}"), files
+
+
+def find_victims(site):
+    """The nodes and their allocations, but not those of a script that is at its end."""
+    rows = [line.split() for line in site.command("squeue", "-hp", "all", "-t", "running", "-o", "%N %A %j %U")
+            .ok().stdout.splitlines()]
+    users = {str(user.uid): user for user in site.users}
+    found = []
+    for node, member, name, uid in rows:
+        _, job, role = name.split("-")
+        if role and not (users[uid].home / f"results-{job}").exists():
+            found.append((node, member))
+    return found
+
+
+def take(site, cause, node, member):
+    began = time.monotonic()
+    if cause == "owner":
+        owner = site.claim(node)
+        wait_until(lambda: owner in site.jobs("-t", "running"), f"the owner to get {node}", timeout=GRACE_SECONDS)
+        site.set_state(node, "DRAIN")
+        site.command("scancel", owner).ok()
+    elif cause == "time limit":
+        site.command("scontrol", "update", f"JobId={member}", f"EndTime=now+{GRACE_SECONDS}")
+        assert not wait_until(lambda: site.outcome_of(member), f"job {member} to end").startswith("TIMEOUT")
+    site.set_state(node, "DRAIN")
+    site.wipe(node)
+    return time.monotonic() - began
+
+
+def test_every_script_ends_as_it_does_without_ferry(ferry, request, record_property):
+    users, takes, seed = (request.config.getoption(f"--site-{name}") for name in ("users", "takes", "seed"))
+    site = ferry.own(SharedSite(ferry, users * NODES_PER_JOB + FREE_NODES, users, hardware="CPUs=1"))
+    for user in site.users:
+        user.write("job", SCRIPT.format(nodes=NODES_PER_JOB))
+        user.write("segment", SEGMENT.format(model=example("traffic"), steps=100))
+    first = site.users[0]
+    expected = result_of(site, first, first.command("sbatch", "--parsable", "job").ok().stdout.strip())
+    assert expected[0] == "FAILED 3:0" and len(expected[2]) == 3 * NODES_PER_JOB, (expected, site.errors())
+    enough = Event()
+
+    def use_site(user):
+        count = 0
+        try:
+            while not enough.is_set():
+                job = user.ferry_sbatch("--script-partition=service", "job")
+                assert result_of(site, user, job) == expected, user.read(f"err-{job}")
+                count += 1
+        finally:
+            enough.set()
+        return count
+
+    chance, causes = random.Random(seed), ["owner", "DRAIN", "time limit"]
+    with ThreadPoolExecutor(users) as pool:
+        scripts = [pool.submit(use_site, user) for user in site.users]
+        try:
+            for number in range(takes):
+                time.sleep(chance.uniform(0, 3))  # so that the takes meet every part of a script
+                victims = wait_until(lambda: enough.is_set() or find_victims(site), "a script with nodes")
+                if enough.is_set():
+                    break
+                cause, victim = causes[number % len(causes)], chance.choice(victims)
+                print(f"take {number + 1}: {cause} of {victim[0]}, free after {take(site, cause, *victim):.0f} s")
+        finally:
+            enough.set()
+        ended = sum(script.result() for script in scripts)
+    wait_until(lambda: not site.jobs(), "no allocation to be left")
+    record_property("tally", {"nodes taken": takes, "scripts": ended})
