@@ -14,8 +14,8 @@ pytestmark = [pytest.mark.skipif(os.geteuid() != 0, reason="slurmd and network n
               pytest.mark.privileged]
 
 HEADER = "#!/bin/bash\n#SBATCH --nodes 2 -w n[0-1] --ntasks-per-node=2 # comment\n#SBATCH -o out -e err\n"
-STAGE = "ferry srun sh -c 'echo $SLURM_PROCID >$SCRATCH/$SLURM_JOB_ID.$SLURM_PROCID'"
-FETCH = ("ferry srun sh -c 'echo $(cat $SCRATCH/$0.$SLURM_PROCID) $SLURMD_NODENAME' $SLURM_JOB_ID"
+STAGE = "srun sh -c 'echo $SLURM_PROCID >$SCRATCH/$SLURM_JOB_ID.$SLURM_PROCID'"
+FETCH = ("srun sh -c 'echo $(cat $SCRATCH/$0.$SLURM_PROCID) $SLURMD_NODENAME' $SLURM_JOB_ID"
          " | sort >fetched")
 MODEL = f"mpirun -np $SLURM_NTASKS {CHATTER}"
 PAUSE = "touch paused; until [ -e stop ]; do sleep 0.2; done"
@@ -73,6 +73,18 @@ def test_an_owner_preempts_one_node(ferry, proctrack):
     expect_end(site, user, job, "FAILED 3:0")
     expect_all_chatter(user.read("out"), 4)
     assert user.read("fetched") == "0 n0\n1 n0\n2 n2\n3 n2\n"
+
+
+def test_a_spare_takes_the_ranks_and_their_files_reach_the_node_that_comes_later(ferry):
+    site = ferry.own(SharedSite(ferry, 3))
+    user, job = submit(site, f"set -e; {STAGE}; ferry run --spares 1 {CHATTER}; {FETCH}", "-N3", "-wn[0-2]")
+    await_model(user)
+    site.set_state("n1", "DRAIN")
+    site.wipe("n1")
+    wait_until(lambda: "borrowed n1 in place of n1" in user.read("err"), "n1 to join again")
+    assert user.hosts_of_ranks() == ["n0", "n0", "n2", "n2"]
+    expect_end(site, user, job, "COMPLETED 0:0")
+    assert user.read("fetched") == "0 n0\n1 n0\n2 n1\n3 n1\n4 n2\n5 n2\n"
 
 
 def test_between_two_runs_the_files_move_and_the_first_node_can_go(ferry):

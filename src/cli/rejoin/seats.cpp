@@ -56,9 +56,11 @@ Result<Roster> await_machines(const protocol::JobSpec& spec) {
   }
 }
 
-// The ranks of a role then have no room but on its next machine, where its files belong.
-void leave_no_room(protocol::JobSpec& spec) {
-  for (protocol::NodeSpec& node : spec.nodes) node.slots = 0, node.may_lack_no_kill = false;
+// Apart from the spares that the line asks for, the ranks of a role then have no room but on its
+// next machine, where its files belong.
+void leave_no_room(protocol::JobSpec& spec, std::size_t spares) {
+  for (protocol::NodeSpec& node : std::span(spec.nodes).first(spec.nodes.size() - spares))
+    node.slots = 0;
   for (const NodeId node : spec.first_nodes) ++spec.nodes[node].slots;
 }
 
@@ -113,11 +115,12 @@ Result<> seat_on_members(Plan& plan) {
       (!is_split && read_allocation_note(spec.agents.allocation, borrowing_note).empty()))
     return {};
   if (is_split) {
-    leave_no_room(spec);
+    leave_no_room(spec, plan.places.spares);
     static const RoleLocks locks(spec.agents.allocation);
-    for (const protocol::NodeSpec& node : spec.nodes) {
-      if (node.slots > 0 && std::getenv(carrier_variable) == nullptr) locks.share(node.name);
+    for (const NodeId node : std::set(spec.first_nodes.begin(), spec.first_nodes.end())) {
+      if (std::getenv(carrier_variable) == nullptr) locks.share(spec.nodes[node].name);
     }
+    for (protocol::NodeSpec& node : spec.nodes) node.may_lack_no_kill = false;
     spec.rejoin_config.borrows = !spec.native;
   }
   const Roster roster =

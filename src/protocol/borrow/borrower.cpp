@@ -46,7 +46,8 @@ std::optional<NodeId> Borrower::find_need(std::span<const NodeId> nodes, Views v
     if (views[node].in_touch && views[node].report.awaits_machine) return node;
   }
   const bool is_empty = std::ranges::none_of(nodes, [&](NodeId n) { return is_in_use(views[n]); });
-  if (crowded && is_empty && first_nodes_.contains(nodes.front())) return nodes.front();
+  if ((crowded || fills_roles_) && is_empty && first_nodes_.contains(nodes.front()))
+    return nodes.front();
   return std::nullopt;
 }
 

@@ -83,6 +83,10 @@ class Borrower {
 
   const JobSpec& spec_;
   const bool keeps_drained_;
+  // A script's later runs need a machine with the files of each role, even if a spare has its
+  // ranks.
+  const bool fills_roles_ =
+      !std::ranges::all_of(spec_.nodes, &std::string::empty, &NodeSpec::allocation);
   const std::set<NodeId> first_nodes_{spec_.first_nodes.begin(), spec_.first_nodes.end()};
   std::map<std::string, Wish> wishes_;  // by role
   std::map<NodeId, Idle> idle_;
