@@ -52,7 +52,7 @@ Result<int> describe_resources(const std::string& path) {
 Result<> take_resources_of_probe(const std::string& first, const scheduler::SubmitLine& line) {
   const std::string path = fmt::format("{}/sbatch-{}.nodes", agent::ferry_home(), first);
   unlink(path.c_str());
-  for (const auto& [name, value] : scheduler::variables_of_resources()) unsetenv(name.c_str());
+  scheduler::forget_tasks_and_memory();
   FERRY_TRY(scheduler::submit_probe(
       first, scheduler::words_for_nodes(line, scheduler::own_node_name()), path));
   for (const Instant began = Clock::now();; std::this_thread::sleep_for(std::clamp<Duration>(
@@ -124,7 +124,7 @@ Result<int> tend_script(const std::string& path) {
   const WrappedScript script = FERRY_TRY(read_file(path).and_then(unwrap));
   const Json variables = Json::parse(FERRY_TRY(read_to_end(STDIN_FILENO)), nullptr, false);
   if (!variables.is_object()) return end_members(scheduler::own_allocation()).map([] { return 0; });
-  for (const auto& [name, value] : scheduler::variables_of_resources()) unsetenv(name.c_str());
+  scheduler::forget_tasks_and_memory();
   for (const auto& [name, value] : variables.items())
     setenv(name.c_str(), value.get<std::string>().c_str(), 1);
   Tender tender = FERRY_TRY(Tender::make(scheduler::warning_of(FERRY_TRY(script.all_options()))));

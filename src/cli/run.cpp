@@ -363,6 +363,7 @@ int launch_and_follow(const RunArguments& options, Plan plan, EventLog log, net:
     return Result<>();
   });
   launch.start_watch();
+  release_roles_without_ranks(launch.spec());
   if (options.detach) {
     say("job {0} has started; `ferry attach --job {0}` takes up its input and output",
         launch.spec().name);

@@ -52,6 +52,9 @@ Error become_submission(std::vector<std::string> words, int script,
 // The variables that say what this process's allocation has, and not which job it is.
 std::map<std::string, std::string> variables_of_resources();
 
+// Unsets those of them that another allocation may lack. The user's own begin alike, and stay.
+void forget_tasks_and_memory();
+
 // Submits a job that only writes its variables_of_resources() to that file, and ends.
 Result<std::string> submit_probe(const std::string& first, std::vector<std::string> words,
                                  const std::string& output);

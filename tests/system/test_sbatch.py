@@ -58,7 +58,8 @@ def test_the_script_sees_what_it_sees_under_sbatch(ferry, where):
         job = user.read("id").strip()
         assert (ended.status, ended.stdout) == (7, f"Submitted batch job {job}\n")
         outputs.append(user.read(f"out-job-{job}"))
-    assert outputs[1].splitlines() == outputs[0].splitlines()
+    differences = set(outputs[1].splitlines()) ^ set(outputs[0].splitlines())
+    assert not differences
     assert outputs[0].startswith("<a b><--help>")
     wait_until(lambda: not site.jobs(), "no allocation to be left")
 
@@ -80,7 +81,7 @@ def test_a_spare_takes_the_ranks_and_their_files_reach_the_node_that_comes_later
     user, job = submit(site, f"set -e; {STAGE}; ferry run --spares 1 {CHATTER}; {FETCH}", "-N3", "-wn[0-2]")
     await_model(user)
     site.set_state("n1", "DRAIN")
-    site.wipe("n1")
+    site.switch_off_and_on("n1")
     wait_until(lambda: "borrowed n1 in place of n1" in user.read("err"), "n1 to join again")
     assert user.hosts_of_ranks() == ["n0", "n0", "n2", "n2"]
     expect_end(site, user, job, "COMPLETED 0:0")

@@ -66,7 +66,7 @@ def find_victims(site):
     return found
 
 
-def take(site, cause, node, member):
+def take(site, cause, wipes, node, member):
     began = time.monotonic()
     if cause == "owner":
         owner = site.claim(node)
@@ -77,7 +77,7 @@ def take(site, cause, node, member):
         site.command("scontrol", "update", f"JobId={member}", f"EndTime=now+{GRACE_SECONDS}")
         assert not wait_until(lambda: site.outcome_of(member), f"job {member} to end").startswith("TIMEOUT")
     site.set_state(node, "DRAIN")
-    site.wipe(node)
+    site.switch_off_and_on(node, wipes)
     return time.monotonic() - began
 
 
@@ -113,7 +113,8 @@ def test_every_script_ends_as_it_does_without_ferry(ferry, request, record_prope
                 if enough.is_set():
                     break
                 cause, victim = causes[number % len(causes)], chance.choice(victims)
-                print(f"take {number + 1}: {cause} of {victim[0]}, free after {take(site, cause, *victim):.0f} s")
+                seconds = take(site, cause, chance.random() < 0.5, *victim)
+                print(f"take {number + 1}: {cause} of {victim[0]}, free after {seconds:.0f} s")
         finally:
             enough.set()
         ended = sum(script.result() for script in scripts)

@@ -96,8 +96,8 @@ Result<protocol::JobSpec> plan_replacement(const Contact& contact, NodeId node, 
 }
 
 Result<> vacate_place(const Contact& contact, NodeId node, NodeSpec machine) {
-  machine.former.push_back({std::exchange(machine.name, ""), unix_time()});
-  machine.address = {};
+  machine.former.push_back({machine.name, unix_time()});
+  machine.vacate();
   machine.allocation.clear();
   machine.may_lack_no_kill = machine.under_other_scheduler = false;
   return ask_root(contact, {node, machine});

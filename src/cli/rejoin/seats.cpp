@@ -33,6 +33,11 @@ struct flock byte_of(const std::string& role, short kind) {
   return {.l_type = kind, .l_whence = SEEK_SET, .l_start = offset, .l_len = 1};
 }
 
+const RoleLocks& launchers_locks() {
+  static const RoleLocks locks(scheduler::allocation_of_ferry_sbatch());
+  return locks;
+}
+
 std::vector<std::string> roles_without_machine(const protocol::JobSpec& spec,
                                                const Roster& roster) {
   std::vector<std::string> roles;
@@ -116,11 +121,10 @@ Result<> seat_on_members(Plan& plan) {
     return {};
   if (is_split) {
     leave_no_room(spec, plan.places.spares);
-    static const RoleLocks locks(spec.agents.allocation);
-    for (const NodeId node : std::set(spec.first_nodes.begin(), spec.first_nodes.end())) {
-      if (std::getenv(carrier_variable) == nullptr) locks.share(spec.nodes[node].name);
+    for (protocol::NodeSpec& node : spec.nodes) {
+      if (std::getenv(carrier_variable) == nullptr) launchers_locks().share(node.name);
+      node.may_lack_no_kill = false;
     }
-    for (protocol::NodeSpec& node : spec.nodes) node.may_lack_no_kill = false;
     spec.rejoin_config.borrows = !spec.native;
   }
   const Roster roster =
@@ -142,6 +146,15 @@ Result<> seat_on_members(Plan& plan) {
   std::ranges::for_each(spec.parts, keep_identity_of_script);
   plan_steps(plan);
   return start_signal_relay(spec, roster);
+}
+
+void release_roles_without_ranks(const protocol::JobSpec& spec) {
+  if (spec.agents.launcher != Launcher::slurm || scheduler::allocation_of_ferry_sbatch().empty())
+    return;
+  const std::set first_nodes(spec.first_nodes.begin(), spec.first_nodes.end());
+  for (NodeId node = 0; node < spec.node_count(); ++node) {
+    if (!first_nodes.contains(node)) launchers_locks().release(spec.nodes[node].role);
+  }
 }
 
 void note_that_script_borrows(const std::string& allocation) {
@@ -172,6 +185,11 @@ void RoleLocks::share(const std::string& role) const {
 void RoleLocks::take(const std::string& role) const {
   struct flock lock = byte_of(role, F_WRLCK);
   TEMP_FAILURE_RETRY(fcntl(file_.get(), F_OFD_SETLKW, &lock));
+}
+
+void RoleLocks::release(const std::string& role) const {
+  struct flock lock = byte_of(role, F_UNLCK);
+  fcntl(file_.get(), F_OFD_SETLK, &lock);
 }
 
 bool RoleLocks::is_free(const std::string& role) const {

@@ -11,6 +11,7 @@ namespace ferry::cli {
 // Under `ferry sbatch` it waits until every role has a machine, and until no files are being
 // carried from one. Nothing is carried from a node with ranks until this process ends.
 Result<> seat_on_members(Plan& plan);
+void release_roles_without_ranks(const protocol::JobSpec& spec);  // once the agents run
 
 // Spares the launches of all other scripts a question to the scheduler.
 void note_that_script_borrows(const std::string& allocation);
@@ -25,6 +26,7 @@ class RoleLocks {
 
   void share(const std::string& role) const;  // waits, as does the next
   void take(const std::string& role) const;
+  void release(const std::string& role) const;
   bool is_free(const std::string& role) const;
 
  private:

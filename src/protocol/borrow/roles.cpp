@@ -9,7 +9,9 @@ void add_vacant_places(JobSpec& spec) {
   for (NodeSpec& node : spec.nodes) {
     if (node.role.empty()) node.role = node.name;
   }
-  spec.nodes.resize(2 * spec.nodes.size() + 1);
+  NodeSpec vacant;
+  vacant.vacate();
+  spec.nodes.resize(2 * spec.nodes.size() + 1, vacant);
 }
 
 std::vector<NodeSpec> as_homes(const JobSpec& spec) {

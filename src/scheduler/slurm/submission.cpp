@@ -170,6 +170,12 @@ std::map<std::string, std::string> variables_of_resources() {
   return variables;
 }
 
+void forget_tasks_and_memory() {
+  for (const char* name :
+       {"SLURM_NTASKS", "SLURM_NPROCS", "SLURM_MEM_PER_NODE", "SLURM_MEM_PER_CPU"})
+    unsetenv(name);
+}
+
 // It has the name of a member, so that it ends with them.
 Result<std::string> submit_probe(const std::string& first, std::vector<std::string> words,
                                  const std::string& output) {

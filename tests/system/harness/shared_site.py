@@ -43,7 +43,7 @@ class User:
 class SharedSite(Slurm):
     """The last node is in the partition `service`. Jobs of the partition `owner` preempt those on any other.
 
-    Each node has a `scratch` of its own, which it loses with its power.
+    Each node has a `scratch` of its own.
     """
 
     def __init__(self, ferry, count: int, users: int = 1, hardware: str = f"CPUs={CPUS}", **options) -> None:
@@ -109,9 +109,10 @@ class SharedSite(Slurm):
         return self.command("sbatch", "--parsable", "-p", "owner", "-w", node, "--exclusive", "-o", "/dev/null",
                             "--wrap", "sleep infinity").ok().stdout.strip()
 
-    def wipe(self, node: str) -> None:
-        """Switches off a node in DRAIN once it is free, and brings it back into service without its scratch."""
+    def switch_off_and_on(self, node: str, wipes: bool = True) -> None:
+        """Waits until a node in DRAIN is free. It ends up in service again."""
         wait_until(lambda: self.state_of(node) == "drained", f"{node} to be free")
         self.power_off(node)
-        self._empty_scratch(self.hosts[node])
+        if wipes:
+            self._empty_scratch(self.hosts[node])
         self.boot(node)

@@ -25,6 +25,8 @@ class BorrowerTest : public testing::Test {
   void change_machine(NodeId place, const std::string& name, const std::string& role) {
     NodeSpec& node = spec.nodes[place];
     node.former.push_back({std::exchange(node.name, name), clock += 1s});
+    node.address = {};
+    if (name.empty()) node.vacate();
     node.role = role;
     node.slots = 1;
     views[place] = {{.node = place}, !name.empty()};
