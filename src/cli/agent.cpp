@@ -24,6 +24,7 @@
 #include "cli/logging/logging.h"
 #include "cli/subcommands.h"
 #include "scheduler/allocation.h"
+#include "scheduler/members.h"
 #include "scheduler/munge.h"
 #include "scheduler/step_signals.h"
 
@@ -113,6 +114,8 @@ Result<> announce(const AgentArguments& options, const net::Address& address) {
 }
 
 Result<int> serve(const AgentArguments& options) {
+  const bool is_of_member = scheduler::is_agent_of_member();
+  if (is_of_member) std::ignore = signal(SIGTERM, SIG_IGN);  // see scheduler::agents_in()
   FERRY_TRY(agent::switch_to_release(options.release));
   if (!options.command.empty()) {
     const std::vector<std::string> words = FERRY_TRY(split_shell_words(options.command));
@@ -154,6 +157,7 @@ Result<int> serve(const AgentArguments& options) {
   bool has_had_sigterm = false;
   const std::set<pid_t> slurm = scheduler::senders_of_step_signals();
   const AgentSignals signals(loop, options.one_job, [&](int number, pid_t sender) {
+    if (slurm.contains(sender) && number == SIGTERM && is_of_member) return;
     if (slurm.contains(sender)) node->take_step_signal(number);
     if (number == SIGINT || number == SIGTERM) node->shut_down(number);
     has_had_sigterm |= number == SIGTERM;

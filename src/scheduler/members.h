@@ -44,6 +44,7 @@ std::string name_of_member(const std::string& first, const std::string& role);
 
 // How an agent is started in that allocation, or with an empty one in the first.
 protocol::AgentOptions agents_in(const std::string& allocation, const protocol::JobSpec& spec);
+bool is_agent_of_member();
 constexpr const char* task_option = "--task";  // of `ferry keep`
 
 // The request's name, command and time are chosen here. Gives the allocation's id. `peers` is about

@@ -126,7 +126,9 @@ def test_slurms_signals_reach_ranks_that_share_no_allocation_with_the_script(fer
     wait_until(lambda: "ferry-signals" in site.command("squeue", "--steps", "-ho", "%j").stdout, "the relay")
     user.command("scancel", "--signal=USR1", job).ok()
     wait_until(lambda: user.read("out").count(" signal ") == 4, "each rank's signal")
-    expect_end(site, user, job, "COMPLETED 0:0")
+    user.command("scancel", "--signal=TERM", job).ok()
+    assert wait_until(lambda: site.outcome_of(job), "the job's end").startswith("FAILED")
+    assert " end " not in user.read("out")
 
 
 @pytest.mark.parametrize("how", ["scancel", "kill"])

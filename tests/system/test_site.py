@@ -86,7 +86,7 @@ def test_every_script_ends_as_it_does_without_ferry(ferry, request, record_prope
     site = ferry.own(SharedSite(ferry, users * NODES_PER_JOB + FREE_NODES, users, hardware="CPUs=1"))
     for user in site.users:
         user.write("job", SCRIPT.format(nodes=NODES_PER_JOB))
-        user.write("segment", SEGMENT.format(model=example("traffic"), steps=100))
+        user.write("segment", SEGMENT.format(model=example("traffic"), steps=300))
     first = site.users[0]
     expected = result_of(site, first, first.command("sbatch", "--parsable", "job").ok().stdout.strip())
     assert expected[0] == "FAILED 3:0" and len(expected[2]) == 3 * NODES_PER_JOB, (expected, site.errors())

@@ -59,10 +59,7 @@ Result<pid_t> start_task(const Fd& connection) {
   const StepTask task = FERRY_TRY(decode<StepTask>(as_bytes(bytes)));
   std::ranges::for_each(task.limits, set_soft_limit);
   umask(task.umask);
-  const pid_t pid = FERRY_TRY(
-      spawn({task.command, {files[1].get(), files[2].get(), files[3].get()}, task.environment}));
-  std::ignore = send_packet(connection.get(), encode(pid));
-  return pid;
+  return spawn({task.command, {files[1].get(), files[2].get(), files[3].get()}, task.environment});
 }
 
 class TaskHost {
@@ -153,20 +150,15 @@ Result<int> keep_node(const std::string& first, std::uint32_t peers) {
 }
 
 Result<int> run_beside_batch_script(const std::vector<std::string>& command) {
+  std::ignore = signal(SIGTERM, SIG_IGN);
   const Fd file(memfd_create("ferry-task", MFD_CLOEXEC));
   FERRY_TRY(write_all(file.get(), encode(describe_own_task(command))));
   lseek(file.get(), 0, SEEK_SET);
   const Fd connection = FERRY_TRY(reach_batch_script());
   FERRY_TRY(send_packet(connection.get(), as_bytes("task"),
                         std::array{file.get(), STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}));
-  const std::optional<Packet> answer = FERRY_TRY(receive_packet(connection.get()));
-  const pid_t agent = FERRY_TRY(decode<pid_t>(answer.value().bytes));
-  net::Loop loop;
   ignore_signals_meant_for_job();
-  const net::Signals signals(loop, {SIGINT, SIGTERM}, [agent](int number) { kill(agent, number); });
-  net::Watch end(loop, connection.get());
-  end.when_readable([&] { loop.stop(); });
-  loop.run();
+  std::ignore = receive_packet(connection.get());  // none comes, so this waits for the agent's end
   return 0;
 }
 

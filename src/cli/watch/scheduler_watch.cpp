@@ -38,7 +38,17 @@ SchedulerWatch::SchedulerWatch(net::Loop& loop, const protocol::JobSpec& spec,
       nodes_(spec.node_count()),
       programs_(loop),
       next_poll_(loop) {
-  next_poll_.after(timeouts::watch_poll_interval, [this] { poll(); });
+  poll_later();
+}
+
+bool SchedulerWatch::has_members() const {
+  return !std::ranges::all_of(spec_.nodes, &std::string::empty, &protocol::NodeSpec::allocation);
+}
+
+// A member's grace time runs while this waits.
+void SchedulerWatch::poll_later() {
+  next_poll_.after(has_members() ? timeouts::members_poll_interval : timeouts::watch_poll_interval,
+                   [this] { poll(); });
 }
 
 void SchedulerWatch::poll() {
@@ -47,13 +57,13 @@ void SchedulerWatch::poll() {
   std::erase_if(all, [this](NodeId id) { return spec_.nodes[id].is_vacant(); });
   programs_.ask(scheduler::states_of(names_of(all)), [this](const auto& states) {
     failed_polls_ = states ? 0 : failed_polls_ + 1;
-    if (states) react(*states);
+    if (states || has_members()) react(states.value_or(scheduler::ByNode<scheduler::NodeState>()));
     if (failed_polls_ == failed_polls_told) {
       say("cannot learn the nodes' states from Slurm, and so does not empty a node that Slurm "
           "wants back: {}; with PrivateData=nodes, have the site run `ferry drain --here` there",
           states.error().message);
     }
-    next_poll_.after(timeouts::watch_poll_interval, [this] { poll(); });
+    poll_later();
   });
 }
 
@@ -113,8 +123,7 @@ SchedulerWatch::Nodes SchedulerWatch::find_reboot_turns() const {
 
 // A node whose own allocation is preempted, or is near its time limit, is wanted back too.
 void SchedulerWatch::note_ends_of_members(scheduler::ByNode<scheduler::NodeState>& states) {
-  if (std::ranges::all_of(spec_.nodes, &std::string::empty, &protocol::NodeSpec::allocation))
-    return;
+  if (!has_members()) return;
   const Result<scheduler::Roster> roster = scheduler::read_roster(spec_.agents.allocation);
   for (NodeId id = 0; id < nodes_.size(); ++id) {
     Instant& ends_at = nodes_[id].ends_at;
@@ -126,9 +135,7 @@ void SchedulerWatch::note_ends_of_members(scheduler::ByNode<scheduler::NodeState
       ends_at = end;
     }
     if (spec_.nodes[id].allocation.empty()) ends_at = never;
-    if (const auto state = states.find(spec_.nodes[id].name);
-        ends_at != never && state != states.end())
-      state->second = {.is_draining = true};
+    if (ends_at != never) states[spec_.nodes[id].name] = {.is_draining = true};
   }
 }
 

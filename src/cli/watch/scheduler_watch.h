@@ -46,6 +46,8 @@ class SchedulerWatch {
     Instant ends_at = never;                         // if its own allocation is running out
   };
 
+  bool has_members() const;
+  void poll_later();
   void poll();
   void react(scheduler::ByNode<scheduler::NodeState> states);
   void note_ends_of_members(scheduler::ByNode<scheduler::NodeState>& states);

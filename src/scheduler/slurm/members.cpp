@@ -14,6 +14,8 @@
 namespace ferry::scheduler {
 namespace {
 
+constexpr const char* member_variable = "FERRY_MEMBER";
+
 // Each ends with a bar, and may be empty.
 std::vector<std::string_view> fields_in(std::string_view line) {
   std::vector<std::string_view> fields;
@@ -53,14 +55,22 @@ std::string name_of_member(const std::string& first, const std::string& role) {
   return fmt::format("ferry-{}-{}", first, role);
 }
 
-// See run_beside_batch_script().
+// A grace time begins with SIGTERM to the allocation's steps, which would end an agent that is
+// starting. So it is ignored, and `ferry watch` drains the node with the true deadline.
 protocol::AgentOptions agents_in(const std::string& allocation, const protocol::JobSpec& spec) {
   protocol::AgentOptions agents = spec.agents;
   if (allocation.empty()) return agents;
   agents.allocation = allocation;
-  if (spec.slurm_signals_every_process)
+  agents.step_options.insert(agents.step_options.end(),
+                             {"env", fmt::format("{}={}", member_variable, allocation)});
+  if (spec.slurm_signals_every_process)  // see run_beside_batch_script()
     agents.step_options.insert(agents.step_options.end(), {own_executable(), "keep", task_option});
   return agents;
+}
+
+bool is_agent_of_member() {
+  return !variable(member_variable).empty() &&
+         variable(member_variable) == variable("SLURM_JOB_ID");
 }
 
 std::vector<std::string> Roster::all_but(std::string_view allocation) const {

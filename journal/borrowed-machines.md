@@ -1,0 +1,46 @@
+# Borrowed machines
+
+## The problem
+
+Under real Slurm, a DRAIN of a job without a spare was refused with "no room" while three nodes stood idle. One spare costs a job of six nodes 17%, so no shared site can give every job one.
+`ferry drain --oversubscribe` and then `ferry replace` did use an idle node. But that moves the ranks twice, needs their memory on another node, and cannot work when all nodes leave at once.
+
+## The destination needs a number
+
+A node's number is [a place](replacing-machines.md), and a place is free only after its drain.
+
+| Option | Verdict |
+|---|---|
+| Crowd first, and replace afterwards | What there was. It stays as the last resort before a deadline |
+| Let the list of nodes grow | Its length sizes the directory, the polls for locks, the relay's trunks and every view, in about 160 places. Not built |
+| Start with vacant places | Chosen. To the tree a vacant place is a spare that is known to be dead. Borrowing and giving back are both replacements, so no new message was needed |
+
+A job of N nodes has N + 1 vacant places, so that all can leave at once. Its views have that many more rows, each of an empty report. A job that does not borrow has none.
+
+A vacant place was first known by its empty name. Six unit tests failed, since their nodes have no names. The simulator's have none either, and its tree would have taken every node for dead. It is now known by its address.
+
+## Who asks
+
+The drain only reports that it lacks room, and waits. `ferry watch` decides, from the views alone, so a watch that takes over needs no state. An agent could have asked by itself, but it may be in a container without Slurm's commands, and its node is about to go.
+
+The watch polls, at 1 s in a job that borrows, where others have 5 s. A message from the root would save half a second on average, and Slurm takes longer than that to start a job.
+
+A node that states no slots has room for everything, so with `--borrow-command` nothing would ever have been borrowed. Such a job's nodes therefore get the slots of the fullest node at the launch.
+
+## Names return, so files go by roles
+
+The first plan was to record heirs by name, as for [a spare that takes a gone node's place](../docs/later-jobs.md). With two free nodes that fails at once: n1 is given back, and a minute later is lent in place of n2.
+Then "the files of n1" means two things. So each node of the launch has a *role*, which its successors inherit, and a place that is given back loses its name.
+A group's files go to the machine that has served its role longest. A place on which ranks began is never given to another role, since its list of former machines is how a store finds its way.
+
+## The record is Slurm's queue
+
+A borrowed allocation is named after the first allocation and the role, and the oldest that runs has the role's files. It is cancelled only after its place is vacated, which the root refuses once the job has ended.
+So the files of a job that ends in that moment go to the machine that the next run will use. No file has to be kept in step with Slurm, and a killed process forgets nothing.
+
+Each such allocation asks Slurm whether the first still runs, and the first to see its end cancels all. A job that depends on the first could do that without polling, but would need a node of its own in order to start.
+
+## What went wrong
+
+- squeue prints `NONE` as the end of a job without a time limit, even in its grace time. So a preempted node had no deadline, and the warning signal never came. Each borrowed allocation now has a limit, of a year if the script has none.
+- The list of excluded nodes is fixed when a request is submitted. A node that the job gives back afterwards may be the only one to come, so the list is updated while the request waits.
