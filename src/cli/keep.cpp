@@ -136,7 +136,7 @@ Result<int> relay_signals(pid_t launcher) {
   const Fd process(static_cast<int>(syscall(SYS_pidfd_open, launcher, 0)));
   if (!process) return 0;
   net::Loop loop;
-  const AgentSignals signals(loop, [&](int number, pid_t) {
+  const AgentSignals signals(loop, false, [&](int number, pid_t) {
     syscall(SYS_pidfd_send_signal, process.get(), number, nullptr, 0);
   });
   net::Watch end(loop, process.get());
