@@ -55,6 +55,10 @@ Result<std::string> request_member(const std::string& first, const Roster& roste
 Result<> exclude_from(const Member& waiting, std::span<const std::string> nodes);
 Result<> end_allocations(const std::vector<std::string>& allocations);
 
+// After a job. An agent that has joined it just as it ended waits for the node timeout, and its
+// step would keep its member from being given back for that long.
+Result<> end_lingering_steps(const std::string& step_name);
+
 // The id of the script's own allocation if `ferry sbatch` has submitted it, and otherwise empty.
 std::string allocation_of_ferry_sbatch();
 constexpr const char* sbatch_variable = "FERRY_SBATCH";

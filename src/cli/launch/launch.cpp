@@ -13,6 +13,7 @@
 #include "cli/launch/reminders.h"
 #include "image/local/in_time.h"
 #include "protocol/borrow/roles.h"
+#include "scheduler/members.h"
 #include "scheduler/steps.h"
 
 namespace ferry::cli {
@@ -95,6 +96,8 @@ void Launch::await_agents() {
   if (spec_.agents.launcher == Launcher::slurm &&
       scheduler::await_steps(spec_, must_stay).value_or(false))
     note_ended_step(spec_.agents.allocation, spec_.agents.step_name);
+  if (spec_.agents.launcher == Launcher::slurm && spec_.rejoin_config.borrows)
+    std::ignore = scheduler::end_lingering_steps(spec_.agents.step_name);
 }
 
 std::function<void(Result<>)> Launch::on_step_done() {

@@ -3,6 +3,7 @@
 #include <fmt/format.h>
 
 #include <algorithm>
+#include <thread>
 
 #include "base/hostlist.h"
 #include "base/installation.h"
@@ -187,6 +188,21 @@ Result<> end_allocations(const std::vector<std::string>& allocations) {
   std::vector<std::string> scancel = {"scancel", "--quiet"};
   scancel.insert(scancel.end(), allocations.begin(), allocations.end());
   return allocations.empty() ? Result<>() : ask(slurm::order(scancel));
+}
+
+Result<> end_lingering_steps(const std::string& step_name) {
+  const Instant limit = Clock::now() + timeouts::members_poll_interval;
+  for (;; std::this_thread::sleep_for(timeouts::rejoin_poll_interval)) {
+    const std::string steps = FERRY_TRY(ask(slurm::command(
+        {"squeue", "--all", "--noheader", "--steps", slurm::user_option(), "--format=%i %j"})));
+    std::vector<std::string> ids;
+    for (const auto& words : slurm::rows_of_jobs(steps)) {
+      if (words.back() == step_name) ids.emplace_back(words.front());
+    }
+    if (ids.empty()) return {};
+    ids.insert(ids.begin(), {"scancel", "--quiet", "--signal=KILL"});
+    if (Clock::now() > limit) return ask(slurm::order(ids));
+  }
 }
 
 // A job that the script submits inherits the variable.

@@ -71,12 +71,12 @@ class SharedSite(Slurm):
         nodes = f"Nodes=n[0-{self._count - 1}]"
         settings = self._directory / "slurm.conf"
         text = settings.read_text().replace("batch_sched_delay=0", "batch_sched_delay=0,sched_interval=1")
-        text = re.sub(f"(NodeHostname=host{self._count}) .*", r"\1 CPUs=32", text)
+        text = re.sub(f"(NodeHostname=host{self._count}) .*", r"\1 CPUs=32 RealMemory=32000", text)
         settings.write_text(text.replace("Nodes=ALL", f"{nodes} GraceTime={GRACE_SECONDS}") + f"""
             PreemptType=preempt/partition_prio
             PreemptMode=CANCEL
             PartitionName=owner {nodes} PriorityTier=10 PreemptMode=off
-            PartitionName=service Nodes=n{self._count} PreemptMode=off
+            PartitionName=service Nodes=n{self._count} PreemptMode=off DefMemPerCPU=1000
             """)
         super()._start_controller()
 
