@@ -48,8 +48,8 @@ struct NodeSpec {
   std::string allocation;  // Slurm's id of the one that has the machine, unless that is the first
 
   // A job that borrows keeps places without a machine, since a destination needs a number.
-  bool is_vacant() const { return address.ip_at_launch == "none"; }
-  void vacate() { name.clear(), address = {.ip_at_launch = "none"}; }
+  bool is_vacant() const { return address.host.empty() && address.port == UINT16_MAX; }
+  void vacate() { name.clear(), address = {.port = UINT16_MAX}; }
   Generation generation() const { return former.size(); }
 
   // A root that is cut off may give a place away that the job then gives to another machine. The
