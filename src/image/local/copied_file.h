@@ -12,7 +12,8 @@ struct CopiedFile {
   Duration copy_modified{};
   std::string path;  // as the ranks see it
   bool is_working_directory = false;
-  bool is_top = false;  // the directory of a root
+  bool is_read_only = false;  // at the source it is another user's, which the user may not write
+  bool is_top = false;        // the directory of a root
 };
 
 }  // namespace ferry::image::local

@@ -8,24 +8,25 @@
 
 #include "base/thread_without_signals.h"
 #include "base/timeouts/file_systems.h"
+#include "base/timeouts/image.h"
 #include "image/local/canary.h"
 #include "image/local/decoys.h"
 #include "image/local/empty_copies.h"
-#include "image/local/pinned_files.h"
 #include "image/local/removal_times.h"
 #include "image/local/stop_files.h"
+#include "image/local/view_upkeep.h"
 
 namespace ferry::image::local {
 
 class StoreWatch::Watcher {
  public:
   Watcher(std::vector<StoredRoot> roots, std::vector<std::string> working_directories,
-          std::shared_ptr<const EmptyCopies> empty, std::shared_ptr<PinnedFiles> pinned,
+          std::shared_ptr<const EmptyCopies> empty, std::shared_ptr<ViewUpkeep> upkeep,
           Store::OnDamage on_damage)
       : roots_(std::move(roots)),
         working_directories_(std::move(working_directories)),
         empty_(std::move(empty)),
-        pinned_(std::move(pinned)),
+        upkeep_(std::move(upkeep)),
         on_damage_(std::move(on_damage)) {}
 
   void run() {
@@ -43,7 +44,7 @@ class StoreWatch::Watcher {
         for (StopFiles& each : stop_files) each.note(event);
       });
       for (StopFiles& each : stop_files) each.update();
-      if (pinned_) pinned_->renew();
+      if (upkeep_) upkeep_->renew_names();
       if (Clock::now() >= renewal) {
         for (const StoredRoot& root : roots_) {
           std::ignore = renew_canary(root);
@@ -67,9 +68,16 @@ class StoreWatch::Watcher {
   }
 
  private:
-  void wait() const {
-    std::array<pollfd, 2> sources{{{events_.get(), POLLIN}, {wake_.get(), POLLIN}}};
-    poll(sources.data(), sources.size(), timeouts::store_check_interval / 1ms);
+  // After an event about a name it rests, so that a busy /tmp wakes it only a few times a second.
+  void wait() {
+    std::array<pollfd, 4> sources{{{upkeep_ && !rests_ ? upkeep_->name_events() : -1, POLLIN},
+                                   {events_.get(), POLLIN},
+                                   {wake_.get(), POLLIN},
+                                   {upkeep_ ? upkeep_->mount_table() : -1, POLLPRI}}};
+    poll(sources.data(), sources.size(),
+         (rests_ ? timeouts::change_events_rest : timeouts::store_check_interval) / 1ms);
+    rests_ = sources.front().revents != 0;
+    if (sources.back().revents != 0) upkeep_->close_new_mounts();
   }
 
   bool is_intact() {
@@ -86,20 +94,21 @@ class StoreWatch::Watcher {
   const std::vector<StoredRoot> roots_;
   const std::vector<std::string> working_directories_;
   const std::shared_ptr<const EmptyCopies> empty_;
-  const std::shared_ptr<PinnedFiles> pinned_;
+  const std::shared_ptr<ViewUpkeep> upkeep_;
   std::mutex mutex_;  // for `on_damage_`
   Store::OnDamage on_damage_;
   Fd events_{inotify_init1(IN_NONBLOCK | IN_CLOEXEC)};
   Fd wake_{eventfd(0, EFD_CLOEXEC)};
+  bool rests_ = false;
   std::atomic<bool> is_ending_ = false;
   std::atomic<bool> must_review_ = false;
 };
 
 StoreWatch::StoreWatch(std::vector<StoredRoot> roots, std::vector<std::string> working_directories,
-                       std::shared_ptr<const EmptyCopies> empty,
-                       std::shared_ptr<PinnedFiles> pinned, Store::OnDamage on_damage)
+                       std::shared_ptr<const EmptyCopies> empty, std::shared_ptr<ViewUpkeep> upkeep,
+                       Store::OnDamage on_damage)
     : watcher_(std::make_shared<Watcher>(std::move(roots), std::move(working_directories),
-                                         std::move(empty), std::move(pinned),
+                                         std::move(empty), std::move(upkeep),
                                          std::move(on_damage))),
       thread_(start_thread_without_signals([watcher = watcher_] { watcher->run(); })) {}
 
