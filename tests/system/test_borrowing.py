@@ -138,7 +138,7 @@ def test_slurm_lends_a_node_on_the_same_terms_and_later_runs_use_it(ferry):
     stage = "ferry srun sh -c 'echo $SLURM_PROCID >$SCRATCH/$SLURM_PROCID'"
     fetch = "ferry srun sh -c 'echo $(cat $SCRATCH/$SLURM_PROCID) $SLURMD_NODENAME' | sort >fetched"
     job = submit(user, "n[0-1]", f"set -e; {stage}; {RUN}; {fetch}", "--ntasks-per-node=2", "--threads-per-core=1")
-    wait_until(lambda: len(user.hosts_of_ranks()) == 4 and "chatter" in user.command(FERRY, "status").stdout, "the model")
+    wait_until(lambda: "3 line" in user.read("out") and user.hosts_of_ranks(), "the model to run")
     cpus = site.command("sinfo", "-hp", "all", "-n", "n1", "-o", "%C").stdout
     site.set_state("n1", "DRAIN")
     wait_until(lambda: site.state_of("n1") == "drained", "n1 to be free")
@@ -154,7 +154,8 @@ def test_slurm_lends_a_node_on_the_same_terms_and_later_runs_use_it(ferry):
 @pytest.mark.privileged
 def test_two_jobs_race_for_one_free_node(ferry):
     site = ferry.own(SharedSite(ferry, 5, users=2))
-    jobs = [submit(user, nodes, RUN, "--ntasks-per-node=2") for user, nodes in zip(site.users, ["n[0-1]", "n[2-3]"])]
+    jobs = [submit(user, nodes, RUN, "--ntasks-per-node=2")
+            for user, nodes in zip(site.users, ["n[0-1]", "n[2-3]"], strict=True)]
     site.set_state("n1,n3", "DRAIN")
     (freed,) = wait_until(lambda: [node for node in ("n1", "n3") if site.state_of(node) == "drained"], "a winner")
     loser, kept = (site.users[1], "n3") if freed == "n1" else (site.users[0], "n1")
@@ -162,7 +163,7 @@ def test_two_jobs_race_for_one_free_node(ferry):
     site.set_state(freed, "RESUME")
     wait_until(lambda: site.state_of(kept) == "drained", f"{kept} to be free")
     assert loser.hosts_of_ranks()[2:] == [freed, freed]
-    for user, job in zip(site.users, jobs):
+    for user, job in zip(site.users, jobs, strict=True):
         finish(site, user, job)
         expect_all_chatter(user.read("out"), 4)
     wait_until(lambda: not site.jobs(), "no allocation to be left")

@@ -95,7 +95,10 @@ void Tender::serve(const Roster& roster) {
   const std::vector<std::string> excluded = excluded_machines(roster);
   std::vector<std::string> needless = roster.doubles;
   for (auto& [name, role] : roles_) {
-    if (role.carrier != 0 && waitpid(role.carrier, nullptr, WNOHANG) != 0) role.carrier = 0;
+    if (int status = 0; role.carrier != 0 && waitpid(role.carrier, &status, WNOHANG) != 0) {
+      role.carrier = 0;
+      if (status != 0) role.next_carry = Clock::now() + timeouts::borrow_retry_max / 3;
+    }
     const RolePlan plan = plan_role(roster, name, leaving, locks_->is_free(name));
     follow_holder(name, role, plan);
     needless.insert(needless.end(), plan.needless.begin(), plan.needless.end());
@@ -152,7 +155,7 @@ void Tender::request(const std::string& name, Role& role, const Roster& roster,
 
 void Tender::carry(const std::string& name, Role& role) {
   role.has_had_successor = true;
-  if (role.carrier != 0) return;
+  if (role.carrier != 0 || Clock::now() < role.next_carry) return;
   if (!has_begun_) return void(scheduler::end_allocations({role.holder}));  // it has no files yet
   role.carrier = spawn({{own_executable(), "keep", "--carry", name, "--from", role.holder},
                         {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}})

@@ -22,11 +22,12 @@ class Tender {
  private:
   struct Role {
     std::uint32_t cpus = 0;
-    std::string holder;  // the allocation that the next four are about
+    std::string holder;  // the allocation that the next three are about
     bool has_had_successor = false;
     Instant noticed_end = never;
     bool has_warned = false;
     pid_t carrier = 0;
+    Instant next_carry;
     Instant next_request;
     Duration request_delay{};           // 0 unless the last request has failed
     std::vector<std::string> excluded;  // by the last request
