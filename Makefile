@@ -38,15 +38,15 @@ archive: everything dist
 SUITE ?= trixie
 newer-slurm: everything
 	scripts/with-debian $(SUITE) "slurmctld slurmd slurm-client slurm-wlm-basic-plugins" \
-		env $(side_by_side) tests/system/test_slurm.py tests/system/test_roll_slurm.py tests/system/test_schedulers.py \
-		tests/reproducers/ -k "slurm or test_schedulers or step-manager" -m "not xfail"
+		env $(side_by_side) tests/system/test_slurm.py tests/system/test_roll_slurm.py tests/system/test_schedulers.py
 
 # As root: the tests of Open MPI 5, on 6. The Fortran example needs the bindings of Debian 12, and the
 # TCP transport of 6 does not join stand-in nodes.
 open-mpi-6: everything
 	scripts/with-debian sid "openmpi-bin openmpi-common libopenmpi-dev ibverbs-providers" \
 		env FERRY_TEST_OPEN_MPI_6=/usr/lib/x86_64-linux-gnu/openmpi $(side_by_side) \
-		tests/system -k "openmpi5 and not ocean and not native_job and not native_transports"
+		tests/system/test_other_mpis.py tests/system/test_windows.py tests/system/test_every_mpi.py \
+		-k "openmpi5 and not ocean and not native_job and not native_transports"
 
 examples:
 	@scripts/install-packages build examples

@@ -17,6 +17,8 @@ ferry did not compile against RHEL 9's glibc 2.34, and Debian's binary did not s
 The compiler and its C++ runtime are conda-forge's GCC 12.4. The other libraries are Debian's static ones, so the archive has the versions that the tests use.
 conda-forge's OpenSSL was not taken, since it would read its settings from the directory of the build, which anybody might make at a site.
 
+A build with an empty ccache took 35 CPU-minutes on a machine at load 70 to 100. The archive's tests took 0.4.
+
 ## What went wrong
 
 - conda-forge's GCC gives every file its own directory as a run path. The archive's test found that. The link now uses GCC's built-in rules.
