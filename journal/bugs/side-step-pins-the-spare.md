@@ -1,13 +1,13 @@
-# A step beside a job keeps its spare from being handed back (open)
+# A step beside a job keeps its spare from being handed back
 
 **Symptom.** After `ferry srun --overlap true` on all nodes, the running model does not hand back its drained spare.
 
 **Cause.** [The allocation's record](../places.md) notes that the step began there, so the node counts as one with another job's files.
 
-**Fix.** None has been tried. The record does not say whether the step has left files there.
+**Fix.** A `ferry srun` with one task on each node gives no place to a node on which another job's step runs and that had none. It counts like a step that stages input before a job with spares.
 
-**Cost.** None.
+**Cost.** One more `squeue` for such a step. Files that it leaves on the spare go with that node.
 
-**Test.** `sites/side-step-pins-the-spare`, expected to fail.
+**Test.** `sites/side-step-pins-the-spare`.
 
 **Found by.** An independent tester (a model).

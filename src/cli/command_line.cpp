@@ -39,7 +39,8 @@ std::optional<int> parse(CLI::App& app, std::vector<std::string> arguments) {
 // not keep them from draining a node.
 bool reads_site_files(std::span<const std::string> arguments) {
   const auto is_internal = [](std::string_view word) {
-    return word == "--one-job" || word.starts_with("--holder") || word.starts_with("--turn");
+    return word == "--one-job" || word == "--own-jobs" || word.starts_with("--holder") ||
+           word.starts_with("--turn");
   };
   const std::string& command = arguments.front();
   if (command == "watch" || command == "rejoin") return false;

@@ -1,6 +1,7 @@
 // ferry drain: empties nodes, and succeeds only when they may lose power.
 #include "base/refusal.h"
 #include "cli/drain/absent_node.h"
+#include "cli/drain/forecast.h"
 #include "cli/drain/other_jobs.h"
 #include "cli/drain/verdict.h"
 #include "cli/moves/interrupt_notice.h"
@@ -114,6 +115,7 @@ void drain(const Contact& contact, std::span<const NodeId> nodes, const move::Ho
           ? move::VerdictOrder{hold.party.holder}
           : move::VerdictOrder{std::nullopt, list_duties_by_address(contact, nodes)};
   needs.merge(give_verdicts(contact, hold, verdict, silent, limit, completions));
+  if (is_dry_run) add_forecast(contact, completions, hold.drain.move_options, summary);
   for (const auto& [node, completion] : completions) {
     if (summary.add(contact, node, completion))
       add_state(contact.nodes[node], hold.drain, needs[node], summary);

@@ -42,7 +42,10 @@ Foreground::Foreground(net::Loop& loop, const protocol::JobSpec& spec,
     const agent::Contact contact{console_.spec().name, credentials, console_.spec().nodes};
     net::Worker(loop_).run([contact] { agent::update_contact(contact); });
   });
-  console_.on_event([this](const protocol::history::Event& event) { log_.add(event); });
+  console_.on_event([this](const protocol::history::Event& event) {
+    log_.add(event);
+    drained_.add(event);
+  });
   mesh_.subscribe<protocol::move::Message>(
       net::Topic::move,
       [this](NodeId from, const auto& message) { witness_.receive(from, message); });
@@ -52,6 +55,7 @@ int Foreground::follow() {
   while (!job_exit_) loop_.run();
   if (!job_exit_->reason.empty()) say("{}", job_exit_->reason);
   if (detach_outcome_ == Console::DetachOutcome::job_over) {
+    drained_.record(console_.spec(), console_.reported_stores());
     job_exit_->exit_status = homecoming_.finish(job_exit_->exit_status);
     log_.end(*job_exit_);
   }

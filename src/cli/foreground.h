@@ -6,6 +6,7 @@
 #include "cli/console/notices.h"
 #include "cli/history/event_log.h"
 #include "cli/home/homecoming.h"
+#include "cli/launch/drained_nodes.h"
 #include "cli/pending_stop.h"
 #include "cli/step_poll.h"
 
@@ -46,6 +47,7 @@ class Foreground {
   net::Mesh mesh_;
   Console console_;
   Homecoming homecoming_;
+  DrainedNodes drained_;
   agent::WitnessPost witness_;
   std::optional<StepPoll> step_poll_;
   net::Timer suspension_;

@@ -61,6 +61,27 @@ void add_status(Page& page, const Json& status) {
   page.add(status.at("suspects").size());
 }
 
+void add_drains(Page& page, const Json& drains) {
+  const auto sum = [&](const char* field) {
+    std::uint64_t total = 0;
+    for (const Json& drain : drains) total += drain.at(field).get<std::uint64_t>();
+    return total;
+  };
+  page.begin("ferry_drain_sent_bytes", "gauge", "What the moves under way have sent.");
+  page.add(sum("sent_bytes"));
+  page.begin("ferry_drain_expected_bytes", "gauge", "What they are to send in all.");
+  page.add(sum("total_bytes"));
+  page.begin("ferry_drain_bytes_per_second", "gauge", "How fast they send.");
+  page.add(sum("bytes_per_second"));
+  double longest = 0;
+  for (const Json& drain : drains) {
+    if (drain.at("seconds_left").is_number())
+      longest = std::max<double>(longest, drain.at("seconds_left"));
+  }
+  page.begin("ferry_drain_remaining_seconds", "gauge", "The time that the slowest of them needs.");
+  page.add(longest);
+}
+
 void add_counters(Page& page, const history::Totals& totals) {
   page.begin("ferry_moves_total", "counter", "Attempts to move a rank.");
   for (std::size_t ending = 0; ending < totals.moves.size(); ++ending) {
@@ -97,7 +118,9 @@ Result<int> print_metrics(const std::string& job) {
   const auto overview = FERRY_TRY(inquire_and_update(contact));
   const history::Totals totals = FERRY_TRY(fetch_history(contact, overview)).totals;
   Page page(contact.name);
-  add_status(page, Json::parse(status_json(contact, overview)));
+  const Json status = Json::parse(status_json(contact, overview));
+  add_status(page, status);
+  add_drains(page, status.at("drains"));
   add_counters(page, totals);
   add_freezes(page, totals);
   FERRY_TRY(write_all(STDOUT_FILENO, as_bytes(page.text())));

@@ -19,6 +19,7 @@
 #include "cli/launch/launch.h"
 #include "cli/launch/own_host.h"
 #include "cli/launch/programs.h"
+#include "cli/launch/script_notices.h"
 #include "cli/launch/shell_words.h"
 #include "cli/launch_line/dialects.h"
 #include "cli/launch_line/notes.h"
@@ -33,7 +34,6 @@
 #include "image/local/in_time.h"
 #include "net/interfaces.h"
 #include "scheduler/allocation.h"
-#include "scheduler/needed_nodes.h"
 #include "scheduler/variables.h"
 
 namespace ferry::cli {
@@ -294,6 +294,11 @@ Result<Plan> plan_job(const RunArguments& options) {
   return plan;
 }
 
+// The module's mpirun or srun has started this command.
+bool is_stand_in(const RunArguments& options) {
+  return !options.stand_in.srun.empty() || options.emulated == "auto";
+}
+
 int follow(net::Loop& loop, const RunArguments& options, Launch& launch, Foreground& foreground) {
   Console& console = foreground.console();
   launch.agents().on_death([&](NodeId node) { console.agent_died(node); });
@@ -329,7 +334,7 @@ int launch_and_follow(const RunArguments& options, Plan plan, EventLog log, net:
   if (const Result<> started = launch.start(); !started) {
     return give_up(failure_status, started.error());
   }
-  scheduler::warn_of_needed_nodes(launch.spec().nodes);
+  warn_of_needed_nodes_once(launch.spec(), is_stand_in(options));
   warn_of_launchers_host(launch.spec());
   warn_of_fuse(launch.spec());
   std::ignore = image::local::in_time([name = launch.spec().name] {
@@ -385,6 +390,7 @@ int run(RunArguments& options) {
   net::Task then;
   const int exit_status = launch_and_follow(options, std::move(*plan), std::move(*log), then);
   if (then) then();
+  if (options.hand_back && !is_stand_in(options)) warn_of_outdated_variables();
   log_info("launcher exits with status {}", exit_status);
   return exit_status;
 }

@@ -7,6 +7,7 @@
 #include "base/timeouts/commands.h"
 #include "cli/status/host_status.h"
 #include "cli/status/inquiry.h"
+#include "cli/status/site_status.h"
 #include "cli/status/status_format.h"
 #include "cli/subcommands.h"
 #include "cli/watch/view_poll.h"
@@ -21,6 +22,8 @@ struct StatusArguments {
   bool json = false;
   bool watch = false;
   bool here = false;
+  bool all = false;
+  bool own_jobs = false;
 };
 
 std::string format_status(const Contact& contact, const protocol::tree::Overview& overview,
@@ -48,6 +51,10 @@ Result<int> watch(Contact& contact, const StatusArguments& options,
 }
 
 Result<int> show_status(const StatusArguments& options) {
+  if (options.own_jobs) return print_own_jobs();
+  if (options.all && (options.here || options.watch || !options.job.empty()))
+    return give_up(exit_bad_usage, {"--all takes no --job, --here or --watch"});
+  if (options.all) return show_site_status(options.json);
   if (options.here && (options.watch || !options.job.empty()))
     return give_up(exit_bad_usage, {"--here takes no --job or --watch"});
   if (options.here) return show_host_status(options.json);
@@ -71,6 +78,12 @@ Action declare_status(Syntax& syntax) {
   // before a host's maintenance. See journal/other-users.md.
   syntax.flag("--here", options->here,
               "Show this host in every job that runs on it; for root, in those of all users");
+  // No gain in speed. Off, since it asks every job. Turn it on before work on many nodes. See
+  // journal/site-view.md.
+  syntax.flag(
+      "--all", options->all,
+      "List all jobs, and whether their nodes can be drained; for root, those of all users");
+  syntax.flag("--own-jobs", options->own_jobs, "For '--all' itself: list one user's jobs");
   return [options] { return show_status(*options); };
 }
 

@@ -27,7 +27,8 @@ LeavingRank::LeavingRank(Process::State& rank, std::shared_ptr<const LocalFiles>
 }
 
 // A status may run beside a move, whose record of replaced files it must leave alone.
-Result<Inspection> LeavingRank::inspect(const TreeMembers& members, InspectionRequest request) {
+Result<Inspection> LeavingRank::inspect_once(const TreeMembers& members,
+                                             InspectionRequest request) {
   const TreeMembers live = live_members(members);
   std::set<Inode>& replacements =
       request.purpose <= Purpose::status ? status_replacements_ : process.replacements;
@@ -39,6 +40,22 @@ Result<Inspection> LeavingRank::inspect(const TreeMembers& members, InspectionRe
   for (const auto& part : std::views::reverse(parts))
     FERRY_TRY(on_side(Side::source, part->check(found)));
   return found;
+}
+
+// A refusal that names a loss would send the user to the next refusal, if there is one. So the rank
+// is inspected again as if the loss were accepted.
+Result<Inspection> LeavingRank::inspect(const TreeMembers& members, InspectionRequest request) {
+  Result<Inspection> first = inspect_once(members, request);
+  if (first || request.purpose == Purpose::freeze) return first;
+  for (Error last = first.error(); last.loss && !request.accepted.has(*last.loss);) {
+    request.accepted.names.emplace_back(name_of(*last.loss));
+    const Result<Inspection> next = inspect_once(members, request);
+    if (next || next.error().transient) break;
+    last = next.error();
+    if (!last.loss) return tl::unexpected(last);
+    first.error().message += "; also, " + last.message;
+  }
+  return first;
 }
 
 Result<Claim> LeavingRank::claim(const Inspection& found, const TreeMember& member,

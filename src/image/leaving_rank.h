@@ -43,6 +43,8 @@ class LeavingRank {
   Freezer freezer{process};
 
  private:
+  Result<Inspection> inspect_once(const TreeMembers& members, InspectionRequest request);
+
   std::set<Inode> status_replacements_;
 };
 

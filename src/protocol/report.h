@@ -95,7 +95,16 @@ struct NetworkUse {
 struct DrainEstimate {
   std::uint64_t bytes = 0;
   Duration time{};
+  std::uint64_t link_bytes_per_second = 0;
   bool operator==(const DrainEstimate&) const = default;
+};
+
+// Of the moves from a node, since it last had none.
+struct DrainProgress {
+  std::uint64_t sent_bytes = 0;
+  std::uint64_t total_bytes = 0;  // it grows if pages have to be sent again
+  std::uint64_t bytes_per_second = 0;
+  bool operator==(const DrainProgress&) const = default;
 };
 
 struct NodeReport {
@@ -120,6 +129,7 @@ struct NodeReport {
   std::uint32_t largest_group = 0;     // the most of its running ranks that must move together
   std::uint64_t placements_taken = 0;  // see placement::Ticket
   DrainEstimate drain_estimate;
+  DrainProgress drain_progress;
   std::vector<StoreReport> stores;
   std::vector<home::StoreEntry> store_entries;  // for the launcher's record
   bool operator==(const NodeReport&) const = default;

@@ -60,7 +60,7 @@ def test_a_job_takes_its_nodes_and_ranks_from_the_allocation(slurm):
                   "ferry run sh -c 'echo $FERRY_RANK $(hostname)' && ferry run sh -c 'exit 7'")
     assert batch.sbatch.wait().status == 7, batch.read("err")
     assert sorted(batch.read("out").splitlines()) == [f"{rank} host{rank // 2}" for rank in range(6)]
-    assert sorted("--no-kill" in line for line in batch.read("err").splitlines()) == [False, True, True]
+    assert sorted("--no-kill" in line for line in batch.read("err").splitlines()) == [False, True]
 
 
 def test_wrappers_see_the_variables_of_srun(slurm):

@@ -80,3 +80,9 @@ def test_the_script_goes_on_after_a_hand_back(site):
     batch.finish()
     assert lines_of(batch, "each") == lines_of(batch, "task.0") + lines_of(batch, "task.1") == ["host0", "host2"]
     assert lines_of(batch, "ranks") == sorted(2 * [f"{rank} host{rank // 2 * 2} ferried" for rank in range(4)])
+
+
+def test_a_launch_with_nothing_to_report_is_quiet(site):
+    (site.ferry.directory / "stop").touch()
+    batch = submit(site, f"mpirun {ENDS} never\nsrun --mpi=pmi2 {ENDS} never")
+    assert (batch.sbatch.wait().status, batch.read("err")) == (0, "")

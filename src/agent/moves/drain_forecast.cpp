@@ -40,7 +40,8 @@ protocol::drain::Cargo DrainForecast::cargo() const {
 
 protocol::DrainEstimate DrainForecast::estimate() const {
   const protocol::drain::Cargo all = cargo();
-  return {all.bytes, all.copy_time(move_context_.link_bytes_per_second)};
+  return {all.bytes, all.copy_time(move_context_.link_bytes_per_second),
+          static_cast<std::uint64_t>(move_context_.link_bytes_per_second)};
 }
 
 void DrainForecast::schedule() {
@@ -106,7 +107,7 @@ bool DrainForecast::is_late() const {
 void DrainForecast::warn_if_late() {
   if (!is_late() || std::exchange(has_warned_, true)) return;
   const Duration notice = move_context_.context.spec.auto_drain_config.notice;
-  const auto [bytes, time] = estimate();
+  const auto [bytes, time, rate] = estimate();
   move_context_.tree.record(
       Note{Note::Kind::long_drain,
            fmt::format("it would take {:.1f} s for {} MiB at {:.0f} MB/s, and --notice is {:g} s",

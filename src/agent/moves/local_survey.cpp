@@ -114,7 +114,7 @@ void LocalSurvey::announce(const Estimate& estimate) {
                        static_cast<double>(estimate.bytes) / mebibyte, estimate.files,
                        estimate.files == 1 ? "file" : "files", fmt::join(roots, ", "),
                        roots.size() < estimate.roots.size() ? " and others" : ""),
-           true});
+           estimate.bytes >= mebibyte});  // less is not worth a line of the launcher's
 }
 
 }  // namespace ferry::agent

@@ -215,6 +215,7 @@ void Moves::describe(protocol::NodeReport& report) const {
   report.stalls_ready = stalls_ready();
   report.drain_estimate = forecast_.estimate();
   report.disks = image::own_disk_identity();
+  report.drain_progress = gauge_.read(move_context_, Clock::now());
   report.placements_taken = move_context_.placements_taken;
   std::vector<Rank> running;
   for (const protocol::RankReport& rank : report.ranks) {

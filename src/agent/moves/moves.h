@@ -3,6 +3,7 @@
 
 #include "agent/moves/drain_driver.h"
 #include "agent/moves/drain_forecast.h"
+#include "agent/moves/drain_gauge.h"
 #include "agent/moves/local_survey.h"
 #include "agent/moves/source/cpu_share.h"
 #include "net/worker.h"
@@ -110,6 +111,7 @@ class Moves {
   HandoverDriver handover_;
   PathProbeSink probe_sink_{move_context_.context.loop};
   DrainForecast forecast_{move_context_};
+  mutable DrainGauge gauge_;
   LocalSurvey local_survey_{move_context_};
   std::optional<OutputRescue> output_rescue_;
   CpuShare cpu_share_{move_context_.context.loop};

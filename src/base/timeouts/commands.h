@@ -88,6 +88,10 @@ constexpr Duration repeated_interrupt = 1s;
 // The interval between checks of whether the launcher is in the foreground again, and may read the
 // terminal.
 constexpr Duration background_poll_interval = 200ms;
+// Between two readings of a drain's bytes and rate. Each is a new report for the root.
+constexpr Duration drain_gauge_interval = 500ms;
+// How long `ferry status --all` waits for all jobs of one user, whose home may hang.
+constexpr Duration jobs_of_one_user = 60s;
 
 static_assert(status_from_root < status_complete && status_complete < status_any);
 static_assert(status_in_doubt < status_any);

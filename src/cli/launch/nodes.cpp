@@ -13,6 +13,7 @@
 #include "base/text_file.h"
 #include "base/timeouts/job.h"
 #include "cli/launch/components.h"
+#include "cli/launch/drained_nodes.h"
 #include "cli/launch/host_names.h"
 #include "cli/launch/launchers.h"
 #include "cli/launch/places.h"
@@ -265,7 +266,7 @@ void complete_list(Nodes& nodes, const Places& places, const NodeNames& gone) {
 
 Result<> replace_gone_nodes(Nodes& nodes, const Places& places, const NodeNames& gone,
                             const NodeNames& excluded) {
-  nodes.gone = scheduler::gone_nodes();
+  nodes.gone.assign(gone.begin(), gone.end());
   nodes.vacancies = fill_vacancies(nodes.hosts, nodes.spares, places, gone, excluded);
   if (nodes.spares == nodes.hosts.size())
     return fail("the allocation no longer has {}; name other nodes", compress_hostlist(nodes.gone));
@@ -372,6 +373,7 @@ Result<Nodes> find_nodes_of_job(const RunOptions& options,
     }
     nodes.hosts = stand_in_hosts(count);
   }
+  if (nodes.launcher == Launcher::slurm) avoid_drained_nodes_of_allocation();
   const NodeNames gone = nodes.launcher == Launcher::slurm ? gone_node_names() : NodeNames();
   if (!gone.empty()) nodes.places = read_places(scheduler::own_allocation());
   const Places& places = nodes.places;
@@ -397,6 +399,8 @@ Result<Nodes> find_nodes_of_job(const RunOptions& options,
   for (Host& host : nodes.hosts) host.slots = host.slots ? host.slots : options.slots;
   nodes.spares = FERRY_TRY(count_spares(options, nodes.hosts.size()));
   if (!gone.empty()) FERRY_TRY(replace_gone_nodes(nodes, places, gone, excluded));
+  if (rank_file.empty() && (nodes.launcher == Launcher::ssh || nodes.launcher == Launcher::none))
+    avoid_drained_hosts(nodes);
   const std::uint32_t tasks =
       count_tasks(left_out) +
       count_tasks(std::span(nodes.hosts).first(nodes.hosts.size() - nodes.spares));

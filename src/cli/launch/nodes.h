@@ -22,7 +22,8 @@ struct Nodes {
   std::vector<std::string> gone;            // those that have left the Slurm allocation
   std::vector<std::string> unknown;         // those that --exclude names, and the job does not have
   std::vector<Vacancy> vacancies;
-  Places places;  // empty unless a node has left
+  Heirs heirs_of_drained;  // outside Slurm; see drained_nodes.h
+  Places places;           // empty unless a node has left
   // The line as it stands, if its list lacks gone nodes and does not show where they would be.
   std::shared_ptr<const Nodes> as_written;
   bool keeps_order = true;  // or else that has changed the order or the turns, and not just slots

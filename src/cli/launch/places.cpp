@@ -1,6 +1,7 @@
 // Jobs may run side by side, so the record is a log. Its lines are "first NODE [HEIR]",
 // "spare NODE", "heir NODE [HEIR]", "refilled NODE", "contested NODE", "given-up NODE",
-// "choice LIST", "lineup SPARES:LIST", "mapping NODE*RANKS,..." and "began SECONDS".
+// "avoided NODE", "choice LIST", "lineup SPARES:LIST", "mapping NODE*RANKS,..." and "began
+// SECONDS".
 #include "cli/launch/places.h"
 
 #include <fmt/format.h>
@@ -12,9 +13,12 @@
 #include "base/log.h"
 #include "base/text.h"
 #include "cli/launch/allocation_notes.h"
+#include "cli/launch/drained_nodes.h"
+#include "cli/launch/ended_steps.h"
 #include "image/path_text.h"
 #include "scheduler/allocation.h"
 #include "scheduler/queue.h"
+#include "scheduler/steps.h"
 
 namespace ferry::cli {
 namespace {
@@ -31,6 +35,7 @@ void apply_line(std::string_view line, Places& places) {
     places.spares.erase(node);
   }
   if (kind == "spare") places.spares.insert(node);
+  if (kind == "avoided") places.avoided.insert(node);
   if (kind == "refilled") places.refilled.insert(node);
   if (kind == "contested") places.contested.insert(node);
   if (kind == "given-up") {
@@ -110,6 +115,18 @@ std::string describe_line(const protocol::JobSpec& spec, const LinePlaces& line,
   return lines;
 }
 
+// A step that looks at every node, or stages files there, takes no spare from a job beside it.
+NodeNames nodes_of_running_jobs() {
+  NodeNames names;
+  const auto steps = scheduler::ask(scheduler::steps_of(scheduler::own_allocation()));
+  if (!steps) return names;
+  for (const scheduler::Step& step : steps->listed) {
+    if (step.name.starts_with("ferry-") && !has_step_ended(scheduler::own_allocation(), step.name))
+      names.insert(step.nodes.begin(), step.nodes.end());
+  }
+  return names;
+}
+
 }  // namespace
 
 std::string Places::last_heir_of(std::string node, const NodeNames& gone) const {
@@ -144,6 +161,9 @@ std::vector<NodeId> nodes_with_own_place(const protocol::JobSpec& spec) {
 
 void name_possible_heirs(const protocol::JobSpec& spec, const NodeNames& outside,
                          protocol::home::Gather& question) {
+  if (spec.agents.launcher == Launcher::ssh || spec.agents.launcher == Launcher::none) {
+    if (!spec.first_nodes.empty()) question.heirs = possible_heirs({}, spec, outside);
+  }
   if (spec.agents.launcher != Launcher::slurm) return;
   const Places places = read_places(spec.agents.allocation);
   question.heirs = possible_heirs(places, spec, outside);
@@ -151,6 +171,7 @@ void name_possible_heirs(const protocol::JobSpec& spec, const NodeNames& outside
 }
 
 void note_launch(const protocol::JobSpec& spec, const LinePlaces& line) {
+  note_launch_on_heirs(spec, line.heirs_of_drained);
   if (spec.agents.launcher != Launcher::slurm) return;
   Places places = read_places(spec.agents.allocation);
   const NodeNames gone = gone_node_names();
@@ -168,8 +189,11 @@ void note_launch(const protocol::JobSpec& spec, const LinePlaces& line) {
     places.heirs[node] = substitute;
   }
   for (const std::string& node : gone) first_nodes.erase(places.last_heir_of(node, gone));
+  const NodeNames spares_beside = line.is_step_on_each_node ? nodes_of_running_jobs() : NodeNames();
   for (const std::string& node : first_nodes) {
-    if (!places.has_own_place(node)) lines += fmt::format("first {}\n", node);
+    if (places.has_own_place(node)) continue;
+    lines += fmt::format("first {}\n", node);
+    if (spares_beside.contains(node)) lines += fmt::format("spare {}\n", node);
   }
   for (const protocol::NodeSpec& node : std::span(spec.nodes).last(line.spares)) {
     if (places.has_own_place(node.name)) lines += fmt::format("spare {}\n", node.name);
@@ -177,8 +201,16 @@ void note_launch(const protocol::JobSpec& spec, const LinePlaces& line) {
   append(spec.agents.allocation, lines);
 }
 
+void note_avoided(const std::string& allocation, const Heirs& nodes) {
+  std::string lines;
+  for (const auto& [node, heir] : nodes)
+    lines += fmt::format("avoided {0}\nheir {0} {1}\n", node, heir);
+  append(allocation, lines);
+}
+
 void note_homecoming(const protocol::AgentOptions& agents, const protocol::home::Verdict& verdict,
                      const std::vector<std::string>& chosen) {
+  note_heirs_of_drained(agents, verdict);
   if (agents.launcher != Launcher::slurm) return;
   std::string lines;
   for (const auto& [node, heir] : verdict.heirs) {
@@ -216,7 +248,9 @@ void note_given_up(const std::string& allocation, const std::vector<std::string>
 
 NodeNames gone_node_names() {
   const std::vector<std::string> gone = scheduler::gone_nodes();
-  return {gone.begin(), gone.end()};
+  NodeNames names = read_places(scheduler::own_allocation()).avoided;
+  names.insert(gone.begin(), gone.end());
+  return names;
 }
 
 }  // namespace ferry::cli

@@ -20,6 +20,7 @@ struct Places {
   Heirs heirs;
   NodeNames refilled;   // they were drained, and a job's directory has then gone home to them
   NodeNames contested;  // their heirs have another version in place of one of their files
+  NodeNames avoided;    // they are in the allocation, but drained or off, and count as gone
   std::set<std::string> mappings;  // "NODE*RANKS,..." of each line, in the order of its ranks
   Duration began{};                // when the allocation did; a Unix time, or zero
   std::set<std::string> choices;   // the lists by which lines have taken only some of the nodes
@@ -52,8 +53,13 @@ struct LinePlaces {
   Heirs substitutes;   // by gone node
   std::string choice;  // empty if the line has all nodes
   std::string lineup;  // empty if it has no spares
+  Heirs heirs_of_drained;
+  bool is_step_on_each_node = false;
 };
 void note_launch(const protocol::JobSpec& spec, const LinePlaces& line);
+
+// With the heir of each, if it has one.
+void note_avoided(const std::string& allocation, const Heirs& nodes);
 
 // After files have gone home. `chosen` are the question's possible heirs.
 void note_homecoming(const protocol::AgentOptions& agents, const protocol::home::Verdict& verdict,

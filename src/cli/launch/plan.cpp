@@ -3,6 +3,7 @@
 #include <sys/stat.h>
 
 #include <filesystem>
+#include <ranges>
 
 #include "agent/contact.h"
 #include "agent/hosting/cpu_places.h"
@@ -18,6 +19,7 @@
 #include "cli/launch/programs.h"
 #include "cli/launch/rules.h"
 #include "cli/launch/shell_words.h"
+#include "cli/launch/shrunk_lines.h"
 #include "cli/mpi/variables.h"
 #include "cli/seconds.h"
 #include "scheduler/allocation.h"
@@ -170,6 +172,13 @@ void note_differences(const RunOptions& options, const Nodes& nodes,
 
 void note_vacancies(const Nodes& nodes, Plan& plan) {
   plan.places = {.spares = nodes.spares, .choice = nodes.choice, .lineup = nodes.lineup};
+  plan.places.heirs_of_drained = nodes.heirs_of_drained;
+  for (const auto& [node, heir] : nodes.heirs_of_drained) {
+    if (heir != node)
+      plan.notes.push_back(fmt::format(
+          "{1} has the place and the local files of {0}, which an earlier job has drained", node,
+          heir));
+  }
   NodeNames first_nodes;
   for (const NodeId node : plan.spec.first_nodes) first_nodes.insert(nodes.hosts[node].name);
   for (const Vacancy& vacancy : nodes.vacancies) {
@@ -208,7 +217,7 @@ Result<AgentOptions> describe_agents(const RunOptions& options, Launcher launche
   return agents;
 }
 
-Result<Plan> make_plan(const RunOptions& options) {
+Result<Plan> make_plan(RunOptions options) {
   const std::vector<RankFileEntry> rank_file = FERRY_TRY(read_rank_file(options.rank_file));
   Nodes nodes = FERRY_TRY(find_nodes_of_job(options, rank_file));
   const agent::CpuTopology own_cpus = agent::read_cpu_topology();
@@ -216,7 +225,15 @@ Result<Plan> make_plan(const RunOptions& options) {
     return rank_file.empty() ? map_onto_places(options, nodes, own_cpus)
                              : map_by_rank_file(options, nodes, rank_file);
   };
-  const Mapping mapping = FERRY_TRY(map_beside_default_spares(options, nodes, map));
+  Result<Mapping> mapped = map_beside_default_spares(options, nodes, map);
+  const auto fitted = mapped ? std::nullopt : fit_to_remaining_nodes(options, nodes);
+  if (fitted) {
+    options = *fitted;
+    mapped = map_beside_default_spares(options, nodes, map).or_else([&](const Error&) {
+      return mapped;
+    });
+  }
+  const Mapping mapping = FERRY_TRY(std::move(mapped));
   const JobId job = random_number();
   AgentOptions agents = FERRY_TRY(describe_agents(options, nodes.launcher, job));
   agents.components = nodes.components;
@@ -230,11 +247,21 @@ Result<Plan> make_plan(const RunOptions& options) {
   plan.spec.rules = rules_for(options, nodes.launcher);
   plan.spec.agents = std::move(agents);
   if (!nodes.gone.empty()) {
-    plan.notes.push_back(fmt::format(
-        "the allocation no longer has {}; this job has {} nodes, of which {} start empty",
-        compress_hostlist(nodes.gone), nodes.hosts.size(), nodes.spares));
+    plan.notes.push_back(fmt::format("{} {}; this job has {} nodes, of which {} start empty",
+                                     nodes.places.avoided.empty() ? "the allocation no longer has"
+                                                                  : "the script goes on without",
+                                     compress_hostlist(nodes.gone), nodes.hosts.size(),
+                                     nodes.spares));
+  }
+  if (fitted) {
+    plan.notes.push_back(
+        fmt::format("the line was written for more nodes; {} ranks start on those that are left",
+                    plan.spec.rank_count()));
   }
   note_vacancies(nodes, plan);
+  plan.places.is_step_on_each_node =
+      options.dialect == Dialect::srun &&
+      std::ranges::equal(mapping.first_nodes, std::views::iota(NodeId{0}, plan.spec.node_count()));
   if (plan.has_files) plan.has_files = check_places(options, nodes, mapping, own_cpus);
   name_former_nodes(nodes, plan.spec);
   if (!nodes.unknown.empty()) {

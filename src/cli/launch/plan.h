@@ -21,6 +21,6 @@ struct Plan {
 Result<AgentOptions> describe_agents(const RunOptions& options, Launcher launcher, JobId job);
 
 // Every error is the user's: options that do not fit together, a bad host file, too few slots.
-Result<Plan> make_plan(const RunOptions& options);
+Result<Plan> make_plan(RunOptions options);
 
 }  // namespace ferry::cli

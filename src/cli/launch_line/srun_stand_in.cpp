@@ -9,6 +9,7 @@
 
 #include "base/timeouts/job.h"
 #include "cli/launch/allocation_notes.h"
+#include "cli/launch/drained_nodes.h"
 #include "scheduler/allocation.h"
 #include "scheduler/variables.h"
 
@@ -30,14 +31,23 @@ bool is_one_task(const LaunchLine& line) {
 // would wait for them for ever. A later option overrides an earlier one.
 Syntax::Words options_for_remaining_nodes(const LaunchLine& line) {
   const auto all = scheduler::own_nodes(std::nullopt);
-  const std::size_t gone = scheduler::gone_nodes().size();
+  avoid_drained_nodes_of_allocation();
+  const std::size_t gone = gone_node_names().size();
   if (!all || gone == 0 || line.job.parts.size() != 1) return {};
   const PartOptions& part = line.job.parts.front();
   const std::size_t left = all->size() - gone;
   Syntax::Words options;
-  if (part.node_count && part.node_count->least > left)
-    options.push_back(fmt::format("--nodes={}", left));
-  if (!options.empty() && part.ranks == part.node_count->least) {
+  const bool asks_for_more = part.node_count && part.node_count->least > left;
+  if (const NodeNames avoided = read_places(scheduler::own_allocation()).avoided;
+      !avoided.empty()) {
+    if (line.job.excluded_hosts.empty())
+      options.push_back(fmt::format("--exclude={}", fmt::join(avoided, ",")));
+    if (!part.node_count && part.host_lists.empty())
+      options.push_back(
+          fmt::format("--nodes={}", std::min<std::size_t>(left, part.ranks.value_or(left))));
+  }
+  if (asks_for_more) options.push_back(fmt::format("--nodes={}", left));
+  if (asks_for_more && part.ranks == part.node_count->least) {
     options.push_back(fmt::format("--ntasks={}", left));
   } else if (part.ranks) {
     options.emplace_back("--overcommit");

@@ -118,6 +118,7 @@ std::string Summary::to_json() const {
                {"turned_down", Json::array()},
                {"must_stay_on", must_stay_on_},
                {"unanswered", unanswered_}};
+  if (!forecasts_.empty()) json["forecasts"] = forecasts_;
   for (const auto& [move, superseded] : attempts_) {
     json[superseded ? "turned_down" : "moves"].push_back(move);
   }

@@ -23,6 +23,7 @@ class Summary {
   void add_opening(std::string_view node, std::string_view why_closed);
   void add_failure(std::string failure) { failures_.push_back(std::move(failure)); }
   void add_remark(std::string remark) { remarks_.push_back(std::move(remark)); }
+  void add_forecast(Json forecast) { forecasts_.push_back(std::move(forecast)); }
 
   bool has_objection() const { return !failures_.empty() || !must_stay_on_.empty(); }
 
@@ -43,6 +44,7 @@ class Summary {
   bool nodes_stay_on_;
   Instant began_ = Clock::now();
   std::vector<Attempt> attempts_;
+  std::vector<Json> forecasts_;  // of a dry run
   std::vector<std::string> failures_;
   std::vector<std::string> remarks_;
   std::vector<std::string> must_stay_on_;

@@ -45,6 +45,7 @@ struct Node {
   std::string_view state;
   std::vector<Rank> ranks;  // that have not exited
   protocol::DrainEstimate drain;
+  bool is_leaving = false;  // then the drain's own progress says more than the estimate
 };
 
 std::string_view node_state(const protocol::NodeStatus& view, bool has_ranks, bool launched) {
@@ -63,6 +64,7 @@ std::vector<Node> describe_nodes(const agent::Contact& job, const Overview& over
   for (NodeId id = 0; id < nodes.size(); ++id) {
     nodes[id].name = job.nodes[id].name;
     if (!nodes[id].ranks.empty()) nodes[id].drain = overview.nodes[id].report.drain_estimate;
+    nodes[id].is_leaving = overview.nodes[id].report.drain_progress.total_bytes > 0;
     nodes[id].state =
         node_state(overview.nodes[id], !nodes[id].ranks.empty(), overview.facts.launched);
   }
@@ -124,13 +126,14 @@ std::string node_lines(std::vector<Node> nodes) {
 std::string drain_time_line(std::vector<Node> nodes) {
   const bool is_large = nodes.size() > lines_of_single_nodes_max;
   std::erase_if(nodes, [&](const Node& node) {
-    return node.drain.bytes == 0 || (is_large && node.drain.time < timeouts::notable_drain);
+    return node.drain.bytes == 0 || node.is_leaving ||
+           (is_large && node.drain.time < timeouts::notable_drain);
   });
   if (nodes.empty()) return "";
   if (is_large) nodes = {std::ranges::max(nodes, {}, [](const Node& it) { return it.drain.time; })};
   std::vector<std::string> parts;
   parts.reserve(nodes.size());
-  for (const auto& [name, state, ranks, drain] : nodes) {
+  for (const auto& [name, state, ranks, drain, is_leaving] : nodes) {
     parts.push_back(
         fmt::format("{} {:.1f} s ({})", name, to_seconds(drain.time), format_bytes(drain.bytes)));
   }
@@ -148,6 +151,37 @@ std::string move_lines(const agent::Contact& job, const Overview& overview) {
     const auto& [source, destination, phase] = key;
     text += fmt::format("moving {} from {} to {}: {}\n", compress_ranges(ranks),
                         job.nodes[source].name, job.nodes[destination].name, name_of(phase));
+  }
+  return text;
+}
+
+// For the nodes from which ranks are leaving.
+Json drains_as_json(const agent::Contact& job, const Overview& overview) {
+  Json list = Json::array();
+  for (NodeId node = 0; node < overview.nodes.size(); ++node) {
+    const auto [sent, total, rate] = overview.nodes[node].report.drain_progress;
+    if (!overview.nodes[node].in_touch || total == 0) continue;
+    const double rest = static_cast<double>(total - std::min(sent, total));
+    list.push_back({{"node", job.nodes[node].name},
+                    {"sent_bytes", sent},
+                    {"total_bytes", total},
+                    {"bytes_per_second", rate},
+                    {"seconds_left", rate > 0 ? Json(rest / static_cast<double>(rate)) : Json()}});
+  }
+  return list;
+}
+
+std::string progress_lines(const agent::Contact& job, const Overview& overview) {
+  std::string text;
+  for (const Json& drain : drains_as_json(job, overview)) {
+    text +=
+        fmt::format("moving from {}: {} of {} sent", drain.value("node", ""),
+                    format_bytes(drain.at("sent_bytes")), format_bytes(drain.at("total_bytes")));
+    if (const Json& left = drain.at("seconds_left"); left.is_number()) {
+      text += fmt::format(" at {}/s, about {:.0f} s left",
+                          format_bytes(drain.at("bytes_per_second")), left.get<double>());
+    }
+    text += "\n";
   }
   return text;
 }
@@ -353,9 +387,9 @@ std::string status_table(const agent::Contact& job, const Overview& overview) {
   return headline(job, overview) + node_lines(describe_nodes(job, overview)) +
          drain_time_line(describe_nodes(job, overview)) + network_lines(job, overview) +
          rdma_lines(overview) + store_lines(job, overview) + move_lines(job, overview) +
-         obstacle_lines(overview) + parting_line(job, overview) + suspect_lines(job, overview) +
-         must_stay_on_lines(job, overview) + stopped_drain_line(job, overview) +
-         roll_line(job, overview);
+         progress_lines(job, overview) + obstacle_lines(overview) + parting_line(job, overview) +
+         suspect_lines(job, overview) + must_stay_on_lines(job, overview) +
+         stopped_drain_line(job, overview) + roll_line(job, overview);
 }
 
 std::string status_json(const agent::Contact& job, const Overview& overview) {
@@ -371,6 +405,7 @@ std::string status_json(const agent::Contact& job, const Overview& overview) {
   status["nodes"] = nodes_as_json(job, overview);
   status["ranks"] = ranks_as_json(job, overview);
   status["moves"] = moves_as_json(job, overview);
+  status["drains"] = drains_as_json(job, overview);
   status["suspects"] = suspects_as_json(job, overview);
   status["roll"] = roll_as_json(job, overview);
   return to_line(status);

@@ -72,7 +72,7 @@ std::optional<bool> option_in_environment(int pid, std::string_view name) {
 bool salloc_has_no_kill(int pid) {
   std::string line = image::read_proc(pid, "cmdline").value_or("");
   std::ranges::replace(line, '\0', ' ');
-  return option_in_environment(pid, "SALLOC_NO_KILL").value_or(false) &&
+  return (option_in_environment(pid, "SALLOC_NO_KILL").value_or(false) || turns_on_no_kill(line)) &&
          !may_turn_off_no_kill(line);
 }
 
@@ -95,13 +95,13 @@ bool finds_no_kill(bool is_batch_job) {
     return salloc_has_no_kill(*salloc);
   const std::string job = variable("SLURM_JOB_ID");
   const char* value = std::getenv("SALLOC_NO_KILL");
-  const bool is_asked_for =
-      is_batch_job ? sbatch_was_asked_for_no_kill(job) : value != nullptr && is_on(value);
-  if (!is_asked_for) return false;
   const auto line = ask(slurm::command({"sacct", "--noheader", "--parsable2", "--allocations",
                                         "--format=SubmitLine", "--jobs=" + job}));
-  return line && line->find(is_batch_job ? "sbatch" : "salloc") != line->npos &&
-         !may_turn_off_no_kill(*line);
+  if (!line || line->find(is_batch_job ? "sbatch" : "salloc") == line->npos ||
+      may_turn_off_no_kill(*line))
+    return false;
+  if (turns_on_no_kill(*line)) return true;
+  return is_batch_job ? sbatch_was_asked_for_no_kill(job) : value != nullptr && is_on(value);
 }
 
 std::string without_domain(const std::string& name) {
@@ -131,6 +131,32 @@ bool may_turn_off_no_kill(std::string_view command_line) {
     return word.starts_with('-') && letter != word.npos && word[letter] == 'k' &&
            !is_on(word.substr(letter + 1));
   });
+}
+
+// Only the options before the script or command count. A word after an option is its value, unless
+// the option takes none.
+bool turns_on_no_kill(std::string_view command_line) {
+  constexpr std::string_view flags =
+      " --bell --contiguous --exclusive --get-user-env --hold --ignore-pbs --immediate "
+      "--kill-command --nice --no-bell --no-kill --no-requeue --no-shell --oom-kill-step "
+      "--overcommit --oversubscribe --parsable --propagate --quiet --reboot --requeue --resv-ports "
+      "--spread-job --stepmgr --use-min-nodes --verbose --wait --x11 ";
+  const std::vector<std::string_view> words = split(command_line, " \n");
+  if (std::ranges::count(words, ":") > 0) return false;  // each component has its own options
+  for (std::size_t index = 1; index < words.size(); ++index) {
+    const std::string_view word = words[index];
+    if (!word.starts_with('-') || word == "--" || word.starts_with("--wrap")) break;
+    const bool is_long = word.starts_with("--");
+    const std::size_t letter = is_long ? word.npos : word.find_first_not_of("HOQsvW", 1);
+    if (word == "--no-kill" || word.starts_with("--no-kill=") ||
+        (letter != word.npos && word[letter] == 'k'))
+      return !may_turn_off_no_kill(word);
+    const bool takes_next =
+        is_long ? word.find('=') == word.npos && flags.find(fmt::format(" {} ", word)) == flags.npos
+                : letter == word.size() - 1 && word[letter] != 'I' && word[letter] != 'K';
+    if (takes_next) ++index;
+  }
+  return false;
 }
 
 void mark_needed_nodes(std::span<protocol::NodeSpec> nodes, bool assume_no_kill) {

@@ -32,5 +32,15 @@ TEST(NoKill, ACommandLineMayTurnNoKillOff) {
     EXPECT_FALSE(may_turn_off_no_kill(line)) << line;
 }
 
+TEST(NoKill, CountsOnlyAmongTheOptionsOfTheCommandLine) {
+  for (const char* line : {"salloc --no-kill -N3 ferry run", "sbatch -N 3 --time 10 -Qk job",
+                           "/usr/bin/sbatch --exclusive -J sea --no-kill=set job"})
+    EXPECT_TRUE(turns_on_no_kill(line)) << line;
+  for (const char* line : {"salloc -N3 srun -k model", "salloc --exclusive srun --no-kill model",
+                           "sbatch --wrap srun -k model", "sbatch job --no-kill",
+                           "sbatch -J -k job", "sbatch -koff job", "salloc -k -N1 : -N2 sh"})
+    EXPECT_FALSE(turns_on_no_kill(line)) << line;
+}
+
 }  // namespace
 }  // namespace ferry::scheduler

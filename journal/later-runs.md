@@ -1,0 +1,31 @@
+# A script's later runs after a drain
+
+## The problem
+
+A drain moved the ranks, and the script's next line undid that. Under Slurm the next run began on the node in DRAIN, beside an empty spare. Under ssh and standing agents it was refused, because the node was off and its files outdated.
+After a hand-back, `srun -N $SLURM_NNODES` waited for ever. An independent tester (a model) found these with ordinary scripts.
+
+## The decision
+
+A job's end records each drained node, with the spare that has its ranks (`cli/launch/drained_nodes.h`). The next launch leaves a node out only if nothing of the job's is on it alone:
+no file has left it, or it is off and all its files have their names on the spare. Under Slurm the node then counts as gone, so [the record of places](places.md) does the rest. Elsewhere it changes places with that spare in the list of hosts.
+
+Outside Slurm there is no allocation to bound the record. A node without files is avoided for the session of the script. A place that has moved stays moved for the working directory, or a later run would find the first node's old restart file.
+
+## A drained node that is on and has files
+
+Its files go home at the end of the run, because the script may read them there. No option below was built; each was dropped on reading the code.
+
+| Option | Why not |
+|---|---|
+| Treat the node as gone at the run's end | A copy-out by ssh or Slurm's `srun` would then read that node's outdated files, with status 0 |
+| Bring the files home and name them on the spare too | The same happens one run later |
+| Carry them to the spare with a small job before the launch | The same again, unless another job carries them back |
+| Start the ranks behind a gate, move them, and then run the program | This would be right. But a rank cannot move before `MPI_Init`, and that lies deep in the library |
+
+So such a run still starts on the drained node, which is a known issue. With `--hand-back` under Slurm it does not arise.
+
+## A line for more nodes than are left
+
+The first guess was to lower `-n` with `-N`. That would change a model's result if it has one rank on each node. To keep every task would run a copy-out twice on one node.
+The record of places tells the two apart: tasks are dropped only for nodes whose places were spares'.

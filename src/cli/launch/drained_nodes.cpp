@@ -1,0 +1,288 @@
+// The record is a log, one for each Slurm allocation and one for all other jobs. Its lines are:
+//   empty NODE HEIR SCRIPT     it was drained, and no file has left it; HEIR is "-" for a spare
+//   wanted NODE HEIR SCRIPT    likewise, and Slurm had it out of service
+//   away NODE HOST PORT JOB    it was drained, and files have left it
+//   heir NODE HEIR             those have all got their names on HEIR
+//   moved NODE HEIR DIRECTORY  a job from that working directory has begun on HEIR in its place
+//   back NODE                  a job has had it since
+#include "cli/launch/drained_nodes.h"
+
+#include <unistd.h>
+
+#include <algorithm>
+#include <filesystem>
+
+#include "agent/home/returns_directory.h"
+#include "base/log.h"
+#include "base/text.h"
+#include "base/timeouts/home.h"
+#include "cli/launch/allocation_notes.h"
+#include "cli/launch/own_host.h"
+#include "image/local/in_time.h"
+#include "image/proc.h"
+#include "net/callee_state.h"
+#include "net/socket.h"
+#include "scheduler/allocation.h"
+#include "scheduler/cluster.h"
+
+namespace ferry::cli {
+namespace {
+
+constexpr const char* no_allocation = "none";
+
+struct DrainedNode {
+  std::string kind;
+  std::string heir;
+  std::string script;
+  protocol::Address address;
+  JobId job = 0;
+};
+
+struct DrainRecord {
+  std::map<std::string, DrainedNode> nodes;
+  Heirs moved;  // for this working directory
+};
+
+// Its start tells it from a later process with the same pid.
+std::string identify_process(pid_t pid) {
+  const std::string stat = image::read_proc(pid, "stat").value_or("");
+  const auto fields = split(std::string_view(stat).substr(stat.rfind(')') + 1), " ");
+  constexpr std::size_t start_time = 19;
+  return fmt::format("{}.{}", pid, fields.size() > start_time ? fields[start_time] : "");
+}
+
+// The commands of one script share an allocation, a session or a parent.
+std::string own_script() {
+  if (scheduler::in_allocation()) return scheduler::own_allocation();
+  return identify_process(getsid(0)) + "," + identify_process(getppid());
+}
+
+bool is_own_script(std::string_view script) {
+  const std::string own = own_script();
+  const auto marks = split(script, ",");
+  return std::ranges::find_first_of(marks, split(own, ",")) != marks.end();
+}
+
+std::string own_directory_digest() {
+  std::error_code error;
+  return std::to_string(hash_value(std::filesystem::current_path(error)));
+}
+
+std::string record_name(const protocol::AgentOptions& agents) {
+  return agents.launcher == Launcher::slurm ? agents.allocation : no_allocation;
+}
+
+void append_drains(const std::string& name, const std::string& lines) {
+  if (lines.empty()) return;
+  const Result<> noted = append_allocation_note(name, "drained", lines);
+  if (!noted) say("a later job may start on drained nodes: {}", noted.error().message);
+}
+
+DrainRecord read_drains(const std::string& name) {
+  DrainRecord record;
+  const std::string text = read_allocation_note(name, "drained");
+  const std::string directory = own_directory_digest();
+  for (const std::string_view line : split(text, "\n")) {
+    const auto fields = split(line, " ");
+    const std::vector<std::string> words(fields.begin(), fields.end());
+    if (words.size() == 2 && words[0] == "back") record.nodes.erase(words[1]);
+    if (words.size() == 3 && words[0] == "heir" && record.nodes.contains(words[1]))
+      record.nodes[words[1]].heir = words[2];
+    if (words.size() == 4 && words[0] == "moved" && words[3] == directory)
+      record.moved[words[1]] = words[2];
+    if (words.size() == 4 && (words[0] == "empty" || words[0] == "wanted"))
+      record.nodes[words[1]] = {words[0], words[2] == "-" ? "" : words[2], words[3]};
+    if (words.size() == 5 && words[0] == "away") {
+      record.nodes[words[1]] = {
+          .kind = words[0],
+          .address = {words[2], parse_number<std::uint16_t>(words[3]).value_or(0)},
+          .job = parse_number<JobId>(words[4]).value_or(0)};
+    }
+  }
+  return record;
+}
+
+NodeNames out_of_service(const std::vector<std::string>& names) {
+  NodeNames found;
+  if (names.empty()) return found;
+  const auto states = scheduler::ask(scheduler::states_of(names));
+  for (const auto& [name, state] : states.value_or(scheduler::ByNode<scheduler::NodeState>())) {
+    if (!state.in_service) found.insert(name);
+  }
+  return found;
+}
+
+// Once `ferry recover` has brought them home, the heir's are no longer the ones that count.
+bool has_files_only_on_heir(const std::string& name, const DrainedNode& node) {
+  const auto stores =
+      image::local::in_time([job = node.job] { return agent::home::read_stores(job); });
+  return !node.heir.empty() && stores &&
+         std::ranges::count(stores->owed(), name, &protocol::home::StoreEntry::first_node) > 0;
+}
+
+// A refusal shows that the node's kernel runs, but a standing agent must itself answer.
+NodeNames find_silent(const std::map<std::string, protocol::Address>& nodes, Launcher launcher) {
+  net::Loop loop;
+  NodeNames silent;
+  std::size_t awaited = nodes.size();
+  std::vector<net::Pending> calls;
+  for (const auto& node : nodes) {
+    calls.push_back(net::connect_to(loop, node.second, timeouts::home_dial, [&](Result<Fd> socket) {
+      if (!socket && (launcher == Launcher::none || !net::is_refusal(socket.error())))
+        silent.insert(node.first);
+      if (--awaited == 0) loop.stop();
+    }));
+  }
+  while (awaited > 0) loop.run();
+  return silent;
+}
+
+// Those of `candidates` that no rank may start on, each with its heir or with none.
+Heirs find_closed(const DrainRecord& record, const NodeNames& candidates, Launcher launcher) {
+  NodeNames closed;
+  std::vector<std::string> wanted;
+  std::map<std::string, protocol::Address> away;
+  for (const auto& [name, node] : record.nodes) {
+    if (!candidates.contains(name)) continue;
+    if (node.kind == "empty" && is_own_script(node.script)) closed.insert(name);
+    if (node.kind == "wanted") wanted.push_back(name);
+    if (node.kind == "away" && has_files_only_on_heir(name, node)) away[name] = node.address;
+  }
+  closed.merge(out_of_service(wanted));
+  closed.merge(find_silent(away, launcher));
+  Heirs heirs;
+  for (const std::string& name : closed) heirs[name] = record.nodes.at(name).heir;
+  return heirs;
+}
+
+// The slots belong to the place.
+void exchange_hosts(std::vector<Host>& list, Host one, Host other) {
+  for (Host& host : list) {
+    if (host.name != one.name && host.name != other.name) continue;
+    const Host& machine = host.name == one.name ? other : one;
+    std::tie(host.name, host.user, host.address) =
+        std::tie(machine.name, machine.user, machine.address);
+  }
+}
+
+}  // namespace
+
+void DrainedNodes::add(const protocol::history::Event& event) {
+  using Kind = protocol::history::Note::Kind;
+  if (const auto* note = std::get_if<protocol::history::Note>(&event.content)) {
+    if (note->kind == Kind::drained) drained_.insert(event.node);
+    if (note->kind == Kind::reopened || note->kind == Kind::rejoined) drained_.erase(event.node);
+  } else if (const auto& move = std::get<protocol::move::Outcome>(event.content); move.arrived()) {
+    moved_[move.rank] = std::max(moved_[move.rank], std::pair(move.epoch, move.destination));
+  }
+}
+
+// The script may work on the files of its own host, so that keeps its ranks.
+void DrainedNodes::record(const protocol::JobSpec& spec,
+                          const protocol::home::StoreEntries& stores) const {
+  if (drained_.empty() || spec.agents.launcher == Launcher::stand_in) return;
+  const bool is_slurms = spec.agents.launcher == Launcher::slurm;
+  std::set<NodeId> nodes = drained_;
+  for (const NodeId node : nodes_on_this_host(spec.nodes)) nodes.erase(node);
+  std::vector<std::string> names;
+  for (const NodeId node : nodes) names.push_back(spec.nodes.at(node).name);
+  const NodeNames wanted = is_slurms ? out_of_service(names) : NodeNames();
+  const NodeNames needed = is_slurms ? places_of_other_jobs(spec) : NodeNames();
+  std::map<NodeId, std::set<NodeId>> last_nodes;  // by first node
+  for (Rank rank = 0; rank < spec.rank_count(); ++rank) {
+    const NodeId first = spec.first_nodes[rank];
+    last_nodes[first].insert(moved_.contains(rank) ? moved_.at(rank).second : first);
+  }
+  std::string lines;
+  for (const NodeId id : nodes) {
+    const protocol::NodeSpec& node = spec.nodes[id];
+    const auto has_left_it = [&](const protocol::home::StoreEntry& store) {
+      return store.first_node == node.name && store.was_used;
+    };
+    if (needed.contains(node.name) || !node.former.empty()) continue;
+    if (std::ranges::any_of(stores, has_left_it)) {
+      lines += fmt::format("away {} {} {} {}\n", node.name, node.address.host, node.address.port,
+                           spec.id);
+      continue;
+    }
+    std::string heir = "-";
+    if (last_nodes.contains(id)) {
+      const NodeId last = *last_nodes.at(id).begin();
+      if (last_nodes.at(id).size() > 1 || last_nodes.contains(last)) continue;  // it is no spare
+      heir = spec.nodes.at(last).name;
+    }
+    lines += fmt::format("{} {} {} {}\n", wanted.contains(node.name) ? "wanted" : "empty",
+                         node.name, heir, own_script());
+  }
+  append_drains(record_name(spec.agents), lines);
+}
+
+void note_heirs_of_drained(const protocol::AgentOptions& agents,
+                           const protocol::home::Verdict& verdict) {
+  if (agents.launcher == Launcher::stand_in) return;
+  std::string lines;
+  for (const auto& [node, heir] : verdict.heirs) {
+    if (!verdict.contested.contains(node)) lines += fmt::format("heir {} {}\n", node, heir);
+  }
+  append_drains(record_name(agents), lines);
+}
+
+void avoid_drained_nodes_of_allocation() {
+  const std::string allocation = scheduler::own_allocation();
+  const DrainRecord record = read_drains(allocation);
+  if (record.nodes.empty()) return;
+  const NodeNames gone = gone_node_names();
+  NodeNames candidates;
+  for (const auto& [name, node] : record.nodes) {
+    if (!gone.contains(name)) candidates.insert(name);
+  }
+  note_avoided(allocation, find_closed(record, candidates, Launcher::slurm));
+}
+
+void avoid_drained_hosts(Nodes& nodes) {
+  DrainRecord record = read_drains(no_allocation);
+  if (nodes.spares == 0 || (record.nodes.empty() && record.moved.empty())) return;
+  NodeNames listed;
+  for (const Host& host : nodes.hosts) listed.insert(host.name);
+  const Heirs closed = find_closed(record, listed, nodes.launcher);
+  const std::span<Host> spares = std::span(nodes.hosts).last(nodes.spares);
+  for (const Host& host : std::span(nodes.hosts).first(nodes.hosts.size() - nodes.spares)) {
+    const std::string place = host.name;
+    std::string heir = record.moved.contains(place) ? record.moved.at(place) : place;
+    for (NodeNames seen; closed.contains(heir) && seen.insert(heir).second;) heir = closed.at(heir);
+    if (heir == place && record.moved.contains(place)) nodes.heirs_of_drained[place] = place;
+    const auto spare = std::ranges::find(spares, heir, &Host::name);
+    if (spare == spares.end()) continue;
+    for (std::vector<Host>& own : nodes.of_parts) {
+      exchange_hosts(own, host, *spare);
+    }
+    exchange_hosts(nodes.hosts, host, *spare);
+    nodes.heirs_of_drained[place] = heir;
+  }
+  NodeNames left_out;
+  for (const Host& spare : spares) {
+    if (closed.contains(spare.name)) left_out.insert(spare.name);
+  }
+  const auto is_left_out = [&](const Host& host) { return left_out.contains(host.name); };
+  nodes.spares -= std::erase_if(nodes.hosts, is_left_out);
+  for (std::vector<Host>& own : nodes.of_parts) {
+    if (!std::ranges::all_of(own, is_left_out)) std::erase_if(own, is_left_out);
+  }
+}
+
+void note_launch_on_heirs(const protocol::JobSpec& spec, const Heirs& substitutes) {
+  if (spec.agents.launcher == Launcher::stand_in) return;
+  const std::string name = record_name(spec.agents);
+  const DrainRecord record = read_drains(name);
+  std::string lines;
+  for (const protocol::NodeSpec& node : spec.nodes) {
+    if (record.nodes.contains(node.name)) lines += fmt::format("back {}\n", node.name);
+  }
+  for (const auto& [node, heir] : substitutes) {
+    if (!record.moved.contains(node) || record.moved.at(node) != heir)
+      lines += fmt::format("moved {} {} {}\n", node, heir, own_directory_digest());
+  }
+  append_drains(name, lines);
+}
+
+}  // namespace ferry::cli

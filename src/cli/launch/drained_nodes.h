@@ -1,0 +1,32 @@
+// Keeps a script's later jobs off the nodes that an earlier one has drained. A node is left out
+// only if another has all its local files; docs/later-jobs.md has the rules.
+#pragma once
+
+#include "cli/launch/nodes.h"
+#include "protocol/history/event.h"
+
+namespace ferry::cli {
+
+// Follows a job's events, for the record that its end leaves.
+class DrainedNodes {
+ public:
+  void add(const protocol::history::Event& event);
+  void record(const protocol::JobSpec& spec, const protocol::home::StoreEntries& stores) const;
+
+ private:
+  std::set<NodeId> drained_;
+  std::map<Rank, std::pair<Epoch, NodeId>> moved_;  // where each rank has last arrived
+};
+
+// After files have got their names on other nodes.
+void note_heirs_of_drained(const protocol::AgentOptions& agents,
+                           const protocol::home::Verdict& verdict);
+
+// Under Slurm, such nodes count as gone for the rest of the allocation.
+void avoid_drained_nodes_of_allocation();
+
+// Elsewhere, each changes places with its heir, and is left out unless it is fit to be a spare.
+void avoid_drained_hosts(Nodes& nodes);
+void note_launch_on_heirs(const protocol::JobSpec& spec, const Heirs& substitutes);
+
+}  // namespace ferry::cli

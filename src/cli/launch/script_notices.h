@@ -1,0 +1,15 @@
+// What the author of a Slurm script has to know.
+#pragma once
+
+#include "protocol/job_spec.h"
+
+namespace ferry::cli {
+
+// Once in an allocation. A script that does not know of ferry hears nothing; `ferry status` and a
+// drain still say which nodes must stay on.
+void warn_of_needed_nodes_once(const protocol::JobSpec& spec, bool is_stand_in);
+
+// After a job, if nodes have left the allocation during it.
+void warn_of_outdated_variables();
+
+}  // namespace ferry::cli
