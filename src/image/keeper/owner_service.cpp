@@ -7,14 +7,18 @@
 #include <sys/socket.h>
 #include <sys/stat.h>
 #include <sys/syscall.h>
+#include <sys/sysmacros.h>
 #include <sys/un.h>
 #include <sys/xattr.h>
 #include <unistd.h>
 
 #include <algorithm>
 #include <cstring>
+#include <set>
 
 #include "base/packet.h"
+#include "image/keeper/callers_path.h"
+#include "image/keeper/filtered_calls.h"
 #include "image/keeper/node_processes.h"
 #include "image/keeper/old_pages.h"
 #include "image/keeper/owner_requests.h"
@@ -44,14 +48,26 @@ OwnerReply or_errno(const Result<>& result) {
 }
 
 // The caller has just asked the file's server.
-OwnerReply get_group(int file) {
+OwnerReply get_owners(int file, Bytes& reply) {
   struct statx status{};
-  if (statx(file, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_GID, &status) != 0) return -errno;
-  return group_member(status.stx_gid) != 0 ? status.stx_gid : OwnerReply{-EINVAL};
+  if (statx(file, "", AT_EMPTY_PATH | AT_STATX_DONT_SYNC, STATX_UID | STATX_GID | STATX_INO,
+            &status) != 0)
+    return -errno;
+  const FileOwners owners{makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino,
+                          status.stx_uid, status.stx_gid};
+  std::ranges::copy(std::as_bytes(std::span(&owners, 1)), std::back_inserter(reply));
+  return 0;
+}
+
+std::string caller_in_proc(int connection) {
+  ucred caller{};
+  socklen_t size = sizeof caller;
+  getsockopt(connection, SOL_SOCKET, SO_PEERCRED, &caller, &size);
+  return fmt::format("/proc/{}", caller.pid);
 }
 
 // `data` is that of the request, and becomes that of the reply.
-OwnerReply execute(const OwnerRequest& request, int file, Bytes& data,
+OwnerReply execute(int connection, const OwnerRequest& request, int file, Bytes& data,
                    const NodeProcesses& processes) {
   const Bytes given = std::exchange(data, {});
   // The calls for attributes take no descriptor that has only a path.
@@ -63,8 +79,12 @@ OwnerReply execute(const OwnerRequest& request, int file, Bytes& data,
       std::ranges::copy(std::as_bytes(std::span(groups)), std::back_inserter(data));
       return std::ssize(groups);
     }
-    case OwnerCall::get_group:
-      return get_group(file);
+    case OwnerCall::get_owners: {
+      if (given.empty()) return get_owners(file, data);
+      const Fd named =
+          open_as(caller_in_proc(connection), file, std::string(as_text(given)), request.flags);
+      return get_owners(named.get(), data);
+    }
     case OwnerCall::set_group:
       return or_errno(fchownat(file, "", -1, request.argument, AT_EMPTY_PATH));
     case OwnerCall::get_acl: {
@@ -77,6 +97,8 @@ OwnerReply execute(const OwnerRequest& request, int file, Bytes& data,
       return or_errno(setxattr(path.c_str(), acl, given.data(), given.size(), request.flags));
     case OwnerCall::drop_old_pages:
       drop_pages_kept_by_writers();
+      return 0;
+    case OwnerCall::answer_calls:
       return 0;
     case OwnerCall::send_signal:
       return or_errno(processes.send_signal(static_cast<int>(request.argument), request.flags));
@@ -98,8 +120,10 @@ OwnerReply execute(const OwnerRequest& request, int file, Bytes& data,
   return -EINVAL;
 }
 
+using Filters = std::map<int, std::uint32_t>;  // the address of each listener's
+
 // A request that is malformed gets no reply.
-void answer(int connection, const NodeProcesses& processes) {
+void answer(int connection, Filters& filters, const NodeProcesses& processes) {
   static std::array<std::byte, XATTR_SIZE_MAX> room;
   OwnerRequest request;
   std::array<iovec, 2> parts{{{&request, sizeof request}, {room.data(), room.size()}}};
@@ -115,7 +139,8 @@ void answer(int connection, const NodeProcesses& processes) {
   Fd file(number);
   if (size < ssize_t{sizeof request} || (message.msg_flags & MSG_TRUNC) != 0) return;
   Bytes data(room.begin(), room.begin() + (size - sizeof request));
-  OwnerReply reply = execute(request, file.get(), data, processes);
+  OwnerReply reply = execute(connection, request, file.get(), data, processes);
+  if (request.call == OwnerCall::answer_calls && file) filters[file.release()] = request.argument;
   file.reset();  // the caller may go on to remove it, or to unmount its disk
   parts = {{{&reply, sizeof reply}, {data.data(), data.size()}}};
   message = {.msg_iov = parts.data(), .msg_iovlen = parts.size()};
@@ -127,23 +152,35 @@ void serve(int keeper, const NodeProcesses& processes) {
   const auto packet = receive_packet(keeper);
   if (!packet || (*packet)->descriptors.empty()) return;
   const int listener = (*packet)->descriptors.front().get();
-  std::vector<pollfd> events{{keeper, POLLIN}, {listener, POLLIN}};
-  while (events[0].revents == 0) {
+  std::set<int> connections;
+  Filters filters;
+  for (;;) {
+    std::vector<pollfd> events{{keeper, POLLIN}, {listener, POLLIN}};
+    for (const int connection : connections) events.push_back({connection, POLLIN});
+    for (const auto& [filter, address] : filters) events.push_back({filter, POLLIN});
     if (poll(events.data(), events.size(), -1) < 0) continue;
-    for (auto connection = events.end() - 1; connection > events.begin() + 1; --connection) {
-      if (connection->revents == 0) continue;
-      answer(connection->fd, processes);
-      close(connection->fd);
-      connection = events.erase(connection);
+    if (events[0].revents != 0) return;
+    for (const auto [number, asked, found] : std::span(events).subspan(2)) {
+      if (found == 0) continue;
+      if (connections.erase(number) > 0) {
+        answer(number, filters, processes);
+        close(number);
+      } else if ((found & POLLIN) != 0) {
+        answer_filtered_call(number, filters[number], processes);
+      } else if ((found & POLLHUP) != 0) {
+        filters.erase(number);
+        close(number);
+      }
     }
     const int accepted = events[1].revents != 0 ? accept(listener, nullptr, nullptr) : -1;
-    if (accepted >= 0) events.push_back({accepted, POLLIN});
+    if (accepted >= 0) connections.insert(accepted);
   }
 }
 
 [[noreturn]] void become_service(int keeper, const Identity& identity) {
   dup2(keeper, STDIN_FILENO);
   closefrom(STDERR_FILENO + 1);
+  raise_descriptor_limit();
   if (chdir("/") == 0) serve(STDIN_FILENO, NodeProcesses(identity));
   _exit(0);
 }
