@@ -29,3 +29,14 @@ So such a run still starts on the drained node, which is a known issue. With `--
 
 The first guess was to lower `-n` with `-N`. That would change a model's result if it has one rank on each node. To keep every task would run a copy-out twice on one node.
 The record of places tells the two apart: tasks are dropped only for nodes whose places were spares'.
+
+## A repaired node
+
+A node that was off at a job's end has outdated files, and refused every later job of that user. The advised `ferry recover` worked only in an allocation of both old nodes.
+It now asks Slurm for a CPU on each node that it lacks, and a launch runs it unasked. A rerun of the same program in the same directory is still refused, since its script may have staged input again.
+
+To set the outdated files aside would need no other node, and so would work on a full cluster. But only the holder knows which files the job has changed, and to move all of a user's files out of a root could take a home directory. It was not built.
+
+## The end of a run with a node off
+
+The launcher called the node for 5 s, probed it for another 5 s, and under ssh then waited 20 s for a login. By those timeouts, the probe now takes 2 s and the login 5 s. No timing was measured.

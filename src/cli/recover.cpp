@@ -8,6 +8,7 @@
 #include "agent/home/returns_directory.h"
 #include "agent/home/store_log.h"
 #include "base/hostlist.h"
+#include "cli/home/catching_up.h"
 #include "cli/home/outdated_nodes.h"
 #include "cli/home/recorded_job.h"
 #include "cli/home/replaced_machines.h"
@@ -180,6 +181,7 @@ Result<bool> recover(const RecoverArguments& options, RecordedJob job) {
   StoreTable stores = in_scope(FERRY_TRY(agent::home::read_stores(question.job)), question, named);
   add_predecessors_of_gone(record, stores.open(), setting.question);
   name_heirs(record, setting);
+  const auto visits = visit_nodes_outside(record.agents.allocation, stores, setting);
   const Gathering::Reports reports = FERRY_TRY(gather_from_all(setting, stores, named));
   learn_machines(job, reports);
   stores = in_scope(stores, question, named);

@@ -13,7 +13,7 @@
 #include "cli/console/standard_input.h"
 #include "cli/directory_options.h"
 #include "cli/foreground.h"
-#include "cli/home/outdated_nodes.h"
+#include "cli/home/catching_up.h"
 #include "cli/launch/container.h"
 #include "cli/launch/fuse_notice.h"
 #include "cli/launch/launch.h"
@@ -370,7 +370,7 @@ int run(RunArguments& options) {
   if (const Result<> set_up = mpi::set_up_environments(plan->spec, is_open_mpis); !set_up) {
     return give_up(protocol::exit_stopped_by_ferry, set_up.error());
   }
-  if (const Result<> current = check_up_to_date(plan->spec); !current)
+  if (const Result<> current = catch_up_and_check(plan->spec); !current)
     return give_up(protocol::exit_stopped_by_ferry, current.error());
   if (!plan->has_files) return give_up(protocol::exit_stopped_by_ferry, plan->has_files.error());
   const std::vector<std::string> notes = launch_notes(options, *plan);

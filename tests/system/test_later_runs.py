@@ -4,7 +4,7 @@ import os
 
 import pytest
 
-from harness import Cluster, program
+from harness import Cluster, program, wait_until
 from harness.sshd import SshHosts
 from test_slurm import Batch, slurm  # noqa: F401
 
@@ -104,3 +104,25 @@ def test_no_kill_on_the_command_line_is_believed(slurm):  # noqa: F811
         return "--no-kill" in slurm.command("salloc", "--quiet", "-N2", *words, "true").ok().stderr
     assert not warns("--no-kill", "ferry", "run")
     assert warns("ferry", "srun", "--no-kill")
+
+
+@pytest.mark.parametrize("first_step", ["launch", "recover"])
+def test_a_repaired_node_catches_up_outside_the_old_allocation(slurm, first_step):  # noqa: F811
+    disk = slurm.ferry.make_directory(slurm.ferry.root / "disk")
+    for host in slurm.hosts.values():
+        slurm.network.make_private(host, disk)
+    slurm.network.hosts["host1"].shell(f"echo old >{disk}/restart")
+    batch = submit(slurm, f"ferry run --assume-no-kill --spares 1 -n 2 --local-dir {disk} sh -c '{segment(disk)[2]}'\necho ended")
+    slurm.command("ferry", "drain", "n1").ok()
+    slurm.power_off("n1")
+    (batch.directory / "stop").touch()
+    batch.wait_for(lambda: "ended" in batch.read("out"), "the run's end")
+    slurm.set_state("n1", "DOWN")
+    slurm.boot("n1")
+    wait_until(lambda: slurm.state_of("n1") == slurm.state_of("n2") == "idle", "the nodes to be free")
+    if first_step == "recover":
+        slurm.command("ferry", "recover").ok()
+    unrelated = slurm.command("salloc", "--quiet", "-N1", "-w", "n1", "ferry", "run", "-n", 1, "cat", disk / "restart")
+    assert unrelated.ok().stdout.split() == ["old", "x1"]
+    assert ("now gets that job's files" in unrelated.stderr) == (first_step == "launch")
+    wait_until(lambda: slurm.command("squeue", "-h").stdout == "", "every allocation to end")

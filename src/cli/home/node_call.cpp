@@ -82,7 +82,9 @@ void NodeCall::probe(const Error& why_no_agent) {
     if (setting_.unstarted.contains(node_.name)) return give_up({"it is not in this allocation"});
     start_agent();
   };
-  pending_ = net::connect_to(loop_, node_.address, timeouts::home_dial, go_on);
+  // After a call that has met silence, the probe only tells a paused agent from a node that is off.
+  const Duration patience = has_met_silence_ ? 2 * timeouts::home_beat : timeouts::home_dial;
+  pending_ = net::connect_to(loop_, node_.address, patience, go_on);
 }
 
 void NodeCall::start_agent() {
@@ -91,6 +93,10 @@ void NodeCall::start_agent() {
                           .nodes = {setting_.spec.nodes[id_]},
                           .agents = setting_.spec.agents};
   alone.nodes[0].address.port = 0;
+  if (setting_.allocations.contains(node_.name))
+    alone.agents.allocation = setting_.allocations.at(node_.name);
+  if (is_silent_ && is_ssh(alone.agents.ssh))  // it is probably off, and the job's end waits
+    alone.agents.ssh += fmt::format(" -oConnectTimeout={}", timeouts::home_dial / 1s);
   // No offer has this permit, so the agent takes no job.
   alone.rejoin_config.permit_digest = net::digest_of_permit(net::Key::random().permit_for(0));
   command_ = restart_command(alone, 0);

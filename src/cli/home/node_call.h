@@ -17,6 +17,7 @@ struct CallSetting {
   std::set<std::string> outside;    // nodes that count as gone, but whose agents may give files
   std::set<std::string> unstarted;  // nodes on which this command cannot start an agent
   bool only_asks = false;           // and has no store delivered
+  std::map<std::string, std::string> allocations;  // by node, where that is not the spec's
 };
 
 class NodeCall {

@@ -182,6 +182,7 @@ void DrainedNodes::record(const protocol::JobSpec& spec,
                           const protocol::home::StoreEntries& stores) const {
   if (drained_.empty() || spec.agents.launcher == Launcher::stand_in) return;
   const bool is_slurms = spec.agents.launcher == Launcher::slurm;
+  if (is_slurms && spec.rejoin_config.automatic) return;  // its nodes return in other allocations
   std::set<NodeId> nodes = drained_;
   for (const NodeId node : nodes_on_this_host(spec.nodes)) nodes.erase(node);
   std::vector<std::string> names;
@@ -197,7 +198,7 @@ void DrainedNodes::record(const protocol::JobSpec& spec,
   for (const NodeId id : nodes) {
     const protocol::NodeSpec& node = spec.nodes[id];
     const auto has_left_it = [&](const protocol::home::StoreEntry& store) {
-      return store.first_node == node.name && store.was_used;
+      return store.first_node == node.name && store.was_used && !store.is_whole_copy();
     };
     if (needed.contains(node.name) || !node.former.empty()) continue;
     if (std::ranges::any_of(stores, has_left_it)) {

@@ -104,8 +104,8 @@ bool is_rest_unmapped(const Fd& file, Range part, const MappingsByOffset& shown)
 // hugetlbfs.
 bool is_rest_unmapped(const std::string& way, const MappingsByOffset& shown) {
   const Fd file(open(way.c_str(), O_RDONLY | O_NOATIME | O_NONBLOCK | O_CLOEXEC));
-  struct stat status {};
-  struct statfs disk {};
+  struct stat status{};
+  struct statfs disk{};
   if (fstat(file.get(), &status) != 0 || fstatfs(file.get(), &disk) != 0 ||
       disk.f_type == HUGETLBFS_MAGIC)
     return false;

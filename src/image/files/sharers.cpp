@@ -88,7 +88,7 @@ void find_mappings(int other, std::string_view maps, const Files& ours, FileObst
 }  // namespace
 
 std::optional<Inode> inode_at(const std::string& path, int statx_flags) {
-  struct statx status {};
+  struct statx status{};
   if (statx(AT_FDCWD, path.c_str(), statx_flags | AT_NO_AUTOMOUNT, STATX_INO, &status) != 0)
     return std::nullopt;
   return Inode{makedev(status.stx_dev_major, status.stx_dev_minor), status.stx_ino};
@@ -98,7 +98,7 @@ HostPaths open_for_writing(int pid) {
   HostPaths ways;
   for (const int number : list_proc(pid, "fd").value_or(std::vector<int>())) {
     const std::string link = proc_path(pid, fmt::format("fd/{}", number));
-    struct stat status {};
+    struct stat status{};
     if (lstat(link.c_str(), &status) == 0 && (status.st_mode & S_IWUSR) != 0)
       ways.emplace(read_name(pid, link).value_or(""), link);
   }

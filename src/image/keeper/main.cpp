@@ -139,7 +139,7 @@ class Keeper {
       FERRY_TRY(make_private_directories(path));
       Fd made(open(path.c_str(), O_RDONLY | O_DIRECTORY | O_NOFOLLOW | O_CLOEXEC));
       flock(made.get(), LOCK_SH);
-      struct stat status {};
+      struct stat status{};
       if (fstat(made.get(), &status) != 0 || status.st_nlink == 0) continue;
       if (status.st_uid != geteuid()) return fail("{} belongs to user {}", path, status.st_uid);
       scratch_lock_ = std::move(made);

@@ -81,7 +81,7 @@ Result<> signal_through(const std::string& directory, int number) {
 }
 
 bool has_link(const std::string& root, const char* path) {
-  struct stat link {};
+  struct stat link{};
   return lstat((root + path).c_str(), &link) == 0;
 }
 
@@ -247,7 +247,7 @@ std::vector<std::string> NodeProcesses::roots_of_ranks_with(const std::string& p
   for (const int keeper : list_own_keepers()) {
     const std::string root = fmt::format("/proc/{}/root", keeper);
     std::error_code gone;
-    struct stat link {};
+    struct stat link{};
     if (std::filesystem::read_symlink(root + host_name_path, gone) == '@' + host_name_ &&
         std::filesystem::exists(root + path, gone) &&
         lstat((root + host_name_path).c_str(), &link) == 0)

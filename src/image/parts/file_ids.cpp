@@ -75,7 +75,7 @@ bool may_have_old_cache(const FileList& list, const Mounts& used_fuse_mounts,
     return mount.type == "nfs" || mount.type == "nfs4";
   };
   const auto has_own_cache = [&](const ServedFile& served) {
-    struct stat here {};
+    struct stat here{};
     return has_client_cache(type_at(served.path, mounts)) &&
            (is_other_machine || stat(served.directory.path.c_str(), &here) != 0 ||
             here.st_dev != served.directory.device);
