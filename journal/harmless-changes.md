@@ -32,7 +32,7 @@ recall of a write lease. The holder of a lease must already cope with that at an
 The destination [may join neighbours](bugs/mremap-over-strangers.md) that the source's kernel had kept apart. An `mremap` over both then does what the program asked for, and moves the right bytes.
 An undisturbed run can show that too. Three adjacent mappings grew as one if the outer two were first touched after the middle one was made, and failed if before, so two threads' timing decides.
 
-## Guard pages from a raw system call, on Linux 6.13 to 6.18
+## Guard pages from a raw system call, on Linux 6.13 and 6.14
 
 A guard page has no contents, and its only effect is `SIGSEGV` on an access. After the move it is [a page of zeros](bugs/guards-on-older-kernels.md). A program that never touches it cannot tell. One that does would have
 crashed, or is built to catch that signal; only the latter can compute something else, and it must have bypassed the C library's `madvise`. Guards that the C library installs are kept or refused.

@@ -35,7 +35,7 @@ A drain's exit 0 promises that the node may lose power. So nothing that a moved 
 ### A first node cannot know which files will become outdated
 
 The node may be cut off from the commit on, and the group may change any file afterwards. To show no outdated file, it would have to hide every file that has travelled, those of the script and of other jobs too. A disk that has turned read-only can hide none.
-So a program at home can read an outdated file. A program that decides by such a file to do nothing, as `cp -u` does, leaves no trace at all.
+So a program at home can read an outdated file, until [an early copy](early-copies.md) reaches it. A program that decides by such a file to do nothing, as `cp -u` does, leaves no trace at all.
 
 ### Two nodes share one path
 
@@ -69,6 +69,9 @@ A new inode under the job's own agent stays with status 0, as any file does that
 
 A file that the job had made, and that had a later version in the same inode on a node with a new agent, was taken for a bystander's. The job's version went to `removed.ferry-ID`, with status 0, and the next run read the prolog's restart file.
 That exception is deleted. `returns/new-output-staged-over` and `returns/bystanders-file-and-a-reboot` are the pair, and both now give 125.
+
+This is also why `tests/promises/run --seed 1 homecoming` ends with 125, and so counts as broken, where 14f9e0fc gives 0. A drained node comes back with an empty disk, and a neighbour begins its log anew there.
+The group has carried the first log, which was written during the job. A prolog's file in place of lost output would leave the same traces. The checker does not allow for that tie yet.
 
 ## A cleaner that takes a decoy
 
