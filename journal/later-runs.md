@@ -23,6 +23,9 @@ Its files go home at the end of the run, because the script may read them there.
 | Carry them to the spare with a small job before the launch | The same again, unless another job carries them back |
 | Start the ranks behind a gate, move them, and then run the program | This would be right. But a rank cannot move before `MPI_Init`, and that lies deep in the library |
 
+A wrong guess was that a store's entry tells whether files have left. It counts the temporary directory as used even when that is empty, so a node with a `/tmp` of its own always seems to have files.
+To mend that, the entry needs to say that the copy has never held a name.
+
 So such a run still starts on the drained node, which is a known issue. With `--hand-back` under Slurm it does not arise.
 
 ## A line for more nodes than are left

@@ -12,6 +12,7 @@ namespace ferry::cli {
 namespace {
 
 std::string path_of(const std::string& allocation, const std::string& subject) {
+  if (allocation.empty()) return fmt::format("{}/{}-nodes", agent::ferry_home(), subject);
   return fmt::format("{}/allocation-{}.{}.{}", agent::home::records_directory(), allocation,
                      agent::home::command_writer, subject);
 }

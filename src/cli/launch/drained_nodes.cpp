@@ -28,7 +28,7 @@
 namespace ferry::cli {
 namespace {
 
-constexpr const char* no_allocation = "none";
+constexpr const char* no_allocation = "";
 
 struct DrainedNode {
   std::string kind;

@@ -1,8 +1,9 @@
+#include "image/file_ids/guest_memory.h"
+
 #include <elf.h>
 #include <fcntl.h>
 
 #include "base/text.h"
-#include "image/file_ids/guest_memory.h"
 #include "image/proc.h"
 
 namespace ferry::image {

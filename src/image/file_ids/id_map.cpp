@@ -1,9 +1,10 @@
+#include "image/file_ids/id_map.h"
+
 #include <map>
 #include <memory_resource>
 #include <unordered_set>
 
 #include "base/random.h"
-#include "image/file_ids/id_map.h"
 #include "image/wire.h"
 
 namespace ferry::image {

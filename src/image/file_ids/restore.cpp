@@ -1,3 +1,5 @@
+#include "image/file_ids/restore.h"
+
 #include <fcntl.h>
 #include <unistd.h>
 
@@ -7,7 +9,6 @@
 #include "image/file_ids/guest_memory.h"
 #include "image/file_ids/listing_order.h"
 #include "image/file_ids/loader.h"
-#include "image/file_ids/restore.h"
 #include "image/files/client_cache.h"
 #include "image/place_reader.h"
 #include "image/proc.h"
