@@ -6,8 +6,8 @@
 
 #include "image/borrow.h"
 #include "image/proc.h"
+#include "image/seccomp_filters.h"
 #include "image/trace/calls.h"
-#include "image/trace/seccomp_filters.h"
 
 namespace ferry::image {
 
