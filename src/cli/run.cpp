@@ -15,12 +15,13 @@
 #include "cli/console/standard_input.h"
 #include "cli/directory_options.h"
 #include "cli/foreground.h"
-#include "cli/home/outdated_nodes.h"
+#include "cli/home/catching_up.h"
 #include "cli/launch/container.h"
 #include "cli/launch/fuse_notice.h"
 #include "cli/launch/launch.h"
 #include "cli/launch/own_host.h"
 #include "cli/launch/programs.h"
+#include "cli/launch/script_notices.h"
 #include "cli/launch/shell_words.h"
 #include "cli/launch_line/dialects.h"
 #include "cli/launch_line/notes.h"
@@ -36,7 +37,6 @@
 #include "image/local/in_time.h"
 #include "net/interfaces.h"
 #include "scheduler/allocation.h"
-#include "scheduler/needed_nodes.h"
 #include "scheduler/variables.h"
 
 namespace ferry::cli {
@@ -331,6 +331,11 @@ Result<Plan> plan_job(const RunArguments& options) {
   return plan;
 }
 
+// The module's mpirun or srun has started this command.
+bool is_stand_in(const RunArguments& options) {
+  return !options.stand_in.srun.empty() || options.emulated == "auto";
+}
+
 int follow(net::Loop& loop, const RunArguments& options, Launch& launch, Foreground& foreground) {
   Console& console = foreground.console();
   launch.agents().on_death([&](NodeId node) { console.agent_died(node); });
@@ -366,7 +371,7 @@ int launch_and_follow(const RunArguments& options, Plan plan, EventLog log, net:
   if (const Result<> started = launch.start(); !started) {
     return give_up(failure_status, started.error());
   }
-  scheduler::warn_of_needed_nodes(launch.spec().nodes);
+  warn_of_needed_nodes_once(launch.spec(), is_stand_in(options));
   warn_of_launchers_host(launch.spec());
   warn_of_fuse(launch.spec());
   std::ignore = image::local::in_time([name = launch.spec().name] {
@@ -403,7 +408,7 @@ int run(RunArguments& options) {
   if (const Result<> set_up = mpi::set_up_environments(plan->spec, is_open_mpis); !set_up) {
     return give_up(protocol::exit_stopped_by_ferry, set_up.error());
   }
-  if (const Result<> current = check_up_to_date(plan->spec); !current)
+  if (const Result<> current = catch_up_and_check(plan->spec); !current)
     return give_up(protocol::exit_stopped_by_ferry, current.error());
   if (plan->spec.agents.launcher != protocol::Launcher::stand_in)
     plan->spec.records = agent::home::read_known_records();
@@ -425,6 +430,7 @@ int run(RunArguments& options) {
   net::Task then;
   const int exit_status = launch_and_follow(options, std::move(*plan), std::move(*log), then);
   if (then) then();
+  if (options.hand_back && !is_stand_in(options)) warn_of_outdated_variables();
   log_info("launcher exits with status {}", exit_status);
   return exit_status;
 }
