@@ -182,7 +182,8 @@ void DrainedNodes::record(const protocol::JobSpec& spec,
                           const protocol::home::StoreEntries& stores) const {
   if (drained_.empty() || spec.agents.launcher == Launcher::stand_in) return;
   const bool is_slurms = spec.agents.launcher == Launcher::slurm;
-  if (is_slurms && spec.rejoin_config.automatic) return;  // its nodes return in other allocations
+  // Its nodes return, or are relieved, in other allocations.
+  if (is_slurms && (spec.rejoin_config.automatic || spec.rejoin_config.borrows)) return;
   std::set<NodeId> nodes = drained_;
   for (const NodeId node : nodes_on_this_host(spec.nodes)) nodes.erase(node);
   std::vector<std::string> names;
