@@ -5,6 +5,7 @@
 #include "base/installation.h"
 #include "cli/subcommands.h"
 #include "protocol/release.h"
+#include "scheduler/submission.h"
 
 int main(int count, char** arguments) {
   using namespace ferry::cli;
@@ -16,7 +17,8 @@ int main(int count, char** arguments) {
   const std::vector<Subcommand> subcommands = {
       {"run", "Run a job", declare_run},
       {"srun", "Run a job, with the options of srun", declare_srun},
-      {"sbatch", "Submit a script so that Slurm can take any one of its nodes", declare_sbatch},
+      {ferry::scheduler::submit_command,
+       "Submit a script so that Slurm can take any one of its nodes", declare_sbatch},
       {"drain", "Move all ranks off nodes, so that they may lose power", declare_drain},
       {"undrain", "Let drained nodes take ranks again", declare_undrain},
       {"rejoin", "On a node that has left its job: serve the job again", declare_rejoin},

@@ -23,7 +23,8 @@ Result<std::pair<std::string, std::string>> read_script(const scheduler::SubmitL
     if (!line.operands.empty()) return fail("--wrap cannot go with a script; drop one of them");
     return std::pair("#!/bin/sh\n" + command->value + "\n", "wrap");
   }
-  if (line.operands.empty()) return std::pair(FERRY_TRY(read_to_end(STDIN_FILENO)), "sbatch");
+  if (line.operands.empty())
+    return std::pair(FERRY_TRY(read_to_end(STDIN_FILENO)), scheduler::submit_command);
   const std::filesystem::path path = line.operands.front();
   return std::pair(FERRY_TRY(read_file(path)), path.filename().string());
 }

@@ -13,6 +13,9 @@
 
 namespace ferry::scheduler {
 
+// ferry's command has this name too, and so has a job whose script came on standard input.
+constexpr const char* submit_command = "sbatch";
+
 struct SubmitOption {
   std::string name;  // the long one without dashes, as far as the user has spelt it out
   std::string value;

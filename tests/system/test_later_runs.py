@@ -81,7 +81,8 @@ def test_the_script_goes_on_without_a_node_that_slurm_does_not_know_to_be_off(sl
     for host in slurm.hosts.values():
         slurm.network.make_private(host, disk)
     line = f"ferry run --assume-no-kill --spares 1 -n 2 --local-dir {disk} sh -c '{segment(disk)[2]}'"
-    batch = submit(slurm, f"{line} >/dev/null\n{line}\nferry srun -N $SLURM_NNODES --ntasks-per-node=1 cat {disk}/restart >all")
+    batch = submit(slurm, f"{line} >/dev/null\n{line}\n"
+                          f"ferry srun -N $SLURM_NNODES --ntasks-per-node=1 cat {disk}/restart >all")
     slurm.command("ferry", "drain", "n1").ok()
     slurm.power_off("n1")
     (batch.directory / "stop").touch()
@@ -112,7 +113,8 @@ def test_a_repaired_node_catches_up_outside_the_old_allocation(slurm, first_step
     for host in slurm.hosts.values():
         slurm.network.make_private(host, disk)
     slurm.network.hosts["host1"].shell(f"echo old >{disk}/restart")
-    batch = submit(slurm, f"ferry run --assume-no-kill --spares 1 -n 2 --local-dir {disk} sh -c '{segment(disk)[2]}'\necho ended")
+    batch = submit(slurm, f"ferry run --assume-no-kill --spares 1 -n 2 --local-dir {disk} "
+                          f"sh -c '{segment(disk)[2]}'\necho ended")
     slurm.command("ferry", "drain", "n1").ok()
     slurm.power_off("n1")
     (batch.directory / "stop").touch()

@@ -31,7 +31,8 @@ def test_a_later_file_overrides_an_earlier_one_and_the_line_overrides_all(ferry)
 @pytest.mark.skipif(os.geteuid() != 0, reason="a private /etc needs root")
 def test_the_sites_file_is_the_first(ferry):
     script = (f"mkdir -p up/ferry scratch; printf 'local = 2\\nnp = 3\\n' >up/ferry/ferry.conf; "
-              f"mount -t overlay -o lowerdir=$PWD/up:/etc overlay /etc; exec {FERRY} run sh -c 'echo $FERRY_FIRST_NODE'")
+              f"mount -t overlay -o lowerdir=$PWD/up:/etc overlay /etc; "
+              f"exec {FERRY} run sh -c 'echo $FERRY_FIRST_NODE'")
     configure(ferry, "np = 2\n")
     assert ferry.execute("unshare", "--mount", "sh", "-ec", script).ok().lines() == ["0", "1"]
 
@@ -40,7 +41,8 @@ def test_the_sites_file_is_the_first(ferry):
     b"job = a#1 b\nlocal = 2\n",
     b"\xef\xbb\xbfjob = a#1 b\r\n\r\nlocal = 2",
     b"job='a#1 b'\rlocal=\"2\"\r",
-    b"# it's ours\n; too\n[run]  # all launches\n\tJOB = \"a#1 b\"  # it's the name\n--local = 02 # two\nhand_back = Off\n"])
+    b"# it's ours\n; too\n[run]  # all launches\n\tJOB = \"a#1 b\"  # it's the name\n"
+    b"--local = 02 # two\nhand_back = Off\n"])
 def test_a_file_reads_the_same_however_it_was_saved(ferry, text):
     configure(ferry, text)
     job = ferry.start(ENDS, "never").wait_running()

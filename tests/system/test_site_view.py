@@ -45,7 +45,8 @@ def test_a_dry_run_forecasts_time_and_stall(ferry):
     assert forecast["node"] == "local0" and forecast["seconds"] == pytest.approx(forecast["bytes"] / 100e3)
     assert 0 < forecast["stall_seconds"] <= forecast["seconds"]
     assert "stall the job for up to about" in job.ferry("drain", "local0", "--dry-run").ok().stdout
-    assert forecast["bytes"] / 3 < job.drain("local0", "--method", "stop-and-copy")["moves"][0]["bytes"] < 3 * forecast["bytes"]
+    sent = job.drain("local0", "--method", "stop-and-copy")["moves"][0]["bytes"]
+    assert forecast["bytes"] / 3 < sent < 3 * forecast["bytes"]
     finish(ferry, job)
 
 

@@ -68,6 +68,10 @@ constexpr std::string_view served_note_suffix = ".served";
 // may find. It is in a directory that the user cannot list, or is a symbolic link.
 constexpr std::string_view way_note_suffix = ".way";
 
+// A note, which names the rank's first program that may have listed a directory in the kernel's
+// own order.
+constexpr const char* raw_lister_path = "/var/local/ferry-written/raw.lister";
+
 // For local/closed_view.h: the first local file that a moved process has opened for writing on each
 // mount.
 constexpr std::string_view written_mount_note_suffix = ".written";

@@ -18,10 +18,6 @@
 
 namespace ferry::image::keeper {
 
-// A note, which names the rank's first program that may have listed a directory in the kernel's
-// own order.
-constexpr const char* raw_lister_path = "/var/local/ferry-written/raw.lister";
-
 inline void note_raw_lister(const char* program) {
   if (syscall(SYS_symlink, program, raw_lister_path) != 0 && errno != EEXIST)
     syscall(SYS_chmod, notes_directory, S_IRWXU | notes_lost_mode);

@@ -5,7 +5,6 @@
 #include "base/hang_watch.h"
 #include "image/files/noted.h"
 #include "image/files/notes.h"
-#include "image/keeper/static_programs.h"
 #include "image/local/paths.h"
 #include "image/local/root_links.h"
 #include "image/proc.h"
@@ -103,7 +102,7 @@ Result<> ClosedView::close_new_mounts(int pid) const {
 Result<std::set<std::string>> written_in_closed_view(int pid, const LeftHost& left,
                                                      const Scope& scope) {
   std::set<std::string> paths = noted_paths(pid, {written_mount_note_suffix});
-  if (read_link(seen_by(pid, keeper::raw_lister_path)))
+  if (read_link(seen_by(pid, raw_lister_path)))
     paths.insert(left.others_files.begin(), left.others_files.end());
   const Disks here = FERRY_TRY(describe_disks());
   const ViewCloser closer({left.disks, left.staying}, scope, here);

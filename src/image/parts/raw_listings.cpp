@@ -71,7 +71,7 @@ std::optional<std::string> find_raw_lister(std::span<const int> pids,
                                            const AcceptedLosses& accepted) {
   if (accepted.has(Loss::listing_order)) return std::nullopt;
   for (const int pid : pids) {
-    if (const auto noted = read_link(seen_by(pid, keeper::raw_lister_path))) return *noted;
+    if (const auto noted = read_link(seen_by(pid, raw_lister_path))) return *noted;
   }
   return std::nullopt;
 }
@@ -103,7 +103,7 @@ Result<> check_raw_listings(const Process::State& rank, std::span<const local::C
 }
 
 std::string warning_of_raw_listings(std::string_view who, int keeper_pid) {
-  const Result<std::string> noted = read_link(seen_by(keeper_pid, keeper::raw_lister_path));
+  const Result<std::string> noted = read_link(seen_by(keeper_pid, raw_lister_path));
   if (!noted || access(seen_by(keeper_pid, listing_order_path).c_str(), F_OK) != 0) return "";
   return fmt::format(
       "ferry: {} has run {}, which counts as a static program or calls getdents. After the rank's "

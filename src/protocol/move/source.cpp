@@ -212,6 +212,7 @@ Duration Source::silence_max() const {
 // After one long wait has failed, a port that answers earns no other for a while. Otherwise every
 // port that accepts connections and never answers would cost the drain one long wait.
 void Source::give_up_on_silence(Instant now) {
+  // Not a timeout: the message has tenths of a second.
   const double seconds = to_seconds(silence_max() / 100ms * 100ms);
   if (silence_.is_cut_off) {
     return abort(fmt::format("this node's own link was down: no node answered for {:g} s", seconds),

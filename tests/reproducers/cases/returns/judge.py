@@ -70,7 +70,10 @@ class Sequence:
         self.found = {path: entry for path, entry in found.items() if SCRIPT_WORKS or ".before-ferry-" not in path}
 
     def lost(self):
-        """Each side's new versions must remain, and the old ones that neither has given up. An early copy is not the script's."""
+        """Each side's new versions must remain, and the old ones that neither has given up.
+
+        An early copy is not the script's.
+        """
         left, rank, script = versions(self.left), versions(self.rank), versions(self.script)
         copied = versions({path: entry for tree in RANK_ALONE[self.name] for path, entry in self.script.items()
                            if versions({path: tree.get(path, "")}) == versions({path: entry})})
