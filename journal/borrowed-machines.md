@@ -45,3 +45,8 @@ Each such allocation asks Slurm whether the first still runs, and the first to s
 - squeue prints `NONE` as the end of a job without a time limit, even in its grace time. So a preempted node had no deadline, and the warning signal never came. Each borrowed allocation now has a limit, of a year if the script has none.
 - A borrowed node's agent joined a run in the moment of its end, never heard of that, and waited for the node timeout. Its step kept the node from being given back, and the script's next run waited behind the carrier of its files. `make site` found that. The launcher now cancels the steps that its job leaves in borrowed allocations.
 - The list of excluded nodes is fixed when a request is submitted. A node that the job gives back afterwards may be the only one to come, so the list is updated while the request waits.
+
+## What is still wrong
+
+`make site` with eight users, in which half of the nodes keep their disks, failed at its twelfth take. Slurm gave a script a node that the same user had given back earlier, and the launch was refused for that node's outdated files.
+The refusal is the one for any replaced machine, and it is right that a job must not read them. The mend is to remove what has travelled before the node is given back, or to set it aside at the launch. Neither is built, and no run of 200 takes has been made.
