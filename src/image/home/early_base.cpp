@@ -84,7 +84,7 @@ void count_as_left(const std::string& path, const FileState& version, Versions& 
 // A copy that is up to date looks like the work of a return that was cut short, which the plan
 // knows how to finish.
 Result<EarlyBase> read_early_base(const std::string& root, local::MarkId id,
-                                  const Versions& versions) {
+                                  const Versions& versions, Site site) {
   const local::EarlyList list = FERRY_TRY(local::read_early_list(root, id));
   if (list.copies.empty()) return EarlyBase();
   const RealFiles real = FERRY_TRY(RealFiles::open(root));
@@ -106,6 +106,9 @@ Result<EarlyBase> read_early_base(const std::string& root, local::MarkId id,
       base.half_written.insert(identity_of(*here));
       count_as_left(copy.path, *copy.present, *base.versions);
     }
+    // The script has removed or changed the group's last version, so its work is the later one.
+    if (!version && site == Site::kept && is_up_to_date(copy, versions))
+      count_as_left(copy.path, *copy.present, *base.versions);
     if (!version) continue;
     if (here && S_ISDIR(here->mode)) version->modified = here->modified;
     const bool is_current = after != nullptr && is_unchanged(*version, *after);

@@ -58,6 +58,8 @@ class EarlyRoot {
     const auto offer = FERRY_TRY(receive_each<OfferedFile>(stream));
     FERRY_TRY(send_each(stream, new_names()));
     withdraw(FERRY_TRY(receive_each<std::string>(stream)));
+    // A copy that is on the list and has no name looks like one that the script has removed.
+    if (std::exchange(has_changed_, false)) FERRY_TRY(save());
     for (std::uint64_t index = 0; index < offer.size(); ++index) {
       const OfferedFile& file = offer[index];
       if (!stays_below_root(file.path)) return fail("'{}' leads out of its root", file.path);

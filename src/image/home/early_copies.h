@@ -27,6 +27,6 @@ struct EarlyBase {
   std::set<Identity> half_written;   // see Circumstances
 };
 Result<EarlyBase> read_early_base(const std::string& root, local::MarkId id,
-                                  const Versions& versions);
+                                  const Versions& versions, Site site);
 
 }  // namespace ferry::image::home

@@ -81,12 +81,7 @@ Result<bool> EarlySender::look() {
               FERRY_TRY(local::read_passed(stored_)), *originals};
   for (const auto& [path, state] : lists.origin) lists.first_names[identity_of(state)] = path;
   std::erase_if(sent_, [&](const auto& entry) { return !found.contains(entry.first); });
-  // The newest go first, so that files which the node declines keep no others waiting.
-  std::multimap<Duration, std::string, std::greater<>> changed;
-  for (const auto& [path, now] : found) {
-    if (S_ISREG(now.mode) && is_changed(path, now, lists)) changed.emplace(now.changed, path);
-  }
-  for (const auto& [time, path] : changed) add_file(path, found, lists);
+  add_changed_files(found, lists);
   directories_.clear();
   if (!open_.empty() && !has_offered_) {
     if (const Result<> noted = local::note_early_copies(stored_); !noted) {
@@ -99,6 +94,30 @@ Result<bool> EarlySender::look() {
       found, [&](const auto& entry) { return S_ISDIR(entry.second.mode) && is_recent(entry); });
   if (open_.empty()) offer_.clear();
   return !open_.empty() || (has_offered_ && may_have_lost_names);
+}
+
+// Files go in the order of their last writes, so that a marker does not pass the data that it speaks
+// for. Within one tick of the clock, the marker is the smaller file. A version that the node has
+// declined keeps no others waiting.
+void EarlySender::add_changed_files(const FileStates& found, const Lists& lists) {
+  std::set<std::tuple<bool, Duration, std::uint64_t, std::string>> queue;
+  for (const auto& [path, now] : found) {
+    if (!S_ISREG(now.mode) || !is_changed(path, now, lists)) continue;
+    const auto sent = sent_.find(path);
+    const bool was_declined = sent != sent_.end() && looks_like(now, sent->second.offered);
+    queue.emplace(was_declined, now.modified, UINT64_MAX - now.size, path);
+  }
+  for (const auto& [was_declined, time, smallness, path] : queue) {
+    const auto sent = sent_.find(path);
+    const Duration retry = was_declined ? timeouts::early_retry : Duration();
+    if (open_.size() < offered_files_max &&
+        (sent == sent_.end() || Clock::now() >= sent->second.next_offer + retry)) {
+      add_file(path, found, lists);
+      continue;
+    }
+    has_waiting_files_ = true;
+    if (!was_declined) return;
+  }
 }
 
 bool EarlySender::is_changed(const std::string& path, const FileState& now,
@@ -151,11 +170,6 @@ bool EarlySender::add_directory(const std::string& path, const FileStates& found
 
 void EarlySender::add_file(const std::string& path, const FileStates& found, const Lists& lists) {
   const auto sent = sent_.find(path);
-  if (open_.size() == offered_files_max ||
-      (sent != sent_.end() && Clock::now() < sent->second.next_offer)) {
-    has_waiting_files_ = true;
-    return;
-  }
   if (!add_directory(local::directory_of(path), found, lists)) return;
   std::optional<OfferedFile> file = describe(path, lists);
   if (!file || !S_ISREG(file->state.mode)) return;
@@ -180,6 +194,9 @@ Result<> EarlySender::send(Stream& stream) {
     if (*index >= offer_.size() || !open_.contains(offer_[*index].path))
       return fail("a file was asked for that was not offered");
     const OfferedFile& file = offer_[*index];
+    const std::chrono::duration<double> pause(static_cast<double>(file.state.size) /
+                                              early_bytes_per_second);
+    sent_[file.path].next_offer = Clock::now() + std::chrono::duration_cast<Duration>(pause);
     FERRY_TRY(send_contents(stream, open_.at(file.path).get(), file.state));
   }
   has_sent_ = true;
@@ -187,19 +204,21 @@ Result<> EarlySender::send(Stream& stream) {
 }
 
 void EarlySender::finish(const std::vector<std::string>& taken) {
-  if (!std::exchange(has_sent_, false)) last_look_ = {};  // so that no lost name is forgotten
-  for (const OfferedFile& file : std::exchange(offer_, {})) {
+  open_.clear();
+  const std::vector<OfferedFile> offer = std::exchange(offer_, {});
+  if (!std::exchange(has_sent_, false)) {
+    last_look_ = {};  // so that the next look finds it all again, and the lost names too
+    return;
+  }
+  for (const OfferedFile& file : offer) {
     if (S_ISDIR(file.state.mode)) continue;
     Sent& sent = sent_[file.path];
+    sent.offered = file.state;
+    sent.next_offer = std::max(sent.next_offer, Clock::now());
     const bool was_taken = std::ranges::count(taken, file.path) > 0;
     if (was_taken) sent.taken = file.state;
     has_waiting_files_ |= !was_taken;
-    const std::chrono::duration<double> pause(static_cast<double>(file.state.size) /
-                                              early_bytes_per_second);
-    sent.next_offer = Clock::now() + std::chrono::duration_cast<Duration>(pause) +
-                      (was_taken ? Duration() : timeouts::early_retry);
   }
-  open_.clear();
 }
 
 }  // namespace ferry::image::home

@@ -18,11 +18,13 @@ class EarlySender {
  private:
   struct Sent {
     std::optional<local::FileState> taken;  // the last version that the first node has taken
+    local::FileState offered;               // the last version that it has answered for
     Instant next_offer;
   };
   struct Lists;
 
   void list(int directory, const std::string& path, local::FileStates& found) const;
+  void add_changed_files(const local::FileStates& found, const Lists& lists);
   bool is_changed(const std::string& path, const local::FileState& now, const Lists& lists) const;
   bool add_directory(const std::string& path, const local::FileStates& found, const Lists& lists);
   void add_file(const std::string& path, const local::FileStates& found, const Lists& lists);

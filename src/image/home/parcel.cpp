@@ -307,7 +307,8 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
   const local::MarkId mark = local::seal_id(address.job, record.home_node);
   EarlyBase early;
   if (is_first_node && versions.has_changes && !versions.is_file)
-    early = FERRY_TRY(read_early_base(record.root, mark, rest ? *rest : versions));
+    early =
+        FERRY_TRY(read_early_base(record.root, mark, rest ? *rest : versions, circumstances.site));
   if (early.versions) rest = std::move(early.versions);
   circumstances.half_written = early.half_written;
   Plan plan = FERRY_TRY(merge_into(record.root, rest ? *rest : versions, circumstances, supply));
