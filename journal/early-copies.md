@@ -41,6 +41,20 @@ A group that makes a file and removes it again has changed nothing, so no return
 - The judge of those sequences took whatever the first node had for a version of the script's, and so called a replaced copy lost. It now leaves out what the rank alone has had under the same name, unless plain shells end with it.
 - A copy of a small file looks like a stop file to another group that has moved to that node, so the list is asked first (`returns/early-copy-is-no-stop-file`).
 
+## What a second reader (a model) found
+
+Each of these took only an ordinary script, and each case failed before its fix.
+
+| Script | What went wrong | Now | Case |
+|---|---|---|---|
+| Waits for `done`, and then reads the output | It read 127 of 300 files, or the last step's large file, with status 0. The newest files went first, and a file that had to rest was passed | The oldest go first, and none passes one that rests. Only a version that the node has declined lets others by. The order is that of the times of modification, since a move renews the times of change | `home/marker-follows-its-files`, `home/marker-follows-large-file` |
+| Compresses or joins finished output, and does the rest after the job | What it had removed came back, and so was joined twice, with status 0. A copy that it had edited gave 125. Without early copies it had not seen those files, and was right | A copy of the group's last version counts as the version that left, if the node has kept its agent | `home/script-uses-up-early-copies` |
+| Saves the whole root with `cp -r` | 7 of 173 copies failed beside a growing log, since the staging directory and the list's draft vanished under them | Drafts have no name. One that replaces a file has a name for two system calls, as under any writer that renames | `returns/early-copies-leave-no-passing-names` |
+| Starts the next job on a node that was off since the drain | It was refused although the job had only added files. The ledger got its line before the node had answered | The line is written once the node has given its ticket | `returns/no-early-copy-bars-nothing` |
+
+To let every changed file wait for any that rests would also order files that are still growing. That was not built, since a history of 10 GiB would then keep each checkpoint away for ten minutes.
+A file that waits for the end of the job holds nothing back either, since one file with holes would end all copies.
+
 ## Generated sequences
 
 Eleven seeds of `returns/generated` ran with `AWAITS_COPIES=1`: 0, 1, 12 to 16, 19, 22, 24 and 26. After the two corrections above, none of their sequences loses a version.

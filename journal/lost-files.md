@@ -122,8 +122,8 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by harm. F
 | F93 | After a roll of all nodes under Slurm, no files came home | **Fixed.** | `sites/first-allocation-ends-before-job`, `test_a_roll_of_all_nodes_leaves_the_results_as_they_are` | [roll-under-slurm-calls-all-nodes-gone](bugs/roll-under-slurm-calls-all-nodes-gone.md) | |
 | F94 | A `chmod` on the spare of a file outside the roots gave 125 | **Fixed.** | `returns/bystander-changes-single-file` | [bystander-changes-single-file](bugs/bystander-changes-single-file.md) | |
 | F95 | Output is lost if the launcher's disk stays full | **Limit.** The status is 125 | `control/disk-stays-full` | [brief-full-disk](bugs/brief-full-disk.md) | Yes |
-| F96 | `rename` and `link` between two roots fail after a move | **Limit.** It was one before. The kernel forbids both across mounts | None | None | No |
+| F96 | `rename` and `link` between two roots fail after a move | **Limit.** It was one before. The kernel forbids both across mounts | None | None | Yes, while each root is a mount of its own. The call fails loudly. Nobody has tried to let the keeper rename between two stores on one disk |
 | F97 | An outsider first opens a rank's file on a server after the move | **Limit.** It was one before | `test_limit_an_outsider_that_first_opens_the_file_after_the_move_writes_from_another_client` | [file-servers](file-servers.md) | Only [earlier](limits-checked.md), with a remedy that nobody has tried |
 | F98 | A process outside the job gets a lock that is changing hosts | **Partly, the rest a limit.** Refused (`lock-gap`) if the source shows that process, which may be a rank of another ferry job. An unseen one is a limit | `state/reader-lets-writer-take-lock`, `state/other-job-has-locked-file-open`, `limits/outside-reader-takes-lock` | [lock-gap](lock-gap.md) | Yes |
-| F99 | A first node that returns after the job shows outdated files to other programs | **Limit.** It was one before | None | [silent-first-node](silent-first-node.md) | No |
-| F100 | While the job runs, its script reads an outdated checkpoint on the first node, with no error | **Partly, the rest a limit.** Finished files reach the first node within seconds. That delay, a node that nothing reaches, and the files that wait for the return are a limit | `home/script-saves-checkpoint`, `home/script-follows-log` | [early-copies](early-copies.md) | No |
+| F99 | A first node that returns after the job shows outdated files to other programs | **Limit.** It was one before | None | [silent-first-node](silent-first-node.md) | Yes. Nothing of ferry's runs on a node that has just booted |
+| F100 | While the job runs, its script reads an outdated checkpoint on the first node, with no error | **Partly, the rest a limit.** Finished files reach the first node within seconds. That delay, a node that nothing reaches, and the files that wait for the return are a limit | `home/script-saves-checkpoint`, `home/script-follows-log` | [early-copies](early-copies.md) | The delay and a node that nothing reaches: yes. Files with holes or several names: no, since nobody has tried to send them |

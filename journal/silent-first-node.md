@@ -21,7 +21,7 @@ So the only questions are who can read those files, and what ferry can put in th
 | The next `ferry run`, when the node is back | It is refused until `ferry recover` has run. Before, it read the old file (`test_no_job_begins_on_a_node_that_has_missed_its_files`) |
 | Any other program, when the node is back | Only the launcher's notice. This is the limit |
 
-A job that has only made new files leaves nothing outdated, and bars no other. Nor does a `$FERRY_HOME` that hangs. Under Slurm only jobs of the same allocation are refused. A later one may be another experiment that has waited for days in the queue, and cannot reach the node that has the copy.
+A job that has only made new files leaves nothing outdated, and bars no other, unless the node has had [early copies](early-copies.md) of them. Nor does a `$FERRY_HOME` that hangs. Under Slurm only jobs of the same allocation are refused. A later one may be another experiment that has waited for days in the queue, and cannot reach the node that has the copy.
 
 ## Options that lose
 

@@ -50,7 +50,7 @@ class Site:
 
     def sealed_files(self, name: str) -> dict[str, str]:
         """Of a drained node whose files are still away, without its one seal and as before any early copy."""
-        files = self.files(name, r"\( -name '.ferry-store-*' ! -name '*-seal-*' \) -prune -o")
+        files = self.files(name, "! -name '.ferry-store-early-*' ! -name '.ferry-store-draft-*'")
         if files.get("out/history") == CHANGED["out/history"]:
             del files["out/history"]
         if files.get("restart") == CHANGED["restart"]:

@@ -37,7 +37,7 @@ class Nodes(Cluster):
             "-n", count, "--map-by", "ppr:1:node", "--no-spread", *options, *program, **others))
 
     def stores(self, name):
-        return self.admin(name, f"find . {self.scratch} -maxdepth 1 -name '.ferry-store-*' ! -name '*-seal-*' ! -name '*-early-*' ! -name '*-draft-*' ! -name '*-return-*'").split()
+        return self.admin(name, f"find . {self.scratch} -maxdepth 1 -name '.ferry-store-*' ! -name '*-seal-*' ! -name '*-early-*' ! -name '*-draft-*'").split()
 
 
 @pytest.fixture(params=["nobody", pytest.param("root", marks=pytest.mark.privileged)])

@@ -10,7 +10,6 @@
 #include "base/log.h"
 #include "image/home/early_offer.h"
 #include "image/home/planning.h"
-#include "image/home/staging.h"
 #include "image/local/early_list.h"
 #include "image/local/paths.h"
 #include "image/proc.h"
@@ -64,20 +63,19 @@ class EarlyRoot {
       const OfferedFile& file = offer[index];
       if (!stays_below_root(file.path)) return fail("'{}' leads out of its root", file.path);
       if (file.path != "." && !directories_.contains(directory_of(file.path))) continue;
-      FERRY_TRY(S_ISDIR(file.state.mode) ? consider_directory(file)
-                                         : consider(file, index, stream));
+      if (S_ISDIR(file.state.mode)) {
+        consider_directory(file);
+      } else {
+        FERRY_TRY(consider(file, index, stream));
+      }
     }
     FERRY_TRY(send_message(stream, std::optional<std::uint64_t>()));
+    for (const OfferedFile* directory : new_directories_) make_directory(*directory);
     if (!staged_.empty()) {
       FERRY_TRY(save());
       at_point("early.staged");
       for (const Staged& each : staged_) give_name(each);
       at_point("early.named");
-    }
-    if (staging_) {
-      const local::TimedDirectory root(real_.root());
-      staging_.reset();
-      std::ignore = root.finish_change();
     }
     if (has_changed_) FERRY_TRY(save());
     return taken_;
@@ -114,7 +112,7 @@ class EarlyRoot {
  private:
   struct Staged {
     const OfferedFile* file;
-    std::string name;               // in the staging directory
+    Fd draft;
     std::optional<FileState> here;  // what had the name
     bool is_extension = false;      // of that
   };
@@ -151,7 +149,7 @@ class EarlyRoot {
     return nullptr;
   }
 
-  Result<> consider_directory(const OfferedFile& file) {
+  void consider_directory(const OfferedFile& file) {
     const std::optional<FileState> here = look(file.path);
     if (file.left || here) {
       // One that the script has made too serves if it is open to the same people.
@@ -159,17 +157,26 @@ class EarlyRoot {
                                    (here->mode & ~file.left->mode & ACCESSPERMS) == 0
                              : have_equal_rights(*here, file.state)))
         directories_.insert(file.path);
-      return {};
+      return;
     }
-    const std::string name = FERRY_TRY(name_to_stage());
-    if (mkdir(name.c_str(), S_IRWXU) != 0) return fail_errno("cannot make {}", name);
-    const Fd made = FERRY_TRY(open_file(name, O_RDONLY | O_DIRECTORY));
-    if (!give_rights(made.get(), file) ||
-        !set_time_of_modification(made.get(), file.state.modified))
-      return {};
-    note_staged({&file, name}, FERRY_TRY(state_of_open(made.get(), name)));
+    new_directories_.push_back(&file);
     directories_.insert(file.path);
-    return {};
+  }
+
+  // After a loss of power, one that is not on the list yet counts as the script's.
+  void make_directory(const OfferedFile& file) {
+    const auto parent = open_directory_of(file.path);
+    const std::string name = last_name_of(file.path);
+    if (!check_not_abandoned() || mkdirat(parent.top(), name.c_str(), S_IRWXU) != 0) return;
+    const Fd made = local::open_below(parent.top(), name, O_RDONLY | O_DIRECTORY);
+    if (give_rights(made.get(), file) &&
+        set_time_of_modification(made.get(), file.state.modified)) {
+      copies_[file.path] = {file.path, true, look(file.path)};
+      has_changed_ = true;
+    } else {
+      unlinkat(parent.top(), name.c_str(), AT_REMOVEDIR);
+    }
+    std::ignore = parent.finish_change();
   }
 
   // The return gives the node's own file its new name if somebody here works with it.
@@ -215,20 +222,11 @@ class EarlyRoot {
     return stage(file, here ? std::optional(*base) : std::nullopt, stream);
   }
 
-  Result<std::string> name_to_stage() {
-    if (!staging_) {
-      const local::TimedDirectory root(real_.root());
-      staging_.emplace(FERRY_TRY(Staging::open(real_.root())));
-      std::ignore = root.finish_change();
-    }
-    return fmt::format("{}/{}", staging_->files(), ++staged_count_);
-  }
-
   // A file that is still being written may only grow here, as a log does. One that the group has
   // rewritten in place keeps its inode for those who have it open, so that waits for the return.
   Result<> stage(const OfferedFile& file, const std::optional<FileState>& base, Stream& stream) {
-    const std::string name = FERRY_TRY(name_to_stage());
-    const Fd draft = FERRY_TRY(open_file(name, O_RDWR | O_CREAT | O_EXCL));
+    Fd draft = local::make_early_draft(real_.top());
+    if (!draft) return fail_errno("cannot make a file in {}", real_.root());
     Bytes buffer;
     for (std::uint64_t received = 0; received < file.state.size;) {
       const ByteView block = FERRY_TRY(receive_block(stream, buffer));
@@ -239,7 +237,7 @@ class EarlyRoot {
     if (!give_rights(draft.get(), file) ||
         !set_time_of_modification(draft.get(), file.state.modified))
       return {};
-    const Result<FileState> state = state_of_open(draft.get(), name);
+    const Result<FileState> state = state_of_open(draft.get(), file.path);
     if (!state) return {};
     if (base && file.has_kept_inode && have_equal_rights(*base, *state) &&
         (is_finished || base->size > 0) && real_.status_of(file.path).links == 1 &&
@@ -247,10 +245,10 @@ class EarlyRoot {
       FileState grown = *state;
       grown.inode = base->inode;
       grown.born = base->born;
-      note_staged({&file, name, base, true}, grown);
+      note_staged({&file, std::move(draft), base, true}, grown);
     } else if (is_finished && (!base || !file.has_kept_inode || is_unshared(file.path)) &&
                fsync(draft.get()) == 0) {
-      note_staged({&file, name, base}, *state);
+      note_staged({&file, std::move(draft), base}, *state);
     }
     return {};
   }
@@ -273,12 +271,11 @@ class EarlyRoot {
 
   // Whoever appends here meanwhile loses nothing, and the return then keeps both versions.
   Result<> extend(const Staged& staged) const {
-    const Fd source = FERRY_TRY(open_file(staged.name, O_RDONLY));
     const Fd place = local::open_below(real_.top(), staged.file->path, O_PATH);
     const Fd target = FERRY_TRY(open_file(path_to(place.get()), O_WRONLY | O_APPEND | O_NONBLOCK));
     Bytes block(block_bytes_max);
     for (auto at = static_cast<off_t>(staged.here->size);;) {
-      const ssize_t count = pread(source.get(), block.data(), block.size(), at);
+      const ssize_t count = pread(staged.draft.get(), block.data(), block.size(), at);
       if (count <= 0) break;
       FERRY_TRY(write_all(target.get(), ByteView(block).first(count)));
       at += count;
@@ -293,9 +290,11 @@ class EarlyRoot {
 
   Result<> rename(const Staged& staged) const {
     const auto directory = open_directory_of(staged.file->path);
-    if (renameat2(AT_FDCWD, staged.name.c_str(), directory.top(),
-                  last_name_of(staged.file->path).c_str(),
-                  staged.here ? 0 : RENAME_NOREPLACE) != 0 ||
+    const std::string name = last_name_of(staged.file->path);
+    const int draft = staged.draft.get();
+    if (!(staged.here
+              ? local::replace_by_early_draft(real_.root(), id_, draft, directory.top(), name)
+              : local::link_early_draft(draft, directory.top(), name)) ||
         !directory.finish_change())
       return fail_errno("cannot give it its name");
     return {};
@@ -321,8 +320,7 @@ class EarlyRoot {
   std::map<std::string, EarlyCopy> copies_;
   bool has_changed_ = false;
   std::set<std::string> directories_;  // of the offer, in which files may get their names
-  std::optional<Staging> staging_;
-  std::uint64_t staged_count_ = 0;
+  std::vector<const OfferedFile*> new_directories_;
   std::vector<Staged> staged_;
   std::vector<std::string> taken_;
 };

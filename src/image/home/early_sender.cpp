@@ -87,22 +87,15 @@ Result<bool> EarlySender::look() {
   std::erase_if(sent_, [&](const auto& entry) { return !found.contains(entry.first); });
   add_changed_files(found, lists);
   directories_.clear();
-  if (!open_.empty() && !has_offered_) {
-    if (const Result<> noted = local::note_early_copies(stored_); !noted) {
-      finish({});
-      return tl::unexpected(noted.error());
-    }
-    has_offered_ = true;
-  }
   const bool may_have_lost_names = std::ranges::any_of(
       found, [&](const auto& entry) { return S_ISDIR(entry.second.mode) && is_recent(entry); });
   if (open_.empty()) offer_.clear();
   return !open_.empty() || (has_offered_ && may_have_lost_names);
 }
 
-// Files go in the order of their last writes, so that a marker does not pass the data that it speaks
-// for. Within one tick of the clock, the marker is the smaller file. A version that the node has
-// declined keeps no others waiting.
+// Files go in the order of their last writes, so that a marker does not pass the data that it
+// speaks for. Within one tick of the clock, the marker is the smaller file. A version that the node
+// has declined keeps no others waiting.
 void EarlySender::add_changed_files(const FileStates& found, const Lists& lists) {
   std::set<std::tuple<bool, Duration, std::uint64_t, std::string>> queue;
   for (const auto& [path, now] : found) {
@@ -185,7 +178,10 @@ void EarlySender::add_file(const std::string& path, const FileStates& found, con
   offer_.push_back(std::move(*file));
 }
 
+// A node that has never answered has no copies, and is not barred on their account.
 Result<> EarlySender::send(Stream& stream) {
+  if (!has_offered_) FERRY_TRY(local::note_early_copies(stored_));
+  has_offered_ = true;
   FERRY_TRY(send_message(stream, stored_.record.root));
   FERRY_TRY(send_message(stream, stored_.record.generation));
   FERRY_TRY(send_each(stream, offer_));

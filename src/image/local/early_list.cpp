@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "image/local/paths.h"
+#include "image/proc.h"
 #include "image/wire.h"
 
 namespace ferry::image::local {
@@ -29,18 +30,36 @@ Result<EarlyList> read_early_list(const std::string& root, MarkId id) {
   return decode<EarlyList>(as_bytes(FERRY_TRY(read_to_end(file.get())))).value_or(EarlyList());
 }
 
-Result<> write_early_list(const std::string& root, MarkId id, const EarlyList& list) {
+Fd make_early_draft(int root) {
+  return open_below(root, ".", O_TMPFILE | O_RDWR, S_IRUSR | S_IWUSR);
+}
+
+bool link_early_draft(int draft, int directory, const std::string& name) {
+  return linkat(AT_FDCWD, path_to(draft).c_str(), directory, name.c_str(), AT_SYMLINK_FOLLOW) == 0;
+}
+
+// A link cannot replace a file, so the draft has a name of its own for an instant.
+bool replace_by_early_draft(const std::string& root, MarkId id, int draft, int directory,
+                            const std::string& name) {
   const TimedDirectory marked(root);
-  const std::string draft = mark_name(early_draft_kind, id);
-  unlinkat(marked.top(), draft.c_str(), 0);
-  const Fd file = open_below(marked.top(), draft, O_WRONLY | O_CREAT | O_EXCL, S_IRUSR | S_IWUSR);
+  const std::string interim = mark_name(early_draft_kind, id);
+  unlinkat(marked.top(), interim.c_str(), 0);
+  if (!link_early_draft(draft, marked.top(), interim)) return false;
+  if (renameat(marked.top(), interim.c_str(), directory, name.c_str()) == 0)
+    return marked.finish_change();
+  const int reason = errno;
+  unlinkat(marked.top(), interim.c_str(), 0);
+  errno = reason;
+  return false;
+}
+
+Result<> write_early_list(const std::string& root, MarkId id, const EarlyList& list) {
+  const Fd top = FERRY_TRY(open_file(root, O_PATH | O_DIRECTORY));
+  const Fd file = make_early_draft(top.get());
   if (file && write_all(file.get(), encode(list)) && fsync(file.get()) == 0 &&
-      renameat(marked.top(), draft.c_str(), marked.top(), mark_name(early_kind, id).c_str()) == 0 &&
-      marked.finish_change())
+      replace_by_early_draft(root, id, file.get(), top.get(), mark_name(early_kind, id)))
     return {};
-  const auto failure = fail_errno("cannot write {}", early_list_path(root, id));
-  unlinkat(marked.top(), draft.c_str(), 0);
-  return failure;
+  return fail_errno("cannot write {}", early_list_path(root, id));
 }
 
 void remove_early_list(const std::string& root, MarkId id) {

@@ -28,6 +28,13 @@ Result<EarlyList> read_early_list(const std::string& root, MarkId id);  // empty
 Result<> write_early_list(const std::string& root, MarkId id, const EarlyList& list);  // durably
 void remove_early_list(const std::string& root, MarkId id);
 
+// A copy or a list is written without a name, since `cp -r` and `rsync` fail on one that vanishes.
+// These set errno.
+Fd make_early_draft(int root);
+bool link_early_draft(int draft, int directory, const std::string& name);  // if that is free
+bool replace_by_early_draft(const std::string& root, MarkId id, int draft, int directory,
+                            const std::string& name);
+
 bool is_early_copy(const std::string& root, std::uint64_t inode);  // of any job
 
 // A store's ledger says whether files of the group may have gone ahead, since it follows each move.

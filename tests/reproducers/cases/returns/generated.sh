@@ -17,7 +17,7 @@ has_fault() { declare -F "$FAULT.$1" >/dev/null; }
 inject() { ! has_fault "$1" || "$FAULT.$1"; }
 list() { inside "$1" sh -c "! cd '$DISK/$2' || $LIST" || fail "set-up: cannot list the files of $1"; }
 rank_works() { rank 0 "sh $TOP/$1.sh >>$TOP/statuses 2>/dev/null"; }
-# The newest files go first, so each mark shows that one more round has passed.
+# A mark follows the files that were written before it. The second shows that one more round has passed.
 await_copies() {
   [[ -n ${AWAITS_COPIES:-} ]] || return 0
   for mark in $1.a $1.b; do
