@@ -48,7 +48,7 @@ Each of these took only an ordinary script, and each case failed before its fix.
 | Script | What went wrong | Now | Case |
 |---|---|---|---|
 | Waits for `done`, and then reads the output | It read 127 of 300 files, or the last step's large file, with status 0. The newest files went first, and a file that had to rest was passed | The oldest go first, and none passes one that rests. Only a version that the node has declined lets others by. The order is that of the times of modification, since a move renews the times of change | `home/marker-follows-its-files`, `home/marker-follows-large-file` |
-| Compresses or joins finished output, and does the rest after the job | What it had removed came back, and so was joined twice, with status 0. A copy that it had edited gave 125. Without early copies it had not seen those files, and was right | A copy of the group's last version counts as the version that left, if the node has kept its agent | `home/script-uses-up-early-copies` |
+| Compresses or joins finished output, and does the rest after the job | What it had removed came back, and so was joined twice, with status 0. A copy that it had edited gave 125. Without early copies it had not seen those files, and was right | A copy of the group's last version counts as the version that left, if the node has kept its agent. The group's version is saved apart: a first form dropped it when the script had overwritten the copy, and seed 16 of the generated sequences called three versions lost | `home/script-uses-up-early-copies` |
 | Saves the whole root with `cp -r` | 7 of 173 copies failed beside a growing log, since the staging directory and the list's draft vanished under them | Drafts have no name. One that replaces a file has a name for two system calls, as under any writer that renames | `returns/early-copies-leave-no-passing-names` |
 | Starts the next job on a node that was off since the drain | It was refused although the job had only added files. The ledger got its line before the node had answered | The line is written once the node has given its ticket | `returns/no-early-copy-bars-nothing` |
 

@@ -299,7 +299,13 @@ class NameMerger {
     if (is_stale(planning_, slot_, after_) || !FERRY_TRY(is_superseded(here)))
       return may_change_name() ? bring(planning_, path_) : leave_in_store();
     if (slot_.holds_original() && has_kept_inode()) adjust(planning_, path_, slot_);
+    if (was_early_copy()) planning_.to_save.push_back(path_);
     return {};
+  }
+
+  // Whoever has overwritten it may not have known that it had come.
+  bool was_early_copy() const {
+    return planning_.site == Site::kept && before_->changed > given_.ranks_left;
   }
 
   Result<bool> is_superseded(const FileState& here) {
