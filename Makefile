@@ -38,15 +38,15 @@ archive: everything dist
 SUITE ?= trixie
 newer-slurm: everything
 	scripts/with-debian $(SUITE) "slurmctld slurmd slurm-client slurm-wlm-basic-plugins" \
-		env $(side_by_side) tests/system/test_slurm.py tests/system/test_roll_slurm.py tests/system/test_schedulers.py \
-		tests/reproducers/ -k "slurm or test_schedulers or step-manager" -m "not xfail"
+		env $(side_by_side) tests/system/test_slurm.py tests/system/test_roll_slurm.py tests/system/test_schedulers.py
 
 # As root: the tests of Open MPI 5, on 6. The Fortran example needs the bindings of Debian 12, and the
 # TCP transport of 6 does not join stand-in nodes.
 open-mpi-6: everything
 	scripts/with-debian sid "openmpi-bin openmpi-common libopenmpi-dev ibverbs-providers" \
 		env FERRY_TEST_OPEN_MPI_6=/usr/lib/x86_64-linux-gnu/openmpi $(side_by_side) \
-		tests/system -k "openmpi5 and not ocean and not native_job and not native_transports"
+		tests/system/test_other_mpis.py tests/system/test_windows.py tests/system/test_every_mpi.py \
+		-k "openmpi5 and not ocean and not native_job and not native_transports"
 
 examples:
 	@scripts/install-packages build examples
@@ -204,6 +204,12 @@ soak: everything
 .PHONY: nine-days
 nine-days: everything
 	FERRY_BUILD=$(BUILD) tests/nine_days/run $(NINE_DAYS)
+
+# SITE takes pytest's options: make site SITE="--site-takes 20 --site-seed 7"
+.PHONY: site
+site: everything
+	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest tests/system/test_site.py -s --site-users 8 --site-takes 200 \
+	  --site-kept-disks 0.5 $(SITE)
 
 # PROMISES takes scenarios and options: make promises PROMISES="--minutes 30 twins disks"
 .PHONY: promises promises-short

@@ -39,10 +39,11 @@ std::optional<int> parse(CLI::App& app, std::vector<std::string> arguments) {
 // not keep them from draining a node.
 bool reads_site_files(std::span<const std::string> arguments) {
   const auto is_internal = [](std::string_view word) {
-    return word == "--one-job" || word.starts_with("--holder") || word.starts_with("--turn");
+    return word == "--one-job" || word == "--own-jobs" || word.starts_with("--holder") ||
+           word.starts_with("--turn") || word.starts_with("--borrowed");
   };
   const std::string& command = arguments.front();
-  if (command == "watch" || command == "rejoin") return false;
+  if (command == "watch" || command == "rejoin" || command == "keep") return false;
   if (arguments.size() == 2 && arguments.back() == "--help") return false;
   return std::ranges::none_of(arguments, is_internal) || command == "run" || command == "srun";
 }
@@ -173,9 +174,9 @@ void Syntax::operands(const char* name, std::vector<std::string>& values, Need n
   app_.add_option(name, values, help)->required(need == Need::required);
 }
 
-void Syntax::filter(Filter filter) {
+void Syntax::filter(Filter filter, const char* operands) {
   filter_ = std::move(filter);
-  app_.add_option("PROGRAM")->description("The program and its arguments; ':' begins another part");
+  app_.add_option("PROGRAM")->description(operands);
   app_.set_version_flag("-V,--version", "ferry " FERRY_VERSION, "Print the version and exit");
 }
 

@@ -15,12 +15,13 @@
 #include "cli/console/standard_input.h"
 #include "cli/directory_options.h"
 #include "cli/foreground.h"
-#include "cli/home/outdated_nodes.h"
+#include "cli/home/catching_up.h"
 #include "cli/launch/container.h"
 #include "cli/launch/fuse_notice.h"
 #include "cli/launch/launch.h"
 #include "cli/launch/own_host.h"
 #include "cli/launch/programs.h"
+#include "cli/launch/script_notices.h"
 #include "cli/launch/shell_words.h"
 #include "cli/launch_line/dialects.h"
 #include "cli/launch_line/notes.h"
@@ -29,13 +30,13 @@
 #include "cli/logging/logging.h"
 #include "cli/mpi/environment.h"
 #include "cli/reach.h"
+#include "cli/rejoin/seats.h"
 #include "cli/seconds.h"
 #include "cli/status/parting.h"
 #include "cli/subcommands.h"
 #include "image/local/in_time.h"
 #include "net/interfaces.h"
 #include "scheduler/allocation.h"
-#include "scheduler/needed_nodes.h"
 #include "scheduler/variables.h"
 
 namespace ferry::cli {
@@ -54,6 +55,8 @@ struct RunArguments : LaunchLine {
   std::string rejoin_options;
   std::optional<double> replace_seconds;
   bool no_spread = false;
+  std::string borrow_command;
+  std::string release_command;
   protocol::AutoDrainConfig auto_drain_config;
   std::optional<double> health_seconds;
   std::optional<double> notice_seconds;
@@ -181,6 +184,13 @@ void declare_rejoin_config(Syntax& syntax, RunArguments& options) {
                 "More options for the sbatch that requests a node again");
   syntax.option("--replace-after", "SECONDS", options.replace_seconds,
                 "Request any other node for one that is out of service this long (default 600)");
+  // Lets a job do without idle spares; that gain was not measured. Off, since only the site knows
+  // where machines come from. Give it on a cloud, or with a pool of hosts. See
+  // journal/borrowed-machines.md.
+  syntax.option("--borrow-command", "COMMAND", options.borrow_command,
+                "A shell command that prints a host for the ranks of $FERRY_NODE, or exits 1");
+  syntax.option("--release-command", "COMMAND", options.release_command,
+                "A shell command to run when the job has given $FERRY_NODE up");
   // Saves the stall of a move back; that gain was not measured. Off, since a crowded node sets the
   // pace of all. Turn it on if ranks must stay where they were put. See journal/returning-nodes.md.
   syntax.flag("--no-spread", options.no_spread,
@@ -204,6 +214,14 @@ Result<protocol::RejoinConfig> plan_rejoin_config(const RunArguments& options, L
     return fail("--replace-after needs --rejoin auto, and a job under sbatch or salloc");
   protocol::RejoinConfig config{automatic, options.hand_back, !options.no_spread,
                                 FERRY_TRY(split_shell_words(options.rejoin_options))};
+  if (!options.borrow_command.empty() && (launcher == Launcher::slurm || options.job.native))
+    return fail(
+        "--borrow-command cannot go with --native, or with Slurm: there, give --rejoin auto");
+  if (!options.release_command.empty() && options.borrow_command.empty())
+    return fail("--release-command needs --borrow-command");
+  config.borrows = !options.borrow_command.empty() || (automatic && launcher == Launcher::slurm);
+  config.borrow_command = options.borrow_command;
+  config.release_command = options.release_command;
   config.replace_after = timeouts::default_replace_after;
   if (options.replace_seconds)
     config.replace_after = FERRY_TRY(checked_seconds("--replace-after", *options.replace_seconds));
@@ -269,6 +287,8 @@ void drop_unfit_defaults(const Syntax& syntax, RunArguments& options) {
   drop(stands || job.native || is_heterogeneous, "--rejoin", options.rejoin);
   drop(!is_slurms || options.rejoin != "auto", "--rejoin-options", options.rejoin_options);
   drop(!is_slurms || options.rejoin != "auto", "--replace-after", options.replace_seconds);
+  drop(is_slurms || job.native, "--borrow-command", options.borrow_command);
+  drop(options.borrow_command.empty(), "--release-command", options.release_command);
   drop(job.native, "--auto-drain", options.auto_drain_config.auto_drain);
   drop(job.native, "--health-command", options.auto_drain_config.health_command);
   drop(job.native, "--interface", options.interfaces);
@@ -291,6 +311,12 @@ Result<Plan> plan_job(const RunArguments& options) {
     return fail("--hand-back and --rejoin auto cannot go with a heterogeneous job; drop them");
   plan.spec.rejoin_config = FERRY_TRY(plan_rejoin_config(options, plan.launcher));
   if (plan.launcher == Launcher::slurm) scheduler::note_terms_of_allocation(plan.spec);
+  FERRY_TRY(seat_on_members(plan));
+  // A node that states no slots would have room for every drain, and nothing would be borrowed.
+  if (!options.borrow_command.empty() && !options.job.oversubscribe) {
+    const auto share = static_cast<std::uint32_t>(plan.spec.most_ranks_at_launch());
+    for (protocol::NodeSpec& node : plan.spec.nodes) node.slots = std::min(node.slots, share);
+  }
   FERRY_TRY(plan_streams(options, plan.spec));
   plan.spec.auto_drain_config = FERRY_TRY(plan_auto_drain_config(options));
   plan.spec.interfaces = FERRY_TRY(plan_interfaces(options));
@@ -303,6 +329,11 @@ Result<Plan> plan_job(const RunArguments& options) {
   plan.spec.declared = FERRY_TRY(checked_directories(options.directories));
   plan.spec.accepted = FERRY_TRY(AcceptedLosses::parse(options.accept)).names;
   return plan;
+}
+
+// The module's mpirun or srun has started this command.
+bool is_stand_in(const RunArguments& options) {
+  return !options.stand_in.srun.empty() || options.emulated == "auto";
 }
 
 int follow(net::Loop& loop, const RunArguments& options, Launch& launch, Foreground& foreground) {
@@ -340,7 +371,7 @@ int launch_and_follow(const RunArguments& options, Plan plan, EventLog log, net:
   if (const Result<> started = launch.start(); !started) {
     return give_up(failure_status, started.error());
   }
-  scheduler::warn_of_needed_nodes(launch.spec().nodes);
+  warn_of_needed_nodes_once(launch.spec(), is_stand_in(options));
   warn_of_launchers_host(launch.spec());
   warn_of_fuse(launch.spec());
   std::ignore = image::local::in_time([name = launch.spec().name] {
@@ -348,6 +379,7 @@ int launch_and_follow(const RunArguments& options, Plan plan, EventLog log, net:
     return Result<>();
   });
   launch.start_watch();
+  release_roles_without_ranks(launch.spec());
   if (options.detach) {
     say("job {0} has started; `ferry attach --job {0}` takes up its input and output",
         launch.spec().name);
@@ -376,7 +408,7 @@ int run(RunArguments& options) {
   if (const Result<> set_up = mpi::set_up_environments(plan->spec, is_open_mpis); !set_up) {
     return give_up(protocol::exit_stopped_by_ferry, set_up.error());
   }
-  if (const Result<> current = check_up_to_date(plan->spec); !current)
+  if (const Result<> current = catch_up_and_check(plan->spec); !current)
     return give_up(protocol::exit_stopped_by_ferry, current.error());
   if (plan->spec.agents.launcher != protocol::Launcher::stand_in)
     plan->spec.records = agent::home::read_known_records();
@@ -398,6 +430,7 @@ int run(RunArguments& options) {
   net::Task then;
   const int exit_status = launch_and_follow(options, std::move(*plan), std::move(*log), then);
   if (then) then();
+  if (options.hand_back && !is_stand_in(options)) warn_of_outdated_variables();
   log_info("launcher exits with status {}", exit_status);
   return exit_status;
 }

@@ -40,7 +40,8 @@ protocol::drain::Cargo DrainForecast::cargo() const {
 
 protocol::DrainEstimate DrainForecast::estimate() const {
   const protocol::drain::Cargo all = cargo();
-  return {all.bytes, all.copy_time(move_context_.link_bytes_per_second)};
+  return {all.bytes, all.copy_time(move_context_.link_bytes_per_second),
+          static_cast<std::uint64_t>(move_context_.link_bytes_per_second)};
 }
 
 void DrainForecast::schedule() {
@@ -65,9 +66,7 @@ void DrainForecast::look() {
 // The next nodes in a ring, so that no node gets many probes. Those on other hosts come first.
 std::vector<NodeId> DrainForecast::choose_peers() const {
   const Context& context = move_context_.context;
-  std::vector<NodeId> peers;
-  for (NodeId step = 1; step < context.spec.node_count(); ++step)
-    peers.push_back((context.self + step) % context.spec.node_count());
+  std::vector<NodeId> peers = context.spec.others_after(context.self);
   const auto is_here = [&](NodeId node) { return context.spec.share_a_host(node, context.self); };
   if (!std::ranges::all_of(peers, is_here)) std::erase_if(peers, is_here);
   peers.resize(std::min(peers.size(), peers_max));
@@ -106,7 +105,7 @@ bool DrainForecast::is_late() const {
 void DrainForecast::warn_if_late() {
   if (!is_late() || std::exchange(has_warned_, true)) return;
   const Duration notice = move_context_.context.spec.auto_drain_config.notice;
-  const auto [bytes, time] = estimate();
+  const auto [bytes, time, rate] = estimate();
   move_context_.tree.record(
       Note{Note::Kind::long_drain,
            fmt::format("it would take {:.1f} s for {} MiB at {:.0f} MB/s, and --notice is {:g} s",

@@ -12,6 +12,8 @@
 #include "cli/launch/own_host.h"
 #include "cli/launch/reminders.h"
 #include "image/local/in_time.h"
+#include "protocol/borrow/roles.h"
+#include "scheduler/members.h"
 #include "scheduler/steps.h"
 
 namespace ferry::cli {
@@ -49,7 +51,9 @@ Result<> Launch::start_agents_and_ranks() {
   FERRY_TRY(await_step());
   log_info("launch: the agents run");
   if (common_cpu_) FERRY_TRY(limit_to_common_cpu());
-  agent::Offering offering(loop_, spec_, root_key_, {0, spec_.node_count()}, on_step_done());
+  const protocol::NodeRange machines{0, spec_.node_count()};
+  if (spec_.rejoin_config.borrows) protocol::borrow::add_vacant_places(spec_);
+  agent::Offering offering(loop_, spec_, root_key_, machines, on_step_done());
   FERRY_TRY(await_step());
   log_info("launch: every node has accepted the job");
   FERRY_TRY(agent::write_contact({spec_.name, credentials_, spec_.nodes}));
@@ -79,7 +83,8 @@ void Launch::cancel(Error why) {
 }
 
 void Launch::start_watch() {
-  if (spec_.agents.launcher != Launcher::slurm && !spec_.rejoin_config.automatic) return;
+  const protocol::RejoinConfig& rejoin = spec_.rejoin_config;
+  if (spec_.agents.launcher != Launcher::slurm && !rejoin.automatic && !rejoin.borrows) return;
   const Result<> started = agents_.accompany(watch_arguments(spec_.id));
   if (!started) say("cannot start `ferry watch`: {}", started.error().message);
 }
@@ -91,6 +96,8 @@ void Launch::await_agents() {
   if (spec_.agents.launcher == Launcher::slurm &&
       scheduler::await_steps(spec_, must_stay).value_or(false))
     note_ended_step(spec_.agents.allocation, spec_.agents.step_name);
+  if (spec_.agents.launcher == Launcher::slurm && spec_.rejoin_config.borrows)
+    std::ignore = scheduler::end_lingering_steps(spec_.agents.step_name);
 }
 
 std::function<void(Result<>)> Launch::on_step_done() {
