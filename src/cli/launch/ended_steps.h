@@ -1,5 +1,6 @@
 // The steps of jobs that have ended, but which the scheduler goes on listing because a node has
-// rebooted. A later job of the allocation must not take them for running ones.
+// rebooted, or a rank has left a command on the script's node. A later job of the allocation must
+// not take them for running ones.
 #pragma once
 
 #include <string>

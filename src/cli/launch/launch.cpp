@@ -94,9 +94,9 @@ void Launch::await_agents() {
   (void)await_step();
   const auto must_stay = [this] { return agent::is_step_kept(spec_.id); };
   if (spec_.agents.launcher == Launcher::slurm &&
-      scheduler::await_steps(spec_, must_stay).value_or(false))
+      (scheduler::await_steps(spec_, must_stay).value_or(false) || must_stay()))
     note_ended_step(spec_.agents.allocation, spec_.agents.step_name);
-  if (spec_.agents.launcher == Launcher::slurm && spec_.rejoin_config.borrows)
+  if (spec_.agents.launcher == Launcher::slurm && spec_.rejoin_config.borrows && !must_stay())
     std::ignore = scheduler::end_lingering_steps(spec_.agents.step_name);
 }
 
