@@ -127,8 +127,10 @@ void correct_owners(Location file, FileId id, Duration changed, uid_t& user, gid
     if (owners && FileId{owners->device, owners->inode} == id && move_count() == moves)
       known.note(*owners);
   }
-  if (owners && user == keeper::overflow_id) user = owners->user;
-  if (owners && group == keeper::overflow_id) group = owners->group;
+  if (!owners) return;
+  // In a user namespace that the program has made, its own ids may be another user's on the host.
+  if (user == keeper::overflow_id && owners->user != geteuid()) user = owners->user;
+  if (group == keeper::overflow_id && owners->group != getegid()) group = owners->group;
 }
 
 // Only root may give a file away. A caller with the overflow id does not know the true group.

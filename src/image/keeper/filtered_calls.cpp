@@ -52,6 +52,24 @@ class FilteredCall {
         return signal(number(1));
       case SYS_pidfd_open:  // Go then uses kill
         return signal(0).value_or(-ESRCH) != -ESRCH ? Answer(-ENOSYS) : Answer();
+      default:
+        return has_hosts_ids() ? answer_about_owners() : Answer();
+    }
+  }
+
+ private:
+  // In a user namespace that the program has made, the user may have other numbers.
+  bool has_hosts_ids() const {
+    return std::ranges::all_of(std::array{"/uid_map", "/gid_map"}, [this](const char* map) {
+      std::int64_t inside = -1;
+      std::int64_t outside = 0;
+      std::istringstream(read_file(caller_ + map).value_or("")) >> inside >> outside;
+      return inside == outside;
+    });
+  }
+
+  Answer answer_about_owners() const {
+    switch (call_.nr) {
       case SYS_fstat:
         return describe(open_descriptor(), 1);
       case SYS_newfstatat:
@@ -67,7 +85,6 @@ class FilteredCall {
     }
   }
 
- private:
   int number(int index) const { return static_cast<int>(call_.args[index]); }
 
   template <class Bytes>
