@@ -46,7 +46,10 @@ A second reader (a model) rejected the first choice, since the exact option had 
 | A moved rank's later writes would be lost | True. With 7734840e such a command lived on, the job ended with 0, and the first node never got its file (`process/daemon-of-moved-rank`). 97d36f06 removed that |
 | The answer would depend on whether the rank had moved | Only the status does, and the message says why |
 
-For a moved rank, the files must be home when the launcher returns, and the command writes later. To wait for it hangs on a monitor. So that kill is a limit, which no second reader has checked yet.
+For a moved rank, the files must be home when the launcher returns, and the command writes later. To wait for it hangs on a monitor. So that kill is a limit. A second reader (a model) has checked this, and notes that it also fails a job whose command would have written only to a shared file system. Nothing shows that beforehand.
+
+That reader found a fault in the kept step. Slurm lists it for all its nodes, so a later job of the script could hand none of them back (`control/hand-back-beside-daemon`). The launcher now notes that step as ended.
+With `--rejoin auto` the search for lingering steps would also have cancelled it, and the command with it. That search is now left out.
 Python's `multiprocessing` with all three ways to start, a serial tool that starts Open MPI alone, and `exec > >(tee log)` all end with 0.
 
 Under Hydra's rules ferry waits exactly as Hydra does. The first idea was to look for the agent's socket, which all processes inherit. But ferry's wrappers keep that open through `close_range`, so a daemon has it too.

@@ -35,7 +35,7 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by harm. F
 | F6 | A removal in a mount below such input, or on a full disk, deleted the spare's | **Fixed.** The input is read-only | `home/same-everywhere-with-mount-below`, `home/same-everywhere-own-mount` | [read-only-input](read-only-input.md) | |
 | F7 | A file in `$FERRY_SCRATCH` was removed without a message | **Fixed.** Regular files are copied to the temporary directory, and named | `process/files-left-in-scratch` | [result-left-in-scratch](bugs/result-left-in-scratch.md) | |
 | F8 | Under MPICH, `MPI_Abort` ran no `atexit` handler | **Fixed.** The handlers have 2.5 s | `mpi/abort-runs-exit-handlers` | [abort-drops-open-files](bugs/abort-drops-open-files.md) | |
-| F9 | A rank's background command was killed after 5 s, with status 0 | **Partly, the rest a limit.** It outlasts the job where its launcher would let it. After a move to another machine it is killed and named, with status 125, since an attempt lost its file | `launchers/background-command-finishes`, `process/daemon-outlasts-job`, `control/daemon-under-slurm`, `process/daemon-of-moved-rank` | [launchers-rules](launchers-rules.md) | Not yet |
+| F9 | A rank's background command was killed after 5 s, with status 0 | **Partly, the rest a limit.** It outlasts the job where its launcher would let it. After a move to another machine it is killed and named, with status 125, since an attempt lost its file | `launchers/background-command-finishes`, `process/daemon-outlasts-job`, `control/daemon-under-slurm`, `process/daemon-of-moved-rank` | [launchers-rules](launchers-rules.md) | Yes |
 | F10 | A killed rank's printed lines were lost | **Fixed.** Output is a terminal where the launcher gives one | `launchers/killed-rank-keeps-its-lines` | [launchers-rules](launchers-rules.md) | |
 | F11 | `ferry srun -t` cut a checkpoint short | **Fixed.** | `launchers/checkpoint-at-time-limit` | [launchers-rules](launchers-rules.md) | |
 | F12 | Removing `--same-everywhere` input freed no room after a move | **Fixed.** The removal fails from the launch, and works without the option | `home/undeclared-input-can-be-changed`, `home/same-everywhere-own-mount` | [read-only-input](read-only-input.md) | |
@@ -99,7 +99,7 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by harm. F
 | F72 | A moved rank may link a colleague's read-only file | **Partly, the rest a limit.** The link fails as at home, unless a static program makes it | `home/link-to-colleagues-file` | [copy-of-colleagues-file-is-own](bugs/copy-of-colleagues-file-is-own.md) | Yes, for the kernel's part |
 | F73 | A moved rank may change its copy of a colleague's read-only file | **Partly, the rest a limit.** A change by name fails as at home. Static programs, `fchmod` and `futimens` are a limit | `home/colleagues-file-keeps-its-properties`, `home/colleagues-file-stays-read-only`, `home/link-to-colleagues-file` | [copy-of-colleagues-file-is-own](bugs/copy-of-colleagues-file-is-own.md) | |
 | F70 | A pid in a lock file is taken for stale | **Partly, the rest a limit.** Fixed for `ps -p`, root's set-group-ID programs, static programs with glibc or musl, and Go programs without C code. A limit for other programs without ferry's library | `test_ps_finds_a_neighbour`, `process/pid-lock-of-static-program`, `process/pid-lock-of-static-pie`, `process/pid-lock-of-musl-program`, `process/pid-lock-of-dynamic-go-program` | [pids-of-neighbours](pids-of-neighbours.md), [one-pid-namespace](one-pid-namespace.md) | |
-| F69 | A move missed a stuck process's mapping of the rank's file | **Partly, the rest a limit.** Refused, also if that process may have got the descriptor over a socket that it still has. One that has closed all its sockets is a limit, after an attempt that barred ordinary drains | `process/stuck-stranger-maps-untouched-page`, `process/stuck-stranger-has-ranks-descriptor` | [stuck-stranger-maps-untouched-page](bugs/stuck-stranger-maps-untouched-page.md) | Not yet |
+| F69 | A move missed a stuck process's mapping of the rank's file | **Partly, the rest a limit.** Refused, also if that process may have got the descriptor over a socket that it still has. One that has closed all its sockets is a limit, after an attempt that barred ordinary drains | `process/stuck-stranger-maps-untouched-page`, `process/stuck-stranger-has-ranks-descriptor` | [stuck-stranger-maps-untouched-page](bugs/stuck-stranger-maps-untouched-page.md) | Yes |
 | F74 | Code that passes no wrapper sees a file server's old names or pages | **Partly, the rest a limit.** Old pages are fixed for static and Go programs. The rest is a limit | `process/old-pages-of-static-program` | [call-filter](call-filter.md) | Yes |
 | F75 | Code that passes no wrapper lists a directory in another order after a move | **Partly, the rest a limit.** Refused (`listing-order`) for a library of Go's. Hand-written calls and a later static program are a limit | `process/listing-order-of-ended-go-library`, `process/listing-order-of-later-static-program` | [call-filter](call-filter.md) | Yes |
 | F76 | An ordinary user's static programs miss the user's other groups | **Partly, the rest a limit.** Fixed for static Go programs without cgo. For a program with a C library an attempt failed | `process/static-go-program`, `process/groups-of-static-program` | [call-filter](call-filter.md) | Yes, but for a second Go program under the first's filter |

@@ -32,7 +32,7 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by cause. 
 | W5 | Ranks in a second allocation got a signal twice | **Partly, the rest a limit.** The listed case is fixed. A signal that only silent agents have had still counts twice, which is a limit | `control/woken-spare-repeats-signal` | [step-signals](step-signals.md) | Yes |
 | W6 | Ranks in a second allocation missed a signal | **Partly, the rest a limit.** The listed case is fixed. Where Slurm signals every process, a miss after two faults is a limit | `control/last-relay-hides-signal` | [step-signals](step-signals.md) | Yes |
 | W7 | After an attach in a cut, signals were missed or came in another order | **Partly, the rest a limit.** The miss is fixed. The order of two launchers' signals is a limit | `control/queued-signal-of-earlier-launcher` | [attach-in-cut-loses-signals](bugs/attach-in-cut-loses-signals.md) | Yes. It rests on a choice, and nothing else was tried |
-| W8 | A rank's background command was killed after 5 s, with status 0 | **Partly, the rest a limit.** It outlasts the job where its launcher would let it. After a move to another machine it is killed and named, with status 125, since an attempt lost its file | `launchers/background-command-finishes`, `process/daemon-outlasts-job`, `control/daemon-under-slurm`, `process/daemon-of-moved-rank` | [launchers-rules](launchers-rules.md) | Not yet |
+| W8 | A rank's background command was killed after 5 s, with status 0 | **Partly, the rest a limit.** It outlasts the job where its launcher would let it. After a move to another machine it is killed and named, with status 125, since an attempt lost its file | `launchers/background-command-finishes`, `process/daemon-outlasts-job`, `control/daemon-under-slurm`, `process/daemon-of-moved-rank` | [launchers-rules](launchers-rules.md) | Yes |
 | W9 | A killed rank's printed lines were lost | **Fixed.** Output is a terminal where the launcher gives one | `launchers/killed-rank-keeps-its-lines` | [launchers-rules](launchers-rules.md) | |
 | W10 | `ferry srun -t` cut a checkpoint short | **Fixed.** | `launchers/checkpoint-at-time-limit` | [launchers-rules](launchers-rules.md) | |
 | W11 | Under MPICH, `MPI_Abort` ran no `atexit` handler | **Fixed.** The handlers have 2.5 s | `mpi/abort-runs-exit-handlers` | [abort-drops-open-files](bugs/abort-drops-open-files.md) | |
@@ -54,18 +54,18 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by cause. 
 | W27 | A tool that lacked only the `PMIX_*` variables joined the job | **Fixed.** Where `mpirun` fails for a part of the variables, the job is stopped by name | `mpi/tool-lacks-only-pmix`, `mpi/ranks-lack-only-pmix-rank` | [who-is-the-rank](who-is-the-rank.md) | |
 | W28 | The calls of a stub of MPI reached the true MPI | **Fixed.** | `mpi/stub-without-init` | [who-is-the-rank](who-is-the-rank.md) | |
 | W29 | Nodes that were cut off called a finished job failed | **Fixed.** | `control/cut-off-nodes-fail-finished-job`, `control/cut-off-nodes-save-false-failure` | [proof-not-signs](proof-not-signs.md) | |
-| W30 | A stop that only spares had heard was dropped | **Partly, the rest a limit.** The launcher's host and each spare that has heard it keep the order. Its loss with all of them, or after a day, is a limit | `control/stop-confirmed-by-spare-alone`, `control/stop-outlasts-launchers-host` | [proof-not-signs](proof-not-signs.md) | Not yet |
+| W30 | A stop that only spares had heard was dropped | **Partly, the rest a limit.** The launcher's host and each spare that has heard it keep the order. Its loss with all of them, or after a day, is a limit | `control/stop-confirmed-by-spare-alone`, `control/stop-outlasts-launchers-host` | [proof-not-signs](proof-not-signs.md) | Yes. The bound of a day is a choice |
 | W31 | A repeated roll skipped a machine that had replaced a node | **Fixed.** | `operator/roll-skips-later-successor` | [roll-skips-later-successor](bugs/roll-skips-later-successor.md) | |
 | W32 | A stopped `recvmsg` lost a descriptor | **Partly, the rest a limit.** Fixed for `recvmsg`, and refused for `recvmmsg`. That a running call returns short is a limit | `state/running-recvmsg-loses-descriptor`, `state/stopped-recvmmsg-loses-descriptor` | [stopped-calls](stopped-calls.md) | Yes |
 | W33 | A stopped `recvmsg` lost its credentials | **Partly, the rest a limit.** Refused while the thread sleeps in the call. That a running call returns short without them is a limit | `state/stopped-recvmsg-loses-credentials` | [stopped-calls](stopped-calls.md) | Yes |
 | W34 | A move changed the order of edge-triggered epoll events | **Partly, the rest a limit.** Fixed for ready files. The place of a file that has ceased to be ready is a limit | `state/order-of-mixed-events` | [order-of-ready-events](bugs/order-of-ready-events.md) | Yes |
-| W35 | A move missed a stuck process's mapping of the rank's file | **Partly, the rest a limit.** Refused, also if that process may have got the descriptor over a socket that it still has. One that has closed all its sockets is a limit, after an attempt that barred ordinary drains | `process/stuck-stranger-maps-untouched-page`, `process/stuck-stranger-has-ranks-descriptor` | [stuck-stranger-maps-untouched-page](bugs/stuck-stranger-maps-untouched-page.md) | Not yet |
+| W35 | A move missed a stuck process's mapping of the rank's file | **Partly, the rest a limit.** Refused, also if that process may have got the descriptor over a socket that it still has. One that has closed all its sockets is a limit, after an attempt that barred ordinary drains | `process/stuck-stranger-maps-untouched-page`, `process/stuck-stranger-has-ranks-descriptor` | [stuck-stranger-maps-untouched-page](bugs/stuck-stranger-maps-untouched-page.md) | Yes |
 | W36 | After a hand-back, Slurm's own `srun` gave tasks other nodes' files | **Partly, the rest a limit.** Fixed in a shell that has evaluated `ferry slurm-env`. Elsewhere it is a limit | `sites/places-lost-in-plain-srun` | [places](places.md) | Yes |
 | W37 | A process outside the job gets a lock that is changing hosts | **Partly, the rest a limit.** Refused (`lock-gap`) if the source shows that process, which may be a rank of another ferry job. An unseen one is a limit | `state/reader-lets-writer-take-lock`, `state/other-job-has-locked-file-open`, `limits/outside-reader-takes-lock` | [lock-gap](lock-gap.md) | Yes |
 | W38 | An outsider later writes the rank's file from another client, or keeps a nameless one | **Limit.** It was one before | `limits/nameless-file-of-outsider`, `test_limit_an_outsider_that_first_opens_the_file_after_the_move_writes_from_another_client` | [file-servers](file-servers.md) | Only [earlier](limits-checked.md), with remedies that nobody has tried |
 | W39 | A pid lock looks stale across a move | **Limit.** | `test_a_rank_and_a_process_that_it_has_left_take_each_other_for_dead` | [pids-of-neighbours](pids-of-neighbours.md) | Yes |
 | W40 | A signal to a moved rank's old pid is dropped as that process ends | **Limit.** | None | [step-signals](step-signals.md) | Yes |
-| W41 | Guard pages from a raw system call become plain memory in a move | **Partly, the rest a limit.** Fixed where the kernel shows them to a scan. It is a limit on Linux 6.13 and 6.14 | `MemoryLosses.GuardsOfRawCallsAreFoundWithoutTheKernelsHint`, and the lab's `guards` on Linux 6.16 | [guards-on-older-kernels](bugs/guards-on-older-kernels.md) | Yes |
+| W41 | Guard pages from a raw system call become plain memory in a move | **Partly, the rest a limit.** Fixed where the kernel shows them to a scan. It is a limit on Linux 6.13 and 6.14 | `MemoryLosses.GuardsOfRawCallsAreFoundWithoutTheKernelsHint`, and the lab's `guards` on Linux 6.16 | [guards-on-older-kernels](bugs/guards-on-older-kernels.md) | A later reader found [an untried fix](bugs/guards-on-older-kernels.md), which needs such a kernel |
 | W42 | A message on a freed communicator turns up on a later one | **Limit.** The program is faulty, and `mpirun` does the same | `mpi/late-message-in-later-communicator` | [late-message-in-later-communicator](bugs/late-message-in-later-communicator.md) | Yes |
 | W43 | Output is lost if the launcher's disk stays full | **Limit.** The status is 125 | `control/disk-stays-full` | [brief-full-disk](bugs/brief-full-disk.md) | Yes |
 | W44 | A replacement node lacked the job's `--constraint` | **Fixed.** | `control/replacement-after-first-allocation` | [second-allocation-lacks-terms](bugs/second-allocation-lacks-terms.md) | |

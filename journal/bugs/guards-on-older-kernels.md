@@ -9,6 +9,9 @@ If `PAGEMAP_SCAN` knows no guards, the pagemap's entries of the pages that seem 
 
 **Cost.** Those kernels search each process's page tables once more in the freeze; not measured. On 6.13 and 6.14 guards from a raw system call are still missed, which is [a limit](../harmless-changes.md).
 
+**Untried.** A second reader (a model) notes that a guard seems swapped and cannot be read through `/proc/PID/mem`, as a try on Linux 7.3 showed. That may tell it from a page in swap on 6.13 and 6.14 too.
+But the marks of write tracking also seem swapped, so the cost needs a trial on such a kernel.
+
 **Test.** `MemoryLosses.GuardsOfRawCallsAreFoundWithoutTheKernelsHint`. The program `state/guards` now makes raw calls, and has passed in the lab on Debian's Linux 6.16.3, with `FERRY_LAB_KERNEL`. No kernel from 6.13 to 6.15 was at hand.
 
 **Found by.** A developer, by reading.

@@ -29,6 +29,9 @@ The gain for Python is within that noise, and a walk of more files than the tabl
 
 A twin cannot ask the service. A user with the ids 65534:65534 still sees all files as its own.
 
+**In a container.** A second reader (a model) ran `unshare -r` in a rank. The service's answers are the host's numbers, so root's files seemed the program's own, and a Go program's `chown` to itself failed with `EPERM`.
+The filter now leaves such a caller to the kernel, and the library takes no answer that equals the caller's id (`process/owners-in-own-user-namespace`).
+
 **Test.** `apps/ssh-refuses-sites-settings`, `apps/winbind-distrusts-its-socket` and `apps/owners-of-files`, and for known answers `apps/owner-changes`. For drains, `apps/threads-stat-roots-file` and `apps/fork-during-stat-of-roots-file`.
 
 **Found by.** An independent tester (a model).
