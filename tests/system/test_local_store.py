@@ -37,7 +37,8 @@ class Nodes(Cluster):
             "-n", count, "--map-by", "ppr:1:node", "--no-spread", *options, *program, **others))
 
     def stores(self, name):
-        return self.admin(name, f"find . {self.scratch} -maxdepth 1 -name '.ferry-store-*' ! -name '*-seal-*' ! -name '*-early-*' ! -name '*-draft-*'").split()
+        return self.admin(name, f"find . {self.scratch} -maxdepth 1 -name '.ferry-store-*' ! -name '*-seal-*' "
+                                "! -name '*-early-*' ! -name '*-draft-*'").split()
 
 
 @pytest.fixture(params=["nobody", pytest.param("root", marks=pytest.mark.privileged)])
@@ -442,7 +443,7 @@ def test_the_next_arrival_removes_an_unfinished_store_but_not_one_that_may_be_th
 def test_a_failed_disk_that_the_job_never_used_does_not_bar_the_drain(nodes, ferry, host, fault):
     nodes.user("host0", f"mkdir {nodes.scratch}/run; echo data >{nodes.scratch}/run/input")
     ranks = nodes.ranks(cwd=nodes.scratch, env={"HOME": str(ferry.root)})
-    ranks.job.wait_for(lambda: "would carry" in ranks.job.stderr, "the node to look at its disks")
+    ranks.job.wait_for(lambda: "would carry" in nodes.command("history").stdout, "the node to look at its disks")
     fault(nodes.disks[host])
     ranks.job.drain("host0", "--to", "host2")
     assert shell(ranks, "cat run/input") == "data"
