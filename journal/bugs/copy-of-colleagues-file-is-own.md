@@ -14,7 +14,7 @@ Two ways to have the kernel refuse were tried by hand, as an ordinary user, and 
 
 The link had been taken for a limit, on the wrong guess that only the kernel could refuse it.
 
-**Cost.** A rank that has such a copy makes one `statx` more in each such call.
+**Cost.** A rank that has such a copy makes one `statx` more in each such call, and up to three where a name is made or removed.
 
 **Test.** `home/link-to-colleagues-file`, `home/colleagues-file-keeps-its-properties` and `home/colleagues-file-stays-read-only`.
 
@@ -22,4 +22,7 @@ The link had been taken for a limit, on the wrong guess that only the kernel cou
 
 **Limit.** Only the kernel could stop a static program, or a call that the library does not wrap, such as `fchmod`. Both ways above failed at that. A write to the copy then [stays in the store](colleagues-file-replaced.md), and ferry says so.
 
-**Still open.** The library does not guard the rights and times of a copy that the user may write, nor the names in the copy of a colleague's directory; that was not tried.
+**Writable files, and directories.** The first fix left these out. A rank's `mv` in the copy of a colleague's sticky directory then succeeded, and the job ended with 125 because the return could not repeat it.
+The rule now has two levels: what only an owner may do, and writing. A call that makes or removes a name asks the rule of its directory, but only once the name is known to be free or taken, since `mkdir -p` and `rm -f` rely on the kernel's order of errors.
+A copy that may be written changes its time of modification, so the rule keeps the copy's own time of birth. On a disk without such times, the guard of a copy ends with its first change.
+`touch -d` and `cp -p` use `futimens`, so they still succeed on a copy that may be written. The test is `home/colleagues-directory-keeps-its-names`.

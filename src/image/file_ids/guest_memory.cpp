@@ -39,7 +39,8 @@ Result<Bytes> encode_id_table(const IdMap& map, Duration revalidate_until) {
   }
   IdTable::Header header{map.moves, static_cast<std::uint32_t>(map.devices.size()),
                          static_cast<std::uint32_t>(map.files.size()), revalidate_until};
-  header.read_only_count = std::ranges::count(map.files, 1, &FileRule::is_read_only);
+  for (const FileRule& file : map.files)
+    header.denial_max = std::max(header.denial_max, file.denial.of_original);
   header.has_mixed_disk = map.has_mixed_disk() ? 1 : 0;
   std::ranges::copy(map.devices, header.devices.begin());
   Bytes table(offsetof(IdTable, files) + std::span(map.files).size_bytes());

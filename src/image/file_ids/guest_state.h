@@ -34,10 +34,10 @@ struct IdTable {
     std::uint64_t moves = 0;  // a reader that sees this change must read again
     std::uint32_t device_count = 0;
     std::uint32_t file_count = 0;
-    Duration revalidate_until{};        // on CLOCK_MONOTONIC; see files/revalidate.h
-    Duration arrived{};                 // Unix time, once the copies of its files were complete
-    std::uint32_t read_only_count = 0;  // among the rules for files
-    std::uint32_t has_mixed_disk = 0;   // see IdMap
+    Duration revalidate_until{};          // on CLOCK_MONOTONIC; see files/revalidate.h
+    Duration arrived{};                   // Unix time, once the copies of its files were complete
+    Denial denial_max = Denial::nothing;  // among the rules for files
+    std::uint32_t has_mixed_disk = 0;     // see IdMap
     std::array<DeviceRule, device_rules_max> devices{};
   };
 

@@ -55,15 +55,15 @@ class MapBuilder {
                         new_inode_mask(origin_, source_.moves, device)};
   }
 
-  void add_file(FileId real, FileId virtual_id, FileTimes times = {}, bool is_read_only = false) {
+  void add_file(FileId real, FileId virtual_id, FileTimes times = {}, CopyDenial denial = {}) {
     if (files_.contains(real) || !taken_.insert(virtual_id).second) return;
     files_.insert(real);
-    rules_.push_back({real, virtual_id, times, is_read_only ? 1U : 0U});
+    rules_.push_back({real, virtual_id, times, denial});
   }
 
   void inherit_rules() {
     const std::size_t size_max = files_.size() + inherited_rules_max;
-    for (const auto& [real, virtual_id, times, is_read_only] : source_.files) {
+    for (const auto& [real, virtual_id, times, denial] : source_.files) {
       const auto shared = shared_.find(real.device);
       if (shared != shared_.end() && files_.size() < size_max)
         add_file({shared->second, real.inode}, virtual_id);
@@ -131,7 +131,7 @@ IdMap map_after_move(const IdMap& at_source, const std::vector<IdPair>& pairs,
   for (const IdPair& pair : pairs) builder.add_shared_device(pair);
   for (const IdPair& pair : pairs) {
     builder.add_device(pair);
-    builder.add_file(pair.at_destination, pair.virtual_id, pair.times, pair.is_read_only);
+    builder.add_file(pair.at_destination, pair.virtual_id, pair.times, pair.denial);
   }
   builder.inherit_rules();
   builder.resolve_collisions();

@@ -28,7 +28,7 @@ struct IdPair {
   FileId at_destination;            // real
   bool same_file_system = false;    // so every file on it has the same inode number on both hosts
   FileTimes times;                  // for its FileRule; zeros if it shows its own
-  bool is_read_only = false;        // likewise
+  CopyDenial denial{};              // likewise
 };
 
 // Keeps the virtual id of each pair's file, and of every file on a file system that both hosts

@@ -136,10 +136,12 @@ std::vector<IdPair> with_copies(const GroupFiles& group, const IdMap& at_source,
     FileTimes times =
         to_virtual(file.times, file.source, false, at_source.files, at_source.arrived);
     times.modified = file.copy_modified;
-    const bool is_read_only =
-        file.is_read_only ||
-        stands_for_read_only(file.source, file.times, at_source.files, at_source.arrived);
-    pairs.push_back({seen.of(file), file.source, file.copy, false, times, is_read_only});
+    CopyDenial denial = file.denial;
+    if (denial.of_original == Denial::nothing) {
+      denial.of_original =
+          denial_of_original(file.source, file.times, at_source.files, at_source.arrived);
+    }
+    pairs.push_back({seen.of(file), file.source, file.copy, false, times, denial});
     if (file.is_working_directory) std::swap(*(pairs.begin() + working++), pairs.back());
   }
   pairs.insert(pairs.end(), known.begin(), known.end());

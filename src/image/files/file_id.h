@@ -63,12 +63,25 @@ inline FileTimes times_of(const struct stat& status) {
   return {to_duration(status.st_ctim), {}, to_duration(status.st_mtim)};
 }
 
+// What the kernel denies an ordinary user, if a file is another user's. Each includes the last.
+enum class Denial : std::uint32_t { nothing, ownership, writing };
+
+// A new file may get the inode of a copy that has been removed, so the time of birth is kept too.
+struct CopyDenial {
+  Denial of_original = Denial::nothing;
+  std::uint32_t copy_born = 0;  // the low bits
+};
+
+inline CopyDenial denial_for_copy(Denial of_original, FileTimes copy) {
+  return {of_original, static_cast<std::uint32_t>(copy.born.count())};
+}
+
 // An exception for one file.
 struct FileRule {
   FileId real;
   FileId virtual_id;
   FileTimes times;  // as the process knew them, but `modified` is the copy's when it came
-  std::uint64_t is_read_only = 0;  // the copy of another user's file that the user may not write
+  CopyDenial denial{};
 };
 constexpr std::size_t file_rules_max = 256 * 1024;  // in one table
 
@@ -85,14 +98,15 @@ inline FileTimes to_virtual(FileTimes times, FileId real, bool is_directory,
   return times;
 }
 
-// A new file may have got the inode of a copy that has been removed. Where the time of birth is not
-// known, any change makes the file a new one.
-inline bool stands_for_read_only(FileId real, FileTimes times, std::span<const FileRule> files,
+// Where the time of birth is not known, any change makes the file a new one.
+inline Denial denial_of_original(FileId real, FileTimes times, std::span<const FileRule> files,
                                  Duration arrived) {
   const auto rule = std::ranges::lower_bound(files, real, {}, &FileRule::real);
-  return rule != files.end() && rule->real == real && rule->is_read_only != 0 &&
-         times.modified == rule->times.modified &&
-         (times.born != 0s ? times.born : times.changed) <= arrived;
+  if (rule == files.end() || rule->real != real) return Denial::nothing;
+  const bool is_copy =
+      times.born != 0s ? static_cast<std::uint32_t>(times.born.count()) == rule->denial.copy_born
+                       : times.modified == rule->times.modified && times.changed <= arrived;
+  return is_copy ? rule->denial.of_original : Denial::nothing;
 }
 
 // Both lists are sorted by their real numbers.

@@ -53,7 +53,7 @@ int opening_tmpfile(bool is_exclusive, Open open, Close close) {
 // The kernel lets a file from O_TMPFILE get its first name only once.
 template <class Link>
 int naming(int directory, const char* name, int flags, Link link) {
-  struct stat status{};
+  struct stat status {};
   const auto look = [&] {
     const KeptErrno kept;
     return syscall(SYS_newfstatat, directory, name, &status, flags & AT_EMPTY_PATH) == 0;
@@ -98,7 +98,8 @@ template <class Open>
 FILE* opening_stream(const char* name, const char* mode, Open open) {
   const FreshPath fresh(name);
   const int exclusive = std::strchr(mode, 'x') != nullptr ? O_EXCL : 0;
-  if (forbids_open(AT_FDCWD, name, flags_of(mode) | exclusive)) return nullptr;
+  const int creating = *mode != 'r' ? O_CREAT : 0;
+  if (forbids_open(AT_FDCWD, name, flags_of(mode) | exclusive | creating)) return nullptr;
   FILE* const stream = open();
   if (stream != nullptr) note_opened(fileno(stream), name, flags_of(mode));
   return stream;
@@ -127,6 +128,7 @@ bool takes_mode(int flags) {
 template <class Remove>
 int removing(int directory, const char* name, Remove remove) {
   const FreshPath fresh(directory, name);
+  if (forbids_removal(directory, name)) return -1;
   const int result = remove();
   if (result == 0) forget_name(directory, name);
   return result;
@@ -136,7 +138,9 @@ template <class Rename>
 int renaming(int old_directory, const char* old_name, int directory, const char* name,
              Rename rename) {
   const FreshPath fresh(directory, name);
-  return removing(old_directory, old_name, rename);
+  return removing(old_directory, old_name, [&] {
+    return forbids_new_name(directory, name) || forbids_removal(directory, name) ? -1 : rename();
+  });
 }
 
 }  // namespace
@@ -216,14 +220,15 @@ int fclose(FILE* stream) {
 int link(const char* old_name, const char* name) noexcept {
   const FreshPath fresh_old(old_name);
   const FreshPath fresh(name);
-  return forbids_link(AT_FDCWD, old_name, 0) ? -1 : FERRY_NEXT(link)(old_name, name);
+  if (forbids_link(AT_FDCWD, old_name, 0) || forbids_new_name(AT_FDCWD, name)) return -1;
+  return FERRY_NEXT(link)(old_name, name);
 }
 
 int linkat(int old_directory, const char* old_name, int directory, const char* name,
            int flags) noexcept {
   const FreshPath fresh_old(old_directory, old_name);
   const FreshPath fresh(directory, name);
-  if (forbids_link(old_directory, old_name, flags)) return -1;
+  if (forbids_link(old_directory, old_name, flags) || forbids_new_name(directory, name)) return -1;
   return naming(old_directory, old_name, flags, [&] {
     return FERRY_NEXT(linkat)(old_directory, old_name, directory, name, flags);
   });
@@ -248,7 +253,8 @@ int renameat2(int old_directory, const char* old_name, int directory, const char
     return renaming(old_directory, old_name, directory, name, rename);
   const FreshPath fresh_old(old_directory, old_name);
   const FreshPath fresh(directory, name);
-  return rename();
+  return forbids_removal(old_directory, old_name) || forbids_removal(directory, name) ? -1
+                                                                                      : rename();
 }
 
 int unlink(const char* name) noexcept {

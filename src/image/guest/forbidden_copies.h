@@ -10,9 +10,11 @@ namespace ferry::image {
 // of openat, and of linkat.
 bool forbids_open(int directory, const char* name, int flags);
 bool forbids_link(int directory, const char* name, int flags);
+bool forbids_new_name(int directory, const char* name);
+bool forbids_removal(int directory, const char* name);
 
-// For any other change, which the kernel would refuse with `error_number`. Zero stands for a call
-// that changes nothing.
+// For any other change. `error_number` is EPERM if only the owner may make it, EACCES if it needs
+// the right to write, and zero if the call changes nothing.
 bool forbids_change(const Location& file, int error_number);
 
 }  // namespace ferry::image

@@ -21,6 +21,19 @@
 
 using ferry::image::FreshPath;
 
+namespace {
+
+// Whoever may write a file may set both of its times to the present.
+int error_of_new_times(const timespec* times) {
+  const auto both_are = [&](long word) {
+    return times[0].tv_nsec == word && times[1].tv_nsec == word;
+  };
+  if (times == nullptr || both_are(UTIME_NOW)) return EACCES;
+  return both_are(UTIME_OMIT) ? 0 : EPERM;
+}
+
+}  // namespace
+
 // `parameters` has a `name`.
 #define FERRY_PATH_CALL(Result, function, parameters, ...) \
   Result function parameters {                             \
@@ -35,13 +48,19 @@ using ferry::image::FreshPath;
     return FERRY_NEXT(function)(directory, name, __VA_ARGS__); \
   }
 
-// For a call that fails with `error` on another user's read-only file.
-#define FERRY_CHANGING_CALL(function, parameters, at, at_flags, error, ...)                       \
-  int function parameters {                                                                       \
-    const FreshPath fresh(at, name);                                                              \
-    if (ferry::image::forbids_change({at, name, ((at_flags) & AT_SYMLINK_NOFOLLOW) == 0}, error)) \
-      return -1;                                                                                  \
-    return FERRY_NEXT(function)(__VA_ARGS__);                                                     \
+#define FERRY_MAKING_CALL(function, parameters, at, ...)                                      \
+  int function parameters {                                                                   \
+    const FreshPath fresh(at, name);                                                          \
+    return ferry::image::forbids_new_name(at, name) ? -1 : FERRY_NEXT(function)(__VA_ARGS__); \
+  }
+
+// For a call that may fail with `error` on another user's file.
+#define FERRY_CHANGING_CALL(function, parameters, at, at_flags, error, ...)                     \
+  int function parameters {                                                                     \
+    const FreshPath fresh(at, name);                                                            \
+    if (ferry::image::forbids_change({at, name, ((at_flags)&AT_SYMLINK_NOFOLLOW) == 0}, error)) \
+      return -1;                                                                                \
+    return FERRY_NEXT(function)(__VA_ARGS__);                                                   \
   }
 
 // After a move glob lists through the wrappers, which revalidate each directory and keep its order.
@@ -87,7 +106,7 @@ FERRY_CHANGING_CALL(eaccess, (Name name, int mode) noexcept, AT_FDCWD, 0, (mode 
 FERRY_CHANGING_CALL(euidaccess, (Name name, int mode) noexcept, AT_FDCWD, 0, (mode & W_OK) != 0 ? EACCES : 0, name, mode)
 FERRY_CHANGING_CALL(faccessat, (int directory, Name name, int mode, int flags) noexcept, directory, flags, (mode & W_OK) != 0 ? EACCES : 0, directory, name, mode, flags)
 FERRY_PATH_CALL(int, chdir, (Name name) noexcept, name)
-FERRY_PATH_CALL(int, mknod, (Name name, mode_t mode, dev_t device) noexcept, name, mode, device)
+FERRY_MAKING_CALL(mknod, (Name name, mode_t mode, dev_t device) noexcept, AT_FDCWD, name, mode, device)
 FERRY_PATH_CALL(char*, canonicalize_file_name, (Name name) noexcept, name)
 FERRY_PATH_CALL(char*, __realpath_chk, (Name name, char* room, size_t size) noexcept, name, room, size)
 FERRY_PATH_CALL(ssize_t, __readlink_chk, (Name name, char* room, size_t size, size_t bound) noexcept, name, room, size, bound)
@@ -95,8 +114,8 @@ FERRY_PATH_CALL(ssize_t, listxattr, (Name name, char* room, size_t size) noexcep
 FERRY_PATH_CALL(ssize_t, llistxattr, (Name name, char* room, size_t size) noexcept, name, room, size)
 FERRY_PATH_CALL_AT(ssize_t, __readlinkat_chk, (int directory, Name name, char* room, size_t size, size_t bound) noexcept, room, size, bound)
 FERRY_PATH_CALL_AT(ssize_t, readlinkat, (int directory, Name name, char* room, size_t size) noexcept, room, size)
-FERRY_PATH_CALL(int, mkdir, (Name name, mode_t mode) noexcept, name, mode)
-FERRY_PATH_CALL(int, mkfifo, (Name name, mode_t mode) noexcept, name, mode)
+FERRY_MAKING_CALL(mkdir, (Name name, mode_t mode) noexcept, AT_FDCWD, name, mode)
+FERRY_MAKING_CALL(mkfifo, (Name name, mode_t mode) noexcept, AT_FDCWD, name, mode)
 FERRY_CHANGING_CALL(chmod, (Name name, mode_t mode) noexcept, AT_FDCWD, 0, EPERM, name, mode)
 FERRY_CHANGING_CALL(lchmod, (Name name, mode_t mode) noexcept, AT_FDCWD, AT_SYMLINK_NOFOLLOW, EPERM, name, mode)
 FERRY_CHANGING_CALL(truncate, (Name name, off_t size) noexcept, AT_FDCWD, 0, EACCES, name, size)
@@ -110,21 +129,17 @@ FERRY_PATH_CALL(int, statfs, (Name name, struct statfs* status) noexcept, name, 
 FERRY_PATH_CALL(int, statfs64, (Name name, struct statfs64* status) noexcept, name, status)
 FERRY_PATH_CALL(int, statvfs, (Name name, struct statvfs* status) noexcept, name, status)
 FERRY_PATH_CALL(int, statvfs64, (Name name, struct statvfs64* status) noexcept, name, status)
-FERRY_PATH_CALL(int, symlink, (Name target, Name name) noexcept, target, name)
-FERRY_PATH_CALL_AT(int, mkdirat, (int directory, Name name, mode_t mode) noexcept, mode)
-FERRY_PATH_CALL_AT(int, mkfifoat, (int directory, Name name, mode_t mode) noexcept, mode)
+FERRY_MAKING_CALL(symlink, (Name target, Name name) noexcept, AT_FDCWD, target, name)
+FERRY_MAKING_CALL(mkdirat, (int directory, Name name, mode_t mode) noexcept, directory, directory, name, mode)
+FERRY_MAKING_CALL(mkfifoat, (int directory, Name name, mode_t mode) noexcept, directory, directory, name, mode)
 FERRY_CHANGING_CALL(fchmodat, (int directory, Name name, mode_t mode, int flags) noexcept, directory, flags, EPERM, directory, name, mode, flags)
-FERRY_CHANGING_CALL(utimensat, (int directory, Name name, const timespec times[2], int flags) noexcept, directory, flags, times == nullptr ? EACCES : EPERM, directory, name, times, flags)
+FERRY_CHANGING_CALL(utimensat, (int directory, Name name, const timespec times[2], int flags) noexcept, directory, flags, error_of_new_times(times), directory, name, times, flags)
 FERRY_CHANGING_CALL(futimesat, (int directory, Name name, const timeval times[2]) noexcept, directory, 0, times == nullptr ? EACCES : EPERM, directory, name, times)
+FERRY_MAKING_CALL(symlinkat, (Name target, int directory, Name name) noexcept, directory, target, directory, name)
 // clang-format on
 
 FERRY_GLOB()
 FERRY_GLOB(64)
-
-int symlinkat(Name target, int directory, Name name) noexcept {
-  const FreshPath fresh(directory, name);
-  return FERRY_NEXT(symlinkat)(target, directory, name);
-}
 
 DIR* opendir(Name name) {
   const FreshPath fresh(name);

@@ -226,8 +226,8 @@ Result<> TreeReceiver::apply(const step::Finish& finish) {
   changes_.of_copies.push_back({finish.path, state_of(*copy, metadata, finish.contents_digest)});
   copied_[finish.path] = {finish.status.id, finish.status.times, copy->id, copy->times.modified,
                           joined(root_, finish.path)};
-  copied_[finish.path].is_read_only =
-      S_ISREG(copy->mode) && is_others_read_only(finish.status, finish.metadata);
+  copied_[finish.path].denial =
+      denial_for_copy(denial_of(finish.status, finish.metadata), copy->times);
   // A named pipe must not be opened. It is synced with its directory.
   if (unsynced_.size() <= separate_syncs_max)
     unsynced_.insert(S_ISFIFO(copy->mode) ? directory_of(finish.path) : finish.path);

@@ -57,11 +57,13 @@ bool could_write(const std::string& path, const Status& status) {
          (errno == EROFS && grants_writing(read_acl(path), status));
 }
 
-bool is_others_read_only(const Status& status, const Metadata& metadata) {
-  if (geteuid() == 0 || status.owner == geteuid()) return false;
+Denial denial_of(const Status& status, const Metadata& metadata) {
+  if (geteuid() == 0 || status.owner == geteuid()) return Denial::nothing;
   const auto acl =
       std::ranges::find(metadata.attributes, access_acl_name, &ExtendedAttribute::name);
-  return !grants_writing(acl != metadata.attributes.end() ? acl->value : "", status);
+  return grants_writing(acl != metadata.attributes.end() ? acl->value : "", status)
+             ? Denial::ownership
+             : Denial::writing;
 }
 
 }  // namespace ferry::image::local

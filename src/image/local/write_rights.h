@@ -8,7 +8,7 @@ namespace ferry::image::local {
 // Whether the user may write it, or could until its disk turned read-only.
 bool could_write(const std::string& path, const Status& status);
 
-// Whether an ordinary user may not write another user's file that has those properties.
-bool is_others_read_only(const Status& status, const Metadata& metadata);
+// For this process's user, of a file that has those properties.
+Denial denial_of(const Status& status, const Metadata& metadata);
 
 }  // namespace ferry::image::local
