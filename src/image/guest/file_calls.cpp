@@ -53,7 +53,7 @@ int opening_tmpfile(bool is_exclusive, Open open, Close close) {
 // The kernel lets a file from O_TMPFILE get its first name only once.
 template <class Link>
 int naming(int directory, const char* name, int flags, Link link) {
-  struct stat status {};
+  struct stat status{};
   const auto look = [&] {
     const KeptErrno kept;
     return syscall(SYS_newfstatat, directory, name, &status, flags & AT_EMPTY_PATH) == 0;

@@ -28,7 +28,7 @@ bool is_denied(Denial denial, int directory, const char* name, int stat_flags,
   while (may_deny(denial)) {
     const std::uint64_t moves = move_count();
     const auto& [header, files] = guest_state()->ids;
-    struct statx found {};
+    struct statx found{};
     const bool result =
         find_status(directory, name, stat_flags, found) &&
         (found.stx_mode & mode_bits) == mode_bits &&
@@ -55,7 +55,7 @@ enum class NameState : std::uint8_t { taken, free, invalid };
 
 NameState state_of_name(int directory, const char* name) {
   const KeptErrno kept;
-  struct stat status {};
+  struct stat status{};
   if (syscall(SYS_newfstatat, directory, name, &status, AT_SYMLINK_NOFOLLOW) == 0)
     return NameState::taken;
   return errno == ENOENT && name != nullptr && *name != 0 ? NameState::free : NameState::invalid;

@@ -55,12 +55,12 @@ int error_of_new_times(const timespec* times) {
   }
 
 // For a call that may fail with `error` on another user's file.
-#define FERRY_CHANGING_CALL(function, parameters, at, at_flags, error, ...)                     \
-  int function parameters {                                                                     \
-    const FreshPath fresh(at, name);                                                            \
-    if (ferry::image::forbids_change({at, name, ((at_flags)&AT_SYMLINK_NOFOLLOW) == 0}, error)) \
-      return -1;                                                                                \
-    return FERRY_NEXT(function)(__VA_ARGS__);                                                   \
+#define FERRY_CHANGING_CALL(function, parameters, at, at_flags, error, ...)                       \
+  int function parameters {                                                                       \
+    const FreshPath fresh(at, name);                                                              \
+    if (ferry::image::forbids_change({at, name, ((at_flags) & AT_SYMLINK_NOFOLLOW) == 0}, error)) \
+      return -1;                                                                                  \
+    return FERRY_NEXT(function)(__VA_ARGS__);                                                     \
   }
 
 // After a move glob lists through the wrappers, which revalidate each directory and keep its order.
