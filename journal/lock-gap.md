@@ -23,7 +23,7 @@ To take a lock, a process must have the file open. So the source looks for such 
 
 A POSIX lock on a descriptor that can read is never free, and is not refused. Nor is a lock on a file that travels.
 The job's own ranks do not count, since stand-in nodes have them on the same host and the fence holds those back. At first no rank counted, which missed those of another job.
-They are now told apart by the link that already keeps signals within a job (`state/other-job-has-locked-file-open`). It holds the job's first pid and its size, so one job in 15,000 of equal size is still missed.
+They are now told apart by the link that already keeps signals within a job (`state/other-job-has-locked-file-open`). At first it held the job's first pid and its size, which missed one job in 15,000 of equal size. It now holds the job's id.
 
 **The limit.** Take two runs, in one of which an outsider on another machine, or one that first opens the file after the look, tries the lock in the gap. They are equal at the source until the commit.
 To refuse that run is to refuse both. An ordinary user may not read another user's descriptors, so the same holds for those.

@@ -9,6 +9,7 @@
 
 #include "base/catching.h"
 #include "base/codec.h"
+#include "base/fd.h"
 #include "base/installation.h"
 #include "base/log.h"
 #include "base/spawn.h"

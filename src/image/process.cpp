@@ -37,6 +37,7 @@ keeper::Identity first_identity(const Launch& launch) {
           .scratch_path = fmt::format("{}/{}", scratch_mount, launch.index),
           .clocks = host_clock_offsets(),
           .started = read_clock(CLOCK_REALTIME_COARSE),
+          .job = launch.job,
           .job_pids = pids_of_job(launch),
           .seat = launch.seat.value_or(keeper::Seat{launch.index})};
 }

@@ -20,7 +20,7 @@ Duration cpu_time_of_this_thread() {
 EarlyRounds::EarlyRounds(net::Loop& loop, JobId job, Authority authority, FindHome find_home)
     : loop_(loop),
       job_(job),
-      authority_(std::move(authority)),
+      authority_(authority),
       find_home_(std::move(find_home)),
       worker_(loop, net::ThreadStart::with_first_work),
       next_(loop) {}

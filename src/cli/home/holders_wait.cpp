@@ -1,6 +1,7 @@
 #include "cli/home/holders_wait.h"
 
 #include <list>
+#include <set>
 
 #include "agent/home/line.h"
 

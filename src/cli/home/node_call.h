@@ -2,6 +2,8 @@
 // started as the launch did. That agent exits when the line closes.
 #pragma once
 
+#include <map>
+
 #include "agent/home/line.h"
 #include "cli/launch/agent_start.h"
 

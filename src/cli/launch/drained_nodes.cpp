@@ -126,6 +126,7 @@ NodeNames find_silent(const std::map<std::string, protocol::Address>& nodes, Lau
   NodeNames silent;
   std::size_t awaited = nodes.size();
   std::vector<net::Pending> calls;
+  calls.reserve(nodes.size());
   for (const auto& node : nodes) {
     calls.push_back(net::connect_to(loop, node.second, timeouts::home_dial, [&](Result<Fd> socket) {
       if (!socket && (launcher == Launcher::none || !net::is_refusal(socket.error())))
@@ -187,6 +188,7 @@ void DrainedNodes::record(const protocol::JobSpec& spec,
   std::set<NodeId> nodes = drained_;
   for (const NodeId node : nodes_on_this_host(spec.nodes)) nodes.erase(node);
   std::vector<std::string> names;
+  names.reserve(nodes.size());
   for (const NodeId node : nodes) names.push_back(spec.nodes.at(node).name);
   const NodeNames wanted = is_slurms ? out_of_service(names) : NodeNames();
   const NodeNames needed = is_slurms ? places_of_other_jobs(spec) : NodeNames();

@@ -32,7 +32,8 @@ Result<std::string> expand_file_pattern(std::string_view pattern) {
   if (parse_number<unsigned>(pattern) || pattern.find('\\') != pattern.npos) return unsupported;
   std::string name;
   for (std::size_t at = 0; at < pattern.size(); ++at) {
-    const bool is_field = pattern[at] == '%' && ++at < pattern.size();
+    const bool is_field = pattern[at] == '%';
+    if (is_field && ++at == pattern.size()) return unsupported;
     const std::string text =
         is_field ? value_of_field(pattern[at]).value_or("") : std::string(pattern.substr(at, 1));
     if (text.empty()) return unsupported;

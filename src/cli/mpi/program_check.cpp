@@ -111,7 +111,9 @@ std::vector<std::string_view> refused_calls_in(ByteView file) {
                                  "MPI_Comm_join",  "MPIX_Win_create_notify", "shmem_init",
                                  "start_pes"};
     return std::ranges::none_of(refused, [&](std::string_view name) {
-      return call.size() >= name.size() && strncasecmp(call.data(), name.data(), name.size()) == 0;
+      return std::ranges::equal(call.substr(0, name.size()), name, [](char one, char other) {
+        return std::tolower(one) == std::tolower(other);
+      });
     });
   });
   std::ranges::sort(calls);

@@ -50,7 +50,7 @@ std::vector<std::string> roles_without_machine(const protocol::JobSpec& spec,
 
 Result<Roster> await_machines(const protocol::JobSpec& spec) {
   for (bool has_told = false;; std::this_thread::sleep_for(timeouts::members_poll_interval)) {
-    const Result<Roster> roster = scheduler::read_roster(spec.agents.allocation);
+    Result<Roster> roster = scheduler::read_roster(spec.agents.allocation);
     if (roster && !roster->has_first) return fail("the script's allocation has ended");
     const std::vector<std::string> roles =
         roster ? roles_without_machine(spec, *roster) : std::vector<std::string>();

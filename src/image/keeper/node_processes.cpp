@@ -32,7 +32,7 @@ namespace ferry::image::keeper {
 namespace {
 
 std::string job_of(const Identity& identity) {
-  return fmt::format("{} {}", identity.job_pids.first, identity.job_pids.count);
+  return fmt::format("{:x}", identity.job);
 }
 
 // What every user may read of a process.

@@ -34,6 +34,7 @@ struct Identity {
   std::string scratch_path;  // where the process sees its scratch directory, which is in memory
   ClockOffsets clocks;
   Duration started{};  // Unix time
+  std::uint64_t job = 0;
   JobPids job_pids;
   Seat seat;
   std::uint32_t range_choice = 0;  // among its RangeChoices
