@@ -183,6 +183,22 @@ Result<> send_root(const SurveyedRoot& root, Stream& stream) {
   return {};
 }
 
+void describe_root(const local::Record& record, const Tenure& tenure,
+                   Circumstances& circumstances) {
+  circumstances.is_heir = tenure.is_heir || circumstances.is_successor;
+  if (tenure.is_heir) circumstances.allocation_began = tenure.allocation_began;
+  if (circumstances.is_heir) follow_ranks_paths(record, tenure.work_directories, circumstances);
+  for (const std::string& given : tenure.work_directories) {
+    if (!circumstances.is_heir && local::is_within(given, record.root))
+      circumstances.work_directories.push_back(local::relative_to(given, record.root));
+  }
+  for (const std::string& path : record.left_out)
+    circumstances.left_out.push_back(local::relative_to(path, record.root));
+  circumstances.shared_directories = {record.shared_directories.begin(),
+                                      record.shared_directories.end()};
+  if (tenure.seals.contains(record.root)) circumstances.seal = tenure.seals.at(record.root);
+}
+
 }  // namespace
 
 Result<Parcel> survey(const std::vector<local::StoredRoot>& roots, local::Decoys decoys) {
@@ -274,20 +290,7 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
                               history,
                               own_output};
   circumstances.is_successor = is_successor;
-  circumstances.is_heir = address.tenure.is_heir || is_successor;
-  if (address.tenure.is_heir) circumstances.allocation_began = address.tenure.allocation_began;
-  if (circumstances.is_heir)
-    follow_ranks_paths(record, address.tenure.work_directories, circumstances);
-  for (const std::string& given : address.tenure.work_directories) {
-    if (!circumstances.is_heir && local::is_within(given, record.root))
-      circumstances.work_directories.push_back(local::relative_to(given, record.root));
-  }
-  for (const std::string& path : record.left_out)
-    circumstances.left_out.push_back(local::relative_to(path, record.root));
-  circumstances.shared_directories = {record.shared_directories.begin(),
-                                      record.shared_directories.end()};
-  if (address.tenure.seals.contains(record.root))
-    circumstances.seal = address.tenure.seals.at(record.root);
+  describe_root(record, address.tenure, circumstances);
   // A machine that has replaced the first node has files of its own.
   if (address.first_node != record.home_node) circumstances.site = Site::foreign;
   const bool is_first_node = circumstances.site != Site::foreign;
