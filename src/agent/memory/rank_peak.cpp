@@ -1,87 +1,63 @@
 #include "agent/memory/rank_peak.h"
 
-#include <utility>
+#include <csignal>
+#include <ranges>
 
 #include "agent/memory/memory.h"
+#include "image/memory/ranges.h"
 #include "image/proc.h"
+#include "image/trace/stub.h"
 
 namespace ferry::agent {
 namespace {
 
-// By this much a false mark can rise without a new peak, as a wrapper's children come and go.
-constexpr std::uint64_t mark_noise_bytes = 16 * mebibyte;
+struct EndedChildren {
+  std::uint64_t faults = 0;
+  bool may_be_uncounted = false;  // the kernel keeps nothing for a parent that ignores SIGCHLD
+};
 
-bool is_known_as(int pid, std::uint64_t own_pid) {
-  const std::string status = image::read_proc(pid, "status").value_or("");
-  const auto pids = image::words_of(image::value_after(status, "NSpid"));
-  return !pids.empty() && image::leading_number(pids.back()) == own_pid;
+// Children come first, so one that its parent waits for meanwhile counts twice and is not missed.
+EndedChildren ended_children_of(const std::vector<int>& pids) {
+  enum : std::uint8_t { minflt = 10, cminflt, majflt, cmajflt, vsize = 23, sigignore = 33 };
+  EndedChildren ended;
+  for (const int pid : pids | std::views::reverse) {
+    const auto stat = image::read_stat(pid);
+    if (!stat || stat->size() <= sigignore) continue;
+    ended.faults += (*stat)[cminflt] + (*stat)[cmajflt];
+    if ((*stat)[vsize] == 0) ended.faults += (*stat)[minflt] + (*stat)[majflt];  // a zombie
+    ended.may_be_uncounted |= ((*stat)[sigignore] >> (SIGCHLD - 1) & 1) != 0;
+  }
+  return ended;
 }
 
 }  // namespace
 
 RankPeak::Reading RankPeak::read() {
-  const std::scoped_lock lock(mutex_);
-  add_ended_programs(sampled_pids_);
-  return update(measure_all());
+  const std::scoped_lock reading_lock(reading_mutex_);
+  const std::vector<int> pids = image::with_descendants(keeper_pid_);
+  Reading reading = measure(pids);
+  const protocol::move::Peak here = with_ended_children(reading.peak.bytes, pids);
+  reading.peak = {std::max(here.bytes, earlier_.bytes),
+                  std::max(here.possible_bytes, earlier_.possible_bytes)};
+  reading.growth_bytes = less(reading.peak.bytes, reading.bytes);
+  reading.possible_bytes = less(reading.peak.possible_bytes, reading.bytes);
+  const std::scoped_lock lock(last_mutex_);
+  return last_ = reading;
 }
 
-// A new process counts only from its second sample on, since until its exec it shows its parent's
-// size once more.
-RankPeak::Reading RankPeak::sample() {
-  const std::scoped_lock lock(mutex_);
-  std::vector<int> pids = image::with_descendants(keeper_pid_);
-  const std::vector<int> earlier = std::exchange(sampled_pids_, pids);
-  std::erase_if(pids,
-                [&](int pid) { return pid != pid_ && std::ranges::count(earlier, pid) == 0; });
-  const Reading reading = update(measure(pids));
-  add_ended_programs(pids);
-  return reading;
-}
-
-void RankPeak::begin_replay() {
-  const std::scoped_lock lock(mutex_);
-  update(measure_all());
-  is_replaying_ = true;
-}
-
-void RankPeak::end_replay() {
-  const std::scoped_lock lock(mutex_);
-  if (std::exchange(is_replaying_, false)) discount_mark(bytes_);
-}
-
-void RankPeak::arrive(std::uint64_t peak_bytes) {
-  const std::scoped_lock lock(mutex_);
-  discount_mark(peak_bytes);
-}
-
-void RankPeak::discount_mark(std::uint64_t peak_bytes) {
-  const Use use = measure_all();
-  bytes_ = std::max(peak_bytes, use.bytes);
-  sampled_pids_.clear();
-  const bool is_false = use.mark_bytes > bytes_ + mark_noise_bytes;
-  false_mark_bytes_ = is_false ? use.raw_mark_bytes + mark_noise_bytes : 0;
-}
-
-// Each ran beside the processes that were sampled before it ended, and beside the main one, which
-// may be too young for that. It may itself still be exiting.
-void RankPeak::add_ended_programs(const std::vector<int>& sampled_pids) {
-  if (is_replaying_) return;
-  for (const auto& note : ended_.take_peaks(keeper_pid_)) {
-    std::vector<int> others = sampled_pids;
-    if (std::ranges::count(others, pid_) == 0) others.push_back(pid_);
-    std::erase_if(others, [&](int pid) { return is_known_as(pid, note.first); });
-    bytes_ = std::max(bytes(), measure(others).bytes + note.second);
-  }
+RankPeak::Reading RankPeak::last_reading() const {
+  const std::scoped_lock lock(last_mutex_);
+  return last_;
 }
 
 // The kernel counts a page of a group's memory for every rank that has touched it, and its mark
 // keeps that page after the window is freed.
-RankPeak::Use RankPeak::measure(const std::vector<int>& pids) const {
+RankPeak::Reading RankPeak::measure(const std::vector<int>& pids) const {
   const bool counts_resident = counts_ == Counts::resident_pages;
   const auto holdings = group_memory_.lock();
   const auto group = holdings ? holdings->size() : image::GroupMemoryHoldings::Size();
-  Use use{.shared_bytes = counts_resident ? 0 : group.share_bytes,
-          .carried_bytes = group.share_bytes};
+  Reading use{.shared_bytes = counts_resident ? 0 : group.share_bytes,
+              .carried_bytes = group.share_bytes};
   std::uint64_t own_shared_bytes = 0;  // which the rank's processes mostly have in common
   for (const int pid : pids) {
     const ProcessSize size = size_of_process(pid);
@@ -93,24 +69,26 @@ RankPeak::Use RankPeak::measure(const std::vector<int>& pids) const {
     use.carried_bytes += less(counted, counts_resident ? of_group : 0) + size.swapped_bytes;
     if (!counts_resident)
       own_shared_bytes = std::max(own_shared_bytes, size.shared_bytes - of_group);
-    use.mark_bytes += counted + less(size.mark_bytes, size.resident_bytes + freed);
-    use.raw_mark_bytes += size.mark_bytes;
+    use.peak.bytes += counted + less(size.mark_bytes, size.resident_bytes + freed);
   }
   use.carried_bytes += own_shared_bytes;
   return use;
 }
 
-RankPeak::Use RankPeak::measure_all() const {
-  return measure(image::with_descendants(keeper_pid_));
-}
-
-RankPeak::Reading RankPeak::update(const Use& use) {
-  if (!is_replaying_) {
-    const bool is_mark_true = use.raw_mark_bytes > false_mark_bytes_;
-    bytes_ = std::max(bytes(), is_mark_true ? use.mark_bytes : use.bytes);
-  }
-  shared_bytes_ = use.shared_bytes;
-  return {use.bytes, use.shared_bytes, less(bytes_, use.bytes), use.carried_bytes};
+// A process's mark ends with it, but its page faults pass to its parent. Each page that a child had
+// took a fault, and each huge one is among those that the machine has freed since.
+protocol::move::Peak RankPeak::with_ended_children(std::uint64_t marks_bytes,
+                                                   const std::vector<int>& pids) const {
+  const EndedChildren ended = ended_children_of(pids);
+  if (ended.faults == 0 && !ended.may_be_uncounted) return {marks_bytes, marks_bytes};
+  const std::uint64_t huge_pages = std::min<std::uint64_t>(
+      ended.faults, std::max<std::int64_t>(0, huge_pages_freed() - huge_pages_freed_before_));
+  const std::uint64_t most_bytes =
+      std::max(marks_bytes, past_use_bound_bytes(counts_ == Counts::resident_pages));
+  const std::uint64_t bytes = marks_bytes + ended.faults * image::page_bytes;
+  const std::uint64_t possible_bytes =
+      ended.may_be_uncounted ? most_bytes : bytes + huge_pages * image::huge_page_bytes;
+  return {std::min(bytes, most_bytes), std::min(possible_bytes, most_bytes)};
 }
 
 }  // namespace ferry::agent

@@ -1,15 +1,13 @@
-// The most memory that one rank's processes have used together. Any thread may call it, and each
-// call that is not const reads the processes' sizes in /proc.
+// A bound on the memory that one rank's processes have used together. It comes from counters that
+// the kernel keeps, so it does not depend on when it is read. Any thread may call it.
 #pragma once
 
-#include <atomic>
 #include <cstdint>
 #include <memory>
 #include <mutex>
-#include <vector>
 
-#include "agent/memory/ended_programs.h"
 #include "image/group_memory/group_memory.h"
+#include "protocol/move/memory_needs.h"
 
 namespace ferry::agent {
 
@@ -20,59 +18,40 @@ class RankPeak {
 
   struct Reading {
     std::uint64_t bytes = 0;
-    std::uint64_t shared_bytes = 0;   // in shared memory, unless `bytes` includes that
-    std::uint64_t growth_bytes = 0;   // how far the rank is below its peak
-    std::uint64_t carried_bytes = 0;  // by a drain: `bytes`, with its share of its group's memory
+    std::uint64_t shared_bytes = 0;    // in shared memory, unless `bytes` includes that
+    std::uint64_t growth_bytes = 0;    // how far the rank is below its peak
+    std::uint64_t possible_bytes = 0;  // the same, with what its ended children may have added
+    std::uint64_t carried_bytes = 0;   // by a drain: `bytes`, with its share of its group's memory
+    protocol::move::Peak peak;
   };
 
-  RankPeak(int keeper_pid, int pid, Counts counts,
-           std::weak_ptr<const image::GroupMemoryHoldings> group_memory = {},
-           std::uint64_t earlier_bytes = 0)
+  RankPeak(int keeper_pid, Counts counts,
+           std::weak_ptr<const image::GroupMemoryHoldings> group_memory,
+           protocol::move::Peak earlier, std::int64_t huge_pages_freed_before)
       : keeper_pid_(keeper_pid),
-        pid_(pid),
         counts_(counts),
         group_memory_(std::move(group_memory)),
-        bytes_(earlier_bytes) {}
+        earlier_(earlier),
+        huge_pages_freed_before_(huge_pages_freed_before),
+        last_{.peak = earlier} {}
 
-  std::uint64_t bytes() const { return bytes_; }
-  std::uint64_t shared_bytes() const { return shared_bytes_; }  // at the last reading
-
-  Reading read();
-  // For a periodic reading, which finds the peaks of children that end and those behind a false
-  // mark.
-  Reading sample();
-
-  // A move's snapshot, log and buffers raise the kernel's mark of a peak, but are not the rank's.
-  void begin_replay();
-  void end_replay();
-  void arrive(std::uint64_t peak_bytes);
+  Reading read();  // from /proc
+  Reading last_reading() const;
+  const protocol::move::Peak& earlier() const { return earlier_; }  // on other nodes
 
  private:
-  struct Use {
-    std::uint64_t bytes = 0;
-    std::uint64_t shared_bytes = 0;
-    std::uint64_t carried_bytes = 0;
-    std::uint64_t mark_bytes = 0;      // the most so far, by the kernel
-    std::uint64_t raw_mark_bytes = 0;  // with the pages of files; it changes only at a new peak
-  };
-
-  Use measure(const std::vector<int>& pids) const;
-  Use measure_all() const;
-  Reading update(const Use& use);
-  void add_ended_programs(const std::vector<int>& sampled_pids);
-  void discount_mark(std::uint64_t peak_bytes);
+  Reading measure(const std::vector<int>& pids) const;
+  protocol::move::Peak with_ended_children(std::uint64_t marks_bytes,
+                                           const std::vector<int>& pids) const;
 
   const int keeper_pid_;
-  const int pid_;
   const Counts counts_;
   const std::weak_ptr<const image::GroupMemoryHoldings> group_memory_;
-  std::atomic<std::uint64_t> bytes_ = 0;
-  std::atomic<std::uint64_t> shared_bytes_ = 0;
-  std::mutex mutex_;  // guards what follows, and changes to bytes_
-  bool is_replaying_ = false;
-  std::uint64_t false_mark_bytes_ = 0;  // a raw mark up to this is ferry's own
-  std::vector<int> sampled_pids_;       // the processes at the last sample
-  EndedPrograms ended_;
+  const protocol::move::Peak earlier_;
+  const std::int64_t huge_pages_freed_before_;
+  std::mutex reading_mutex_;  // so that an older reading never replaces a newer one
+  mutable std::mutex last_mutex_;
+  Reading last_;
 };
 
 }  // namespace ferry::agent

@@ -102,7 +102,6 @@ std::vector<OutgoingTransfer::Attempt> OutgoingTransfer::take_attempts() {
   for (const Attempt& attempt : attempts) {
     if (machine().doubts_other_paths(attempt.outcome.rank))
       node_.link_broker.paths().keep_state_on_listed_address();
-    node_.memory.end_replay(attempt.outcome.rank);
     node_.leaving.erase(attempt.outcome.rank);
     ranks_.erase(attempt.outcome.rank);
   }

@@ -80,7 +80,6 @@ void RankReplay::measure_link(std::uint64_t bytes_max) {
 void RankReplay::plan(const move::TwinPlan& plan) {
   plan_ = plan;
   is_starting_ = true;
-  work_.transfer.node.memory.begin_replay(work_.rank);
   work_.transfer.feed(
       [rank = work_.rank](Source& source, Instant now) { source.replay(rank, now); });
 }
