@@ -85,12 +85,21 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by cause. 
 | J17 | Nodes that were cut off took a drained node for dead | **Fixed.** | `TreeOutage.NorIfItsRanksHaveGoneToANodeThatWasDrainedWhenTheCutBegan` | [proof-not-signs](proof-not-signs.md) | |
 | J18 | A replaced agent and its successor both counted as the node | **Partly open.** Fixed for a node's first agent, with a test that was not run before the fix. Open for two agents that have both rejoined | `TreeOutage.ANodesFirstAgentGivesWayToASuccessorThatHasNeverHeardOfIt` | [proof-not-signs](proof-not-signs.md) | |
 | J19 | A roll gave ranks to a node that rebooted late | **Refused.** A roll needs `--reboot` or `--no-reboot` | `operator/reboot-after-the-grace` | [reboot-after-the-grace](bugs/reboot-after-the-grace.md) | |
+| J21 | A launch timed out if Slurm suspended its allocation while the agents started | **Fixed.** | `test_a_suspension_does_not_use_up_the_agents_time_to_start` | [run-begins-in-suspended-allocation](bugs/run-begins-in-suspended-allocation.md) | |
+| J22 | A job was killed for memory on a spare that was up to 1/64 smaller | **Fixed.** A spare of the same size may still have 1/64 less free | `memory/joint-peak-on-slightly-smaller-spare` | [booking-memory](booking-memory.md) | |
+| J23 | A booking missed a job in another network namespace | **Partly open.** Fixed where a process of that namespace is visible | `memory/peaks-in-two-network-namespaces` | [booking-memory](booking-memory.md) | |
+| J24 | A rank's peak missed the huge pages of a brief child | **Partly open.** Fixed for the job's own ranks. Open for those of another job on the destination | `memory/peak-in-helpers-huge-pages` | [booking-memory](booking-memory.md) | |
+| J25 | Brief children of different parents counted as the largest of them | **Fixed.** | `memory/peak-of-helpers-with-different-parents` | [booking-memory](booking-memory.md) | |
+| J26 | Samples missed a long child | **Fixed.** | `memory/peak-of-long-static-helper` | [booking-memory](booking-memory.md) | |
 | J31 | `mremap` fails during a pre-copy | **Open.** Two fixes failed in small programs | `limits/mremap-of-part-replaced-in-pre-copy` (still fails) | [mremap-of-part-replaced-in-pre-copy](bugs/mremap-of-part-replaced-in-pre-copy.md) | |
 | J32 | `mbind` names a NUMA node that the destination lacks | **Partly, the rest a limit.** Refused (`numa-nodes`) for a rank with a policy. One that sets its first policy later is a limit | `test_a_machine_with_one_node_is_refused_unless_accepted_and_then_warns` | [mbind-after-move-to-fewer-nodes](bugs/mbind-after-move-to-fewer-nodes.md) | Yes. A wrapper was not tried |
 | J33 | With `--common-cpu`, generated code dies of SIGILL after a move | **Limit.** | `limits/cpuid-in-generated-code` | [common-cpu](common-cpu.md) | Yes |
 | J34 | With `--common-cpu`, a library with code for a newer CPU dies of SIGILL after a move | **Limit.** | `limits/library-partly-for-newer-cpu` | [common-cpu](common-cpu.md) | Yes |
 | J36 | An abort on a damaged heap hung | **Fixed.** | `mpi/abort-from-damaged-heap` | [abort-from-damaged-heap](bugs/abort-from-damaged-heap.md) | |
+| J37 | An exception from an error handler aborted under LLVM's unwinder | **Partly open.** Fixed for its shared library. Open where it is linked in statically, or loaded outside the global scope | `mpi/handler-throws-under-llvms-unwinder` | [handler-throws](bugs/handler-throws.md) | |
+| J38 | An RDMA device took the number of a closed standard descriptor | **Fixed.** | `RdmaLink.ADeviceLeavesAClosedStandardDescriptorClosed` | [closed-stdout-becomes-link](bugs/closed-stdout-becomes-link.md) | |
 | J39 | A standing agent did not make its removed `TMPDIR` again | **Fixed.** | `returns/old-tmpdir-removed-between-jobs` | [tmpdir-removed-between-jobs](bugs/tmpdir-removed-between-jobs.md) | |
+| J41 | `salloc --kill-command` signalled the launcher when Slurm rebooted all nodes | **Refused.** The last node stays in the allocation, and ferry says why | `test_the_last_node_stays_if_salloc_would_signal_the_launcher` | | |
 | J43 | An outside reader of a moving lock hung the job | **Fixed by naming it.** At a deadline the job stops with 125, and names the file | `test_a_reader_that_waits_for_another_ranks_lock_stops_the_job_at_the_deadline` | [lock-gap](lock-gap.md) | |
 | J44 | The destination or a new process dies within the commit, and the job stops | **Partly open.** Nothing has changed for users. It is a limit, but open for the new process of a lone rank that holds a lock | `test_limit_a_destination_that_dies_within_the_commit_stops_the_job`, `test_the_death_of_a_lock_holders_new_process_costs_only_the_move` (still fails) | [commit-window](bugs/commit-window.md) | Yes |
 | J45 | A node that is cut off misses `ferry set` | **Limit.** The command warns of it | `control/timeout-set-during-whole-cut` | [timeout-set-during-cut](bugs/timeout-set-during-cut.md) | Yes |

@@ -7,10 +7,10 @@
 **Fix.** The question covers suspended jobs, so the run asks for the right nodes. That was not enough: an `srun` that has met the suspension sleeps for a minute or more, and the agents have two to start.
 So the run now waits for the resumption before it chooses its nodes, and says so.
 
-**Still open.** A suspension that begins between that question and the agents' start can use up their two minutes.
+A suspension can also begin after that question. So the run asks again while it waits for its agents, and their two minutes start anew whenever the allocation is suspended.
 
 **Cost.** One more `squeue` for each launch in an allocation, and one every 2 s while it waits.
 
-**Test.** `control/run-begins-in-suspended-allocation`.
+**Test.** `control/run-begins-in-suspended-allocation` and `test_a_suspension_does_not_use_up_the_agents_time_to_start`.
 
 **Found by.** An independent tester (a model).

@@ -1,4 +1,4 @@
-ferry_library(rank USES ferry_protocol ferry_link ${CMAKE_DL_LIBS} EXCEPT "^mpi/(open_mpi_4|preloads)/")
+ferry_library(rank USES ferry_protocol ferry_link ${CMAKE_DL_LIBS} EXCEPT "^mpi/((open_mpi_4|preloads)/|unwinding)")
 find_package(PkgConfig REQUIRED)
 pkg_check_modules(PMIX REQUIRED pmix)  # for its headers alone
 target_include_directories(ferry_rank SYSTEM PRIVATE ${PMIX_INCLUDE_DIRS})
@@ -34,10 +34,13 @@ file(GLOB guest_sources CONFIGURE_DEPENDS ../image/guest/*.cpp ../image/loader_h
 # unwinder, with which this library's private one cannot work. So they have no clean-ups for that.
 set_source_files_properties(${guest_sources} PROPERTIES
   COMPILE_OPTIONS "-fno-delete-null-pointer-checks;-fno-exceptions")
-ferry_module(ferry export.h ${guest_sources} ${channel_sources})
+set_source_files_properties(mpi/unwinding.cpp PROPERTIES COMPILE_OPTIONS "-fno-exceptions;-fno-lto")
+ferry_module(ferry export.h mpi/unwinding.cpp ${guest_sources} ${channel_sources})
 # At link time GCC 12 sees overflows in fmt and string_view that are not there.
 target_link_options(libferry PRIVATE
   "$<$<CXX_COMPILER_ID:GNU>:-Wno-stringop-overflow;-Wno-stringop-overread>")
+# See mpi/unwinding.cpp.
+target_link_options(libferry PRIVATE LINKER:--wrap=__gxx_personality_v0,--wrap=_Unwind_Resume)
 target_link_libraries(libferry PRIVATE $<LINK_LIBRARY:WHOLE_ARCHIVE,ferry_rank>)
 # libfabric loads the files that end in -fi.so.
 add_custom_command(TARGET libferry POST_BUILD

@@ -118,7 +118,7 @@ std::int64_t huge_pages_freed() {
 }
 
 std::uint64_t limited_group() {
-  struct stat status {};
+  struct stat status{};
   for_each_group("", [&](const Hierarchy& hierarchy, const std::string& directory) {
     if (left_in_group(hierarchy, directory) != unlimited) stat(directory.c_str(), &status);
   });

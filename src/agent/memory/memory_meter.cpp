@@ -53,7 +53,7 @@ std::uint64_t MemoryMeter::past_use_bound() const {
   return bytes;
 }
 
-std::uint64_t MemoryMeter::growth_bytes(std::uint64_t RankPeak::Reading::*amount) const {
+std::uint64_t MemoryMeter::growth_bytes(std::uint64_t RankPeak::Reading::* amount) const {
   std::uint64_t used = 0;
   std::uint64_t growth = 0;
   for (const auto& [rank, peak] : peaks) {

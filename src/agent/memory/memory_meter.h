@@ -38,7 +38,7 @@ struct MemoryMeter {
  private:
   std::uint64_t used_bytes() const;
   std::uint64_t past_use_bound() const;
-  std::uint64_t growth_bytes(std::uint64_t RankPeak::Reading::*amount) const;
+  std::uint64_t growth_bytes(std::uint64_t RankPeak::Reading::* amount) const;
 };
 
 }  // namespace ferry::agent

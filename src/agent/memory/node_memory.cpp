@@ -50,7 +50,6 @@ std::function<std::uint64_t()> memory_gauge(const Context& context) {
 NodeMemory::NodeMemory(const Context& context, Ranks& ranks)
     : ranks_(ranks),
       polled_limit_(polled_limit_of(context)),
-      pool_(pool_of_node(is_polled())),
       huge_pages_freed_at_start_(huge_pages_freed()),
       claim_(std::make_shared<MemoryClaim>(context.spec.id)),
       next_claim_(context.loop),
@@ -89,12 +88,12 @@ void NodeMemory::lower_claim_soon() {
 void NodeMemory::begin_order() {
   measure(std::mem_fn(&MemoryMeter::room_of_ranks), [this](const Result<std::uint64_t>& bytes) {
     room_ = {bytes ? random_number() : 0, bytes.value_or(0), capacity_bytes_of_node(is_polled()),
-             pool_};
+             pool_of_node(is_polled())};
   });
 }
 
 bool NodeMemory::shares_memory_with(const protocol::move::SourceRoom& source) const {
-  return pool_ != 0 && pool_ == source.pool;
+  return source.pool != 0 && source.pool == pool_of_node(is_polled());
 }
 
 // The firmware and the kernel keep slightly different amounts on machines of one kind.

@@ -71,7 +71,6 @@ class NodeMemory {
 
   Ranks& ranks_;
   std::optional<std::uint64_t> polled_limit_;
-  std::uint64_t pool_;
   std::int64_t huge_pages_freed_at_start_;
   Peaks peaks_;
   Sample sample_;

@@ -7,6 +7,8 @@
 #include "base/text.h"
 #include "base/timeouts/job.h"
 #include "cli/launch/key_request.h"
+#include "scheduler/allocation.h"
+#include "scheduler/queue.h"
 
 namespace ferry::cli {
 namespace {
@@ -17,7 +19,12 @@ constexpr std::size_t line_bytes_max = 4 * kibibyte;
 
 AgentStart::AgentStart(net::Loop& loop, const AgentCommand& command,
                        std::vector<protocol::NodeSpec>& nodes, std::function<void(Result<>)> done)
-    : loop_(loop), command_(command), nodes_(nodes), done_(std::move(done)), deadline_(loop) {}
+    : loop_(loop),
+      command_(command),
+      nodes_(nodes),
+      done_(std::move(done)),
+      deadline_(loop),
+      next_look_(loop) {}
 
 Result<pid_t> AgentStart::run(const net::Key& key, int log) {
   Pipe input = FERRY_TRY(make_pipe());
@@ -33,11 +40,29 @@ Result<pid_t> AgentStart::run(const net::Key& key, int log) {
   output_ = std::move(output.read_end);
   watch_.emplace(loop_, output_.get());
   watch_->when_readable([this] { read_output(); });
+  set_deadline();
+  if (!scheduler::own_allocation().empty()) look_for_suspension();
+  return pid;
+}
+
+void AgentStart::set_deadline() {
   deadline_.after(timeouts::agent_start, [this] {
     watch_.reset();
     give_up(fmt::format("there was no answer in {:g} s", to_seconds(timeouts::agent_start)));
   });
-  return pid;
+}
+
+// No agent can start while Slurm has the allocation suspended, so that time does not count.
+void AgentStart::look_for_suspension() {
+  next_look_.after(timeouts::resumption_poll_interval, [this] {
+    if (!done_) return;
+    question_ = scheduler::suspended_allocations()(loop_, [this](const auto& all) {
+      if (done_ && all &&
+          std::ranges::count(*all, scheduler::own_allocation(), &scheduler::Suspended::id) > 0)
+        set_deadline();
+      look_for_suspension();
+    });
+  });
 }
 
 void AgentStart::read_output() {

@@ -7,6 +7,7 @@
 #include "cli/launch/launchers.h"
 #include "net/key.h"
 #include "net/loop.h"
+#include "net/socket.h"
 
 namespace ferry::cli {
 
@@ -21,6 +22,8 @@ class AgentStart {
   Result<pid_t> run(const net::Key& key, int log);
 
  private:
+  void set_deadline();
+  void look_for_suspension();
   void read_output();
   void take_line(std::string_view line);
   std::optional<std::pair<NodeId, std::string_view>> parse(std::string_view line,
@@ -42,6 +45,8 @@ class AgentStart {
   std::optional<net::Watch> input_watch_;
   std::optional<net::Watch> watch_;
   net::Timer deadline_;
+  net::Timer next_look_;
+  net::Pending question_;
   std::string unfinished_line_;
   std::string last_remark_;  // any other line: a login's banner, or why ssh failed
 };

@@ -9,6 +9,7 @@
 #include "base/timeouts/job.h"
 #include "base/timeouts/rejoin.h"
 #include "cli/launch/places.h"
+#include "scheduler/kill_command.h"
 
 namespace ferry::cli {
 
@@ -55,11 +56,13 @@ void Allocations::give_up_nodes(const Queue& queue, const Guard& guard) {
     const std::string& name = spec_.nodes[node].name;
     const bool is_in_first = queue.first.contains(name);
     if (is_in_first &&
-        (spec_.nodes[node].runs_batch_script || (left == 1 && !hand_back.even_if_last))) {
+        (spec_.nodes[node].runs_batch_script ||
+         (left == 1 && (!hand_back.even_if_last || scheduler::signals_at_end_of_allocation())))) {
       say("{} stays in the allocation, since {}", name,
           spec_.nodes[node].manages_steps       ? spec_.nodes[node].why_it_must_stay_on()
           : spec_.nodes[node].runs_batch_script ? "Slurm ends a job that loses its batch script"
-                                                : "it is the last node there");
+          : hand_back.even_if_last ? "it is the last node there, and salloc has --kill-command"
+                                   : "it is the last node there");
       to_hand_back_.erase(node);
     } else if (Clock::now() >= hand_back.next_attempt) {
       left -= is_in_first ? 1 : 0;

@@ -1,8 +1,11 @@
 #include "link/rdma/transport.h"
 
+#include <fcntl.h>
 #include <sys/epoll.h>
+#include <unistd.h>
 
 #include "base/check.h"
+#include "base/fd.h"
 #include "base/timeouts/network.h"
 
 namespace ferry::link::rdma {
@@ -10,6 +13,17 @@ namespace {
 
 // A rank that cannot reach this many ports stops trying.
 constexpr std::size_t unreachable_max = 1024;
+
+// A device's descriptors belong to its library, and cannot be moved from the number of a standard
+// one that the program has closed. These hold such numbers, and fail a read or a write likewise.
+std::vector<Fd> hold_closed_standard_descriptors() {
+  std::vector<Fd> held;
+  while (true) {
+    Fd next(open("/", O_PATH | O_CLOEXEC));
+    if (!next || next.get() > STDERR_FILENO) return held;
+    held.push_back(std::move(next));
+  }
+}
 
 bool has_large_rings(const Connection& connection) {
   return connection.address().ring_bytes == large_ring_bytes;
@@ -45,6 +59,7 @@ bool Transport::retry() {
 }
 
 Result<> Transport::open_device() {
+  const std::vector<Fd> held = hold_closed_standard_descriptors();
   device_ = FERRY_TRY(driver_->open());
   for (const int descriptor : device_->descriptors()) {
     epoll_event event{.events = EPOLLIN};

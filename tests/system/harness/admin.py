@@ -8,10 +8,12 @@ from .processes import Running
 from .slurm import Slurm
 
 
-def start_under_salloc(slurm: Slurm, nodes: int, *arguments: object, cwd: Path | None = None) -> Job:
+def start_under_salloc(
+    slurm: Slurm, nodes: int, *arguments: object, cwd: Path | None = None, options: tuple[str, ...] = ()
+) -> Job:
     """`ferry run` on the login node, in an allocation that may lose any of its nodes."""
     ferry, inside = slurm.ferry, slurm.network.inside("head")
-    salloc = "salloc", f"--nodes={nodes}", "--ntasks-per-node=2"
+    salloc = "salloc", f"--nodes={nodes}", "--ntasks-per-node=2", *options
     return ferry.spawn(
         *salloc,
         ferry.program,

@@ -1,3 +1,4 @@
+#include <fcntl.h>
 #include <gmock/gmock.h>
 #include <poll.h>
 #include <sys/epoll.h>
@@ -121,6 +122,16 @@ class RdmaLink : public testing::Test {
   Node one{fabric, 1};
   Node two{fabric, 2};
 };
+
+TEST_F(RdmaLink, ADeviceLeavesAClosedStandardDescriptorClosed) {
+  const Fd input(dup(STDIN_FILENO));
+  close(STDIN_FILENO);
+  const auto connection = one.transport.make_connection();
+  const bool is_closed = fcntl(STDIN_FILENO, F_GETFD) < 0;
+  if (is_closed) dup2(input.get(), STDIN_FILENO);
+  EXPECT_NE(connection, nullptr);
+  EXPECT_TRUE(is_closed);
+}
 
 // Enough records for every count to wrap. The two ends have rings of different sizes in half the
 // runs.

@@ -1,6 +1,6 @@
 # NO DRAIN: a C++ program's error handler throws, and the program catches that. CALL=put (default) or none.
 # Rule: the job does what it does under mpirun.
-mpicxx.openmpi -DOMPI_SKIP_MPICXX -O2 -o program -xc++ - <<<'#include <mpi.h>
+mpicxx.openmpi -DOMPI_SKIP_MPICXX -O2 -o program ${UNWINDER:+-Wl,--no-as-needed -l:$UNWINDER} -xc++ - <<<'#include <mpi.h>
 #include <cstdio>
 #include <stdexcept>
   void fail(MPI_Win*, int*, ...) { throw std::runtime_error("caught"); }
