@@ -40,7 +40,8 @@ ferry_module(ferry export.h mpi/unwinding.cpp ${guest_sources} ${channel_sources
 target_link_options(libferry PRIVATE
   "$<$<CXX_COMPILER_ID:GNU>:-Wno-stringop-overflow;-Wno-stringop-overread>")
 # See mpi/unwinding.cpp.
-target_link_options(libferry PRIVATE LINKER:--wrap=__gxx_personality_v0,--wrap=_Unwind_Resume)
+target_link_options(libferry PRIVATE
+  LINKER:--wrap=__gxx_personality_v0,--wrap=__gcc_personality_v0,--wrap=_Unwind_Resume)
 target_link_libraries(libferry PRIVATE $<LINK_LIBRARY:WHOLE_ARCHIVE,ferry_rank>)
 # libfabric loads the files that end in -fi.so.
 add_custom_command(TARGET libferry POST_BUILD
