@@ -40,5 +40,6 @@ An agent reads the claims of every network namespace in which it sees a process.
 ## What is left
 
 - The kernel counts nothing for the children of a parent with `SA_NOCLDWAIT`, or of one that ignored SIGCHLD only for a while. It forgets a mark at `exec`. Huge pages of other sizes than 2 MiB count as small ones.
+- The faults of a rank's orphans count as small pages. They pass to the keeper, which already has some 260 to 590 from ferry's own helpers. The first version counted those as huge, and refused a rank without any child on a node that had room.
 - A claim leaves out the huge pages of ended children.
 - A job is unseen if it has both another network namespace and no visible process, as in a container or under `hidepid`.

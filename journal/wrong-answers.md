@@ -88,7 +88,7 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by cause. 
 | J21 | A launch timed out if Slurm suspended its allocation while the agents started | **Fixed.** | `test_a_suspension_does_not_use_up_the_agents_time_to_start` | [run-begins-in-suspended-allocation](bugs/run-begins-in-suspended-allocation.md) | |
 | J22 | A job was killed for memory on a spare that was up to 1/64 smaller | **Fixed.** A spare of the same size may still have 1/64 less free | `memory/joint-peak-on-slightly-smaller-spare` | [booking-memory](booking-memory.md) | |
 | J23 | A booking missed a job in another network namespace | **Partly open.** Fixed where a process of that namespace is visible | `memory/peaks-in-two-network-namespaces` | [booking-memory](booking-memory.md) | |
-| J24 | A rank's peak missed the huge pages of a brief child | **Partly open.** Fixed for the job's own ranks. Open for those of another job on the destination | `memory/peak-in-helpers-huge-pages` | [booking-memory](booking-memory.md) | |
+| J24 | A rank's peak missed the huge pages of a brief child | **Partly open.** Fixed for the job's own ranks. Open for orphans, and for another job's ranks on the destination | `memory/peak-in-helpers-huge-pages` | [booking-memory](booking-memory.md) | |
 | J25 | Brief children of different parents counted as the largest of them | **Fixed.** | `memory/peak-of-helpers-with-different-parents` | [booking-memory](booking-memory.md) | |
 | J26 | Samples missed a long child | **Fixed.** | `memory/peak-of-long-static-helper` | [booking-memory](booking-memory.md) | |
 | J31 | `mremap` fails during a pre-copy | **Open.** Two fixes failed in small programs | `limits/mremap-of-part-replaced-in-pre-copy` (still fails) | [mremap-of-part-replaced-in-pre-copy](bugs/mremap-of-part-replaced-in-pre-copy.md) | |

@@ -38,6 +38,6 @@ def test_the_last_node_stays_if_salloc_would_signal_the_launcher(ferry: Ferry) -
     job = start_under_salloc(slurm, 2, *options, CHATTER, options=("--kill-command",))
     slurm.command("scontrol", "reboot", "ASAP", "nextstate=RESUME", "ALL").ok()
     slurm.obey_reboot_order(*job.wait_for(slurm.take_reboot_orders, "the spare's reboot"))
-    job.wait_for_output("salloc has --kill-command")
+    job.wait_for(lambda: "salloc has --kill-command" in job.stderr, "the last node to stay")
     expect_all_chatter(finish_chatter(ferry, job).stdout, 2)
     wait_until(lambda: slurm.command("squeue", "-h").ok().stdout == "", "every allocation to end")

@@ -115,6 +115,7 @@ void MemoryClaim::publish(std::uint64_t peak_bytes, std::uint64_t growth_bytes,
 MemoryClaim::Growth MemoryClaim::of_other_jobs(Until until) const {
   Growth growth;
   std::size_t measured = 0;
+  const std::uint64_t own_group = limited_group();  // a limit may have come since the start
   std::map<std::uint64_t, std::uint64_t> by_outer_group;
   const std::string sockets = read_sockets_of_host();
   for (const std::string_view line : split(sockets, "\n")) {
@@ -127,7 +128,7 @@ MemoryClaim::Growth MemoryClaim::of_other_jobs(Until until) const {
     std::uint64_t bytes = can_measure ? measure_growth(*claim) : claim->growth_mebibytes * mebibyte;
     if (until == Until::arrived) bytes = std::min(bytes, claim->arriving_mebibytes * mebibyte);
     growth.on_machine_bytes += bytes;
-    if (claim->group == group_) growth.in_group_bytes += bytes;
+    if (claim->group == own_group) growth.in_group_bytes += bytes;
     for (const std::uint64_t group : claim->outer_groups) by_outer_group[group] += bytes;
   }
   // Growth under an outer limit takes from this group only once the rest of that limit is used up.

@@ -13,17 +13,19 @@ namespace {
 
 struct EndedChildren {
   std::uint64_t faults = 0;
-  bool may_be_uncounted = false;  // the kernel keeps nothing for a parent that ignores SIGCHLD
+  std::uint64_t keepers_faults = 0;  // of those: for orphans, and for ferry's own small helpers
+  bool may_be_uncounted = false;     // the kernel keeps nothing for a parent that ignores SIGCHLD
 };
 
 // Children come first, so one that its parent waits for meanwhile counts twice and is not missed.
-EndedChildren ended_children_of(const std::vector<int>& pids) {
+EndedChildren ended_children_of(const std::vector<int>& pids, int keeper_pid) {
   enum : std::uint8_t { minflt = 10, cminflt, majflt, cmajflt, vsize = 23, sigignore = 33 };
   EndedChildren ended;
   for (const int pid : pids | std::views::reverse) {
     const auto stat = image::read_stat(pid);
     if (!stat || stat->size() <= sigignore) continue;
     ended.faults += (*stat)[cminflt] + (*stat)[cmajflt];
+    if (pid == keeper_pid) ended.keepers_faults = (*stat)[cminflt] + (*stat)[cmajflt];
     if ((*stat)[vsize] == 0) ended.faults += (*stat)[minflt] + (*stat)[majflt];  // a zombie
     ended.may_be_uncounted |= ((*stat)[sigignore] >> (SIGCHLD - 1) & 1) != 0;
   }
@@ -79,10 +81,11 @@ RankPeak::Reading RankPeak::measure(const std::vector<int>& pids) const {
 // took a fault, and each huge one is among those that the machine has freed since.
 protocol::move::Peak RankPeak::with_ended_children(std::uint64_t marks_bytes,
                                                    const std::vector<int>& pids) const {
-  const EndedChildren ended = ended_children_of(pids);
+  const EndedChildren ended = ended_children_of(pids, keeper_pid_);
   if (ended.faults == 0 && !ended.may_be_uncounted) return {marks_bytes, marks_bytes};
   const std::uint64_t huge_pages = std::min<std::uint64_t>(
-      ended.faults, std::max<std::int64_t>(0, huge_pages_freed() - huge_pages_freed_before_));
+      ended.faults - ended.keepers_faults,
+      std::max<std::int64_t>(0, huge_pages_freed() - huge_pages_freed_before_));
   const std::uint64_t most_bytes =
       std::max(marks_bytes, past_use_bound_bytes(counts_ == Counts::resident_pages));
   const std::uint64_t bytes = marks_bytes + ended.faults * image::page_bytes;
