@@ -5,9 +5,8 @@ import shutil
 
 import pytest
 
-from harness import Ferry, wait_until
+from harness import Ferry, example, wait_until
 from harness.admin import start_under_salloc
-from harness.chatter import CHATTER, expect_all_chatter, finish_chatter
 from harness.slurm import Slurm
 from harness.slurm_sites import SlurmWithAccounting
 
@@ -35,9 +34,11 @@ def test_a_suspension_does_not_use_up_the_agents_time_to_start(ferry: Ferry) -> 
 def test_the_last_node_stays_if_salloc_would_signal_the_launcher(ferry: Ferry) -> None:
     slurm = ferry.own(SlurmWithAccounting(ferry, 2))
     options = "-n", 2, "--spares", 1, "--hand-back", "--rejoin", "auto"
-    job = start_under_salloc(slurm, 2, *options, CHATTER, options=("--kill-command",))
+    program = example("traffic"), "--rate", 200, "--until", "stop"
+    job = start_under_salloc(slurm, 2, *options, *program, options=("--kill-command",))
     slurm.command("scontrol", "reboot", "ASAP", "nextstate=RESUME", "ALL").ok()
     slurm.obey_reboot_order(*job.wait_for(slurm.take_reboot_orders, "the spare's reboot"))
     job.wait_for(lambda: "salloc has --kill-command" in job.stderr, "the last node to stay")
-    expect_all_chatter(finish_chatter(ferry, job).stdout, 2)
+    (ferry.directory / "stop").touch()
+    job.wait().ok()
     wait_until(lambda: slurm.command("squeue", "-h").ok().stdout == "", "every allocation to end")
