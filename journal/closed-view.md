@@ -41,10 +41,15 @@ At first these were closed too, and a job that only locked one failed after a mo
 | Leave them open | A write is lost in silence. Only reasoned about |
 | Leave them open, and name each that has changed | Every daemon's log would fail the job. Only reasoned about |
 | Refuse the move if a rank has opened one | It misses a lock that is first taken after the move, and bars a healthy drain. Only reasoned about |
-| **Leave them open, and name one that a rank has opened for writing and that has new contents** | Chosen. A lock costs nothing, and a line in a log gives 125 (`returns/shared-file-written-after-move`) |
+| **Leave them open, and name one that a rank has opened for writing and that has new contents** | Chosen. A lock costs nothing, and a new line gives 125 (`returns/shared-file-written-after-move`) |
 
 The library notes the first file that a moved rank writes on each mount, and each such file is a mount. A static program leaves no note, so after one every changed file counts.
 A file that only the spare has stays closed, since the job could not have written it at home.
+
+A second reader (a model) found two faults in that, both in `returns/shared-log-rotated-on-spare`.
+A log that the spare rotated took its mount along, so the new one stayed read-only for the rest of the job. The store's thread now opens each such file again when its name is made anew.
+And one line in a node's log barred every further drain and gave 125, where release 0.3.0 gave 0. Such a line is in its place, as one that goes through syslog is, so `/var/log` no longer counts.
+Elsewhere a pid in a lock file still gives 125, since nothing tells it from a result. A write to a file that its owner then replaces by an empty one is not named.
 
 ## Mounts that come later
 

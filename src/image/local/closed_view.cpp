@@ -99,7 +99,14 @@ Result<> ClosedView::close_new_mounts(int pid) const {
   return bind_for(pid, steps);
 }
 
-// A static program leaves no notes, so it may have written any file that was open.
+std::vector<Bind> ClosedView::others_files() const {
+  std::vector<Bind> binds;
+  for (const std::string& path : plan_.others_files) binds.push_back({path, path});
+  return binds;
+}
+
+// A static program leaves no notes, so it may have written any file that was open. A line in a
+// node's log belongs on the node where it was written.
 Result<std::set<std::string>> written_in_closed_view(int pid, const LeftHost& left,
                                                      const Scope& scope) {
   std::set<std::string> paths = noted_paths(pid, {written_mount_note_suffix});
@@ -109,7 +116,8 @@ Result<std::set<std::string>> written_in_closed_view(int pid, const LeftHost& le
   const ViewCloser closer({left.disks, left.staying}, scope, here);
   std::erase_if(paths, [&](const std::string& path) {
     const auto status = closer.must_close(path) ? real_file_seen_by(pid, path) : std::nullopt;
-    return !status || status->size == 0 || status->times.modified < left.arrived;
+    return !status || is_within(path, "/var/log") || status->size == 0 ||
+           status->times.modified < left.arrived;
   });
   return paths;
 }

@@ -17,6 +17,8 @@ class ClosedView {
   // After the store is mounted: the mounts that this host has made since then.
   Result<> close_new_mounts(int pid) const;
 
+  std::vector<Bind> others_files() const;  // that stay writable
+
  private:
   ViewPlan plan_;
   Scope scope_;

@@ -208,6 +208,14 @@ bool add_mount(int tree, const Bind& bind) {
          move_mount(tree, "", AT_FDCWD, bind.to.c_str(), MOVE_MOUNT_F_EMPTY_PATH) == 0;
 }
 
+bool reopen_file(int tree, const Bind& bind) {
+  struct statx seen{};
+  struct stat now{};
+  return statx(AT_FDCWD, bind.to.c_str(), AT_SYMLINK_NOFOLLOW, STATX_INO, &seen) != 0 ||
+         (seen.stx_attributes & STATX_ATTR_MOUNT_ROOT) != 0 || fstat(tree, &now) != 0 ||
+         id_of(seen) != id_of(now) || add_mount(tree, bind);
+}
+
 // As make_binds(). The copy hides the sources from the ranks, so they are taken in a namespace of
 // this child's own.
 template <bool (*attach)(int, const Bind&)>
@@ -347,6 +355,10 @@ Result<> bind_for(int pid, const std::vector<Bind>& binds) {
 
 Result<> rebind_for(int pid, const std::vector<Bind>& binds) {
   return mount_in_child(pid, binds, bind_hidden<replace_mount>);
+}
+
+Result<> reopen_for(int pid, const std::vector<Bind>& binds) {
+  return mount_in_child(pid, binds, bind_hidden<reopen_file>);
 }
 
 Result<> bind_hidden_for(int pid, const std::vector<Bind>& binds) {

@@ -41,6 +41,10 @@ Result<> bind_for(int pid, const std::vector<Bind>& binds);
 // place all at once, which needs Linux 6.5.
 Result<> rebind_for(int pid, const std::vector<Bind>& binds);
 
+// Likewise, for open files in a closed mount that have been made anew. The old file has taken its
+// mount along.
+Result<> reopen_for(int pid, const std::vector<Bind>& binds);
+
 // As bind_for(), once a copy hides the sources from the process.
 Result<> bind_hidden_for(int pid, const std::vector<Bind>& binds);
 

@@ -16,7 +16,10 @@ std::string mount_namespace_of(int pid) {
 
 ViewUpkeep::ViewUpkeep(const std::vector<Bind>& binds, const std::vector<StoredRoot>& roots,
                        std::optional<ClosedView> closed)
-    : pinned_(binds), late_(roots), closed_(std::move(closed)) {
+    : pinned_(binds),
+      open_files_(closed ? closed->others_files() : std::vector<Bind>()),
+      late_(roots),
+      closed_(std::move(closed)) {
   if (closed_) mount_table_.reset(open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC));
 }
 
@@ -43,11 +46,14 @@ void ViewUpkeep::close_new_mounts() const {
 void ViewUpkeep::renew_names() {
   std::vector<Bind> replaced = pinned_.take_replaced();
   const std::vector<Bind> added = late_.prepare(replaced);
-  if (replaced.empty() && added.empty()) return;
+  const std::vector<Bind> remade = open_files_.take_replaced();
+  if (replaced.empty() && added.empty() && remade.empty()) return;
   bool has_failed = false;
   for (const int pid : living_ranks()) {
     if (const Result<> renewed = rebind_for(pid, replaced); !renewed)
       log_warning("a rank keeps the old version of a file: {}", renewed.error().message);
+    if (const Result<> opened = reopen_for(pid, remade); !opened)
+      log_warning("a rank cannot write a file that is new: {}", opened.error().message);
     if (const Result<> shown = bind_hidden_for(pid, added); !shown) {
       log_warning("the ranks do not see a new name: {}", shown.error().message);
       has_failed = true;

@@ -28,6 +28,7 @@ class ViewUpkeep {
   std::vector<int> living_ranks() const;
 
   PinnedFiles pinned_;
+  PinnedFiles open_files_;  // see ClosedView::others_files()
   LateNames late_;
   std::optional<ClosedView> closed_;
   Fd mount_table_;
