@@ -49,9 +49,9 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by harm. F
 | F20 | Root's writes outside its roots stayed in silence on a node where other ranks had begun | **Fixed by naming it.** They still stay there, but are named, with status 125 | `returns/roots-result-on-busy-node` | [roots-of-root](roots-of-root.md) | |
 | F21 | A user's single file outside the roots was changed on the spare in silence | **Fixed.** Up to 64 readable files travel. Others are refused or named | `returns/users-single-file-written-after-move`, `returns/single-file-comes-home` | [stores-outside-roots](stores-outside-roots.md) | |
 | F22 | A job of root's left behind another user's file that it had rewritten | **Refused.** | `returns/root-rewrites-strangers-file` | [roots-of-root](roots-of-root.md) | |
-| F23 | Files behind a directory that cannot be listed stayed behind | **Partly, the rest a limit.** Fixed if a rank has opened them through the C library, or a variable or argument names them | `returns/directory-behind-unlistable-one`, `returns/input-behind-unlistable-directory`, `returns/input-read-behind-unlistable-directory` | [directory-behind-unlistable-one](bugs/directory-behind-unlistable-one.md) | |
+| F23 | Files behind a directory that cannot be listed stayed behind | **Partly, the rest a limit.** Fixed if a rank has opened them through the C library, or a variable or argument names them | `returns/directory-behind-unlistable-one`, `returns/input-behind-unlistable-directory`, `returns/input-read-behind-unlistable-directory` | [directory-behind-unlistable-one](bugs/directory-behind-unlistable-one.md) | Yes, by reading. The kernel gives a user neither a listing nor a watch |
 | F24 | Root's result stayed in silence on a disk that only the spare has | **Fixed by naming it.** It comes home only from a directory above the working directory. Elsewhere it is named, with status 125 | `returns/roots-result-on-unrelated-disk-of-spare`, `returns/roots-result-on-disk-of-second-spare` | [roots-of-root](roots-of-root.md) | |
-| F25 | A result stayed in silence in a spare's bare mount point | **Partly, the rest a limit.** Root's stays and is named, with status 125, and a user's write fails. Where no trial store can be made, only a rank's first file is named | `returns/roots-result-under-first-nodes-mount`, `returns/users-result-under-first-nodes-mount`, `returns/users-result-deep-under-first-nodes-mount` | [closed-view](closed-view.md) | |
+| F25 | A result stayed in silence in a spare's bare mount point | **Partly, the rest a limit.** Root's stays and is named, with status 125, and a user's write fails. Where no trial store can be made, only a rank's first file is named | `returns/roots-result-under-first-nodes-mount`, `returns/users-result-under-first-nodes-mount`, `returns/users-result-deep-under-first-nodes-mount` | [closed-view](closed-view.md) | In part. The moment of a new mount is the kernel's. Private mounts, and a note for each file, were not tried |
 | F26 | Root's `drain --here` missed other users' stores from before a boot, or of 0.2.0 | **Fixed.** The part about 0.2.0 has no test | `returns/drain-here-after-a-boot` | [drain-here-beside-waiting-store](bugs/drain-here-beside-waiting-store.md) | |
 | F27 | `ferry recover` kept no copy for a node that was about to be reclaimed | **Fixed.** | `returns/recover-to-reclaimed-node` | [only-copy-sent-to-doomed-node](bugs/only-copy-sent-to-doomed-node.md) | |
 | F28 | A drain missed a disk that was mounted during the job and then made read-only | **Fixed.** | `returns/late-disk-made-read-only` | [drain-of-read-only-disk](bugs/drain-of-read-only-disk.md) | |
@@ -80,7 +80,7 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by harm. F
 | F51 | Places were lost after `ferry recover` if a first node had taken another's ranks | **Fixed.** | `sites/first-node-keeps-place-after-recover`, `sites/place-without-a-spare` | [places-lost-after-recover](bugs/places-lost-after-recover.md) | |
 | F52 | After a hand-back, Slurm's own `srun` gave tasks other nodes' files | **Partly, the rest a limit.** Fixed in a shell that has evaluated `ferry slurm-env`. Elsewhere it is a limit | `sites/places-lost-in-plain-srun` | [places](places.md) | Yes |
 | F53 | Root's private `/tmp` did not reach the heir's | **Fixed.** The test skips if `TMPDIR` is below `/tmp` | `sites/roots-private-tmp-misses-heir` | [roots-private-tmp-misses-heir](bugs/roots-private-tmp-misses-heir.md) | |
-| F54 | A container job on a file server made its directory on a node without that mount | **Partly, the rest a limit.** Fixed for the kernel's NFS server, and for any mount in the node's fstab | `sites/container-launched-on-file-server`, `sites/container-launched-on-other-server` | [container-on-unmounted-server](bugs/container-on-unmounted-server.md) | |
+| F54 | A container job on a file server made its directory on a node without that mount | **Partly, the rest a limit.** Fixed for the kernel's NFS server, and for any mount in the node's fstab | `sites/container-launched-on-file-server`, `sites/container-launched-on-other-server` | [container-on-unmounted-server](bugs/container-on-unmounted-server.md) | Yes, by reading. Two cases with the same traces demand opposite results |
 | F55 | Two jobs that left a node in turn before its reboot got a false 125 | **Fixed.** | `returns/two-jobs-leave-in-turn-before-reboot` | [two-jobs-and-a-reboot](bugs/two-jobs-and-a-reboot.md) | |
 | F56 | Another program renews its file before and after a reboot, and the job gets a false 125 | **Limit.** Both versions stay | `returns/bystanders-file-and-a-reboot` | [ties](ties.md) | Yes |
 | F57 | Parted ranks and a new agent gave a false 125 | **Partly, the rest a limit.** Fixed. A write in the last second before a kill is a limit | `returns/parted-ranks-and-a-reboot`, `returns/staying-rank-meets-its-duplicate`, `returns/staying-ranks-last-write` | [seals](seals.md) | Yes |
@@ -89,15 +89,15 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by harm. F
 | F60 | Output that a prolog staged over lost its name, with status 0 | **Fixed by naming it.** It still loses its name. Both versions stay and are named, with status 125 | `returns/new-output-staged-over` | [ties](ties.md) | |
 | F61 | A moved rank does not see what is added to a log on its first node | **Limit.** | `home/wrapper-reads-launchers-log` | [ties](ties.md) | Yes |
 | F62 | A query at home of a moved rank's SQLite database gives 125 | **Limit.** Both versions stay | `home/database-read-at-home` | [ties](ties.md) | Yes |
-| F63 | `tar` fails on a store within a root | **Partly, the rest a limit.** Fixed if `/var/tmp` is on the root's disk. Two attempts for other roots were removed | `returns/tar-beside-returned-group`, `home/store-seen-by-script` | [stores-outside-roots](stores-outside-roots.md) | |
-| F64 | A moved rank read the old version of another user's replaced file | **Partly, the rest a limit.** It sees replaced, added and removed names after a moment. New names that the user may write are a limit | `returns/replaced-input-reaches-moved-rank`, `returns/staged-input-renewed-on-spare`, `returns/others-names-come-and-go` | [spares-entries-are-pinned](bugs/spares-entries-are-pinned.md) | |
-| F65 | A link to a root went unnoticed if the spare lacked it | **Partly, the rest a limit.** Refused for links that the search meets, that the job names, or through which a rank has opened a file | `returns/deep-link-differs-on-spare`, `returns/colleagues-link-differs-on-spare`, `returns/deep-link-differs-in-roots-job` | [deeper-link-differs-on-spare](bugs/deeper-link-differs-on-spare.md) | |
+| F63 | `tar` fails on a store within a root | **Partly, the rest a limit.** Fixed if `/var/tmp` is on the root's disk. Two attempts for other roots were removed | `returns/tar-beside-returned-group`, `home/store-seen-by-script` | [stores-outside-roots](stores-outside-roots.md) | Yes. The second attempt works where `/var/tmp` is as large, so there it is a choice |
+| F64 | A moved rank read the old version of another user's replaced file | **Partly, the rest a limit.** It sees replaced, added and removed names after a moment. New names that the user may write are a limit | `returns/replaced-input-reaches-moved-rank`, `returns/staged-input-renewed-on-spare`, `returns/others-names-come-and-go` | [spares-entries-are-pinned](bugs/spares-entries-are-pinned.md) | In part. The delay is inherent. To show a writable new name as an open file was not tried |
+| F65 | A link to a root went unnoticed if the spare lacked it | **Partly, the rest a limit.** Refused for links that the search meets, that the job names, or through which a rank has opened a file | `returns/deep-link-differs-on-spare`, `returns/colleagues-link-differs-on-spare`, `returns/deep-link-differs-in-roots-job` | [deeper-link-differs-on-spare](bugs/deeper-link-differs-on-spare.md) | In part. A first use after the move is inherent. A note for a relative path or `chdir` was not tried |
 | F66 | A stop file does not reach a group beside unmoved ranks | **Limit.** | `late/stop-file-beside-unmoved-rank`, `late/stop-file-beside-static-program` | [ties](ties.md) | Yes |
 | F67 | A stop file with contents stays on the spare | **Limit.** | None | [ties](ties.md) | Yes |
 | F68 | A moved rank misses an outsider's stores to a mapped file that the rank had closed | **Partly, the rest a limit.** Refused (`local-sharing`) in the job's own directories. Elsewhere it is a limit | `home/closed-file-mapped-at-home` | [closed-file-mapped-at-home](bugs/closed-file-mapped-at-home.md) | Yes. For a mapping that exists already it is a choice |
-| F71 | A new directory in a btrfs subvolume showed another device | **Fixed.** | `sites/new-directory-in-subvolume`, `sites/new-directories-in-two-subvolumes` | [new-directory-in-subvolume](bugs/new-directory-in-subvolume.md) | |
+| F71 | A new directory in a btrfs subvolume showed another device | **Fixed.** | `sites/new-directory-in-subvolume`, `sites/new-directories-in-two-subvolumes` | [new-directory-in-subvolume](bugs/new-directory-in-subvolume.md) | No limit is left |
 | F72 | A moved rank may link a colleague's read-only file | **Partly, the rest a limit.** The link fails as at home, unless a static program makes it | `home/link-to-colleagues-file` | [copy-of-colleagues-file-is-own](bugs/copy-of-colleagues-file-is-own.md) | Yes, for the kernel's part |
-| F73 | A moved rank may change its copy of a colleague's file or directory | **Partly, the rest a limit.** A change by name fails as at home. Static programs, `fchmod` and `futimens` are a limit | `home/colleagues-directory-keeps-its-names`, `home/colleagues-file-keeps-its-properties`, `home/colleagues-file-stays-read-only`, `home/link-to-colleagues-file` | [copy-of-colleagues-file-is-own](bugs/copy-of-colleagues-file-is-own.md) | |
+| F73 | A moved rank may change its copy of a colleague's file or directory | **Partly, the rest a limit.** A change by name fails as at home. Static programs, `fchmod` and `futimens` are a limit | `home/colleagues-directory-keeps-its-names`, `home/colleagues-file-keeps-its-properties`, `home/colleagues-file-stays-read-only`, `home/link-to-colleagues-file` | [copy-of-colleagues-file-is-own](bugs/copy-of-colleagues-file-is-own.md) | For static programs. `fchmod` and `futimens` could be wrapped, which was not tried |
 | F70 | A pid in a lock file is taken for stale | **Partly open.** Fixed for `ps -p`, root's set-group-ID programs, static Go programs, and static programs with glibc at a fixed address. Open for other static programs | `test_ps_finds_a_neighbour`, `process/pid-lock-of-static-program`, `process/pid-lock-of-static-pie` (still fails) | [pids-of-neighbours](pids-of-neighbours.md) | |
 | F69 | A move missed a stuck process's mapping of the rank's file | **Partly, the rest a limit.** Refused, also if that process may have got the descriptor over a socket that it still has. One that has closed all its sockets is a limit, after an attempt that barred ordinary drains | `process/stuck-stranger-maps-untouched-page`, `process/stuck-stranger-has-ranks-descriptor` | [stuck-stranger-maps-untouched-page](bugs/stuck-stranger-maps-untouched-page.md) | Not yet |
 | F74 | Code that passes no wrapper sees a file server's old names or pages | **Partly, the rest a limit.** Old pages are fixed for static and Go programs. The rest is a limit | `process/old-pages-of-static-program` | [call-filter](call-filter.md) | Yes |
@@ -111,7 +111,7 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by harm. F
 | F82 | A moved rank cannot replace another user's entry in a directory that is not sticky | **Partly open.** Fixed for a file that a variable or an argument names. Open for others | `returns/colleagues-restart-replaced-on-shared-disk` | [staged-file-on-shared-disk](bugs/staged-file-on-shared-disk.md) | |
 | F83 | After a move, root cannot remove or rename its working directory | **Partly open.** Fixed for one such as `/data/run`. Open for a top directory, and for one directly in `/home`, another user's directory or the system's | `process/root-removes-its-working-directory` | [roots-of-root](roots-of-root.md) | |
 | F84 | An unused scratch directory vanished in a move | **Partly open.** Fixed, unless it is in a directory that cannot be listed | `sites/empty-scratch-vanishes`, `returns/unused-top-directory-that-spare-lacks` | [empty-root-vanishes](bugs/empty-root-vanishes.md) | |
-| F85 | After a roll, outdated files fill a disk | **Open.** Nothing was tried. A refusal would also bar harmless drains | `sites/roll-fills-the-disk` (still fails) | None | |
+| F85 | After a roll, outdated files fill a disk | **Partly open.** Refused (`mounts`) if the largest output could not be replaced there. Open for later files, and on the group's own first node | `sites/roll-fills-the-disk` | [outdated-files-fill-disk](bugs/outdated-files-fill-disk.md) | |
 | F86 | A program that is built after a move cannot run on a `noexec` spare | **Partly open.** Refused (`mounts`) for a root that the job has used. Fixed for an unused one if the spare has another disk as large, and open otherwise | `sites/program-built-for-noexec-spare`, `returns/program-built-in-unused-root` | [spare-is-mounted-noexec](bugs/spare-is-mounted-noexec.md) | |
 | F87 | If a cleaner took only a decoy, the job ended with 125 and `ferry recover` refused | **Partly, the rest a limit.** `ferry recover` delivers the files, and exits 1. The 125 is a limit | `late/cleaner-takes-only-a-decoy`, `late/decoy-bars-recover`, `late/decoy-of-removed-file-ends-job` | [ties](ties.md) | Yes |
 | F88 | Files that fit only as XFS clones did not come home | **Partly open.** Fixed for equal files. Open for changed clones, which stay in the store with status 125 | `sites/clones-do-not-fit-at-home` | [clones-do-not-fit-at-home](bugs/clones-do-not-fit-at-home.md) | |

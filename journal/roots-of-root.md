@@ -42,7 +42,9 @@ The wider root took in a service's directory. A reviewer (a model) ran a job in 
 | Leave out each that another program has changed | The script's log directory would vanish on a spare that lacks it |
 | **Leave out one with a socket or with another program's change, if the spare has it too** | Chosen. `returns/service-socket-beside-roots-job` has all three kinds |
 
-The first two were only reasoned about. A script that refills an old neighbour on several nodes during the job looks like a service, and its moved rank reads the spare's, as in release 0.3.0. A variable or an argument that names the directory makes it travel.
+The first two were only reasoned about. A script that refills an old neighbour during the job looks like a service. A second reader (a model) ran that, and the moved rank read the spare's old input with status 0 (`returns/script-refills-neighbour-of-roots-job`).
+The library now notes up to 64 neighbours in which a process of root's opens a file, and such a one travels unless it has a socket. So does one that a variable or an argument names.
+The cost is that a rank which has read a service's state sees a copy of it after the move. One that first reads a refilled neighbour after the move still reads the spare's, as in release 0.3.0.
 
 ## Wrong guesses
 

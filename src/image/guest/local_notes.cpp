@@ -5,6 +5,7 @@
 #include <atomic>
 
 #include "base/time.h"
+#include "image/files/neighbour_note.h"
 #include "image/guest/note_text.h"
 #include "image/guest/state.h"
 
@@ -59,6 +60,23 @@ void note_first_link_in(std::string_view name) {
   });
 }
 
+// The count is bounded, since a job may read any number of them.
+void note_neighbour(std::string_view path) {
+  constexpr int notes_max = 64;
+  static std::atomic<int> count;
+  Path working;
+  if (count >= notes_max || !working.read_link("/proc/thread-self/cwd")) return;
+  for_each_above(path, [&](const Path& directory) {
+    if (is_within(working.view(), directory.view())) return true;
+    ShortPath note;
+    note.append("{}/{:x}{}", notes_directory, note_hash(directory.view()), neighbour_note_suffix);
+    if (directory.view().rfind('/') > 0 &&
+        syscall(SYS_symlink, directory.c_str(), note.c_str()) == 0)
+      ++count;
+    return false;
+  });
+}
+
 }  // namespace
 
 // Only what the user may write can be a root, or lie in one as the user's.
@@ -72,6 +90,7 @@ void note_way_to(int descriptor, const char* name, bool is_users) {
   const std::uint64_t key = hash_of({note_hash(directory), note_hash(way) + (is_users ? 1 : 0)});
   if (known[key % known.size()] == key) return;
   if (way != directory) note_first_link_in(name);
+  if (syscall(SYS_geteuid) == 0) note_neighbour(path.view());
   Path unlisted;
   unlisted.append("{}", unlisted_name_in(path.view()));
   if (!unlisted.view().empty() && (is_users || syscall(SYS_access, unlisted.c_str(), W_OK) == 0))

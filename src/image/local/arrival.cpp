@@ -13,6 +13,7 @@
 #include "image/local/covers.h"
 #include "image/local/credentials.h"
 #include "image/local/disk_room.h"
+#include "image/local/draft_room.h"
 #include "image/local/empty_copies.h"
 #include "image/local/in_time.h"
 #include "image/local/left_stores.h"
@@ -169,6 +170,7 @@ struct Arrival::State {
 
   Result<> check_room_for(const Plan& next, DiskRoom& room) {
     std::map<std::uint64_t, Need> needs;
+    std::vector<std::uint64_t> devices;  // of each root
     std::uint64_t in_memory = 0;
     std::uint64_t new_files = 0;
     for (std::size_t index = 0; index < next.roots.size(); ++index) {
@@ -178,12 +180,17 @@ struct Arrival::State {
       Fd directory = FERRY_TRY(open_nearest(site));
       if (is_in_memory(directory.get())) in_memory += now.bytes;
       const std::uint64_t device = status_at(directory.get(), "").value_or(Status()).id.device;
+      devices.push_back(device);
       Need& need = needs.try_emplace(device, Need{std::move(directory), site}).first->second;
       need.bytes += now.bytes - std::min(now.bytes, before.bytes);
       new_files += now.files - std::min(now.files, before.files);
       need.files += now.files - std::min(now.files, before.files) + (plan ? 0 : inodes_of_a_store);
     }
     for (const auto& [device, need] : needs) FERRY_TRY(room.book(device, need));
+    for (std::size_t index = 0; !plan && !scope.is_first_node && index < devices.size(); ++index) {
+      FERRY_TRY(check_room_for_draft(next.roots[index], sites[index].directory,
+                                     needs.at(devices[index]).bytes, next.accepted));
+    }
     const std::uint64_t more = in_memory - std::min(in_memory, memory_bytes);
     memory_bytes = in_memory;
     if (more == 0 || !free_memory || more <= free_memory())

@@ -13,6 +13,7 @@
 #include "image/local/canary.h"
 #include "image/local/closed_view.h"
 #include "image/local/credentials.h"
+#include "image/local/draft_room.h"
 #include "image/local/mounted_directories.h"
 #include "image/local/neighbours.h"
 #include "image/local/outside_mappers.h"
@@ -527,7 +528,7 @@ struct Departure::State {
 
   // A root that this host serves to the destination stays, or the ranks would get a private copy of
   // what all other nodes share.
-  Result<> choose_sources(Stream& stream) {
+  Result<> choose_sources(Stream& stream, std::span<const int> pids) {
     const auto destination = FERRY_TRY(receive_message<Disks>(stream));
     if (!store) add_homes_above_work(scope);
     Result<Sources> found = open_sources(scope, store.get(), destination, arrived());
@@ -547,7 +548,7 @@ struct Departure::State {
     mounted = MountedDirectories(sources->mounts, destination.mounts);
     std::ranges::copy(mounted.points(), std::back_inserter(question.may_be_served));
     if (scope.system_changes && !store && !sources->roots.widened.empty())
-      question.neighbours = find_busy_neighbours(sources->roots, scope, sources->mounts,
+      question.neighbours = find_busy_neighbours(sources->roots, scope, sources->mounts, pids,
                                                  FERRY_TRY(scope.system_changes->collect()));
     std::vector<std::string> served;
     if (!question.may_be_served.empty() || !question.neighbours.empty()) {
@@ -594,6 +595,7 @@ struct Departure::State {
     plan.disk_bytes = writable_size_of(path_to(source.top.get()));
     if (!source.sender)
       plan.receipts = source.stored ? earlier_receipts(*source.stored) : receipts_in(source.path);
+    if (!source.sender) plan.draft_bytes = find_draft_bytes(source.top.get(), tree, plan);
     plan.oldest = oldest_times_in(tree);
     plan.is_unused = is_unused_root(*sources, source, tree);
     plan.is_empty = is_empty_root(*sources, source, tree);
@@ -789,7 +791,7 @@ struct Departure::State {
     TableRoom room(scope.free_memory, sources ? TableRoom::Pass::later : TableRoom::Pass::first);
     const bool is_first = !sources;
     FERRY_TRY(take_noted_ways(pids));
-    if (is_first) FERRY_TRY(choose_sources(stream));
+    if (is_first) FERRY_TRY(choose_sources(stream, pids));
     FERRY_TRY(leave_out_neighbours());
     if (is_first && !sources->roots.paths.empty())
       sources->links = find_links(sources->roots.links, scope, sources->mounts);

@@ -3,6 +3,8 @@
 #include <fcntl.h>
 
 #include "base/hang_watch.h"
+#include "image/files/neighbour_note.h"
+#include "image/files/noted.h"
 #include "image/local/paths.h"
 #include "image/local/walk.h"
 
@@ -42,7 +44,7 @@ bool has_changed_in(const std::string& directory, const SystemChanges::Report& r
 }
 
 std::vector<std::string> find_busy_neighbours(const Roots& roots, const Scope& scope,
-                                              const Mounts& mounts,
+                                              const Mounts& mounts, std::span<const int> pids,
                                               const SystemChanges::Report& report) {
   std::set<std::string> above;
   for (const std::string& top : roots.widened) {
@@ -51,6 +53,8 @@ std::vector<std::string> find_busy_neighbours(const Roots& roots, const Scope& s
       while (path != top && is_within(path, top)) above.insert(path = directory_of(path));
     }
   }
+  std::set<std::string> read;
+  for (const int pid : pids) read.merge(noted_paths(pid, {neighbour_note_suffix}));
   std::vector<std::string> busy;
   for (const std::string& directory : above) {
     const WorkingAt working(directory);
@@ -60,7 +64,7 @@ std::vector<std::string> find_busy_neighbours(const Roots& roots, const Scope& s
       if (S_ISDIR(status.mode) && status.times.born < scope.started &&
           !overlaps_any(path, roots.work_directories) && !overlaps_any(path, roots.staying) &&
           std::ranges::none_of(scope.known_paths, is_in_it) && !has_changed_in(path, report) &&
-          is_in_use_since(path, scope.started, mounts))
+          is_in_use_since(path, read.contains(path) ? Duration::max() : scope.started, mounts))
         busy.push_back(path);
     }
   }

@@ -55,6 +55,7 @@ struct RootPlan {
   std::string first_mount;              // see read_first_mount()
   std::vector<std::uint64_t> receipts;  // in the first pass; see receipts_in()
   std::uint64_t disk_bytes = 0;         // see writable_size_of()
+  std::uint64_t draft_bytes = 0;        // in the first pass; see draft_room.h
 };
 
 // See closed_view.h.

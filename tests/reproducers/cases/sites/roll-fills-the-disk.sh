@@ -9,5 +9,6 @@ for r in 0 1 0 1; do rank $r "$checkpoint"; done
 control || ferry roll --no-reboot --grace 0 --exec true >>"$DRAINS" 2>&1
 roll_status=$?
 for r in 0 1; do try_rank $r "$checkpoint" || fail "the roll exits $roll_status, and rank $r then gets: $(grep -v ^ferry "$ERR" | tail -1)"; done
+((roll_status == 0)) || grep -q 'replace its largest output.*--accept mounts' "$DRAINS" || fail "the roll said: $(drain_complaint)"
 must_end_well
 ok
