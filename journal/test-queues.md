@@ -38,4 +38,4 @@ The build takes 90 s. The limit is now the three computing lanes, whose 131 CPU-
 ## What is left
 
 - Tests share `/tmp`, the loopback network and the disk. A network of its own would keep a test from downloading the other MPIs.
-- The system tests run ferry as an ordinary user unless they are marked. Most reproducers still run it as root.
+- The system tests run ferry as an ordinary user unless they are marked. So do the 334 reproducers that need root for nothing but their namespaces; none of them failed for that. The other 1,200 mount disks, start Slurm or change users in the shell that also starts ferry, and most of those run it as root.

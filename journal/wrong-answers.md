@@ -31,7 +31,7 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by cause. 
 | W4 | Signals that somebody sent to two agents reached a rank | **Fixed.** | `control/signal-to-agents-reaches-handler` | [signal-to-agents-kills-moved-rank](bugs/signal-to-agents-kills-moved-rank.md) | |
 | W5 | Ranks in a second allocation got a signal twice | **Partly, the rest a limit.** The listed case is fixed. A signal that only silent agents have had still counts twice, which is a limit | `control/woken-spare-repeats-signal` | [step-signals](step-signals.md) | Yes |
 | W6 | Ranks in a second allocation missed a signal | **Partly, the rest a limit.** The listed case is fixed. Where Slurm signals every process, a miss after two faults is a limit | `control/last-relay-hides-signal` | [step-signals](step-signals.md) | Yes |
-| W7 | After an attach in a cut, signals were missed or came in another order | **Partly, the rest a limit.** The miss is fixed. The order of two launchers' signals is a limit | `control/queued-signal-of-earlier-launcher` | [attach-in-cut-loses-signals](bugs/attach-in-cut-loses-signals.md) | Yes. It rests on a choice, and nothing else was tried |
+| W7 | After an attach in a cut, signals were missed or came in another order | **Partly, the rest a limit.** The miss is fixed. The order of two launchers' signals is a limit | `control/queued-signal-of-earlier-launcher` | [attach-in-cut-loses-signals](bugs/attach-in-cut-loses-signals.md) | Yes. One order would need each side to hold its signals until the cut ends, and a warning would then come too late |
 | W8 | A rank's background command was killed after 5 s, with status 0 | **Partly, the rest a limit.** It outlasts the job where its launcher would let it. After a move to another machine it is killed and named, with status 125, since an attempt lost its file | `launchers/background-command-finishes`, `process/daemon-outlasts-job`, `control/daemon-under-slurm`, `process/daemon-of-moved-rank` | [launchers-rules](launchers-rules.md) | Yes |
 | W9 | A killed rank's printed lines were lost | **Fixed.** Output is a terminal where the launcher gives one | `launchers/killed-rank-keeps-its-lines` | [launchers-rules](launchers-rules.md) | |
 | W10 | `ferry srun -t` cut a checkpoint short | **Fixed.** | `launchers/checkpoint-at-time-limit` | [launchers-rules](launchers-rules.md) | |
@@ -44,7 +44,7 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by cause. 
 | W17 | A host that was named by an alias lost the script's resource limits | **Fixed.** | `launchers/own-host-by-address` | [own-host-by-short-name](bugs/own-host-by-short-name.md) | |
 | W18 | An ordinary user's static programs miss the user's other groups | **Partly, the rest a limit.** Fixed for static Go programs without cgo. For a program with a C library an attempt failed | `process/static-go-program`, `process/static-go-program-moves`, `process/groups-of-static-program` | [call-filter](call-filter.md) | Yes, but for a second Go program under the first's filter |
 | W19 | `ps -p` took a neighbouring rank's pid lock for stale | **Fixed.** | `test_ps_finds_a_neighbour` | [pids-of-neighbours](pids-of-neighbours.md) | |
-| W20 | Static and set-ID programs take a neighbour's pid lock for stale | **Partly, the rest a limit.** Fixed for root's set-group-ID programs, static programs with glibc or musl, and Go programs without C code. Other such programs, and a set-user-ID program that root starts, are a limit. Beside another rank it is not inherent: a trial ended it, and broke moves | `process/pid-lock-of-static-program`, `process/pid-lock-of-static-pie`, `process/pid-lock-of-musl-program`, `process/pid-lock-of-dynamic-go-program` | [pids-of-neighbours](pids-of-neighbours.md), [one-pid-namespace](one-pid-namespace.md) | Yes beside an outside process, and not yet beside a rank |
+| W20 | Static and set-ID programs take a neighbour's pid lock for stale | **Partly, the rest a limit.** Fixed for root's set-group-ID programs, static programs with glibc or musl, and Go programs without C code. Other such programs, and a set-user-ID program that root starts, are a limit. Beside another rank it is not inherent: a trial ended it, and broke moves | `process/pid-lock-of-static-program`, `process/pid-lock-of-static-pie`, `process/pid-lock-of-musl-program`, `process/pid-lock-of-dynamic-go-program` | [pids-of-neighbours](pids-of-neighbours.md), [one-pid-namespace](one-pid-namespace.md) | Yes. Beside a rank the reader accepts the failed trial, and no proof that it cannot be done |
 | W21 | After a move, hand-written system calls and io_uring see a file server's old names | **Limit.** An attempt failed | None | [call-filter](call-filter.md) | Yes |
 | W22 | After a move, such calls and static programs see a file server's old pages | **Partly, the rest a limit.** Fixed for static and Go programs. Hand-written calls, io_uring, another user's writer and mapped pages are a limit | `process/old-pages-of-static-program` | [call-filter](call-filter.md) | Yes |
 | W23 | A `getdents` that ferry has missed lists in another order after a move | **Partly, the rest a limit.** Refused (`listing-order`) for a library of Go's. Hand-written calls are a limit | `process/listing-order-of-ended-go-library` | [call-filter](call-filter.md) | Yes |
