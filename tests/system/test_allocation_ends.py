@@ -21,7 +21,8 @@ def test_a_suspension_does_not_use_up_the_agents_time_to_start(ferry: Ferry) -> 
     slurm, tools = ferry.own(Slurm(ferry, 2)), ferry.directory / "tools"
     tools.mkdir()
     (tools / "srun").write_text(f"""#!/bin/sh
-        case "$*" in *" agent "*) scontrol suspend $SLURM_JOB_ID && : >suspended; sleep 123; scontrol resume $SLURM_JOB_ID;; esac
+        case "$*" in *" agent "*)
+            scontrol suspend $SLURM_JOB_ID && : >suspended; sleep 123; scontrol resume $SLURM_JOB_ID;; esac
         exec {shutil.which("srun")} "$@"
         """)
     (tools / "srun").chmod(0o755)
