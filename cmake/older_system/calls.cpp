@@ -1,4 +1,5 @@
-// Functions of newer C libraries. They are weak and visible, since libferry.so exports wrappers of some.
+// Functions of newer C libraries. They are weak and visible, since libferry.so exports wrappers of
+// some.
 #include <dirent.h>
 #include <sys/mount.h>
 #include <sys/resource.h>
@@ -54,9 +55,9 @@ FERRY_ADDED int mount_setattr(int directory, const char* path, unsigned flags,
 
 FERRY_ADDED const char* sigabbrev_np(int number) noexcept {
   static constexpr std::array names{
-      "HUP",  "INT",  "QUIT", "ILL",  "TRAP",   "ABRT",   "BUS",   "FPE",  "KILL", "USR1", "SEGV",
-      "USR2", "PIPE", "ALRM", "TERM", "STKFLT", "CHLD",   "CONT",  "STOP", "TSTP", "TTIN", "TTOU",
-      "URG",  "XCPU", "XFSZ", "VTALRM", "PROF", "WINCH", "POLL", "PWR",  "SYS"};
+      "HUP",  "INT",  "QUIT", "ILL",    "TRAP",   "ABRT",  "BUS",  "FPE",  "KILL", "USR1", "SEGV",
+      "USR2", "PIPE", "ALRM", "TERM",   "STKFLT", "CHLD",  "CONT", "STOP", "TSTP", "TTIN", "TTOU",
+      "URG",  "XCPU", "XFSZ", "VTALRM", "PROF",   "WINCH", "POLL", "PWR",  "SYS"};
   return number >= 1 && number <= std::ssize(names) ? names[number - 1] : nullptr;
 }
 

@@ -8,6 +8,7 @@
 
 #include "base/hang_watch.h"
 #include "base/log.h"
+#include "image/files/file.h"
 #include "image/files/mounts.h"
 #include "image/home/early_offer.h"
 #include "image/home/planning.h"
@@ -204,7 +205,7 @@ class EarlyRoot {
   }
 
   bool has_room_for(std::uint64_t bytes) const {
-    struct statvfs disk {};
+    struct statvfs disk{};
     std::uint64_t all_bytes = bytes;
     for (const auto& [path, copy] : copies_)
       all_bytes += copy.next.value_or(copy.present.value_or(FileState())).size;

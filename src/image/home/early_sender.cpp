@@ -4,6 +4,7 @@
 #include <unistd.h>
 
 #include "base/timeouts/home.h"
+#include "image/files/file.h"
 #include "image/home/planning.h"
 #include "image/local/credentials.h"
 #include "image/local/early_list.h"

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 #include <unistd.h>
 
+#include "image/files/file.h"
 #include "image/local/paths.h"
 #include "image/proc.h"
 #include "image/wire.h"

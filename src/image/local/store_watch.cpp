@@ -74,8 +74,8 @@ class StoreWatch::Watcher {
                                    {events_.get(), POLLIN},
                                    {wake_.get(), POLLIN},
                                    {upkeep_ ? upkeep_->mount_table() : -1, POLLPRI}}};
-    poll(sources.data(), sources.size(),
-         (rests_ ? timeouts::change_events_rest : timeouts::store_check_interval) / 1ms);
+    const Duration longest = rests_ ? timeouts::change_events_rest : timeouts::store_check_interval;
+    poll(sources.data(), sources.size(), static_cast<int>(longest / 1ms));
     rests_ = sources.front().revents != 0;
     if (sources.back().revents != 0) upkeep_->close_new_mounts();
   }

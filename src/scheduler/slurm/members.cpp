@@ -148,11 +148,13 @@ Roster parse_roster(std::string_view squeue, const std::string& first) {
 }
 
 Question<Roster> roster_of(const std::string& first) {
+  constexpr const char* format =
+      "--Format=JobID:0|,State:0|,NodeList:0|,StartTime:0|,EndTime:0|,PreemptTime:0|,Reason:0|,"
+      "Name:0|";
   const auto squeue = slurm::command(
       {"squeue", "--all", "--noheader", slurm::user_option(),
        "--states=PENDING,CONFIGURING,RUNNING,SUSPENDED,RESIZING,STOPPED,SIGNALING,COMPLETING",
-       "--Format=JobID:0|,State:0|,NodeList:0|,StartTime:0|,EndTime:0|,PreemptTime:0|,Reason:0|,"
-       "Name:0|"});
+       format});
   return read_as<Roster>(squeue,
                          [first](std::string_view output) { return parse_roster(output, first); });
 }
