@@ -45,3 +45,18 @@ Its first record of those had mount ids. The kernel uses an id again, so a dropp
 
 The cases in `privileged/` forbid user namespaces by a seccomp filter, and install the program in their own mount namespace. Of 55 other cases of local files and ordinary users that were run that way once, 50 passed.
 Two assert what a user namespace does to static programs, and two failed in the same way with one. The fifth needs a mounted file replaced, which is a known issue.
+
+## What a second reader (a model) found
+
+The reader went through the source, and tried the guards on a copy in a private mount namespace. No exploit was written. Most finds are rules that the kernel keeps for a user namespace, and not for a holder of `CAP_SYS_ADMIN`.
+
+| Find | Now |
+|---|---|
+| The new `/proc` had none of the site's options, and showed what the site had covered in it | It gets the options. A cover on anything but an empty directory refuses, as it does in a user namespace |
+| A recursive copy leaves out an unbindable mount, and so shows the directory beneath. The mark outlasts `unshare` and `MS_SLAVE` | Any unbindable mount refuses. Clearing the mark needs a path to each such mount, which the user may lack |
+| A failure was reported on the caller's descriptors with both capabilities in effect. Some files of `/proc` heed the writer's | They are dropped first, and an exception ends the program without a word |
+| A `/var/local` that the user cannot list was covered by an empty one, also for set-ID programs | It refuses |
+| ferry's three directories allowed programs where the site forbids them in `/tmp` and `/dev/shm` | They are then `noexec` |
+| A rank lost its set-ID programs at its first move, without a word | The drain warns. It does not refuse, since every first move would |
+
+One thing cannot be mended while local files travel. The view binds others' files into the user's directories, and a process of the host can reach that view through `/proc/PID/root`. [Security](../docs/security.md#the-privileged-keeper) lists it.

@@ -76,7 +76,7 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by cause. 
 | J5 | A launcher that was started with SIGXCPU ignored passed it on, and ended the ranks | **Fixed.** | `launchers/signals-to-the-launcher` | [launchers-rules](launchers-rules.md) | |
 | J6 | Open MPI's parameter for the stack limit took effect too late | **Fixed.** | `mpi/stack-limit-by-parameter` | [stack-limit-by-parameter](bugs/stack-limit-by-parameter.md) | |
 | J7 | An ordinary user's rank saw root's files as nobody's | **Fixed.** Code that passes no wrapper is under W18 | `apps/ssh-refuses-sites-settings`, `apps/winbind-distrusts-its-socket`, `apps/owners-of-files` | [roots-files-shown-as-nobodys](bugs/roots-files-shown-as-nobodys.md) | |
-| J8 | Set-ID programs gain no rights in an ordinary user's rank | **Partly, the rest a limit.** Fixed under the privileged keeper, until the first move. Without a privilege the kernel forbids it, and after a move it would let the user become root | `privileged/set-id-and-groups`, `apps/set-id-helper-has-no-rights` (still fails) | [privileged-keeper](privileged-keeper.md) | No |
+| J8 | Set-ID programs gain no rights in an ordinary user's rank | **Partly, the rest a limit.** Fixed under the privileged keeper, until the first move. Without a privilege the kernel forbids it, and after a move it would let the user become root | `privileged/set-id-and-groups`, `apps/set-id-helper-has-no-rights` (still fails) | [privileged-keeper](privileged-keeper.md) | Yes. It holds, since a moved rank has mounts and clocks of the user's choice. The loss at the first move was silent, and the drain now warns |
 | J11 | A serial MPI tool that a rank started failed | **Fixed.** Under Open MPI 5, a tool that lacks only the `OMPI_*` variables is stopped by name. `mpirun` does not run that one alone either | `mpi/serial-tool-of-a-rank-fails` | [who-is-the-rank](who-is-the-rank.md) | |
 | J12 | A tool with a stub of MPI stopped the job | **Fixed.** | `mpi/stub-tool-started-by-exec` | [who-is-the-rank](who-is-the-rank.md) | |
 | J13 | A tool that asked `dlsym` for MPI stopped the job | **Partly open.** Fixed until the tool's first `dlopen`. After that it finds `MPI_Init`, and a call stops the job by name | `mpi/helper-asks-dlsym-for-mpi` | [who-is-the-rank](who-is-the-rank.md) | |

@@ -31,8 +31,8 @@ set_target_properties(ferry-keeper PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${FERRY_L
 add_dependencies(ferry_image ferry-keeper)
 
 # An administrator may copy this one and give it capabilities. The build and the packages give it none.
-add_executable(ferry-privileged-keeper privileged/main.cpp privileged/broker.cpp keeper/namespaces.cpp
-  ../base/check.cpp ../base/fd.cpp ../base/log.cpp)
+add_executable(ferry-privileged-keeper privileged/main.cpp privileged/broker.cpp privileged/site_rules.cpp
+  keeper/namespaces.cpp ../base/check.cpp ../base/fd.cpp ../base/log.cpp)
 target_include_directories(ferry-privileged-keeper PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(ferry-privileged-keeper PRIVATE ferry_fmt)
 target_link_options(ferry-privileged-keeper PRIVATE -static-libstdc++ -static-libgcc -Wl,--gc-sections,--as-needed)

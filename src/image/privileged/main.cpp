@@ -4,7 +4,6 @@
 // a rank has either the host's, or is confined: none of its processes can ever gain a privilege.
 #include <fcntl.h>
 #include <linux/sched.h>
-#include <sys/mount.h>
 #include <sys/prctl.h>
 #include <sys/socket.h>
 #include <sys/stat.h>
@@ -12,7 +11,7 @@
 
 #include <charconv>
 #include <csignal>
-#include <filesystem>
+#include <exception>
 #include <span>
 
 #include "image/files/notes.h"
@@ -20,6 +19,7 @@
 #include "image/keeper/privileged_requests.h"
 #include "image/privileged/broker.h"
 #include "image/privileged/privilege.h"
+#include "image/privileged/site_rules.h"
 
 namespace ferry::image::privileged {
 namespace {
@@ -79,11 +79,9 @@ Result<> confine(const keeper::ClockOffsets& clocks) {
 Result<> become_broker(const Rank& rank, Fd ready) {
   umask(S_IWGRP | S_IWOTH);
   if (chdir("/") != 0) return fail_errno("cannot enter /");
+  const SiteRules rules = FERRY_TRY(read_site_rules());
   FERRY_TRY(keeper::set_up_namespaces(rank.identity));
-  const std::filesystem::path covered = std::filesystem::path(scratch_mount).parent_path();
-  mount_attr no_set_id{.attr_set = MOUNT_ATTR_NOSUID};
-  if (mount_setattr(AT_FDCWD, covered.c_str(), AT_RECURSIVE, &no_set_id, sizeof no_set_id) != 0)
-    return fail_errno("cannot make {} nosuid", covered.native());
+  FERRY_TRY(keep_site_rules(rules, rank.identity.scratch_path));
   const Fd last_pid = FERRY_TRY(open_file(keeper::last_pid_path, O_RDWR));
   if (!set_capabilities(0, admin)) return fail_errno("cannot drop capabilities");
   const Fd listener = FERRY_TRY(listen_for_requests());
@@ -131,7 +129,10 @@ Result<> run(std::span<char*> words) {
 
 int main(int count, char** arguments) {
   using namespace ferry::image;
+  // The caller has chosen the descriptors, and some files heed the capabilities of their writer.
+  std::set_terminate([] { _exit(1); });
   const ferry::Result<> outcome = privileged::run(std::span(arguments, count));
+  if (!privileged::set_capabilities(0, 0)) _exit(1);
   if (outcome) return 0;
   const std::string text = std::string(keeper::privileged_complaint) + outcome.error().message;
   if (send(keeper::host_socket, text.data(), text.size(), MSG_NOSIGNAL) < 0)

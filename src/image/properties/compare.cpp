@@ -105,6 +105,9 @@ Result<> compare_threads(const ThreadOnHost& frozen, const ThreadOnHost& rebuilt
     const std::string change = fmt::format("its {} changes from '{}' to '{}'", name, before, after);
     if (is_among(name, affecting_only_speed)) {
       warnings.insert(change);
+    } else if (name == "NoNewPrivs" && after == "1" && frozen.has_inherited(name) &&
+               rebuilt.has_inherited(name)) {
+      warnings.emplace("set-user-ID and set-group-ID programs that it starts now gain no rights");
     } else if (!frozen.has_inherited(name) || !rebuilt.has_inherited(name)) {
       FERRY_TRY(accepted.check(loss_of(name), "at the destination {}", change));
     }

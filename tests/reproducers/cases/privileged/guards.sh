@@ -20,6 +20,7 @@ start -n 1 bash -c "
   ask make_read_only:$S/closed copy_writable:$S/closed copy_read_only:$S/open copy:$S/closed attach:$S/place copy_writable:$S/place
   findmnt -no options $S/place | cut -d, -f1,2"
 drain 0
+grep -q 'set-group-ID programs that it starts now gain no rights' "$DRAINS" || fail "the drain does not warn of the lost rights"
 finish
 ! mountpoint -q $S/place || fail "the rank's mount has reached the host"
 must_move "before 8 0 0" "EPERM EPERM" "after 1 0 0" "EACCES ELOOP EINVAL EBADF EROFS" "done EROFS done done done EROFS" ro,nosuid
