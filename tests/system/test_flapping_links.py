@@ -7,6 +7,7 @@ import pytest
 from harness.load import Load
 
 OUTAGE_SECONDS = 5  # twice the silence that a destination is allowed
+LONG_OUTAGE_SECONDS = 20  # outlasts the command's connection, and its first new call
 
 
 def begin_slow_drain(hosts, method, *options):
@@ -26,6 +27,16 @@ def test_a_copy_goes_on_after_an_outage_of_its_source(cluster, method):
     hosts.network.heal()
     answer = drain.wait().ok().json()
     assert [move["outcome"] for move in answer["turned_down"] + answer["moves"]] == ["committed"]
+    load.finish()
+
+
+def test_the_command_waits_as_long_as_the_copy_does(cluster):
+    hosts = cluster(3, slots=1)
+    load, drain = begin_slow_drain(hosts, "pre-copy")
+    hosts.network.isolate("host1")
+    time.sleep(LONG_OUTAGE_SECONDS)
+    hosts.network.heal()
+    assert [move["outcome"] for move in drain.wait().ok().json()["moves"]] == ["committed"]
     load.finish()
 
 

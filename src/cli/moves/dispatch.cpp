@@ -7,6 +7,7 @@
 #include "base/random.h"
 #include "base/refusal.h"
 #include "base/timeouts/commands.h"
+#include "base/timeouts/moves.h"
 #include "cli/moves/new_addresses.h"
 #include "cli/moves/progress_line.h"
 
@@ -32,17 +33,18 @@ class Conversation {
         given_at_(given_at),
         limit_(limit),
         handlers_(std::move(handlers)),
-        timeout_(loop) {
+        timeout_(loop),
+        next_call_(loop) {
     if (auto* hold = std::get_if<move::HoldOrder>(&order_)) hold->drain.id = random_number();
     if (auto* transfer = std::get_if<move::MoveOrder>(&order_)) transfer->id = random_number();
+    renew_timeout();
     connect();
   }
 
  private:
   void connect() {
-    renew_timeout();
     const auto give_order = [this](Result<Reached> reached) {
-      if (!reached) return end(tl::unexpected(reached.error()));
+      if (!reached) return miss(reached.error());
       connection_ = reached->connection;
       connection_->start([this](net::Topic, ByteView bytes) { hear(bytes); },
                          [this](const Error& error) { reconnect(error); });
@@ -61,7 +63,15 @@ class Conversation {
 
   void reconnect(const Error& error) {
     if (++reconnections_ > reconnections_max) return end(fail("lost its agent: {}", error.message));
+    renew_timeout();
     connect();
+  }
+
+  // An agent that has begun the work keeps at it while its link is down, so the command waits too.
+  void miss(const Error& error) {
+    if (error.kind != ErrorKind::other || Clock::now() >= end_of_outage_)
+      return end(tl::unexpected(error));
+    next_call_.after(timeouts::agent_call_head_start, [this] { connect(); });
   }
 
   void hear(ByteView bytes) {
@@ -70,6 +80,7 @@ class Conversation {
     if (auto* completion = std::get_if<move::Completion>(&*answer)) return end(*completion);
     renew_timeout();
     reconnections_ = 0;
+    end_of_outage_ = Clock::now() + timeouts::source_outage;
     handlers_.on_progress(std::get<move::Progress>(*answer));
   }
 
@@ -80,6 +91,7 @@ class Conversation {
 
   void end(Result<move::Completion> completion) {
     timeout_.cancel();
+    next_call_.cancel();
     search_.reset();
     if (connection_) connection_->close();
     if (!completion && connection_)
@@ -95,9 +107,11 @@ class Conversation {
   Instant limit_;
   Handlers handlers_;
   net::Timer timeout_;
+  net::Timer next_call_;
   net::Pending search_;
   std::shared_ptr<net::Connection> connection_;
   int reconnections_ = 0;
+  Instant end_of_outage_;  // counted from the agent's last progress
 };
 
 }  // namespace
