@@ -24,7 +24,7 @@ Waiting alone leaves TCP's backoff, which resends after 0.2, 0.6, 1.4, 3.0, 6.2 
 At that loss nearly all time goes to timeouts of at least 200 ms. So a stream that has lost over 1% gets `TCP_RTO_MIN_US` of 10 ms. Older kernels have neither option, and the release before did not finish at that loss either.
 `TCP_THIN_LINEAR_TIMEOUTS` is for the heartbeat on those kernels: five losses in a row would otherwise pass 2.5 s. These runs did not show its gain.
 
-A wrong guess: the transfer was thought to be the only victim. The command gave up after its fourth broken connection, in three of five runs, and exited with 1 while the drain went on. It now counts only those in a row, and a link that was up for 3 s and down for 7 was left in 32 s. One outage of 15 s still ends the command.
+A wrong guess: the transfer was thought to be the only victim. The command gave up after its fourth broken connection, in three of five runs, and exited with 1 while the drain went on. It now counts only those in a row, and a link that was up for 3 s and down for 7 was left in 32 s. One outage of 15 s still ended it, since one failed call did. A command that has heard progress now calls again for the 30 s that the move waits, unless the port is closed.
 
 A reset of the source's connections after 3 s cost the attempt, and the drain went to another node, in 13 s in all.
 
@@ -47,12 +47,22 @@ An agent therefore reads each mapped program and library once, on a thread of it
 
 ferry's own code is at risk too. After the page cache was dropped, 7.5 of the agent's 12.0 MB were in memory. That drain happened to need none of the rest. The agent now locks its code and the ranks' library.
 
+A second reader (a model) counted what this costs an agent, in single runs on a busy machine, against 0.3.0. With LAMMPS it reads 79 MB more at the launch, and with Python, NumPy and mpi4py 64 MB. Its first 10 s take 70 to 90 ms more CPU time, on the worker's thread. At rest it uses 0.5 to 0.7% of a core instead of 0.4 to 0.6%. It locks 27 MiB, and its resident memory grows by 10.
+
 What is left: a library that is overwritten in place after the last round, on a disk that then also refuses `stat`, passes for its older version.
 
 ## Saying so in time
 
 A late drain's signal is useless to a frozen rank, and a late drain freezes at once. So with `--late-signal` the ranks run until the deadline. The option is the job's, since only the program's user knows the signal, and notices come with no command.
-The estimate is the drain's own probe of 150 ms. At a loss of 10% it said 1,042 s for a copy that took 19. That is why the hold needs the option.
+The estimate is the drain's own probe of 150 ms. At a loss of 10% it said 1,042 s for a copy that took 19. That is why the hold needs the option. At first that estimate alone decided the hold, so the option could lose a node that had time to spare.
+
+| A second opinion from | Result |
+|---|---|
+| The frozen copy itself, which is given up if it is too slow | Not built. It would count compression, but the meter has only the bytes on the wire, and the signal would wait for a thaw |
+| A pre-copy | Not built. It sends nothing of memory that is rewritten all the time |
+| Filler on the move's own streams, a twentieth of the bytes | Chosen. Streams that are just fast enough spend 6% of the time on it. No answer within a fifth of the time counts as late |
+
+With a link that was 50 times slower during the first probe, the estimate was 1,985 s for a notice of 40. The trial overruled it, and the node was empty after 16 s. On a link that stayed too slow, the trial said 30.9 s, the signal came after 4 s, and the copy took 31.0.
 
 ## Slow nodes
 

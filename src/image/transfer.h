@@ -90,7 +90,7 @@ struct LinkRate {
 };
 
 // In bytes a second. Between a pre-copy and the freeze, to a Restorer that is receiving.
-Result<LinkRate> measure_link(Streams streams, std::uint64_t bytes_max);
+Result<LinkRate> measure_link(Streams streams, std::uint64_t bytes_max, Duration time_max);
 
 // Files that the process's host must ask the other hosts about before the process may leave.
 struct SharedFiles {

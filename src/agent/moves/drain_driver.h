@@ -48,7 +48,9 @@ class DrainDriver final : public Driver<drain::DrainTask> {
   void act(drain::AskForStall question);
   void act(drain::StartTransfer& start);
   void act(drain::SteerMove steer);
-  void act(drain::MeasureLink order) { replay_of(order.rank).measure_link(order.bytes_max); }
+  void act(drain::MeasureLink order) {
+    replay_of(order.rank).measure_link(order.bytes_max, order.time_max);
+  }
   void act(drain::ProbePath probe);
   void act(const drain::StartTwin& order) { replay_of(order.rank).plan(order.plan); }
   void act(const drain::EndReplay& order) { replay_of(order.rank).end(order.limits); }

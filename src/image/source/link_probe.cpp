@@ -8,13 +8,13 @@
 namespace ferry::image {
 namespace {
 
-Result<LinkRate> time_round(Streams streams, std::uint64_t bytes_max) {
+Result<LinkRate> time_round(Streams streams, std::uint64_t bytes_max, Duration time_max) {
   constexpr std::size_t block_bytes = block_bytes_max / 2;
   const Instant began = Clock::now();
   const Duration ran = read_clock(CLOCK_PROCESS_CPUTIME_ID);
   std::atomic<std::uint64_t> bytes = 0;
   const auto send = [&](PageSender& sender, std::size_t block) -> Result<> {
-    if (block > 0 && Clock::now() > began + timeouts::link_probe) return {};
+    if (block > 0 && Clock::now() > began + time_max) return {};
     bytes += block_bytes;
     return sender.send_filler(block_bytes);
   };
@@ -30,9 +30,9 @@ Result<LinkRate> time_round(Streams streams, std::uint64_t bytes_max) {
 }  // namespace
 
 // The first round only opens TCP's windows and allocates the buffers.
-Result<LinkRate> measure_link(Streams streams, std::uint64_t bytes_max) {
-  FERRY_TRY(time_round(streams, bytes_max / 4));
-  return time_round(streams, bytes_max);
+Result<LinkRate> measure_link(Streams streams, std::uint64_t bytes_max, Duration time_max) {
+  FERRY_TRY(time_round(streams, bytes_max / 4, timeouts::link_probe));
+  return time_round(streams, bytes_max, time_max);
 }
 
 }  // namespace ferry::image

@@ -7,6 +7,17 @@
 #include "protocol/drain/task.h"
 
 namespace ferry::protocol::drain {
+namespace {
+
+// Streams that are fast enough have carried their trial within this share of the time that is left.
+constexpr double share_for_second_opinion = 0.2;
+constexpr std::uint64_t bytes_per_trial_byte = 20;
+
+std::string describe_lateness(double seconds, double seconds_left) {
+  return fmt::format("its copy takes about {:.1f} s, and {:.1f} s are left", seconds, seconds_left);
+}
+
+}  // namespace
 
 // The size from a move's inspection includes the rank's other processes, so it replaces the guess.
 std::uint64_t DrainTask::bytes_of(Rank rank, const NodeState& node) const {
@@ -32,13 +43,17 @@ std::map<NodeId, SpareTrial::Load> DrainTask::find_loads(const NodeState& node) 
   return loads;
 }
 
+Cargo DrainTask::cargo_of(const NodeState& node) const {
+  Cargo cargo = node.local_files;
+  for (const Rank rank : remaining(node)) cargo.bytes += bytes_of(rank, node);
+  return cargo;
+}
+
 std::optional<Duration> DrainTask::copy_time(const NodeState& node) const {
   const std::optional<double> rate = spare_trial_.rate_for(find_loads(node));
   if (!rate) return std::nullopt;
-  Cargo cargo = node.local_files;
-  for (const Rank rank : remaining(node)) cargo.bytes += bytes_of(rank, node);
   const auto cap = static_cast<double>(options_.bytes_per_second);
-  return cargo.copy_time(cap > 0 ? std::min(cap, *rate) : *rate);
+  return cargo_of(node).copy_time(cap > 0 ? std::min(cap, *rate) : *rate);
 }
 
 Duration DrainTask::longest_preparation(const NodeState& node) const {
@@ -90,26 +105,55 @@ void DrainTask::leave(const LeaveNode& bad, const NodeState& node) {
 }
 
 // What a pre-copy has sent counts as gone, since a deadline may come nearer in the middle of one.
+double DrainTask::share_to_send(const NodeState& node) const {
+  double sent = 0;
+  for (const auto& [rank, move] : node.leaving) {
+    if (move.precopy) sent += static_cast<double>(move.precopy->sent_bytes);
+  }
+  return 1 - sent / (1 + static_cast<double>(cargo_of(node).bytes));
+}
+
 void DrainTask::warn_if_late(const NodeState& node, Instant now) {
   if (is_late_ || !is_drain() || !is_before_deadline(now)) return;
   const std::optional<Duration> all = copy_time(node);
-  if (!all) return;
-  double bytes = 1 + static_cast<double>(node.local_files.bytes);
-  double sent = 0;
-  for (const Rank rank : remaining(node)) bytes += static_cast<double>(bytes_of(rank, node));
-  for (const auto& [rank, move] : node.leaving) {
-    if (move.flushed) return;
-    if (move.precopy) sent += static_cast<double>(move.precopy->sent_bytes);
-  }
-  const double seconds = to_seconds(*all) * (1 - sent / bytes);
+  if (!all || std::ranges::any_of(node.leaving, [](auto& each) { return each.second.flushed; }))
+    return;
+  const double seconds = to_seconds(*all) * share_to_send(node);
   const double seconds_left = to_seconds(power_off_.time_left(now));
   if (seconds <= seconds_left) return;
-  const int signal = spec_.auto_drain_config.late_signal;
   is_late_ = true;
-  awaits_deadline_ = signal != 0;
-  actions_.emplace_back(WarnOfLateness{
-      fmt::format("its copy takes about {:.1f} s, and {:.1f} s are left", seconds, seconds_left),
-      signal});
+  awaits_deadline_ = spec_.auto_drain_config.late_signal != 0;
+  if (awaits_deadline_) signal_due_ = now + from_seconds(share_for_second_opinion * seconds_left);
+  actions_.emplace_back(WarnOfLateness{describe_lateness(seconds, seconds_left)});
+}
+
+// The first estimate is from one short probe, which a few lost packets make many times too long. So
+// a node is given up only if the moves' own streams are too slow as well.
+void DrainTask::confirm_lateness(const NodeState& node, Instant now) {
+  if (!awaits_deadline_) return;
+  const double seconds_left = to_seconds(power_off_.time_left(now));
+  const double seconds =
+      to_seconds(cargo_of(node).copy_time(std::max(expected_link_rate(node), 1.0))) *
+      share_to_send(node);
+  if (find_measured_move(node) != nullptr) {
+    signal_due_ = std::min(signal_due_, now);
+    if (seconds <= seconds_left) {
+      log(LogLevel::info, "the moves' streams can carry everything before the deadline after all");
+      awaits_deadline_ = false;
+      return;
+    }
+  } else if (!measuring_link_) {
+    const auto idle =
+        std::ranges::find_if(moving_, [&](Rank rank) { return node.leaving.at(rank).can_freeze; });
+    if (idle != moving_.end()) {
+      measuring_link_ = *idle;
+      actions_.emplace_back(MeasureLink{*idle, cargo_of(node).bytes / bytes_per_trial_byte,
+                                        std::max(signal_due_ - now, timeouts::link_probe)});
+    }
+  }
+  if (now < signal_due_ || std::exchange(has_signalled_, true)) return;
+  actions_.emplace_back(WarnOfLateness{describe_lateness(seconds, seconds_left),
+                                       spec_.auto_drain_config.late_signal});
 }
 
 // The job may rewrite the files that go ahead, and the freeze would then send them again.

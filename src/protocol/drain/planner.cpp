@@ -80,7 +80,8 @@ Duration scaled(Duration time, double factor) {
 }  // namespace
 
 MeasureLink measurement_for(Rank rank, std::uint64_t unsent_bytes) {
-  return {rank, std::min(probe_bytes_max, unsent_bytes / dirty_bytes_per_probe_byte)};
+  return {rank, std::min(probe_bytes_max, unsent_bytes / dirty_bytes_per_probe_byte),
+          timeouts::link_probe};
 }
 
 Planner::Planner(Method method, RankProfiles ranks, std::uint32_t cpus, bool has_spare_cpus)

@@ -18,6 +18,7 @@ namespace ferry::protocol::drain {
 struct MeasureLink {  // answered by PlannerInput::link_bytes_per_second
   Rank rank = 0;      // on whose streams
   std::uint64_t bytes_max = 0;
+  Duration time_max{};
 };
 MeasureLink measurement_for(Rank rank, std::uint64_t unsent_bytes);
 

@@ -113,6 +113,7 @@ void DrainTask::advance(const NodeState& node, Instant now) {
   awaits_deadline_ &= is_before_deadline(now);
   if (!cancelled() && try_spares(node, now)) {
     warn_if_late(node, now);
+    confirm_lateness(node, now);
     choose_methods(node, now);
     end_costly_precopies(node);
     if (!request_) freeze_together(node, now);

@@ -121,7 +121,7 @@ struct AdvanceHandover {  // on_handover() or on_handover_failed(), before any o
   std::vector<std::string> accepted;
   DeclaredDirectories declared;
 };
-struct WarnOfLateness {  // at most once
+struct WarnOfLateness {  // at most once without a signal, and then once with one
   std::string reason;
   int signal = 0;  // for every rank of the job, unless it is 0
 };
@@ -270,7 +270,10 @@ class DrainTask {
   Instant latest_freeze(const NodeState& node) const;
   bool try_spares(const NodeState& node, Instant now);
   void leave(const LeaveNode& bad, const NodeState& node);
+  Cargo cargo_of(const NodeState& node) const;
+  double share_to_send(const NodeState& node) const;
   void warn_if_late(const NodeState& node, Instant now);
+  void confirm_lateness(const NodeState& node, Instant now);
   void supervise_cargo(const NodeState& node, Instant now);
   void choose_methods(const NodeState& node, Instant now);
 
@@ -299,9 +302,11 @@ class DrainTask {
   Instant due_ = never;   // when options_.timeout ends; never if there is no timeout
   Deadline power_off_;    // of all orders; the task outlasts it
   bool is_late_ = false;  // has said so; only turns true
-  // The ranks run on until the deadline, since they have been asked to save their state.
+  // The ranks run on, since they have been asked to save their state, or soon may be.
   bool awaits_deadline_ = false;
-  Instant next_tick_;  // at most timeouts::drain_tick ahead
+  Instant signal_due_ = never;  // set with awaits_deadline_
+  bool has_signalled_ = false;  // only turns true
+  Instant next_tick_;           // at most timeouts::drain_tick ahead
   // Has every rank that the task has tried to place. Entries are never removed.
   std::map<Rank, Attempts> attempts_;
   // The ranks whose moves have started and not ended, oldest first. Each is listed once, is in
@@ -317,7 +322,7 @@ class DrainTask {
   // These two start anew whenever no move is under way.
   PaceMeter pace_meter_;
   PrecopyBudget precopy_budget_;
-  std::optional<Rank> measuring_link_;   // before the pre-copies; it is in moving_
+  std::optional<Rank> measuring_link_;   // not for the planner; it is in moving_
   bool awaits_machine_ = false;          // the root's last answer had no room, and one may come
   bool has_new_pace_ = false;            // that precopy_budget_ has not seen
   std::vector<Rank> planned_;            // the ranks of moving_ that planner_ was made for

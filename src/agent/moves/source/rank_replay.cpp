@@ -61,12 +61,12 @@ move::RankProfile RankReplay::profile(std::uint64_t memory_bytes) const {
   return profile;
 }
 
-void RankReplay::measure_link(std::uint64_t bytes_max) {
+void RankReplay::measure_link(std::uint64_t bytes_max, Duration time_max) {
   is_measuring_ = true;
   const auto rate = std::make_shared<image::LinkRate>();
   work_.send(
-      [rate, bytes_max](RankWork::State& state) -> Result<> {
-        *rate = FERRY_TRY(image::measure_link(state.streams_as_one_of(1), bytes_max));
+      [rate, bytes_max, time_max](RankWork::State& state) -> Result<> {
+        *rate = FERRY_TRY(image::measure_link(state.streams_as_one_of(1), bytes_max, time_max));
         return state.end_turn();
       },
       [this, rate] {

@@ -16,7 +16,7 @@ class RankReplay {
 
   void keep_on_home_cpu(bool wanted);  // if its node is full
 
-  void measure_link(std::uint64_t bytes_max);
+  void measure_link(std::uint64_t bytes_max, Duration time_max);
   std::optional<double> link_bytes_per_second() const { return link_bytes_per_second_; }
   double cpu_seconds_per_byte() const { return cpu_seconds_per_byte_; }
 

@@ -708,6 +708,52 @@ TEST_F(Drain, MeasuresTheLinkOfAFullNodeBeforeThePrecopy) {
   EXPECT_THAT(take<SteerMove>(), ElementsAre(steers(SteerMove::Kind::allow_precopy)));
 }
 
+// The first probe says that 1000 MiB take 1000 s, and the node has 100.
+class LateDrain : public Drain {
+ protected:
+  LateDrain() {
+    spec.auto_drain_config.late_signal = 10;
+    memory_bytes = 1000 * mebibyte;
+    cluster_view.nodes[1].report.free_memory_bytes = 4 * memory_bytes;
+    start_with_one_rank({.only = {1}, .deadline = 100s});
+    node.leaving[0] = {.can_freeze = true, .has_destination_answered = true};
+    advance();
+    task->on_probe(node.leaving[0].destination, PathRate{mebibyte});
+    pass(1s);
+  }
+
+  std::vector<int> take_signals() {
+    std::vector<int> signals;
+    for (const WarnOfLateness& warning : take<WarnOfLateness>()) signals.push_back(warning.signal);
+    return signals;
+  }
+};
+
+TEST_F(LateDrain, LeavesWithoutASignalIfItsStreamsAreFastEnough) {
+  EXPECT_THAT(take<MeasureLink>(), ElementsAre(Field(&MeasureLink::bytes_max, 50 * mebibyte)));
+  node.leaving[0].link_bytes_per_second = 12 * mebibyte;
+  pass(1s);
+  EXPECT_THAT(take<SteerMove>(), testing::Contains(steers(SteerMove::Kind::freeze)));
+  EXPECT_THAT(take_signals(), ElementsAre(0));
+}
+
+TEST_F(LateDrain, SignalsAndRunsOnIfItsStreamsAreTooSlow) {
+  node.leaving[0].link_bytes_per_second = 8 * mebibyte;
+  pass(1s);
+  EXPECT_THAT(take_signals(), ElementsAre(0, 10));
+  pass(97s);
+  EXPECT_THAT(take<SteerMove>(), testing::Each(steers(SteerMove::Kind::keep_waiting)));
+  pass(2s);
+  EXPECT_THAT(take<SteerMove>(), testing::Contains(steers(SteerMove::Kind::freeze)));
+}
+
+TEST_F(LateDrain, SignalsAfterAFifthOfItsTimeIfItsStreamsGiveNoAnswer) {
+  pass(18s);
+  EXPECT_THAT(take_signals(), ElementsAre(0));
+  pass(2s);
+  EXPECT_THAT(take_signals(), ElementsAre(10));
+}
+
 TEST_F(Drain, SkipsThePrecopyOfAFullNodeWhoseCpusLimitTheCopy) {
   node.has_spare_cpus = [] { return false; };
   node.cpus = 4;
