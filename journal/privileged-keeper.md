@@ -55,6 +55,7 @@ The reader went through the source, and tried the guards on a copy in a private 
 | The new `/proc` had none of the site's options, and showed what the site had covered in it | It gets the options. A cover on anything but an empty directory refuses, as it does in a user namespace |
 | A recursive copy leaves out an unbindable mount, and so shows the directory beneath. The mark outlasts `unshare` and `MS_SLAVE` | Any unbindable mount refuses. Clearing the mark needs a path to each such mount, which the user may lack |
 | A failure was reported on the caller's descriptors with both capabilities in effect. Some files of `/proc` heed the writer's | They are dropped first, and an exception ends the program without a word |
+| On a busy node the reason for a failure was lost in five runs of five. The init ended first, and took the broker with it | The init waits until the broker has ended |
 | A `/var/local` that the user cannot list was covered by an empty one, also for set-ID programs | It refuses |
 | ferry's three directories allowed programs where the site forbids them in `/tmp` and `/dev/shm` | They are then `noexec` |
 | A rank lost its set-ID programs at its first move, without a word | The drain warns. It does not refuse, since every first move would |

@@ -76,7 +76,9 @@ Result<> confine(const keeper::ClockOffsets& clocks) {
   _exit(1);
 }
 
-Result<> become_broker(const Rank& rank, Fd ready) {
+// After a failure `ready` stays open. Otherwise the init would end, and this process with it,
+// before it has said why.
+Result<> become_broker(const Rank& rank, int ready) {
   umask(S_IWGRP | S_IWOTH);
   if (chdir("/") != 0) return fail_errno("cannot enter /");
   const SiteRules rules = FERRY_TRY(read_site_rules());
@@ -85,8 +87,8 @@ Result<> become_broker(const Rank& rank, Fd ready) {
   const Fd last_pid = FERRY_TRY(open_file(keeper::last_pid_path, O_RDWR));
   if (!set_capabilities(0, admin)) return fail_errno("cannot drop capabilities");
   const Fd listener = FERRY_TRY(listen_for_requests());
-  FERRY_TRY(write_all(ready.get(), as_bytes("!")));
-  ready.reset();
+  FERRY_TRY(write_all(ready, as_bytes("!")));
+  close(ready);
   // The host and the owner service notice the keeper's end by these.
   for (int number = keeper::host_socket; number <= keeper::keeper_program_fd + 1; ++number)
     close(number);
@@ -121,7 +123,7 @@ Result<> run(std::span<char*> words) {
                              .set_tid_size = 1};
   const long broker = syscall(SYS_clone3, &arguments, sizeof arguments);
   if (broker < 0) return fail_errno("cannot start the broker");
-  return broker == 0 ? become_broker(rank, std::move(ready.write_end)) : Result<>();
+  return broker == 0 ? become_broker(rank, ready.write_end.release()) : Result<>();
 }
 
 }  // namespace
