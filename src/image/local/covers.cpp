@@ -19,7 +19,6 @@ constexpr std::size_t covered_names_max = 4096;
 
 std::optional<std::vector<Name>> names_to_cover(const std::string& directory) {
   const Fd opened(open(directory.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
-  if (!opened && errno == EACCES) return std::vector<Name>();
   return list_names(opened.get(), [](std::size_t count) { return count <= covered_names_max; });
 }
 

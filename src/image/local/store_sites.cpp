@@ -110,7 +110,7 @@ class SiteChooser {
     const std::uint64_t size = std::min(root.disk_bytes, writable_size_of(root.path));
     std::vector<std::string> others = usable_roots_;
     std::erase_if(others, [&](const std::string& path) {
-      return !allows_programs(path) || size == 0 ||
+      return !allows_programs(path) || writable_size_of(path) < size ||
              (!root.first_mount.empty() && type_at(path, mounts_) == "tmpfs");
     });
     const std::string best = best_of(others, root);
