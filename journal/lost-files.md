@@ -110,9 +110,9 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by harm. F
 | F81 | A disk that the spare mounted late hid the store | **Partly open.** Fixed for a disk that the first node or the spare's fstab has. Otherwise the job still ends with 125 | `returns/spares-disk-is-mounted-late`, `returns/empty-root-under-late-mount`, `returns/late-mount-on-littered-directory`, `returns/late-mount-known-only-to-fstab` | [spares-disk-is-mounted-late](bugs/spares-disk-is-mounted-late.md) | |
 | F82 | A moved rank cannot replace another user's entry in a directory that is not sticky | **Partly open.** Fixed for a file that a variable or an argument names. Open for others | `returns/colleagues-restart-replaced-on-shared-disk` | [staged-file-on-shared-disk](bugs/staged-file-on-shared-disk.md) | |
 | F83 | After a move, root cannot remove or rename its working directory | **Partly open.** Fixed for one such as `/data/run`. Open for a top directory, and for one directly in `/home`, another user's directory or the system's | `process/root-removes-its-working-directory` | [roots-of-root](roots-of-root.md) | |
-| F84 | An unused scratch directory vanished in a move | **Partly open.** Fixed, unless it is in a directory that cannot be listed | `sites/empty-scratch-vanishes`, `returns/unused-top-directory-that-spare-lacks` | [empty-root-vanishes](bugs/empty-root-vanishes.md) | |
+| F84 | An unused scratch directory vanished in a move | **Partly open.** Fixed, unless it is in a directory that cannot be listed. A cover for that failed an ordinary job | `sites/empty-scratch-vanishes`, `returns/unused-top-directory-that-spare-lacks`, `returns/first-write-behind-unlistable-directory` (still fails) | [empty-root-vanishes](bugs/empty-root-vanishes.md) | |
 | F85 | After a roll, outdated files fill a disk | **Partly open.** Refused (`mounts`) if the largest output could not be replaced there. Open for later files, and on the group's own first node | `sites/roll-fills-the-disk` | [outdated-files-fill-disk](bugs/outdated-files-fill-disk.md) | |
-| F86 | A program that is built after a move cannot run on a `noexec` spare | **Partly open.** Refused (`mounts`) for a root that the job has used. Fixed for an unused one if the spare has another disk as large, and open otherwise | `sites/program-built-for-noexec-spare`, `returns/program-built-in-unused-root` | [spare-is-mounted-noexec](bugs/spare-is-mounted-noexec.md) | |
+| F86 | A program that is built after a move cannot run on a `noexec` spare | **Partly open.** Refused (`mounts`) for a root that the job has used. Fixed for an unused one if the spare has another disk as large, and open otherwise. A smaller disk failed an ordinary job | `sites/program-built-for-noexec-spare`, `returns/program-built-in-unused-root`, `returns/program-built-in-largest-noexec-root` (still fails) | [spare-is-mounted-noexec](bugs/spare-is-mounted-noexec.md) | |
 | F87 | If a cleaner took only a decoy, the job ended with 125 and `ferry recover` refused | **Partly, the rest a limit.** `ferry recover` delivers the files, and exits 1. The 125 is a limit | `late/cleaner-takes-only-a-decoy`, `late/decoy-bars-recover`, `late/decoy-of-removed-file-ends-job` | [ties](ties.md) | Yes |
 | F88 | Files that fit only as XFS clones did not come home | **Partly open.** Fixed for equal files. Open for changed clones, which stay in the store with status 125 | `sites/clones-do-not-fit-at-home` | [clones-do-not-fit-at-home](bugs/clones-do-not-fit-at-home.md) | |
 | F89 | Another job rewrites its files on a wiped first node, and the job gets a false 125 | **Limit.** Both versions stay | `returns/other-job-rewrites-on-wiped-disk` | [ties](ties.md) | Yes |

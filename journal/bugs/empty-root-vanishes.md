@@ -8,6 +8,9 @@
 
 **Cost.** Without a cover, a root that the ranks first use after the move still vanishes. Nothing tells it from one that they never use.
 
+**A cover without a listing.** Commit fc17977a covers a directory that cannot be listed with the root alone, and the next commit removes that. The rank's first write then succeeded (`returns/first-write-behind-unlistable-directory`).
+But the spare's other entries vanished, so a job that never uses the root lost its tables (`returns/unused-root-behind-unlistable-directory`), which it reads without that cover. Both cases failed for it. A cover with the names that variables give was not tried.
+
 **Test.** `returns/empty-root-vanishes`, `returns/empty-root-used-on-a-spare`, `returns/untouched-root-that-spare-lacks`, `returns/unused-top-directory-that-spare-lacks` and `sites/empty-scratch-vanishes`.
 
 **Found by.** An independent tester (a model).
