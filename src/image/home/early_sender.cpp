@@ -120,12 +120,7 @@ void EarlySender::add_changed_files(const FileStates& found, const Lists& lists)
 
 bool EarlySender::is_changed(const std::string& path, const FileState& now,
                              const Lists& lists) const {
-  // A rename over a file that is mounted elsewhere takes the mounts on it out of the ranks' view.
-  const auto& aliases = stored_.record.aliases;
-  if (lists.passed.contains(path) ||
-      (!aliases.empty() && std::ranges::count(aliases, local::joined(stored_.record.root, path),
-                                              &local::Alias::original) > 0))
-    return false;
+  if (lists.passed.contains(path)) return false;
   if (const auto sent = sent_.find(path); sent != sent_.end())
     return !sent->second.taken || !looks_like(now, *sent->second.taken);
   const FileState* first = find(lists.baseline, path);
