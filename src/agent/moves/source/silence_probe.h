@@ -1,5 +1,5 @@
 // Tells which end is at fault when a destination falls silent. It connects to the ports of the
-// destination and of the witnesses, which their kernels answer however busy the agents are.
+// destination and of other nodes, which their kernels answer however busy the agents are.
 #pragma once
 
 #include "agent/moves/source/transfer_context.h"
