@@ -8,13 +8,10 @@
 
 #include "base/hang_watch.h"
 #include "base/log.h"
-#include "image/files/mounts.h"
 #include "image/home/early_offer.h"
 #include "image/home/planning.h"
 #include "image/local/early_list.h"
 #include "image/local/paths.h"
-#include "image/local/root_links.h"
-#include "image/local/roots.h"
 #include "image/proc.h"
 
 namespace ferry::image::home {
@@ -49,8 +46,8 @@ bool set_time_of_modification(int file, Duration modified) {
 // The copies of one job in one root. A file's version is on the list before it gets its name.
 class EarlyRoot {
  public:
-  EarlyRoot(RealFiles real, local::MarkId id, const local::EarlyList& list, Mounts mounts)
-      : real_(std::move(real)), id_(id), generation_(list.generation), mounts_(std::move(mounts)) {
+  EarlyRoot(RealFiles real, local::MarkId id, const local::EarlyList& list)
+      : real_(std::move(real)), id_(id), generation_(list.generation) {
     for (const EarlyCopy& copy : list.copies) copies_[copy.path] = copy;
   }
 
@@ -194,17 +191,8 @@ class EarlyRoot {
     return real_.status_of(path).links == 1 && !real_.is_open(path, OpenFor::anything);
   }
 
-  // Such a mount would keep the old file. If the group has come back, the kernel would also take
-  // the ranks' own mount off it.
-  bool is_bound_elsewhere(const std::string& path) const {
-    const std::string real = local::joined(local::real_path_of(real_.root()), path);
-    return std::ranges::any_of(local::all_paths_to(real, mounts_), [&](const std::string& other) {
-      return std::ranges::count(mounts_, other, &Mount::point) > 0;
-    });
-  }
-
   bool has_room_for(std::uint64_t bytes) const {
-    struct statvfs disk {};
+    struct statvfs disk{};
     std::uint64_t all_bytes = bytes;
     for (const auto& [path, copy] : copies_)
       all_bytes += copy.next.value_or(copy.present.value_or(FileState())).size;
@@ -236,6 +224,8 @@ class EarlyRoot {
 
   // A file that is still being written may only grow here, as a log does. One that the group has
   // rewritten in place keeps its inode for those who have it open, so that waits for the return.
+  // So does one that a bind mount shows: if the group has come back, a rename would take the ranks'
+  // own mount off it.
   Result<> stage(const OfferedFile& file, const std::optional<FileState>& base, Stream& stream) {
     Fd draft = local::make_early_draft(real_.top());
     if (!draft) return fail_errno("cannot make a file in {}", real_.root());
@@ -259,7 +249,7 @@ class EarlyRoot {
       grown.born = base->born;
       note_staged({&file, std::move(draft), base, true}, grown);
     } else if (is_finished && (!base || !file.has_kept_inode || is_unshared(file.path)) &&
-               !(base && is_bound_elsewhere(file.path)) && fsync(draft.get()) == 0) {
+               !(base && real_.is_bound(file.path)) && fsync(draft.get()) == 0) {
       note_staged({&file, std::move(draft), base}, *state);
     }
     return {};
@@ -329,7 +319,6 @@ class EarlyRoot {
   RealFiles real_;
   local::MarkId id_;
   std::uint32_t generation_;
-  Mounts mounts_;
   std::map<std::string, EarlyCopy> copies_;
   bool has_changed_ = false;
   std::set<std::string> directories_;  // of the offer, in which files may get their names
@@ -340,7 +329,7 @@ class EarlyRoot {
 
 Result<EarlyRoot> open_early_root(const std::string& root, local::MarkId id) {
   return EarlyRoot(FERRY_TRY(RealFiles::open(root)), id,
-                   FERRY_TRY(local::read_early_list(root, id)), FERRY_TRY(read_mounts(getpid())));
+                   FERRY_TRY(local::read_early_list(root, id)));
 }
 
 }  // namespace

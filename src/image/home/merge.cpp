@@ -239,7 +239,8 @@ class NameMerger {
 
   bool is_shared() const {
     return detail_.links > 1 || planning_.real.status_of(slot_.real_path).links > 1 ||
-           planning_.real.is_open(slot_.real_path, local::OpenFor::anything);
+           planning_.real.is_open(slot_.real_path, local::OpenFor::anything) ||
+           planning_.real.is_bound(slot_.real_path);
   }
 
   // From here on, the group has the contents that left.

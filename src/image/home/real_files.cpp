@@ -8,6 +8,8 @@
 #include "base/hang_watch.h"
 #include "image/home/open_way.h"
 #include "image/local/paths.h"
+#include "image/local/root_links.h"
+#include "image/local/roots.h"
 #include "image/local/tree_sender.h"
 #include "image/proc.h"
 
@@ -41,11 +43,12 @@ void drop_cached_pages(int place) {
 
 }  // namespace
 
-RealFiles::RealFiles(std::string root, Fd top)
-    : root_(std::move(root)), top_(std::move(top)), user_(geteuid()) {}
+RealFiles::RealFiles(std::string root, Fd top, Mounts mounts)
+    : root_(std::move(root)), top_(std::move(top)), user_(geteuid()), mounts_(std::move(mounts)) {}
 
 Result<RealFiles> RealFiles::open(const std::string& root) {
-  return RealFiles(root, FERRY_TRY(open_file(root, O_RDONLY | O_DIRECTORY)));
+  return RealFiles(root, FERRY_TRY(open_file(root, O_RDONLY | O_DIRECTORY)),
+                   FERRY_TRY(read_mounts(getpid())));
 }
 
 Result<Fd> RealFiles::reach(const std::string& path) const {
@@ -115,6 +118,13 @@ local::Status RealFiles::status_of(const std::string& path) const {
 
 bool RealFiles::is_open(const std::string& path, local::OpenFor use) const {
   return local::is_open(reach(path).value_or(Fd()).get(), use);
+}
+
+bool RealFiles::is_bound(const std::string& path) const {
+  const std::string real = joined(local::real_path_of(root_), path);
+  return std::ranges::any_of(local::all_paths_to(real, mounts_), [this](const std::string& other) {
+    return std::ranges::count(mounts_, other, &Mount::point) > 0;
+  });
 }
 
 bool RealFiles::is_restricted(const std::string& path) const {

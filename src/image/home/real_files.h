@@ -1,6 +1,7 @@
 // Looks at a node's real files in one root, by their paths below it. All these calls block.
 #pragma once
 
+#include "image/files/mounts.h"
 #include "image/local/changes.h"
 
 namespace ferry::image::home {
@@ -26,6 +27,7 @@ class RealFiles {
 
   local::Status status_of(const std::string& path) const;
   bool is_open(const std::string& path, local::OpenFor use) const;
+  bool is_bound(const std::string& path) const;            // a mount shows this single file
   bool is_written_by_user(const std::string& path) const;  // has a descriptor for that
   bool is_restricted(const std::string& path) const;       // by chattr's `a` or `i`
   bool may_read(const std::string& path) const;
@@ -37,12 +39,13 @@ class RealFiles {
   std::multimap<std::uint64_t, std::string> find(const std::set<std::uint64_t>& inodes) const;
 
  private:
-  RealFiles(std::string root, Fd top);
+  RealFiles(std::string root, Fd top, Mounts mounts);
   Result<Fd> reach(const std::string& path) const;  // with O_PATH; empty if there is no such name
 
   std::string root_;
   Fd top_;
   std::uint32_t user_;
+  Mounts mounts_;
 };
 
 }  // namespace ferry::image::home
