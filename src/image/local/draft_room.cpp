@@ -19,14 +19,17 @@ std::uint64_t find_draft_bytes(int top, const Tree& tree, const RootPlan& root) 
   struct statvfs disk{};
   if (root.is_file || fstatvfs(top, &disk) != 0) return 0;
   std::uint64_t largest = 0;
-  for_each_file(tree, [&](const Directory& directory, const Entry& entry) {
-    const std::uint64_t bytes = entry.status.allocated_bytes;
-    if (bytes > std::max(largest, root.disk_bytes / drafts_on_a_disk_max) &&
-        bytes <= disk.f_bavail * disk.f_frsize && entry.status.times.modified >= root.started &&
-        !is_open(open_below(top, joined(directory.path, entry.name), O_PATH).get(),
-                 OpenFor::writing))
-      largest = bytes;
-  });
+  for (const Directory& directory : tree) {
+    for (const Entry& entry : directory.entries) {
+      const std::uint64_t bytes = entry.status.allocated_bytes;
+      if (S_ISREG(entry.status.mode) &&
+          bytes > std::max(largest, root.disk_bytes / drafts_on_a_disk_max) &&
+          bytes <= disk.f_bavail * disk.f_frsize && entry.status.times.modified >= root.started &&
+          !is_open(open_below(top, joined(directory.path, entry.name), O_PATH).get(),
+                   OpenFor::writing))
+        largest = bytes;
+    }
+  }
   return largest;
 }
 
