@@ -38,7 +38,21 @@ The record of places tells the two apart: tasks are dropped only for nodes whose
 A node that was off at a job's end has outdated files, and refused every later job of that user. The advised `ferry recover` worked only in an allocation of both old nodes.
 It now asks Slurm for a CPU on each node that it lacks, and a launch runs it unasked. A rerun of the same program in the same directory is still refused, since its script may have staged input again.
 
-To set the outdated files aside would need no other node, and so would work on a full cluster. But only the holder knows which files the job has changed, and to move all of a user's files out of a root could take a home directory. It was not built.
+To set the outdated files aside would need no other node, and so would work on a full cluster. But the job's changes would then stay on the spare, so that is kept for the case below.
+
+## A node that had left the allocation
+
+If Slurm had set the node DOWN before the job's end, or had got it by a hand-back, it counted as gone. Its files got their names on the heir, and the record closed.
+The next launch on the repaired node removed the seal as that of a closed job, and read the old restart file with status 0. Release 0.3.0 does the same. With `hand-back` as a site's default, every drain leads there.
+
+| Option | Result |
+|---|---|
+| Keep the copy, and let the node catch up | Not built. The script's later runs change the heir's files, so the copy would be outdated too, and each hand-back would leave files on a node for ever |
+| Bar the node while it has the seal or an outdated file, as for a replaced machine | A node that a borrowed machine had relieved was barred so at first. One old log in `/tmp` then failed each of the user's later jobs that Slurm put there |
+| Set the outdated files aside | Chosen. The holder lists them, and the node renames those whose time of change is still the one with which they left |
+
+To set aside is not enough for a program that starts afresh when it finds no restart file. A script can count on a node's files from an earlier allocation only if it asks for that node, so such a rerun is refused.
+The list travels in the store's entry, and so is bounded. Beyond 100,000 files the node is barred instead.
 
 ## The end of a run with a node off
 

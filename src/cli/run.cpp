@@ -16,6 +16,7 @@
 #include "cli/directory_options.h"
 #include "cli/foreground.h"
 #include "cli/home/catching_up.h"
+#include "cli/home/gone_machines.h"
 #include "cli/launch/container.h"
 #include "cli/launch/fuse_notice.h"
 #include "cli/launch/launch.h"
@@ -410,6 +411,8 @@ int run(RunArguments& options) {
   }
   if (const Result<> current = catch_up_and_check(plan->spec); !current)
     return give_up(protocol::exit_stopped_by_ferry, current.error());
+  if (const Result<> cleared = clear_gone_machines(plan->spec); !cleared)
+    return give_up(protocol::exit_stopped_by_ferry, cleared.error());
   if (plan->spec.agents.launcher != protocol::Launcher::stand_in)
     plan->spec.records = agent::home::read_known_records();
   if (!plan->has_files) return give_up(protocol::exit_stopped_by_ferry, plan->has_files.error());

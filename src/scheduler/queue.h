@@ -12,6 +12,7 @@ namespace ferry::scheduler {
 
 // The nodes that an allocation has now. None unless it runs or is suspended.
 Question<std::set<std::string>> nodes_of(const std::string& allocation);
+Question<std::set<std::string>> requested_nodes_of(const std::string& allocation);  // by name
 
 Question<Duration> start_of(const std::string& allocation);  // a Unix time; zero if it has none
 

@@ -128,3 +128,37 @@ def test_a_repaired_node_catches_up_outside_the_old_allocation(slurm, first_step
     assert unrelated.ok().stdout.split() == ["old", "x1"]
     assert ("now gets that job's files" in unrelated.stderr) == (first_step == "launch")
     wait_until(lambda: slurm.command("squeue", "-h").stdout == "", "every allocation to end")
+
+
+@pytest.fixture
+def repaired(slurm):  # noqa: F811
+    """n1 has left the allocation before the job's end, so the later files are n2's. It is back with its old disk."""
+    disk = slurm.ferry.make_directory(slurm.ferry.root / "disk")
+    for host in slurm.hosts.values():
+        slurm.network.make_private(host, disk)
+    slurm.network.hosts["host1"].shell(f"echo old >{disk}/restart; echo kept >{disk}/input")
+    batch = submit(slurm, f"ferry run --assume-no-kill --spares 1 -n 2 --local-dir {disk} sh -c '{segment(disk)[2]}'")
+    slurm.command("ferry", "drain", "n1").ok()
+    slurm.power_off("n1")
+    slurm.set_state("n1", "DOWN")
+    batch.finish()
+    slurm.boot("n1")
+    wait_until(lambda: slurm.state_of("n1") == slurm.state_of("n2") == "idle", "the nodes to be free")
+    return disk
+
+
+def test_a_node_that_had_left_the_allocation_sets_its_outdated_files_aside(slurm, repaired):  # noqa: F811
+    launch = ["salloc", "--quiet", "-N1", "-w", "n1", "ferry", "run", "-n", 1]
+    rerun = slurm.command(*launch, "sh", "-c", f"cat {repaired}/restart")
+    assert (rerun.status, rerun.stdout) == (125, "") and "went to n2" in rerun.stderr
+    other = slurm.command(*launch, "cat", repaired / "input", repaired / "restart")
+    assert (other.status, other.stdout) == (1, "kept\n") and "went to n2" in other.stderr
+    again = slurm.command(*launch, "sh", "-c", f"cat {repaired}/restart.before-ferry-*").ok()
+    assert again.stdout == "old\n" and "went to n2" not in again.stderr
+
+
+def test_a_rerun_that_takes_any_node_starts_beside_what_it_has_staged_there(slurm, repaired):  # noqa: F811
+    slurm.network.hosts["host1"].shell(f"echo new >{repaired}/restart")
+    rerun = slurm.command("salloc", "--quiet", "-N1", "-x", "n[0,2-3]", "ferry", "run", "-n", 1,
+                          "sh", "-c", f"cat {repaired}/restart").ok()
+    assert rerun.stdout == "new\n" and "went to n2" not in rerun.stderr

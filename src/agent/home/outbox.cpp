@@ -571,8 +571,14 @@ void Outbox::conclude(Item& item, Kind kind, Receipt receipt, const Result<Summa
   worker().run([nameless = still_nameless(*item.parcel, receipt, *summary)] {
     prepare_to_wait(nameless, true);
   });
-  if (kind == Kind::returned && !item.outcome.successor.empty())
+  if (kind == Kind::returned && !item.outcome.successor.empty()) {
     note_outdated_roots(*item.log, *item.parcel);
+    note_left_files(*item.log, *item.parcel, item.outcome.successor);
+  }
+  if (kind == Kind::settled && stage_after(receipt) != StoreStage::settled) {
+    const std::string& refuge = item.outcome.refuge;
+    note_left_files(*item.log, *item.parcel, refuge.empty() ? round.self : refuge);
+  }
   if (item.awaits_seal && receipt == Receipt::interim)
     note_unchanged_roots(*item.log, *item.parcel);
   std::vector<local::StoredRoot> roots = item.roots;

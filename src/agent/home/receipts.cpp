@@ -14,6 +14,19 @@ namespace local = image::local;
 using image::home::Parcel;
 using protocol::home::Receipt;
 
+namespace {
+
+constexpr std::size_t left_files_max = 100'000;
+
+bool is_changed_or_removed(const image::home::Versions& versions, const std::string& path,
+                           const local::FileState& before) {
+  const auto after = versions.after.find(path);
+  return S_ISREG(before.mode) &&
+         (after == versions.after.end() || !local::have_equal_contents(before, after->second));
+}
+
+}  // namespace
+
 bool left_with_output(const image::home::SurveyedRoot& root) {
   return std::ranges::any_of(root.versions.before, [&](const auto& entry) {
     return !S_ISDIR(entry.second.mode) && entry.second.changed >= root.stored.record.started;
@@ -56,11 +69,7 @@ void note_outdated_roots(StoreLog& log, const Parcel& parcel) {
     if (!root.has_changes) continue;
     StoreEntry entry = entry_of(root.stored, log.writer(), StoreStage::live);
     entry.outdated_root = root.stored.record.root;
-    const auto is_outdated = [&](const std::string& path, const local::FileState& before) {
-      const auto after = root.versions.after.find(path);
-      return S_ISREG(before.mode) && (after == root.versions.after.end() ||
-                                      !local::have_equal_contents(before, after->second));
-    };
+    const auto is_outdated = std::bind_front(is_changed_or_removed, std::cref(root.versions));
     // If the group has only added files, any that left shows that the disk is the old one.
     const bool has_outdated_file = std::ranges::any_of(root.versions.before, [&](const auto& file) {
       return is_outdated(file.first, file.second);
@@ -71,6 +80,21 @@ void note_outdated_roots(StoreLog& log, const Parcel& parcel) {
         continue;
       entry.outdated_file = local::joined(entry.outdated_root, path);
       entry.outdated_change = before.changed;
+    }
+    log.note({entry});
+  }
+}
+
+void note_left_files(StoreLog& log, const Parcel& parcel, const std::string& heir) {
+  for (const image::home::SurveyedRoot& root : parcel) {
+    if (!root.has_changes) continue;
+    StoreEntry entry = entry_of(root.stored, log.writer(), StoreStage::live);
+    protocol::home::LeftFiles& left = entry.left = {root.stored.record.root, heir};
+    for (const auto& [path, before] : root.versions.before) {
+      if (!is_changed_or_removed(root.versions, path, before)) continue;
+      left.has_more = left.outdated.size() == left_files_max;
+      if (left.has_more) break;
+      left.outdated.push_back({local::joined(left.root, path), before.changed});
     }
     log.note({entry});
   }

@@ -16,9 +16,10 @@ Result<> act_on_receipt(StoreLog& log, const image::local::Store& store,
                         std::vector<image::local::StoredRoot> roots,
                         const image::home::Parcel& parcel, protocol::home::Receipt receipt);
 
-// For a later launch on the first node: it has had no agent, or it was replaced.
+// For a later launch on the first node: it has had no agent, it was replaced, or it was gone.
 void note_unchanged_roots(StoreLog& log, const image::home::Parcel& parcel);
 void note_outdated_roots(StoreLog& log, const image::home::Parcel& parcel);
+void note_left_files(StoreLog& log, const image::home::Parcel& parcel, const std::string& heir);
 
 // After a try that has failed. If `is_left_alone`, no lock will keep cleaners out.
 void prepare_to_wait(const image::home::Parcel& parcel, bool is_left_alone);

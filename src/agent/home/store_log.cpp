@@ -41,6 +41,27 @@ std::string path_from_json(const nlohmann::json& json) {
   return {bytes.begin(), bytes.end()};
 }
 
+Json left_to_json(const protocol::home::LeftFiles& left) {
+  Json outdated = Json::array();
+  for (const auto& [path, changed] : left.outdated)
+    outdated.push_back({{"path", path_to_json(path)}, {"change_ns", changed.count()}});
+  return {{"root", path_to_json(left.root)},
+          {"heir", left.heir},
+          {"outdated", outdated},
+          {"has_more", left.has_more}};
+}
+
+protocol::home::LeftFiles left_from_json(const nlohmann::json& json) {
+  if (json.is_null()) return {};
+  protocol::home::LeftFiles left{
+      path_from_json(json.at("root")), json.at("heir"), {}, json.at("has_more")};
+  for (const nlohmann::json& file : json.at("outdated")) {
+    left.outdated.push_back(
+        {path_from_json(file.at("path")), Duration(file.at("change_ns").get<Duration::rep>())});
+  }
+  return left;
+}
+
 std::string line_of(const StoreEntry& entry) {
   return to_line({{"job", entry.job},
                   {"holder", entry.holder},
@@ -57,7 +78,8 @@ std::string line_of(const StoreEntry& entry) {
                   {"unchanged_root", path_to_json(entry.unchanged_root)},
                   {"outdated_root", path_to_json(entry.outdated_root)},
                   {"outdated_file", path_to_json(entry.outdated_file)},
-                  {"outdated_change_ns", entry.outdated_change.count()}});
+                  {"outdated_change_ns", entry.outdated_change.count()},
+                  {"left", entry.left.root.empty() ? Json() : left_to_json(entry.left)}});
 }
 
 // Nothing for a line that a loss of power or a full disk has cut short.
@@ -81,7 +103,8 @@ std::optional<StoreEntry> parse_line(std::string_view line) try {
       .unchanged_root = path_from_json(json.value("unchanged_root", nlohmann::json(""))),
       .outdated_root = path_from_json(json.value("outdated_root", nlohmann::json(""))),
       .outdated_file = path_from_json(json.value("outdated_file", nlohmann::json(""))),
-      .outdated_change = Duration(json.value("outdated_change_ns", Duration::rep()))};
+      .outdated_change = Duration(json.value("outdated_change_ns", Duration::rep())),
+      .left = left_from_json(json.value("left", nlohmann::json()))};
 } catch (const nlohmann::json::exception&) {
   return std::nullopt;
 }

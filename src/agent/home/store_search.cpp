@@ -8,6 +8,7 @@
 #include "agent/contact.h"
 #include "agent/home/conflict_note.h"
 #include "agent/home/disk_proofs.h"
+#include "agent/home/outdated_files.h"
 #include "agent/home/returns_directory.h"
 #include "agent/home/store_notes.h"
 #include "image/home/store_marks.h"
@@ -121,6 +122,15 @@ void add_rest_of_unlisted_copy(const StoreEntry& copy, const Search& search,
                              "there is none for " + *bare + ", whose disk may not be mounted"});
 }
 
+std::vector<std::string> find_old_files(const protocol::home::Gather& question) {
+  std::vector<std::string> found;
+  for (const auto& [path, changed] : question.old_files) {
+    const auto status = local::status_at(AT_FDCWD, path);
+    if (status ? status->times.changed <= changed : !local::is_absent(path)) found.push_back(path);
+  }
+  return found;
+}
+
 }  // namespace
 
 local::Scope scope_of_search(std::vector<std::string> directories) {
@@ -130,11 +140,9 @@ local::Scope scope_of_search(std::vector<std::string> directories) {
 Result<Findings> search_stores(const Search& search) {
   StoreTable table = read_table(search);
   Findings findings{.needless = find_needless_stores(search.gather.awaiting_seals, search.self)};
-  for (const auto& [path, changed] : search.gather.old_files) {
-    const auto status = local::status_at(AT_FDCWD, path);
-    if (status ? status->times.changed <= changed : !local::is_absent(path))
-      findings.old_files.push_back(path);
-  }
+  findings.old_files = search.gather.outdated_root.empty()
+                           ? find_old_files(search.gather)
+                           : FERRY_TRY(set_outdated_files_aside(search.gather, search.self));
   for (const StoreEntry& entry : table.all()) {
     if (search.gather.covers(entry.job)) findings.on_record[entry.job].push_back(entry);
   }

@@ -4,8 +4,8 @@
 #include "agent/home/returns_directory.h"
 #include "base/log.h"
 #include "base/timeouts/home.h"
+#include "cli/home/gone_machines.h"
 #include "cli/home/launcher_mark.h"
-#include "cli/home/replaced_machines.h"
 #include "cli/launch/places.h"
 #include "image/local/in_time.h"
 #include "protocol/home/store_life.h"
@@ -123,9 +123,9 @@ int Homecoming::finish(int job_status) {
   note_refilled_nodes(spec_, stores.all());
   for (const std::string& line : verdict.lines) say("{}", line);
   const Result<> updated = on_record.and_then([&](const StoreTable&) {
-    return in_time([job = spec_.id, all = stores.all()] {
-      return note_replaced_machines(all).and_then(
-          [&] { return agent::home::update_records(job, all); });
+    return in_time([record = agent::home::record_of(spec_), all = stores.all()]() -> Result<> {
+      FERRY_TRY(note_outdated_machines(record, all));
+      return agent::home::update_records(record.job, all);
     });
   });
   if (!updated) log_warning("files: the job's record stays: {}", updated.error().message);

@@ -8,6 +8,7 @@
 #include "base/log.h"
 #include "base/text.h"
 #include "base/timeouts/home.h"
+#include "cli/home/gone_machines.h"
 #include "cli/home/recorded_job.h"
 #include "cli/home/replaced_machines.h"
 #include "cli/launch/own_host.h"
@@ -253,7 +254,7 @@ Result<> ask_nodes(JobOnRecord& job, JobState state) {
   say_losses(reports);
   learn_machines(job, reports);
   if (state != JobState::over) return {};
-  FERRY_TRY(note_replaced_machines(job.stores.all()));
+  FERRY_TRY(note_outdated_machines(record, job.stores.all()));
   FERRY_TRY(agent::home::update_records(record.job, job.stores.all()));
   return note_answers(record, still_unheard(job, reports), job.stores);
 }

@@ -62,12 +62,9 @@ Result<> check_machine(const protocol::JobSpec& spec, NodeId node, const StoreEn
 
 }  // namespace
 
-Result<> note_replaced_machines(const StoreEntries& stores) {
-  for (const StoreEntry& store : stores) {
-    if (!store.outdated_root.empty() && access(note_of(store).c_str(), F_OK) != 0)
-      FERRY_TRY(agent::home::append_to_log(note_of(store), {store}));
-  }
-  return {};
+Result<> note_replaced_machine(const StoreEntry& store) {
+  if (store.outdated_root.empty() || access(note_of(store).c_str(), F_OK) == 0) return {};
+  return agent::home::append_to_log(note_of(store), {store});
 }
 
 Result<> check_replaced_machines(const protocol::JobSpec& spec) {

@@ -9,7 +9,7 @@
 namespace ferry::cli {
 
 // Before the job's record goes. It blocks.
-Result<> note_replaced_machines(const agent::home::StoreEntries& stores);
+Result<> note_replaced_machine(const agent::home::StoreEntry& store);
 
 // An error if a rank of the new job would begin on such a machine. Only those are asked.
 Result<> check_replaced_machines(const protocol::JobSpec& spec);

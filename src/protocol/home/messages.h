@@ -171,12 +171,6 @@ struct Hello {
   bool is_early = false;  // as in Bring; the callee may leave at any time
 };
 
-// One that has been changed later does not count.
-struct OldFile {
-  std::string path;
-  Duration changed = Duration::max();
-};
-
 // Answered by Gathered or Refused. The holder works only on the stores whose first node is listed,
 // so an empty list is a mere question.
 struct Gather {
@@ -198,6 +192,7 @@ struct Gather {
   std::vector<StoreEntry>
       awaiting_seals;              // stores of which a first node says whether it needs them
   std::vector<OldFile> old_files;  // that the node is asked for
+  std::string outdated_root;       // if it is to set those aside, with the job's early copies there
   HealthCheck health_check;
 
   bool covers(JobId other) const {

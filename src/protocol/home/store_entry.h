@@ -31,6 +31,22 @@ struct RankEpoch {
   auto operator<=>(const RankEpoch&) const = default;
 };
 
+// One that has been changed later does not count.
+struct OldFile {
+  std::string path;
+  Duration changed = Duration::max();
+  bool operator==(const OldFile&) const = default;
+};
+
+// What a first node that was gone has kept in a root, whose changes have gone to another node.
+struct LeftFiles {
+  std::string root;
+  std::string heir;
+  std::vector<OldFile> outdated;
+  bool has_more = false;  // than a message should carry
+  bool operator==(const LeftFiles&) const = default;
+};
+
 // A move makes one copy for the ranks that share their files, and a copy has a store for each root.
 // An entry without a path is about the whole copy, which is all that the source can name.
 struct StoreEntry {
@@ -52,6 +68,7 @@ struct StoreEntry {
   // Then also the oldest file that left, if possible an outdated one, for a disk that took no seal.
   std::string outdated_file;
   Duration outdated_change{};  // its last on the first node; a Unix time
+  LeftFiles left;
 
   bool is_whole_copy() const { return path.empty(); }
   std::string tree() const { return path + "/tree"; }

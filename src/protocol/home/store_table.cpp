@@ -21,6 +21,7 @@ StoreEntry joined(StoreEntry known, const StoreEntry& news) {
     known.outdated_file = news.outdated_file;
     known.outdated_change = news.outdated_change;
   }
+  if (known.left.root.empty()) known.left = news.left;
   known.stage = std::max(known.stage, news.stage);
   known.was_used |= news.was_used;
   known.arrived_used |= news.arrived_used;

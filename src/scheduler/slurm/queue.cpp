@@ -25,9 +25,10 @@ Question<std::string> own_jobs(std::vector<std::string> options) {
 
 }  // namespace
 
-Question<std::set<std::string>> nodes_of(const std::string& allocation) {
-  const auto squeue =
-      slurm::squeue_about(allocation, {"--format=%A %N", "--states=RUNNING,SUSPENDED"});
+namespace {
+
+Question<std::set<std::string>> nodes_in_column(const std::string& allocation, const char* format) {
+  const auto squeue = slurm::squeue_about(allocation, {format, "--states=RUNNING,SUSPENDED"});
   return read_as<std::set<std::string>>(squeue, [](std::string_view output) {
     std::set<std::string> nodes;
     for (const auto& words : slurm::rows_of_jobs(output)) {
@@ -35,6 +36,16 @@ Question<std::set<std::string>> nodes_of(const std::string& allocation) {
     }
     return nodes;
   });
+}
+
+}  // namespace
+
+Question<std::set<std::string>> nodes_of(const std::string& allocation) {
+  return nodes_in_column(allocation, "--format=%A %N");
+}
+
+Question<std::set<std::string>> requested_nodes_of(const std::string& allocation) {
+  return nodes_in_column(allocation, "--format=%A %n");
 }
 
 Question<Duration> start_of(const std::string& allocation) {
