@@ -98,7 +98,7 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by harm. F
 | F71 | A new directory in a btrfs subvolume showed another device | **Fixed.** | `sites/new-directory-in-subvolume`, `sites/new-directories-in-two-subvolumes` | [new-directory-in-subvolume](bugs/new-directory-in-subvolume.md) | |
 | F72 | A moved rank may link a colleague's read-only file | **Partly, the rest a limit.** The link fails as at home, unless a static program makes it | `home/link-to-colleagues-file` | [copy-of-colleagues-file-is-own](bugs/copy-of-colleagues-file-is-own.md) | Yes, for the kernel's part |
 | F73 | A moved rank may change its copy of a colleague's read-only file | **Partly, the rest a limit.** A change by name fails as at home. Static programs, `fchmod` and `futimens` are a limit | `home/colleagues-file-keeps-its-properties`, `home/colleagues-file-stays-read-only`, `home/link-to-colleagues-file` | [copy-of-colleagues-file-is-own](bugs/copy-of-colleagues-file-is-own.md) | |
-| F70 | A pid in a lock file is taken for stale | **Partly open.** Fixed for `ps -p`, root's set-group-ID programs, static Go programs, and static programs with glibc at a fixed address. Open for other static programs | `test_ps_finds_a_neighbour`, `process/pid-lock-of-static-program`, `process/pid-lock-of-static-pie` (still fails) | [pids-of-neighbours](pids-of-neighbours.md) | |
+| F70 | A pid in a lock file is taken for stale | **Partly, the rest a limit.** Fixed for `ps -p`, root's set-group-ID programs, static programs with glibc or musl, and Go programs without C code. A limit for other programs without ferry's library | `test_ps_finds_a_neighbour`, `process/pid-lock-of-static-program`, `process/pid-lock-of-static-pie`, `process/pid-lock-of-musl-program`, `process/pid-lock-of-dynamic-go-program` | [pids-of-neighbours](pids-of-neighbours.md), [one-pid-namespace](one-pid-namespace.md) | |
 | F69 | A move missed a stuck process's mapping of the rank's file | **Partly, the rest a limit.** Refused, also if that process may have got the descriptor over a socket that it still has. One that has closed all its sockets is a limit, after an attempt that barred ordinary drains | `process/stuck-stranger-maps-untouched-page`, `process/stuck-stranger-has-ranks-descriptor` | [stuck-stranger-maps-untouched-page](bugs/stuck-stranger-maps-untouched-page.md) | Not yet |
 | F74 | Code that passes no wrapper sees a file server's old names or pages | **Partly, the rest a limit.** Old pages are fixed for static and Go programs. The rest is a limit | `process/old-pages-of-static-program` | [call-filter](call-filter.md) | Yes |
 | F75 | Code that passes no wrapper lists a directory in another order after a move | **Partly, the rest a limit.** Refused (`listing-order`) for a library of Go's. Hand-written calls and a later static program are a limit | `process/listing-order-of-ended-go-library`, `process/listing-order-of-later-static-program` | [call-filter](call-filter.md) | Yes |
@@ -122,8 +122,8 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by harm. F
 | F93 | After a roll of all nodes under Slurm, no files came home | **Fixed.** | `sites/first-allocation-ends-before-job`, `test_a_roll_of_all_nodes_leaves_the_results_as_they_are` | [roll-under-slurm-calls-all-nodes-gone](bugs/roll-under-slurm-calls-all-nodes-gone.md) | |
 | F94 | A `chmod` on the spare of a file outside the roots gave 125 | **Fixed.** | `returns/bystander-changes-single-file` | [bystander-changes-single-file](bugs/bystander-changes-single-file.md) | |
 | F95 | Output is lost if the launcher's disk stays full | **Limit.** The status is 125 | `control/disk-stays-full` | [brief-full-disk](bugs/brief-full-disk.md) | Yes |
-| F96 | `rename` and `link` between two roots fail after a move | **Limit.** It was one before. The kernel forbids both across mounts | None | None | No |
+| F96 | `rename` and `link` between two roots fail after a move | **Limit.** It was one before. The kernel forbids both across mounts | None | None | Yes, while each root is a mount of its own. The call fails loudly. Nobody has tried to let the keeper rename between two stores on one disk |
 | F97 | An outsider first opens a rank's file on a server after the move | **Limit.** It was one before | `test_limit_an_outsider_that_first_opens_the_file_after_the_move_writes_from_another_client` | [file-servers](file-servers.md) | Only [earlier](limits-checked.md), with a remedy that nobody has tried |
 | F98 | A process outside the job gets a lock that is changing hosts | **Partly, the rest a limit.** Refused (`lock-gap`) if the source shows that process, which may be a rank of another ferry job. An unseen one is a limit | `state/reader-lets-writer-take-lock`, `state/other-job-has-locked-file-open`, `limits/outside-reader-takes-lock` | [lock-gap](lock-gap.md) | Yes |
-| F99 | A first node that returns after the job shows outdated files to other programs | **Limit.** It was one before | None | [silent-first-node](silent-first-node.md) | No |
-| F100 | While the job runs, its script reads an outdated checkpoint on the first node, with no error | **Partly, the rest a limit.** Finished files reach the first node within seconds. That delay, a node that nothing reaches, and the files that wait for the return are a limit | `home/script-saves-checkpoint`, `home/script-follows-log` | [early-copies](early-copies.md) | No |
+| F99 | A first node that returns after the job shows outdated files to other programs | **Limit.** It was one before | None | [silent-first-node](silent-first-node.md) | Yes. Nothing of ferry's runs on a node that has just booted |
+| F100 | While the job runs, its script reads an outdated checkpoint on the first node, with no error | **Partly, the rest a limit.** Finished files reach the first node within seconds. That delay, a node that nothing reaches, and the files that wait for the return are a limit | `home/script-saves-checkpoint`, `home/script-follows-log` | [early-copies](early-copies.md) | The delay and a node that nothing reaches: yes. Files with holes or several names: no, since nobody has tried to send them |

@@ -38,7 +38,7 @@ class Nodes(Cluster):
 
     def stores(self, name):
         return self.admin(name, f"find . {self.scratch} -maxdepth 1 -name '.ferry-store-*' ! -name '*-seal-*' "
-                                "! -name '*-early-*' ! -name '*-draft-*' ! -name '*-return-*'").split()
+                                "! -name '*-early-*' ! -name '*-draft-*'").split()
 
 
 @pytest.fixture(params=["nobody", pytest.param("root", marks=pytest.mark.privileged)])
