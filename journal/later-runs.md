@@ -24,9 +24,9 @@ Its files go home at the end of the run, because the script may read them there.
 | Start the ranks behind a gate, move them, and then run the program | This would be right. But a rank cannot move before `MPI_Init`, and that lies deep in the library |
 
 A wrong guess was that a store's entry tells whether files have left. It counts the temporary directory as used even when that is empty, so a node with a `/tmp` of its own always seems to have files.
-To mend that, the entry needs to say that the copy has never held a name.
+So the holder now notes, when it surveys a copy at the job's end, that it has never held a name. Nodes without files are recorded only after that.
 
-So such a run still starts on the drained node, which is a known issue. With `--hand-back` under Slurm it does not arise.
+A run whose node has files still starts on the drained node, which is a known issue. With `--hand-back` under Slurm it does not arise.
 
 ## A line for more nodes than are left
 

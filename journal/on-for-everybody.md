@@ -29,3 +29,15 @@ ferry's agents run in a step with `--overlap`, so Slurm does not make two stand-
 Steps that share a node by CPUs would need Slurm's whole packing, so they go to Slurm. The two kinds do not see each other, which can crowd a node and changes no result.
 
 No timing was measured.
+
+## What a second reader found
+
+A second reader (a model) ran 27 ordinary lines under Slurm 22.05, with and without the module, and then a script with staging, two runs and a copy-out across a drain.
+
+| Line | Under the module | Now |
+|---|---|---|
+| `srun -N3 -n3 sh -c 'cat >file'` from a pipe | Two files were empty, with status 0 | Slurm runs it. To give input to all ranks in ferry would let such steps move, and was not built |
+| `srun -n1 -w NODE` for a node that a borrowed one had relieved | Slurm refused it | ferry runs it on the borrowed node |
+| `srun -N $SLURM_NNODES -o out.%t` likewise | It waited for ever | It fails at once. To run it on fewer nodes would leave one node's files out of a copy |
+| `srun -N3 --ntasks-per-node=1` in an allocation of six tasks | Three tasks and a note, where Slurm 22.05 starts six | The same |
+| A step of one task beside one of ferry's | Both ran on the first node, beside an idle one | The same |

@@ -55,8 +55,9 @@ int Foreground::follow() {
   while (!job_exit_) loop_.run();
   if (!job_exit_->reason.empty()) say("{}", job_exit_->reason);
   if (detach_outcome_ == Console::DetachOutcome::job_over) {
-    drained_.record(console_.spec(), console_.reported_stores());
+    drained_.record_files_away(console_.spec(), console_.reported_stores());
     job_exit_->exit_status = homecoming_.finish(job_exit_->exit_status);
+    drained_.record_empty_nodes(console_.spec(), homecoming_.stores().all());
     log_.end(*job_exit_);
   }
   if (detach_outcome_ == Console::DetachOutcome::lost_touch) {

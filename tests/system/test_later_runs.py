@@ -67,8 +67,14 @@ def submit(slurm, script):  # noqa: F811
     return batch
 
 
-def test_the_next_run_avoids_a_node_that_slurm_drains(slurm):  # noqa: F811
+@pytest.mark.parametrize("temporary", ["shared", "own"])
+def test_the_next_run_avoids_a_node_that_slurm_drains(slurm, temporary):  # noqa: F811
     line = "ferry run --assume-no-kill --spares 1"
+    if temporary == "own":
+        disk = slurm.ferry.make_directory(slurm.ferry.root / "disk")
+        for host in slurm.hosts.values():
+            slurm.network.make_private(host, disk)
+        line = f"TMPDIR={disk} {line}"
     batch = submit(slurm, f"{line} {ENDS} never >/dev/null\n{line} sh -c 'echo $FERRY_RANK $(hostname)'")
     slurm.set_state("n1", "DRAIN")
     batch.wait_for_state("n1", "drained")

@@ -152,6 +152,7 @@ def test_a_job_that_has_ended_stays_ended_when_a_hung_node_wakes(cluster, over_s
         time.sleep(delay)
         load = Load(hosts, 8, 2, *options, pause_seconds=0.2)
         load.job.ferry("drain", "host1").ok()
+        load.job.ferry("undrain", "host1").ok()  # or the next job would leave it out
         load.finish()
 
 

@@ -2,7 +2,7 @@
 
 import pytest
 
-from harness import BUILD, program
+from harness import BUILD, FERRY, program
 from test_slurm import Batch, pytestmark, slurm  # noqa: F401
 
 ENDS = program("launch/ends")
@@ -86,3 +86,26 @@ def test_a_launch_with_nothing_to_report_is_quiet(site):
     (site.ferry.directory / "stop").touch()
     batch = submit(site, f"mpirun {ENDS} never\nsrun --mpi=pmi2 {ENDS} never")
     assert (batch.sbatch.wait().status, batch.read("err")) == (0, "")
+
+
+def test_all_tasks_get_standard_input_unless_the_line_gives_it_to_task_0(site):
+    task = "sh -c 'echo $(cat) ${FERRY_RANK:+ferried}'"
+    batch = submit(site, f"echo text >input\nsrun -n2 {task} <input >file\ncat input | srun -n2 {task} >pipe\n"
+                         f"srun -n2 --input=0 {task} <input >first")
+    assert batch.sbatch.wait().status == 0, batch.read("err")
+    assert lines_of(batch, "file") == lines_of(batch, "pipe") == ["text", "text"]
+    assert lines_of(batch, "first") == ["ferried", "text ferried"]
+
+
+def test_steps_reach_a_borrowed_node_or_fail_at_once(site):
+    (site.ferry.root / "ferry.conf").write_text("hand-back\nrejoin = auto\nassume-no-kill\n")
+    batch = submit(site, f"srun {ENDS} never\nsrun -N1 -n1 -w n1 hostname >one\n"
+                         f"srun -N $SLURM_NNODES -n $SLURM_NNODES -o task.%t true || echo $? >all")
+    batch.wait_for_state("n1", "active")
+    job, = site.command(FERRY, "status", "--all", "--json").ok().json()["jobs"]
+    assert [node["drainable"] for node in job["nodes"]] == 3 * [True]
+    site.set_state("n1", "DRAIN")
+    batch.wait_for(lambda: "handed n1 back" in batch.read("err"), "the hand-back")
+    batch.finish()
+    assert (lines_of(batch, "one"), lines_of(batch, "all")) == (["host3"], ["1"])
+    assert "cannot reach the script's borrowed nodes" in batch.read("err")

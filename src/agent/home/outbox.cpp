@@ -337,6 +337,7 @@ void Outbox::survey(Item& item) {
           return drop(item);
         }
         if (!parcel) return keep(item, Kind::failed, parcel.error().message);
+        note_empty_roots(*item.log, item.roots, *parcel);
         item.parcel = std::make_shared<Parcel>(std::move(*parcel));
         verify(item);
       });

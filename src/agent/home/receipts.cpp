@@ -100,6 +100,17 @@ void note_left_files(StoreLog& log, const Parcel& parcel, const std::string& hei
   }
 }
 
+void note_empty_roots(StoreLog& log, const std::vector<local::StoredRoot>& roots,
+                      const Parcel& parcel) {
+  for (const local::StoredRoot& root : roots) {
+    const auto is_it = [&](const auto& each) { return each.stored.directory == root.directory; };
+    if (std::ranges::any_of(parcel, is_it)) continue;
+    StoreEntry entry = entry_of(root, log.writer(), StoreStage::arriving);
+    entry.held_nothing = true;
+    log.note({entry});
+  }
+}
+
 // A cleaner that goes by age spares a file whose time of access has not come yet.
 void prepare_to_wait(const Parcel& parcel, bool is_left_alone) {
   for (const image::home::SurveyedRoot& root : parcel) {

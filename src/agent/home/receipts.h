@@ -21,6 +21,10 @@ void note_unchanged_roots(StoreLog& log, const image::home::Parcel& parcel);
 void note_outdated_roots(StoreLog& log, const image::home::Parcel& parcel);
 void note_left_files(StoreLog& log, const image::home::Parcel& parcel, const std::string& heir);
 
+// Those that the survey has left out.
+void note_empty_roots(StoreLog& log, const std::vector<image::local::StoredRoot>& roots,
+                      const image::home::Parcel& parcel);
+
 // After a try that has failed. If `is_left_alone`, no lock will keep cleaners out.
 void prepare_to_wait(const image::home::Parcel& parcel, bool is_left_alone);
 

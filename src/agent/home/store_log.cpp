@@ -79,7 +79,8 @@ std::string line_of(const StoreEntry& entry) {
                   {"outdated_root", path_to_json(entry.outdated_root)},
                   {"outdated_file", path_to_json(entry.outdated_file)},
                   {"outdated_change_ns", entry.outdated_change.count()},
-                  {"left", entry.left.root.empty() ? Json() : left_to_json(entry.left)}});
+                  {"left", entry.left.root.empty() ? Json() : left_to_json(entry.left)},
+                  {"held_nothing", entry.held_nothing}});
 }
 
 // Nothing for a line that a loss of power or a full disk has cut short.
@@ -104,7 +105,8 @@ std::optional<StoreEntry> parse_line(std::string_view line) try {
       .outdated_root = path_from_json(json.value("outdated_root", nlohmann::json(""))),
       .outdated_file = path_from_json(json.value("outdated_file", nlohmann::json(""))),
       .outdated_change = Duration(json.value("outdated_change_ns", Duration::rep())),
-      .left = left_from_json(json.value("left", nlohmann::json()))};
+      .left = left_from_json(json.value("left", nlohmann::json())),
+      .held_nothing = json.value("held_nothing", false)};
 } catch (const nlohmann::json::exception&) {
   return std::nullopt;
 }

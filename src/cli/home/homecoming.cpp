@@ -130,6 +130,7 @@ int Homecoming::finish(int job_status) {
   });
   if (!updated) log_warning("files: the job's record stays: {}", updated.error().message);
   verdict.is_complete &= is_on_record(spec_, stores, written_);
+  stores_ = std::move(stores);
   return exit_status_after(verdict, job_status);
 }
 

@@ -17,6 +17,7 @@ class Homecoming {
   // Once the job is over: runs the loop until the files are back, tells the user what was not as
   // expected, and returns the status to exit with.
   int finish(int job_status);
+  const agent::home::StoreTable& stores() const { return stores_; }  // as finish() has left them
 
   // From a handler: ends finish() at once.
   void interrupt();
@@ -40,6 +41,7 @@ class Homecoming {
   Fd mark_;  // for `ferry stop`
   net::Timer record_timer_;
   agent::home::StoreTable written_;  // what `log_` is known to have put on record
+  agent::home::StoreTable stores_;
   bool is_interrupted_ = false;
   bool is_hurried_ = false;
 };

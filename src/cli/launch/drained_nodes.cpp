@@ -155,6 +155,13 @@ Heirs find_closed(const DrainRecord& record, const NodeNames& candidates, Launch
   return heirs;
 }
 
+bool have_files_left(const protocol::NodeSpec& node, const protocol::home::StoreEntries& stores) {
+  return std::ranges::any_of(stores, [&](const protocol::home::StoreEntry& store) {
+    return store.first_node == node.name && store.was_used && !store.held_nothing &&
+           !store.is_whole_copy();
+  });
+}
+
 // The slots belong to the place.
 void exchange_hosts(std::vector<Host>& list, Host one, Host other) {
   for (Host& host : list) {
@@ -178,18 +185,41 @@ void DrainedNodes::add(const protocol::history::Event& event) {
 }
 
 // The script may work on the files of its own host, so that keeps its ranks.
-void DrainedNodes::record(const protocol::JobSpec& spec,
-                          const protocol::home::StoreEntries& stores) const {
-  if (drained_.empty() || spec.agents.launcher == Launcher::stand_in) return;
+std::set<NodeId> DrainedNodes::nodes_to_record(const protocol::JobSpec& spec) const {
+  if (drained_.empty() || spec.agents.launcher == Launcher::stand_in) return {};
   const bool is_slurms = spec.agents.launcher == Launcher::slurm;
   // Its nodes return, or are relieved, in other allocations.
-  if (is_slurms && (spec.rejoin_config.automatic || spec.rejoin_config.borrows)) return;
+  if (is_slurms && (spec.rejoin_config.automatic || spec.rejoin_config.borrows)) return {};
   std::set<NodeId> nodes = drained_;
   for (const NodeId node : nodes_on_this_host(spec.nodes)) nodes.erase(node);
-  std::vector<std::string> names;
-  for (const NodeId node : nodes) names.push_back(spec.nodes.at(node).name);
-  const NodeNames wanted = is_slurms ? out_of_service(names) : NodeNames();
   const NodeNames needed = is_slurms ? places_of_other_jobs(spec) : NodeNames();
+  std::erase_if(nodes, [&](NodeId node) {
+    return needed.contains(spec.nodes.at(node).name) || !spec.nodes.at(node).former.empty();
+  });
+  return nodes;
+}
+
+void DrainedNodes::record_files_away(const protocol::JobSpec& spec,
+                                     const protocol::home::StoreEntries& stores) const {
+  std::string lines;
+  for (const NodeId id : nodes_to_record(spec)) {
+    const protocol::NodeSpec& node = spec.nodes[id];
+    if (have_files_left(node, stores))
+      lines += fmt::format("away {} {} {} {}\n", node.name, node.address.host, node.address.port,
+                           spec.id);
+  }
+  append_drains(record_name(spec.agents), lines);
+}
+
+void DrainedNodes::record_empty_nodes(const protocol::JobSpec& spec,
+                                      const protocol::home::StoreEntries& stores) const {
+  std::set<NodeId> nodes = nodes_to_record(spec);
+  std::erase_if(nodes, [&](NodeId node) { return have_files_left(spec.nodes[node], stores); });
+  if (nodes.empty()) return;
+  std::vector<std::string> names;
+  for (const NodeId node : nodes) names.push_back(spec.nodes[node].name);
+  const NodeNames wanted =
+      spec.agents.launcher == Launcher::slurm ? out_of_service(names) : NodeNames();
   std::map<NodeId, std::set<NodeId>> last_nodes;  // by first node
   for (Rank rank = 0; rank < spec.rank_count(); ++rank) {
     const NodeId first = spec.first_nodes[rank];
@@ -197,24 +227,15 @@ void DrainedNodes::record(const protocol::JobSpec& spec,
   }
   std::string lines;
   for (const NodeId id : nodes) {
-    const protocol::NodeSpec& node = spec.nodes[id];
-    const auto has_left_it = [&](const protocol::home::StoreEntry& store) {
-      return store.first_node == node.name && store.was_used && !store.is_whole_copy();
-    };
-    if (needed.contains(node.name) || !node.former.empty()) continue;
-    if (std::ranges::any_of(stores, has_left_it)) {
-      lines += fmt::format("away {} {} {} {}\n", node.name, node.address.host, node.address.port,
-                           spec.id);
-      continue;
-    }
+    const std::string& name = spec.nodes[id].name;
     std::string heir = "-";
     if (last_nodes.contains(id)) {
       const NodeId last = *last_nodes.at(id).begin();
       if (last_nodes.at(id).size() > 1 || last_nodes.contains(last)) continue;  // it is no spare
       heir = spec.nodes.at(last).name;
     }
-    lines += fmt::format("{} {} {} {}\n", wanted.contains(node.name) ? "wanted" : "empty",
-                         node.name, heir, own_script());
+    lines += fmt::format("{} {} {} {}\n", wanted.contains(name) ? "wanted" : "empty", name, heir,
+                         own_script());
   }
   append_drains(record_name(spec.agents), lines);
 }

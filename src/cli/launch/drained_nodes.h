@@ -11,9 +11,15 @@ namespace ferry::cli {
 class DrainedNodes {
  public:
   void add(const protocol::history::Event& event);
-  void record(const protocol::JobSpec& spec, const protocol::home::StoreEntries& stores) const;
+  // Before the job's files go home, and afterwards: only then is a store known to have had none.
+  void record_files_away(const protocol::JobSpec& spec,
+                         const protocol::home::StoreEntries& stores) const;
+  void record_empty_nodes(const protocol::JobSpec& spec,
+                          const protocol::home::StoreEntries& stores) const;
 
  private:
+  std::set<NodeId> nodes_to_record(const protocol::JobSpec& spec) const;
+
   std::set<NodeId> drained_;
   std::map<Rank, std::pair<Epoch, NodeId>> moved_;  // where each rank has last arrived
 };

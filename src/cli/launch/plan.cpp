@@ -176,8 +176,9 @@ void note_vacancies(const Nodes& nodes, Plan& plan) {
   for (const auto& [node, heir] : nodes.heirs_of_drained) {
     if (heir != node)
       plan.notes.push_back(fmt::format(
-          "{1} has the place and the local files of {0}, which an earlier job has drained", node,
-          heir));
+          "{1} has the place and the local files of {0}, which an earlier job has drained; "
+          "to use the list of hosts as it is written, remove {2}/drained-nodes",
+          node, heir, agent::ferry_home()));
   }
   NodeNames first_nodes;
   for (const NodeId node : plan.spec.first_nodes) first_nodes.insert(nodes.hosts[node].name);

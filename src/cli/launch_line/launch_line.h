@@ -25,6 +25,8 @@ struct SrunStandIn {
   std::string refusal;  // the first that the line has met
   bool is_exact = false;
   bool overlaps = false;
+  bool has_input_for_rank_0 = false;  // and for no other
+  bool withholds_input = false;       // from tasks to which Slurm would give it
 };
 
 struct LaunchLine {

@@ -65,7 +65,8 @@ std::vector<std::string> launch_notes(const LaunchLine& line, const Plan& plan) 
   for (const auto& [reason, options] : ignored) {
     notes.push_back(fmt::format("ignoring {}: {}", fmt::join(options, ", "), reason));
   }
-  if (line.job.dialect == Dialect::srun && plan.spec.rank_count() > 1 && input_is_a_file()) {
+  if (line.job.dialect == Dialect::srun && plan.spec.rank_count() > 1 &&
+      !line.stand_in.has_input_for_rank_0 && (input_is_a_file() || line.stand_in.withholds_input)) {
     notes.emplace_back(
         "only rank 0 gets standard input; for all, write sh -c 'exec PROGRAM <FILE'");
   }

@@ -209,6 +209,12 @@ Result<> read_open_mode(const Given& given) {
   return fail("write append or truncate");
 }
 
+Result<> read_input(const Given& given) {
+  if (given.value != "0") return refuse("redirect ferry's own input, which rank 0 gets")(given);
+  given.line.stand_in.has_input_for_rank_0 = true;
+  return {};
+}
+
 Result<> read_exact(const Given& given) {
   given.line.stand_in.is_exact = true;
   return ignore("ferry's ranks claim their CPUs themselves")(given);
@@ -285,7 +291,7 @@ OptionTable srun_options() {
        ignore(for_allocations)},
       {"--het-group,--pack-group", "N",
        refuse("write ferry srun FIRST : SECOND, with a part for each component in turn")},
-      {"-i,--input", "FILE", refuse("redirect ferry's own input, which rank 0 gets")},
+      {"-i,--input", "0", read_input},
       {"--mem-bind,--mem_bind", "TYPE", refuse("start the program under numactl")},
       {"-G,--gpus,--gpus-per-node,--gpus-per-task,--gpu-bind", "TEXT",
        refuse("a rank that uses a GPU cannot move, so write srun itself")},

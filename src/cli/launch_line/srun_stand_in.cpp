@@ -1,6 +1,8 @@
 #include "cli/launch_line/srun_stand_in.h"
 
 #include <fcntl.h>
+#include <poll.h>
+#include <sys/stat.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -11,6 +13,7 @@
 #include "cli/launch/allocation_notes.h"
 #include "cli/launch/drained_nodes.h"
 #include "scheduler/allocation.h"
+#include "scheduler/members.h"
 #include "scheduler/variables.h"
 
 namespace ferry::cli {
@@ -55,10 +58,33 @@ Syntax::Words options_for_remaining_nodes(const LaunchLine& line) {
   return options;
 }
 
+// Slurm's srun reaches only the script's own allocation.
+bool is_on_borrowed_machine(const protocol::JobSpec& spec) {
+  return std::ranges::any_of(spec.first_nodes,
+                             [&](NodeId node) { return !spec.nodes[node].allocation.empty(); });
+}
+
+// It would wait for those nodes for ever.
+bool needs_borrowed_machines(const LaunchLine& line) {
+  const auto roster = scheduler::read_roster(scheduler::own_allocation());
+  const auto all = scheduler::own_nodes(std::nullopt);
+  if (!roster || roster->members.empty() || !all) return false;
+  const PartOptions& part = line.job.parts.front();
+  const std::size_t left = all->size() - gone_node_names().size();
+  const std::size_t asked = part.node_count ? part.node_count->least : part.ranks.value_or(left);
+  return std::min(asked, left) > roster->first.size();
+}
+
 // A reason is for a step that may well be an MPI job.
 [[noreturn]] void hand_to_slurm(const LaunchLine& line, const std::string& reason) {
-  if (!reason.empty() && !is_one_task(line) && !starts_daemons(line))
+  if (!reason.empty() && !is_one_task(line) && !starts_daemons(line)) {
+    if (needs_borrowed_machines(line)) {
+      say("this step needs Slurm's srun, which cannot reach the script's borrowed nodes: {}",
+          reason);
+      _exit(exit_failure);
+    }
     say("Slurm's srun runs this step, so it cannot move: {}", reason);
+  }
   const auto variables = scheduler::find_current_variables();
   for (const auto& [name, value] : variables.value_or(std::map<std::string, std::string>()))
     setenv(name.c_str(), value.c_str(), 1);
@@ -85,6 +111,15 @@ bool leaves_room_for_its_like(const LaunchLine& line, const protocol::JobSpec& s
   std::uint64_t cpus = 0;
   for (const protocol::NodeSpec& node : spec.nodes) cpus += node.allocated_cpus;
   return std::uint64_t{2} * spec.rank_count() * cpus_per_task.value_or(1) <= cpus;
+}
+
+// A terminal does not count, and nor does a pipe that has ended.
+bool may_have_input() {
+  struct stat input{};
+  if (fstat(STDIN_FILENO, &input) != 0 || S_ISCHR(input.st_mode)) return false;
+  if (S_ISREG(input.st_mode)) return input.st_size > lseek(STDIN_FILENO, 0, SEEK_CUR);
+  pollfd pipe{STDIN_FILENO, POLLIN, 0};
+  return poll(&pipe, 1, 0) != 1 || pipe.revents != POLLHUP;
 }
 
 // Each node is a byte of a file, and its step has a lock on that. Where the file system has no
@@ -137,10 +172,18 @@ void check_line_of_stand_in(const LaunchLine& line, const Result<>& read) {
 StepTurn take_turn_as_step(LaunchLine& line, const Result<Plan>& plan) {
   if (!plan) hand_to_slurm(line, plan.error().message);
   const protocol::JobSpec& spec = plan->spec;
-  if (starts_daemons(line) || (is_one_task(line) && spec.nodes.front().slots > 1))
-    hand_to_slurm(line, "");
-  if (leaves_room_for_its_like(line, spec))
-    hand_to_slurm(line, "it asks for no more than half of the CPUs, as steps side by side do");
+  if (starts_daemons(line)) hand_to_slurm(line, "");
+  const bool shares_input =
+      spec.rank_count() > 1 && !line.stand_in.has_input_for_rank_0 && may_have_input();
+  if (!is_on_borrowed_machine(spec)) {
+    if (is_one_task(line) && spec.nodes.front().slots > 1) hand_to_slurm(line, "");
+    if (leaves_room_for_its_like(line, spec))
+      hand_to_slurm(line, "it asks for no more than half of the CPUs, as steps side by side do");
+    if (shares_input)
+      hand_to_slurm(line,
+                    "all its tasks get standard input; if only task 0 reads it, add --input=0");
+  }
+  line.stand_in.withholds_input = shares_input;
   if (line.stand_in.overlaps) return {};
   StepTurn turn{open_allocation_note(spec.agents.allocation, "steps").value_or(Fd())};
   std::vector<std::string> planned;

@@ -21,7 +21,9 @@ std::string describe_need_to_part(std::span<const protocol::NodeSpec> specs,
 
 // No agent has reported its disks yet. Stand-in nodes are started in this process's own mounts.
 void warn_of_need_to_part(const protocol::JobSpec& spec) {
-  if (spec.native || spec.agents.launcher == protocol::Launcher::stand_in) return;
+  if (spec.native || spec.rejoin_config.borrows ||
+      spec.agents.launcher == protocol::Launcher::stand_in)
+    return;
   std::vector<protocol::NodeView> nodes;
   for (NodeId node = 0; node < spec.node_count(); ++node) {
     const std::vector<Rank> ranks = spec.first_ranks_on(node);

@@ -27,12 +27,13 @@ namespace {
 constexpr std::size_t inquiries_at_once_max = 32;
 
 // By the agents' last reports. Only a dry run makes every check.
-std::string why_no_drain(const Json& status, const Json& node) {
+std::string why_no_drain(const Json& status, const Json& node, bool borrows) {
   if (node.at("state") == "lost") return "it does not answer";
   for (const Json& rank : node.at("ranks")) {
     const std::string obstacle = status.at("ranks").at(rank.get<std::size_t>()).at("obstacle");
     if (!obstacle.empty()) return "a rank cannot move: " + obstacle;
   }
+  if (borrows) return "";
   std::size_t room = 0;
   for (const Json& other : status.at("nodes")) {
     if (&other != &node && (other.at("state") == "active" || other.at("state") == "spare"))
@@ -57,8 +58,9 @@ Json summarize_job(Contact contact) {
   job.update({{"state", status.at("state")},
               {"slurm_ids", allocations},
               {"rank_count", status.at("ranks").size()}});
+  const Result<protocol::JobSpec> spec = fetch_spec(contact);
   for (const Json& node : status.at("nodes")) {
-    const std::string obstacle = why_no_drain(status, node);
+    const std::string obstacle = why_no_drain(status, node, spec && spec->rejoin_config.borrows);
     job["nodes"].push_back({{"name", node.at("name")},
                             {"state", node.at("state")},
                             {"rank_count", node.at("ranks").size()},

@@ -69,6 +69,7 @@ struct StoreEntry {
   std::string outdated_file;
   Duration outdated_change{};  // its last on the first node; a Unix time
   LeftFiles left;
+  bool held_nothing = false;  // its group has ended, and its root has never had a name
 
   bool is_whole_copy() const { return path.empty(); }
   std::string tree() const { return path + "/tree"; }

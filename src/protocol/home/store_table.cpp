@@ -26,6 +26,7 @@ StoreEntry joined(StoreEntry known, const StoreEntry& news) {
   known.was_used |= news.was_used;
   known.arrived_used |= news.arrived_used;
   known.outdates_nothing |= news.outdates_nothing;
+  known.held_nothing |= news.held_nothing;
   known.has_only_version |= news.has_only_version;
   std::vector<RankEpoch> ranks;
   std::ranges::set_union(known.ranks, news.ranks, std::back_inserter(ranks));
