@@ -284,14 +284,17 @@ def test_recover_mends_a_first_node_that_was_only_cut_off(ferry, site):
     assert not list(ferry.home.glob("returns/*"))
 
 
-def test_no_job_begins_on_a_node_that_has_missed_its_files(ferry: Any, site: Standing) -> None:
+@pytest.mark.parametrize("is_rerun", [True, False])
+def test_no_job_begins_on_a_node_that_has_missed_its_files(ferry: Any, site: Standing, is_rerun: bool) -> None:
     site.drain_and_change()
+    name = site.job.status()["job"]
     site.nodes.power_off("host0")
     site.end().ok()
     site.power_on("host0")
-    refused = site.nodes.start("-n", 1, "--spares", 2, "cat", "restart").wait()
-    assert (refused.status, refused.stdout) == (125, "") and "ferry recover" in refused.stderr
-    site.recover().ok()
+    if is_rerun:
+        refused = site.nodes.start("-n", 1, "--spares", 2, "--job", name, "cat", "restart").wait()
+        assert (refused.status, refused.stdout) == (125, "") and "ferry recover" in refused.stderr
+        site.recover().ok()
     assert site.nodes.start("-n", 1, "--spares", 2, "cat", "restart").wait().ok().stdout.strip() == "day 18"
     assert not list(ferry.home.glob("returns/*"))
 

@@ -45,6 +45,7 @@ def test_a_rank_loads_its_own_c_library_and_a_new_program_the_nodes(ferry: Ferry
     job.drain("host0", "--to", "host1", "--method", method)
     assert re.search(r"other software.*libc\.so\.6", job.ferry("history").ok().stdout)
     moved = finish(ferry, job)
+    (ferry.home / "drained-nodes").unlink()  # so that the next job begins on host0 again
     undisturbed = hosts.start("-n", 1, "--spares", 2, LOADER, "stop").wait().ok().stdout
     on_patched_node = ferry.execute(LOADER, inside=hosts.network.inside("host1")).ok().stdout
     for name in "EUC-JP.so", "libJIS.so", "libnss_compat.so.2", "libmvec.so.1", "libresolv.so.2", "libgcc_s.so.1":

@@ -100,11 +100,12 @@ void note_left_files(StoreLog& log, const Parcel& parcel, const std::string& hei
   }
 }
 
+// A later job could not begin on this node in a root that it lacks.
 void note_empty_roots(StoreLog& log, const std::vector<local::StoredRoot>& roots,
                       const Parcel& parcel) {
   for (const local::StoredRoot& root : roots) {
     const auto is_it = [&](const auto& each) { return each.stored.directory == root.directory; };
-    if (std::ranges::any_of(parcel, is_it)) continue;
+    if (root.lies_outside() || std::ranges::any_of(parcel, is_it)) continue;
     StoreEntry entry = entry_of(root, log.writer(), StoreStage::arriving);
     entry.held_nothing = true;
     log.note({entry});

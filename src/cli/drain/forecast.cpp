@@ -9,10 +9,13 @@ namespace ferry::cli {
 // the stall is that of a move that sends all of it in the freeze.
 void add_forecast(const Contact& contact, const Completions& completions,
                   const move::MoveOptions& options, Summary& summary) {
+  for (const auto& [node, completion] : completions) {
+    if (!completion || !completion->failure.empty()) return;
+  }
   const auto overview = inquire(contact);
   if (!overview) return;
   for (const auto& [node, completion] : completions) {
-    if (!completion || !completion->failure.empty() || completion->planned.empty()) continue;
+    if (completion->planned.empty()) continue;
     const protocol::DrainEstimate& estimate = overview->nodes[node].report.drain_estimate;
     std::uint64_t memory_bytes = 0;
     for (const move::PlannedMove& planned : completion->planned)

@@ -1,6 +1,7 @@
 // The record is a log, one for each Slurm allocation and one for all other jobs. Its lines are:
 //   empty NODE HEIR SCRIPT     it was drained, and no file has left it; HEIR is "-" for a spare
 //   wanted NODE HEIR SCRIPT    likewise, and Slurm had it out of service
+//   at NODE HOST PORT          where either of those has had its agent
 //   away NODE HOST PORT JOB    it was drained, and files have left it
 //   heir NODE HEIR             those have all got their names on HEIR
 //   moved NODE HEIR DIRECTORY  a job from that working directory has begun on HEIR in its place
@@ -24,6 +25,7 @@
 #include "net/socket.h"
 #include "scheduler/allocation.h"
 #include "scheduler/cluster.h"
+#include "scheduler/steps.h"
 
 namespace ferry::cli {
 namespace {
@@ -92,6 +94,9 @@ DrainRecord read_drains(const std::string& name) {
       record.moved[words[1]] = words[2];
     if (words.size() == 4 && (words[0] == "empty" || words[0] == "wanted"))
       record.nodes[words[1]] = {words[0], words[2] == "-" ? "" : words[2], words[3]};
+    if (words.size() == 4 && words[0] == "at" && record.nodes.contains(words[1]))
+      record.nodes[words[1]].address = {words[2],
+                                        parse_number<std::uint16_t>(words[3]).value_or(0)};
     if (words.size() == 5 && words[0] == "away") {
       record.nodes[words[1]] = {
           .kind = words[0],
@@ -110,6 +115,14 @@ NodeNames out_of_service(const std::vector<std::string>& names) {
     if (!state.in_service) found.insert(name);
   }
   return found;
+}
+
+// It has then been repaired. Outside Slurm, such a node rejoins its job.
+bool has_rebooted(const std::string& name, Launcher launcher) {
+  if (launcher != Launcher::slurm) return false;
+  protocol::JobSpec alone{.nodes = {{name}}};
+  alone.agents.allocation = scheduler::own_allocation();
+  return scheduler::has_rebooted_node(alone).value_or(false);
 }
 
 // Once `ferry recover` has brought them home, the heir's are no longer the ones that count.
@@ -144,7 +157,8 @@ Heirs find_closed(const DrainRecord& record, const NodeNames& candidates, Launch
   std::map<std::string, protocol::Address> away;
   for (const auto& [name, node] : record.nodes) {
     if (!candidates.contains(name)) continue;
-    if (node.kind == "empty" && is_own_script(node.script)) closed.insert(name);
+    if (node.kind == "empty" && is_own_script(node.script) && !has_rebooted(name, launcher))
+      closed.insert(name);
     if (node.kind == "wanted") wanted.push_back(name);
     if (node.kind == "away" && has_files_only_on_heir(name, node)) away[name] = node.address;
   }
@@ -236,6 +250,8 @@ void DrainedNodes::record_empty_nodes(const protocol::JobSpec& spec,
     }
     lines += fmt::format("{} {} {} {}\n", wanted.contains(name) ? "wanted" : "empty", name, heir,
                          own_script());
+    const protocol::Address& address = spec.nodes[id].address;
+    lines += fmt::format("at {} {} {}\n", name, address.host, address.port);
   }
   append_drains(record_name(spec.agents), lines);
 }
@@ -283,9 +299,16 @@ void avoid_drained_hosts(Nodes& nodes) {
     nodes.heirs_of_drained[place] = heir;
   }
   NodeNames left_out;
+  std::map<std::string, protocol::Address> unproven;
   for (const Host& spare : spares) {
-    if (closed.contains(spare.name)) left_out.insert(spare.name);
+    if (!closed.contains(spare.name)) continue;
+    const DrainedNode& node = record.nodes.at(spare.name);
+    if (node.kind == "away")
+      left_out.insert(spare.name);
+    else
+      unproven[spare.name] = node.address;
   }
+  left_out.merge(find_silent(unproven, nodes.launcher));
   const auto is_left_out = [&](const Host& host) { return left_out.contains(host.name); };
   nodes.spares -= std::erase_if(nodes.hosts, is_left_out);
   for (std::vector<Host>& own : nodes.of_parts) {
