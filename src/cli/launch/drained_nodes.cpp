@@ -1,6 +1,7 @@
 // The record is a log, one for each Slurm allocation and one for all other jobs. Its lines are:
 //   empty NODE HEIR SCRIPT     it was drained, and no file has left it; HEIR is "-" for a spare
 //   wanted NODE HEIR SCRIPT    likewise, and Slurm had it out of service
+//   at NODE HOST PORT          where either of those has had its agent
 //   away NODE HOST PORT JOB    it was drained, and files have left it
 //   heir NODE HEIR             those have all got their names on HEIR
 //   moved NODE HEIR DIRECTORY  a job from that working directory has begun on HEIR in its place
@@ -24,6 +25,7 @@
 #include "net/socket.h"
 #include "scheduler/allocation.h"
 #include "scheduler/cluster.h"
+#include "scheduler/steps.h"
 
 namespace ferry::cli {
 namespace {
@@ -92,6 +94,9 @@ DrainRecord read_drains(const std::string& name) {
       record.moved[words[1]] = words[2];
     if (words.size() == 4 && (words[0] == "empty" || words[0] == "wanted"))
       record.nodes[words[1]] = {words[0], words[2] == "-" ? "" : words[2], words[3]};
+    if (words.size() == 4 && words[0] == "at" && record.nodes.contains(words[1]))
+      record.nodes[words[1]].address = {words[2],
+                                        parse_number<std::uint16_t>(words[3]).value_or(0)};
     if (words.size() == 5 && words[0] == "away") {
       record.nodes[words[1]] = {
           .kind = words[0],
@@ -110,6 +115,14 @@ NodeNames out_of_service(const std::vector<std::string>& names) {
     if (!state.in_service) found.insert(name);
   }
   return found;
+}
+
+// It has then been repaired. Outside Slurm, such a node rejoins its job.
+bool has_rebooted(const std::string& name, Launcher launcher) {
+  if (launcher != Launcher::slurm) return false;
+  protocol::JobSpec alone{.nodes = {{name}}};
+  alone.agents.allocation = scheduler::own_allocation();
+  return scheduler::has_rebooted_node(alone).value_or(false);
 }
 
 // Once `ferry recover` has brought them home, the heir's are no longer the ones that count.
@@ -145,7 +158,8 @@ Heirs find_closed(const DrainRecord& record, const NodeNames& candidates, Launch
   std::map<std::string, protocol::Address> away;
   for (const auto& [name, node] : record.nodes) {
     if (!candidates.contains(name)) continue;
-    if (node.kind == "empty" && is_own_script(node.script)) closed.insert(name);
+    if (node.kind == "empty" && is_own_script(node.script) && !has_rebooted(name, launcher))
+      closed.insert(name);
     if (node.kind == "wanted") wanted.push_back(name);
     if (node.kind == "away" && has_files_only_on_heir(name, node)) away[name] = node.address;
   }
@@ -154,6 +168,13 @@ Heirs find_closed(const DrainRecord& record, const NodeNames& candidates, Launch
   Heirs heirs;
   for (const std::string& name : closed) heirs[name] = record.nodes.at(name).heir;
   return heirs;
+}
+
+bool have_files_left(const protocol::NodeSpec& node, const protocol::home::StoreEntries& stores) {
+  return std::ranges::any_of(stores, [&](const protocol::home::StoreEntry& store) {
+    return store.first_node == node.name && store.was_used && !store.held_nothing &&
+           !store.is_whole_copy();
+  });
 }
 
 // The slots belong to the place.
@@ -179,19 +200,42 @@ void DrainedNodes::add(const protocol::history::Event& event) {
 }
 
 // The script may work on the files of its own host, so that keeps its ranks.
-void DrainedNodes::record(const protocol::JobSpec& spec,
-                          const protocol::home::StoreEntries& stores) const {
-  if (drained_.empty() || spec.agents.launcher == Launcher::stand_in) return;
+std::set<NodeId> DrainedNodes::nodes_to_record(const protocol::JobSpec& spec) const {
+  if (drained_.empty() || spec.agents.launcher == Launcher::stand_in) return {};
   const bool is_slurms = spec.agents.launcher == Launcher::slurm;
   // Its nodes return, or are relieved, in other allocations.
-  if (is_slurms && (spec.rejoin_config.automatic || spec.rejoin_config.borrows)) return;
+  if (is_slurms && (spec.rejoin_config.automatic || spec.rejoin_config.borrows)) return {};
   std::set<NodeId> nodes = drained_;
   for (const NodeId node : nodes_on_this_host(spec.nodes)) nodes.erase(node);
+  const NodeNames needed = is_slurms ? places_of_other_jobs(spec) : NodeNames();
+  std::erase_if(nodes, [&](NodeId node) {
+    return needed.contains(spec.nodes.at(node).name) || !spec.nodes.at(node).former.empty();
+  });
+  return nodes;
+}
+
+void DrainedNodes::record_files_away(const protocol::JobSpec& spec,
+                                     const protocol::home::StoreEntries& stores) const {
+  std::string lines;
+  for (const NodeId id : nodes_to_record(spec)) {
+    const protocol::NodeSpec& node = spec.nodes[id];
+    if (have_files_left(node, stores))
+      lines += fmt::format("away {} {} {} {}\n", node.name, node.address.host, node.address.port,
+                           spec.id);
+  }
+  append_drains(record_name(spec.agents), lines);
+}
+
+void DrainedNodes::record_empty_nodes(const protocol::JobSpec& spec,
+                                      const protocol::home::StoreEntries& stores) const {
+  std::set<NodeId> nodes = nodes_to_record(spec);
+  std::erase_if(nodes, [&](NodeId node) { return have_files_left(spec.nodes[node], stores); });
+  if (nodes.empty()) return;
   std::vector<std::string> names;
   names.reserve(nodes.size());
-  for (const NodeId node : nodes) names.push_back(spec.nodes.at(node).name);
-  const NodeNames wanted = is_slurms ? out_of_service(names) : NodeNames();
-  const NodeNames needed = is_slurms ? places_of_other_jobs(spec) : NodeNames();
+  for (const NodeId node : nodes) names.push_back(spec.nodes[node].name);
+  const NodeNames wanted =
+      spec.agents.launcher == Launcher::slurm ? out_of_service(names) : NodeNames();
   std::map<NodeId, std::set<NodeId>> last_nodes;  // by first node
   for (Rank rank = 0; rank < spec.rank_count(); ++rank) {
     const NodeId first = spec.first_nodes[rank];
@@ -199,24 +243,17 @@ void DrainedNodes::record(const protocol::JobSpec& spec,
   }
   std::string lines;
   for (const NodeId id : nodes) {
-    const protocol::NodeSpec& node = spec.nodes[id];
-    const auto has_left_it = [&](const protocol::home::StoreEntry& store) {
-      return store.first_node == node.name && store.was_used && !store.is_whole_copy();
-    };
-    if (needed.contains(node.name) || !node.former.empty()) continue;
-    if (std::ranges::any_of(stores, has_left_it)) {
-      lines += fmt::format("away {} {} {} {}\n", node.name, node.address.host, node.address.port,
-                           spec.id);
-      continue;
-    }
+    const std::string& name = spec.nodes[id].name;
     std::string heir = "-";
     if (last_nodes.contains(id)) {
       const NodeId last = *last_nodes.at(id).begin();
       if (last_nodes.at(id).size() > 1 || last_nodes.contains(last)) continue;  // it is no spare
       heir = spec.nodes.at(last).name;
     }
-    lines += fmt::format("{} {} {} {}\n", wanted.contains(node.name) ? "wanted" : "empty",
-                         node.name, heir, own_script());
+    lines += fmt::format("{} {} {} {}\n", wanted.contains(name) ? "wanted" : "empty", name, heir,
+                         own_script());
+    const protocol::Address& address = spec.nodes[id].address;
+    lines += fmt::format("at {} {} {}\n", name, address.host, address.port);
   }
   append_drains(record_name(spec.agents), lines);
 }
@@ -264,9 +301,16 @@ void avoid_drained_hosts(Nodes& nodes) {
     nodes.heirs_of_drained[place] = heir;
   }
   NodeNames left_out;
+  std::map<std::string, protocol::Address> unproven;
   for (const Host& spare : spares) {
-    if (closed.contains(spare.name)) left_out.insert(spare.name);
+    if (!closed.contains(spare.name)) continue;
+    const DrainedNode& node = record.nodes.at(spare.name);
+    if (node.kind == "away")
+      left_out.insert(spare.name);
+    else
+      unproven[spare.name] = node.address;
   }
+  left_out.merge(find_silent(unproven, nodes.launcher));
   const auto is_left_out = [&](const Host& host) { return left_out.contains(host.name); };
   nodes.spares -= std::erase_if(nodes.hosts, is_left_out);
   for (std::vector<Host>& own : nodes.of_parts) {

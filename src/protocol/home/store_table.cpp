@@ -21,10 +21,12 @@ StoreEntry joined(StoreEntry known, const StoreEntry& news) {
     known.outdated_file = news.outdated_file;
     known.outdated_change = news.outdated_change;
   }
+  if (known.left.root.empty()) known.left = news.left;
   known.stage = std::max(known.stage, news.stage);
   known.was_used |= news.was_used;
   known.arrived_used |= news.arrived_used;
   known.outdates_nothing |= news.outdates_nothing;
+  known.held_nothing |= news.held_nothing;
   known.has_only_version |= news.has_only_version;
   std::vector<RankEpoch> ranks;
   std::ranges::set_union(known.ranks, news.ranks, std::back_inserter(ranks));
