@@ -26,13 +26,20 @@ deb: all
 	cpack --config $(BUILD)/CPackConfig.cmake -B $(BUILD)
 
 # One archive for any site with glibc 2.28 or later. It needs Debian 12 and micromamba.
-.PHONY: dist archive newer-slurm open-mpi-6
+.PHONY: dist dist-check archive newer-slurm open-mpi-6
 dist:
 	@scripts/install-packages --check build
 	@scripts/make-dist $(BUILD)
 
-archive: everything dist
-	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest tests/archive -n 3
+test_archive_in = FERRY_BUILD=$(BUILD) FERRY_ARCHIVE_DIRECTORY=$(1) $(PYTHON) -m pytest tests/archive -n 3
+
+dist-check: everything dist
+	$(call test_archive_in,$(BUILD))
+
+# The same tests, on an archive that is quicker to build and is not for release.
+archive: everything
+	@scripts/make-dist $(BUILD)-unoptimized -DFERRY_ARCHIVE_UNOPTIMIZED=ON
+	$(call test_archive_in,$(BUILD)-unoptimized)
 
 # As root: the Slurm tests on the release that a later Debian has. SUITE may be sid.
 SUITE ?= trixie

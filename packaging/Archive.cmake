@@ -10,6 +10,15 @@ set_target_properties(ferry PROPERTIES BUILD_WITH_INSTALL_RPATH ON INSTALL_RPATH
 # A run path of the old kind comes before LD_LIBRARY_PATH.
 set_property(TARGET ferry libferry-cpuid APPEND PROPERTY LINK_OPTIONS LINKER:--disable-new-dtags)
 
+# Halves the time of the build. Off, since such an archive moves ranks slowly. `make archive` turns it on. What is
+# loaded into a rank stays as it is, since its wrappers depend on the C library's inline functions. See journal/one-archive.md.
+option(FERRY_ARCHIVE_UNOPTIMIZED "Build the program `ferry` without optimization" OFF)
+if(FERRY_ARCHIVE_UNOPTIMIZED)
+  foreach(library agent cli image protocol scheduler)
+    target_compile_options(ferry_${library} PRIVATE -O0 -g0)
+  endforeach()
+endif()
+
 set(licences share/doc/ferry/licences)
 install(FILES licences.md DESTINATION ${licences} RENAME README.md)
 foreach(package libasio-dev libcli11-dev libexpected-dev libfabric-dev libfmt-dev libgcrypt20-dev

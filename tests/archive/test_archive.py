@@ -4,6 +4,7 @@ import functools
 import os
 import re
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -11,6 +12,7 @@ from harness import BUILD, FERRY, SOURCE, Trial
 from harness.ferry import NOBODY
 from harness.other_mpis import OtherMpi, conda_packages
 
+ARCHIVES = Path(os.environ.get("FERRY_ARCHIVE_DIRECTORY", BUILD)).resolve()
 C_LIBRARY = {"ld-linux-x86-64.so.2", "libc.so.6", "libdl.so.2", "libm.so.6", "libpthread.so.0", "librt.so.1"}
 
 
@@ -21,7 +23,7 @@ def output_of(*command):
 @pytest.fixture
 def prefix(ferry):
     name = f"ferry-{output_of(FERRY, '--version').split()[1]}-linux-x86_64"
-    output_of("tar", "-xf", BUILD / f"{name}.tar.gz", "-C", ferry.root)
+    output_of("tar", "-xf", ARCHIVES / f"{name}.tar.gz", "-C", ferry.root)
     ferry.program = ferry.root / name / "bin/ferry"
     return ferry.root / name
 
