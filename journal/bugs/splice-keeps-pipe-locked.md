@@ -1,8 +1,11 @@
-# A process that waits in `splice` makes a move hang
+# A process that waits in `splice` keeps its pipe locked
 
-**How it showed.** `ferry check` never ended with the `cat` of conda-forge's coreutils, on Linux 7.3.
+**How it showed.** `ferry check` never ended with the `cat` of conda-forge's coreutils, on Linux 7.3. A drain of a rank with such a child was refused after 20 s, with the wrong reason that a file system had not answered.
 
-**Cause.** That `cat` waits in `splice` from a socket into a pipe of its own, and the kernel keeps the pipe locked meanwhile. ferry asks for the pipe's size with `F_GETPIPE_SZ` before it stops the process.
-That call waits for the lock, and no signal ends the wait.
+**Cause.** That `cat` waits in `splice` from a socket into a pipe of its own, and the kernel keeps the pipe locked meanwhile. ferry asked for the pipe's size with `F_GETPIPE_SZ` before it stopped the process.
+That call waits for the lock, and no signal ends the wait. We had expected any pipeline with that `cat` to be hit. It is not, since a `splice` from a pipe waits without the lock.
 
-**State.** `ferry check` now runs `cat -v`, which does not splice. The inspection in `src/image/descriptors/pipes.cpp` is unchanged, so a rank with such a process is expected to hold up its move until data arrives. That has no test.
+**Fix.** Only the freeze asks for the size. It has interrupted the `splice` by then, and nothing used the earlier answer (`process/splice-socket-to-pipe`, `process/splice-pipe-to-pipe`).
+
+**Still open.** A process may splice from a socket straight into the pipe of the rank's standard error. If that pipe has unread bytes then, the agent's `read` waits for the lock, even with `O_NONBLOCK` (`process/splice-into-output`).
+A fix would read each pipe in a thread, and has not been tried. Standard output is normally a terminal, and `cat` has a pipe of its own in between.

@@ -22,14 +22,13 @@ namespace {
 
 constexpr int answer_timeout_milliseconds = 10'000;
 
-// `cat`, with a socket for its input and output. Without -v a recent one waits in splice(), and
-// keeps a pipe locked.
+// `cat`, with a socket for its input and output.
 class Trial {
  public:
   Result<> start() {
     HostResources host_resources = FERRY_TRY(make_host_resources());
-    process_ = FERRY_TRY(
-        Process::start({{"cat", "-v"}, {"PATH=/usr/bin:/bin"}}, std::move(host_resources)));
+    process_ =
+        FERRY_TRY(Process::start({{"cat"}, {"PATH=/usr/bin:/bin"}}, std::move(host_resources)));
     if (const auto& identity = process_->state().identity; !identity) {
       return fail("ranks would run but not move; {}", identity.error().message);
     }

@@ -51,7 +51,8 @@ Result<Target> capture_pipe(const FdInfo& seen, const std::vector<FdInfo>& all, 
 
 Result<PipeEnd> read_pipe_end(const FdInfo& seen, bool frozen) {
   const Fd end = FERRY_TRY(borrow(seen.pidfd, seen.number));
-  PipeEnd pipe{seen.status.st_ino, fcntl(end.get(), F_GETPIPE_SZ)};
+  // A running process that waits in splice() keeps the pipe locked, and this would wait with it.
+  PipeEnd pipe{seen.status.st_ino, frozen ? fcntl(end.get(), F_GETPIPE_SZ) : 0};
   if (frozen && (seen.flags & O_ACCMODE) != O_WRONLY)
     pipe.unread = FERRY_TRY(peek_into_pipe(end.get()));
   if ((seen.flags & O_DIRECT) != 0 ||
