@@ -1,6 +1,7 @@
 #include "image/namespace_advice.h"
 
 #include <array>
+#include <cstring>
 #include <filesystem>
 
 #include "base/fd.h"
@@ -35,21 +36,22 @@ std::string apparmor_advice() {
 }  // namespace
 
 std::string namespace_advice(const Error& denial, std::string_view settings_root) {
+  const auto value_of = [&](std::string_view name) {
+    const std::string text = read_file(fmt::format("{}/{}", settings_root, name)).value_or("");
+    return text.substr(0, text.find('\n'));
+  };
+  const std::string release = value_of("kernel/osrelease");
+  if (!release.empty() && strverscmp(release.c_str(), "5.13") < 0)
+    return fmt::format("moves need Linux 5.13 or later, and this node runs {}", release);
   if (denial.error_number == ENOSYS)
     return "moves need the system call clone3: allow it in the container's seccomp profile";
-  const auto is_set = [&](std::string_view name, std::string_view value) {
-    const std::string text = read_file(fmt::format("{}/{}", settings_root, name)).value_or("");
-    return text.substr(0, text.find('\n')) == value;
-  };
   for (const auto& [setting, value, fix_value, is_for_user_namespaces] : obstacles) {
-    if (is_set(setting, value))
+    if (value_of(setting) == value)
       return fmt::format("ask root to run: sysctl {}={}{}", setting, fix_value,
                          is_for_user_namespaces ? fmt::format("; {}", other_remedy) : "");
   }
-  if (is_set("kernel/apparmor_restrict_unprivileged_userns", "1")) return apparmor_advice();
-  return fmt::format(
-      "moves need Linux 5.13; in a container, allow namespaces and leave /proc unmasked; {}",
-      other_remedy);
+  if (value_of("kernel/apparmor_restrict_unprivileged_userns") == "1") return apparmor_advice();
+  return fmt::format("in a container, allow namespaces and leave /proc unmasked; {}", other_remedy);
 }
 
 }  // namespace ferry::image
