@@ -18,16 +18,20 @@ std::string users_home() {
   return user != nullptr ? user->pw_dir : "";
 }
 
+bool is_empty_or_absent(const std::string& directory) {
+  std::error_code error;
+  return std::filesystem::is_empty(directory, error) ||
+         error == std::errc::no_such_file_or_directory;
+}
+
 // Records of earlier jobs' files bar launches on outdated nodes, so they must not be left out of
-// sight.
+// sight. Nor must the jobs that ran here when errors made the disk read-only, which have keys.
 bool must_stand_in_for(const std::string& home) {
   const std::string usual = home + "/.ferry";
   struct statvfs mount{};
   if (statvfs(usual.c_str(), &mount) != 0 && statvfs(home.c_str(), &mount) != 0) return false;
   if ((mount.f_flag & ST_RDONLY) == 0) return false;
-  std::error_code error;
-  return std::filesystem::is_empty(usual + "/returns", error) ||
-         error == std::errc::no_such_file_or_directory;
+  return is_empty_or_absent(usual + "/returns") && is_empty_or_absent(usual + "/keys");
 }
 
 // Anybody may have taken that name first.
@@ -47,6 +51,10 @@ std::string choose_default_home() {
 }
 
 }  // namespace
+
+std::string usual_ferry_home() {
+  return users_home() + "/.ferry";
+}
 
 std::string default_ferry_home() {
   static const auto& chosen = *new std::string(choose_default_home());  // threads may outlive main

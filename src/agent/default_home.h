@@ -5,8 +5,10 @@
 
 namespace ferry::agent {
 
-// ~/.ferry. On a host that mounts the home read-only it is /var/tmp/ferry-UID. The first call may
-// wait a few seconds for the home's file server.
+std::string usual_ferry_home();  // ~/.ferry
+
+// The usual one. On a host that mounts the home read-only it is /var/tmp/ferry-UID. The first call
+// may wait a few seconds for the home's file server.
 std::string default_ferry_home();
 
 }  // namespace ferry::agent

@@ -4,6 +4,7 @@
 #include <filesystem>
 
 #include "agent/contact.h"
+#include "agent/default_home.h"
 #include "base/fd.h"
 #include "base/text.h"
 #include "image/files/mounts.h"
@@ -44,7 +45,10 @@ Result<> check_is_read_in_private(const std::string& path, std::string_view moun
 }
 
 Result<net::Key> read_root_key(const std::string& path) {
-  const std::string chosen = path.empty() ? ferry_home() + "/key" : path;
+  // The key is only read, so a read-only home needs no stand-in.
+  const char* const named = std::getenv("FERRY_HOME");
+  const std::string home = named != nullptr && *named != '\0' ? ferry_home() : usual_ferry_home();
+  const std::string chosen = path.empty() ? home + "/key" : path;
   std::error_code no_file;  // a pipe is none
   const std::string file = std::filesystem::canonical(chosen, no_file);
   if (!no_file) {
