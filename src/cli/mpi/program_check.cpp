@@ -56,11 +56,11 @@ Result<> check_takes_probe(const std::string& path, std::string_view contents) {
 }
 
 Result<std::string> run_probe(const std::string& path) {
-  constexpr const char* for_program = R"(LD_PRELOAD="$0:$LD_PRELOAD" exec "$1")";
+  constexpr const char* for_program = R"(LD_PRELOAD="$1:$LD_PRELOAD" exec "$2")";
   // A module may need its interpreter, so only its MPI is loaded.
   constexpr const char* for_library =
-      R"(mpi=$({ echo "$1"; LD_PRELOAD= ldd "$1"; } | grep -o '/[^ ]*/libmpi[^/ ]*' | tr '\n' :); )"
-      R"(LD_PRELOAD="$0:$LD_PRELOAD:$mpi" exec true)";
+      R"(mpi=$({ echo "$2"; LD_PRELOAD= ldd "$2"; } | grep -o '/[^ ]*/libmpi[^/ ]*' | tr '\n' :); )"
+      R"(LD_PRELOAD="$1:$LD_PRELOAD:$mpi" exec true)";
   const char* const script = is_library(path) ? for_library : for_program;
   net::Loop loop;
   Result<std::string> output;
@@ -68,7 +68,7 @@ Result<std::string> run_probe(const std::string& path) {
       net::run_program(loop,
                        {own_executable(), "run", "--local", "1", "--spares", "0", "-n", "2",
                         "--timeout", fmt::format("{:g}", to_seconds(timeouts::program_check)),
-                        "/bin/sh", "-c", script, installed_file("libferry-probe.so"), path},
+                        "/bin/sh", "-c", script, "sh", installed_file("libferry-probe.so"), path},
                        [&](Result<std::string> outcome) {
                          output = std::move(outcome);
                          loop.stop();

@@ -24,7 +24,7 @@ void refuse_other_devices(std::string_view version) {
   pmi::refuse_library(
       fmt::format("was built for {} and cannot load ferry's provider; set FERRY_MPICH to the "
                   "libmpi.so.12 of one configured "
-                  "--with-device=ch4:ofi, which takes its place (see docs/mpi.md)",
+                  "--with-device=ch4:ofi, which takes its place",
                   fmt::join(split(device, " \t"), " ")));
 }
 
@@ -37,7 +37,7 @@ void prepare_mpich(std::string_view version) {
   if (version.find("CRAY MPICH") != version.npos)
     pmi::refuse_library(
         "starts only under Cray's launchers; set FERRY_MPICH to the libmpi.so.12 of an MPICH "
-        "configured --with-device=ch4:ofi, which takes its place (see docs/mpi.md)");
+        "configured --with-device=ch4:ofi, which takes its place");
   if (pmi::job_is_native()) return;
   refuse_other_devices(version);
   take_over_buffered_sends();
