@@ -3,7 +3,7 @@
 include(CheckSymbolExists)
 check_symbol_exists(mount_setattr sys/mount.h FERRY_HAS_NEWER_C_LIBRARY)
 if(NOT FERRY_HAS_NEWER_C_LIBRARY)
-  include_directories(SYSTEM BEFORE ${CMAKE_CURRENT_LIST_DIR}/older_system)
+  include_directories(BEFORE SYSTEM ${CMAKE_CURRENT_LIST_DIR}/older_system)
   add_library(ferry_older_system STATIC ${CMAKE_CURRENT_LIST_DIR}/older_system/calls.cpp)
   link_libraries(ferry_older_system Threads::Threads ${CMAKE_DL_LIBS} rt)
 endif()

@@ -15,7 +15,7 @@ set_property(TARGET ferry libferry-cpuid APPEND PROPERTY LINK_OPTIONS LINKER:--d
 option(FERRY_ARCHIVE_UNOPTIMIZED "Build the program `ferry` without optimization" OFF)
 if(FERRY_ARCHIVE_UNOPTIMIZED)
   foreach(library agent cli image protocol scheduler)
-    target_compile_options(ferry_${library} PRIVATE -O0 -g0)
+    target_compile_options(ferry_${library} PRIVATE -O0 -g0 -Wp,-U_FORTIFY_SOURCE)
   endforeach()
 endif()
 
@@ -27,9 +27,7 @@ foreach(package libasio-dev libcli11-dev libexpected-dev libfabric-dev libfmt-de
   file(REAL_PATH /usr/share/doc/${package}/copyright copyright)
   install(FILES ${copyright} DESTINATION ${licences} RENAME ${package})
 endforeach()
-foreach(text Apache-2.0 BSD GPL-2 GPL-3 LGPL-2.1)
-  install(FILES /usr/share/common-licenses/${text} DESTINATION ${licences})
-endforeach()
+install(DIRECTORY /usr/share/common-licenses/ DESTINATION ${licences})
 
 set(CPACK_GENERATOR TGZ)
 set(CPACK_PACKAGE_FILE_NAME ferry-${PROJECT_VERSION}-linux-x86_64)

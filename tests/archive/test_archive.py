@@ -44,7 +44,14 @@ def test_it_needs_only_the_c_library_of_rhel_8_and_the_mpi(prefix):
         assert set(re.findall(r"NEEDED.*\[(.*)\]", listing)) - C_LIBRARY == others.get(path.name, set()), path
         assert max(map(int, re.findall(r"GLIBC_2\.(\d+)", listing)), default=0) <= 28, path
         assert set(re.findall(r"\(R(?:UN)?PATH\).*\[(.*)\]", listing)) <= {"$ORIGIN", "$ORIGIN/../lib/ferry"}, path
-    assert "OpenSSL" in (prefix / "share/doc/ferry/licences/libssl-dev").read_text()
+
+
+def test_it_has_each_licence_to_which_its_notices_refer(prefix):
+    licences = prefix / "share/doc/ferry/licences"
+    assert "OpenSSL" in (licences / "libssl-dev").read_text()
+    notices = "".join(path.read_text() for path in licences.glob("*-dev"))
+    named = set(re.findall(r"common-licenses/([\w.-]*\w)", notices))
+    assert named and [name for name in named if not (licences / name).is_file()] == []
 
 
 def test_it_wraps_all_calls_that_the_usual_build_wraps(prefix):
