@@ -1,6 +1,6 @@
-// Has a child that waits in splice() during the drain, as the cat of recent coreutils does. The
-// kernel keeps the pipe locked meanwhile, so the pipe's reader, an earlier child, waits for that
-// lock. The argument says what is spliced: "socket-to-pipe" or "pipe-to-pipe".
+// Has a child that waits in splice() during the drain, and an earlier child that reads what it
+// passes on. The argument says what is spliced: "pipe-to-pipe", "socket-to-pipe", or
+// "socket-to-own-pipe" and from there to the reader's, as the cat of recent coreutils does.
 #include <fcntl.h>
 #include <string.h>
 #include <sys/socket.h>
@@ -39,8 +39,13 @@ int main(int argc, char** argv) {
   const pid_t splicer = fork();
   if (splicer == 0) {
     close(input[1]);
+    int own[2];
+    if (pipe(own) != 0) _exit(1);
+    const int first = strstr(argv[1], "-own-") ? own[1] : middle[1];
     ssize_t count = 0;
-    while ((count = splice(input[0], NULL, middle[1], NULL, sizeof line, 0)) > 0) continue;
+    while ((count = splice(input[0], NULL, first, NULL, sizeof line, 0)) > 0) {
+      if (first == own[1] && splice(own[0], NULL, middle[1], NULL, count, 0) != count) _exit(1);
+    }
     _exit(count != 0);
   }
   close(middle[1]);

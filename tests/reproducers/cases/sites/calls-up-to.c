@@ -1,4 +1,5 @@
-// calls-up-to NUMBER COMMAND...: runs the command as on a kernel whose last system call has that number.
+// calls-up-to NUMBER COMMAND...: runs the command as on a kernel whose last system call has that
+// number.
 #include <errno.h>
 #include <linux/filter.h>
 #include <linux/seccomp.h>
