@@ -4,6 +4,7 @@ import functools
 import os
 import re
 import subprocess
+from pathlib import Path
 
 import pytest
 
@@ -11,6 +12,7 @@ from harness import BUILD, FERRY, SOURCE, Trial
 from harness.ferry import NOBODY
 from harness.other_mpis import OtherMpi, conda_packages
 
+ARCHIVES = Path(os.environ.get("FERRY_ARCHIVE_DIRECTORY", BUILD)).resolve()
 C_LIBRARY = {"ld-linux-x86-64.so.2", "libc.so.6", "libdl.so.2", "libm.so.6", "libpthread.so.0", "librt.so.1"}
 
 
@@ -21,7 +23,7 @@ def output_of(*command):
 @pytest.fixture
 def prefix(ferry):
     name = f"ferry-{output_of(FERRY, '--version').split()[1]}-linux-x86_64"
-    output_of("tar", "-xf", BUILD / f"{name}.tar.gz", "-C", ferry.root)
+    output_of("tar", "-xf", ARCHIVES / f"{name}.tar.gz", "-C", ferry.root)
     ferry.program = ferry.root / name / "bin/ferry"
     return ferry.root / name
 
@@ -42,7 +44,14 @@ def test_it_needs_only_the_c_library_of_rhel_8_and_the_mpi(prefix):
         assert set(re.findall(r"NEEDED.*\[(.*)\]", listing)) - C_LIBRARY == others.get(path.name, set()), path
         assert max(map(int, re.findall(r"GLIBC_2\.(\d+)", listing)), default=0) <= 28, path
         assert set(re.findall(r"\(R(?:UN)?PATH\).*\[(.*)\]", listing)) <= {"$ORIGIN", "$ORIGIN/../lib/ferry"}, path
-    assert "OpenSSL" in (prefix / "share/doc/ferry/licences/libssl-dev").read_text()
+
+
+def test_it_has_each_licence_to_which_its_notices_refer(prefix):
+    licences = prefix / "share/doc/ferry/licences"
+    assert "OpenSSL" in (licences / "libssl-dev").read_text()
+    notices = "".join(path.read_text() for path in licences.glob("*-dev"))
+    named = set(re.findall(r"common-licenses/([\w.-]*\w)", notices))
+    assert named and [name for name in named if not (licences / name).is_file()] == []
 
 
 def test_it_wraps_all_calls_that_the_usual_build_wraps(prefix):
