@@ -19,12 +19,26 @@ conda-forge's OpenSSL was not taken, since it would read its settings from the d
 
 A build with an empty ccache took 35 CPU-minutes on a machine at load 70 to 100. The archive's tests took 0.4.
 
+## A cheaper build for the tests
+
+`make archive` leaves the program `ferry` unoptimized, and `make dist-check` tests the archive that is released. The libraries for ranks are optimized in both, since their wrappers depend on glibc's inline functions.
+The times below are single runs on a machine at load 100 to 200, so they are rough.
+
+| Build | CPU time |
+|---|---|
+| One batch of `src/scheduler` without its precompiled header, at `-O2 -g1` and at `-O0 -g0`, side by side | 24 s and 16 s |
+| `make archive` in a fresh clone with an empty ccache, without `make everything` | 35 minutes, and 0.8 for the tests |
+| `make install` with Debian's compiler at `-O2`, at the same time | 37 minutes |
+
+I expected `-O0` to halve the time. It saves a third in that batch, and the whole builds do not show the gain, since their compilers or their loads differ.
+
 ## What went wrong
 
 - conda-forge's GCC gives every file its own directory as a run path. The archive's test found that. The link now uses GCC's built-in rules.
 - Debian's static xxHash lacks the code for AVX, so the archive has the shared one. The static libgpg-error needs `__libc_single_threaded`, of glibc 2.32.
 - Before glibc 2.33 there is no `stat` to pass a call on to, so the wrappers call `__xstat` there. Before 2.36, `dlsym` gives the oldest `posix_spawn`, so the wrapper names its version.
 - `ferry check` hung in the test's `/usr`. I suspected glibc 2.34. The cause was conda-forge's recent `cat`, which [waits in `splice`](bugs/splice-keeps-pipe-locked.md).
+- The stand-in for a read-only home hid two things that 0.3.0 had found: the key of standing agents, and the running jobs of a node whose disk had turned read-only. A second reader (a model) found both by running each release.
 
 ## The site's MPI
 

@@ -10,7 +10,7 @@ set_target_properties(ferry PROPERTIES BUILD_WITH_INSTALL_RPATH ON INSTALL_RPATH
 # A run path of the old kind comes before LD_LIBRARY_PATH.
 set_property(TARGET ferry libferry-cpuid APPEND PROPERTY LINK_OPTIONS LINKER:--disable-new-dtags)
 
-# Halves the time of the build. Off, since such an archive moves ranks slowly. `make archive` turns it on. What is
+# Saves about a third of these libraries' build. Off, since such an archive moves ranks slowly. `make archive` turns it on. What is
 # loaded into a rank stays as it is, since its wrappers depend on the C library's inline functions. See journal/one-archive.md.
 option(FERRY_ARCHIVE_UNOPTIMIZED "Build the program `ferry` without optimization" OFF)
 if(FERRY_ARCHIVE_UNOPTIMIZED)
