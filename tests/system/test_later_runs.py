@@ -52,7 +52,8 @@ def test_a_drained_node_without_files_gets_no_ranks_though_it_is_on(ferry, hosts
     command = ["sh", "-c", f"echo $FERRY_RANK on $(hostname); exec {ENDS} never"]
     run_segment(ferry, hosts, command, ("host1", "--to", "host2"), switch_off=False)
     assert run_segment(ferry, hosts, command) == ["0 on host0", "1 on host2"]
-    assert run_segment(ferry, hosts, command, ("host2", "--to", "host1"), switch_off=False) == ["0 on host0", "1 on host2"]
+    as_spare = run_segment(ferry, hosts, command, ("host2", "--to", "host1"), switch_off=False)
+    assert as_spare == ["0 on host0", "1 on host2"]
 
 
 def test_a_drained_node_that_has_got_its_files_back_keeps_its_ranks(ferry, hosts):
