@@ -97,6 +97,35 @@ def test_between_two_runs_the_files_move_and_the_first_node_can_go(ferry):
     assert user.read("fetched") == "0 n2\n1 n2\n2 n1\n3 n1\n"
 
 
+@pytest.mark.parametrize("loss", ["between runs", "while crowded"])
+def test_no_run_starts_without_the_files_of_a_lost_node(ferry, loss):
+    site = ferry.own(SharedSite(ferry, 2))
+    user, job = submit(site, f"{STAGE}; {PAUSE if loss == 'between runs' else MODEL}; {FETCH}; touch went-on")
+    if loss == "between runs":
+        wait_until((user.home / "paused").exists, "the script to pause")
+        site.command("scancel", *site.jobs("-w", "n1")).ok()
+        wait_until(lambda: "has ended with its local files" in user.read("err"), "the warning")
+    else:
+        await_model(user)
+        site.set_state("n1", "DRAIN")
+        user.command(FERRY, "drain", "--oversubscribe", "n1").ok()
+        wait_until(lambda: site.state_of("n1") == "drained", "n1 to be given back")
+    (user.home / "stop").touch()
+    assert wait_until(lambda: site.outcome_of(job), "the job's end").startswith("CANCELLED")
+    assert "so the job is cancelled" in user.read("err")
+    assert not user.read("fetched") and not (user.home / "went-on").exists()
+    wait_until(lambda: not site.jobs(), "no allocation to be left")
+
+
+def test_a_script_goes_on_if_the_lost_node_has_had_no_run(ferry):
+    site = ferry.own(SharedSite(ferry, 2))
+    user, job = submit(site, f"set -e; {PAUSE}; {STAGE}; {FETCH}")
+    wait_until((user.home / "paused").exists, "the script to pause")
+    site.command("scancel", *site.jobs("-w", "n1")).ok()
+    expect_end(site, user, job, "COMPLETED 0:0")
+    assert user.read("fetched") == "0 n0\n1 n0\n2 n1\n3 n1\n"
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node that was given back keeps outdated files")
 def test_a_later_script_starts_on_a_node_that_was_given_back(ferry):
     site = ferry.own(SharedSite(ferry, 3))

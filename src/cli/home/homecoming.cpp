@@ -6,6 +6,7 @@
 #include "base/timeouts/home.h"
 #include "cli/home/launcher_mark.h"
 #include "cli/home/replaced_machines.h"
+#include "cli/keep/role_files.h"
 #include "cli/launch/places.h"
 #include "image/local/in_time.h"
 #include "protocol/home/store_life.h"
@@ -158,6 +159,7 @@ Verdict Homecoming::gather(StoreTable& stores, bool waits_out_silence) {
     return {{"stopped waiting for the job's local files; `ferry recover` brings them back"}, false};
   Verdict verdict = judge(*reports, stores, Detail::surprises);
   note_homecoming(spec_.agents, verdict, calls.question.heirs);
+  note_displaced_files(spec_, *reports);
   return verdict;
 }
 

@@ -10,6 +10,7 @@
 #include "base/log.h"
 #include "base/spawn.h"
 #include "base/timeouts/rejoin.h"
+#include "cli/keep/role_files.h"
 #include "scheduler/allocation.h"
 #include "scheduler/cluster.h"
 
@@ -38,6 +39,7 @@ Result<> Tender::split() {
   const Roster before = FERRY_TRY(scheduler::read_roster(first_));
   const std::string own = scheduler::own_node_name();
   for (auto& [name, role] : roles_) {
+    forget_files_of(first_, name);
     if (name != own) request(name, role, before, name);
     if (role.request_delay != Duration()) return fail("Slurm refuses an allocation for {}", name);
   }
@@ -119,13 +121,13 @@ void Tender::serve(const Roster& roster) {
 void Tender::follow_holder(const std::string& name, Role& role, const RolePlan& plan) {
   const std::string holder = plan.holder != nullptr ? plan.holder->allocation : "";
   if (holder == role.holder) return;
-  if (has_begun_ && !role.holder.empty() && !role.has_had_successor && locks_->is_free(name)) {
-    say("Slurm's job {} for {} has ended before another node came; later runs will lack the local "
-        "files that were there",
+  if (!role.holder.empty() && allocation_with_files(first_, name) == role.holder) {
+    say("Slurm's job {} for {} has ended with its local files, so a later run with ranks there will "
+        "cancel this job",
         role.holder, name);
   }
   role.holder = holder;
-  role.has_had_successor = role.has_warned = false;
+  role.has_warned = false;
   role.noticed_end = never;
 }
 
@@ -154,7 +156,6 @@ void Tender::request(const std::string& name, Role& role, const Roster& roster,
 }
 
 void Tender::carry(const std::string& name, Role& role) {
-  role.has_had_successor = true;
   if (role.carrier != 0 || Clock::now() < role.next_carry) return;
   if (!has_begun_) return void(scheduler::end_allocations({role.holder}));  // it has no files yet
   role.carrier = spawn({{own_executable(), "keep", "--carry", name, "--from", role.holder},

@@ -22,8 +22,7 @@ class Tender {
  private:
   struct Role {
     std::uint32_t cpus = 0;
-    std::string holder;  // the allocation that the next three are about
-    bool has_had_successor = false;
+    std::string holder;  // the allocation that the next two are about
     Instant noticed_end = never;
     bool has_warned = false;
     pid_t carrier = 0;

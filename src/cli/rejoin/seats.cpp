@@ -11,6 +11,7 @@
 #include "base/log.h"
 #include "base/spawn.h"
 #include "base/timeouts/rejoin.h"
+#include "cli/keep/role_files.h"
 #include "cli/launch/allocation_notes.h"
 #include "scheduler/allocation.h"
 #include "scheduler/cluster.h"
@@ -48,10 +49,24 @@ std::vector<std::string> roles_without_machine(const protocol::JobSpec& spec,
   return roles;
 }
 
+// A status would not do, since most scripts go on after a failed run. Slurm too ends a job that
+// loses a node. The wait is for its signal, before which the script must not go on.
+Error cancel_script(const std::string& first, Error loss) {
+  say("{}. A run without them could give a wrong result, so the job is cancelled", loss.message);
+  for (;; std::this_thread::sleep_for(timeouts::members_poll_interval)) {
+    if (const auto roster = scheduler::read_roster(first); roster && !roster->has_first) return loss;
+    std::ignore = scheduler::end_allocations({first});
+  }
+}
+
 Result<Roster> await_machines(const protocol::JobSpec& spec) {
   for (bool has_told = false;; std::this_thread::sleep_for(timeouts::members_poll_interval)) {
     const Result<Roster> roster = scheduler::read_roster(spec.agents.allocation);
     if (roster && !roster->has_first) return fail("the script's allocation has ended");
+    if (roster && std::getenv(carrier_variable) == nullptr) {
+      if (const Result<> kept = check_files_of_roles(spec, *roster); !kept)
+        return tl::unexpected(cancel_script(spec.agents.allocation, kept.error()));
+    }
     const std::vector<std::string> roles =
         roster ? roles_without_machine(spec, *roster) : std::vector<std::string>();
     if (roster && roles.empty()) return roster;
@@ -138,6 +153,8 @@ Result<> seat_on_members(Plan& plan) {
     node.runs_batch_script = node.manages_steps = node.may_lack_no_kill = false;
   }
   if (machines.empty()) return {};
+  for (const NodeId node : std::set(spec.first_nodes.begin(), spec.first_nodes.end()))
+    note_files_on(spec, spec.nodes[node]);
   const auto addresses = FERRY_TRY(scheduler::ask(scheduler::addresses_of(machines)));
   for (protocol::NodeSpec& node : spec.nodes) {
     if (addresses.contains(node.name)) node.address = {addresses.at(node.name)};

@@ -56,6 +56,7 @@ void Borrowing::perform(const borrow::Join& join) {
     on_change_();
     if (output) {
       say("borrowed {} in place of {}", loan.machine, join.name);
+      lender_->note_joined(loan, join.role);
       return borrower_.on_joined(join.role, Clock::now());
     }
     const bool is_own =

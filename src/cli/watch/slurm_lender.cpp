@@ -1,6 +1,7 @@
 // Slurm is the pool: a borrowed machine is a member of the job's first allocation.
 #include "base/log.h"
 #include "base/timeouts/rejoin.h"
+#include "cli/keep/role_files.h"
 #include "cli/rejoin/seats.h"
 #include "cli/watch/lender.h"
 #include "cli/watch/other_steps.h"
@@ -47,10 +48,15 @@ class SlurmLender : public Lender {
         [done](const Result<OtherSteps::Names>& in_use) { done(in_use && in_use->empty()); });
   }
 
+  void note_joined(const Loan& loan, const std::string& role) override {
+    if (has_ranks(role)) note_files_on(spec_, {.role = role, .allocation = loan.allocation});
+  }
+
   // A node on which this job has had no rank may have local files of the script's earlier runs.
   void release(const Loan& loan, bool has_joined, const std::string& role) override {
     if (loan.allocation.empty() || (has_joined && !has_ranks(role))) return;
     read_at_ = {};
+    if (has_joined) note_files_leave(spec_, role, loan.allocation);
     const Result<> ended = scheduler::end_allocations({loan.allocation});
     if (!ended) return say("cannot give {} back: {}", loan.machine, ended.error().message);
     if (has_joined) say("handed {} back to Slurm", loan.machine);
