@@ -17,6 +17,7 @@
 #include "cli/keep/member_node.h"
 #include "cli/keep/tender.h"
 #include "cli/keep/wrapped_script.h"
+#include "cli/launch/allocation_notes.h"
 #include "cli/subcommands.h"
 #include "protocol/report.h"
 #include "scheduler/allocation.h"
@@ -74,6 +75,18 @@ Result<> end_members(const std::string& first) {
   return scheduler::end_allocations(FERRY_TRY(scheduler::read_roster(first)).all_but(""));
 }
 
+// In a busy queue, older jobs get the nodes that a split gives up, and would do so at every start.
+// So a job that was requeued while it waited for them does not try again.
+Result<> split_once(Tender& tender, const std::string& first) {
+  constexpr const char* subject = "split";
+  if (!read_allocation_note(first, subject).empty())
+    return fail("other jobs got its nodes at its last start");
+  FERRY_TRY(write_allocation_note(first, subject, "waits\n"));
+  FERRY_TRY(tender.split());
+  std::ignore = write_allocation_note(first, subject, "");
+  return {};
+}
+
 // A site may forbid a job to shrink. The script can still run then, as under sbatch.
 Result<> get_nodes(const WrappedScript& script, const std::string& path) {
   const std::string first = scheduler::own_allocation();
@@ -89,7 +102,7 @@ Result<> get_nodes(const WrappedScript& script, const std::string& path) {
   if (script.has_own_node)
     FERRY_TRY(take_resources_of_probe(first, FERRY_TRY(script.all_options())));
   Tender tender = FERRY_TRY(Tender::make({}));
-  Result<> split = tender.split();
+  Result<> split = script.has_own_node ? tender.split() : split_once(tender, first);
   if (split) {
     Variables variables = scheduler::variables_of_resources();
     variables[scheduler::terms_variable] = scheduler::variable(scheduler::terms_variable);

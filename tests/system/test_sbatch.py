@@ -97,6 +97,27 @@ def test_between_two_runs_the_files_move_and_the_first_node_can_go(ferry):
     assert user.read("fetched") == "0 n2\n1 n2\n2 n1\n3 n1\n"
 
 
+def test_a_script_whose_nodes_go_to_older_jobs_runs_in_one_allocation_at_its_next_start(ferry):
+    site = ferry.own(SharedSite(ferry, 2))
+    site.set_state("n0,n1", "DRAIN")
+    user, job = submit(site, f"set -e; {STAGE}; {FETCH}")
+
+    def queue_rival():
+        return site.command("sbatch", "--parsable", "-wn1", "--exclusive", "-o/dev/null", "--wrap",
+                            "sleep infinity").ok().stdout.strip()
+
+    first = queue_rival()
+    site.set_state("n0,n1", "RESUME")
+    wait_until(lambda: first in site.jobs("-t", "running"), "the older job to get n1")
+    queue_rival()
+    site.command("scontrol", "requeue", job).ok()  # as ferry does after 15 minutes
+    wait_until(lambda: job in site.jobs("-t", "pending"), "the job to be requeued")
+    site.command("scontrol", "update", f"JobId={job}", "StartTime=now").ok()
+    site.command("scancel", first).ok()
+    expect_end(site, user, job, "COMPLETED 0:0")
+    assert user.read("fetched") == "0 n0\n1 n0\n2 n1\n3 n1\n" and "stays in one allocation" in user.read("err")
+
+
 @pytest.mark.parametrize("loss", ["between runs", "while crowded"])
 def test_no_run_starts_without_the_files_of_a_lost_node(ferry, loss):
     site = ferry.own(SharedSite(ferry, 2))

@@ -57,6 +57,7 @@ Result<> Tender::split() {
     if (std::ranges::all_of(roles_, has_machine)) return {};
     if (Clock::now() > patience) {
       patience = never;
+      say("the script waits, since Slurm has not given all of its nodes again");
       std::ignore = scheduler::end_allocations(roster->waiting());
     } else if (Clock::now() > limit) {
       limit = never;
