@@ -46,7 +46,13 @@ Each such allocation asks Slurm whether the first still runs, and the first to s
 - A borrowed node's agent joined a run in the moment of its end, never heard of that, and waited for the node timeout. Its step kept the node from being given back, and the script's next run waited behind the carrier of its files. `make site` found that. The launcher now cancels the steps that its job leaves in borrowed allocations.
 - The list of excluded nodes is fixed when a request is submitted. A node that the job gives back afterwards may be the only one to come, so the list is updated while the request waits.
 
-## What is still wrong
+## What a second reader (a model) found
 
-`make site` with eight users, in which half of the nodes keep their disks, failed at its twelfth take. Slurm gave a script a node that the same user had given back earlier, and the launch was refused for that node's outdated files.
-The refusal is the one for any replaced machine, and it is right that a job must not read them. The mend is to remove what has travelled before the node is given back, or to set it aside at the launch. Neither is built, and no run of 200 takes has been made.
+| What happened | The mend |
+|---|---|
+| A node ended between two runs, or a run ended while crowded. The next run started without the files, after a warning. If a successor was already running, there was not even that | A note for each role names the allocation with its files, and ferry changes it before it ends one. So the queue is no longer the only record. A launch that finds that allocation gone cancels the job. A status of 125 would not do, since a script without `set -e` goes on and ends with 0 |
+| A step started beside a run that had been drained, and found none of the files, which were in that run's store | The step waits for that run's end |
+| Two loops of short steps always held the role's lock between them. No step lasted long enough to be drained, and the owner waited for the whole grace time | The carrier first closes a gate, which new launches have to pass |
+| An older job in the queue got the node that the split gave up. It would do so after each requeue too | After such a requeue the job stays in one allocation. It would be better to start at once and to move each role when its allocation comes, but that is not built |
+| `make site` failed at its twelfth take, since a later script was refused on a node that had kept its disk | That launch [sets the outdated files aside](../docs/seals.md#a-node-that-was-gone) |
+| A script got a node again that it had given back, and a file that it had removed since was there again | Such a node is excluded for the rest of the script, but only if files have left it. To remove them at the source would spare the node, but nothing tells them from the files of the user's other jobs |

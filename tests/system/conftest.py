@@ -21,7 +21,6 @@ def pytest_addoption(parser, pluginmanager):
     parser.addoption("--operator-steps", type=int, default=400, help="commands and faults of the racing operators")
     parser.addoption("--site-users", type=int, default=1, help="users of the shared site, a script each")
     parser.addoption("--site-takes", type=int, default=2, help="nodes that are taken from them")
-    parser.addoption("--site-kept-disks", type=float, default=0, help="the share of those that keep their scratch")
     parser.addoption("--site-seed", type=int, default=0, help="the seed of the choice of nodes and moments")
     parser.addoption("--soak-jobs", type=int, default=1, help="jobs in the soak, a seed each")
     parser.addoption("--soak-drains", type=int, default=8, help="drains of each job in the soak")

@@ -147,7 +147,6 @@ def test_a_script_goes_on_if_the_lost_node_has_had_no_run(ferry):
     assert user.read("fetched") == "0 n0\n1 n0\n2 n1\n3 n1\n"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node that was given back keeps outdated files")
 def test_a_later_script_starts_on_a_node_that_was_given_back(ferry):
     site = ferry.own(SharedSite(ferry, 3))
     rank = f"log=$SCRATCH/$SLURM_JOB_ID.$SLURM_PROCID; {CHATTER}; echo more >>$log"

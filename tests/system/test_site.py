@@ -82,8 +82,7 @@ def take(site, cause, wipes, node, member):
 
 
 def test_every_script_ends_as_it_does_without_ferry(ferry, request, record_property):
-    users, takes, seed, kept = (request.config.getoption(f"--site-{name}")
-                                for name in ("users", "takes", "seed", "kept-disks"))
+    users, takes, seed = (request.config.getoption(f"--site-{name}") for name in ("users", "takes", "seed"))
     site = ferry.own(SharedSite(ferry, users * NODES_PER_JOB + FREE_NODES, users, hardware="CPUs=1"))
     for user in site.users:
         user.write("job", SCRIPT.format(nodes=NODES_PER_JOB))
@@ -114,7 +113,7 @@ def test_every_script_ends_as_it_does_without_ferry(ferry, request, record_prope
                 if enough.is_set():
                     break
                 cause, victim = causes[number % len(causes)], chance.choice(victims)
-                seconds = take(site, cause, chance.random() < 1 - kept, *victim)
+                seconds = take(site, cause, chance.random() < 0.5, *victim)
                 print(f"take {number + 1}: {cause} of {victim[0]}, free after {seconds:.0f} s")
         finally:
             enough.set()

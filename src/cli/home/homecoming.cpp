@@ -159,7 +159,7 @@ Verdict Homecoming::gather(StoreTable& stores, bool waits_out_silence) {
     return {{"stopped waiting for the job's local files; `ferry recover` brings them back"}, false};
   Verdict verdict = judge(*reports, stores, Detail::surprises);
   note_homecoming(spec_.agents, verdict, calls.question.heirs);
-  note_displaced_files(spec_, *reports);
+  note_homes_of_files(spec_, *reports);
   return verdict;
 }
 

@@ -34,7 +34,13 @@ bool is_to_be_carried(const scheduler::Roster& roster, const std::string& role,
 Result<int> carry_files(const std::string& role, const std::string& holder) {
   const std::string first = scheduler::allocation_of_ferry_sbatch();
   const RoleLocks locks(first);
-  locks.take(role);
+  // A run that has the role may move the files by itself.
+  for (const Instant limit = Clock::now() + timeouts::carry_files; !locks.try_to_take(role);
+       std::this_thread::sleep_for(timeouts::members_poll_interval / 2)) {
+    const Result<scheduler::Roster> now = scheduler::read_roster(first);
+    if (now && !is_to_be_carried(*now, role, holder)) return 0;
+    if (Clock::now() > limit) return 1;
+  }
   const scheduler::Roster roster = FERRY_TRY(scheduler::read_roster(first));
   if (!is_to_be_carried(roster, role, holder)) return 0;
   const std::string& machine = roster.find(holder)->node;

@@ -1,7 +1,11 @@
 #include "cli/keep/role_files.h"
 
+#include "agent/home/returns_directory.h"
 #include "base/log.h"
+#include "base/text.h"
+#include "cli/home/outdated_nodes.h"
 #include "cli/launch/allocation_notes.h"
+#include "cli/rejoin/seats.h"
 
 namespace ferry::cli {
 namespace {
@@ -9,6 +13,7 @@ namespace {
 using protocol::NodeSpec;
 
 constexpr std::string_view displaced_prefix = "on ";  // and a node that has another role
+constexpr const char* old_files_note = "old-files";
 
 void write_files_note(const std::string& first, const std::string& role, const std::string& text) {
   if (const Result<> noted = write_allocation_note(first, "files-" + role, text); !noted)
@@ -19,6 +24,12 @@ void write_files_note(const std::string& first, const std::string& role, const s
 
 std::string allocation_with_files(const std::string& first, const std::string& role) {
   return read_allocation_note(first, "files-" + role);
+}
+
+std::set<std::string> machines_with_old_files(const std::string& first) {
+  const std::string note = read_allocation_note(first, old_files_note);
+  const std::vector<std::string_view> names = split(note, "\n");
+  return {names.begin(), names.end()};
 }
 
 void forget_files_of(const std::string& first, const std::string& role) {
@@ -37,24 +48,42 @@ Result<> check_files_of_roles(const protocol::JobSpec& spec, const scheduler::Ro
   return {};
 }
 
+std::optional<std::string> find_run_with_files(const protocol::JobSpec& spec,
+                                               const scheduler::Roster& roster) {
+  std::set<std::string> used;
+  for (const NodeId node : spec.first_nodes) {
+    if (const auto* member = roster.holder_of(spec.nodes[node].name)) used.insert(member->node);
+  }
+  const std::set<std::string> machines = machines_of(roster);
+  const auto is_needed = [&](const protocol::home::StoreEntry& store) {
+    return store.was_used && used.contains(store.holder) && !machines.contains(store.first_node);
+  };
+  for (const Result<agent::home::Record>& record : agent::home::read_records({})) {
+    if (!record || record->agents.allocation != spec.agents.allocation) continue;
+    const auto stores = agent::home::read_stores(record->job);
+    if (stores && std::ranges::any_of(stores->owed(), is_needed) &&
+        state_of_job(record->job, *stores) != JobState::over)
+      return record->name;
+  }
+  return std::nullopt;
+}
+
 void note_files_on(const protocol::JobSpec& spec, const NodeSpec& node) {
-  if (!node.allocation.empty() &&
-      allocation_with_files(spec.agents.allocation, node.role).empty())
+  if (!node.allocation.empty() && allocation_with_files(spec.agents.allocation, node.role).empty())
     write_files_note(spec.agents.allocation, node.role, node.allocation);
 }
 
 void note_files_leave(const protocol::JobSpec& spec, const std::string& role,
                       const std::string& allocation) {
-  if (allocation_with_files(spec.agents.allocation, role) != allocation)
-    return;
+  if (allocation_with_files(spec.agents.allocation, role) != allocation) return;
   const auto next = std::ranges::find_if(spec.nodes, [&](const NodeSpec& node) {
     return node.role == role && !node.is_vacant() && node.allocation != allocation;
   });
   write_files_note(spec.agents.allocation, role, next != spec.nodes.end() ? next->allocation : "");
 }
 
-void note_displaced_files(const protocol::JobSpec& spec,
-                          const std::vector<protocol::home::HolderReport>& reports) {
+void note_homes_of_files(const protocol::JobSpec& spec,
+                         const std::vector<protocol::home::HolderReport>& reports) {
   if (spec.agents.allocation.empty() || !spec.rejoin_config.borrows) return;
   std::map<std::string, std::string> roles;  // by the machines on which ranks began
   for (const NodeId node : spec.first_nodes) {
@@ -63,9 +92,16 @@ void note_displaced_files(const protocol::JobSpec& spec,
   }
   for (const protocol::home::HolderReport& report : reports) {
     for (const protocol::home::Outcome& outcome : report.outcomes) {
-      if (outcome.kind != protocol::home::Outcome::Kind::settled ||
-          outcome.summary.path_count == 0 || !roles.contains(outcome.first_node))
+      const bool is_settled = outcome.kind == protocol::home::Outcome::Kind::settled;
+      const bool has_left =
+          is_settled || (!outcome.successor.empty() && outcome.successor != outcome.first_node);
+      if (!has_left || outcome.summary.path_count == 0 || !roles.contains(outcome.first_node))
         continue;
+      if (const Result<> noted =
+              append_allocation_note(spec.agents.allocation, old_files_note, outcome.first_node);
+          !noted)
+        say("cannot record that {} has old files: {}", outcome.first_node, noted.error().message);
+      if (!is_settled) continue;
       const std::string& role = roles.at(outcome.first_node);
       const std::string& holder = outcome.refuge.empty() ? report.holder : outcome.refuge;
       const auto node = std::ranges::find(spec.nodes, holder, &NodeSpec::name);

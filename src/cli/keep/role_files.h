@@ -10,6 +10,11 @@ namespace ferry::cli {
 // An error if a role on which the launch has ranks has lost the files of earlier runs.
 Result<> check_files_of_roles(const protocol::JobSpec& spec, const scheduler::Roster& roster);
 
+// The name of another run of the script, if it has brought files of a node that was given back to
+// one on which the launch has ranks. Only its own ranks see those until it ends.
+std::optional<std::string> find_run_with_files(const protocol::JobSpec& spec,
+                                               const scheduler::Roster& roster);
+
 // That node gets the files of its role, unless another has them.
 void note_files_on(const protocol::JobSpec& spec, const protocol::NodeSpec& node);
 
@@ -17,12 +22,17 @@ void note_files_on(const protocol::JobSpec& spec, const protocol::NodeSpec& node
 void note_files_leave(const protocol::JobSpec& spec, const std::string& role,
                       const std::string& allocation);
 
-// At a job's end, for files that have stayed with their ranks for want of a machine.
-void note_displaced_files(const protocol::JobSpec& spec,
-                          const std::vector<protocol::home::HolderReport>& reports);
+// At a job's end: which machines the files have left for good, and which files have stayed with
+// their ranks for want of a machine.
+void note_homes_of_files(const protocol::JobSpec& spec,
+                         const std::vector<protocol::home::HolderReport>& reports);
 
 // Empty if no run has had ranks in the role, or while its files are with crowded ranks.
 std::string allocation_with_files(const std::string& first, const std::string& role);
+
+// These may still have the script's files as they were when they left. The script must not get them
+// again, since it would find files that its later runs have changed or removed.
+std::set<std::string> machines_with_old_files(const std::string& first);
 
 // A job that is requeued keeps its id.
 void forget_files_of(const std::string& first, const std::string& role);

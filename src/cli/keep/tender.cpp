@@ -123,7 +123,8 @@ void Tender::follow_holder(const std::string& name, Role& role, const RolePlan& 
   const std::string holder = plan.holder != nullptr ? plan.holder->allocation : "";
   if (holder == role.holder) return;
   if (!role.holder.empty() && allocation_with_files(first_, name) == role.holder) {
-    say("Slurm's job {} for {} has ended with its local files, so a later run with ranks there will "
+    say("Slurm's job {} for {} has ended with its local files, so a later run with ranks there "
+        "will "
         "cancel this job",
         role.holder, name);
   }
@@ -134,6 +135,7 @@ void Tender::follow_holder(const std::string& name, Role& role, const RolePlan& 
 
 std::vector<std::string> Tender::excluded_machines(const Roster& roster) const {
   std::set<std::string> names = machines_of(roster);
+  names.merge(machines_with_old_files(first_));
   names.insert(terms_.excluded.begin(), terms_.excluded.end());
   return {names.begin(), names.end()};
 }

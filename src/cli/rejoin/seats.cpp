@@ -34,6 +34,11 @@ struct flock byte_of(const std::string& role, short kind) {
   return {.l_type = kind, .l_whence = SEEK_SET, .l_start = offset, .l_len = 1};
 }
 
+// Launches pass it before they share the role.
+std::string gate_of(const std::string& role) {
+  return "gate of " + role;
+}
+
 const RoleLocks& launchers_locks() {
   static const RoleLocks locks(scheduler::allocation_of_ferry_sbatch());
   return locks;
@@ -54,7 +59,8 @@ std::vector<std::string> roles_without_machine(const protocol::JobSpec& spec,
 Error cancel_script(const std::string& first, Error loss) {
   say("{}. A run without them could give a wrong result, so the job is cancelled", loss.message);
   for (;; std::this_thread::sleep_for(timeouts::members_poll_interval)) {
-    if (const auto roster = scheduler::read_roster(first); roster && !roster->has_first) return loss;
+    if (const auto roster = scheduler::read_roster(first); roster && !roster->has_first)
+      return loss;
     std::ignore = scheduler::end_allocations({first});
   }
 }
@@ -63,14 +69,20 @@ Result<Roster> await_machines(const protocol::JobSpec& spec) {
   for (bool has_told = false;; std::this_thread::sleep_for(timeouts::members_poll_interval)) {
     const Result<Roster> roster = scheduler::read_roster(spec.agents.allocation);
     if (roster && !roster->has_first) return fail("the script's allocation has ended");
+    std::optional<std::string> other;
     if (roster && std::getenv(carrier_variable) == nullptr) {
+      other = find_run_with_files(spec, *roster);
       if (const Result<> kept = check_files_of_roles(spec, *roster); !kept)
         return tl::unexpected(cancel_script(spec.agents.allocation, kept.error()));
     }
     const std::vector<std::string> roles =
         roster ? roles_without_machine(spec, *roster) : std::vector<std::string>();
-    if (roster && roles.empty()) return roster;
+    if (roster && roles.empty() && !other) return roster;
     if (std::exchange(has_told, true)) continue;
+    if (other) {
+      say("waiting for the end of job {}, which has brought this run's local files along", *other);
+      continue;
+    }
     say("waiting for Slurm{}", roster ? " to give a node in place of " + compress_hostlist(roles)
                                       : ": " + roster.error().message);
   }
@@ -195,13 +207,16 @@ void RoleLocks::remove(const std::string& allocation) {
 }
 
 void RoleLocks::share(const std::string& role) const {
-  struct flock lock = byte_of(role, F_RDLCK);
-  TEMP_FAILURE_RETRY(fcntl(file_.get(), F_OFD_SETLKW, &lock));
+  for (struct flock lock : {byte_of(gate_of(role), F_RDLCK), byte_of(role, F_RDLCK)})
+    TEMP_FAILURE_RETRY(fcntl(file_.get(), F_OFD_SETLKW, &lock));
+  release(gate_of(role));
 }
 
-void RoleLocks::take(const std::string& role) const {
-  struct flock lock = byte_of(role, F_WRLCK);
-  TEMP_FAILURE_RETRY(fcntl(file_.get(), F_OFD_SETLKW, &lock));
+bool RoleLocks::try_to_take(const std::string& role) const {
+  return std::ranges::all_of(std::array{gate_of(role), role}, [this](const std::string& name) {
+    struct flock lock = byte_of(name, F_WRLCK);
+    return fcntl(file_.get(), F_OFD_SETLK, &lock) == 0 || (errno != EAGAIN && errno != EACCES);
+  });
 }
 
 void RoleLocks::release(const std::string& role) const {

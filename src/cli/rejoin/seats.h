@@ -24,8 +24,9 @@ class RoleLocks {
   explicit RoleLocks(const std::string& allocation);
   static void remove(const std::string& allocation);
 
-  void share(const std::string& role) const;  // waits, as does the next
-  void take(const std::string& role) const;
+  void share(const std::string& role) const;  // waits
+  // Even a try that fails keeps new launches out, or overlapping ones would never let go.
+  bool try_to_take(const std::string& role) const;
   void release(const std::string& role) const;
   bool is_free(const std::string& role) const;
 

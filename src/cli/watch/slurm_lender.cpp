@@ -122,6 +122,7 @@ class SlurmLender : public Lender {
 
   std::vector<std::string> taken_machines(const Roster& now) const {
     std::set<std::string> names = machines_of(now);
+    names.merge(machines_with_old_files(spec_.agents.allocation));
     names.insert(spec_.rejoin_config.excluded.begin(), spec_.rejoin_config.excluded.end());
     for (const protocol::NodeSpec& node : spec_.nodes) {
       if (!node.is_vacant()) names.insert(node.name);

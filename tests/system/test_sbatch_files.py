@@ -1,0 +1,50 @@
+"""Each run of a script of `ferry sbatch` finds the local files of the earlier ones, and no others."""
+
+from test_sbatch import FETCH, MODEL, STAGE, await_model, expect_end, let_owner_take, pytestmark, submit  # noqa: F401
+
+from harness import wait_until
+from harness.shared_site import SharedSite
+
+MOVED = "0 n0\n1 n0\n2 n2\n3 n2\n"
+
+
+def test_a_step_waits_for_the_run_that_has_brought_its_files_along(ferry):
+    site = ferry.own(SharedSite(ferry, 3))
+    user, job = submit(site, f"set -e; {STAGE}; {MODEL} & until [ -e go ]; do sleep 0.2; done; {FETCH}; wait $!")
+    await_model(user)
+    let_owner_take(site, "n1")
+    (user.home / "go").touch()
+    wait_until(lambda: "waiting for the end of job" in user.read("err") or user.read("fetched"), "the step")
+    expect_end(site, user, job, "COMPLETED 0:0")
+    assert user.read("fetched") == MOVED
+
+
+def test_short_steps_that_overlap_let_the_files_go(ferry):
+    site = ferry.own(SharedSite(ferry, 3))
+    step = "srun sh -c 'sleep 1; test -e $SCRATCH/$0.$SLURM_PROCID' $SLURM_JOB_ID"
+    steps = f"until [ -e stop ]; do {step}; touch stepped; done"
+    user, job = submit(site, f"set -e; {STAGE}; {steps} & one=$!; {steps} & wait $!; wait $one; {FETCH}")
+    wait_until((user.home / "stepped").exists, "the steps")
+    let_owner_take(site, "n1")
+    expect_end(site, user, job, "COMPLETED 0:0")
+    assert user.read("fetched") == MOVED
+
+
+def test_a_script_does_not_get_a_node_again_that_has_its_old_files(ferry):
+    site = ferry.own(SharedSite(ferry, 4))
+    site.set_state("n3", "DRAIN")
+    pause = "touch paused{0}; until [ -e go{0} ]; do sleep 0.2; done".format
+    user, job = submit(site, f"set -e; {STAGE}; {pause(1)}; srun -n2 -wn1 -N1 sh -c 'rm -f $SCRATCH/*.2'; {pause(2)}; "
+                             "srun -n1 -wn1 -N1 ls $SCRATCH >fetched")
+    wait_until((user.home / "paused1").exists, "the first pause")
+    site.set_state("n1", "DRAIN")
+    site.switch_off_and_on("n1", wipes=False)
+    (user.home / "go1").touch()
+    wait_until(lambda: (user.home / "paused2").exists() and site.state_of("n1") == "idle", "the second pause")
+    site.set_state("n2", "DRAIN")
+    wait_until(lambda: site.jobs("-t", "pending") or site.state_of("n1") != "idle", "the request for a successor")
+    site.set_state("n3", "RESUME")
+    wait_until(lambda: site.state_of("n2") == "drained", "n2 to be free")
+    (user.home / "go2").touch()
+    expect_end(site, user, job, "COMPLETED 0:0")
+    assert user.read("fetched") == f"{job}.3\n"
