@@ -59,9 +59,11 @@ std::vector<std::string> roles_without_machine(const protocol::JobSpec& spec,
 Error cancel_script(const std::string& first, Error loss) {
   say("{}. A run without them could give a wrong result, so the job is cancelled", loss.message);
   for (;; std::this_thread::sleep_for(timeouts::members_poll_interval)) {
-    if (const auto roster = scheduler::read_roster(first); roster && !roster->has_first)
-      return loss;
-    std::ignore = scheduler::end_allocations({first});
+    const Result<Roster> roster = scheduler::read_roster(first);
+    if (roster && !roster->has_first) return loss;
+    std::vector<std::string> ids = roster ? roster->all_but("") : std::vector<std::string>();
+    ids.insert(ids.begin(), first);
+    std::ignore = scheduler::end_allocations(ids);
   }
 }
 
@@ -149,7 +151,11 @@ Result<> seat_on_members(Plan& plan) {
   if (is_split) {
     leave_no_room(spec, plan.places.spares);
     for (protocol::NodeSpec& node : spec.nodes) {
-      if (std::getenv(carrier_variable) == nullptr) launchers_locks().share(node.name);
+      // A step that has waited for its turn is planned again. It must not wait for a carrier then,
+      // which waits for it.
+      static std::set<std::string> shared;
+      if (std::getenv(carrier_variable) == nullptr && shared.insert(node.name).second)
+        launchers_locks().share(node.name);
       node.may_lack_no_kill = false;
     }
     spec.rejoin_config.borrows = !spec.native;
