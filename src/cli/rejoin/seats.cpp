@@ -11,6 +11,7 @@
 #include "base/log.h"
 #include "base/spawn.h"
 #include "base/timeouts/rejoin.h"
+#include "cli/keep/role_files.h"
 #include "cli/launch/allocation_notes.h"
 #include "scheduler/allocation.h"
 #include "scheduler/cluster.h"
@@ -33,6 +34,11 @@ struct flock byte_of(const std::string& role, short kind) {
   return {.l_type = kind, .l_whence = SEEK_SET, .l_start = offset, .l_len = 1};
 }
 
+// Launches pass it before they share the role.
+std::string gate_of(const std::string& role) {
+  return "gate of " + role;
+}
+
 const RoleLocks& launchers_locks() {
   static const RoleLocks locks(scheduler::allocation_of_ferry_sbatch());
   return locks;
@@ -48,14 +54,37 @@ std::vector<std::string> roles_without_machine(const protocol::JobSpec& spec,
   return roles;
 }
 
+// A status would not do, since most scripts go on after a failed run. Slurm too ends a job that
+// loses a node. The wait is for its signal, before which the script must not go on.
+Error cancel_script(const std::string& first, Error loss) {
+  say("{}. A run without them could give a wrong result, so the job is cancelled", loss.message);
+  for (;; std::this_thread::sleep_for(timeouts::members_poll_interval)) {
+    const Result<Roster> roster = scheduler::read_roster(first);
+    if (roster && !roster->has_first) return loss;
+    std::vector<std::string> ids = roster ? roster->all_but("") : std::vector<std::string>();
+    ids.insert(ids.begin(), first);
+    std::ignore = scheduler::end_allocations(ids);
+  }
+}
+
 Result<Roster> await_machines(const protocol::JobSpec& spec) {
   for (bool has_told = false;; std::this_thread::sleep_for(timeouts::members_poll_interval)) {
     Result<Roster> roster = scheduler::read_roster(spec.agents.allocation);
     if (roster && !roster->has_first) return fail("the script's allocation has ended");
+    std::optional<std::string> other;
+    if (roster && std::getenv(carrier_variable) == nullptr) {
+      other = find_run_with_files(spec, *roster);
+      if (const Result<> kept = check_files_of_roles(spec, *roster); !kept)
+        return tl::unexpected(cancel_script(spec.agents.allocation, kept.error()));
+    }
     const std::vector<std::string> roles =
         roster ? roles_without_machine(spec, *roster) : std::vector<std::string>();
-    if (roster && roles.empty()) return roster;
+    if (roster && roles.empty() && !other) return roster;
     if (std::exchange(has_told, true)) continue;
+    if (other) {
+      say("waiting for the end of job {}, which has brought this run's local files along", *other);
+      continue;
+    }
     say("waiting for Slurm{}", roster ? " to give a node in place of " + compress_hostlist(roles)
                                       : ": " + roster.error().message);
   }
@@ -122,7 +151,11 @@ Result<> seat_on_members(Plan& plan) {
   if (is_split) {
     leave_no_room(spec, plan.places.spares);
     for (protocol::NodeSpec& node : spec.nodes) {
-      if (std::getenv(carrier_variable) == nullptr) launchers_locks().share(node.name);
+      // A step that has waited for its turn is planned again. It must not wait for a carrier then,
+      // which waits for it.
+      static std::set<std::string> shared;
+      if (std::getenv(carrier_variable) == nullptr && shared.insert(node.name).second)
+        launchers_locks().share(node.name);
       node.may_lack_no_kill = false;
     }
     spec.rejoin_config.borrows = !spec.native;
@@ -138,6 +171,8 @@ Result<> seat_on_members(Plan& plan) {
     node.runs_batch_script = node.manages_steps = node.may_lack_no_kill = false;
   }
   if (machines.empty()) return {};
+  for (const NodeId node : std::set(spec.first_nodes.begin(), spec.first_nodes.end()))
+    note_files_on(spec, spec.nodes[node]);
   const auto addresses = FERRY_TRY(scheduler::ask(scheduler::addresses_of(machines)));
   for (protocol::NodeSpec& node : spec.nodes) {
     if (addresses.contains(node.name)) node.address = {addresses.at(node.name)};
@@ -178,13 +213,16 @@ void RoleLocks::remove(const std::string& allocation) {
 }
 
 void RoleLocks::share(const std::string& role) const {
-  struct flock lock = byte_of(role, F_RDLCK);
-  TEMP_FAILURE_RETRY(fcntl(file_.get(), F_OFD_SETLKW, &lock));
+  for (struct flock lock : {byte_of(gate_of(role), F_RDLCK), byte_of(role, F_RDLCK)})
+    TEMP_FAILURE_RETRY(fcntl(file_.get(), F_OFD_SETLKW, &lock));
+  release(gate_of(role));
 }
 
-void RoleLocks::take(const std::string& role) const {
-  struct flock lock = byte_of(role, F_WRLCK);
-  TEMP_FAILURE_RETRY(fcntl(file_.get(), F_OFD_SETLKW, &lock));
+bool RoleLocks::try_to_take(const std::string& role) const {
+  return std::ranges::all_of(std::array{gate_of(role), role}, [this](const std::string& name) {
+    struct flock lock = byte_of(name, F_WRLCK);
+    return fcntl(file_.get(), F_OFD_SETLK, &lock) == 0 || (errno != EAGAIN && errno != EACCES);
+  });
 }
 
 void RoleLocks::release(const std::string& role) const {
