@@ -1,7 +1,7 @@
 """Plants protocol bugs, one at a time, and shows that the simulator or a model catches each.
 
-Usage: plant_bugs.py BUILD_DIRECTORY. The sources stay as they are: a changed copy of one file is
-linked ahead of the real one.
+Usage: plant_bugs.py BUILD_DIRECTORY. The sources stay as they are: a batch with a changed copy of one
+file is linked ahead of the real one.
 """
 
 import json
@@ -146,7 +146,7 @@ SCRIPTED_BUGS = [
     ("a replay is never ended", "src/protocol/drain/planner.cpp",
      "actions_.emplace_back(EndReplay{", "(void)(EndReplay{"),
     ("a source waits long for one silent port after another", "src/protocol/move/source.cpp",
-     " && silence_.began >= plan_.probe_cooldown_until", ""),
+     "silence_.began >= plan_.probe_cooldown_until;", "true;"),
     ("the answer to a roll call stands when a child joins later", "src/protocol/tree/as_child.cpp",
      "? state_.root_broadcast.roll_call : 0;",
      "? state_.root_broadcast.roll_call : state_.parent->roll_call_answered;"),
@@ -177,7 +177,7 @@ STORM_BUGS = [
     ("a destination that is drained counts as a failure", "src/protocol/drain/attempts.cpp",
      "if (!lacked_room(policy)) {", "{"),
     ("a deadline allows no oversubscription", "src/protocol/drain/placing.cpp",
-     " || is_before_deadline(now),", ","),
+     " || must_crowd(node, now),", ","),
     ("the first notice stalls the job before the others have come", "src/protocol/drain/common_stalls.cpp",
      "if (company_ >= Company::few) return true;", "return true;"),
 ]
@@ -204,14 +204,18 @@ ROLL_BUGS = [
 
 def build_simulator(build, original, changed):
     commands = json.loads((build / "compile_commands.json").read_text())
-    command = next(each["command"] for each in commands if Path(each["file"]) == original)
-    compiler = shlex.split(command.partition(" -o ")[0])
-    objects = [build / f"tests/simulator/CMakeFiles/simulate.dir/{source.name}.o"
-               for source in sorted(ROOT.glob("tests/simulator/*.cpp"))]
+    inclusion = f'#include "{original}"'
+    entry = next(each for each in commands
+                 if "/ferry_protocol.dir/" in each["file"] and inclusion in Path(each["file"]).read_text())
+    compiler = shlex.split(entry["command"].partition(" -o ")[0])
+    # The changed file comes last, so that the others of its batch keep their assertions.
+    batch = changed.with_name("batch.cpp")
+    batch.write_text(Path(entry["file"]).read_text().replace(inclusion, "") + f'#include "{changed}"\n')
+    objects = [each["file"] + ".o" for each in commands if "/simulate.dir/Unity/" in each["file"]]
     libraries = [build / f"src/{name}/libferry_{name}.a" for name in ("protocol", "base")]
     libraries.append(build / "src/libferry_fmt.a")
     program = changed.with_suffix("")
-    subprocess.run([*compiler, "-w", changed, *objects, *libraries, "-o", program], check=True)
+    subprocess.run([*compiler, "-w", batch, *objects, *libraries, "-o", program], check=True)
     return program
 
 
