@@ -164,8 +164,8 @@ def test_a_step_during_which_the_files_changed_has_no_result(repository):
 
 
 def test_every_check_of_the_makefile_is_a_step():
-    no_checks = "all install deb examples bench-programs bench-site everything format clean release-check"
-    within_test = "demo unit jobs system reproducers verify lint sanitize asan tsan"
+    no_checks = "all install deb examples bench-programs bench-site everything format clean release-check dist"
+    within_test = "demo unit jobs system reproducers verify lint sanitize asan tsan archive"
     targets = set(re.findall(r"^([a-z-]+):", (SOURCE / "Makefile").read_text(), re.MULTILINE))
     steps = tomllib.loads((SOURCE / "scripts/release-steps.toml").read_text())
     left_out = targets - {*steps, *no_checks.split(), *within_test.split()}
