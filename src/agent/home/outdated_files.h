@@ -1,6 +1,7 @@
 // On a first node that was gone when its job ended, so that the job's files went to another node.
 #pragma once
 
+#include "base/result.h"
 #include "protocol/home/messages.h"
 
 namespace ferry::agent::home {
