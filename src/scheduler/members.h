@@ -36,8 +36,6 @@ struct Roster {
   bool is_running_out(const Member& member, Instant now) const;
 };
 
-std::set<std::string> machines_of(const Roster& roster);
-
 Question<Roster> roster_of(const std::string& first);
 Result<Roster> read_roster(const std::string& first);
 Roster parse_roster(std::string_view squeue, const std::string& first);

@@ -11,7 +11,7 @@
 #include "base/log.h"
 #include "base/spawn.h"
 #include "base/timeouts/rejoin.h"
-#include "cli/home/role_files.h"
+#include "cli/keep/role_files.h"
 #include "cli/launch/allocation_notes.h"
 #include "scheduler/allocation.h"
 #include "scheduler/cluster.h"
@@ -195,6 +195,14 @@ void release_roles_without_ranks(const protocol::JobSpec& spec) {
 void note_that_script_borrows(const std::string& allocation) {
   if (const Result<> noted = write_allocation_note(allocation, borrowing_note, "yes\n"); !noted)
     say("the script's later runs will not find the borrowed node: {}", noted.error().message);
+}
+
+std::set<std::string> machines_of(const Roster& roster) {
+  std::set<std::string> names = roster.first;
+  for (const scheduler::Member& member : roster.members) {
+    if (!member.node.empty()) names.insert(member.node);
+  }
+  return names;
 }
 
 RoleLocks::RoleLocks(const std::string& allocation)

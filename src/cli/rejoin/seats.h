@@ -16,6 +16,8 @@ void release_roles_without_ranks(const protocol::JobSpec& spec);  // once the ag
 // Spares the launches of all other scripts a question to the scheduler.
 void note_that_script_borrows(const std::string& allocation);
 
+std::set<std::string> machines_of(const scheduler::Roster& roster);
+
 // Launches share a role, and whoever carries its files has it alone. Closing the file lets go.
 class RoleLocks {
  public:

@@ -89,14 +89,6 @@ std::vector<std::string> Roster::waiting() const {
   return ids;
 }
 
-std::set<std::string> machines_of(const Roster& roster) {
-  std::set<std::string> names = roster.first;
-  for (const Member& member : roster.members) {
-    if (!member.node.empty()) names.insert(member.node);
-  }
-  return names;
-}
-
 const Member* Roster::holder_of(std::string_view role) const {
   const auto found = std::ranges::find_if(
       members, [&](const Member& member) { return member.role == role && !member.node.empty(); });

@@ -1,10 +1,11 @@
-#include "cli/home/role_files.h"
+#include "cli/keep/role_files.h"
 
 #include "agent/home/returns_directory.h"
 #include "base/log.h"
 #include "base/text.h"
 #include "cli/home/outdated_nodes.h"
 #include "cli/launch/allocation_notes.h"
+#include "cli/rejoin/seats.h"
 
 namespace ferry::cli {
 namespace {
