@@ -6,7 +6,7 @@
 #include "base/timeouts/home.h"
 #include "cli/home/gone_machines.h"
 #include "cli/home/launcher_mark.h"
-#include "cli/keep/role_files.h"
+#include "cli/home/role_files.h"
 #include "cli/launch/places.h"
 #include "image/local/in_time.h"
 #include "protocol/home/store_life.h"

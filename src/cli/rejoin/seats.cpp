@@ -11,7 +11,7 @@
 #include "base/log.h"
 #include "base/spawn.h"
 #include "base/timeouts/rejoin.h"
-#include "cli/keep/role_files.h"
+#include "cli/home/role_files.h"
 #include "cli/launch/allocation_notes.h"
 #include "scheduler/allocation.h"
 #include "scheduler/cluster.h"

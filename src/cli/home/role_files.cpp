@@ -1,11 +1,10 @@
-#include "cli/keep/role_files.h"
+#include "cli/home/role_files.h"
 
 #include "agent/home/returns_directory.h"
 #include "base/log.h"
 #include "base/text.h"
 #include "cli/home/outdated_nodes.h"
 #include "cli/launch/allocation_notes.h"
-#include "cli/rejoin/seats.h"
 
 namespace ferry::cli {
 namespace {
@@ -54,9 +53,10 @@ std::optional<std::string> find_run_with_files(const protocol::JobSpec& spec,
   for (const NodeId node : spec.first_nodes) {
     if (const auto* member = roster.holder_of(spec.nodes[node].name)) used.insert(member->node);
   }
-  const std::set<std::string> machines = machines_of(roster);
   const auto is_needed = [&](const protocol::home::StoreEntry& store) {
-    return store.was_used && used.contains(store.holder) && !machines.contains(store.first_node);
+    return store.was_used && used.contains(store.holder) &&
+           !roster.first.contains(store.first_node) &&
+           std::ranges::count(roster.members, store.first_node, &scheduler::Member::node) == 0;
   };
   for (const Result<agent::home::Record>& record : agent::home::read_records({})) {
     if (!record || record->agents.allocation != spec.agents.allocation) continue;
