@@ -6,8 +6,8 @@
 #include "base/timeouts/home.h"
 #include "cli/home/gone_machines.h"
 #include "cli/home/launcher_mark.h"
-#include "cli/home/role_files.h"
 #include "cli/launch/places.h"
+#include "cli/rejoin/role_files.h"
 #include "image/local/in_time.h"
 #include "protocol/home/store_life.h"
 

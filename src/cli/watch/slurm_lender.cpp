@@ -1,7 +1,7 @@
 // Slurm is the pool: a borrowed machine is a member of the job's first allocation.
 #include "base/log.h"
 #include "base/timeouts/rejoin.h"
-#include "cli/home/role_files.h"
+#include "cli/rejoin/role_files.h"
 #include "cli/rejoin/seats.h"
 #include "cli/watch/lender.h"
 #include "cli/watch/other_steps.h"

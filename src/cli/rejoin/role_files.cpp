@@ -1,10 +1,10 @@
-#include "cli/home/role_files.h"
+#include "cli/rejoin/role_files.h"
 
 #include "agent/home/returns_directory.h"
 #include "base/log.h"
 #include "base/text.h"
-#include "cli/home/outdated_nodes.h"
 #include "cli/launch/allocation_notes.h"
+#include "cli/reach.h"
 
 namespace ferry::cli {
 namespace {
@@ -62,7 +62,7 @@ std::optional<std::string> find_run_with_files(const protocol::JobSpec& spec,
     if (!record || record->agents.allocation != spec.agents.allocation) continue;
     const auto stores = agent::home::read_stores(record->job);
     if (stores && std::ranges::any_of(stores->owed(), is_needed) &&
-        state_of_job(record->job, *stores) != JobState::over)
+        job_answers(agent::format_job_id(record->job)))
       return record->name;
   }
   return std::nullopt;
