@@ -25,21 +25,39 @@ A fault can bring a huge page, but an ended child has freed its own, and the mac
 
 A rank has two figures. The one with huge pages decides whether it may share a node. The one without decides on twins, and is what other jobs are told. With a single figure, any program on the machine that frees large arrays would take the twins from every rank that has a wrapper script.
 
-The agent still reads the sizes in rounds, for the estimate of a drain and for its claim. No booking of its own depends on those rounds. The corrections for marks that a replay has raised went with the samples, since only a sample could find a peak below such a mark.
-
 The tolerance now needs a spare whose size or limit is no less than the source's. Machines without a limit may differ by 1/1024.
 
 An agent reads the claims of every network namespace in which it sees a process. It looks for new namespaces at most twice a second.
 
+## What a second reader (a model) found
+
+The first version added up all faults since the start, and had no correction for a replay. Both refused ordinary ranks of about 110 MiB.
+
+| Case | The first version booked |
+|---|---|
+| 100 commands of 8 MiB in turn (`memory/commands-in-a-loop-into-crowded-node`) | 1,368 MiB, and more with each command |
+| A second drain after a replay (`memory/second-drain-after-replay`) | 423 MiB |
+
+The growing figure was also the job's claim, so it would have taken the room and the twins from every other job on the machine.
+
+Whatever ran between two readings either lives at the second and has a mark, or has ended between them. So the largest sum of the marks and the new faults over all stretches is a bound too. A late reading loosens it, and misses nothing. The same holds for the count of freed huge pages.
+`ru_maxrss` was not tried: the agent reads it only in the freeze, which comes after the booking.
+
+The largest sum is kept, so a wrong reading stays. A child shows its parent's size until its `exec`, so a fork of less than a second counts by its faults.
+
+A replay's log is taken off the mark. Until the mark rises further, the mark from before and the present size count in its place.
+
+A refusal for a peak also held before a deadline, where it lost the job for certain. A rank that every node has turned down now books its present size (`memory/past-peak-bars-only-room-before-deadline`).
+
 ## Cost
 
-- Faults add up. A rank that runs commands all the time soon has only its control group's peak, or its node's size. Without a group it then gets no twin, and needs `--accept peak-memory` for a smaller or shared node.
-- Three cases had demanded that such a rank move to a smaller node from a source without a group of its own. Their source now has one: `memory/peak-of-small-busy-helper`, `memory/peak-of-small-static-helper` and `memory/peaks-of-nested-helpers-add-up`.
-- After a replay, a rank's mark includes its log.
+- The faults of children that end close together add up, and so do those of a brief child that takes and frees memory often.
+- Three cases had demanded that a rank with such children move to a smaller node from a source without a group of its own. Their source now has one: `memory/peak-of-small-busy-helper`, `memory/peak-of-small-static-helper` and `memory/peaks-of-nested-helpers-add-up`.
 
 ## What is left
 
 - The kernel counts nothing for the children of a parent with `SA_NOCLDWAIT`, or of one that ignored SIGCHLD only for a while. It forgets a mark at `exec`. Huge pages of other sizes than 2 MiB count as small ones.
 - The faults of a rank's orphans count as small pages. They pass to the keeper, which already has some 260 to 590 from ferry's own helpers. The first version counted those as huge, and refused a rank without any child on a node that had room.
+- After a replay that failed, a new and brief peak is missed if the log had raised the mark above it.
 - A claim leaves out the huge pages of ended children.
 - A job is unseen if it has both another network namespace and no visible process, as in a container or under `hidepid`.

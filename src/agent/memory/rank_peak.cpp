@@ -1,50 +1,76 @@
 #include "agent/memory/rank_peak.h"
 
+#include <unistd.h>
+
 #include <csignal>
 #include <ranges>
 
 #include "agent/memory/memory.h"
+#include "base/kernel_time.h"
 #include "image/memory/ranges.h"
 #include "image/proc.h"
 #include "image/trace/stub.h"
 
 namespace ferry::agent {
-namespace {
 
-struct EndedChildren {
-  std::uint64_t faults = 0;
-  std::uint64_t keepers_faults = 0;  // of those: for orphans, and for ferry's own small helpers
-  bool may_be_uncounted = false;     // the kernel keeps nothing for a parent that ignores SIGCHLD
-};
+// Whatever ran since an earlier reading either lives and has a mark, or has ended since. A child
+// may end in the middle of a reading, so each stretch begins at the reading before the last.
+RankPeak::Reading RankPeak::read() {
+  const std::scoped_lock reading_lock(reading_mutex_);
+  Counters counters = read_counters();
+  Reading reading = measure(counters);
+  const std::uint64_t marks_bytes = marks_without_logs(reading);
+  const protocol::move::Peak ended = use_of_ended(latest_.front(), counters);
+  here_ = {std::max(here_.bytes, marks_bytes + ended.bytes),
+           std::max(here_.possible_bytes, marks_bytes + ended.possible_bytes)};
+  const std::uint64_t most_bytes =
+      std::max(marks_bytes, past_use_bound_bytes(counts_ == Counts::resident_pages));
+  const std::uint64_t possible_bytes =
+      counters.may_be_uncounted ? most_bytes : std::min(here_.possible_bytes, most_bytes);
+  reading.peak = {std::max(std::min(here_.bytes, most_bytes), earlier_.bytes),
+                  std::max(possible_bytes, earlier_.possible_bytes)};
+  reading.growth_bytes = less(reading.peak.bytes, reading.bytes);
+  reading.possible_bytes = less(reading.peak.possible_bytes, reading.bytes);
+  latest_ = {std::move(latest_.back()), std::move(counters)};
+  const std::scoped_lock lock(last_mutex_);
+  return last_ = reading;
+}
+
+std::uint64_t RankPeak::marks_without_logs(const Reading& reading) {
+  constexpr std::uint64_t noise_bytes = 16 * mebibyte;  // as a wrapper's children come and go
+  const std::uint64_t bytes = reading.peak.bytes;
+  if (const std::uint64_t log = is_replaying_ ? log_bytes_.load() : log_bytes_.exchange(0)) {
+    raised_marks_bytes_ = bytes + noise_bytes;
+    return marks_bytes_ = std::max(marks_bytes_, less(bytes, log));
+  }
+  if (bytes > raised_marks_bytes_) return marks_bytes_ = bytes;
+  return marks_bytes_ = std::min(bytes, std::max(marks_bytes_, reading.bytes));
+}
 
 // Children come first, so one that its parent waits for meanwhile counts twice and is not missed.
-EndedChildren ended_children_of(const std::vector<int>& pids, int keeper_pid) {
-  enum : std::uint8_t { minflt = 10, cminflt, majflt, cmajflt, vsize = 23, sigignore = 33 };
-  EndedChildren ended;
+RankPeak::Counters RankPeak::read_counters() const {
+  enum : std::uint8_t { flags = 9, minflt, cminflt, majflt, cmajflt, starttime = 22, vsize };
+  constexpr std::size_t sigignore = 33;
+  constexpr std::uint64_t forked_without_exec = 0x40;
+  const double new_since_ticks =
+      to_seconds(read_clock(CLOCK_BOOTTIME) - 1s) * static_cast<double>(sysconf(_SC_CLK_TCK));
+  Counters counters;
+  const std::vector<int> pids = image::with_descendants(keeper_pid_);
   for (const int pid : pids | std::views::reverse) {
     const auto stat = image::read_stat(pid);
     if (!stat || stat->size() <= sigignore) continue;
-    ended.faults += (*stat)[cminflt] + (*stat)[cmajflt];
-    if (pid == keeper_pid) ended.keepers_faults = (*stat)[cminflt] + (*stat)[cmajflt];
-    if ((*stat)[vsize] == 0) ended.faults += (*stat)[minflt] + (*stat)[majflt];  // a zombie
-    ended.may_be_uncounted |= ((*stat)[sigignore] >> (SIGCHLD - 1) & 1) != 0;
+    const std::uint64_t own = (*stat)[minflt] + (*stat)[majflt];
+    const std::uint64_t of_children = (*stat)[cminflt] + (*stat)[cmajflt];
+    const bool is_zombie = (*stat)[vsize] == 0;
+    counters.ended_faults += of_children + (is_zombie ? own : 0);
+    if (pid == keeper_pid_) counters.keepers_faults = of_children;
+    counters.may_be_uncounted |= ((*stat)[sigignore] >> (SIGCHLD - 1) & 1) != 0;
+    const bool is_fork = ((*stat)[flags] & forked_without_exec) != 0;
+    const bool is_new = static_cast<double>((*stat)[starttime]) > new_since_ticks;
+    if (!is_zombie) counters.living[pid] = {own, is_fork && is_new};
   }
-  return ended;
-}
-
-}  // namespace
-
-RankPeak::Reading RankPeak::read() {
-  const std::scoped_lock reading_lock(reading_mutex_);
-  const std::vector<int> pids = image::with_descendants(keeper_pid_);
-  Reading reading = measure(pids);
-  const protocol::move::Peak here = with_ended_children(reading.peak.bytes, pids);
-  reading.peak = {std::max(here.bytes, earlier_.bytes),
-                  std::max(here.possible_bytes, earlier_.possible_bytes)};
-  reading.growth_bytes = less(reading.peak.bytes, reading.bytes);
-  reading.possible_bytes = less(reading.peak.possible_bytes, reading.bytes);
-  const std::scoped_lock lock(last_mutex_);
-  return last_ = reading;
+  counters.huge_pages_freed = huge_pages_freed();
+  return counters;
 }
 
 RankPeak::Reading RankPeak::last_reading() const {
@@ -54,14 +80,14 @@ RankPeak::Reading RankPeak::last_reading() const {
 
 // The kernel counts a page of a group's memory for every rank that has touched it, and its mark
 // keeps that page after the window is freed.
-RankPeak::Reading RankPeak::measure(const std::vector<int>& pids) const {
+RankPeak::Reading RankPeak::measure(Counters& counters) const {
   const bool counts_resident = counts_ == Counts::resident_pages;
   const auto holdings = group_memory_.lock();
   const auto group = holdings ? holdings->size() : image::GroupMemoryHoldings::Size();
   Reading use{.shared_bytes = counts_resident ? 0 : group.share_bytes,
               .carried_bytes = group.share_bytes};
   std::uint64_t own_shared_bytes = 0;  // which the rank's processes mostly have in common
-  for (const int pid : pids) {
+  for (auto& [pid, process] : counters.living) {
     const ProcessSize size = size_of_process(pid);
     const std::uint64_t counted = counts_resident ? size.resident_bytes : size.private_bytes;
     use.bytes += counted;
@@ -71,27 +97,33 @@ RankPeak::Reading RankPeak::measure(const std::vector<int>& pids) const {
     use.carried_bytes += less(counted, counts_resident ? of_group : 0) + size.swapped_bytes;
     if (!counts_resident)
       own_shared_bytes = std::max(own_shared_bytes, size.shared_bytes - of_group);
-    use.peak.bytes += counted + less(size.mark_bytes, size.resident_bytes + freed);
+    process.mark_bytes = counted + less(size.mark_bytes, size.resident_bytes + freed);
+    if (size.mark_bytes == 0) process.mark_bytes = process.faults * image::page_bytes;  // just gone
+    if (process.is_new_fork)
+      process.mark_bytes = std::min(process.mark_bytes, process.faults * image::page_bytes);
+    use.peak.bytes += process.mark_bytes;
   }
   use.carried_bytes += own_shared_bytes;
   return use;
 }
 
-// A process's mark ends with it, but its page faults pass to its parent. Each page that a child had
-// took a fault, and each huge one is among those that the machine has freed since.
-protocol::move::Peak RankPeak::with_ended_children(std::uint64_t marks_bytes,
-                                                   const std::vector<int>& pids) const {
-  const EndedChildren ended = ended_children_of(pids, keeper_pid_);
-  if (ended.faults == 0 && !ended.may_be_uncounted) return {marks_bytes, marks_bytes};
+// A process's mark ends with it, but its page faults pass to its parent. Each page that it had
+// beyond its last known mark took a fault, and each huge one is among those that the machine freed.
+protocol::move::Peak RankPeak::use_of_ended(const Counters& before, const Counters& now) {
+  std::uint64_t faults = less(now.ended_faults, before.ended_faults);
+  std::uint64_t bytes = 0;
+  for (const auto& [pid, process] : before.living) {
+    if (now.living.contains(pid) || process.mark_bytes >= process.faults * image::page_bytes)
+      continue;
+    faults = less(faults, process.faults);
+    bytes += process.mark_bytes;
+  }
+  bytes += faults * image::page_bytes;
   const std::uint64_t huge_pages = std::min<std::uint64_t>(
-      ended.faults - ended.keepers_faults,
-      std::max<std::int64_t>(0, huge_pages_freed() - huge_pages_freed_before_));
-  const std::uint64_t most_bytes =
-      std::max(marks_bytes, past_use_bound_bytes(counts_ == Counts::resident_pages));
-  const std::uint64_t bytes = marks_bytes + ended.faults * image::page_bytes;
-  const std::uint64_t possible_bytes =
-      ended.may_be_uncounted ? most_bytes : bytes + huge_pages * image::huge_page_bytes;
-  return {std::min(bytes, most_bytes), std::min(possible_bytes, most_bytes)};
+      less(less(now.ended_faults, now.keepers_faults),
+           less(before.ended_faults, before.keepers_faults)),
+      std::max<std::int64_t>(0, now.huge_pages_freed - before.huge_pages_freed));
+  return {bytes, bytes + huge_pages * image::huge_page_bytes};
 }
 
 }  // namespace ferry::agent

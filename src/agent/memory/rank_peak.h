@@ -1,8 +1,12 @@
 // A bound on the memory that one rank's processes have used together. It comes from counters that
-// the kernel keeps, so it does not depend on when it is read. Any thread may call it.
+// the kernel keeps, so it holds whenever it is read, and frequent readings only tighten it.
+// Any thread may call it.
 #pragma once
 
+#include <array>
+#include <atomic>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <mutex>
 
@@ -32,24 +36,48 @@ class RankPeak {
         counts_(counts),
         group_memory_(std::move(group_memory)),
         earlier_(earlier),
-        huge_pages_freed_before_(huge_pages_freed_before),
+        latest_{{{.huge_pages_freed = huge_pages_freed_before},
+                 {.huge_pages_freed = huge_pages_freed_before}}},
         last_{.peak = earlier} {}
 
   Reading read();  // from /proc
   Reading last_reading() const;
   const protocol::move::Peak& earlier() const { return earlier_; }  // on other nodes
 
+  // A replay's log lies in the rank's process, so it raises the kernel's mark for good.
+  void begin_replay(std::uint64_t log_bytes) { is_replaying_ = true, log_bytes_ = log_bytes; }
+  void end_replay() { is_replaying_ = false; }
+
  private:
-  Reading measure(const std::vector<int>& pids) const;
-  protocol::move::Peak with_ended_children(std::uint64_t marks_bytes,
-                                           const std::vector<int>& pids) const;
+  struct Counters {
+    struct Process {
+      std::uint64_t faults = 0;
+      bool is_new_fork = false;  // it shows its parent's pages as its own
+      std::uint64_t mark_bytes = 0;
+    };
+    std::map<int, Process> living;
+    std::uint64_t ended_faults = 0;
+    std::uint64_t keepers_faults = 0;  // of those: for orphans, and for ferry's own small helpers
+    bool may_be_uncounted = false;     // the kernel keeps nothing for a parent that ignores SIGCHLD
+    std::int64_t huge_pages_freed = 0;
+  };
+
+  Counters read_counters() const;
+  Reading measure(Counters& counters) const;
+  std::uint64_t marks_without_logs(const Reading& reading);
+  static protocol::move::Peak use_of_ended(const Counters& before, const Counters& now);
 
   const int keeper_pid_;
   const Counts counts_;
   const std::weak_ptr<const image::GroupMemoryHoldings> group_memory_;
   const protocol::move::Peak earlier_;
-  const std::int64_t huge_pages_freed_before_;
-  std::mutex reading_mutex_;  // so that an older reading never replaces a newer one
+  std::atomic<bool> is_replaying_ = false;
+  std::atomic<std::uint64_t> log_bytes_ = 0;  // until the first reading after the replay
+  std::mutex reading_mutex_;  // for the next four, and so that no reading replaces a newer one
+  std::array<Counters, 2> latest_;  // the older comes first
+  protocol::move::Peak here_;
+  std::uint64_t marks_bytes_ = 0;
+  std::uint64_t raised_marks_bytes_ = 0;  // marks up to this size may be due to a log
   mutable std::mutex last_mutex_;
   Reading last_;
 };
