@@ -56,3 +56,5 @@ Each such allocation asks Slurm whether the first still runs, and the first to s
 | An older job in the queue got the node that the split gave up. It would do so after each requeue too | After such a requeue the job stays in one allocation. It would be better to start at once and to move each role when its allocation comes, but that is not built |
 | `make site` failed at its twelfth take, since a later script was refused on a node that had kept its disk | That launch [sets the outdated files aside](../docs/seals.md#a-node-that-was-gone) |
 | A script got a node again that it had given back, and a file that it had removed since was there again | Such a node is excluded for the rest of the script, but only if files have left it. To remove them at the source would spare the node, but nothing tells them from the files of the user's other jobs |
+
+With these mends, one run of `make site` with eight users and 40 takes has passed, and half of the nodes kept their disks. No run of 200 takes has been made.
