@@ -8,18 +8,17 @@ Not all did. What is open is among the [known issues](../docs/known-issues.md).
 
 | End | Meaning | Rows |
 |---|---|---|
-| Fixed | The fault is gone | 30 |
+| Fixed | The fault is gone | 34 |
 | Fixed by naming it | Nothing is lost or hangs in silence any more, but the status is not 0 and the user must act | 8 |
-| Refused | ferry declines by name, before the commit or the launch | 7 |
-| Limit | The fault stays, and the journal says why | 17 |
-| Partly, the rest a limit | A part is fixed or refused, and all the rest is a limit | 9 |
-| Partly open | A part has ended, and a part has none of the three ends | 25 |
-| Open | No part has ended | 4 |
+| Refused | ferry declines by name, before the commit or the launch | 8 |
+| Limit | The fault stays, and the journal says why | 16 |
+| Partly, the rest a limit | A part is fixed or refused, and all the rest is a limit | 25 |
+| Partly open | A part has ended, and a part has none of the three ends | 9 |
+| Open | No part has ended | 0 |
 | All | | 100 |
 
-A file that is only named does not come home. The fixes also brought new bugs, of which four are open: [a shared lock file becomes read-only in a move](closed-view.md#what-is-left), [a job of root's takes a service's directory for its own](roots-of-root.md#what-is-left),
-[a removal whose time is not known gives a false 125](ties.md#a-removal-and-a-write-of-the-same-contents-at-home), and [a seal can stay for good](seals.md#a-seal-that-nothing-removes).
-`make generated-returns` still fails: 6 of the 600 sequences that were run [leave a wrong tree](ties.md#what-the-rule-costs), and none loses a version.
+A file that is only named does not come home. For F25, F64, F65, F73, F96 and F100, the second reader names a remedy that nobody has tried, so those limits are not proven.
+The fixes also brought new bugs. Two are open: [a job of root's can read a neighbouring directory of the spare's](roots-of-root.md#a-service-beside-the-job), and [a removal whose time is not known gives a false 125](ties.md#a-removal-and-a-write-of-the-same-contents-at-home).
 
 ## The rows
 

@@ -8,16 +8,16 @@ Not all did. What is open is among the [known issues](../docs/known-issues.md).
 
 | End | Meaning | Wrong answers (W) | Ended jobs (J) that were worked on |
 |---|---|---|---|
-| Fixed | The fault is gone | 18 | 11 |
+| Fixed | The fault is gone | 18 | 18 |
 | Fixed by naming it | Nothing is lost or hangs in silence any more, but the status is not 0 and the user must act | 0 | 1 |
-| Refused | ferry declines by name, before the commit or the launch | 0 | 1 |
+| Refused | ferry declines by name, before the commit or the launch | 0 | 2 |
 | Limit | The fault stays, and the journal says why | 8 | 4 |
-| Partly, the rest a limit | A part is fixed or refused, and all the rest is a limit | 10 | 1 |
-| Partly open | A part has ended, and a part has none of the three ends | 8 | 5 |
+| Partly, the rest a limit | A part is fixed or refused, and all the rest is a limit | 18 | 2 |
+| Partly open | A part has ended, and a part has none of the three ends | 0 | 7 |
 | Open | No part has ended | 0 | 1 |
-| All | | 44 | 24 |
+| All | | 44 | 35 |
 
-Nothing was done in ferry for the other 22 J rows. They concern user namespaces, a pid namespace for each rank, peaks of memory, flow control, starved agents and some single bugs.
+Nothing was done in ferry for the other 11 J rows. They concern a pid namespace for each rank, flow control, starved agents and some single bugs.
 
 ## The rows
 
