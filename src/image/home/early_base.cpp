@@ -68,7 +68,9 @@ Result<std::set<Identity>> find_renamed(const RealFiles& real, const local::Earl
 }
 
 // The group's file of that name descends from the copy if it did from the file that left.
-void count_as_left(const std::string& path, const FileState& version, Versions& versions) {
+void count_as_left(const std::string& path, const FileState& version, EarlyBase& base) {
+  base.paths.insert(path);
+  Versions& versions = *base.versions;
   const FileState* left = find(versions.before, path);
   const auto detail = versions.details.find(path);
   if (detail != versions.details.end() &&
@@ -98,22 +100,22 @@ Result<EarlyBase> read_early_base(const std::string& root, local::MarkId id,
     if (here) version = FERRY_TRY(find_version(real, copy, *here));
     // The script may have renamed it, or a return that was cut short its directory.
     if (!here && copy.present && renamed.contains(identity_of(*copy.present))) {
-      count_as_left(copy.path, *copy.present, *base.versions);
+      count_as_left(copy.path, *copy.present, base);
       continue;
     }
     if (here && !version && copy.present && copy.next &&
         identity_of(*here) == identity_of(*copy.next)) {
       base.half_written.insert(identity_of(*here));
-      count_as_left(copy.path, *copy.present, *base.versions);
+      count_as_left(copy.path, *copy.present, base);
     }
     // The script has removed or changed the group's last version, so its work is the later one.
     if (!version && site == Site::kept && is_up_to_date(copy, versions))
-      count_as_left(copy.path, *copy.present, *base.versions);
+      count_as_left(copy.path, *copy.present, base);
     if (!version) continue;
     if (here && S_ISDIR(here->mode)) version->modified = here->modified;
     const bool is_current = after != nullptr && is_unchanged(*version, *after);
     if (is_current) base.named[copy.path] = *after;
-    if (!is_current || is_directory(after)) count_as_left(copy.path, *version, *base.versions);
+    if (!is_current || is_directory(after)) count_as_left(copy.path, *version, base);
   }
   return base;
 }

@@ -25,6 +25,7 @@ struct EarlyBase {
   std::optional<Versions> versions;  // in which each outdated early copy is the version that left
   FileStates named;                  // the others, as the group has them
   std::set<Identity> half_written;   // see Circumstances
+  std::set<std::string> paths;       // of the copies in `versions`
 };
 Result<EarlyBase> read_early_base(const std::string& root, local::MarkId id,
                                   const Versions& versions, Site site);

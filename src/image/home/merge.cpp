@@ -306,7 +306,7 @@ class NameMerger {
 
   // Whoever has overwritten it may not have known that it had come.
   bool was_early_copy() const {
-    return planning_.site == Site::kept && before_->changed > given_.ranks_left;
+    return planning_.site == Site::kept && given_.early_paths.contains(path_);
   }
 
   Result<bool> is_superseded(const FileState& here) {

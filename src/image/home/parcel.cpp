@@ -314,6 +314,7 @@ Result<Plan> Recipient::update_root(const Address& address, const local::Record&
         FERRY_TRY(read_early_base(record.root, mark, rest ? *rest : versions, circumstances.site));
   if (early.versions) rest = std::move(early.versions);
   circumstances.half_written = early.half_written;
+  circumstances.early_paths = early.paths;
   Plan plan = FERRY_TRY(merge_into(record.root, rest ? *rest : versions, circumstances, supply));
   plan.history.named.merge(early.named);
   if (shares_news)

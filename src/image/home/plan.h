@@ -64,6 +64,7 @@ struct Circumstances {
   std::vector<std::string> left_out;          // what did not travel, likewise
   std::set<std::string> shared_directories;   // see Directory::is_shared; likewise
   std::set<Identity> half_written;            // perhaps, by a return that was cut short
+  std::set<std::string> early_paths;          // whose version that left is an early copy
   bool can_move_files = true;                 // by a rename or a link, anywhere in the root
   bool has_room_to_save = true;               // in Plan::saved_in
   bool is_heir = false;                       // see Tenure
