@@ -88,9 +88,9 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by cause. 
 | J21 | A launch timed out if Slurm suspended its allocation while the agents started | **Fixed.** | `test_a_suspension_does_not_use_up_the_agents_time_to_start` | [run-begins-in-suspended-allocation](bugs/run-begins-in-suspended-allocation.md) | |
 | J22 | A job was killed for memory on a spare that was up to 1/64 smaller | **Fixed.** A spare of the same size may still have 1/64 less free | `memory/joint-peak-on-slightly-smaller-spare` | [booking-memory](booking-memory.md) | |
 | J23 | A booking missed a job in another network namespace | **Partly open.** Fixed where a process of that namespace is visible | `memory/peaks-in-two-network-namespaces` | [booking-memory](booking-memory.md) | |
-| J24 | A rank's peak missed the huge pages of a brief child | **Partly open.** Fixed for the job's own ranks. Open for orphans, and for another job's ranks on the destination | `memory/peak-in-helpers-huge-pages` | [booking-memory](booking-memory.md) | |
-| J25 | Brief children of different parents counted as the largest of them | **Fixed.** | `memory/peak-of-helpers-with-different-parents` | [booking-memory](booking-memory.md) | |
-| J26 | Samples missed a long child | **Fixed.** | `memory/peak-of-long-static-helper` | [booking-memory](booking-memory.md) | |
+| J24 | A rank's peak missed the huge pages of a brief child | **Partly open.** Fixed for the job's own ranks. Open for orphans, and for another job's ranks on the destination | `memory/peak-in-helpers-huge-pages` | [booking-memory](booking-memory.md) | A second reader (a model): the case passes. The price is a needless refusal (`memory/commands-beside-freed-huge-pages`) |
+| J25 | Brief children of different parents counted as the largest of them | **Fixed.** | `memory/peak-of-helpers-with-different-parents` | [booking-memory](booking-memory.md) | A second reader (a model): it holds. Commands in turn added up without end, which is mended |
+| J26 | Samples missed a long child | **Fixed.** | `memory/peak-of-long-static-helper` | [booking-memory](booking-memory.md) | A second reader (a model): it holds. The price is a needless refusal (`memory/busy-helper-without-control-group`) |
 | J31 | `mremap` fails during a pre-copy | **Open.** Two fixes failed in small programs | `limits/mremap-of-part-replaced-in-pre-copy` (still fails) | [mremap-of-part-replaced-in-pre-copy](bugs/mremap-of-part-replaced-in-pre-copy.md) | |
 | J32 | `mbind` names a NUMA node that the destination lacks | **Partly, the rest a limit.** Refused (`numa-nodes`) for a rank with a policy. One that sets its first policy later is a limit | `test_a_machine_with_one_node_is_refused_unless_accepted_and_then_warns` | [mbind-after-move-to-fewer-nodes](bugs/mbind-after-move-to-fewer-nodes.md) | Yes. A wrapper was not tried |
 | J33 | With `--common-cpu`, generated code dies of SIGILL after a move | **Limit.** | `limits/cpuid-in-generated-code` | [common-cpu](common-cpu.md) | Yes |

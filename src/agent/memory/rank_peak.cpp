@@ -52,8 +52,10 @@ RankPeak::Counters RankPeak::read_counters() const {
   enum : std::uint8_t { flags = 9, minflt, cminflt, majflt, cmajflt, starttime = 22, vsize };
   constexpr std::size_t sigignore = 33;
   constexpr std::uint64_t forked_without_exec = 0x40;
-  const double new_since_ticks =
-      to_seconds(read_clock(CLOCK_BOOTTIME) - 1s) * static_cast<double>(sysconf(_SC_CLK_TCK));
+  // Not a timeout: the age up to which a fork may still be on its way to an exec.
+  constexpr Duration new_fork_age = 1s;
+  const double new_since_ticks = to_seconds(read_clock(CLOCK_BOOTTIME) - new_fork_age) *
+                                 static_cast<double>(sysconf(_SC_CLK_TCK));
   Counters counters;
   const std::vector<int> pids = image::with_descendants(keeper_pid_);
   for (const int pid : pids | std::views::reverse) {

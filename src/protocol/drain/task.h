@@ -198,14 +198,14 @@ class DrainTask {
     // The last attempt, if it was a refusal that is to be retried. It is not in outcomes_, and
     // gets there only if the task ends first.
     std::optional<move::Outcome> postponed;
-    bool forks = false;          // the last attempt found a child process
-    bool awaits_turn = false;    // no attempt starts while other ranks move
-    bool twin_did_harm = false;  // an attempt with a twin has failed, perhaps because of it
-    bool risks_peaks = false;    // a deadline is ahead, and every destination has turned it down
-    std::set<NodeId> suspected;  // or else because of these, its destinations; chosen last
-    std::set<NodeId> doubted;    // have refused its files once; a second refusal is final
+    bool forks = false;                // the last attempt found a child process
+    bool awaits_turn = false;          // no attempt starts while other ranks move
+    bool twin_did_harm = false;        // an attempt with a twin has failed, perhaps because of it
+    std::set<NodeId> suspected;        // or else because of these, its destinations; chosen last
+    std::set<NodeId> doubted;          // have refused its files once; a second refusal is final
     std::optional<Instant> closed_at;  // when it arrived or was given up; no attempt follows
     bool is_inseparable = false;       // its group starts only when all of it can
+    bool risks_peaks = false;          // every destination has turned it down before a deadline
     // These three end with the start of its next attempt.
     bool holds_freeze = false;   // a drain's other moves wait for that attempt
     bool bars_order = false;     // the order cannot succeed now, so its other moves are called off
