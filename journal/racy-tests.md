@@ -99,6 +99,8 @@ With a pause of 0.2 s before the kill, the agents brought the files home in 2 of
 
 `test_a_drain_during_a_reboot_keeps_the_node_drained` passed 138 more times, 108 of them with three tests on each CPU. One guess was that the root's offer to an absent node, which lives for 5 s, could carry holds from before the drain.
 In 48 of those runs the drain was put off by up to 5.5 s to provoke that, and it did not show.
+It has since failed once more, with its logs kept. The new agent rejoined without the hold, and 67 ms later drained itself, as "it was drained, and has not rebooted since". So the guess was probably right, and the node stayed drained.
+But `ferry watch` had logged "has rejoined the job as a spare", and the test waits for its words "has not rebooted", so it timed out. That is not mended.
 
 `mpi/twin-waits-for-file-request` made 501 moves, with up to eight jobs on four CPUs. The longest freeze was 2.9 s of the 5 allowed, so [its earlier fix](bugs/slow-twin-falls-behind.md) stands.
 

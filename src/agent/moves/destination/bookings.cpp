@@ -68,8 +68,9 @@ void Bookings::measure(OnMeasured done) {
       [gauge = gauge_of_use()](const MemoryMeter& meter) {
         Measurement measured = gauge();
         measured.beside_other_arrivals = meter.available_beside(MemoryClaim::Until::arrived);
-        measured.spare_bytes = meter.spare_bytes();
-        measured.doubt_bytes = meter.doubt_bytes();
+        measured.beside_other_jobs = meter.available_beside(MemoryClaim::Until::peaks);
+        measured.spare_bytes =
+            meter.peaks.empty() ? measured.beside_other_jobs : meter.spare_bytes();
         return measured;
       },
       [this, done = std::move(done), releases = releases_](const Result<Measurement>& measured) {
@@ -92,7 +93,8 @@ Bookings::Refusals Bookings::book(move::MoveId transfer, std::span<const Request
                                   const Measurement& measured) {
   const move::MemoryNeeds& first = requests.front().needs;
   Room room = room_in(measured, first.minds_peaks());
-  if (!fits_as_at_source(first, 0) || is_empty()) compare_with_source(first.source_room, room);
+  if (move_context_.running_ranks() == 0 && bookings_.empty())
+    compare_with_source(requests, measured.beside_other_jobs);
   Refusals refusals;
   for (const Request& request : requests) {
     const move::MemoryNeeds& needs = request.needs;
@@ -103,7 +105,6 @@ Bookings::Refusals Bookings::book(move::MoveId transfer, std::span<const Request
     }
     take_from_surplus(needs, needs.shared_bytes);
     room.take(needs.present_bytes() + streams, needs.growth_bytes());
-    room.doubt_bytes += needs.doubt_bytes();
     room.slots = less(room.slots, 1);
     stream_bytes_[transfer] += streams;
     bookings_[request.rank] = {transfer, needs, needs.present_bytes()};
@@ -162,36 +163,38 @@ std::optional<move::Failure> Bookings::find_refusal(const Request& request,
                               bytes / mebibyte, room.bytes / mebibyte),
                   make_room);
   }
-  const std::uint64_t free_bytes = less(room.bytes_at_peaks, room.doubt_bytes);
-  if (const std::uint64_t bytes = needs.bytes_to_book() + needs.doubt_bytes() + stream_bytes;
-      free_bytes < bytes && !fits_as_at_source(needs, needs.shared_bytes)) {
+  if (const std::uint64_t bytes = needs.bytes_to_book() + stream_bytes;
+      room.bytes_at_peaks < bytes && !fits_as_at_source(needs, needs.shared_bytes)) {
     return refuse(
         fmt::format("has too little memory: at its peak the rank needs {} MiB, and {} MiB are free "
                     "when the ranks there are at theirs; if such peaks do not come again, give "
                     "--accept {}",
-                    bytes / mebibyte, free_bytes / mebibyte, name_of(Loss::peak_memory)),
+                    bytes / mebibyte, room.bytes_at_peaks / mebibyte, name_of(Loss::peak_memory)),
         make_room);
   }
   return std::nullopt;
 }
 
-bool Bookings::is_empty() const {
-  return move_context_.running_ranks() == 0 && bookings_.empty();
-}
-
-// Equal nodes never have quite the same amount free. Between nodes that draw on the same memory, a
-// move changes nothing.
-void Bookings::compare_with_source(const move::SourceRoom& source, const Room& room) {
+// Equal nodes never have quite the same amount free. But peaks that fit into the source all at once
+// may well come at once, so the little that this node lacks can then decide.
+void Bookings::compare_with_source(std::span<const Request> requests,
+                                   std::uint64_t available_bytes) {
   constexpr std::uint64_t parts_of_tolerance = 64;
+  const move::SourceRoom& source = requests.front().needs.source_room;
+  const std::uint64_t tolerance = source.bytes / parts_of_tolerance;
+  std::uint64_t peaks_bytes = 0;
+  std::uint64_t needed_bytes = 0;
+  const auto may_have_needed = [&](std::uint64_t bytes) {
+    if (bytes <= source.bytes + tolerance) needed_bytes = std::max(needed_bytes, bytes);
+  };
+  for (const Request& request : requests) {
+    may_have_needed(request.needs.peak_bytes);
+    peaks_bytes += request.needs.peak_bytes;
+  }
+  may_have_needed(peaks_bytes);
+  const std::uint64_t room = available_bytes + (needed_bytes <= available_bytes ? tolerance : 0);
   replacement_.reset();
-  if (source.order == 0) return;
-  std::uint64_t bytes = less(room.bytes_at_peaks, room.doubt_bytes);
-  if (is_empty() && move_context_.memory.is_as_large_as(source))
-    bytes += source.bytes / parts_of_tolerance;
-  if (move_context_.memory.shares_memory_with(source))
-    replacement_ = {source.order, room.bytes};
-  else if (bytes >= source.bytes)
-    replacement_ = {source.order, bytes - source.bytes};
+  if (source.order != 0 && room >= source.bytes) replacement_ = {source.order, room - source.bytes};
 }
 
 bool Bookings::fits_as_at_source(const move::MemoryNeeds& needs, std::uint64_t bytes) const {
@@ -285,8 +288,7 @@ Bookings::Room Bookings::room_in(const Measurement& measured, bool minds_peaks) 
   const Room unused = unused_bookings(measured);
   const std::uint64_t bytes = less(measured.beside_other_arrivals, unused.bytes);
   return {free_slots(), bytes,
-          minds_peaks ? less(measured.spare_bytes, unused.bytes_at_peaks) : bytes,
-          minds_peaks ? measured.doubt_bytes + unused.doubt_bytes : 0};
+          minds_peaks ? less(measured.spare_bytes, unused.bytes_at_peaks) : bytes};
 }
 
 Bookings::Room Bookings::unused_bookings(const Measurement& measured) const {
@@ -296,7 +298,6 @@ Bookings::Room Bookings::unused_bookings(const Measurement& measured) const {
   for (const auto& [rank, booking] : bookings_) {
     const std::uint64_t used =
         measured.used_bytes.contains(rank) ? measured.used_bytes.at(rank) : 0;
-    unused.doubt_bytes += booking.needs.doubt_bytes();
     unused.bytes += less(booking.memory_bytes, used);
     unused.bytes_at_peaks += less(booking.memory_bytes + booking.needs.growth_bytes(), used);
   }

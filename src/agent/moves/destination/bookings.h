@@ -38,8 +38,8 @@ class Bookings {
     std::map<Rank, std::uint64_t> used_bytes;  // of the bookings; it is in the figures below
     std::uint64_t group_bytes = 0;             // likewise, for the memory that they share
     std::uint64_t beside_other_arrivals = 0;
+    std::uint64_t beside_other_jobs = 0;
     std::uint64_t spare_bytes = 0;
-    std::uint64_t doubt_bytes = 0;
   };
   using OnMeasured = std::function<void(const Measurement&)>;
 
@@ -76,14 +76,12 @@ class Bookings {
     std::uint32_t slots = 0;
     std::uint64_t bytes = 0;
     std::uint64_t bytes_at_peaks = 0;  // of all ranks; the same as `bytes` if those are not minded
-    std::uint64_t doubt_bytes = 0;     // by this much those peaks may have been higher
 
     void take(std::uint64_t present_bytes, std::uint64_t growth_bytes = 0);
   };
 
-  // While only ranks of one order arrive, and this node has as much room for them as their source
-  // allowed. They are then as safe here as there, although the sum of their peaks may fit on
-  // neither.
+  // While this node has only ranks of one order, and as much room as their source. They are then as
+  // safe here as there, although the sum of their peaks may fit on neither.
   struct Replacement {
     std::uint64_t order = 0;
     std::uint64_t surplus_bytes = 0;  // for their shared memory and their files in memory
@@ -95,12 +93,11 @@ class Bookings {
   std::uint64_t twin_bytes(const Booking& booking) const;
   std::string add_twin(Booking& booking, Room& room) const;
   bool has_cpus_for_twins() const;
-  bool is_empty() const;
   void claim();
   void measure_with_claim(std::uint64_t bytes, std::uint64_t growth_bytes, OnMeasured done);
   void measure(OnMeasured done);
   std::function<Measurement()> gauge_of_use() const;  // for any thread; it fills in only the use
-  void compare_with_source(const move::SourceRoom& source, const Room& room);
+  void compare_with_source(std::span<const Request> requests, std::uint64_t available_bytes);
   bool fits_as_at_source(const move::MemoryNeeds& needs, std::uint64_t bytes) const;
   void take_from_surplus(const move::MemoryNeeds& needs, std::uint64_t bytes);
   Room unused_bookings(const Measurement& measured) const;
