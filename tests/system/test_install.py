@@ -79,6 +79,7 @@ def test_no_flag_is_missing_from_the_man_pages_or_the_completion(ferry):
     source = "".join(path.read_text() for path in (SOURCE / "src/cli").rglob("*.[ch]*"))
     declared = set(",".join(re.findall(r'(?:flag|option|choice)\(\s*"(-[^"]*)"', source)).split(","))
     commands = re.findall(r'\{"([a-z]+)",', (SOURCE / "src/cli/main.cpp").read_text())
+    commands.append("sbatch")  # its name comes from src/scheduler
     assert {"--spares", "--bandwidth"} < declared and "run" in commands
 
     def manual(page):
