@@ -100,6 +100,7 @@ Result<> ClosedView::close_new_mounts(int pid) const {
 
 std::vector<Bind> ClosedView::others_files() const {
   std::vector<Bind> binds;
+  binds.reserve(plan_.others_files.size());
   for (const std::string& path : plan_.others_files) binds.push_back({path, path});
   return binds;
 }
