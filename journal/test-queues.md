@@ -27,7 +27,10 @@ On 32 cores, one run each. 1,212 of the 3,801 tests only wait: they have 16,300 
 | One queue, with every test taken for half a CPU, beside other work | 1,133 s | Not comparable, since the sanitized builds failed |
 | Two queues with measured times, in a fresh clone with empty caches, on a quiet machine | 647 s | 15 minutes 26 s |
 
-The build takes 90 s. The limit is now the three computing lanes, whose 131 CPU-minutes share 8 CPUs until `jobs` ends: ASan's lane took 834 s, lint 738 and TSan's 666. **The goal of 15 minutes from nothing is missed by half a minute.**
+With early copies, borrowing, the owners of files and the archive, a run beside other work took 1,015 s for `jobs`, and 23 minutes in all with empty caches for the sanitizers. The 3,811 older tests took 15,900 CPU seconds in place of 11,300, and 222 new ones 860.
+The cause of that rise is not traced. The candidates are the agent's digests of libraries at each launch, and the owner service.
+
+In the run of the table, the build takes 90 s. The limit is now the three computing lanes, whose 131 CPU-minutes share 8 CPUs until `jobs` ends: ASan's lane took 834 s, lint 738 and TSan's 666. **The goal of 15 minutes from nothing is missed by half a minute.**
 
 ## What went wrong
 

@@ -21,8 +21,9 @@ On a machine with 32 cores that ran nothing else, with no cache, three runs each
 |---|---|---|---|
 | ba86d101 | 81.5, 84.5, 71.0 | 47.4, 45.1, 34.8 | 0.55 |
 | 640f8f52 | 78.9, 72.0, 77.5 | 42.9, 40.4, 45.4 | 0.55 |
+| 57340b68, with [larger batches](#larger-batches) and more source | 81.2, 77.5, 68.6 | 37.4, 37.8, 34.3 | 0.48 |
 
-**The goal of a half is missed there,** though the development machine gave 0.46. Next to try: a precompiled header for the guest's wrappers, which have none, and batches across the unit tests' small directories.
+The last round meets the goal of a half, narrowly: its three pairs give 0.46, 0.49 and 0.50.
 
 ## Why batches alone were not enough
 
@@ -43,10 +44,24 @@ Only a precompiled header removes that. The headers were chosen from `ninja -t d
 |---|---|
 | CMake's own batches, which follow the list of sources | One new file would shift every later batch of the layer, and bring together files of unrelated directories |
 | A whole directory | `image/local` has over 40 files, so each edit there would cost over a minute |
-| **Up to twelve of one directory** | Chosen. A clash of names stays within that directory |
+| Up to twelve of one directory | The first choice. A clash of names stays within that directory |
+| **Up to twenty, and a layer's directories of under seven sources together** | Chosen later; see below |
 
 `base`, `link`, `rank` and the guest's wrappers are compiled file by file, since they make up the preloaded library. It takes some objects of `protocol` too. With batches there it grew from 11.4 to 11.5 MB, and needs the same symbols.
 The keeper was tried and left out: its files clashed in three ways, one of them `flock` as a function and as a struct.
+
+## Larger batches
+
+A precompiled header keeps the text of its templates, and GCC still instantiates them at the end of each batch. An empty source with the agent's header made 18,497 function bodies, and one with that of `image` 6,121.
+So a batch of two short files took 8 to 14 s, and about half of all batches had under seven sources. No template stood out, so fewer batches were the only remedy.
+
+| Change | Gain by itself |
+|---|---|
+| Batches of twenty, and small directories together | Not timed alone; nearly all of the step from 0.55 to 0.48. Seven more names clashed. An edit now recompiles more |
+| GCC collects its garbage from 512 MB on, in place of 128 | Collecting took 8% of one batch |
+| `protocol` has a section for each function | None in time. Without it, the shared batches made the preloaded library's code 19% larger |
+| A precompiled header for clang-tidy | 12% of one source's time; not taken |
+| A precompiled header for the guest's wrappers | Not tried, since it would precede the macros that such a file may need to set |
 
 ## What went wrong
 

@@ -35,3 +35,6 @@ The filter now leaves such a caller to the kernel, and the library takes no answ
 **Test.** `apps/ssh-refuses-sites-settings`, `apps/winbind-distrusts-its-socket` and `apps/owners-of-files`, and for known answers `apps/owner-changes`. For drains, `apps/threads-stat-roots-file` and `apps/fork-during-stat-of-roots-file`.
 
 **Found by.** An independent tester (a model).
+
+**Measured cost.** On a quiet machine with 32 cores, as an ordinary user, 14f9e0fc and 57340b68 in turn, each figure the median of five jobs. `find` over 77,432 files of root's took 939, 953 and 986 ms before, and 1,599, 1,685 and 1,598 ms after; without ferry it takes 260.
+A job of `true` took 76 and 71 ms, and one that imports NumPy and mpi4py 239 and 231. All these jobs together took 13.5 CPU seconds before and 34.6 after, which the longer `find` does not explain. That is not traced.
