@@ -132,3 +132,5 @@ That it had asked before Slurm knew of the first step's end, and was not woken, 
 
 `limits/status-names-running-static-program` failed in one of three whole runs: its dry run gave only "timed out after 10 s". That refusal is tried again every 200 ms, so the timeout probably fell into an attempt and replaced the reason.
 That is ferry's fault, and is not mended. The case is unchanged, and is listed as a race among the open bugs.
+
+`apps/listener-for-job-script` failed in two of three whole runs. Its rank gave up after 10 s in `accept`, and the refused drain before the script's call takes about 8 s, or more under load. The 10 s now begin at the script's call, which must also receive the right bytes.

@@ -4,7 +4,6 @@ cat >job.py <<'END'
 import socket, tempfile
 with tempfile.TemporaryDirectory() as directory:
     server = socket.create_server(directory + "/socket", family=socket.AF_UNIX)
-    server.settimeout(10)
     open("ready", "w").close()
     server.accept()[0].send(b"result")
 print("done")
@@ -14,7 +13,8 @@ start -n 1 /usr/bin/python3 job.py
 drain 0
 python3 -c 'import socket, sys
 client = socket.socket(socket.AF_UNIX)
+client.settimeout(10)
 client.connect(sys.argv[1])
-client.recv(9)' "$SCRATCH"/tmp0/tmp*/socket
+sys.exit(client.recv(9) != b"result")' "$SCRATCH"/tmp0/tmp*/socket || fail "the script got no result from the rank"
 finish
 must_not_harm done
