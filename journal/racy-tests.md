@@ -134,3 +134,4 @@ That it had asked before Slurm knew of the first step's end, and was not woken, 
 That is ferry's fault, and is not mended. The case is unchanged, and is listed as a race among the open bugs.
 
 `apps/listener-for-job-script` failed in two of three whole runs. Its rank gave up after 10 s in `accept`, and the refused drain before the script's call takes about 8 s, or more under load. The 10 s now begin at the script's call, which must also receive the right bytes.
+A second reader (a model) found it as strict: an empty reply, a closed listener, a hang and a failing status each fail it. Only the length of the refused drain is no longer bounded, and no promise covers that.
