@@ -135,3 +135,16 @@ That is ferry's fault, and is not mended. The case is unchanged, and is listed a
 
 `apps/listener-for-job-script` failed in two of three whole runs. Its rank gave up after 10 s in `accept`, and the refused drain before the script's call takes about 8 s, or more under load. The 10 s now begin at the script's call, which must also receive the right bytes.
 A second reader (a model) found it as strict: an empty reply, a closed listener, a hang and a failing status each fail it. Only the length of the refused drain is no longer bounded, and no promise covers that.
+
+## A spare that other drains were probing
+
+`test_twelve_notices_fill_twelve_spares[health]` failed once, with four ranks on one node. Its notices come up to 2 s apart, and each drain probes its spare beside the next three, which the next drains then get.
+In four runs on four CPUs, the logs gave sound spares of 12.5 MB/s as low as 0.1 to 1.1, both alone and side by side. Two such probes in a row make a drain leave its spare, and the last drain then has only nodes with ranks.
+Those four runs passed, so that this was the failure's cause is inferred. A destination that seems slow is now probed a third time, alone, when the earlier drains' probes are over. That costs up to 0.5 s, and only a drain that would have left.
+`Trial.TheProbesOfOtherDrainsDoNotCondemn` has rates like those of the logs.
+
+## A past that was slow too
+
+A node that was slow from the job's start went unnamed on a busy machine, and was named on a quiet one. Such a node is judged by a rule of its own, which held only while it had no earlier samples.
+Two good samples in a row began a new stretch of slowness, and the slow samples before them then counted as its past. The rule now holds until the node has had a whole window without a slow sample.
+`StragglerDetector.AHogFromTheStartIsLeftAlthoughItHasPausedOnce` shows it. That this caused the failures on real nodes is inferred.

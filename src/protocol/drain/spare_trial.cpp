@@ -45,7 +45,8 @@ void SpareTrial::advance(const Input& input, Instant now) {
   };
   if (step_ == Step::idle) begin(input, now);
   if (step_ == Step::measuring && is_over(on_trial_)) end_measuring(input, now);
-  if (step_ == Step::comparing && is_over(on_trial_) && is_over(candidates_)) judge(input);
+  if (step_ == Step::comparing && is_over(on_trial_) && is_over(candidates_)) judge(input, now);
+  if (step_ == Step::confirming && is_over(on_trial_)) judge(input, now);
   if (step_ == Step::idle) on_trial_.clear();
 }
 
@@ -54,8 +55,9 @@ void SpareTrial::on_probe(NodeId node, std::optional<PathRate> found) {
   if (!found && candidates_.contains(node)) actions_.emplace_back(AvoidNode{node});
   if (!found) return;
   if (!found->is_network_bound) host_bound_.insert(node);
-  side_by_side_[node] = std::max(found->bytes_per_second, 1.0);
-  rates_[node] = std::max(rates_[node], side_by_side_[node]);
+  const double rate = std::max(found->bytes_per_second, 1.0);
+  if (step_ != Step::confirming) side_by_side_[node] = rate;
+  rates_[node] = std::max(rates_[node], rate);
 }
 
 // A small load needs no rate unless there is a deadline. Its destination is tried only once it has
@@ -119,14 +121,20 @@ void SpareTrial::compare(const Input& input, std::uint64_t bytes_max, Instant no
   for (const NodeId node : candidates_) probe(node, bytes_max);
 }
 
-void SpareTrial::judge(const Input& input) {
-  step_ = Step::idle;
+void SpareTrial::judge(const Input& input, Instant now) {
+  const bool is_confirmed = std::exchange(step_, Step::idle) == Step::confirming;
   std::vector<LeaveNode> left;
   for (const NodeId node : on_trial_) {
     std::string fault = input.loads.contains(node) ? find_fault(node, input) : "";
     if (!fault.empty()) left.push_back({node, std::move(fault)});
   }
-  if (left.empty()) return;
+  for (const LeaveNode& leave : left) {
+    if (is_confirmed || !rates_.contains(leave.node)) continue;
+    step_ = Step::confirming;
+    step_ends_ = now + timeouts::spare_trial_round;
+    probe(leave.node, probe_bytes_for(input.loads.at(leave.node).bytes));
+  }
+  if (left.empty() || step_ == Step::confirming) return;
   for (const NodeId node : candidates_) {
     if (is_no_better(node, left.front().node)) actions_.emplace_back(AvoidNode{node});
   }

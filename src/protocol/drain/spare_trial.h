@@ -4,6 +4,8 @@
 // A slow path has two ends, and only a comparison tells which is at fault. So the destinations are
 // probed first. If one is silent, or so slow that another could save seconds, they are probed again
 // side by side with the next candidates. The sum of those rates is what the source's link carries.
+// A destination that still seems slow is probed once more alone, since drains that began a moment
+// earlier may have been probing it as their candidate.
 //
 // Each destination is tried once, so a drain never goes back and forth.
 #pragma once
@@ -70,12 +72,12 @@ class SpareTrial {
   std::vector<Action> take_actions() { return std::exchange(actions_, {}); }
 
  private:
-  enum class Step : std::uint8_t { idle, measuring, comparing };
+  enum class Step : std::uint8_t { idle, measuring, comparing, confirming };
 
   void begin(const Input& input, Instant now);
   void end_measuring(const Input& input, Instant now);
   void compare(const Input& input, std::uint64_t bytes_max, Instant now);
-  void judge(const Input& input);
+  void judge(const Input& input, Instant now);
   std::string find_fault(NodeId node, const Input& input) const;
   bool is_worth_a_change(NodeId node, double seconds_saved) const;
   bool seems_slow(NodeId node, const Input& input) const;

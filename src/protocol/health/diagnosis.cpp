@@ -38,12 +38,12 @@ bool made_others_wait(const MetricsReply& own, std::span<const MetricsReply> wel
          rise_of(own) < usual_rise - rise_min;
 }
 
-// A node that was slow from the start has no past to compare with. In a job that communicates much
+// A node that was never well for long has no past to compare with. In a job that communicates much
 // it still waits, but the others wait longer by the time that it loses.
-bool sets_the_pace(const MetricsReply& own, std::span<const MetricsReply> well) {
+bool sets_the_pace(const MetricsReply& own, std::span<const MetricsReply> well, bool has_past) {
   const double least = least_waiting(well);
   return own.waiting < std::max(hardly_waits, least / 2) ||
-         (!own.waiting_before && least - own.waiting >= 1 - speed_ratio_max);
+         (!has_past && least - own.waiting >= 1 - speed_ratio_max);
 }
 
 // The probes and the I/O pressure can show problems that do not slow the ranks.
@@ -113,7 +113,9 @@ std::optional<std::string> diagnose(const MetricsWindow& window,
   std::vector<MetricsReply> well;
   std::ranges::copy_if(peers, std::back_inserter(well), is_faster, &MetricsReply::speed);
   const bool is_felt = is_surely_felt(slowdown->indicator, window.recent());
-  if (!made_others_wait(own, well) && !(is_felt && sets_the_pace(own, well))) return std::nullopt;
+  const bool has_past = own.waiting_before && window.was_ever_well();
+  if (!made_others_wait(own, well) && !(is_felt && sets_the_pace(own, well, has_past)))
+    return std::nullopt;
   return fmt::format("{}, and {}", describe(*slowdown), describe_waiting(own, well));
 }
 

@@ -69,6 +69,7 @@ TEST_F(Trial, LeavesASlowDestinationAndAvoidsTheBadCandidates) {
   answer({{1, 1}});
   EXPECT_THAT(probed, ElementsAre(1, 1, 2, 3, 4));
   answer({{1, 1}, {2, 1}, {3, 0}, {4, 100}});
+  answer({{1, 1}});
   EXPECT_THAT(left, ElementsAre(1));
   EXPECT_THAT(avoided, UnorderedElementsAre(1, 2, 3));
 }
@@ -78,6 +79,7 @@ TEST_F(Trial, AvoidsNoCandidateThatMayOnlyHaveLostItsShareOfTheLink) {
   answer({{1, 1}});
   answer({{1, 1}, {2, 0.7}, {4, 10}});
   pass(500ms);
+  answer({{1, 1}});
   EXPECT_THAT(left, ElementsAre(1));
   EXPECT_THAT(avoided, ElementsAre(1));
 }
@@ -106,6 +108,7 @@ TEST_F(Trial, AnEndThatLacksCpusCountsOnlyIfMuchIsAtStake) {
   advance();
   answer({{5, 10}});
   answer({{5, 10}, {2, 500}, {3, 500}, {4, 500}});
+  answer({{5, 10}});
   EXPECT_THAT(left, ElementsAre(5));
 }
 
@@ -114,6 +117,16 @@ TEST_F(Trial, OneBadProbeDoesNotCondemn) {
   answer({{1, 1}});
   answer({{1, 90}, {2, 100}, {3, 100}, {4, 100}});
   EXPECT_THAT(left, IsEmpty());
+}
+
+TEST_F(Trial, TheProbesOfOtherDrainsDoNotCondemn) {
+  advance();
+  answer({{1, 1.1}});
+  answer({{1, 1.7}, {2, 4.4}, {3, 4.2}, {4, 2.1}});
+  answer({{1, 11}});
+  EXPECT_THAT(left, IsEmpty());
+  EXPECT_THAT(avoided, IsEmpty());
+  EXPECT_FALSE(trial.is_under_way());
 }
 
 TEST_F(Trial, ComparesNothingIfThePathFillsTheSourcesLink) {

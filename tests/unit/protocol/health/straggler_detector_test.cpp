@@ -135,6 +135,19 @@ TEST(StragglerDetector, AHogFromTheStartIsLeftInAJobThatCommunicatesMuch) {
   EXPECT_THAT(cluster.drains, ElementsAre(Pair(1, 2)));
 }
 
+TEST(StragglerDetector, AHogFromTheStartIsLeftAlthoughItHasPausedOnce) {
+  Cluster cluster(2, 1);
+  cluster.network_time = 1;
+  cluster.nodes[1].share = 0.5;
+  cluster.run_for(14s);
+  cluster.nodes[1].share = 1;
+  cluster.run_for(4s);
+  cluster.nodes[1].share = 0.5;
+  cluster.nodes[0].work = cluster.nodes[1].work = 0.9;
+  cluster.run_for(1min);
+  EXPECT_THAT(cluster.drains, ElementsAre(Pair(1, 2)));
+}
+
 TEST_F(StragglerDetectorTest, ANodeThatThrashesIsNamedAlthoughItsRanksReadMuch) {
   nodes[16].drained = nodes[17].drained = true;
   nodes[3].stalled = 0.8;
