@@ -4,7 +4,7 @@
 
 **Cause.** Only sockets in the scratch directory are rebuilt.
 
-**Still open.** dde19c54 also rebuilt a socket in a private temporary directory that was younger than the rank. If both nodes saw the directory, the new socket had another name until the commit.
+**Two attempts that failed.** dde19c54 also rebuilt a socket in a private temporary directory that was younger than the rank. If both nodes saw the directory, the new socket had another name until the commit.
 That was undone, because it turned a refusal into two ways to end a job:
 
 - The new socket had another inode number. A program that removes its socket only if the number is the same left it, and could not remove the directory.
@@ -16,10 +16,22 @@ To bind such sockets in the scratch directory, as for Python's workers, was reje
 A second attempt, e7be9c99, kept the inode number, and bound the new socket under `chroot` until the commit. It passed all four cases, and was undone too. It took a young private directory as proof that only the rank connects.
 But the job's script or a parted rank then got `ECONNREFUSED`, and what a sibling sent during the freeze was lost with status 0 (`apps/listener-for-job-script`, `apps/listener-parted-from-caller`, `apps/listener-drops-backlog`).
 
-**Test.** `apps/listener-changes-inode` passes by the refusal. `apps/listener-in-default-tmpdir` is expected to fail.
-`apps/listener-survives-moves`, `apps/listener-on-local-disk` and `apps/dead-destination-leaves-socket` do not get past their set-up.
+**Fix.** The third attempt is the second, with a rule on who may call. Nothing in the kernel tells who will, but ferry knows who stays behind.
 
-**Found by.** An independent tester (a model). Another found the faults of the attempt.
+| Who stays | The socket |
+|---|---|
+| Nobody of the job | Moves |
+| Anybody, and the destination has the same kernel and the same file | Moves. The destination renames its socket over the old one and then looks at the old one's queue. A caller there aborts the move |
+| A rank of the same group | Is refused (`connections`) |
+| The job's script or launcher | Is refused, unless the rank has a connection to the socket itself, or the socket is in a store, which the script cannot name |
 
-**Why no third attempt was made.** When the drain looks, `apps/listener-on-local-disk` must move and `apps/listener-for-job-script` must keep a caller who comes later to the old node, and nothing in the kernel tells who will call.
-To serve both, the old node would have to forward connections, but a drained node has no duties. A rule that moves the socket only if the user has no other process on the node would help all nodes but the script's. It was not built. The same holds for a named pipe.
+The source also looks at the queue once more after it has sent the image, since a rank of the same transfer may have been stopped later.
+A socket directly in the temporary directory now counts too, as it did in 0.2.0.
+
+To forward calls from the old node was not built: a drained node has no duties. To refuse only a rank that sleeps in `accept` would pass the cases, but would harm a script whose rank accepts later.
+
+**What is left.** A process outside the job that first calls after the move is refused, on a node without the script or for a socket that the rank calls too. Histories with and without it are equal until the move.
+
+**Test.** `apps/listener-in-default-tmpdir`, `apps/listener-survives-moves`, `apps/listener-on-local-disk`, `apps/listener-of-ordinary-user`, `apps/dead-destination-leaves-socket` and `apps/listener-called-by-mate`. The three cases that ended the second attempt still pass.
+
+**Found by.** An independent tester (a model). Another found the faults of the attempts.

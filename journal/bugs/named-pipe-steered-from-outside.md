@@ -4,9 +4,9 @@
 
 **Cause.** A pipe with [both ends in the rank](own-named-pipe-bars-drain.md) was taken to be the rank's alone.
 
-**Fix.** Only a pipe that is removed, or is in `$FERRY_SCRATCH`, moves. Nothing shows who will open another name later. Asking whether the writer has ever written would be a further guess, and was not built.
+**Fix.** At first only a pipe that was removed, or was in `$FERRY_SCRATCH`, moved. Now [a helper that has never written](own-named-pipe-bars-drain.md) does not count as a writer, so this pipe is refused and others move.
 
-**Cost.** Any other open named pipe refuses the drain, as in 0.2.0.
+**Cost.** A pipe whose writer has yet to write refuses the drain until it has.
 
 **Test.** `process/named-pipe-steered-from-outside`.
 

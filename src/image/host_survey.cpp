@@ -48,6 +48,14 @@ const NeighbourRank* HostSurvey::rank_in(const std::string& pid_namespace) {
   return found != ranks.end() ? &found->second : nullptr;
 }
 
+std::optional<std::uint32_t> HostSurvey::mate_left_by(int pid) {
+  const NeighbourRank* const own = rank_in(pid_namespace_of(pid));
+  for (const NeighbourRank& other : ranks_) {
+    if (own != nullptr && other.stays && other.first_node == own->first_node) return other.rank;
+  }
+  return std::nullopt;
+}
+
 const std::vector<NeighbourRank>& HostSurvey::ranks_with_ipc_notes() {
   return with_ipc_notes_.get([this] {
     std::vector<NeighbourRank> found = ranks_;

@@ -5,6 +5,7 @@
 
 #include <cstdint>
 #include <map>
+#include <optional>
 #include <set>
 #include <string>
 #include <vector>
@@ -17,6 +18,8 @@ struct NeighbourRank {
   int pid = 0;  // of its keeper
   std::uint32_t rank = 0;
   std::uint64_t copy = 0;  // equal for ranks that move with one copy of their local files; else 0
+  std::uint32_t first_node = 0;
+  bool stays = false;  // while others leave
 };
 
 std::string pid_namespace_of(int pid);  // empty if it cannot be read
@@ -32,7 +35,12 @@ std::vector<OutsiderWrite> list_outsider_writes();
 class HostSurvey {
  public:
   // All the ranks of the job on this host, those that leave among them.
-  explicit HostSurvey(std::vector<NeighbourRank> ranks = {}) : ranks_(std::move(ranks)) {}
+  explicit HostSurvey(std::vector<NeighbourRank> ranks = {}, bool has_script = false)
+      : ranks_(std::move(ranks)), has_script_(has_script) {}
+
+  bool has_script() const { return has_script_; }  // the job's script or launcher runs on this host
+  // A rank that stays, and that began on one node with the rank of that process.
+  std::optional<std::uint32_t> mate_left_by(int pid);
 
   std::size_t rank_count() const { return ranks_.size(); }
   const NeighbourRank* rank_in(const std::string& pid_namespace);  // null if it is no rank's
@@ -56,6 +64,7 @@ class HostSurvey {
   static Result<Uses> scan_uses();
 
   const std::vector<NeighbourRank> ranks_;
+  const bool has_script_;
   SharedScan<std::map<std::string, NeighbourRank>> by_namespace_;
   SharedScan<std::vector<NeighbourRank>> with_ipc_notes_;
   SharedScan<Result<Uses>> uses_;

@@ -2,6 +2,7 @@
 
 #include <ranges>
 
+#include "agent/moves/source/neighbour_survey.h"
 #include "agent/rounds.h"
 #include "base/kernel_time.h"
 #include "base/text.h"
@@ -77,7 +78,8 @@ void ObstacleWatch::check_ranks() {
   }
   worker_.run(
       [round = std::make_shared<Round>(std::move(round)), neighbours = neighbours_if_alone(),
-       host_survey = std::make_shared<image::HostSurvey>(std::move(all)),
+       host_survey = std::make_shared<image::HostSurvey>(
+           std::move(all), is_beside_script(context_.spec.nodes[context_.self])),
        next_mount = has_one_host() ? image::NextMount::same : image::NextMount::another,
        accepted = AcceptedLosses{context_.spec.accepted}]() -> Result<Round> {
         const Duration began = read_clock(CLOCK_THREAD_CPUTIME_ID);

@@ -68,14 +68,26 @@ struct SocketEnd {
   bool is_unconnected = false;
 };
 
-// A Unix socket in the scratch directory, where only the tree can reach it. No connection waits.
+// A Unix socket in the scratch directory, where only the tree can reach it, or in a temporary
+// directory. No connection waits.
 struct ListeningSocket {
+  struct Origin {
+    std::string boot_id;
+    std::uint64_t socket = 0;  // its inode
+    std::uint64_t device = 0;  // of its file
+    std::uint64_t file = 0;
+  };
+
   std::string path;
   std::uint32_t mode = 0;
   std::int32_t type = 0;
   std::uint32_t backlog = 0;
   SocketOptions options;
   std::int32_t peer_pid = 0;  // likewise: who has called listen
+  // The rest is empty in the scratch directory.
+  std::string temporary_directory;  // see temporary_directory_above()
+  Origin origin;
+  std::string caller;  // names somebody who stays behind and may call, if there is one
 };
 
 struct EventCounter {
@@ -152,6 +164,7 @@ struct FdInfo {
   struct stat status{};
   std::int32_t own_pid = 0;  // as the rank sees it
   Claim claim;
+  Duration rank_started = Duration::max();  // on the real-time clock
 };
 
 }  // namespace ferry::image

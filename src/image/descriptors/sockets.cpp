@@ -11,6 +11,7 @@
 
 #include <algorithm>
 
+#include "base/loss.h"
 #include "base/transient.h"
 #include "image/borrow.h"
 #include "image/descriptors/events.h"
@@ -23,13 +24,18 @@
 namespace ferry::image {
 namespace {
 
+bool is_own_name(const FdInfo& seen, const std::string& name) {
+  return is_in_scratch(name) ||
+         !temporary_directory_above(seen.pid, name, seen.rank_started).empty();
+}
+
 // An accepted connection has its listener's name at one end.
-bool is_half_of_a_pair(int socket) {
+bool is_half_of_a_pair(const FdInfo& seen, int socket) {
   const auto own = unix_name(socket, getsockname);
   const auto peer = unix_name(socket, getpeername);
   if (!own || !peer || (!own->empty() && !peer->empty())) return false;
   const std::string& name = own->empty() ? *peer : *own;
-  return name.empty() || (is_in_scratch(name) && option_of(socket, SO_TYPE) != SOCK_DGRAM);
+  return name.empty() || (option_of(socket, SO_TYPE) != SOCK_DGRAM && is_own_name(seen, name));
 }
 
 bool leads_to_owner_service(int socket) {
@@ -99,8 +105,21 @@ Result<Target> capture_listener(const FdInfo& seen, int socket, const std::strin
     return fail("it listens on {}, which has been renamed, removed, linked or shut down", path);
   if (found.queue.udiag_rqueue > 0)
     return fail_transient("it has yet to accept a connection on {}", path);
-  return ListeningSocket{path, status.st_mode & ALLPERMS, option_of(socket, SO_TYPE),
-                         found.queue.udiag_wqueue, FERRY_TRY(read_options(socket))};
+  ListeningSocket listener{path, status.st_mode & ALLPERMS, option_of(socket, SO_TYPE),
+                           found.queue.udiag_wqueue, FERRY_TRY(read_options(socket))};
+  if (is_in_scratch(path)) return listener;
+  listener.temporary_directory = temporary_directory_above(seen.pid, path, seen.rank_started);
+  listener.origin = {boot_id(), seen.status.st_ino, status.st_dev, status.st_ino};
+  return listener;
+}
+
+// Whether a caller beside the source's socket would reach a socket at `place` here. This kernel
+// must also show the source's socket, or a call during the freeze could be lost.
+bool is_beside_its_origin(const ListeningSocket& listener, const std::string& place) {
+  const ListeningSocket::Origin& origin = listener.origin;
+  struct stat here{};
+  return origin.boot_id == boot_id() && lstat(place.c_str(), &here) == 0 &&
+         here.st_dev == origin.device && here.st_ino == origin.file && diagnose(origin.socket);
 }
 
 // Leaves the data in the socket, because the move may abort.
@@ -152,6 +171,20 @@ const SocketEnd* find_end(const std::vector<Descriptor>& all, std::uint64_t inod
 
 }  // namespace
 
+Result<> check_callers(const ListeningSocket& listener, const std::string& place) {
+  if (listener.caller.empty() || (!place.empty() && is_beside_its_origin(listener, place)))
+    return {};
+  return AcceptedLosses().check(Loss::connections, "it listens on {}, where {} could not call it",
+                                listener.path, listener.caller);
+}
+
+Result<> check_nobody_waits(const ListeningSocket& listener) {
+  if (listener.origin.boot_id != boot_id()) return {};
+  const Result<Diagnosis> found = diagnose(listener.origin.socket);
+  if (!found || found->queue.udiag_rqueue == 0) return {};
+  return fail_transient("it has yet to accept a connection on {}", listener.path);
+}
+
 // A descriptor that cannot be duplicated has just been closed, and counts as transient.
 bool is_transient(const FdInfo& seen) {
   const Result<Fd> socket = borrow(seen.pidfd, seen.number);
@@ -187,7 +220,7 @@ Result<Target> capture_socket(const FdInfo& seen, const std::vector<FdInfo>& all
                 seen.number);
   };
   const std::string name = unix_name(socket.get(), getsockname).value_or("");
-  if (is_in_scratch(name) && option_of(socket.get(), SO_ACCEPTCONN) != 0)
+  if (option_of(socket.get(), SO_ACCEPTCONN) != 0 && is_own_name(seen, name))
     return capture_listener(seen, socket.get(), name);
   if (needs_owner_service(socket.get()))
     return fail_transient("it has a Unix socket in a call that has yet to end (descriptor {})",
@@ -199,7 +232,7 @@ Result<Target> capture_socket(const FdInfo& seen, const std::vector<FdInfo>& all
                      .options = FERRY_TRY(read_options(socket.get())),
                      .is_unconnected = true};
   }
-  if (!is_half_of_a_pair(socket.get())) return foreign();
+  if (!is_half_of_a_pair(seen, socket.get())) return foreign();
   const Diagnosis found = FERRY_TRY(diagnose(seen.status.st_ino));
   SocketEnd end{.self = seen.status.st_ino,
                 .peer = found.peer,
@@ -239,10 +272,12 @@ Result<> read_peer_pids(Tracee& tracee, std::vector<Descriptor>& descriptors) {
 }
 
 // Only a process of the rank has that path. The scratch directory has a file of that name, to which
-// no socket can be bound.
-Result<> SocketMaker::listen(const ListeningSocket& listener, const FindOwner& process) {
+// no socket can be bound. Elsewhere such a file is the source's socket, since sockets do not
+// travel.
+Result<> SocketMaker::listen(const ListeningSocket& listener, const FindOwner& process,
+                             SocketNames& names) {
   sockaddr_un address{.sun_family = AF_UNIX};
-  if (!is_in_scratch(listener.path) || listener.path.size() > sizeof address.sun_path)
+  if (!listener.path.starts_with('/') || listener.path.size() > sizeof address.sun_path)
     return fail("the image's sockets are malformed");
   std::ranges::copy(listener.path, address.sun_path);
   Fd made(socket(AF_UNIX, listener.type | SOCK_CLOEXEC, 0));
@@ -251,11 +286,18 @@ Result<> SocketMaker::listen(const ListeningSocket& listener, const FindOwner& p
   const SocketOwner owner = FERRY_TRY(process(listener.peer_pid));
   Calls calls(owner.tracee);
   const int number = FERRY_TRY(owner.fd_passer.pass(calls, made.get()));
-  const Address path = calls.place_text(listener.path);
   const std::string purpose = "listen on " + listener.path;
-  calls.add(purpose, SYS_unlink, path);
-  calls.add(purpose, SYS_bind, number, calls.place(address), sizeof address);
-  calls.add(purpose, SYS_chmod, path, listener.mode);
+  const int pid = owner.tracee.pid();
+  std::string path = listener.path;
+  FERRY_TRY(check_callers(listener, seen_by(pid, path)));
+  if (is_in_scratch(path)) calls.add(purpose, SYS_unlink, calls.place_text(path));
+  if (listener.temporary_directory.empty() || access(seen_by(pid, path).c_str(), F_OK) != 0) {
+    calls.add(purpose, SYS_bind, number, calls.place(address), sizeof address);
+  } else {
+    path = FERRY_TRY(bind_aside(made.get(), pid, listener.path, listener.temporary_directory));
+    FERRY_TRY(names.add(pid, listener.path, path));
+  }
+  calls.add(purpose, SYS_chmod, calls.place_text(path), listener.mode);
   calls.add(purpose, SYS_listen, number, listener.backlog);
   owner.fd_passer.close(calls, number);
   FERRY_TRY(calls.run());
@@ -276,7 +318,7 @@ Result<> SocketMaker::connect(const SocketEnd& end, const std::vector<Descriptor
     connections_[end.self] = FERRY_TRY(make_pair_in(other.tracee, end.type));
     return {};
   }
-  if (!is_in_scratch(end.name)) return fail("the image's sockets are malformed");
+  if (!end.name.starts_with('/')) return fail("the image's sockets are malformed");
   const SocketEnd* const peer = find_end(all, end.peer);
   const SocketOwner own = FERRY_TRY(process(peer != nullptr ? peer->peer_pid : 0));
   auto ends = FERRY_TRY(end.is_accepted ? make_named_connection(end.name, end.type, own, other)

@@ -15,7 +15,7 @@ namespace ferry::image {
 // For a descriptor's link in /proc, and its target. Such a queue passes for a regular file.
 bool is_message_queue(const std::string& link, std::string_view name);
 
-using ClaimDescriptor = std::function<Result<Claim>(const FdInfo&)>;
+using ClaimDescriptor = std::function<Result<Claim>(FdInfo&)>;
 
 // The caller keeps `pidfd` open for as long as it uses the result. `claim` is asked about all but
 // the external ones.

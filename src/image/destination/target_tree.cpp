@@ -300,7 +300,7 @@ Result<> TargetTree::make_sockets(const TreeImage& image) {
   };
   for (const Descriptor& descriptor : descriptors_.all) {
     if (const auto* listener = std::get_if<ListeningSocket>(&descriptor.target))
-      FERRY_TRY(descriptors_.sockets.listen(*listener, owner));
+      FERRY_TRY(descriptors_.sockets.listen(*listener, owner, socket_names_));
     if (const auto* end = std::get_if<SocketEnd>(&descriptor.target))
       FERRY_TRY(descriptors_.sockets.connect(*end, descriptors_.all, owner));
     for (const std::int32_t pid : std::exchange(ended, {})) FERRY_TRY(end_socket_owner(pid));

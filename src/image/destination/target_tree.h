@@ -31,6 +31,7 @@ class TargetTree {
   std::vector<int> host_pids();
   OpenFiles& open_files() { return descriptors_.open_files; }
   TreeDescriptors& descriptors() { return descriptors_; }
+  SocketNames& socket_names() { return socket_names_; }  // for any thread
 
   // Runs `step` for each of the image's processes. An error says which one has failed.
   Result<> for_each(const TreeImage& image,
@@ -53,7 +54,8 @@ class TargetTree {
   Process::State& rank_;
   TreeNodes lineage_;                                // not empty after start()
   std::map<std::int32_t, RestoreTarget> processes_;  // by the pids that the rank sees; no zombies
-  TreeDescriptors descriptors_;                      // from complete() until they are verified
+  SocketNames socket_names_;
+  TreeDescriptors descriptors_;  // from complete() until they are verified
 };
 
 }  // namespace ferry::image

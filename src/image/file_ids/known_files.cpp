@@ -155,6 +155,7 @@ Result<> check_no_library(int pid) {
 Result<std::optional<KnownFiles>> capture_known_files(const Process::State& rank,
                                                       const RemoteMemory& memory,
                                                       const std::string& working_directory,
+                                                      const std::vector<std::string>& sockets,
                                                       const FileList* list) {
   const int pid = memory.pid();
   const std::optional<GuestMemory> guest = GuestMemory::find(memory);
@@ -169,6 +170,7 @@ Result<std::optional<KnownFiles>> capture_known_files(const Process::State& rank
   if (list != nullptr) add_file_list(*list, collector);
   for (const int number : FERRY_TRY(list_proc(pid, "fd")))
     collector.add(fmt::format("fd/{}", number));
+  for (const std::string& path : sockets) collector.add(place_of(path), false);
   if (list != nullptr) add_scratch_directory(pid, collector);
   FERRY_TRY(add_seen_files(*guest, collector));
   if (list != nullptr) add_local_disks(pid, collector);

@@ -29,10 +29,12 @@ struct KnownFiles {
 };
 
 // Of a stopped process. Nothing if ferry's library is not in it. With a `list`, it adds the files
-// that all processes of the tree may know; one of them must.
+// that all processes of the tree may know; one of them must. `sockets` are the paths on which it
+// listens.
 Result<std::optional<KnownFiles>> capture_known_files(const Process::State& rank,
                                                       const RemoteMemory& memory,
                                                       const std::string& working_directory,
+                                                      const std::vector<std::string>& sockets,
                                                       const FileList* list);
 
 }  // namespace ferry::image

@@ -6,7 +6,9 @@
 
 #include "base/text.h"
 #include "image/borrow.h"
+#include "image/descriptors/socket_names.h"
 #include "image/descriptors/socket_state.h"
+#include "image/host_survey.h"
 #include "image/keeper/owner_requests.h"
 #include "image/parts/list.h"
 #include "image/proc.h"
@@ -53,9 +55,18 @@ bool is_unconnected_udp_client(int socket) {
                         port <= leading_number(bounds[1])));
 }
 
-bool leads_to_outside_path(int socket) {
+bool leads_to_own_process(const FdInfo& seen, int socket) {
+  ucred peer{};
+  socklen_t size = sizeof peer;
+  return getsockopt(socket, SOL_SOCKET, SO_PEERCRED, &peer, &size) == 0 &&
+         pid_namespace_of(peer.pid) == pid_namespace_of(seen.pid);
+}
+
+bool leads_to_outside_path(const FdInfo& seen, int socket) {
   const std::string path = unix_name(socket, getpeername).value_or("");
-  return !path.empty() && !is_in_scratch(path) && path != keeper::owner_service_path;
+  return !path.empty() && !is_in_scratch(path) && path != keeper::owner_service_path &&
+         !(leads_to_own_process(seen, socket) &&
+           !temporary_directory_above(seen.pid, path, seen.rank_started).empty());
 }
 
 class ConnectionsSource : public SourcePart {
@@ -67,7 +78,7 @@ class ConnectionsSource : public SourcePart {
     if (!S_ISSOCK(seen.status.st_mode)) return {};
     const Fd socket = FERRY_TRY(borrow(seen.pidfd, seen.number));
     Bytes peer = internet_peer_of(socket.get());
-    if (peer.empty() && !leads_to_outside_path(socket.get()) &&
+    if (peer.empty() && !leads_to_outside_path(seen, socket.get()) &&
         !is_unconnected_udp_client(socket.get()))
       return {};
     Connection connection{FERRY_TRY(shape_of_socket(socket.get()))};

@@ -9,6 +9,7 @@
 #include "image/descriptors/locks.h"
 #include "image/descriptors/pipes.h"
 #include "image/descriptors/settings.h"
+#include "image/descriptors/sockets.h"
 #include "image/descriptors/table.h"
 #include "image/leaving_rank.h"
 #include "image/parts/each_process.h"
@@ -50,6 +51,28 @@ Result<> check_peers(int pid, const std::vector<Descriptor>& descriptors,
   return {};
 }
 
+Result<> check_nobody_waits(const TreeImage& image) {
+  for (const Descriptor& descriptor : all_descriptors(image)) {
+    if (const auto* listener = std::get_if<ListeningSocket>(&descriptor.target))
+      FERRY_TRY(check_nobody_waits(*listener));
+  }
+  return {};
+}
+
+bool calls_itself(const Inspection& found, const std::string& path) {
+  return std::ranges::any_of(found.processes, [&](const InspectedProcess& each) {
+    return std::ranges::any_of(each.resources.descriptors, [&](const Descriptor& descriptor) {
+      const auto* end = std::get_if<SocketEnd>(&descriptor.target);
+      return end != nullptr && end->name == path;
+    });
+  });
+}
+
+struct DescriptorNeeds {
+  std::vector<std::string> paths;  // that must exist there
+  std::vector<ListeningSocket> listeners;
+};
+
 class DescriptorsSource : public SourcePart {
  public:
   using SourcePart::SourcePart;
@@ -64,7 +87,10 @@ class DescriptorsSource : public SourcePart {
       if (found.purpose == Purpose::status) FERRY_TRY(check_served_files(pid, numbers));
       if (found.is_for_status()) names[pid] = narrow_down(found, pid, numbers);
       pidfds[pid] = FERRY_TRY(open_pidfd(pid));
-      const auto ask = [&](const FdInfo& one) { return rank().claim(found, each.member, one); };
+      const auto ask = [&](FdInfo& one) {
+        if (rank().process.identity) one.rank_started = rank().process.identity->started;
+        return rank().claim(found, each.member, one);
+      };
       std::ranges::move(
           FERRY_TRY(list_descriptors(each.member, pidfds[pid].get(), numbers,
                                      rank().process.external_fds, found.is_frozen(), ask)),
@@ -82,20 +108,23 @@ class DescriptorsSource : public SourcePart {
       return check_watches(pidfds[pid].get(), descriptors, found.accepted);
     };
     FERRY_TRY(found.for_each(describe));
+    FERRY_TRY(found.for_each([&](InspectedProcess& each) { return name_callers(found, each); }));
     movable_ = std::move(names);
     return {};
   }
 
-  // The paths that must exist there.
   Result<Needs> needs(const Inspection& found) override {
-    std::vector<std::string> paths;
+    DescriptorNeeds needs;
     for (const InspectedProcess& each : found.processes) {
       for (const Descriptor& descriptor : each.resources.descriptors) {
         const auto* named = std::get_if<OpenPath>(&descriptor.target);
-        if (named != nullptr && !named->path.starts_with("/proc/")) paths.push_back(named->path);
+        if (named != nullptr && !named->path.starts_with("/proc/"))
+          needs.paths.push_back(named->path);
+        if (const auto* listener = std::get_if<ListeningSocket>(&descriptor.target))
+          needs.listeners.push_back(*listener);
       }
     }
-    return Needs{encode(paths)};
+    return Needs{encode(needs)};
   }
 
   Result<> capture(const Inspection& found) override {
@@ -116,7 +145,29 @@ class DescriptorsSource : public SourcePart {
     return save_each(unsent, descriptors_of);
   }
 
+  // Another rank of the transfer may have run a little longer than this one.
+  Result<> confirm() override { return check_nobody_waits(*rank().image); }
+
  private:
+  // The script cannot name a socket in a store, and one that the rank calls itself is not for it.
+  Result<> name_callers(const Inspection& found, InspectedProcess& process) const {
+    for (Descriptor& descriptor : process.resources.descriptors) {
+      auto* const listener = std::get_if<ListeningSocket>(&descriptor.target);
+      if (listener == nullptr || listener->temporary_directory.empty() ||
+          found.accepted.has(Loss::connections))
+        continue;
+      if (const auto mate = found.host->mate_left_by(process.member.host_pid)) {
+        listener->caller = fmt::format("rank {}", *mate);
+      } else if (found.host->has_script() && !rank().process.store &&
+                 !calls_itself(found, listener->path)) {
+        listener->caller = "the job's script";
+      }
+      if (found.is_for_status() && found.next_mount == NextMount::another)
+        FERRY_TRY(check_callers(*listener, ""));
+    }
+    return {};
+  }
+
   // The kernel shows a lease without asking the file's server.
   Result<> check_served_files(int pid, const std::vector<int>& numbers) const {
     for (const int number : numbers) {
@@ -156,7 +207,10 @@ class DescriptorsDestination : public DestinationPart {
   using DestinationPart::DestinationPart;
 
   Result<> fit(ByteView section) override {
-    for (const std::string& path : FERRY_TRY(decode<std::vector<std::string>>(section))) {
+    const auto needs = FERRY_TRY(decode<DescriptorNeeds>(section));
+    for (const ListeningSocket& listener : needs.listeners)
+      FERRY_TRY(check_callers(listener, listener.path));
+    for (const std::string& path : needs.paths) {
       if (access(path.c_str(), F_OK) != 0)
         return fail_errno("it has {} open, which the destination cannot reach", path);
     }
@@ -187,6 +241,15 @@ class DescriptorsDestination : public DestinationPart {
       return restore_edges(target.tracee(), each.resources.descriptors);
     });
   }
+
+  // Until then the names have led to the source's sockets.
+  Result<> publish() override {
+    FERRY_TRY(rank().tree.socket_names().publish());
+    return check_nobody_waits(rank().image);
+  }
+
+  void keep() override { rank().tree.socket_names().keep(); }
+  void discard() override { rank().tree.socket_names().discard(); }
 
  private:
   DescriptorSources sources() const {

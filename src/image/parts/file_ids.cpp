@@ -20,6 +20,7 @@
 #include "image/parts/list.h"
 #include "image/parts/raw_ids.h"
 #include "image/parts/raw_listings.h"
+#include "image/place_reader.h"
 #include "image/proc.h"
 
 namespace ferry::image {
@@ -29,6 +30,27 @@ struct FileIdsSection {
   Bytes known_files;
   Mounts used_fuse_mounts;  // as the source has them
 };
+
+std::vector<std::string> sockets_of(const Image& process) {
+  std::vector<std::string> paths;
+  for (const Descriptor& descriptor : process.resources.descriptors) {
+    if (const auto* listener = std::get_if<ListeningSocket>(&descriptor.target))
+      paths.push_back(listener->path);
+  }
+  return paths;
+}
+
+// Their names may still lead to the source's.
+void find_new_sockets(Image& process, const SocketNames& names) {
+  if (!process.known_files) return;
+  for (const std::string& path : sockets_of(process)) {
+    for (KnownFile& file : process.known_files->files) {
+      auto* const place = std::get_if<std::string>(&file.place);
+      if (place != nullptr && *place == place_of(path))
+        *place = place_of(names.present_path_of(path));
+    }
+  }
+}
 
 class FileIdsSource : public SourcePart {
  public:
@@ -40,8 +62,8 @@ class FileIdsSource : public SourcePart {
     for (std::size_t i = 0; i < found.processes.size(); ++i) {
       Image& each = rank().image->processes.at(i);
       const RemoteMemory& memory = rank().freezer.tree().process(each).memory();
-      each.known_files = FERRY_TRY(found.processes[i].member.explain(
-          capture_known_files(rank().process, memory, each.resources.working_directory, files)));
+      each.known_files = FERRY_TRY(found.processes[i].member.explain(capture_known_files(
+          rank().process, memory, each.resources.working_directory, sockets_of(each), files)));
       if (each.known_files) files = nullptr;
     }
     list_used_fuse_mounts();
@@ -163,6 +185,7 @@ class FileIdsDestination : public DestinationPart {
   }
 
   Result<> restore() override {
+    for (Image& each : rank().image.processes) find_new_sockets(each, rank().tree.socket_names());
     ids_ = FERRY_TRY(
         restore_file_ids(*rank().process, memories(), *rank().files, rank().group, rank().image));
     FERRY_TRY(check_raw_listings(*rank().process, rank().group.copied,

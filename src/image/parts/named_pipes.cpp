@@ -1,10 +1,12 @@
-// Named pipes that only the rank's own processes hold, with what waits in them. They must be
-// removed or in the scratch directory: an outsider may open any other name after the move.
+// Named pipes that only the rank's own processes hold, with what waits in them.
 #include <fcntl.h>
+#include <poll.h>
 
 #include <map>
+#include <mutex>
 
 #include "image/arriving_rank.h"
+#include "image/borrow.h"
 #include "image/descriptors/pipes.h"
 #include "image/descriptors/socket_state.h"
 #include "image/files/names.h"
@@ -13,6 +15,7 @@
 #include "image/leaving_rank.h"
 #include "image/parts/list.h"
 #include "image/proc.h"
+#include "image/source/local_files.h"
 
 namespace ferry::image {
 namespace {
@@ -24,29 +27,35 @@ struct NamedEnd {
   PipeEnd end;
 };
 
+std::vector<int> descriptors_for(int pid, const File& pipe) {
+  std::vector<int> numbers = list_proc(pid, "fd").value_or(std::vector<int>());
+  std::erase_if(numbers, [&](int number) {
+    const std::string link = proc_path(pid, fmt::format("fd/{}", number));
+    return read_link(link) != pipe.path || inode_at(link) != Inode{pipe.device, pipe.stamp.inode};
+  });
+  return numbers;
+}
+
 // As the mode of a link in /proc has them.
 mode_t ends_held_by(int pid, const File& pipe) {
   mode_t ends = 0;
-  for (const int number : list_proc(pid, "fd").value_or(std::vector<int>())) {
-    const std::string link = proc_path(pid, fmt::format("fd/{}", number));
+  for (const int number : descriptors_for(pid, pipe)) {
     struct stat status{};
-    if (read_link(link) == pipe.path && inode_at(link) == Inode{pipe.device, pipe.stamp.inode} &&
-        lstat(link.c_str(), &status) == 0)
+    if (lstat(proc_path(pid, fmt::format("fd/{}", number)).c_str(), &status) == 0)
       ends |= status.st_mode & (S_IRUSR | S_IWUSR);
   }
   return ends;
 }
 
-// A reader that is its own only writer waits for somebody else to open the name.
-bool has_both_ends(const std::vector<int>& pids, const File& pipe) {
-  bool has_reader = false;
-  bool has_writer = false;
-  for (const int pid : pids) {
-    const mode_t ends = ends_held_by(pid, pipe);
-    has_reader |= (ends & S_IRUSR) != 0;
-    has_writer |= is_unlinked(pipe.path) ? (ends & S_IWUSR) != 0 : ends == S_IWUSR;
-  }
-  return has_reader && has_writer;
+// The kernel counts a write only when it returns, so a full pipe counts too.
+bool writes(int pid, const File& pipe) {
+  if (leading_number(value_after(read_proc(pid, "io").value_or(""), "wchar")) > 0) return true;
+  const Result<Fd> pidfd = open_pidfd(pid);
+  return pidfd && std::ranges::any_of(descriptors_for(pid, pipe), [&](int number) {
+           const Result<Fd> end = borrow(pidfd->get(), number);
+           pollfd room{end ? end->get() : -1, POLLOUT};
+           return end && poll(&room, 1, 0) == 0;
+         });
 }
 
 class NamedPipesSource : public SourcePart {
@@ -58,9 +67,8 @@ class NamedPipesSource : public SourcePart {
     if (!S_ISFIFO(seen.status.st_mode) || !seen.name.starts_with('/') || (seen.flags & O_PATH) != 0)
       return {};
     const File pipe = file_from(seen.name, seen.status);
-    const bool is_private =
-        is_unlinked(pipe.path) ? seen.status.st_nlink == 0 : is_within(pipe.path, scratch_mount);
-    if (!is_private || !has_both_ends(rank().host_pids(), pipe)) return {};
+    if (is_unlinked(pipe.path) && seen.status.st_nlink != 0) return {};
+    if (!has_both_ends(pipe)) return {};
     if (found.purpose != Purpose::glance) {
       for (const int other : found.host->possible_holders(pipe.path)) {
         if (pid_namespace_of(other) != pid_namespace_of(seen.pid) && ends_held_by(other, pipe) != 0)
@@ -69,13 +77,51 @@ class NamedPipesSource : public SourcePart {
     }
     return Claim::take(encode(NamedEnd{pipe, FERRY_TRY(read_pipe_end(seen, found.is_frozen()))}));
   }
+
+  // The paths of those whose names travel.
+  Result<Bytes> save(Streams, TreeImage&) override {
+    std::vector<std::string> paths;
+    for (const Descriptor& descriptor : all_descriptors(*rank().image)) {
+      const auto* claim = std::get_if<Section>(&descriptor.target);
+      if (claim == nullptr || claim->part != part_name) continue;
+      const std::string path = FERRY_TRY(decode<NamedEnd>(claim->bytes)).file.path;
+      if (is_within(path, scratch_mount) ||
+          (rank().local_files && rank().local_files->carries(path)))
+        paths.push_back(path);
+    }
+    return encode(paths);
+  }
+
+ private:
+  // A reader that is its own only writer waits for somebody else to open the name. So does one
+  // whose writer is a helper that never writes, if an outsider can name the pipe.
+  bool has_both_ends(const File& pipe) const {
+    const bool is_private = is_within(pipe.path, scratch_mount) || rank().process.store;
+    bool has_reader = false;
+    bool has_writer = false;
+    for (const int pid : rank().host_pids()) {
+      const mode_t ends = ends_held_by(pid, pipe);
+      has_reader |= (ends & S_IRUSR) != 0;
+      has_writer |=
+          is_unlinked(pipe.path)
+              ? (ends & S_IWUSR) != 0
+              : ends == S_IWUSR && (is_private || pid == rank().main_pid || writes(pid, pipe));
+    }
+    return has_reader && has_writer;
+  }
 };
 
 class NamedPipesDestination : public DestinationPart {
  public:
   using DestinationPart::DestinationPart;
 
-  // It is not empty if an earlier descriptor has filled it.
+  Result<> load(ByteView section) override {
+    carried_ = FERRY_TRY(decode<std::vector<std::string>>(section));
+    return {};
+  }
+
+  // It is not empty if an earlier descriptor has filled it, or if it is the frozen rank's very
+  // pipe.
   Result<Fd> open(ByteView state, int flags) override {
     const auto [file, end] = FERRY_TRY(decode<NamedEnd>(state));
     Fd& both = pipes_[{file.device, file.stamp.inode}];
@@ -101,17 +147,31 @@ class NamedPipesDestination : public DestinationPart {
 
   static Result<Fd> make_nameless() { return open_both_ends(FERRY_TRY(make_pipe()).read_end); }
 
+  // On a file server, one name stands for a pipe on each host.
   Result<Fd> open_named(const File& file) const {
     const FileList& list = rank().image.files;
     DirectoryTree tree(rank().process->kept->pid(), list.owners);
     const Result<DirectoryEntry> here = tree.open(parent_of(file.path)).and_then([&](auto parent) {
       return open_entry(*parent, last_name_of(file.path));
     });
-    if (!here || !S_ISFIFO(here->status.st_mode))
+    if (!here || !S_ISFIFO(here->status.st_mode) ||
+        (std::ranges::count(carried_, file.path) == 0 &&
+         !is_same_file(file, list.boot_id, here->descriptor.get(), here->status)))
       return fail("it has the named pipe {} open, which the destination lacks", file.path);
+    if (list.boot_id == boot_id() && inode_of(here->status) == Inode{file.device, file.stamp.inode})
+      return open_both_ends(here->descriptor);
+    static std::mutex mutex;  // so that the next rank to arrive finds this one's descriptor
+    const std::scoped_lock lock(mutex);
+    if (std::ranges::count(carried_, file.path) == 0) {
+      for (const int other : HostSurvey().possible_holders(file.path)) {
+        if (ends_held_by(other, file_from(file.path, here->status)) != 0)
+          return fail("process {} at the destination has the named pipe {} open", other, file.path);
+      }
+    }
     return open_both_ends(here->descriptor);
   }
 
+  std::vector<std::string> carried_;
   std::map<Inode, Fd> pipes_;  // by their inodes at the source
 };
 

@@ -1,9 +1,17 @@
 #include "agent/moves/source/neighbour_survey.h"
 
+#include "net/loopback.h"
+
 namespace ferry::agent {
 
 bool began_together(const protocol::JobSpec& spec, Rank one, Rank other) {
   return spec.share_a_host(spec.first_nodes[one], spec.first_nodes[other]);
+}
+
+// No node is marked if all are on the launcher's host.
+bool is_beside_script(const protocol::NodeSpec& node) {
+  return node.runs_batch_script || node.runs_launcher ||
+         net::is_loopback_ip(node.address.ip_at_launch);
 }
 
 NeighbourSurvey::View NeighbourSurvey::view_for(Source::Work work) {
@@ -25,17 +33,22 @@ void NeighbourSurvey::begin(Source::Step step) {
   tie_sizes_.clear();
   writers_.clear();
   const Source& machine = transfer_.machine;
+  const Context& context = transfer_.node.context;
   std::map<StorePtr, std::uint64_t> copies;
   for (const protocol::RankReport& report : transfer_.node.ranks.reports()) {
     const auto process = transfer_.node.ranks.process(report.rank);
     if (!process) continue;
-    ranks_.push_back({process->keeper_pid(), report.rank});
+    ranks_.push_back({.pid = process->keeper_pid(),
+                      .rank = report.rank,
+                      .first_node = context.spec.first_nodes[report.rank],
+                      .stays = !machine.goes(report.rank)});
     if (!machine.goes(report.rank)) continue;
     ++tie_sizes_[machine.tie_of(report.rank)];
     if (machine.finding(report.rank).needs_local_files)
       ranks_.back().copy = copies.try_emplace(process->store(), copies.size() + 1).first->second;
   }
-  host_ = std::make_shared<image::HostSurvey>(ranks_);
+  host_ = std::make_shared<image::HostSurvey>(ranks_,
+                                              is_beside_script(context.spec.nodes[context.self]));
 }
 
 image::Neighbours NeighbourSurvey::neighbours_of(Rank rank, const Kind& kind) const {

@@ -12,6 +12,8 @@ namespace ferry::agent {
 // them.
 bool began_together(const protocol::JobSpec& spec, Rank one, Rank other);
 
+bool is_beside_script(const protocol::NodeSpec& node);
+
 class NeighbourSurvey {
  public:
   struct View {
