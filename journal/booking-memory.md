@@ -61,13 +61,3 @@ A refusal for a peak also held before a deadline, where it lost the job for cert
 - After a replay that failed, a new and brief peak is missed if the log had raised the mark above it.
 - A claim leaves out the huge pages of ended children.
 - A job is unseen if it has both another network namespace and no visible process, as in a container or under `hidepid`.
-
-## It was removed again
-
-All of the above is in 447f33ed, 996a920c, 9ddbd74f and d614b216, and the commit that added this section took it out. So ferry samples peaks as 0.3.0 did, and the cases that this page names are in those commits.
-
-The first whole test run showed why. In `test_files_on_tmpfs_count_as_memory_when_booked_and_again_when_they_arrive`, a rank of about 1 MiB had run `touch` once. Other tests freed huge pages meanwhile, so each fault of `touch` counted as a huge page, and the move was refused for a peak of 426 MiB.
-Any wrapper script on a node without a tight control group could meet that, and three older cases passed only after their source had been given a control group.
-Without the term for huge pages the bound would miss what a brief child has on them, which 0.3.0 sees for dynamic programs.
-
-The next attempt needs a count of a child's huge pages that is not the machine's. The largest child's `ru_maxrss` is such a bound, and was not tried. The rule that only present sizes count once every node has refused before a deadline is independent of all this, and is worth taking again.

@@ -8,16 +8,16 @@ Not all did. What is open is among the [known issues](../docs/known-issues.md).
 
 | End | Meaning | Wrong answers (W) | Ended jobs (J) that were worked on |
 |---|---|---|---|
-| Fixed | The fault is gone | 18 | 15 |
+| Fixed | The fault is gone | 18 | 18 |
 | Fixed by naming it | Nothing is lost or hangs in silence any more, but the status is not 0 and the user must act | 0 | 1 |
 | Refused | ferry declines by name, before the commit or the launch | 0 | 2 |
 | Limit | The fault stays, and the journal says why | 8 | 4 |
 | Partly, the rest a limit | A part is fixed or refused, and all the rest is a limit | 18 | 2 |
-| Partly open | A part has ended, and a part has none of the three ends | 0 | 5 |
+| Partly open | A part has ended, and a part has none of the three ends | 0 | 7 |
 | Open | No part has ended | 0 | 1 |
-| All | | 44 | 30 |
+| All | | 44 | 35 |
 
-Nothing was done in ferry for the other 16 J rows, or [the attempt was removed](booking-memory.md). They concern a pid namespace for each rank, peaks of memory, flow control, starved agents and some single bugs.
+Nothing was done in ferry for the other 11 J rows. They concern a pid namespace for each rank, flow control, starved agents and some single bugs.
 
 ## The rows
 
@@ -86,6 +86,11 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by cause. 
 | J18 | A replaced agent and its successor both counted as the node | **Partly open.** Fixed for a node's first agent, with a test that was not run before the fix. Open for two agents that have both rejoined | `TreeOutage.ANodesFirstAgentGivesWayToASuccessorThatHasNeverHeardOfIt` | [proof-not-signs](proof-not-signs.md) | |
 | J19 | A roll gave ranks to a node that rebooted late | **Refused.** A roll needs `--reboot` or `--no-reboot` | `operator/reboot-after-the-grace` | [reboot-after-the-grace](bugs/reboot-after-the-grace.md) | |
 | J21 | A launch timed out if Slurm suspended its allocation while the agents started | **Fixed.** | `test_a_suspension_does_not_use_up_the_agents_time_to_start` | [run-begins-in-suspended-allocation](bugs/run-begins-in-suspended-allocation.md) | |
+| J22 | A job was killed for memory on a spare that was up to 1/64 smaller | **Fixed.** A spare of the same size may still have 1/64 less free | `memory/joint-peak-on-slightly-smaller-spare` | [booking-memory](booking-memory.md) | |
+| J23 | A booking missed a job in another network namespace | **Partly open.** Fixed where a process of that namespace is visible | `memory/peaks-in-two-network-namespaces` | [booking-memory](booking-memory.md) | |
+| J24 | A rank's peak missed the huge pages of a brief child | **Partly open.** Fixed for the job's own ranks. Open for orphans, and for another job's ranks on the destination | `memory/peak-in-helpers-huge-pages` | [booking-memory](booking-memory.md) | A second reader (a model): the case passes. The price is a needless refusal (`memory/commands-beside-freed-huge-pages`) |
+| J25 | Brief children of different parents counted as the largest of them | **Fixed.** | `memory/peak-of-helpers-with-different-parents` | [booking-memory](booking-memory.md) | A second reader (a model): it holds. Commands in turn added up without end, which is mended |
+| J26 | Samples missed a long child | **Fixed.** | `memory/peak-of-long-static-helper` | [booking-memory](booking-memory.md) | A second reader (a model): it holds. The price is a needless refusal (`memory/busy-helper-without-control-group`) |
 | J31 | `mremap` fails during a pre-copy | **Open.** Two fixes failed in small programs | `limits/mremap-of-part-replaced-in-pre-copy` (still fails) | [mremap-of-part-replaced-in-pre-copy](bugs/mremap-of-part-replaced-in-pre-copy.md) | |
 | J32 | `mbind` names a NUMA node that the destination lacks | **Partly, the rest a limit.** Refused (`numa-nodes`) for a rank with a policy. One that sets its first policy later is a limit | `test_a_machine_with_one_node_is_refused_unless_accepted_and_then_warns` | [mbind-after-move-to-fewer-nodes](bugs/mbind-after-move-to-fewer-nodes.md) | Yes. A wrapper was not tried |
 | J33 | With `--common-cpu`, generated code dies of SIGILL after a move | **Limit.** | `limits/cpuid-in-generated-code` | [common-cpu](common-cpu.md) | Yes |

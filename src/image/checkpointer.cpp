@@ -28,6 +28,7 @@ struct Checkpointer::State : LeavingRank {
   using LeavingRank::LeavingRank;
 
   std::map<std::string, std::string> nameless;  // as of Checkpointer::inspect()
+  std::uint64_t children_marks_bytes = 0;       // as of the last capture
 
   // The host chooses among its strategies.
   MemorySource& memory() {
@@ -99,6 +100,9 @@ struct Checkpointer::State : LeavingRank {
     image.emplace();
     for (const auto& part : parts) FERRY_TRY(part->capture(found));
     files = std::move(found.table);
+    children_marks_bytes = 0;
+    for (const Image& each : image->processes)
+      children_marks_bytes += each.cpu_times.children.peak_resident_kibibytes * kibibyte;
     return {};
   }
 
@@ -197,6 +201,10 @@ Result<> Checkpointer::freeze() {
   FERRY_CHECK(!state_->image);
   if (!state_->freezer.is_stopped()) FERRY_TRY(stop());
   return state_->resume_if_refused(state_->capture(Purpose::freeze));
+}
+
+std::uint64_t Checkpointer::children_marks_bytes() const {
+  return state_->children_marks_bytes;
 }
 
 SharedFiles Checkpointer::shared_files(NfsWriters& writers) const {

@@ -7,6 +7,7 @@
 
 #include "base/fd.h"
 #include "base/text.h"
+#include "image/memory/ranges.h"
 #include "image/proc.h"
 
 namespace ferry::agent {
@@ -28,15 +29,22 @@ struct Hierarchy {
   const char* mount;
   const char* limit;
   const char* usage;
+  const char* peak;
   std::array<const char*, 2> reclaimable;
 };
 
 constexpr std::array<Hierarchy, 2> hierarchies = {{
-    {"::", "/sys/fs/cgroup", "/memory.max", "/memory.current", {"active_file", "inactive_file"}},
+    {"::",
+     "/sys/fs/cgroup",
+     "/memory.max",
+     "/memory.current",
+     "/memory.peak",
+     {"active_file", "inactive_file"}},
     {":memory:",
      "/sys/fs/cgroup/memory",
      "/memory.limit_in_bytes",
      "/memory.usage_in_bytes",
+     "/memory.max_usage_in_bytes",
      {"total_active_file", "total_inactive_file"}},
 }};
 
@@ -80,6 +88,33 @@ std::uint64_t available_memory_bytes(const std::string& root) {
 std::uint64_t machine_available_bytes(const std::string& root) {
   const auto kibibytes = read_number(root + "/proc/meminfo", "MemAvailable:");
   return kibibytes ? *kibibytes * kibibyte : unlimited;
+}
+
+std::uint64_t memory_capacity_bytes() {
+  std::uint64_t bytes = read_number("/proc/meminfo", "MemTotal:").value_or(0) * kibibyte;
+  for_each_group("", [&](const Hierarchy& hierarchy, const std::string& directory) {
+    bytes = std::min(bytes, read_number(directory + hierarchy.limit).value_or(unlimited));
+  });
+  return bytes;
+}
+
+// Cgroup v1 has the file in its root too, but charges nothing there.
+std::uint64_t past_use_bound_bytes(bool is_polled) {
+  if (is_polled) return slurm_memory_limit_bytes().value_or(memory_capacity_bytes());
+  std::uint64_t bytes = memory_capacity_bytes();
+  for_each_group("", [&](const Hierarchy& hierarchy, const std::string& directory) {
+    if (directory != hierarchy.mount)
+      bytes = std::min(bytes, read_number(directory + hierarchy.peak).value_or(unlimited));
+  });
+  return bytes;
+}
+
+std::int64_t huge_pages_freed() {
+  const std::uint64_t in_use = read_number("/proc/meminfo", "AnonHugePages:").value_or(0) *
+                               kibibyte / image::huge_page_bytes;
+  const std::uint64_t made = read_number("/proc/vmstat", "thp_fault_alloc").value_or(0) +
+                             read_number("/proc/vmstat", "thp_collapse_alloc").value_or(0);
+  return static_cast<std::int64_t>(made - in_use);
 }
 
 std::uint64_t limited_group() {

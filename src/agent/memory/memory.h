@@ -19,6 +19,16 @@ std::uint64_t available_memory_bytes(const std::string& root = "");
 
 std::uint64_t machine_available_bytes(const std::string& root = "");
 
+// The machine's size, or the least limit of this process's control groups.
+std::uint64_t memory_capacity_bytes();
+
+// The most that this process's control group has ever used, or else the capacity. Slurm counts a
+// page for each process that has it, so where it polls, the group's peak bounds nothing.
+std::uint64_t past_use_bound_bytes(bool is_polled);
+
+// The difference of two readings is how many huge pages the machine has freed between them.
+std::int64_t huge_pages_freed();
+
 // The inode of this process's innermost control group with a limit of memory. 0 if there is none.
 std::uint64_t limited_group();
 

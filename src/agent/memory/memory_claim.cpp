@@ -4,9 +4,12 @@
 #include <unistd.h>
 
 #include <map>
+#include <mutex>
+#include <set>
 
 #include "agent/memory/memory.h"
 #include "base/text.h"
+#include "base/timeouts/memory.h"
 #include "image/proc.h"
 #include "net/unix_socket_owner.h"
 
@@ -60,6 +63,35 @@ std::uint64_t own_pid_namespace() {
   return status.st_ino;
 }
 
+// Each network namespace has a list of sockets, which any of its processes shows to every user.
+std::vector<std::string> find_socket_lists() {
+  std::vector<std::string> lists;
+  std::set<ino_t> seen;
+  const auto add = [&](const std::string& path) {
+    if (struct stat list{}; stat(path.c_str(), &list) == 0 && seen.insert(list.st_ino).second)
+      lists.push_back(path);
+  };
+  add("/proc/net/unix");
+  for (const auto& entry : image::list_directory("/proc").value_or(image::FilePaths())) {
+    if (parse_number<int>(entry.filename().native())) add(entry / "net/unix");
+  }
+  return lists;
+}
+
+std::string read_sockets_of_host() {
+  static std::mutex mutex;
+  static std::vector<std::string> lists;
+  static Instant expires_at;
+  const std::scoped_lock lock(mutex);
+  if (Clock::now() >= expires_at) {
+    lists = find_socket_lists();
+    expires_at = Clock::now() + timeouts::memory_report_interval_min;
+  }
+  std::string sockets;
+  for (const std::string& list : lists) sockets += read_file(list).value_or("");
+  return sockets;
+}
+
 }  // namespace
 
 MemoryClaim::MemoryClaim(JobId job)
@@ -83,8 +115,9 @@ void MemoryClaim::publish(std::uint64_t peak_bytes, std::uint64_t growth_bytes,
 MemoryClaim::Growth MemoryClaim::of_other_jobs(Until until) const {
   Growth growth;
   std::size_t measured = 0;
+  const std::uint64_t own_group = limited_group();  // a limit may have come since the start
   std::map<std::uint64_t, std::uint64_t> by_outer_group;
-  const std::string sockets = read_file("/proc/net/unix").value_or("");
+  const std::string sockets = read_sockets_of_host();
   for (const std::string_view line : split(sockets, "\n")) {
     const std::optional<Claim> claim = parse_claim(line);
     if (!claim || claim->job == job_) continue;
@@ -95,7 +128,7 @@ MemoryClaim::Growth MemoryClaim::of_other_jobs(Until until) const {
     std::uint64_t bytes = can_measure ? measure_growth(*claim) : claim->growth_mebibytes * mebibyte;
     if (until == Until::arrived) bytes = std::min(bytes, claim->arriving_mebibytes * mebibyte);
     growth.on_machine_bytes += bytes;
-    if (claim->group == group_) growth.in_group_bytes += bytes;
+    if (claim->group == own_group) growth.in_group_bytes += bytes;
     for (const std::uint64_t group : claim->outer_groups) by_outer_group[group] += bytes;
   }
   // Growth under an outer limit takes from this group only once the rest of that limit is used up.

@@ -23,14 +23,22 @@ struct MemoryMeter {
   // moving, so all that is available counts.
   std::uint64_t spare_bytes_for_leaving() const;
 
-  // What the ranks use, and what is left.
-  std::uint64_t room_of_ranks() const;
+  // How much more the ranks may have used than spare_bytes() allows for.
+  std::uint64_t doubt_bytes() const;
 
-  std::uint64_t read_all(std::uint64_t RankPeak::Reading::* amount) const;  // the ranks' sum
+  // The ranks have run together in this much: what they use and what is left, or less if their
+  // control group's peak proves that.
+  std::uint64_t room_of_ranks() const;
 
   Peaks peaks;
   std::function<std::uint64_t()> available_bytes;
   std::shared_ptr<const MemoryClaim> claim;
+  bool is_polled = false;
+
+ private:
+  std::uint64_t used_bytes() const;
+  std::uint64_t past_use_bound() const;
+  std::uint64_t growth_bytes(std::uint64_t RankPeak::Reading::* amount) const;
 };
 
 }  // namespace ferry::agent

@@ -8,6 +8,7 @@
 #include "agent/rounds.h"
 #include "base/random.h"
 #include "base/timeouts/memory.h"
+#include "image/proc.h"
 
 namespace ferry::agent {
 namespace {
@@ -29,6 +30,17 @@ std::function<std::uint64_t()> gauge_under(std::optional<std::uint64_t> polled_l
   };
 }
 
+std::uint64_t capacity_bytes_of_node(bool is_polled) {
+  const std::uint64_t bytes = memory_capacity_bytes();
+  return is_polled ? std::min(bytes, slurm_memory_limit_bytes().value_or(bytes)) : bytes;
+}
+
+// Slurm holds each of its nodes to a limit of its own, even on one machine.
+std::uint64_t pool_of_node(bool is_polled) {
+  if (is_polled || image::boot_id().empty()) return 0;
+  return std::hash<std::string_view>()(image::boot_id()) ^ limited_group();
+}
+
 }  // namespace
 
 std::function<std::uint64_t()> memory_gauge(const Context& context) {
@@ -38,6 +50,7 @@ std::function<std::uint64_t()> memory_gauge(const Context& context) {
 NodeMemory::NodeMemory(const Context& context, Ranks& ranks)
     : ranks_(ranks),
       polled_limit_(polled_limit_of(context)),
+      huge_pages_freed_at_start_(huge_pages_freed()),
       claim_(std::make_shared<MemoryClaim>(context.spec.id)),
       next_claim_(context.loop),
       next_sample_(context.loop),
@@ -69,13 +82,26 @@ void NodeMemory::forget(Rank rank) {
 
 // On a full node the next sample may be far off, and other jobs wait for the room.
 void NodeMemory::lower_claim_soon() {
-  next_claim_.after(timeouts::peak_memory_sample_interval_min, [this] { publish_claim(); });
+  next_claim_.after(timeouts::memory_report_interval_min, [this] { publish_claim(); });
 }
 
 void NodeMemory::begin_order() {
   measure(std::mem_fn(&MemoryMeter::room_of_ranks), [this](const Result<std::uint64_t>& bytes) {
-    room_ = {bytes ? random_number() : 0, bytes.value_or(0)};
+    room_ = {bytes ? random_number() : 0, bytes.value_or(0), capacity_bytes_of_node(is_polled()),
+             pool_of_node(is_polled())};
   });
+}
+
+bool NodeMemory::shares_memory_with(const protocol::move::SourceRoom& source) const {
+  return source.pool != 0 && source.pool == pool_of_node(is_polled());
+}
+
+// The firmware and the kernel keep slightly different amounts on machines of one kind.
+bool NodeMemory::is_as_large_as(const protocol::move::SourceRoom& source) const {
+  constexpr std::uint64_t parts = 1024;
+  const bool has_limit = is_polled() || limited_group() != 0;
+  const std::uint64_t bytes = capacity_bytes_of_node(is_polled());
+  return bytes + (has_limit ? 0 : bytes / parts) >= source.capacity_bytes;
 }
 
 void NodeMemory::trim_heap() {
@@ -84,34 +110,25 @@ void NodeMemory::trim_heap() {
 
 protocol::move::MemoryNeeds NodeMemory::needs_of(Rank rank, std::uint64_t bytes) {
   const auto peak = peak_of(rank);
-  if (!peak) return {bytes, 0, 0, room_};
-  return {bytes, peak->bytes(), std::min(bytes, peak->shared_bytes()), room_};
+  const RankPeak::Reading last = peak ? peak->last_reading() : RankPeak::Reading();
+  return {bytes, last.peak, std::min(bytes, last.shared_bytes), room_};
 }
 
-void NodeMemory::begin_replay(Rank rank) {
-  if (const auto peak = peak_of(rank)) peak->begin_replay();
-}
-
-void NodeMemory::end_replay(Rank rank) {
-  if (const auto peak = peak_of(rank)) peak->end_replay();
-}
-
-void NodeMemory::adopt(Rank rank, std::uint64_t peak_bytes) {
+void NodeMemory::adopt(Rank rank, protocol::move::Peak earlier) {
   forget(rank);
-  if (const auto peak = peak_of(rank, peak_bytes))
-    worker_.run([peak, peak_bytes] { peak->arrive(peak_bytes); });
+  peak_of(rank, earlier);
   publish_claim();
 }
 
-std::shared_ptr<RankPeak> NodeMemory::peak_of(Rank rank, std::uint64_t earlier_bytes) {
+std::shared_ptr<RankPeak> NodeMemory::peak_of(Rank rank, protocol::move::Peak earlier) {
   const auto process = ranks_.process(rank);
   if (!process) return nullptr;
   std::shared_ptr<RankPeak>& peak = peaks_[rank];
   using enum RankPeak::Counts;
   if (!peak) {
-    peak = std::make_shared<RankPeak>(process->keeper_pid(), process->pid(),
+    peak = std::make_shared<RankPeak>(process->keeper_pid(),
                                       is_polled() ? resident_pages : private_pages,
-                                      process->group_memory(), earlier_bytes);
+                                      process->group_memory(), earlier, huge_pages_freed_at_start_);
   }
   return peak;
 }
@@ -125,7 +142,7 @@ NodeMemory::Peaks NodeMemory::live_peaks() {
 }
 
 void NodeMemory::schedule_sample(Duration last_cpu_time) {
-  next_sample_.after(time_to_next_round(period_of_rounds(timeouts::peak_memory_sample_interval_min,
+  next_sample_.after(time_to_next_round(period_of_rounds(timeouts::memory_report_interval_min,
                                                          last_cpu_time, sample_.size())),
                      [this] { sample(); });
 }
@@ -136,7 +153,7 @@ void NodeMemory::sample() {
       [peaks = live_peaks()] {
         const Duration began = read_clock(CLOCK_THREAD_CPUTIME_ID);
         Sample sample;
-        for (const auto& [rank, peak] : peaks) sample[rank] = peak->sample();
+        for (const auto& [rank, peak] : peaks) sample[rank] = peak->read();
         return Round({std::move(sample), read_clock(CLOCK_THREAD_CPUTIME_ID) - began});
       },
       [this](Round round) {
@@ -151,7 +168,7 @@ void NodeMemory::publish_claim() {
   std::uint64_t growth_bytes = arriving_bytes_;
   for (const auto& [rank, peak] : peaks_) {
     if (!ranks_.process(rank)) continue;
-    bytes += peak->bytes();
+    bytes += peak->last_reading().peak.bytes;
     growth_bytes += sample_.contains(rank) ? sample_[rank].growth_bytes : 0;
   }
   claim_->publish(bytes, growth_bytes, arriving_present_bytes_);

@@ -29,7 +29,7 @@ class NodeMemory {
   // or a little later, so an arrival is never left out.
   void claim_for_arrivals(std::uint64_t present_bytes, std::uint64_t growth_bytes);
 
-  MemoryMeter meter() { return {live_peaks(), gauge(), claim_}; }
+  MemoryMeter meter() { return {live_peaks(), gauge(), claim_, is_polled()}; }
   // Calls `work` with a meter on a worker, and then `done` with the Result. Calls end in order.
   void measure(auto work, auto done) {
     worker_.run(
@@ -41,20 +41,21 @@ class NodeMemory {
 
   // Notes the room that the ranks have here, before any move of the order takes some of it.
   void begin_order();
+  // Whether this node draws on the same memory as that source, and whether it is no smaller.
+  bool shares_memory_with(const protocol::move::SourceRoom& source) const;
+  bool is_as_large_as(const protocol::move::SourceRoom& source) const;
   // Gives the kernel what the agent has freed. Each thread's arena would keep about 1 MiB of it.
   void trim_heap();
   // For a leaving rank of this present size. Its peak is that on any node, up to its last reading.
   protocol::move::MemoryNeeds needs_of(Rank rank, std::uint64_t bytes);
 
   // Null if the rank does not run here. A new one begins with the peak from earlier nodes.
-  std::shared_ptr<RankPeak> peak_of(Rank rank, std::uint64_t earlier_bytes = 0);
+  std::shared_ptr<RankPeak> peak_of(Rank rank, protocol::move::Peak earlier = {});
 
-  // See RankPeak.
-  void begin_replay(Rank rank);
-  void end_replay(Rank rank);
-  void adopt(Rank rank, std::uint64_t peak_bytes);
+  void adopt(Rank rank, protocol::move::Peak earlier);
   void forget(Rank rank);
 
+  // For estimates. No booking depends on it.
   using Sample = std::map<Rank, RankPeak::Reading>;
   const Sample& last_sample() const { return sample_; }
 
@@ -70,6 +71,7 @@ class NodeMemory {
 
   Ranks& ranks_;
   std::optional<std::uint64_t> polled_limit_;
+  std::int64_t huge_pages_freed_at_start_;
   Peaks peaks_;
   Sample sample_;
   protocol::move::SourceRoom room_;  // at the latest order

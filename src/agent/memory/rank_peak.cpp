@@ -1,89 +1,99 @@
 #include "agent/memory/rank_peak.h"
 
-#include <utility>
+#include <unistd.h>
+
+#include <csignal>
+#include <ranges>
 
 #include "agent/memory/memory.h"
+#include "base/kernel_time.h"
+#include "image/memory/ranges.h"
 #include "image/proc.h"
+#include "image/trace/stub.h"
 
 namespace ferry::agent {
-namespace {
 
-// By this much a false mark can rise without a new peak, as a wrapper's children come and go.
-constexpr std::uint64_t mark_noise_bytes = 16 * mebibyte;
-
-bool is_known_as(int pid, std::uint64_t own_pid) {
-  const std::string status = image::read_proc(pid, "status").value_or("");
-  const auto pids = image::words_of(image::value_after(status, "NSpid"));
-  return !pids.empty() && image::leading_number(pids.back()) == own_pid;
+// Whatever ran since an earlier reading either lives and has a mark, or has ended since. A child
+// may end in the middle of a reading, so each stretch begins at the reading before the last.
+RankPeak::Reading RankPeak::read(std::uint64_t children_marks_bytes) {
+  const std::scoped_lock reading_lock(reading_mutex_);
+  Counters counters = read_counters();
+  Reading reading = measure(counters);
+  const std::uint64_t marks_bytes = marks_without_logs(reading);
+  const protocol::move::Peak ended = use_of_ended(latest_.front(), counters);
+  here_ = {std::max(here_.bytes, marks_bytes + ended.bytes),
+           std::max(here_.possible_bytes, marks_bytes + ended.possible_bytes)};
+  const std::uint64_t most_bytes =
+      std::max(marks_bytes, past_use_bound_bytes(counts_ == Counts::resident_pages));
+  children_marks_bytes_ = std::max(children_marks_bytes_, children_marks_bytes);
+  highest_marks_bytes_ = std::max(highest_marks_bytes_, marks_bytes);
+  const std::uint64_t with_huge_pages =
+      std::clamp(highest_marks_bytes_ + children_marks_bytes_, here_.bytes, here_.possible_bytes);
+  const std::uint64_t possible_bytes =
+      counters.may_be_uncounted ? most_bytes : std::min(with_huge_pages, most_bytes);
+  reading.peak = {std::max(std::min(here_.bytes, most_bytes), earlier_.bytes),
+                  std::max(possible_bytes, earlier_.possible_bytes)};
+  reading.growth_bytes = less(reading.peak.bytes, reading.bytes);
+  reading.possible_bytes = less(reading.peak.possible_bytes, reading.bytes);
+  latest_ = {std::move(latest_.back()), std::move(counters)};
+  const std::scoped_lock lock(last_mutex_);
+  return last_ = reading;
 }
 
-}  // namespace
-
-RankPeak::Reading RankPeak::read() {
-  const std::scoped_lock lock(mutex_);
-  add_ended_programs(sampled_pids_);
-  return update(measure_all());
-}
-
-// A new process counts only from its second sample on, since until its exec it shows its parent's
-// size once more.
-RankPeak::Reading RankPeak::sample() {
-  const std::scoped_lock lock(mutex_);
-  std::vector<int> pids = image::with_descendants(keeper_pid_);
-  const std::vector<int> earlier = std::exchange(sampled_pids_, pids);
-  std::erase_if(pids,
-                [&](int pid) { return pid != pid_ && std::ranges::count(earlier, pid) == 0; });
-  const Reading reading = update(measure(pids));
-  add_ended_programs(pids);
-  return reading;
-}
-
-void RankPeak::begin_replay() {
-  const std::scoped_lock lock(mutex_);
-  update(measure_all());
-  is_replaying_ = true;
-}
-
-void RankPeak::end_replay() {
-  const std::scoped_lock lock(mutex_);
-  if (std::exchange(is_replaying_, false)) discount_mark(bytes_);
-}
-
-void RankPeak::arrive(std::uint64_t peak_bytes) {
-  const std::scoped_lock lock(mutex_);
-  discount_mark(peak_bytes);
-}
-
-void RankPeak::discount_mark(std::uint64_t peak_bytes) {
-  const Use use = measure_all();
-  bytes_ = std::max(peak_bytes, use.bytes);
-  sampled_pids_.clear();
-  const bool is_false = use.mark_bytes > bytes_ + mark_noise_bytes;
-  false_mark_bytes_ = is_false ? use.raw_mark_bytes + mark_noise_bytes : 0;
-}
-
-// Each ran beside the processes that were sampled before it ended, and beside the main one, which
-// may be too young for that. It may itself still be exiting.
-void RankPeak::add_ended_programs(const std::vector<int>& sampled_pids) {
-  if (is_replaying_) return;
-  for (const auto& note : ended_.take_peaks(keeper_pid_)) {
-    std::vector<int> others = sampled_pids;
-    if (std::ranges::count(others, pid_) == 0) others.push_back(pid_);
-    std::erase_if(others, [&](int pid) { return is_known_as(pid, note.first); });
-    bytes_ = std::max(bytes(), measure(others).bytes + note.second);
+std::uint64_t RankPeak::marks_without_logs(const Reading& reading) {
+  constexpr std::uint64_t noise_bytes = 16 * mebibyte;  // as a wrapper's children come and go
+  const std::uint64_t bytes = reading.peak.bytes;
+  if (const std::uint64_t log = is_replaying_ ? log_bytes_.load() : log_bytes_.exchange(0)) {
+    raised_marks_bytes_ = bytes + noise_bytes;
+    return marks_bytes_ = std::max(marks_bytes_, less(bytes, log));
   }
+  if (bytes > raised_marks_bytes_) return marks_bytes_ = bytes;
+  return marks_bytes_ = std::min(bytes, std::max(marks_bytes_, reading.bytes));
+}
+
+// Children come first, so one that its parent waits for meanwhile counts twice and is not missed.
+RankPeak::Counters RankPeak::read_counters() const {
+  enum : std::uint8_t { flags = 9, minflt, cminflt, majflt, cmajflt, starttime = 22, vsize };
+  constexpr std::size_t sigignore = 33;
+  constexpr std::uint64_t forked_without_exec = 0x40;
+  // Not a timeout: the age up to which a fork may still be on its way to an exec.
+  constexpr Duration new_fork_age = 1s;
+  const double new_since_ticks = to_seconds(read_clock(CLOCK_BOOTTIME) - new_fork_age) *
+                                 static_cast<double>(sysconf(_SC_CLK_TCK));
+  Counters counters;
+  const std::vector<int> pids = image::with_descendants(keeper_pid_);
+  for (const int pid : pids | std::views::reverse) {
+    const auto stat = image::read_stat(pid);
+    if (!stat || stat->size() <= sigignore) continue;
+    const std::uint64_t own = (*stat)[minflt] + (*stat)[majflt];
+    const std::uint64_t of_children = (*stat)[cminflt] + (*stat)[cmajflt];
+    const bool is_zombie = (*stat)[vsize] == 0;
+    counters.ended_faults += of_children + (is_zombie ? own : 0);
+    if (pid == keeper_pid_) counters.keepers_faults = of_children;
+    counters.may_be_uncounted |= ((*stat)[sigignore] >> (SIGCHLD - 1) & 1) != 0;
+    const bool is_fork = ((*stat)[flags] & forked_without_exec) != 0;
+    const bool is_new = static_cast<double>((*stat)[starttime]) > new_since_ticks;
+    if (!is_zombie) counters.living[pid] = {own, is_fork && is_new};
+  }
+  counters.huge_pages_freed = huge_pages_freed();
+  return counters;
+}
+
+RankPeak::Reading RankPeak::last_reading() const {
+  const std::scoped_lock lock(last_mutex_);
+  return last_;
 }
 
 // The kernel counts a page of a group's memory for every rank that has touched it, and its mark
 // keeps that page after the window is freed.
-RankPeak::Use RankPeak::measure(const std::vector<int>& pids) const {
+RankPeak::Reading RankPeak::measure(Counters& counters) const {
   const bool counts_resident = counts_ == Counts::resident_pages;
   const auto holdings = group_memory_.lock();
   const auto group = holdings ? holdings->size() : image::GroupMemoryHoldings::Size();
-  Use use{.shared_bytes = counts_resident ? 0 : group.share_bytes,
-          .carried_bytes = group.share_bytes};
+  Reading use{.shared_bytes = counts_resident ? 0 : group.share_bytes,
+              .carried_bytes = group.share_bytes};
   std::uint64_t own_shared_bytes = 0;  // which the rank's processes mostly have in common
-  for (const int pid : pids) {
+  for (auto& [pid, process] : counters.living) {
     const ProcessSize size = size_of_process(pid);
     const std::uint64_t counted = counts_resident ? size.resident_bytes : size.private_bytes;
     use.bytes += counted;
@@ -93,24 +103,33 @@ RankPeak::Use RankPeak::measure(const std::vector<int>& pids) const {
     use.carried_bytes += less(counted, counts_resident ? of_group : 0) + size.swapped_bytes;
     if (!counts_resident)
       own_shared_bytes = std::max(own_shared_bytes, size.shared_bytes - of_group);
-    use.mark_bytes += counted + less(size.mark_bytes, size.resident_bytes + freed);
-    use.raw_mark_bytes += size.mark_bytes;
+    process.mark_bytes = counted + less(size.mark_bytes, size.resident_bytes + freed);
+    if (size.mark_bytes == 0) process.mark_bytes = process.faults * image::page_bytes;  // just gone
+    if (process.is_new_fork)
+      process.mark_bytes = std::min(process.mark_bytes, process.faults * image::page_bytes);
+    use.peak.bytes += process.mark_bytes;
   }
   use.carried_bytes += own_shared_bytes;
   return use;
 }
 
-RankPeak::Use RankPeak::measure_all() const {
-  return measure(image::with_descendants(keeper_pid_));
-}
-
-RankPeak::Reading RankPeak::update(const Use& use) {
-  if (!is_replaying_) {
-    const bool is_mark_true = use.raw_mark_bytes > false_mark_bytes_;
-    bytes_ = std::max(bytes(), is_mark_true ? use.mark_bytes : use.bytes);
+// A process's mark ends with it, but its page faults pass to its parent. Each page that it had
+// beyond its last known mark took a fault, and each huge one is among those that the machine freed.
+protocol::move::Peak RankPeak::use_of_ended(const Counters& before, const Counters& now) {
+  std::uint64_t faults = less(now.ended_faults, before.ended_faults);
+  std::uint64_t bytes = 0;
+  for (const auto& [pid, process] : before.living) {
+    if (now.living.contains(pid) || process.mark_bytes >= process.faults * image::page_bytes)
+      continue;
+    faults = less(faults, process.faults);
+    bytes += process.mark_bytes;
   }
-  shared_bytes_ = use.shared_bytes;
-  return {use.bytes, use.shared_bytes, less(bytes_, use.bytes), use.carried_bytes};
+  bytes += faults * image::page_bytes;
+  const std::uint64_t huge_pages = std::min<std::uint64_t>(
+      less(less(now.ended_faults, now.keepers_faults),
+           less(before.ended_faults, before.keepers_faults)),
+      std::max<std::int64_t>(0, now.huge_pages_freed - before.huge_pages_freed));
+  return {bytes, bytes + huge_pages * image::huge_page_bytes};
 }
 
 }  // namespace ferry::agent

@@ -1,15 +1,17 @@
-// The most memory that one rank's processes have used together. Any thread may call it, and each
-// call that is not const reads the processes' sizes in /proc.
+// A bound on the memory that one rank's processes have used together. It comes from counters that
+// the kernel keeps, so it holds whenever it is read, and frequent readings only tighten it.
+// Any thread may call it.
 #pragma once
 
+#include <array>
 #include <atomic>
 #include <cstdint>
+#include <map>
 #include <memory>
 #include <mutex>
-#include <vector>
 
-#include "agent/memory/ended_programs.h"
 #include "image/group_memory/group_memory.h"
+#include "protocol/move/memory_needs.h"
 
 namespace ferry::agent {
 
@@ -20,59 +22,68 @@ class RankPeak {
 
   struct Reading {
     std::uint64_t bytes = 0;
-    std::uint64_t shared_bytes = 0;   // in shared memory, unless `bytes` includes that
-    std::uint64_t growth_bytes = 0;   // how far the rank is below its peak
-    std::uint64_t carried_bytes = 0;  // by a drain: `bytes`, with its share of its group's memory
+    std::uint64_t shared_bytes = 0;    // in shared memory, unless `bytes` includes that
+    std::uint64_t growth_bytes = 0;    // how far the rank is below its peak
+    std::uint64_t possible_bytes = 0;  // the same, with what its ended children may have added
+    std::uint64_t carried_bytes = 0;   // by a drain: `bytes`, with its share of its group's memory
+    protocol::move::Peak peak;
   };
 
-  RankPeak(int keeper_pid, int pid, Counts counts,
-           std::weak_ptr<const image::GroupMemoryHoldings> group_memory = {},
-           std::uint64_t earlier_bytes = 0)
+  RankPeak(int keeper_pid, Counts counts,
+           std::weak_ptr<const image::GroupMemoryHoldings> group_memory,
+           protocol::move::Peak earlier, std::int64_t huge_pages_freed_before)
       : keeper_pid_(keeper_pid),
-        pid_(pid),
         counts_(counts),
         group_memory_(std::move(group_memory)),
-        bytes_(earlier_bytes) {}
+        earlier_(earlier),
+        latest_{{{.huge_pages_freed = huge_pages_freed_before},
+                 {.huge_pages_freed = huge_pages_freed_before}}},
+        last_{.peak = earlier} {}
 
-  std::uint64_t bytes() const { return bytes_; }
-  std::uint64_t shared_bytes() const { return shared_bytes_; }  // at the last reading
+  // From /proc. Ended children's huge pages count only up to those children's own marks, which
+  // only a stopped rank shows; see Checkpointer::children_marks_bytes().
+  Reading read(std::uint64_t children_marks_bytes = 0);
+  Reading last_reading() const;
+  const protocol::move::Peak& earlier() const { return earlier_; }  // on other nodes
 
-  Reading read();
-  // For a periodic reading, which finds the peaks of children that end and those behind a false
-  // mark.
-  Reading sample();
-
-  // A move's snapshot, log and buffers raise the kernel's mark of a peak, but are not the rank's.
-  void begin_replay();
-  void end_replay();
-  void arrive(std::uint64_t peak_bytes);
+  // A replay's log lies in the rank's process, so it raises the kernel's mark for good.
+  void begin_replay(std::uint64_t log_bytes) { is_replaying_ = true, log_bytes_ = log_bytes; }
+  void end_replay() { is_replaying_ = false; }
 
  private:
-  struct Use {
-    std::uint64_t bytes = 0;
-    std::uint64_t shared_bytes = 0;
-    std::uint64_t carried_bytes = 0;
-    std::uint64_t mark_bytes = 0;      // the most so far, by the kernel
-    std::uint64_t raw_mark_bytes = 0;  // with the pages of files; it changes only at a new peak
+  struct Counters {
+    struct Process {
+      std::uint64_t faults = 0;
+      bool is_new_fork = false;  // it shows its parent's pages as its own
+      std::uint64_t mark_bytes = 0;
+    };
+    std::map<int, Process> living;
+    std::uint64_t ended_faults = 0;
+    std::uint64_t keepers_faults = 0;  // of those: for orphans, and for ferry's own small helpers
+    bool may_be_uncounted = false;     // the kernel keeps nothing for a parent that ignores SIGCHLD
+    std::int64_t huge_pages_freed = 0;
   };
 
-  Use measure(const std::vector<int>& pids) const;
-  Use measure_all() const;
-  Reading update(const Use& use);
-  void add_ended_programs(const std::vector<int>& sampled_pids);
-  void discount_mark(std::uint64_t peak_bytes);
+  Counters read_counters() const;
+  Reading measure(Counters& counters) const;
+  std::uint64_t marks_without_logs(const Reading& reading);
+  static protocol::move::Peak use_of_ended(const Counters& before, const Counters& now);
 
   const int keeper_pid_;
-  const int pid_;
   const Counts counts_;
   const std::weak_ptr<const image::GroupMemoryHoldings> group_memory_;
-  std::atomic<std::uint64_t> bytes_ = 0;
-  std::atomic<std::uint64_t> shared_bytes_ = 0;
-  std::mutex mutex_;  // guards what follows, and changes to bytes_
-  bool is_replaying_ = false;
-  std::uint64_t false_mark_bytes_ = 0;  // a raw mark up to this is ferry's own
-  std::vector<int> sampled_pids_;       // the processes at the last sample
-  EndedPrograms ended_;
+  const protocol::move::Peak earlier_;
+  std::atomic<bool> is_replaying_ = false;
+  std::atomic<std::uint64_t> log_bytes_ = 0;  // until the first reading after the replay
+  std::mutex reading_mutex_;  // for the next six, and so that no reading replaces a newer one
+  std::array<Counters, 2> latest_;  // the older comes first
+  protocol::move::Peak here_;
+  std::uint64_t marks_bytes_ = 0;
+  std::uint64_t highest_marks_bytes_ = 0;
+  std::uint64_t children_marks_bytes_ = 0;
+  std::uint64_t raised_marks_bytes_ = 0;  // marks up to this size may be due to a log
+  mutable std::mutex last_mutex_;
+  Reading last_;
 };
 
 }  // namespace ferry::agent

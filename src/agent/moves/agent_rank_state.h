@@ -4,6 +4,7 @@
 #include "agent/link_broker/link_broker.h"
 #include "base/stream.h"
 #include "protocol/fence/messages.h"
+#include "protocol/move/memory_needs.h"
 
 namespace ferry::agent {
 
@@ -17,7 +18,7 @@ struct AgentRankState {
   std::vector<protocol::fence::Fence> fences;       // that the rank is behind
   std::vector<std::string> written_by_other_ranks;  // of the files that it has locked
   protocol::MpiProgram program;
-  std::uint64_t peak_memory_bytes = 0;  // it may have risen since the booking
+  protocol::move::Peak peak_memory;  // it may have risen since the booking
 };
 
 // All that is left of a rank that has exited.

@@ -13,7 +13,6 @@
 #include "image/guest/carried_times.h"
 #include "image/guest/kept_errno.h"
 #include "image/guest/next.h"
-#include "image/guest/peak_note.h"
 #include "image/guest/state.h"
 #include "image/threads/clocks.h"
 
@@ -126,8 +125,7 @@ int getrusage(int whose, rusage* usage) noexcept {
 
 // /usr/bin/time prints what these give.
 pid_t wait4(pid_t which, int* status, int options, rusage* usage) noexcept {
-  const pid_t pid =
-      noting_child_peak([&] { return FERRY_NEXT(wait4)(which, status, options, usage); });
+  const pid_t pid = FERRY_NEXT(wait4)(which, status, options, usage);
   if (pid > 0 && usage != nullptr) add_carried_of_child(pid, *usage);
   return pid;
 }

@@ -17,7 +17,6 @@
 #include "image/guest/before_child.h"
 #include "image/guest/kept_errno.h"
 #include "image/guest/next.h"
-#include "image/guest/peak_note.h"
 #include "image/guest/real_group.h"
 #include "image/guest/search_path.h"
 
@@ -187,9 +186,7 @@ FERRY_PIDFD_SPAWN(pidfd_spawn, nullptr)
 FERRY_PIDFD_SPAWN(pidfd_spawnp, search_path())
 
 int system(const char* command) {
-  return in_preloaded_shell(command, [](const char* line) {
-    return ferry::image::noting_child_peak([&] { return FERRY_NEXT(system)(line); });
-  });
+  return in_preloaded_shell(command, [](const char* line) { return FERRY_NEXT(system)(line); });
 }
 
 FILE* popen(const char* command, const char* mode) {

@@ -18,6 +18,8 @@ using placement::Lack;
 // A report can be one heartbeat old, so the root may not know of a node that has just started.
 constexpr std::uint32_t answers_without_room_max = 10;
 
+constexpr std::string_view peak_memory_name = "peak-memory";
+
 std::string name_ranks(const std::vector<Rank>& ranks) {
   return fmt::format("{} {}", ranks.size() == 1 ? "rank" : "ranks", compress_ranges(ranks));
 }
@@ -195,6 +197,8 @@ void DrainTask::start_transfer(std::span<const placement::PlacedRank> ranks,
   }
   plan.awaits_method = plan.precopies && !plan.dry_run;
   StartTransfer start{std::move(plan), {}, options_.accepted, answer.node_list, options_.declared};
+  if (std::ranges::any_of(ranks, [&](auto& each) { return attempts_.at(each.rank).risks_peaks; }))
+    start.accepted.emplace_back(peak_memory_name);
   for (auto& [group, members] : groups) start.groups.push_back(std::move(members));
   actions_.emplace_back(std::move(start));
 }
@@ -217,6 +221,12 @@ void DrainTask::lack_room(Rank rank, Lack lack, const placement::Request& reques
   }
   attempts.bars_order = !ranks_ || lack == Lack::parting || lack == Lack::scattered;
   if (attempts.answers_without_room == 0) log(LogLevel::info, "rank {}: waiting for room", rank);
+  // A past peak may come again, but a rank that stays is lost for certain.
+  if (!attempts.excluded.empty() && !is_refused && must_crowd(node, now) &&
+      !std::exchange(attempts.risks_peaks, true)) {
+    log(LogLevel::warning, "rank {}: no node takes it, so only present sizes count now", rank);
+    return attempts.forget_destinations();
+  }
   if (waits_for_machine(rank, lack, node)) {
     awaits_machine_ = true;
     attempts.answers_without_room = 1;

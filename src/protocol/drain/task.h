@@ -205,6 +205,7 @@ class DrainTask {
     std::set<NodeId> doubted;          // have refused its files once; a second refusal is final
     std::optional<Instant> closed_at;  // when it arrived or was given up; no attempt follows
     bool is_inseparable = false;       // its group starts only when all of it can
+    bool risks_peaks = false;          // every destination has turned it down before a deadline
     // These three end with the start of its next attempt.
     bool holds_freeze = false;   // a drain's other moves wait for that attempt
     bool bars_order = false;     // the order cannot succeed now, so its other moves are called off

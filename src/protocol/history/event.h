@@ -28,8 +28,9 @@ struct Note {
     replaced,     // the node, which is the root, has given another node's place to a new machine
     parted,       // ranks wait for a shared window, and the move that would join them has failed
     late,         // the node's drain has begun, and will miss its deadline
+    flooded,      // the node has no memory for more messages that a rank has not received
   };
-  static constexpr std::size_t kind_count = 18;
+  static constexpr std::size_t kind_count = 19;
 
   Kind kind = Kind::draining;
   std::string text;
@@ -40,7 +41,7 @@ constexpr std::string_view name_of(Note::Kind kind) {
   constexpr std::array<std::string_view, Note::kind_count> names = {
       "draining", "drained",    "drain_failed", "reopened", "suspected", "cleared",
       "stayed",   "cut",        "mended",       "stalled",  "unmovable", "rejoined",
-      "fallback", "long_drain", "local_files",  "replaced", "parted",    "late"};
+      "fallback", "long_drain", "local_files",  "replaced", "parted",    "late", "flooded"};
   const auto index = static_cast<std::size_t>(kind);
   return index < names.size() ? names[index] : "unknown";
 }

@@ -26,22 +26,32 @@ constexpr std::size_t streams_that_fit(std::uint64_t spare_bytes) {
   return streams_min + spare_bytes / stream_bytes;
 }
 
-// The ranks that one order takes from their node have run together in this much private memory.
+// What their node has allowed the ranks that one order takes from it.
 struct SourceRoom {
-  std::uint64_t order = 0;  // a random number; zero if there is none
-  std::uint64_t bytes = 0;
+  std::uint64_t order = 0;           // a random number; zero if there is none
+  std::uint64_t bytes = 0;           // they have run together in this much private memory
+  std::uint64_t capacity_bytes = 0;  // the node's size or limit, whatever is in use
+  std::uint64_t pool = 0;            // equal for nodes that draw on the same memory; or zero
+};
+
+// Bounds on the most that a rank has used.
+struct Peak {
+  std::uint64_t bytes = 0;  // if its ended children had small pages, and the kernel counted them
+  std::uint64_t possible_bytes = 0;  // in any case
 };
 
 struct MemoryNeeds {
-  std::uint64_t bytes = 0;  // now
-  // The most that the rank has used. Zero if the user has accepted the risk of the ranks' peaks.
-  std::uint64_t peak_bytes = 0;
+  std::uint64_t bytes = 0;         // now
+  Peak peak;                       // zero if the user has accepted the risk of the ranks' peaks
   std::uint64_t shared_bytes = 0;  // the part of `bytes` that the peak does not include
   SourceRoom source_room;
 
-  bool minds_peaks() const { return peak_bytes > 0; }
+  bool minds_peaks() const { return peak.bytes > 0; }
   std::uint64_t present_bytes() const { return bytes + digest_bytes(bytes); }
-  std::uint64_t growth_bytes() const { return std::max(bytes, peak_bytes + shared_bytes) - bytes; }
+  std::uint64_t growth_bytes() const { return std::max(bytes, peak.bytes + shared_bytes) - bytes; }
+  std::uint64_t doubt_bytes() const {
+    return std::max(peak.possible_bytes, peak.bytes) - peak.bytes;
+  }
   std::uint64_t bytes_to_book() const { return present_bytes() + growth_bytes(); }
 };
 

@@ -33,6 +33,10 @@ void ArrivingRank::refuse(const Error& error) {
   // A path that has broken or damaged a stream is no better on the next attempt.
   if (!failure.has_lost_stream)
     failure.retry_policy = retry_policy_for(error, FailedIn::destination);
+  drop(failure);
+}
+
+void ArrivingRank::drop(const move::Failure& failure) {
   work_.transfer.feed([rank = work_.rank, failure](Destination& destination, Instant now) {
     destination.drop(rank, failure, now);
   });
@@ -92,6 +96,9 @@ void ArrivingRank::receive(const std::shared_ptr<StreamPool>& pool, std::uint64_
         return state.restorer->block_lock_calls(fence::inodes_of(state.agent_state.fences, rank));
       },
       [this] {
+        const move::Peak& peak = work_.state->agent_state.peak_memory;
+        if (const auto refusal = work_.transfer.bookings.raise_doubt(work_.rank, peak))
+          return drop(*refusal);
         const Result<> unpacked = node_.output.unpack(work_.rank, work_.state->agent_state.output);
         if (!unpacked) return refuse(unpacked.error());
         is_unpacked_ = true;

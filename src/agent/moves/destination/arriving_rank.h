@@ -30,6 +30,7 @@ class ArrivingRank {
   // Calls `done` after `work`, unless that fails or the rank is discarded meanwhile.
   void attempt(std::function<Result<>(ArrivalWork::State&)> work, net::Task done);
   void refuse(const Error& error);
+  void drop(const move::Failure& failure);
   void abandon_work(const Error& hang);
 
   ArrivalWork work_;

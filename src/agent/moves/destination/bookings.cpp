@@ -68,9 +68,8 @@ void Bookings::measure(OnMeasured done) {
       [gauge = gauge_of_use()](const MemoryMeter& meter) {
         Measurement measured = gauge();
         measured.beside_other_arrivals = meter.available_beside(MemoryClaim::Until::arrived);
-        measured.beside_other_jobs = meter.available_beside(MemoryClaim::Until::peaks);
-        measured.spare_bytes =
-            meter.peaks.empty() ? measured.beside_other_jobs : meter.spare_bytes();
+        measured.spare_bytes = meter.spare_bytes();
+        measured.doubt_bytes = meter.doubt_bytes();
         return measured;
       },
       [this, done = std::move(done), releases = releases_](const Result<Measurement>& measured) {
@@ -93,8 +92,7 @@ Bookings::Refusals Bookings::book(move::MoveId transfer, std::span<const Request
                                   const Measurement& measured) {
   const move::MemoryNeeds& first = requests.front().needs;
   Room room = room_in(measured, first.minds_peaks());
-  if (move_context_.running_ranks() == 0 && bookings_.empty())
-    compare_with_source(requests, measured.beside_other_jobs);
+  if (!fits_as_at_source(first, 0) || is_empty()) compare_with_source(first.source_room, room);
   Refusals refusals;
   for (const Request& request : requests) {
     const move::MemoryNeeds& needs = request.needs;
@@ -105,9 +103,12 @@ Bookings::Refusals Bookings::book(move::MoveId transfer, std::span<const Request
     }
     take_from_surplus(needs, needs.shared_bytes);
     room.take(needs.present_bytes() + streams, needs.growth_bytes());
+    room.doubt_bytes += needs.doubt_bytes();
     room.slots = less(room.slots, 1);
     stream_bytes_[transfer] += streams;
     bookings_[request.rank] = {transfer, needs, needs.present_bytes()};
+    bookings_[request.rank].is_as_at_source = fits_as_at_source(needs, 0);
+    unbooked_bytes_ = less(room.bytes_at_peaks, room.doubt_bytes);
   }
   return refusals;
 }
@@ -163,38 +164,51 @@ std::optional<move::Failure> Bookings::find_refusal(const Request& request,
                               bytes / mebibyte, room.bytes / mebibyte),
                   make_room);
   }
-  if (const std::uint64_t bytes = needs.bytes_to_book() + stream_bytes;
-      room.bytes_at_peaks < bytes && !fits_as_at_source(needs, needs.shared_bytes)) {
-    return refuse(
-        fmt::format("has too little memory: at its peak the rank needs {} MiB, and {} MiB are free "
-                    "when the ranks there are at theirs; if such peaks do not come again, give "
-                    "--accept {}",
-                    bytes / mebibyte, room.bytes_at_peaks / mebibyte, name_of(Loss::peak_memory)),
-        make_room);
+  const std::uint64_t free_bytes = less(room.bytes_at_peaks, room.doubt_bytes);
+  if (const std::uint64_t bytes = needs.bytes_to_book() + needs.doubt_bytes() + stream_bytes;
+      free_bytes < bytes && !fits_as_at_source(needs, needs.shared_bytes)) {
+    return refuse_peak(bytes, free_bytes);
   }
   return std::nullopt;
 }
 
-// Equal nodes never have quite the same amount free. But peaks that fit into the source all at once
-// may well come at once, so the little that this node lacks can then decide.
-void Bookings::compare_with_source(std::span<const Request> requests,
-                                   std::uint64_t available_bytes) {
+move::Failure Bookings::refuse_peak(std::uint64_t bytes, std::uint64_t free_bytes) const {
+  return {fmt::format("{} has too little memory: at its peak the rank needs {} MiB, and {} MiB are free "
+                      "when the ranks there are at theirs; if such peaks do not come again, give "
+                      "--accept {}",
+                      move_context_.name_of(move_context_.context.self), bytes / mebibyte, free_bytes / mebibyte, name_of(Loss::peak_memory)),
+          move::RetryPolicy::make_room};
+}
+
+std::optional<move::Failure> Bookings::raise_doubt(Rank rank, const move::Peak& peak) {
+  Booking& booking = bookings_.at(rank);
+  move::MemoryNeeds& needs = booking.needs;
+  const std::uint64_t more = less(less(peak.possible_bytes, peak.bytes), needs.doubt_bytes());
+  if (!needs.minds_peaks() || booking.is_as_at_source) return std::nullopt;
+  const std::uint64_t booked = needs.bytes_to_book() + needs.doubt_bytes();
+  if (more > unbooked_bytes_) return refuse_peak(booked + more, booked + unbooked_bytes_);
+  unbooked_bytes_ -= more;
+  needs.peak.possible_bytes += more;
+  return std::nullopt;
+}
+
+bool Bookings::is_empty() const {
+  return move_context_.running_ranks() == 0 && bookings_.empty();
+}
+
+// Equal nodes never have quite the same amount free. Between nodes that draw on the same memory, a
+// move changes nothing.
+void Bookings::compare_with_source(const move::SourceRoom& source, const Room& room) {
   constexpr std::uint64_t parts_of_tolerance = 64;
-  const move::SourceRoom& source = requests.front().needs.source_room;
-  const std::uint64_t tolerance = source.bytes / parts_of_tolerance;
-  std::uint64_t peaks_bytes = 0;
-  std::uint64_t needed_bytes = 0;
-  const auto may_have_needed = [&](std::uint64_t bytes) {
-    if (bytes <= source.bytes + tolerance) needed_bytes = std::max(needed_bytes, bytes);
-  };
-  for (const Request& request : requests) {
-    may_have_needed(request.needs.peak_bytes);
-    peaks_bytes += request.needs.peak_bytes;
-  }
-  may_have_needed(peaks_bytes);
-  const std::uint64_t room = available_bytes + (needed_bytes <= available_bytes ? tolerance : 0);
   replacement_.reset();
-  if (source.order != 0 && room >= source.bytes) replacement_ = {source.order, room - source.bytes};
+  if (source.order == 0) return;
+  std::uint64_t bytes = less(room.bytes_at_peaks, room.doubt_bytes);
+  if (is_empty() && move_context_.memory.is_as_large_as(source))
+    bytes += source.bytes / parts_of_tolerance;
+  if (move_context_.memory.shares_memory_with(source))
+    replacement_ = {source.order, room.bytes};
+  else if (bytes >= source.bytes)
+    replacement_ = {source.order, bytes - source.bytes};
 }
 
 bool Bookings::fits_as_at_source(const move::MemoryNeeds& needs, std::uint64_t bytes) const {
@@ -255,6 +269,7 @@ std::optional<move::Failure> Bookings::add_files(Booking& booking, std::uint64_t
   }
   booking.memory_bytes += bytes;
   room.take(bytes);
+  unbooked_bytes_ = less(unbooked_bytes_, bytes);
   take_from_surplus(booking.needs, bytes);
   return std::nullopt;
 }
@@ -288,7 +303,8 @@ Bookings::Room Bookings::room_in(const Measurement& measured, bool minds_peaks) 
   const Room unused = unused_bookings(measured);
   const std::uint64_t bytes = less(measured.beside_other_arrivals, unused.bytes);
   return {free_slots(), bytes,
-          minds_peaks ? less(measured.spare_bytes, unused.bytes_at_peaks) : bytes};
+          minds_peaks ? less(measured.spare_bytes, unused.bytes_at_peaks) : bytes,
+          minds_peaks ? measured.doubt_bytes + unused.doubt_bytes : 0};
 }
 
 Bookings::Room Bookings::unused_bookings(const Measurement& measured) const {
@@ -298,6 +314,7 @@ Bookings::Room Bookings::unused_bookings(const Measurement& measured) const {
   for (const auto& [rank, booking] : bookings_) {
     const std::uint64_t used =
         measured.used_bytes.contains(rank) ? measured.used_bytes.at(rank) : 0;
+    unused.doubt_bytes += booking.needs.doubt_bytes();
     unused.bytes += less(booking.memory_bytes, used);
     unused.bytes_at_peaks += less(booking.memory_bytes + booking.needs.growth_bytes(), used);
   }

@@ -66,7 +66,7 @@ void RankRelease::adopt() {
   std::vector<int> missed_signals = own.signals_unsent;
   std::ranges::copy(node_.tree.catch_up(own.signals_seen), std::back_inserter(missed_signals));
   node_.ranks.adopt(report, std::move(state.process), std::move(work_.host_ends));
-  node_.memory.adopt(rank, own.peak_memory_bytes);
+  node_.memory.adopt(rank, own.peak_memory);
   node_.fences.adopt(rank, own.fences);
   const bool has_mpi = has_mpi_process(report.stage);
   if (has_mpi) node_.resume(rank);

@@ -39,8 +39,9 @@ void LeavingRank::inspect(const NeighbourSurvey::View& survey,
         state.checkpointer->set_survey(survey.host);
         *manifest = FERRY_TRY(state.checkpointer->inspect());
         state.shared_files = state.checkpointer->shared_files(*survey.writers);
-        if (peak) peak->read();
-        return dry_run ? state.checkpointer->try_capture() : Result<>();
+        if (dry_run) FERRY_TRY(state.checkpointer->try_capture());
+        if (peak) peak->read(state.checkpointer->children_marks_bytes());
+        return {};
       },
       [this, manifest, &memory] {
         memory.measure([this, manifest, &memory, alive = lifetime_.watch()] {
@@ -109,7 +110,7 @@ void LeavingRank::capture(const NeighbourSurvey::View& survey) {
       [survey, peak = node_.memory.peak_of(work_.rank)](State& state) -> Result<> {
         state.checkpointer->set_survey(survey.host);
         FERRY_TRY(state.checkpointer->freeze());
-        if (peak) peak->read();
+        if (peak) peak->read(state.checkpointer->children_marks_bytes());
         state.shared_files = state.checkpointer->shared_files(*survey.writers);
         return {};
       },

@@ -102,7 +102,7 @@ std::vector<OutgoingTransfer::Attempt> OutgoingTransfer::take_attempts() {
   for (const Attempt& attempt : attempts) {
     if (machine().doubts_other_paths(attempt.outcome.rank))
       node_.link_broker.paths().keep_state_on_listed_address();
-    node_.memory.end_replay(attempt.outcome.rank);
+    if (const auto peak = node_.memory.peak_of(attempt.outcome.rank)) peak->end_replay();
     node_.leaving.erase(attempt.outcome.rank);
     ranks_.erase(attempt.outcome.rank);
   }

@@ -27,7 +27,7 @@ void RankHold::pack(NodeId destination) {
   nodes_step_signals_ = node_.ranks.step_signals().own();
   state_.output = node_.output.pack(rank_, destination);
   state_.peers = node_.link_broker.known_peers(rank_);
-  state_.peak_memory_bytes = node_.memory.needs_of(rank_, 0).peak_bytes;
+  state_.peak_memory = node_.memory.needs_of(rank_, 0).peak;
 }
 
 AgentRankState RankHold::seal(std::vector<std::string> written_by_other_ranks) {

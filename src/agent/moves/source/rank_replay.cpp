@@ -80,7 +80,8 @@ void RankReplay::measure_link(std::uint64_t bytes_max, Duration time_max) {
 void RankReplay::plan(const move::TwinPlan& plan) {
   plan_ = plan;
   is_starting_ = true;
-  work_.transfer.node.memory.begin_replay(work_.rank);
+  if (const auto peak = work_.transfer.node.memory.peak_of(work_.rank))
+    peak->begin_replay(replay::pointer_table_bytes + plan.log_bytes);
   work_.transfer.feed(
       [rank = work_.rank](Source& source, Instant now) { source.replay(rank, now); });
 }

@@ -802,6 +802,21 @@ TEST_F(Drain, OversubscribesOnRequestOrBeforeADeadlineAsFarAsMemoryAllows) {
   }
 }
 
+TEST_F(Drain, RisksPeaksOnlyBeforeADeadlineAndWhenEveryNodeHasRefused) {
+  for (const auto& options : {move::MoveOptions{}, {.deadline = 30s}}) {
+    node.leaving.clear();
+    start_with_one_rank(options);
+    fail_always(Ending::refused, RetryPolicy::make_room);
+    std::set<NodeId> refused;
+    for (const StartTransfer& start : take<StartTransfer>()) {
+      const bool is_asked_again = !refused.insert(start.plan.destination).second;
+      EXPECT_EQ(std::ranges::count(start.accepted, "peak-memory") == 1, is_asked_again);
+      EXPECT_TRUE(options.deadline || !is_asked_again);
+    }
+    EXPECT_EQ(task->done(), !options.deadline);
+  }
+}
+
 TEST_F(Drain, AsksAgainIfARankHasArrivedMeanwhile) {
   give_each_node_its_own_disks();
   root_answers = false;

@@ -57,6 +57,28 @@ TEST_F(BacklogTest, AProgramThatReceivesNothingGetsAGigabyteInFewReliefs) {
   EXPECT_GT(bytes, 1024 * mebibyte);
 }
 
+TEST_F(BacklogTest, NoReliefTakesMoreThanTheNodeHasRoomFor) {
+  for (int interval = 0; interval < 100; ++interval) {
+    backlog.note_room((200 * mebibyte - std::min(bytes, 200 * mebibyte)) / 2);
+    pass_interval();
+    flood(1);
+    flood(2);
+  }
+  EXPECT_GT(bytes, 190 * mebibyte);
+  EXPECT_LE(bytes, 202 * mebibyte);
+}
+
+TEST_F(BacklogTest, AProgramThatAwaitsSlowPeersGetsRareReliefs) {
+  for (Duration waited{}; waited < 30s; waited += timeouts::relief_interval) {
+    backlog.note_slow_peers();
+    pass_interval();
+    flood(1);
+    flood(2);
+  }
+  EXPECT_GT(bytes, 50 * mebibyte);
+  EXPECT_LT(bytes, 80 * mebibyte);
+}
+
 TEST_F(BacklogTest, ABusyProgramGetsOneWindowFromEachSenderInTurn) {
   for (const Rank sender : {1, 2, 1}) {
     backlog.count_received(1);
