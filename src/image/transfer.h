@@ -155,8 +155,8 @@ class Checkpointer {
   // The first half of freeze(), for a host that stops several processes before it reads any.
   Result<> stop();
 
-  // After try_capture() or freeze(): the sum over the processes of the kernel's mark for the largest
-  // child that each has waited for. A child's mark begins at its parent's size.
+  // After try_capture() or freeze(): the sum over the processes of the kernel's mark for the
+  // largest child that each has waited for. A child's mark begins at its parent's size.
   std::uint64_t children_marks_bytes() const;
 
   // After inspect(), and again after freeze(); locks are listed only then.

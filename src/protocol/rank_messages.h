@@ -170,6 +170,8 @@ struct CloseForkGate {
 
 struct FreezeAnswer {
   bool amid_freezes = false;  // some rank of the job is between its flush and its resume
+  std::uint64_t room_bytes =
+      UINT64_MAX;  // the most that the rank may now take in beyond what it has
 };
 
 // Goes to all members at once, when all run on this node and have asked. A memfd comes with it. The

@@ -32,6 +32,7 @@ struct Pattern {
   Rank source = any_rank;
   std::uint64_t tag = 0;
   std::uint64_t ignored_tag_bits = 0;
+  bool is_standing = false;  // the library always has such a receive open, and no call waits for it
 };
 
 struct Completion {
@@ -142,7 +143,11 @@ class Endpoint {
   const NodeId first_node_;
 };
 
-// The calling thread has returned from MPI_Wait or the like.
+// The calling thread enters a call that ends once its sends and receives have. If it waits only for
+// one rank, that may be named.
+void note_wait_entered(Rank sender = any_rank);
+void note_receive_returned();
+// It has returned from MPI_Wait or the like, whether or not its entry was noted.
 void note_wait_returned();
 
 // Around MPI_Test or the like. Between the two the thread does not sleep, however often MPI polls.

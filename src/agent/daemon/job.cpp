@@ -18,6 +18,7 @@
 #include "agent/hosting/boards.h"
 #include "agent/hosting/ranks.h"
 #include "agent/link_broker/link_broker.h"
+#include "agent/memory/message_room.h"
 #include "agent/memory/node_memory.h"
 #include "agent/moves/moves.h"
 #include "agent/moves/spreading.h"
@@ -93,6 +94,7 @@ struct Job::Parts {
         spreading(context, ranks, tree, moves),
         boards(context.loop, ranks),
         group_memory(ranks),
+        message_room(context, ranks, tree),
         reunions(context, ranks, tree, moves, group_memory),
         drain_socket(context, tree, moves, [this] { return own_report(); }),
         contact(loop, {spec.name, credentials, spec.nodes}),
@@ -227,7 +229,7 @@ struct Job::Parts {
 
   void tell_of_freezes(Rank rank) {
     tree.locate(rank, [this, rank](const Tree::RankPosition& position) {
-      ranks.tell(rank, protocol::FreezeAnswer{position.amid_freezes});
+      ranks.tell(rank, protocol::FreezeAnswer{position.amid_freezes, message_room.bytes_for(rank)});
     });
   }
 
@@ -557,6 +559,7 @@ struct Job::Parts {
   Spreading spreading;
   Boards boards;
   GroupMemoryRequests group_memory;
+  MessageRoom message_room;
   Reunions reunions;
   LocalDrainSocket drain_socket;
   std::optional<DrainOnSigterm> drain_on_sigterm;

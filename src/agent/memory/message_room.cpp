@@ -18,10 +18,12 @@ std::uint64_t MessageRoom::bytes_for(Rank rank) {
     share_bytes_ = less(available_bytes_(), reserve_bytes) / shares;
   }
   if (share_bytes_ < mebibyte && !std::exchange(has_told_, true)) {
-    tree_.record(Note{Note::Kind::flooded,
-                      fmt::format("the senders of rank {} wait until it receives their messages or "
-                                  "memory is freed; if the job stands still, drain the node to a larger one", rank),
-                      true});
+    tree_.record(
+        Note{Note::Kind::flooded,
+             fmt::format("the senders of rank {} wait until it receives their messages or "
+                         "memory is freed; if the job stands still, drain the node to a larger one",
+                         rank),
+             true});
   }
   return share_bytes_;
 }

@@ -75,7 +75,7 @@ class RankPeak {
   const protocol::move::Peak earlier_;
   std::atomic<bool> is_replaying_ = false;
   std::atomic<std::uint64_t> log_bytes_ = 0;  // until the first reading after the replay
-  std::mutex reading_mutex_;  // for the next six, and so that no reading replaces a newer one
+  std::mutex reading_mutex_;        // for the next six, and so that no reading replaces a newer one
   std::array<Counters, 2> latest_;  // the older comes first
   protocol::move::Peak here_;
   std::uint64_t marks_bytes_ = 0;

@@ -104,6 +104,13 @@ constexpr Duration fork_gate_poll_interval = 2ms;
 // The interval between reliefs of the senders that a crowded rank holds back. A sender that waits
 // for a core pauses for less. A program that needs 1 GB buffered waits for 16 of them.
 constexpr Duration relief_interval = 250ms;
+// The same while it waits only for ranks that compute. Those may be watching a sender's file.
+constexpr Duration slow_relief_interval = 10s;
+// How long it awaits such a rank's word that it computes, which may need a new link, and how long
+// that word holds.
+constexpr Duration wait_chain_answer = 2s;
+// A rank asks only about a wait that has lasted this long.
+constexpr Duration wait_chain_wait_min = 50ms;
 // How long a buffered send waits for room before it asks whether its receivers do too. The rounds
 // of questions take at least as long again.
 constexpr Duration full_send_buffer = 500ms;

@@ -57,6 +57,8 @@ class Channels {
   // Whether, since the last call, some peer has said that it cannot send its one-sided calls.
   bool take_call_for_credit() { return std::exchange(orders_await_credit_, false); }
 
+  bool has_open_sends() const;  // that a peer has yet to allow
+
   // Whether some peer is being moved. That ends by itself.
   bool awaits_a_peer() const;
   bool is_dialing() const { return dials_ > 0; }

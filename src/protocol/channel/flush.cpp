@@ -44,6 +44,14 @@ void Channels::on_marker(Channel& channel) {
   channel.link.marker_read = channel.link.marker_due = true;
 }
 
+bool Channels::has_open_sends() const {
+  return std::ranges::any_of(by_peer_, [](const Channel* channel) {
+    if (channel == nullptr) return false;
+    const Outbox& outbox = channel->outbox;
+    return outbox.has_offers() || (channel->is_open() && !outbox.all_written());
+  });
+}
+
 bool Channels::awaits_a_peer() const {
   return std::ranges::any_of(
       by_peer_, [](const Channel* channel) { return channel != nullptr && channel->peer_is_away; });

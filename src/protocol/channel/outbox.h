@@ -33,6 +33,7 @@ class Outbox {
   ~Outbox();
 
   bool empty() const { return oldest_ == nullptr; }
+  bool has_offers() const { return !offers_.empty(); }
   bool all_written() const { return cursor_ == nullptr; }
   bool holds_orders() const { return written_ < orders_pushed_; }
   bool inside_frame() const { return cursor_offset_ > 0; }

@@ -39,9 +39,9 @@ struct Note {
 
 constexpr std::string_view name_of(Note::Kind kind) {
   constexpr std::array<std::string_view, Note::kind_count> names = {
-      "draining", "drained",    "drain_failed", "reopened", "suspected", "cleared",
-      "stayed",   "cut",        "mended",       "stalled",  "unmovable", "rejoined",
-      "fallback", "long_drain", "local_files",  "replaced", "parted",    "late", "flooded"};
+      "draining",    "drained",  "drain_failed", "reopened",  "suspected", "cleared",  "stayed",
+      "cut",         "mended",   "stalled",      "unmovable", "rejoined",  "fallback", "long_drain",
+      "local_files", "replaced", "parted",       "late",      "flooded"};
   const auto index = static_cast<std::size_t>(kind);
   return index < names.size() ? names[index] : "unknown";
 }

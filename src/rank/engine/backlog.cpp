@@ -36,6 +36,7 @@ void Backlog::end_interval(Instant now, bool awaits_a_peer) {
   const bool has_received = std::exchange(received_, 0) > 0;
   if (std::exchange(withheld_throughout_, true) && !awaits_a_peer && now >= frozen_until_)
     relieve(has_received);
+  slow_intervals_ = std::exchange(has_slow_peers_, false) ? slow_intervals_ + 1 : 0;
   for (Sender& sender : senders_) sender.is_awaited = sender.is_being_taken_from = false;
 }
 
@@ -52,19 +53,22 @@ Backlog::Sender* Backlog::next(Choice is_chosen) {
 }
 
 void Backlog::relieve(bool has_received) {
+  constexpr int slow_intervals = timeouts::slow_relief_interval / timeouts::relief_interval;
+  if (room_bytes_ < mebibyte) return;
   has_news_ = true;
-  if (!has_received) return relieve_many(&Sender::is_ahead);
+  const bool is_due = !has_slow_peers_ || (slow_intervals_ + 1) % slow_intervals == 0;
+  if (!has_received && is_due) return relieve_many(&Sender::is_ahead);
   relieve_many(&Sender::is_passed_over);
-  relieve_one();
+  if (has_received) relieve_one();
 }
 
 // The backlog may grow by a quarter, so that a program that needs much waits for few reliefs.
 void Backlog::relieve_many(Choice is_chosen) {
   constexpr auto share_bytes_min = std::int64_t{mebibyte};  // any credit is a whole window
-  auto left = static_cast<std::int64_t>(bytes_ / 4);
+  auto left = static_cast<std::int64_t>(std::min<std::uint64_t>(bytes_ / 4, room_bytes_));
   const std::int64_t chosen = std::ranges::count_if(senders_, is_chosen);
   if (chosen == 0) return;
-  needed_bytes_ = std::max(needed_bytes_, bytes_ + bytes_ / 4);
+  needed_bytes_ = std::max(needed_bytes_, bytes_ + static_cast<std::size_t>(left));
   const std::int64_t share = std::max(left / chosen, share_bytes_min);
   for (; left > 0; left -= share) {
     Sender* const sender = next(is_chosen);

@@ -5,9 +5,10 @@
 // takes its messages. But the program may need a message that waits behind those, or one whose
 // sender waits for a rank that is held back. No rank can know that, so senders are relieved as time
 // passes: quickly if the program receives nothing at all, or waits for a later message of that
-// sender, and otherwise slowly. None is relieved while any rank is frozen: a wait that a move has
-// caused ends by itself. What a program has once needed and then taken, it gets again without a
-// wait.
+// sender, and otherwise slowly. A program that waits only for ranks that compute needs nothing, and
+// its reliefs are rare. No relief takes more than the node's memory allows. None is relieved while
+// any rank is frozen: a wait that a move has caused ends by itself. What a program has once needed
+// and then taken, it gets again without a wait.
 #pragma once
 
 #include <utility>
@@ -30,6 +31,9 @@ class Backlog {
   void count_received(int messages) { received_ += messages; }
   // A receive or a probe names the sender, and none of its messages here matches.
   void note_awaited(Rank sender) { senders_[sender].is_awaited = true; }
+  // In this interval the program waits only for ranks that compute; see wait_chain.h.
+  void note_slow_peers() { has_slow_peers_ = true; }
+  void note_room(std::uint64_t bytes) { room_bytes_ = bytes; }
 
   bool crowded() const { return bytes_ > crowded_bytes; }
   bool is_ahead(Rank sender) const { return is_full() && senders_[sender].is_ahead(); }
@@ -68,6 +72,9 @@ class Backlog {
   std::size_t full_bytes_ = crowded_bytes;  // never falls
   std::size_t needed_bytes_ = 0;            // the most that a quick relief has let in
   std::int64_t received_ = 0;               // messages, in this interval
+  std::uint64_t room_bytes_ = UINT64_MAX;   // for one interval's reliefs, by the agent's last word
+  int slow_intervals_ = 0;                  // in a row
+  bool has_slow_peers_ = false;             // in this interval
   Rank turn_ = 0;
   Instant interval_ends_at_ = Instant::min();
   Instant frozen_until_ = Instant::min();

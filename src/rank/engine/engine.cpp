@@ -181,6 +181,8 @@ void Engine::offered(const Envelope& envelope, std::size_t bytes, std::uint64_t 
 }
 
 [[gnu::flatten]] void Engine::arrived_whole(const Envelope& envelope, ByteView message) {
+  if (Lane{envelope.lane} == Lane::pmi && envelope.tag >= WaitChain::question_tag) [[unlikely]]
+    return wait_chain_.take(label_of(envelope), Clock::now());
   mailbox_.take_whole(Lane{envelope.lane}, label_of(envelope), message);
 }
 

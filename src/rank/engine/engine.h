@@ -17,6 +17,7 @@
 #include "rank/engine/agent_line.h"
 #include "rank/engine/links.h"
 #include "rank/engine/mailbox.h"
+#include "rank/engine/wait_chain.h"
 #include "rank/engine/wakeup.h"
 #include "rank/heap.h"
 
@@ -97,7 +98,9 @@ class Engine final : protocol::channel::Host {
   void end_busy_call();
   void wait_a_little(Lock& lock);
   void rest(Lock& lock);
-  void relieve_senders(Instant now);
+  void note_rest(Instant now);
+  void follow_waits(Instant now, bool program_is_away);
+  void relieve_senders(Instant now, bool for_orders = false);
   template <class Condition>
   void wait_until(Lock& lock, Condition is_over) {
     while (!is_over()) progress() ? end_busy_call() : wait_a_little(lock);
@@ -149,6 +152,11 @@ class Engine final : protocol::channel::Host {
   Heap heap_;
   protocol::channel::Channels channels_;
   Backlog backlog_;
+  WaitChain wait_chain_{heap_};
+  std::uint32_t waits_ = 0;         // for messages, that have lasted a round
+  std::uint32_t absences_ = 1;      // rises whenever the program has called MPI
+  Rank awaited_sender_ = any_rank;  // by the latest of those waits, if its call has named one
+  Instant wait_began_at_;
   Mailbox mailbox_;
   Links links_;
   AgentLine agent_;

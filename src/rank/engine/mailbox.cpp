@@ -109,6 +109,19 @@ void Mailbox::note_awaited_senders() {
   }
 }
 
+std::set<Rank> Mailbox::awaited_senders() {
+  std::set<Rank> senders;
+  filling_.for_each([&](const Receive& /*receive*/) { senders.insert(any_rank); });
+  for (const Queues& queues : lanes_) {
+    queues.receives.for_each([&](const Receive& receive) {
+      const bool takes_orders = receive.lane == Lane::window && receive.pattern.source == any_rank;
+      if (takes_orders || receive.pattern.is_standing) return;
+      senders.insert(receive.lane == Lane::tagged ? receive.pattern.source : any_rank);
+    });
+  }
+  return senders;
+}
+
 bool Mailbox::has_target_completion() {
   const auto& waiting = completions_of(Lane::window);
   for (; passed_over_ < waiting.size(); ++passed_over_) {

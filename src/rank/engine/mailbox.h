@@ -2,6 +2,7 @@
 #pragma once
 
 #include <deque>
+#include <set>
 
 #include "protocol/channel/channels.h"
 #include "rank/engine/backlog.h"
@@ -28,6 +29,8 @@ class Mailbox {
 
   // Tells the backlog which senders the open receives name.
   void note_awaited_senders();
+  // Those for which the program's receives wait. any_rank stands for what is no plain receive too.
+  std::set<Rank> awaited_senders();
 
   // ---- From the service thread: the completions of Listeners that are a window's target.
   bool has_target_completion();

@@ -26,10 +26,12 @@ void Engine::serve() {
     links_.tick(Clock::now());
     const bool program_is_here = std::exchange(program_called_, false);
     if (program_is_here) relieve_senders(Clock::now());
+    absences_ += program_is_here ? 1 : 0;
     const bool called = answer_agent();
     links_.look_at_all_sockets_next();
     if (progress() || called) program_wakeup_.wake();
-    if (channels_.take_call_for_credit()) relieve_senders(Clock::now());
+    follow_waits(Clock::now(), !program_is_here && !program_wakeup_.has_sleepers());
+    if (channels_.take_call_for_credit()) relieve_senders(Clock::now(), /*for_orders=*/true);
     serve_unpolled_orders(lock);
     if (loans_ == Loans::allowed) links_.exchange_loans();
     flush_once_loans_have_ended();
@@ -60,6 +62,7 @@ bool Engine::answer_agent() {
                           [](CloseForkGate close) { fork_gate::close_for(close.lease); },
                           [&](FreezeAnswer answer) {
                             backlog_.note_freezes(Clock::now(), answer.amid_freezes);
+                            backlog_.note_room(answer.room_bytes);
                           },
                           [&](const GroupMemoryAnswer& answer) {
                             take_group_memory(answer, std::move(call->descriptors));

@@ -5,6 +5,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include "base/timeouts/rank.h"
 #include "rank/engine/engine.h"
 #include "rank/engine/home_cpu.h"
 #include "rank/engine/poll_backoff.h"
@@ -21,6 +22,15 @@ constexpr std::uint64_t empty_polls_until_idle = 2;
 
 // The library is preloaded, so its thread-local data can be reached without a call.
 [[gnu::tls_model("initial-exec")]] constinit thread_local PollBackoff backoff;
+
+// A wait for messages gets a number once it has lasted a round.
+struct Wait {
+  bool is_entered = false;
+  Rank sender = any_rank;
+  std::uint32_t number = 0;
+};
+[[gnu::tls_model("initial-exec")]] constinit thread_local Wait own_wait;
+constinit std::atomic<std::uint32_t> long_wait = 0;  // its number, until another thread rests
 
 long times_displaced() {
   rusage usage{};
@@ -40,7 +50,18 @@ bool yield_core() {
 
 }  // namespace
 
+void note_wait_entered(Rank sender) {
+  own_wait.is_entered = true;
+  own_wait.sender = sender;
+}
+
+void note_receive_returned() {
+  own_wait.is_entered = false;
+  if (std::exchange(own_wait.number, 0) != 0) long_wait.store(0, std::memory_order_relaxed);
+}
+
 void note_wait_returned() {
+  note_receive_returned();
   backoff.wait_returned();
 }
 
@@ -130,9 +151,38 @@ void Engine::wait_a_little(Lock& lock) {
   if (backoff.round_is_over()) rest(lock);
 }
 
-void Engine::relieve_senders(Instant now) {
+void Engine::note_rest(Instant now) {
+  if (own_wait.is_entered && own_wait.number != 0 && own_wait.number == long_wait) return;
+  own_wait.number = own_wait.is_entered ? ++waits_ : 0;
+  long_wait.store(own_wait.number, std::memory_order_relaxed);
+  awaited_sender_ = own_wait.sender;
+  wait_began_at_ = now;
+}
+
+// Whoever has a send open may be waiting for credit. The waits of threads that take turns are too
+// short to count.
+void Engine::follow_waits(Instant now, bool program_is_away) {
+  if (!wait_chain_.is_due(now, channels_.withholds_credit()) || loans_ != Loans::allowed) return;
+  WaitChain::Program program;
+  if (!channels_.has_open_sends()) {
+    program.wait = long_wait;
+    if (program.wait == 0 && program_is_away) program.absence = absences_;
+    if (program.wait != 0 && now >= wait_began_at_ + timeouts::wait_chain_wait_min)
+      program.awaited =
+          awaited_sender_ < size_ ? std::set{awaited_sender_} : mailbox_.awaited_senders();
+  }
+  const auto is_no_help = [this](Rank rank) {
+    return rank >= size_ || rank == rank_ || backlog_.is_ahead(rank);
+  };
+  if (std::ranges::any_of(program.awaited, is_no_help)) program.awaited.clear();
+  for (const Label& label : wait_chain_.look(now, program)) copy_out(Lane::pmi, label, {});
+  carry_out();
+}
+
+void Engine::relieve_senders(Instant now, bool for_orders) {
   if (!backlog_.interval_is_over(now, channels_.withholds_credit())) return;
   mailbox_.note_awaited_senders();
+  if (!for_orders && wait_chain_.awaits_slow_ranks(now, long_wait)) backlog_.note_slow_peers();
   backlog_.end_interval(now, channels_.awaits_a_peer());
   channels_.release_credit();
   channels_.tell_agent(protocol::FreezeQuestion{});
@@ -141,6 +191,8 @@ void Engine::relieve_senders(Instant now) {
 
 void Engine::rest(Lock& lock) {
   const Instant now = Clock::now();
+  note_rest(now);
+  follow_waits(now, /*program_is_away=*/false);
   relieve_senders(now);
   const PollBackoff::Advice advice = backoff.advise(now, channels_.is_dialing());
   core_is_shared_ = backoff.shares_core();

@@ -5,6 +5,7 @@
 #include "rank/endpoint.h"
 #include "rank/export.h"
 #include "rank/mpi/collective_calls/lifetime.h"
+#include "rank/mpi/one_sided/library.h"
 #include "rank/pmi/placement.h"
 #include "rank/symbols.h"
 
@@ -59,8 +60,22 @@ void note_probe_entered() {
   FERRY_WRAP_NAME(name, note_entry, note_return)  \
   FERRY_WRAP_NAME(P##name, note_entry, note_return)
 
-FERRY_WRAP(MPI_Wait, [] {}, note_wait_returned)
-FERRY_WRAP(MPI_Waitall, [] {}, note_wait_returned)
+FERRY_WRAP(MPI_Wait, note_wait_entered, note_wait_returned)
+FERRY_WRAP(MPI_Waitall, note_wait_entered, note_wait_returned)
+
+// Open MPI 5 shows ferry none of its receives, so only the call tells whom it waits for.
+#define FERRY_WRAP_RECEIVE(name)                                                                 \
+  FERRY_EXPORT int name(Word a, Word b, Word c, int source, Word e, Word communicator, Word g) { \
+    static auto* const original = find_next<decltype(name)>(#name);                              \
+    const bool is_of_world = communicator == one_sided::library.world && source >= 0;            \
+    note_wait_entered(is_of_world ? source : any_rank);                                          \
+    const int result = original(a, b, c, source, e, communicator, g);                            \
+    note_receive_returned();                                                                     \
+    return result;                                                                               \
+  }
+
+FERRY_WRAP_RECEIVE(MPI_Recv)
+FERRY_WRAP_RECEIVE(PMPI_Recv)
 
 // A profiling tool's wrapper is called as it is, and comes back here under the PMPI name.
 #define FERRY_WRAP_WAIT_FOR_ANY(name, profiling_name, poll)                                    \

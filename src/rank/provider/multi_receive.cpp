@@ -44,7 +44,8 @@ void MultiReceive::complete(fi_cq_err_entry& entry) {
 }
 
 void MultiReceive::post() {
-  Endpoint::instance().receive(Lane::tagged, {.tag = untagged_bit}, buffers_.front().unused, this);
+  Endpoint::instance().receive(Lane::tagged, {.tag = untagged_bit, .is_standing = true},
+                               buffers_.front().unused, this);
 }
 
 }  // namespace ferry::rank::provider

@@ -79,7 +79,7 @@ ssize_t Port::send_or_copy(const Label& label, ByteView message, void* context) 
 ssize_t Port::receive(const Receive& operation) {
   if ((operation.flags & FI_DISCARD) != 0) return -FI_EBADFLAGS;
   const Pattern pattern{addresses_->rank_at(operation.peer), operation.tag,
-                        operation.ignored_tag_bits & ~untagged_bit};
+                        operation.ignored_tag_bits & ~untagged_bit, operation.tag == untagged_bit};
   if ((operation.flags & FI_PEEK) != 0) {
     peek(pattern, operation);
   } else if ((operation.flags & FI_CLAIM) != 0) {

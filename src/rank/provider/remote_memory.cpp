@@ -36,7 +36,7 @@ void RemoteMemory::serve(const Completion& completion) {
 }
 
 void RemoteMemory::await_question() {
-  endpoint_.receive(Lane::tagged, {.tag = question_tag},
+  endpoint_.receive(Lane::tagged, {.tag = question_tag, .is_standing = true},
                     std::as_writable_bytes(std::span(&question_, 1)), this);
 }
 

@@ -173,10 +173,12 @@ std::optional<move::Failure> Bookings::find_refusal(const Request& request,
 }
 
 move::Failure Bookings::refuse_peak(std::uint64_t bytes, std::uint64_t free_bytes) const {
-  return {fmt::format("{} has too little memory: at its peak the rank needs {} MiB, and {} MiB are free "
-                      "when the ranks there are at theirs; if such peaks do not come again, give "
-                      "--accept {}",
-                      move_context_.name_of(move_context_.context.self), bytes / mebibyte, free_bytes / mebibyte, name_of(Loss::peak_memory)),
+  return {fmt::format(
+              "{} has too little memory: at its peak the rank needs {} MiB, and {} MiB are free "
+              "when the ranks there are at theirs; if such peaks do not come again, give "
+              "--accept {}",
+              move_context_.name_of(move_context_.context.self), bytes / mebibyte,
+              free_bytes / mebibyte, name_of(Loss::peak_memory)),
           move::RetryPolicy::make_room};
 }
 

@@ -115,7 +115,7 @@ class Bookings {
   std::map<move::MoveId, std::uint64_t> stream_bytes_;  // of the transfers that have a booking
   std::optional<Replacement> replacement_;
   std::uint64_t unbooked_bytes_ = 0;  // after the last booking, with all ranks at their peaks
-  std::uint64_t asked_bytes_ = 0;  // by the transfers that wait for a measurement
+  std::uint64_t asked_bytes_ = 0;     // by the transfers that wait for a measurement
   std::uint64_t asked_growth_bytes_ = 0;
   std::uint64_t releases_ = 0;
 };
