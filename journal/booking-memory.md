@@ -41,7 +41,6 @@ The first version added up all faults since the start, and had no correction for
 The growing figure was also the job's claim, so it would have taken the room and the twins from every other job on the machine.
 
 Whatever ran between two readings either lives at the second and has a mark, or has ended between them. So the largest sum of the marks and the new faults over all stretches is a bound too. A late reading loosens it, and misses nothing. The same holds for the count of freed huge pages.
-`ru_maxrss` was not tried: the agent reads it only in the freeze, which comes after the booking.
 
 The largest sum is kept, so a wrong reading stays. A child shows its parent's size until its `exec`, so a fork of less than a second counts by its faults.
 
@@ -61,3 +60,30 @@ A refusal for a peak also held before a deadline, where it lost the job for cert
 - After a replay that failed, a new and brief peak is missed if the log had raised the mark above it.
 - A claim leaves out the huge pages of ended children.
 - A job is unseen if it has both another network namespace and no visible process, as in a container or under `hidepid`.
+
+## The first attempt was removed
+
+All of the above is in 447f33ed, 996a920c, 9ddbd74f and d614b216, and 09290a15 took it out for a while.
+
+The first whole test run showed why. In `test_files_on_tmpfs_count_as_memory_when_booked_and_again_when_they_arrive`, a rank of about 1 MiB had run `touch` once. Other tests freed huge pages meanwhile, so each fault of `touch` counted as a huge page, and the move was refused for a peak of 426 MiB.
+Any wrapper script on a node without a tight control group could meet that, and three older cases passed only after their source had been given a control group.
+Without the term for huge pages the bound would miss what a brief child has on them, which 0.3.0 sees for dynamic programs.
+
+## The second attempt
+
+It is the first, with a bound on the huge pages that is not the machine's. The kernel keeps the mark of each process's largest ended child, and the freeze already reads it for the CPU times.
+
+| Option for huge pages | Verdict |
+|---|---|
+| The children's system time, since a huge page must be cleared | Only reasoned about. `/proc` gives it in steps of 10 ms, in which a core clears some 200 of them |
+| Stop each rank before the booking, to read the mark | Not built. Every drain would pay for a check that an equal spare never needs |
+| Let the wrappers of `wait` publish the mark | Not built. It is the notes again, and misses static parents |
+| **Book without huge pages, and check again when the image has arrived** | Built |
+
+The term for huge pages is now at most the sum of those marks. For a shell that has run `touch`, that is a few MiB. The destination compares the rise with what its booking had left, and refuses before the commit. The source keeps the marks, so its next attempt is refused before any copy.
+All cases of the group `memory` that the first attempt passed also pass while another program frees 300 MiB of huge pages several times a second. So does `memory/commands-beside-freed-huge-pages`, which it failed.
+
+- A child's mark begins at its parent's size. So a large rank that runs commands can count twice, while the machine frees huge pages.
+- Children with huge pages that have one parent and run at once count as the largest of them.
+- A rank that is at the destination already has no marks until it has been stopped there.
+- `memory/busy-helper-without-control-group` is refused, and 0.3.0 moved it. Its helper's mark is its parent's, so the kernel's counters are those of a helper that has taken as much.

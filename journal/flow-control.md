@@ -32,6 +32,28 @@ beyond that leaves messages in the caller's buffers.
 With the receiver stopped for 4 s, the peak memory of the sender grew by 17.7 MB at 40,000 messages of
 4 KB a second and by 16.4 MB at 400,000 of 200 bytes; the receiver's by at most 18.3 MB as it caught up.
 
+## A bound at last
+
+The rise above had no end, so a rank that waited for a slow peer was killed for memory. `mpi/flood-at-memory-limit` shows that on 0.3.0.
+
+| Option | Outcome |
+|---|---|
+| Ask those that the rank waits for, and take silence for computing | Built in 3bb93e89 and removed: [three correct programs crawled](bugs/flood-beside-slow-peer.md) |
+| Write the surplus to a file | Only reasoned about. ferry must need no disk, and Open MPI 5 keeps the messages itself |
+| Only a bound by free memory | It ends the kills. But a rank would still fill its node within seconds, where `mpirun` takes 13 MiB, and a drain would have to carry that |
+| **That bound, and holding back on positive proof** | Built |
+
+The agent already answers a crowded rank every 250 ms. It now adds half the node's free memory beyond 64 MiB, divided among the ranks that ask, and no relief takes more. A program that needs more than its node has stands still with a message, where it used to be killed.
+
+The proof avoids each fault of the first attempt.
+
+- Only a thread in `MPI_Recv`, `MPI_Wait` or `MPI_Waitall` asks, and only if the rank has no send open and every open receive names a rank. So a wait in a window's call never counts.
+- The answer comes from the other rank's service thread, and silence counts as a wait for a sender after 2 s.
+- A rank that has called MPI since it was first asked, and has not ended the wait, may be polling. The reliefs are then quick for the rest of that wait.
+- A rank may watch a file that the sender writes, so reliefs go on every 10 s. Such a program gets 1 GB in under three minutes, where it took 4 s, and `mpirun` on one node would not end it.
+
+The fast path has one more comparison for each arriving message, and `MPI_Recv` has a wrapper that writes two thread-local words.
+
 ## The copy for the resend
 
 A frame must survive its link, and the obvious ways cost either a copy of every message or a round

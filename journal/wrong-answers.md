@@ -8,16 +8,16 @@ Not all did. What is open is among the [known issues](../docs/known-issues.md).
 
 | End | Meaning | Wrong answers (W) | Ended jobs (J) that were worked on |
 |---|---|---|---|
-| Fixed | The fault is gone | 18 | 18 |
+| Fixed | The fault is gone | 18 | 15 |
 | Fixed by naming it | Nothing is lost or hangs in silence any more, but the status is not 0 and the user must act | 0 | 1 |
 | Refused | ferry declines by name, before the commit or the launch | 0 | 2 |
 | Limit | The fault stays, and the journal says why | 8 | 4 |
 | Partly, the rest a limit | A part is fixed or refused, and all the rest is a limit | 18 | 2 |
-| Partly open | A part has ended, and a part has none of the three ends | 0 | 7 |
+| Partly open | A part has ended, and a part has none of the three ends | 0 | 5 |
 | Open | No part has ended | 0 | 1 |
-| All | | 44 | 35 |
+| All | | 44 | 30 |
 
-Nothing was done in ferry for the other 11 J rows. They concern a pid namespace for each rank, flow control, starved agents and some single bugs.
+Nothing was done in ferry for the other 16 J rows, or [the attempt was removed](booking-memory.md). They concern a pid namespace for each rank, peaks of memory, flow control, starved agents and some single bugs.
 
 ## The rows
 
@@ -88,9 +88,13 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by cause. 
 | J21 | A launch timed out if Slurm suspended its allocation while the agents started | **Fixed.** | `test_a_suspension_does_not_use_up_the_agents_time_to_start` | [run-begins-in-suspended-allocation](bugs/run-begins-in-suspended-allocation.md) | |
 | J22 | A job was killed for memory on a spare that was up to 1/64 smaller | **Fixed.** A spare of the same size may still have 1/64 less free | `memory/joint-peak-on-slightly-smaller-spare` | [booking-memory](booking-memory.md) | |
 | J23 | A booking missed a job in another network namespace | **Partly open.** Fixed where a process of that namespace is visible | `memory/peaks-in-two-network-namespaces` | [booking-memory](booking-memory.md) | |
-| J24 | A rank's peak missed the huge pages of a brief child | **Partly open.** Fixed for the job's own ranks. Open for orphans, and for another job's ranks on the destination | `memory/peak-in-helpers-huge-pages` | [booking-memory](booking-memory.md) | A second reader (a model): the case passes. The price is a needless refusal (`memory/commands-beside-freed-huge-pages`) |
+| J24 | A rank's peak missed the huge pages of a brief child | **Partly open.** Fixed for the ranks that move. Open for orphans, and for the ranks that are at the destination | `memory/peak-in-helpers-huge-pages`, `memory/commands-beside-freed-huge-pages` | [booking-memory](booking-memory.md) | |
 | J25 | Brief children of different parents counted as the largest of them | **Fixed.** | `memory/peak-of-helpers-with-different-parents` | [booking-memory](booking-memory.md) | A second reader (a model): it holds. Commands in turn added up without end, which is mended |
 | J26 | Samples missed a long child | **Fixed.** | `memory/peak-of-long-static-helper` | [booking-memory](booking-memory.md) | A second reader (a model): it holds. The price is a needless refusal (`memory/busy-helper-without-control-group`) |
+| J27 | A flood of short messages had no bound | **Fixed.** The node's memory is the bound | `mpi/flood-at-memory-limit`, `mpi/flood-beside-slow-peer`, `mpi/flood-beside-distant-slow-rank`, `mpi/flood-under-open-mpi-5` | [flow-control](flow-control.md#a-bound-at-last) | |
+| J28 | A busy rank waits for minutes for a message behind a flood | **Open.** An attempt failed (86c7abb7): a rank that takes streams in turn grew by over 750 MiB | `mpi/busy-rank-names-no-sender` (still fails) | [busy-rank-passes-over-slowly](bugs/busy-rank-passes-over-slowly.md) | |
+| J29 | A program that overflows its buffer for `MPI_Bsend` hangs | **Open.** The program is faulty. A deadline was tried, and ended correct jobs | `mpi/bsend-overflow-of-one-rank` (still fails) | [bsend-overflow-waits](bugs/bsend-overflow-waits.md) | |
+| J30 | A long receive waits for a crowded sender that computes | **Open.** An attempt failed: the sender grew by 307 MiB in place of 43 | None | [receive-needs-busy-sender](bugs/receive-needs-busy-sender.md) | |
 | J31 | `mremap` fails during a pre-copy | **Open.** Two fixes failed in small programs | `limits/mremap-of-part-replaced-in-pre-copy` (still fails) | [mremap-of-part-replaced-in-pre-copy](bugs/mremap-of-part-replaced-in-pre-copy.md) | |
 | J32 | `mbind` names a NUMA node that the destination lacks | **Partly, the rest a limit.** Refused (`numa-nodes`) for a rank with a policy. One that sets its first policy later is a limit | `test_a_machine_with_one_node_is_refused_unless_accepted_and_then_warns` | [mbind-after-move-to-fewer-nodes](bugs/mbind-after-move-to-fewer-nodes.md) | Yes. A wrapper was not tried |
 | J33 | With `--common-cpu`, generated code dies of SIGILL after a move | **Limit.** | `limits/cpuid-in-generated-code` | [common-cpu](common-cpu.md) | Yes |

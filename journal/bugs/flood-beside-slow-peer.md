@@ -4,7 +4,7 @@
 
 **Cause.** While a program calls MPI and receives nothing, [its bound rises](../flow-control.md) by a quarter every 250 ms.
 
-**Fix.** None. Rank 2 may be waiting for rank 1, and rank 0 cannot know. With a fixed bound such a program hangs, although it ends under its own
+**Why it is hard.** Rank 2 may be waiting for rank 1, and rank 0 cannot know. With a fixed bound such a program hangs, although it ends under its own
 launcher: `test_a_rank_takes_in_what_it_must_pass_over` is one. Asking rank 2 does not help, since it may poll or watch a file.
 
 Asking was built all the same (3bb93e89), and undone. A rank that withheld credit asked those that it waited for, and they asked on. If no answer came, it took them to compute,
@@ -16,6 +16,8 @@ and its bound rose by only 1 MiB a second. That held the memory down, except und
 
 So silence does not show that no relief is needed.
 
-**Test.** `mpi/flood-beside-slow-peer`, `mpi/flood-beside-distant-slow-rank` and `mpi/flood-under-open-mpi-5` are expected to fail. A fix must keep the three cases above passing.
+**Fix.** Two rules, of which [flow control](../flow-control.md#a-bound-at-last) has the reasons. A rank holds its senders back only on the word of those that it waits for, and no relief takes more than the node has free.
+
+**Test.** `mpi/flood-beside-slow-peer`, `mpi/flood-beside-distant-slow-rank`, `mpi/flood-under-open-mpi-5`, `mpi/flood-beside-waitall` and `mpi/flood-at-memory-limit`. The three cases above still pass.
 
 **Found by.** Not recorded. It turned up while other bugs were being fixed and checked.

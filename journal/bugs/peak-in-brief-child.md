@@ -18,3 +18,5 @@ and brief helpers of different parents count as the largest of them.
 **Test.** `memory/peak-in-brief-child`, `memory/peak-of-several-brief-children` and `memory/peaks-of-nested-helpers-add-up`.
 
 **Found by.** Not recorded. It turned up while other bugs were being fixed and checked.
+
+**Since then.** [A bound from the kernel's counters](../booking-memory.md) has replaced the samples and the notes.

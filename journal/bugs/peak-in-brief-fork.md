@@ -15,3 +15,5 @@ the peak of every rank that has called `system`.
 **Test.** `memory/peak-in-brief-fork` and `memory/peak-in-killed-helper`. `memory/peak-in-helpers-huge-pages` is expected to fail.
 
 **Found by.** Not recorded. It turned up while other bugs were being fixed and checked.
+
+**Since then.** [A bound from the kernel's counters](../booking-memory.md) has replaced the samples and the notes.

@@ -13,3 +13,5 @@
 **Test.** `memory/peak-of-small-busy-helper`. `memory/peak-of-small-static-helper` is expected to fail.
 
 **Found by.** A tester of recent fixes.
+
+**Since then.** [A bound from the kernel's counters](../booking-memory.md) has replaced the samples and the notes.

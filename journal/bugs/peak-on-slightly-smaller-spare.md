@@ -12,3 +12,5 @@ If the sum does not fit the source either, the peaks cannot have come at once, a
 **Test.** `memory/peak-on-slightly-smaller-spare`.
 
 **Found by.** An independent tester (a model).
+
+**Since then.** [A bound from the kernel's counters](../booking-memory.md) has replaced the samples and the notes.

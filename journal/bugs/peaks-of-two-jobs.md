@@ -13,3 +13,5 @@ and against the limits of the control groups that they share. An agent publishes
 `memory/peaks-in-two-network-namespaces` is expected to fail.
 
 **Found by.** A tester of the operator's commands.
+
+**Since then.** [A bound from the kernel's counters](../booking-memory.md) has replaced the samples and the notes.

@@ -94,7 +94,7 @@ struct Job::Parts {
         spreading(context, ranks, tree, moves),
         boards(context.loop, ranks),
         group_memory(ranks),
-        message_room(context, ranks, tree),
+        message_room(context, tree),
         reunions(context, ranks, tree, moves, group_memory),
         drain_socket(context, tree, moves, [this] { return own_report(); }),
         contact(loop, {spec.name, credentials, spec.nodes}),

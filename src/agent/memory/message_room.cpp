@@ -6,18 +6,23 @@
 
 namespace ferry::agent {
 
-MessageRoom::MessageRoom(const Context& context, const Ranks& ranks, Tree& tree)
-    : ranks_(ranks), tree_(tree), available_bytes_(memory_gauge(context)) {}
+MessageRoom::MessageRoom(const Context& context, Tree& tree)
+    : tree_(tree), available_bytes_(memory_gauge(context)) {}
 
-// All the node's ranks may ask at once, and each may still be getting what it was last allowed.
+// Each rank that asks may still be getting what it was last allowed.
 std::uint64_t MessageRoom::bytes_for(Rank rank) {
   constexpr std::uint64_t reserve_bytes = 64 * mebibyte;  // for the agent, and for a drain
-  if (Clock::now() >= measured_at_ + timeouts::relief_interval / 2) {
-    measured_at_ = Clock::now();
-    const std::size_t shares = 2 * std::max<std::size_t>(ranks_.reports().size(), 1);
-    share_bytes_ = less(available_bytes_(), reserve_bytes) / shares;
+  const Instant now = Clock::now();
+  if (now >= measured_at_ + timeouts::relief_interval / 2) {
+    measured_at_ = now;
+    free_bytes_ = less(available_bytes_(), reserve_bytes);
+    std::erase_if(asked_at_, [&](const auto& each) {
+      return now > each.second + 4 * timeouts::relief_interval;
+    });
   }
-  if (share_bytes_ < mebibyte && !std::exchange(has_told_, true)) {
+  asked_at_[rank] = now;
+  const std::uint64_t share_bytes = free_bytes_ / (2 * asked_at_.size());
+  if (share_bytes < mebibyte && !std::exchange(has_told_, true)) {
     tree_.record(
         Note{Note::Kind::flooded,
              fmt::format("the senders of rank {} wait until it receives their messages or "
@@ -25,7 +30,7 @@ std::uint64_t MessageRoom::bytes_for(Rank rank) {
                          rank),
              true});
   }
-  return share_bytes_;
+  return share_bytes;
 }
 
 }  // namespace ferry::agent

@@ -2,24 +2,24 @@
 #pragma once
 
 #include <functional>
+#include <map>
 
-#include "agent/hosting/ranks.h"
 #include "agent/tree/tree.h"
 
 namespace ferry::agent {
 
 class MessageRoom {
  public:
-  MessageRoom(const Context& context, const Ranks& ranks, Tree& tree);
+  MessageRoom(const Context& context, Tree& tree);
 
   // For a rank that holds its senders back. The user is told once if there is none.
   std::uint64_t bytes_for(Rank rank);
 
  private:
-  const Ranks& ranks_;
   Tree& tree_;
   std::function<std::uint64_t()> available_bytes_;
-  std::uint64_t share_bytes_ = 0;
+  std::map<Rank, Instant> asked_at_;  // of late
+  std::uint64_t free_bytes_ = 0;
   Instant measured_at_ = Instant::min();
   bool has_told_ = false;
 };

@@ -2,14 +2,7 @@
 # It joins rank 0, whose node has 600 MiB. Rule: the drain succeeds with no --accept.
 . "$CASES/memory-limit.inc"
 cc -static -o take "$CASES/take.c"
-make_cgroup 600
-# Node 1 stands for a machine of its own, so it must not see the huge pages that other tests free.
-cp /proc/vmstat /proc/meminfo .
-set_up_node() {
-  (($1 != 0)) || echo $$ >"$CGROUP/cgroup.procs"
-  (($1 != 1)) || for name in vmstat meminfo; do mount --bind $name /proc/$name; done
-}
-start_own_nodes
+limit_node_0 600
 start -n 2 --slots 2 --ppn 1 python3 -c 'if True:
   import itertools, os, time
   works = os.environ["FERRY_RANK"] == "1"

@@ -3,7 +3,8 @@
 . "$HERE/cases/memory/memory-limit.inc"
 build
 limit_node_0 300
-start -n 3 --slots 2 --ppn 1 --spares 0 ./program
+NODES=("${NODES[@]:0:6}") # no spare
+start -n 3 --slots 2 --ppn 1 ./program
 is_full() { grep -q 'no memory left for unreceived messages' "$ERR" || ! job_runs; }
 await 60 is_full || fail "the launcher has not said that the senders wait"
 finish
