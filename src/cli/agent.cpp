@@ -10,6 +10,7 @@
 #include "agent/contact.h"
 #include "agent/daemon/daemon.h"
 #include "agent/drained_boot.h"
+#include "agent/hold_point.h"
 #include "agent/hosting/leftovers.h"
 #include "agent/hosting/scratch_directories.h"
 #include "agent/kept_release.h"
@@ -115,7 +116,10 @@ Result<> announce(const AgentArguments& options, const net::Address& address) {
 
 Result<int> serve(const AgentArguments& options) {
   const bool is_of_member = scheduler::is_agent_of_member();
-  if (is_of_member) std::ignore = signal(SIGTERM, SIG_IGN);  // see scheduler::agents_in()
+  if (is_of_member) {
+    agent::HoldPoint::block("member.agent");  // a test's moment for the grace time to begin
+    std::ignore = signal(SIGTERM, SIG_IGN);   // see scheduler::agents_in()
+  }
   FERRY_TRY(agent::switch_to_release(options.release));
   if (!options.command.empty()) {
     const std::vector<std::string> words = FERRY_TRY(split_shell_words(options.command));

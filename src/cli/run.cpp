@@ -355,8 +355,10 @@ int follow(net::Loop& loop, const RunArguments& options, Launch& launch, Foregro
   return exit_status;
 }
 
-// `then` is left with what this process has to do once it is no launcher any more.
-int launch_and_follow(const RunArguments& options, Plan plan, EventLog log, net::Task& then) {
+// `then` is left with what this process has to do once it is no launcher any more. After an error,
+// no rank has started.
+Result<int> launch_and_follow(const RunArguments& options, Plan plan, EventLog log,
+                              net::Task& then) {
   net::Loop loop;
   Launch launch(loop, std::move(plan));
   std::optional<Foreground> foreground;
@@ -370,6 +372,7 @@ int launch_and_follow(const RunArguments& options, Plan plan, EventLog log, net:
     }
   });
   if (const Result<> started = launch.start(); !started) {
+    if (failure_status == protocol::exit_stopped_by_ferry) return tl::unexpected(started.error());
     return give_up(failure_status, started.error());
   }
   warn_of_needed_nodes_once(launch.spec(), is_stand_in(options));
@@ -393,6 +396,40 @@ int launch_and_follow(const RunArguments& options, Plan plan, EventLog log, net:
   return exit_status;
 }
 
+// After an error, no rank has started. `logging` is started by the first try that gets that far.
+Result<int> try_launch(const RunArguments& options, Plan plan, const LogOptions& log_options,
+                       std::optional<Logging>& logging) {
+  protocol::JobSpec& spec = plan.spec;
+  const bool is_open_mpis =
+      options.job.dialect == Dialect::open_mpi_4 || options.job.dialect == Dialect::open_mpi_5;
+  FERRY_TRY(mpi::set_up_environments(spec, is_open_mpis));
+  FERRY_TRY(catch_up_and_check(spec));
+  FERRY_TRY(clear_gone_machines(spec));
+  if (spec.agents.launcher != protocol::Launcher::stand_in)
+    spec.records = agent::home::read_known_records();
+  FERRY_TRY(plan.has_files);
+  const std::vector<std::string> notes = launch_notes(options, plan);
+  if (const Result<> shared = share_equal_parts(spec); !shared)
+    return give_up(exit_bad_usage, shared.error());
+  auto log = EventLog::open(options.event_log);
+  if (!log) return give_up(exit_bad_usage, log.error());
+  if (!logging) {
+    FERRY_TRY(logging.emplace().start(log_options, "launcher"));
+    for (const std::string& note : notes) say("{}", note);
+    warn_of_need_to_part(spec);
+  }
+  log_info("job {} ({}): launching {} ranks on {} nodes", spec.name, agent::format_job_id(spec.id),
+           spec.rank_count(), spec.node_count());
+  note_launch(spec, plan.places);
+  net::Task then;
+  const Result<int> exit_status =
+      launch_and_follow(options, std::move(plan), std::move(*log), then);
+  if (then) then();
+  if (options.hand_back && !is_stand_in(options)) warn_of_outdated_variables();
+  log_info("launcher exits with status {}", exit_status.value_or(protocol::exit_stopped_by_ferry));
+  return exit_status;
+}
+
 int run(RunArguments& options) {
   const Result<LogOptions> log_options = read_log_options(options.job.log_directory);
   if (!log_options) return give_up(exit_bad_usage, log_options.error());
@@ -404,38 +441,16 @@ int run(RunArguments& options) {
   if (!plan) return give_up(exit_bad_usage, plan.error());
   if (const Result<> opened = open_step_files(options.files); !opened)
     return give_up(exit_bad_usage, opened.error());
-  const bool is_open_mpis =
-      options.job.dialect == Dialect::open_mpi_4 || options.job.dialect == Dialect::open_mpi_5;
-  if (const Result<> set_up = mpi::set_up_environments(plan->spec, is_open_mpis); !set_up) {
-    return give_up(protocol::exit_stopped_by_ferry, set_up.error());
+  std::optional<Logging> logging;
+  for (TakenSeats taken; plan; plan = plan_job(options)) {
+    const protocol::JobSpec seats{.nodes = plan->spec.nodes, .agents = plan->spec.agents};
+    const Result<int> exit_status = try_launch(options, std::move(*plan), *log_options, logging);
+    if (exit_status) return *exit_status;
+    const std::optional<std::string> node = taken.find_new(seats);
+    if (!node) return give_up(protocol::exit_stopped_by_ferry, exit_status.error());
+    say("Slurm wanted {} back during the launch, which therefore begins again", *node);
   }
-  if (const Result<> current = catch_up_and_check(plan->spec); !current)
-    return give_up(protocol::exit_stopped_by_ferry, current.error());
-  if (const Result<> cleared = clear_gone_machines(plan->spec); !cleared)
-    return give_up(protocol::exit_stopped_by_ferry, cleared.error());
-  if (plan->spec.agents.launcher != protocol::Launcher::stand_in)
-    plan->spec.records = agent::home::read_known_records();
-  if (!plan->has_files) return give_up(protocol::exit_stopped_by_ferry, plan->has_files.error());
-  const std::vector<std::string> notes = launch_notes(options, *plan);
-  if (const Result<> shared = share_equal_parts(plan->spec); !shared)
-    return give_up(exit_bad_usage, shared.error());
-  auto log = EventLog::open(options.event_log);
-  if (!log) return give_up(exit_bad_usage, log.error());
-  Logging logging;
-  if (const Result<> started = logging.start(*log_options, "launcher"); !started)
-    return give_up(protocol::exit_stopped_by_ferry, started.error());
-  const protocol::JobSpec& spec = plan->spec;
-  for (const std::string& note : notes) say("{}", note);
-  warn_of_need_to_part(spec);
-  log_info("job {} ({}): launching {} ranks on {} nodes", spec.name, agent::format_job_id(spec.id),
-           spec.rank_count(), spec.node_count());
-  note_launch(spec, plan->places);
-  net::Task then;
-  const int exit_status = launch_and_follow(options, std::move(*plan), std::move(*log), then);
-  if (then) then();
-  if (options.hand_back && !is_stand_in(options)) warn_of_outdated_variables();
-  log_info("launcher exits with status {}", exit_status);
-  return exit_status;
+  return give_up(protocol::exit_stopped_by_ferry, plan.error());
 }
 
 Action declare_launch(Syntax& syntax, void (*declare_dialect)(Syntax&, LaunchLine&)) {

@@ -1,8 +1,10 @@
 """Each run of a script of `ferry sbatch` finds the local files of the earlier ones, and no others."""
 
-from test_sbatch import FETCH, MODEL, STAGE, await_model, expect_end, let_owner_take, pytestmark, submit  # noqa: F401
+from test_sbatch import FETCH, MODEL, PAUSE, STAGE, await_model, expect_end, let_owner_take, submit
+from test_sbatch import pytestmark  # noqa: F401
 
 from harness import wait_until
+from harness.hold_points import HoldPoints
 from harness.shared_site import SharedSite
 
 MOVED = "0 n0\n1 n0\n2 n2\n3 n2\n"
@@ -28,6 +30,50 @@ def test_short_steps_that_overlap_let_the_files_go(ferry):
     let_owner_take(site, "n1")
     expect_end(site, user, job, "COMPLETED 0:0")
     assert user.read("fetched") == MOVED
+
+
+def arm(ferry, point):
+    """The hold points, and what a command of the script begins with in order to reach them."""
+    holds = HoldPoints(ferry)
+    (ferry.root / "holds").chmod(0o777)
+    holds.arm(point)
+    return holds, f"FERRY_HOLD_POINTS={ferry.root}/holds"
+
+
+def test_a_run_starts_though_a_grace_time_begins_as_its_agent_starts(ferry):
+    site = ferry.own(SharedSite(ferry, 3))
+    holds, held = arm(ferry, "member.agent")
+    user, job = submit(site, f"set -e; {held} {STAGE}; {PAUSE}; {FETCH}")
+    holds.wait("member.agent")
+    owner = site.claim("n1")
+    wait_until(lambda: site.outcome_of(job) or owner in site.jobs("-t", "running"), "the owner to get n1")
+    expect_end(site, user, job, "COMPLETED 0:0")
+    assert user.read("fetched") == MOVED
+
+
+def test_a_run_starts_though_another_gives_back_the_node_that_it_has_chosen(ferry):
+    site = ferry.own(SharedSite(ferry, 3))
+    holds, held = arm(ferry, "member.seated")
+    user, job = submit(site, f"set -e; {STAGE}; {MODEL} & until [ -e go ]; do sleep 0.2; done; {held} {FETCH}; wait $!")
+    await_model(user)
+    (user.home / "go").touch()
+    holds.wait("member.seated")
+    let_owner_take(site, "n1")
+    holds.release("member.seated")
+    expect_end(site, user, job, "COMPLETED 0:0")
+    assert user.read("fetched") == MOVED
+
+
+def test_steps_side_by_side_find_a_node_that_has_taken_anothers_place(ferry):
+    site = ferry.own(SharedSite(ferry, 3))
+    step = "srun -N1 -n2 sh -c 'echo $SLURMD_NODENAME >>fetched; until [ -e stop ]; do sleep 0.2; done'"
+    user, job = submit(site, f"set -e; touch paused; until [ -e go ]; do sleep 0.2; done; {step} & {step}; wait $!")
+    wait_until((user.home / "paused").exists, "the script to pause")
+    let_owner_take(site, "n1")
+    (user.home / "go").touch()
+    wait_until(lambda: site.outcome_of(job) or len(user.read("fetched").split()) == 4, "both steps")
+    expect_end(site, user, job, "COMPLETED 0:0")
+    assert sorted(user.read("fetched").split()) == ["n0", "n0", "n2", "n2"]
 
 
 def test_a_script_does_not_get_a_node_again_that_has_its_old_files(ferry):

@@ -64,6 +64,10 @@ bool is_on_borrowed_machine(const protocol::JobSpec& spec) {
                              [&](NodeId node) { return !spec.nodes[node].allocation.empty(); });
 }
 
+const std::string& name_in_script(const protocol::NodeSpec& node) {
+  return node.allocation.empty() ? node.name : node.role;
+}
+
 // It would wait for those nodes for ever.
 bool needs_borrowed_machines(const LaunchLine& line) {
   const auto roster = scheduler::read_roster(scheduler::own_allocation());
@@ -188,13 +192,14 @@ StepTurn take_turn_as_step(LaunchLine& line, const Result<Plan>& plan) {
   StepTurn turn{open_allocation_note(spec.agents.allocation, "steps").value_or(Fd())};
   std::vector<std::string> planned;
   for (const NodeId node : std::set(spec.first_nodes.begin(), spec.first_nodes.end()))
-    planned.push_back(spec.nodes[node].name);
+    planned.push_back(name_in_script(spec.nodes[node]));
   PartOptions& part = line.job.parts.front();
   std::vector<std::string> candidates = planned;
   if (line.job.parts.size() == 1 && part.host_lists.empty() && part.host_file.empty() &&
       part.skipped_nodes == 0) {
     for (const protocol::NodeSpec& node : spec.nodes) {
-      if (std::ranges::count(planned, node.name) == 0) candidates.push_back(node.name);
+      if (std::ranges::count(planned, name_in_script(node)) == 0)
+        candidates.push_back(name_in_script(node));
     }
   }
   if (auto claimed = claim_nodes(turn, candidates, planned.size()); claimed != planned) {

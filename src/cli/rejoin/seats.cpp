@@ -6,6 +6,7 @@
 #include <thread>
 
 #include "agent/contact.h"
+#include "agent/hold_point.h"
 #include "base/hostlist.h"
 #include "base/installation.h"
 #include "base/log.h"
@@ -116,11 +117,12 @@ void plan_steps(Plan& plan) {
 }
 
 // Slurm's signals to the job go to the steps of the script's allocation. A job without an agent
-// there gets a step that passes them to its launcher.
+// there gets a step that passes them to its launcher. One is enough, however often it is planned.
 Result<> start_signal_relay(const protocol::JobSpec& spec, const Roster& roster) {
+  static bool has_relay = false;
   if (std::ranges::any_of(spec.nodes, &std::string::empty, &protocol::NodeSpec::allocation) ||
       !roster.first.contains(scheduler::own_node_name()) ||
-      std::getenv(carrier_variable) != nullptr)
+      std::getenv(carrier_variable) != nullptr || std::exchange(has_relay, true))
     return {};
   const protocol::AgentOptions agents{.allocation = spec.agents.allocation,
                                       .step_name = "ferry-signals"};
@@ -180,7 +182,23 @@ Result<> seat_on_members(Plan& plan) {
   spec.rejoin_config.borrows = !spec.native;
   std::ranges::for_each(spec.parts, keep_identity_of_script);
   plan_steps(plan);
+  agent::HoldPoint::block("member.seated");  // a test's moment for a member to end
   return start_signal_relay(spec, roster);
+}
+
+std::optional<std::string> TakenSeats::find_new(const protocol::JobSpec& spec) {
+  if (std::ranges::all_of(spec.nodes, &std::string::empty, &protocol::NodeSpec::allocation))
+    return std::nullopt;
+  const Result<Roster> roster = scheduler::read_roster(spec.agents.allocation);
+  if (!roster || !roster->has_first || roster->is_ending) return std::nullopt;
+  for (const protocol::NodeSpec& node : spec.nodes) {
+    const scheduler::Member* member = roster->find(node.allocation);
+    const bool has_ended = member == nullptr;
+    if (!node.allocation.empty() && (has_ended || member->is_preempted) &&
+        known_.emplace(node.allocation, has_ended).second)
+      return node.name;
+  }
+  return std::nullopt;
 }
 
 void release_roles_without_ranks(const protocol::JobSpec& spec) {

@@ -13,6 +13,18 @@ namespace ferry::cli {
 Result<> seat_on_members(Plan& plan);
 void release_roles_without_ranks(const protocol::JobSpec& spec);  // once the agents run
 
+// A grace time begins with SIGTERM to a member's steps, which ends an agent that has not yet got as
+// far as to ignore it. And another run may give a member back that this launch has chosen. Each can
+// happen once to a member, and the launch then begins again.
+class TakenSeats {
+ public:
+  // After a launch has failed: a node of it to which one of those has happened since the last call.
+  std::optional<std::string> find_new(const protocol::JobSpec& spec);
+
+ private:
+  std::set<std::pair<std::string, bool>> known_;  // an allocation, and whether it had ended
+};
+
 // Spares the launches of all other scripts a question to the scheduler.
 void note_that_script_borrows(const std::string& allocation);
 
