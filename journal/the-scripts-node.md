@@ -16,6 +16,9 @@ The split has a price that was not measured. On a busy site another job may get 
 The wrapper is the script's interpreter line, and ends by executing the user's script in the same process. A wrapper in `sh` would drop exported functions of bash, such as `module`. One that stayed as the script's parent would have to pass on signals and the status.
 
 At the start of a grace time Slurm sends SIGTERM to the job's steps, and not to its batch script. That ended an agent which was just starting, as `make site` showed. So these agents ignore it, and the watch starts the drain, with the true end of the grace time as its deadline.
+That left the time before the agent's first instruction, in which `env` and the dynamic linker run. An owner's claim hit it in a run of the whole suite, and the script failed with 125.
+No process can close that window, since Slurm starts each task with the default actions. So a failed launch asks Slurm whether one of its members is preempted or has ended, and then is planned again, once for each of the two.
+To retry only for a preemption that began after the plan would not do: the controller shows it before the node has got the signal.
 Under `proctrack/linuxproc` the signal reaches every rank, which ends the job. There, the step only hands the agent's command to the batch script of its allocation, which starts it.
 Detaching the agent from the step would have spared it too, but Slurm could then neither count nor suspend it.
 

@@ -35,8 +35,9 @@ def test_short_steps_that_overlap_let_the_files_go(ferry):
 def arm(ferry, point):
     """The hold points, and what a command of the script begins with in order to reach them."""
     holds = HoldPoints(ferry)
-    (ferry.root / "holds").chmod(0o777)
     holds.arm(point)
+    for path in ferry.root / "holds", ferry.root / "holds" / point:
+        path.chmod(0o777)
     return holds, f"FERRY_HOLD_POINTS={ferry.root}/holds"
 
 
@@ -48,7 +49,7 @@ def test_a_run_starts_though_a_grace_time_begins_as_its_agent_starts(ferry):
     owner = site.claim("n1")
     wait_until(lambda: site.outcome_of(job) or owner in site.jobs("-t", "running"), "the owner to get n1")
     expect_end(site, user, job, "COMPLETED 0:0")
-    assert user.read("fetched") == MOVED
+    assert user.read("fetched") == MOVED and "begins again" in user.read("err")
 
 
 def test_a_run_starts_though_another_gives_back_the_node_that_it_has_chosen(ferry):
@@ -61,7 +62,7 @@ def test_a_run_starts_though_another_gives_back_the_node_that_it_has_chosen(ferr
     let_owner_take(site, "n1")
     holds.release("member.seated")
     expect_end(site, user, job, "COMPLETED 0:0")
-    assert user.read("fetched") == MOVED
+    assert user.read("fetched") == MOVED and "begins again" in user.read("err")
 
 
 def test_steps_side_by_side_find_a_node_that_has_taken_anothers_place(ferry):
