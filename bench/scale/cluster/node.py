@@ -117,7 +117,7 @@ def agents(options: Options) -> None:
 
 def sample(_: Options) -> None:
     """prints the load of the machine and its first agent each second; `agents` starts it"""
-    print("time user system idle steal agent_ticks agent_pages connections resent")
+    print("time user system idle steal agent_ticks agent_pages connections resent iowait softirq")
     agent = Path(f"/proc/{pid_of('agent0')}/stat")
     with contextlib.suppress(OSError):  # the agent has left
         while True:
@@ -126,7 +126,7 @@ def sample(_: Options) -> None:
             tcp = dict(zip(*(line.split() for line in Path("/proc/net/snmp").read_text().split("\n")
                              if line.startswith("Tcp:")), strict=True))
             print(int(time.time()), cpu[1], cpu[3], cpu[4], cpu[8], int(own[11]) + int(own[12]),
-                  own[21], tcp["ActiveOpens"], tcp["RetransSegs"], flush=True)
+                  own[21], tcp["ActiveOpens"], tcp["RetransSegs"], cpu[5], cpu[7], flush=True)
             time.sleep(1 - time.time() % 1)
 
 
