@@ -130,10 +130,10 @@ class DescriptorsSource : public SourcePart {
 
   // A status leaves out the files of file servers, and a glance all files. Looking into a socket
   // keeps it open for a moment, so a glance leaves out the rest too, unless their names have
-  // changed. Returns those.
+  // changed. Returns those, after the accepted losses, with which alone they may have passed.
   std::string narrow_down(Inspection& found, int pid, std::vector<int>& numbers) {
     const bool is_glance = found.purpose == Purpose::glance;
-    std::string names;
+    std::string names = fmt::format("{}", fmt::join(found.accepted.names, ","));
     std::erase_if(numbers, [&](int number) {
       const std::string link = proc_path(pid, fmt::format("fd/{}", number));
       const Result<std::string> name = read_link(link);
