@@ -4,7 +4,7 @@
 
 **Cause.** A refusal that may pass is kept back until the next attempt ends. If the timeout cut that attempt short, its reason replaced the refusal.
 
-**Fix.** The last refusal is reported before the attempt that the timeout has ended.
+**Fix.** The last refusal is reported in place of an attempt that the timeout has ended and that had got no further. If there was no refusal yet, the reason names the obstacle that the status shows.
 
 **Cost.** None.
 

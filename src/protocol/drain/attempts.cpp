@@ -65,8 +65,9 @@ void DrainTask::end_attempt(move::Outcome outcome, Instant now) {
   }
   uncharged_messages_ += outcome.control_messages;
   // A timeout that cuts a retry short must not hide why the rank had to wait.
-  if (attempts.postponed && cancelled() && outcome.reason == cancel_reason_)
-    publish(*attempts.postponed);
+  if (attempts.postponed && cancelled() && outcome.reason == cancel_reason_ &&
+      outcome.last_phase <= attempts.postponed->last_phase)
+    outcome = std::move(*attempts.postponed);
   attempts.postponed.reset();
   const bool has_cost_nothing = outcome.ending == Ending::refused || attempts.is_called_off;
   if (again && postpones(outcome.retry_policy) && has_cost_nothing) {

@@ -9,6 +9,18 @@ namespace ferry::protocol::drain {
 
 using move::Ending;
 
+namespace {
+
+// A short timeout can end the first attempt before that has found what the status already shows.
+void add_known_obstacle(move::Outcome& outcome, const NodeState& node) {
+  const auto rank = node.running.find(outcome.rank);
+  if (rank == node.running.end() || rank->second.obstacle.empty()) return;
+  outcome.reason += ", and " + rank->second.obstacle;
+  outcome.retry_policy = move::RetryPolicy::wait;
+}
+
+}  // namespace
+
 void DrainTask::complete_if_due(const NodeState& node, Instant now) {
   if (cancelled()) return complete(node);
   obstacle_ = find_obstacle(node, now);
@@ -70,6 +82,9 @@ void DrainTask::complete(const NodeState& node) {
     if (attempts.postponed && node.running.contains(rank)) publish(*attempts.postponed);
   }
   move::Completion completion{find_failure(node), outcomes_};
+  for (move::Outcome& outcome : completion.outcomes) {
+    if (cancelled() && outcome.reason == cancel_reason_) add_known_obstacle(outcome, node);
+  }
   if (cancelled() && (is_drain() || !completion.failure.empty())) {
     completion.failure =
         fmt::format("{}{}{}", cancel_reason_, obstacle_.empty() ? "" : ", waiting for " + obstacle_,

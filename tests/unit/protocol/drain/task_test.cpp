@@ -356,7 +356,19 @@ TEST_F(Drain, ATimeoutThatEndsARetryStillReportsTheLastRefusal) {
   node.leaving.erase(0);
   task->on_move_ended({0, 0, destinations.at(0), 0, Ending::refused, reason}, false, now, now);
   advance();
-  EXPECT_THAT(completion().outcomes, testing::Contains(Field(&move::Outcome::reason, "why")));
+  EXPECT_THAT(completion().outcomes, ElementsAre(Field(&move::Outcome::reason, "why")));
+}
+
+TEST_F(Drain, ATimeoutThatEndsTheFirstAttemptNamesTheKnownObstacle) {
+  start_with_one_rank({.timeout = 1s});
+  node.running.at(0).obstacle = "it has a child";
+  pass(1s);
+  const std::string reason = take<AbortMove>().at(0).reason;
+  node.leaving.erase(0);
+  task->on_move_ended({0, 0, destinations.at(0), 0, Ending::refused, reason}, false, now, now);
+  advance();
+  EXPECT_THAT(completion().outcomes, ElementsAre(Field(&move::Outcome::reason,
+                                                       "timed out after 1 s, and it has a child")));
 }
 
 TEST_F(Drain, DoesNotWaitForALastingObstacle) {
