@@ -116,19 +116,14 @@ Result<std::vector<std::ptrdiff_t>> count_listed_locks(int pid, const std::vecto
 
 // The kernel lets one reader at a time into /proc/locks. So a reading serves all the ranks that
 // have asked before it began.
-Result<std::set<std::string>> awaited_files() {
+Result<std::set<std::string>> recently_awaited_files() {
   static std::mutex mutex;
   static std::pair<Instant, std::set<std::string>> last;
   const Instant asked = Clock::now();
   const std::scoped_lock lock(mutex);
   if (last.first > asked) return last.second;
-  decltype(last) next{Clock::now(), {}};
-  const std::string all = FERRY_TRY(read_proc_locks());
-  for (const std::string_view line : lines_of(all)) {
-    const auto words = words_of(line);  // a waiter's line has "->" as its second word
-    if (words.size() > 6 && words[1] == "->") next.second.emplace(words[6]);
-  }
-  last = std::move(next);
+  const Instant began = Clock::now();
+  last = {began, FERRY_TRY(awaited_files(read_proc_locks))};
   return last.second;
 }
 
@@ -136,6 +131,22 @@ Result<std::set<std::string>> awaited_files() {
 
 Result<std::string> read_proc_locks() {
   return read_file("/proc/locks");
+}
+
+// The kernel writes a page of the list at once, and can skip lines only between two pages.
+Result<std::set<std::string>> awaited_files(const ReadLockList& read_list) {
+  constexpr int readings_max = 6;
+  constexpr std::size_t surely_one_page = 2 * kibibyte;
+  std::set<std::string> files;
+  for (int reading = 0; reading < readings_max; ++reading) {
+    const std::string all = FERRY_TRY(read_list());
+    for (const std::string_view line : lines_of(all)) {
+      const auto words = words_of(line);  // a waiter's line has "->" as its second word
+      if (words.size() > 6 && words[1] == "->") files.emplace(words[6]);
+    }
+    if (all.size() < surely_one_page) break;
+  }
+  return files;
 }
 
 Result<> check_no_lock_through_mapping(int pid, const std::vector<File>& mapped,
@@ -214,7 +225,7 @@ Locking LockWatch::locking_of(std::span<const int> pids) const {
 
 Result<bool> has_contended_lock(std::span<const int> pids) {
   const std::vector<LockWatch::Held> held = exclusive_locks_of(pids);
-  const std::set<std::string> awaited = FERRY_TRY(awaited_files());
+  const std::set<std::string> awaited = FERRY_TRY(recently_awaited_files());
   return std::ranges::any_of(held, [&](const auto& lock) { return awaited.contains(lock.file); });
 }
 

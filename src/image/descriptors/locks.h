@@ -4,6 +4,7 @@
 #pragma once
 
 #include <functional>
+#include <set>
 
 #include "image/descriptors/descriptor.h"
 #include "image/trace/calls.h"
@@ -19,6 +20,9 @@ Result<std::vector<Lock>> capture_locks(const FdInfo& seen);
 
 using ReadLockList = std::function<Result<std::string>()>;
 Result<std::string> read_proc_locks();
+
+// The files whose locks some process waits for, as the list names them: "00:13:11691".
+Result<std::set<std::string>> awaited_files(const ReadLockList& read_list);
 
 // A lock from flock or F_OFD_SETLK outlives its descriptor for as long as the file is mapped, and
 // no call can give it back to the mapping. Only for a frozen process, because the check is slow.

@@ -81,6 +81,16 @@ TEST(LockList, ASkippedLineHidesNoLock) {
   EXPECT_THAT(error_of(check_with_readings({0, 0, 1}, false)), HasSubstr("through a mapping"));
 }
 
+TEST(LockList, ASkippedLineHidesNoWaiter) {
+  std::string list;
+  while (list.size() < 5000) list += "1: OFDLCK ADVISORY READ -1 00:13:5 0 EOF\n";
+  int readings = 0;
+  const auto skips_twice = [&] {
+    return ++readings == 3 ? list + "2: -> FLOCK ADVISORY WRITE 359 00:13:77 0 EOF\n" : list;
+  };
+  EXPECT_THAT(must(awaited_files(skips_twice)), testing::ElementsAre("00:13:77"));
+}
+
 TEST(LockList, ARepeatedLineIsNoSecondLock) {
   must(check_with_readings({2, 1, 2, 1}, true));
 }
