@@ -93,6 +93,7 @@ void RollSite::perform(const AgentPointer& agent, const tree::Action& action) {
             agent->questions.extract(answer.id).mapped()(std::get<Overview>(*answer.content));
           },
           [&](const tree::HoldNews& news) {
+            if (protocol::ledger::node_of(news.entry) != self) return;
             agent->actor->after(0s, [=, this] {
               agent->holds.hear({news.entry});
               if (agent == machines_[self].agent) follow_holds(self);

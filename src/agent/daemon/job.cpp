@@ -158,9 +158,16 @@ struct Job::Parts {
             .on_replaced = [this] { contact.remove(ContactPublisher::Removal::only_key, on_over); },
             .on_node_timeout = [this](Duration timeout) { use_node_timeout(timeout); },
             .on_new_machine = [this](const auto& replacement) { use_machine(replacement); },
-            .on_hold_news = [this](const auto& entry) { moves.hear_of_holds({entry}); },
+            .on_hold_news = [this](const auto& entry) { hear_of_hold(entry); },
             .own_step_signals = [this] { return ranks.step_signals().own(); },
             .on_step_signals = [this](const auto& log) { take_step_signals(log); }};
+  }
+
+  // An offer that still waits for its node has the earlier holds. The next has the new ones.
+  void hear_of_hold(const protocol::ledger::Entry& entry) {
+    const NodeId node = protocol::ledger::node_of(entry);
+    invitations.erase(node);
+    if (node == context.self) moves.hear_of_holds({entry});
   }
 
   void use_machine(const protocol::ledger::Replacement& replacement) {

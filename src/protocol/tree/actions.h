@@ -35,7 +35,7 @@ struct Disconnect {  // once for each agent that is found to be replaced
 struct MachineReplaced {  // the driver must enter this in the member's spec
   ledger::Replacement replacement;
 };
-struct HoldNews {  // for the ledger::Holds of this node
+struct HoldNews {  // for the ledger::Holds of its node, or for an offer to that node
   ledger::Entry entry;
 };
 struct Answered {

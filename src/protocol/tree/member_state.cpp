@@ -132,7 +132,7 @@ void MemberState::merge(const ledger::Entry& entry) {
   if (ledger::node_of(entry) >= spec.node_count() || !job_ledger.merge(entry)) return;
   const bool bears_on_holds = std::holds_alternative<ledger::Hold>(entry) ||
                               std::holds_alternative<ledger::RollStep>(entry);
-  if (bears_on_holds && ledger::node_of(entry) == self.node) actions.emplace_back(HoldNews{entry});
+  if (bears_on_holds) actions.emplace_back(HoldNews{entry});
   const auto* replacement = std::get_if<ledger::Replacement>(&entry);
   if (replacement == nullptr) return;
   const auto& [node, machine] = *replacement;
