@@ -100,7 +100,7 @@ With a pause of 0.2 s before the kill, the agents brought the files home in 2 of
 `test_a_drain_during_a_reboot_keeps_the_node_drained` passed 138 more times, 108 of them with three tests on each CPU. One guess was that the root's offer to an absent node, which lives for 5 s, could carry holds from before the drain.
 In 48 of those runs the drain was put off by up to 5.5 s to provoke that, and it did not show.
 It has since failed once more, with its logs kept. The new agent rejoined without the hold, and 67 ms later drained itself, as "it was drained, and has not rebooted since". So the guess was probably right, and the node stayed drained.
-But `ferry watch` had logged "has rejoined the job as a spare", and the test waits for its words "has not rebooted", so it timed out. That is not mended.
+But `ferry watch` had logged "has rejoined the job as a spare", and the test waits for its words "has not rebooted", so it timed out. [That is mended](#four-failures-of-one-whole-run).
 
 `mpi/twin-waits-for-file-request` made 501 moves, with up to eight jobs on four CPUs. The longest freeze was 2.9 s of the 5 allowed, so [its earlier fix](bugs/slow-twin-falls-behind.md) stands.
 
@@ -131,7 +131,22 @@ That it had asked before Slurm knew of the first step's end, and was not woken, 
 ## A timeout that hides a refusal
 
 `limits/status-names-running-static-program` failed in one of three whole runs: its dry run gave only "timed out after 10 s". That refusal is tried again every 200 ms, so the timeout probably fell into an attempt and replaced the reason.
-That is ferry's fault, and is not mended. The case is unchanged, and is listed as a race among the open bugs.
+That was [ferry's fault](bugs/timeout-hides-refusal.md). The case is unchanged.
 
 `apps/listener-for-job-script` failed in two of three whole runs. Its rank gave up after 10 s in `accept`, and the refused drain before the script's call takes about 8 s, or more under load. The 10 s now begin at the script's call, which must also receive the right bytes.
 A second reader (a model) found it as strict: an empty reply, a closed listener, a hang and a failing status each fail it. Only the length of the refused drain is no longer bounded, and no promise covers that.
+
+## Four failures of one whole run
+
+A run of `make test` failed four of 4,000 tests. Its disk had filled up, which also failed two builds and probably the two cases of `home`; their logs are lost.
+The others, and three that had failed earlier, were faults of ferry. Most showed at once when four copies of a test shared two CPUs.
+
+| Test | Failed | Cause | Change |
+|---|---|---|---|
+| `test_a_drain_waits_for_a_child_until_its_timeout` | 7 of 12 | After a refusal that names a loss, a rank is inspected again as if that were accepted. That pass marked the socket as one that had passed, so later looks blamed each new `sleep` that had inherited it. No two rounds agreed, and the status named no obstacle | A descriptor has passed only with the losses that were accepted then |
+| The same | By reading | A timeout that ended a retry gave two outcomes for one rank, and one that ended the first attempt gave no cause | One outcome, with the last refusal or the obstacle that the status knows |
+| `test_the_event_loop_and_a_ranks_tracer_touch_no_file_on_a_disk[replay]` | 2 of 16 | The watch for hung ranks took the first argument of any call for a descriptor, and looked up `/proc/PID/fd/-1` | A negative number is no descriptor |
+| `Refusals.LockThatAnotherProcessWaitsFor` | Once; the cause is inferred | `/proc/locks` skips lines between two pages while others lock and unlock, and the search for waiters read it once | A list of more than a page is read six times |
+| `test_a_drain_during_a_reboot_keeps_the_node_drained` | Twice | The root's offer to an absent node lives for 5 s, and carried the holds of its first moment | A new hold ends the offer that waits |
+
+We first took the second row for the whole cause of that test's failure, since it was plain from the code. Only the runs on two CPUs showed the first.

@@ -97,10 +97,11 @@ std::string path_of(int thread, const Call& call) {
   const std::string name =
       call.is_among(calls_with_directory_and_path) ? text_at(thread, call.arguments[1]) : "";
   if (name.starts_with('/') || call.descriptor() == AT_FDCWD) return without_proc(name);
+  if (call.number < 0 || call.number == SYS_close || call.descriptor() < 0) return "";
   std::error_code error;
   const std::string file = std::filesystem::read_symlink(
       fmt::format("/proc/{}/fd/{}", thread, call.descriptor()), error);
-  if (call.number < 0 || call.number == SYS_close || !file.starts_with('/')) return "";
+  if (!file.starts_with('/')) return "";
   return without_proc(name.empty() ? file : file + "/" + name);
 }
 
