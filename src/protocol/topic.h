@@ -25,6 +25,7 @@ enum class Topic : std::uint8_t {
   home,          // local files return to their first node
   transfer,      // source and destination
   seals,         // a first node learns of a copy that will not return
+  recall,        // ranks that have left in a wave are to come back
 };
 
 }  // namespace ferry::protocol

@@ -31,7 +31,11 @@ constexpr std::array must_happen = {"jobs finished",
                                     "handovers undone",
                                     "exited ranks handed over",
                                     "ranks that followed their group",
-                                    "commits conceded"};
+                                    "commits conceded",
+                                    "waves",
+                                    "waves: gates held",
+                                    "waves: groups reunited",
+                                    "waves: ranks recalled"};
 
 thread_local std::uint64_t seed_in_progress = 0;
 

@@ -12,8 +12,8 @@ constexpr Duration time_to_finish = 25s;
 constexpr std::size_t old_packets_max = 200;
 
 constexpr std::array<std::string_view, std::variant_size_v<Packet>> packet_names = {
-    "control: directory", "control: move",     "control: tree",
-    "stream heartbeats",  "stream heartbeats", "control: move"};
+    "control: directory", "control: move", "control: tree", "stream heartbeats",
+    "stream heartbeats",  "control: move", "control: move"};
 
 }  // namespace
 

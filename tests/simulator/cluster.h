@@ -1,6 +1,7 @@
 // The nodes and ranks of one run, and the check of how the job ends.
 #pragma once
 
+#include "protocol/drain/recall.h"
 #include "protocol/transfer/messages.h"
 #include "protocol/tree/actions.h"
 #include "simulator/process.h"
@@ -26,7 +27,7 @@ struct Echo {
 
 using Packet =
     std::variant<protocol::directory::Message, protocol::move::Message, protocol::tree::Message,
-                 MoveHeartbeat, Echo, protocol::transfer::Message>;
+                 MoveHeartbeat, Echo, protocol::transfer::Message, protocol::drain::RecallMessage>;
 
 class Agent;
 
@@ -71,6 +72,7 @@ class Cluster {
     std::shared_ptr<GroupFate> group_fate = std::make_shared<GroupFate>();
   };
   std::map<std::pair<protocol::move::MoveId, Rank>, OpenMove> open_moves;
+  std::set<Rank> gated;    // the ranks whose gates are closed
   Instant last_hang_ends;  // when the latest step that never ends is given up
   std::function<void(const OpenMove&)> on_move_step = [](const OpenMove&) {};
   void note_witness_lost(NodeId node);

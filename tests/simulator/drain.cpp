@@ -47,6 +47,7 @@ drain::NodeState Moves::sample() const {
   drain::NodeState node{.sees_every_rank = agent_.tree.sees_every_rank()};
   for (const auto& [rank, resident] : agent_.residents) {
     if (!resident.report.exited) node.running[rank] = resident.report;
+    if (cluster_.gated.contains(rank)) node.parted.insert(rank);
   }
   for (const auto& [id, move] : outgoing_) {
     for (const auto& [rank, leaving] : move.ranks) {
@@ -56,6 +57,8 @@ drain::NodeState Moves::sample() const {
       state.twin = leaving.twin;
       state.link_bytes_per_second = leaving.link_bytes_per_second;
       state.memory_bytes = leaving.memory_bytes;
+      state.needs_local_files =
+          cluster_.scenario.disks_of(agent_.self) != cluster_.scenario.disks_of(state.destination);
     }
   }
   node.memory_bytes = [this](Rank rank) { return cluster_.process(rank).exited() ? 0 : 1; };
@@ -110,6 +113,11 @@ bool Moves::serve(const std::shared_ptr<DrainTask>& task) {
               transfer_of(abort.rank)
                   .machine.drop(abort.rank, {abort.reason, abort.retry_policy}, stage_.now());
             },
+            [&](drain::CloseGate& close) { close_gate(task, close.ranks); },
+            [&](drain::OpenGate) { open_gate(*task); },
+            [&](drain::SendRecall& send) {
+              cluster_.post(agent_, send.to, drain::RecallMessage(send.recall));
+            },
             [&](drain::AdvanceHandover) { acted |= hand_over(task); },
             [&](drain::Log& log) { stage_.trace("node {}: {}", agent_.self, log.line); },
             [&](drain::Complete& complete) { on_complete(*task, complete.completion); },
@@ -161,6 +169,8 @@ void Moves::start_for(const std::shared_ptr<DrainTask>& task, drain::StartTransf
   std::erase(start.plan.witnesses, launcher_node);  // there is none here
   Outgoing& transfer = launch(std::move(start.plan), std::move(start.groups));
   transfer.task = task;
+  for (const std::vector<Rank>& tied : start.ties) transfer.machine.tie(tied);
+  stage_.tally["waves"] += transfer.machine.plan().is_wave ? 1 : 0;
   for (auto& [rank, leaving] : transfer.ranks) {
     if (task->is_drain()) stuck_in_drain_.erase(rank);
     leaving.memory_bytes = stage_.dice.one_of<std::uint64_t>({1, 200'000'000});
@@ -170,11 +180,13 @@ void Moves::start_for(const std::shared_ptr<DrainTask>& task, drain::StartTransf
     watch_groups(transfer);
 }
 
-// For a transfer to other disks: each group must be in it whole, and must not be parted.
+// For a transfer to other disks: each group must be in it whole, and must not be parted, unless it
+// is behind a gate.
 void Moves::watch_groups(const Outgoing& transfer) {
   const JobSpec& spec = cluster_.scenario.spec;
   std::map<GroupId, std::shared_ptr<Cluster::GroupFate>> fates;
   for (const auto& [rank, leaving] : transfer.ranks) {
+    if (cluster_.gated.contains(rank)) continue;
     auto& fate = fates[group_of(spec, rank)];
     if (!fate) fate = std::make_shared<Cluster::GroupFate>();
     cluster_.open_moves.at({transfer.machine.plan().id, rank}).group_fate = fate;
@@ -212,6 +224,7 @@ void Moves::start_twin(Rank rank) {
 void Moves::steer(drain::SteerMove order) {
   using enum drain::SteerMove::Kind;
   Outgoing& move = transfer_of(order.rank);
+  if (order.kind == release) return move.machine.release(order.rank, stage_.now());
   if (order.kind == skip_precopy) ++stage_.tally["pre-copies skipped"];
   if (order.kind == allow_precopy || order.kind == skip_precopy)
     return move.machine.choose_method(order.kind == allow_precopy, stage_.now());
@@ -222,6 +235,10 @@ void Moves::steer(drain::SteerMove order) {
   }
   if (order.kind == cut_precopy_short)
     return move.machine.on_done({Source::Step::precopy, order.rank}, stage_.now());
+  if (move.machine.plan().is_wave) {
+    check_wave_freezes_alone(move);
+    return move.machine.proceed(stage_.now());
+  }
   for (const auto& [id, other] : outgoing_) {
     require(other.task != move.task ||
                 !(other.machine.move().preparing() || other.machine.move().replaying()),
@@ -299,6 +316,8 @@ void Moves::on_complete(const DrainTask& task, const move::Completion& completio
   for (const move::Outcome& outcome : completion.outcomes) {
     if (outcome.ending == move::Ending::planned) ++stage_.tally["moves planned"];
   }
+  require(!gates_.contains(&task), "an order ends with its gate closed");
+  answer_recall(task, completion.failure);
   if (!task.is_drain() || completion.failure.starts_with(undrained)) return;
   if (completion.failure.empty()) return std::exchange(on_drained_, nullptr)();
   ++stage_.tally["drains failed"];

@@ -87,7 +87,7 @@ void Moves::book(Incoming& transfer, Rank rank) {
     transfer.machine.drop(rank, {reason, policy}, stage_.now());
   };
   using enum move::RetryPolicy;
-  if (cordon_ != Cordon::open) return refuse("closed", undrain);
+  if (cordon_ != Cordon::open && !awaits_return_of(rank)) return refuse("closed", undrain);
   if (taken || agent_.residents.contains(rank)) return refuse("busy", try_later);
   if (count_free_slots() == 0 && !transfer.machine.roster().member(rank).oversubscribes) {
     ++stage_.tally["slots refused"];

@@ -48,6 +48,7 @@ Moves::Moves(Agent& agent)
 void Moves::start(Rank rank, NodeId destination, std::optional<NodeId> witness) {
   const RankReport& report = agent_.residents.at(rank).report;
   if (destination == agent_.self || is_leaving(rank) || agent_.has_ended()) return;
+  if (cluster_.gated.contains(rank)) return;
   if (report.stage == RankStage::started || cluster_.process(rank).exited()) return;
 
   move::Source::Plan plan{{}, agent_.self, destination};
@@ -104,8 +105,10 @@ void Moves::receive(NodeId from, const transfer::Message& message) {
   if (incoming_.contains(id)) return incoming_.at(id).machine.receive(from, message, stage_.now());
   if (const auto* body = std::get_if<move::ToSource>(&message.body))
     return receive(from, move::Message{id, *body});
-  if (opens_transfer(message, cluster_.scenario.spec.rank_count()))
-    incoming_.emplace(id, Incoming{{{id, from, issue_voter_id()}, message, timing_, stage_.now()}});
+  if (!opens_transfer(message, cluster_.scenario.spec.rank_count())) return;
+  for (auto& [earlier_id, earlier] : incoming_)
+    earlier.machine.make_way_for(message, transfer::has_moved_on, stage_.now());
+  incoming_.emplace(id, Incoming{{{id, from, issue_voter_id()}, message, timing_, stage_.now()}});
 }
 
 void Moves::note_step(MoveId id, bool is_grant) {

@@ -33,6 +33,7 @@ class Moves {
   void receive(NodeId from, const protocol::transfer::Message& message);
   void receive(NodeId from, const MoveHeartbeat& heartbeat);
   void receive(NodeId from, const Echo& echo);
+  void receive(NodeId from, const protocol::drain::RecallMessage& message);
   void on_flushed(Rank rank, const protocol::Flushed& flushed);
   void on_rank_exit(Rank rank);
   void on_streams_broken(NodeId node);
@@ -110,6 +111,14 @@ class Moves {
   bool take_exited_rank(const protocol::RankReport& report);
   void on_complete(const DrainTask& task, const protocol::move::Completion& completion);
 
+  // waves.cpp
+  void close_gate(const std::shared_ptr<DrainTask>& task, const std::vector<Rank>& ranks);
+  void open_gate(const DrainTask& task);
+  void recall(NodeId from, const protocol::drain::Recall& recall);
+  void answer_recall(const DrainTask& task, const std::string& failure);
+  bool awaits_return_of(Rank rank) const;
+  void check_wave_freezes_alone(const Outgoing& wave) const;
+
   // move_source.cpp
   void perform(Outgoing& transfer, const Source::Action& action);
   void perform(Outgoing& transfer, Source::Work step);
@@ -155,6 +164,8 @@ class Moves {
   std::vector<std::shared_ptr<DrainTask>> tasks_;
   std::vector<HarmedRank> harmed_by_twins_;  // and the orders whose attempts they have failed
   std::set<Rank> stuck_in_drain_;  // its last attempt failed, and not for something that passes
+  std::map<const DrainTask*, std::vector<Rank>> gates_;  // that each task has closed
+  std::map<NodeId, std::pair<const DrainTask*, protocol::drain::Recall>> recalls_;  // by caller
   protocol::drain::Handover handover_;
   std::shared_ptr<bool> sending_exited_rank_;  // null unless it is
   Task on_drained_;                            // set while a drain is under way

@@ -77,7 +77,8 @@ protocol::move::MoveOptions Nemesis::draw_options() {
   if (dice_.percent(20)) options.deadline = dice_.span(1ms, 10s);
   options.oversubscribe = dice_.percent(10);
   using enum protocol::move::Method;
-  options.method = dice_.one_of({automatic, automatic, automatic, replay, replay, stop_and_copy});
+  options.method = dice_.one_of(
+      {automatic, automatic, automatic, replay, replay, stop_and_copy, waves, waves, waves});
   return options;
 }
 

@@ -2,6 +2,7 @@
 
 #include "agent/memory/memory.h"
 #include "agent/moves/rank_profile.h"
+#include "agent/moves/source/cpu_share.h"
 #include "base/log.h"
 #include "base/warning_signals.h"
 
@@ -54,6 +55,11 @@ void DrainDriver::on_cluster_view(const move::ClusterView& cluster_view) {
 void DrainDriver::on_placement(const protocol::placement::Placement& answer) {
   machine_.on_placement(answer, move_context_.messages_to_root(), sample(), Clock::now());
   run();
+  move_context_.on_change();
+}
+
+void DrainDriver::on_recall_ended(NodeId from, const drain::RecallEnded& answer) {
+  machine_.on_recall_ended(from, answer);
   move_context_.on_change();
 }
 
@@ -115,6 +121,7 @@ drain::NodeState DrainDriver::sample() const {
   node.free_memory_bytes = [this] { return move_context_.memory.meter().spare_bytes(); };
   node.cpus = usable_cpu_count();
   node.has_spare_cpus = [this] { return has_spare_cpus(move_context_); };
+  node.can_raise_cpu_share = CpuShare::can_be_raised();
   return node;
 }
 
@@ -160,7 +167,8 @@ void DrainDriver::act(drain::SteerMove steer) {
   OutgoingTransfer& transfer = transfer_of(steer.rank);
   if (steer.kind == cut_precopy_short) return transfer.find(steer.rank)->cut_precopy_short();
   if (steer.kind == cut_cargo_short) return transfer.cut_cargo_short();
-  transfer.feed([kind = steer.kind](Source& source, Instant now) {
+  transfer.feed([kind = steer.kind, rank = steer.rank](Source& source, Instant now) {
+    if (kind == release) source.release(rank, now);
     if (kind == allow_precopy || kind == skip_precopy)
       source.choose_method(kind == allow_precopy, now);
     if (kind == keep_waiting) source.keep_waiting(now);
@@ -216,6 +224,15 @@ void DrainDriver::act(const drain::WarnOfLateness& warning) {
     move_context_.tree.signal_job(warning.signal);
   }
   move_context_.tree.record(Note{Note::Kind::late, why_late_, true});
+}
+
+void DrainDriver::act(const drain::CloseGate&) {
+  machine_.on_gate_closed("its ranks may share local files");
+  move_context_.on_change();
+}
+
+void DrainDriver::act(const drain::SendRecall& send) {
+  move_context_.context.mesh.send(send.to, net::Topic::recall, drain::RecallMessage(send.recall));
 }
 
 void DrainDriver::act(const drain::Log& log) {

@@ -26,6 +26,7 @@ class DrainDriver final : public Driver<drain::DrainTask> {
   void amend(const move::MoveOptions& options);
   void cancel(const std::string& reason);
   void on_cluster_view(const move::ClusterView& cluster_view);
+  void on_recall_ended(NodeId from, const drain::RecallEnded& answer);
   bool advance();  // true once the task is over
 
   bool is_drain() const { return machine_.is_drain(); }
@@ -33,7 +34,7 @@ class DrainDriver final : public Driver<drain::DrainTask> {
   bool has_got_far() const;  // whether a new start would waste much of a copy
   bool is_before_deadline() const { return machine_.is_before_deadline(Clock::now()); }
   std::uint32_t stalls_ready() const { return machine_.stalls_ready(); }
-  bool cancelled() const { return machine_.cancelled(); }
+  bool cancelled() const { return machine_.is_ending(); }
   std::uint64_t bytes_per_second() const { return machine_.bytes_per_second(); }
 
  private:
@@ -60,6 +61,9 @@ class DrainDriver final : public Driver<drain::DrainTask> {
   void act(const drain::ReportProgress& report);
   void act(const drain::AdvanceHandover& advance);
   void act(const drain::WarnOfLateness& warning);
+  void act(const drain::CloseGate& close);
+  void act(drain::OpenGate) {}
+  void act(const drain::SendRecall& send);
   void act(const drain::Log& log);
   void act(const drain::Complete& complete);
 

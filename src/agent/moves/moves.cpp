@@ -39,6 +39,14 @@ Moves::Moves(Context& context, Ranks& ranks, Output& output, Tree& tree, LinkBro
       net::Topic::late_signals, [this](NodeId from, const auto& message) {
         std::visit([&](const auto& kind) { receive(from, kind); }, message);
       });
+  context.mesh.subscribe<drain::RecallMessage>(
+      net::Topic::recall, [this](NodeId from, const auto& message) {
+        std::visit([&](const auto& kind) { receive(from, kind); }, message);
+      });
+  move_context_.awaits_return_of = [this](Rank rank) {
+    return std::ranges::any_of(
+        tasks_, [rank](const DrainDriver& task) { return task.machine().awaits_return_of(rank); });
+  };
   commands.subscribe<move::Order>(
       net::Topic::drain, [this](Caller caller, const auto& order) { execute(caller, order); });
 }

@@ -71,6 +71,8 @@ class Moves {
   void close_stray(NodeId from, move::MoveId id, const move::ToSource& message);
   void receive(NodeId from, const move::LateSignals& late);
   void receive(NodeId from, const move::SignalReceipt& receipt);
+  void receive(NodeId from, const drain::Recall& recall);
+  void receive(NodeId from, const drain::RecallEnded& answer);
   OutgoingTransfer* find_outgoing(move::MoveId id) const;
   LeavingRank* find_leaving(move::MoveId id, Rank rank) const;
   IncomingTransfer* find_incoming(move::MoveId id);
@@ -117,6 +119,7 @@ class Moves {
   CpuShare cpu_share_{move_context_.context.loop};
   std::list<DrainDriver> tasks_;
   std::deque<std::shared_ptr<Client>> clients_;  // the latest clients_max
+  std::set<NodeId> recalling_;                   // the nodes to which a task returns ranks
   std::vector<net::Task> on_cancelled_;
   protocol::ledger::Holds holds_;  // the node is open exactly if it has none, until the job ends
   std::map<Holder, Party> parties_of_drain_;  // whose orders the latest drain carries out

@@ -118,6 +118,24 @@ void Moves::move_unasked(const std::vector<Rank>& ranks, const move::MoveOptions
   move_context_.on_change();
 }
 
+void Moves::receive(NodeId from, const drain::Recall& recall) {
+  if (!recalling_.insert(from).second) return;
+  const auto epoch_here = [this](Rank rank) {
+    return move_context_.hosts(rank) ? std::optional(move_context_.ranks.find(rank)->epoch)
+                                     : std::nullopt;
+  };
+  const auto tell = [this, from, recall](const std::string& failure) {
+    recalling_.erase(from);
+    const drain::RecallMessage answer = drain::RecallEnded{recall.ranks, failure};
+    move_context_.context.mesh.send(from, net::Topic::recall, answer);
+  };
+  move_unasked(recall.ranks_to_move(epoch_here), recall.options_for(from), tell);
+}
+
+void Moves::receive(NodeId from, const drain::RecallEnded& answer) {
+  for (DrainDriver& task : tasks_) task.on_recall_ended(from, answer);
+}
+
 // Nobody has chosen the pace of the other moves for a deadline. So the drain takes over their
 // ranks, and a move that has got far freezes at once. A drain that is only repeated calls off
 // nothing.

@@ -66,8 +66,9 @@ void MoveArguments::declare_move_options(Syntax& syntax) {
   // journal/state-copy.md has the times of copies.
   syntax.option("--bandwidth", "RATE", bandwidth,
                 "Cap all that leaves one node, as in 1250MB/s or 10Gbit/s");
-  syntax.option("--method", "NAME", method,
-                "auto, stop-and-copy, pre-copy or replay; auto chooses from what it measures");
+  syntax.option(
+      "--method", "NAME", method,
+      "auto, stop-and-copy, pre-copy, replay or waves; auto chooses from what it measures");
   // Shows refusals ahead of need; no gain in speed. Off, since it moves nothing. Turn it on before
   // planned maintenance. See journal/obstacles.md.
   syntax.flag("--dry-run", dry_run, "Make every check and say what would move where");

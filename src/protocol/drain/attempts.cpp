@@ -42,6 +42,7 @@ void DrainTask::on_move_ended(move::Outcome outcome, bool found_child, Instant h
   std::erase(planned_, outcome.rank);
   if (measuring_link_ == outcome.rank) measuring_link_.reset();
   attempts_[outcome.rank].forks = found_child;
+  if (!note_end_in_waves(outcome)) return;
   // If this node hears from no node at all, the failure says nothing about the destination.
   const bool cut_off = now - heard_at > timeouts::source_isolated;
   if (cut_off && outcome.retry_policy == RetryPolicy::try_elsewhere)
@@ -222,6 +223,8 @@ void DrainTask::give_up_with(Rank rank, const std::string& reason, const NodeSta
 void DrainTask::publish(move::Outcome outcome) {
   outcome.cause = options_.cause;
   outcome.pinned = options_.pins;
+  if (outcome.arrived() && outcome.method != move::Method::waves && !waves_warning_.empty())
+    outcome.warning += (outcome.warning.empty() ? "" : "; ") + std::exchange(waves_warning_, "");
   outcome.control_messages = std::exchange(uncharged_messages_, 0);
   if (!options_.dry_run) actions_.emplace_back(RecordOutcome{outcome});
   outcomes_.push_back(std::move(outcome));

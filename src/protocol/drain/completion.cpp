@@ -12,6 +12,7 @@ using move::Ending;
 void DrainTask::complete_if_due(const NodeState& node, Instant now) {
   if (cancelled()) return complete(node);
   obstacle_ = find_obstacle(node, now);
+  if (obstacle_.empty() && begins_recall(node, now)) obstacle_ = find_obstacle(node, now);
   if (!obstacle_.empty()) return;
   const bool tries_handover =
       options_.dry_run && !ranks_ && node.has_exited_ranks && find_failure(node).empty();
@@ -32,7 +33,10 @@ void DrainTask::on_handover_failed(std::string failure, const NodeState& node) {
 // What the task still waits for, apart from the handover. It has no move under way.
 std::string DrainTask::find_obstacle(const NodeState& node, Instant now) const {
   if (request_) return "the root of the job to answer";
+  if (parting_ && parting_->next_recall) return "the ranks that have left to come back";
   for (const Rank rank : remaining(node)) {
+    if (node.parted.contains(rank) && !is_gated() && !options_.is_recall)
+      return fmt::format("the other ranks of the group of rank {}", rank);
     if (node.leaving.contains(rank)) return fmt::format("another move of rank {}", rank);
     if (attempts_.contains(rank) && attempts_.at(rank).postponed)
       return fmt::format("rank {}: {}", rank, attempts_.at(rank).last_reason);
@@ -41,6 +45,7 @@ std::string DrainTask::find_obstacle(const NodeState& node, Instant now) const {
     if (!starting && awaits_machine_) return move::borrowed_machine;
     return fmt::format("{} rank {}", starting ? "MPI_Init in" : "room for", rank);
   }
+  if (is_gated()) return "the gate of the group to open";
   if (!is_drain()) return "";
   for (const Rank rank : wanted(node)) {
     if (may_be_exiting(rank, node, now)) return fmt::format("rank {} to exit", rank);

@@ -14,6 +14,7 @@ void DrainTask::on_pace(PaceSample sample, const PaceSample& at_rest) {
 
 bool DrainTask::wants_pace(const NodeState& node) const {
   return options_.method == move::Method::automatic && !options_.dry_run && !cancelled() &&
+         in_waves_.empty() &&
          std::ranges::any_of(moving_, [&](Rank rank) { return !node.leaving.at(rank).flushed; });
 }
 

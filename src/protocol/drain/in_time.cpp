@@ -169,7 +169,7 @@ void DrainTask::supervise_cargo(const NodeState& node, Instant now) {
 void DrainTask::choose_methods(const NodeState& node, Instant now) {
   std::vector<Rank> ranks = moving_;
   std::erase_if(ranks, [&](Rank rank) { return !node.leaving.at(rank).awaits_method; });
-  if (ranks.empty()) return;
+  if (ranks.empty() || (first_ && tries_waves(node, now))) return;
   const Instant latest = latest_freeze(node);
   const bool has_time = now + timeouts::precopy_worthwhile < latest;
   const bool precopies = has_time && may_precopies_pay(node);

@@ -69,13 +69,14 @@ bool DrainTask::waits_for_machine(Rank rank, Lack lack, const NodeState& node) c
 }
 
 placement::Request DrainTask::make_request(const NodeState& node, Instant now) {
-  placement::Request request{.source = self_,
-                             .only = options_.only,
-                             .may_part = may_part_groups(spec_, options_.accepted),
-                             .may_oversubscribe = options_.oversubscribe || must_crowd(node, now),
-                             .all_or_none = !ranks_,
-                             .dry_run = options_.dry_run,
-                             .assumed = options_.assumed};
+  placement::Request request{
+      .source = self_,
+      .only = allowed_destinations(),
+      .may_part = may_part_groups(spec_, options_.accepted) || must_follow() || options_.is_recall,
+      .may_oversubscribe = options_.oversubscribe || must_crowd(node, now),
+      .all_or_none = !ranks_,
+      .dry_run = options_.dry_run,
+      .assumed = options_.assumed};
   std::map<NodeId, placement::LeavingGroup> by_home;
   std::set<NodeId> avoided = avoided_;
   for (const Rank rank : startable(node, now)) {
@@ -138,7 +139,8 @@ bool DrainTask::is_outdated(const placement::Request& request, const NodeState& 
     const bool has_more = group_here(group.ranks.front().rank, node).size() > group.ranks.size();
     return has_more == group.leaves_some_behind && std::ranges::all_of(group.ranks, may_start);
   };
-  return request.only != options_.only || !std::ranges::all_of(request.groups, is_as_asked);
+  return request.only != allowed_destinations() ||
+         !std::ranges::all_of(request.groups, is_as_asked);
 }
 
 void DrainTask::on_placement(const placement::Placement& answer, std::uint32_t messages,
@@ -151,6 +153,13 @@ void DrainTask::on_placement(const placement::Placement& answer, std::uint32_t m
   std::map<NodeId, std::vector<placement::PlacedRank>> by_destination;
   for (const placement::PlacedRank& each : answer.placed)
     by_destination[each.destination].push_back(each);
+  first_.reset();
+  if (by_destination.size() == 1 && moving_.empty()) {
+    FirstTransfer first{.units = find_wave_units(answer.placed, node), .answer = answer};
+    for (const placement::PlacedRank& each : answer.placed) first.ranks[each.rank] = each;
+    if (may_go_in_waves(first.units, node)) first_ = std::move(first);
+  }
+  if (first_ && !power_off_.is_set()) common_stalls_.expect_others(now);
   for (const auto& [destination, ranks] : by_destination) start_transfer(ranks, answer, node);
   share_limits(answer.placed);
   for (const auto& [rank, lack] : answer.unplaced) lack_room(rank, lack, *request, node, now);
@@ -165,12 +174,15 @@ transfer::Member DrainTask::begin_attempt(const placement::PlacedRank& placed,
   attempts.is_inseparable = placed.is_inseparable;
   attempts.answers_without_room = 0;
   attempts.holds_freeze = attempts.bars_order = attempts.is_called_off = false;
+  const bool must_follow_at_once = must_follow() && !waves_;
   // Only an MPI process is sure not to execute another program during its pre-copy.
-  const bool precopies = options_.method != move::Method::stop_and_copy &&
+  const bool precopies = options_.method != move::Method::stop_and_copy && !must_follow_at_once &&
                          has_mpi_process(node.running.at(rank).stage);
   moving_.push_back(rank);
-  log(LogLevel::info, "rank {}: placed on {}{}", rank, spec_.nodes.at(placed.destination).name,
-      placed.oversubscribes ? ", beyond its slots" : "");
+  if (!waves_) {
+    log(LogLevel::info, "rank {}: placed on {}{}", rank, spec_.nodes.at(placed.destination).name,
+        placed.oversubscribes ? ", beyond its slots" : "");
+  }
   return {rank, node.running.at(rank).epoch, placed.oversubscribes, precopies};
 }
 
@@ -188,14 +200,22 @@ void DrainTask::start_transfer(std::span<const placement::PlacedRank> ranks,
     });
   });
   std::map<GroupId, transfer::Members> groups;
+  // The first transfer must be able to release each unit alone, so it only ties inseparable ones.
+  const bool has_units = first_ && !waves_;
+  std::map<NodeId, std::vector<Rank>> ties;
   for (const placement::PlacedRank& placed : ranks) {
     GroupId group{spec_.first_nodes.at(placed.rank)};
-    if (!placed.is_inseparable) group.only = placed.rank;
+    if (has_units && placed.is_inseparable) ties[group.home].push_back(placed.rank);
+    if (has_units ? !node.running.at(placed.rank).shares_memory : !placed.is_inseparable && !waves_)
+      group.only = placed.rank;
     plan.precopies |= groups[group].emplace_back(begin_attempt(placed, node)).precopies;
   }
-  plan.awaits_method = plan.precopies && !plan.dry_run;
+  plan.awaits_method = (plan.precopies && !plan.dry_run) || first_;
+  plan.is_wave = waves_.has_value();
   StartTransfer start{std::move(plan), {}, options_.accepted, answer.node_list, options_.declared};
   for (auto& [group, members] : groups) start.groups.push_back(std::move(members));
+  for (auto& [home, tied] : ties) start.ties.push_back(std::move(tied));
+  start.is_recall = options_.is_recall;
   actions_.emplace_back(std::move(start));
 }
 
@@ -217,6 +237,7 @@ void DrainTask::lack_room(Rank rank, Lack lack, const placement::Request& reques
   }
   attempts.bars_order = !ranks_ || lack == Lack::parting || lack == Lack::scattered;
   if (attempts.answers_without_room == 0) log(LogLevel::info, "rank {}: waiting for room", rank);
+  if (must_follow()) parting_->failures = std::max(parting_->failures, ++attempts.failures_apart);
   if (waits_for_machine(rank, lack, node)) {
     awaits_machine_ = true;
     attempts.answers_without_room = 1;

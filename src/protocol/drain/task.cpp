@@ -35,7 +35,8 @@ NodeState::Move state_of(const transfer::Source& source, Rank rank) {
           .preparation = common.preparation(),
           .awaits_inspections = source.step() < transfer::Source::Step::prepare,
           .sends_cargo_ahead = goes && source.step() == transfer::Source::Step::send_cargo_ahead,
-          .is_failing = source.step() == transfer::Source::Step::resume};
+          .is_failing = source.step() == transfer::Source::Step::resume,
+          .needs_local_files = source.finding(rank).needs_local_files};
 }
 
 DrainTask::DrainTask(const JobSpec& spec, NodeId self, std::optional<std::vector<Rank>> ranks,
@@ -46,7 +47,8 @@ DrainTask::DrainTask(const JobSpec& spec, NodeId self, std::optional<std::vector
       options_{.dry_run = options.dry_run,
                .cause = options.cause,
                .accepted = spec.accepted,
-               .assumed = options.assumed},
+               .assumed = options.assumed,
+               .is_recall = options.is_recall},
       began_(now),
       next_tick_(now + timeouts::drain_tick),
       common_stalls_(now) {
@@ -96,6 +98,13 @@ void DrainTask::loosen_limits(const move::MoveOptions& options, Instant now) {
 
 void DrainTask::cancel(const std::string& reason) {
   if (cancelled()) return;
+  if (is_gated() && reason != move::job_is_ending) {
+    if (deferred_cancel_.empty()) deferred_cancel_ = reason;
+    return;
+  }
+  waves_.reset();
+  parting_.reset();
+  deferred_cancel_.clear();
   cancel_reason_ = reason;
   request_.reset();
   common_stalls_.go_on_alone();
@@ -105,19 +114,22 @@ void DrainTask::cancel(const std::string& reason) {
 
 void DrainTask::advance(const NodeState& node, Instant now) {
   FERRY_CHECK(!done_);
+  if (waves_ && !waves_failure_.empty()) end_waves(waves_failure_, node);
+  if (parting_) follow_parting(node, now);
   if (!cancelled()) hold_back_dependents(node, now);
   if (!cancelled() && !request_ && !startable(node, now).empty()) {
     request_ = make_request(node, now);
     actions_.emplace_back(RequestPlacement{*request_});
   }
   awaits_deadline_ &= is_before_deadline(now);
-  if (!cancelled() && try_spares(node, now)) {
+  if (!cancelled() && in_waves_.empty() && !waves_ && try_spares(node, now)) {
     warn_if_late(node, now);
     confirm_lateness(node, now);
     choose_methods(node, now);
     end_costly_precopies(node);
     if (!request_) freeze_together(node, now);
   }
+  if (waves_) advance_waves(node, now);
   if (moving_.empty()) {
     pace_meter_ = {};
     precopy_budget_ = {};
@@ -130,8 +142,10 @@ void DrainTask::tick(const NodeState& node, Instant now) {
   if (now >= due_) cancel(fmt::format("timed out after {:g} s", to_seconds(*options_.timeout)));
   if (now < next_tick_) return;
   next_tick_ = now + timeouts::drain_tick;
-  supervise_cargo(node, now);
-  supervise_precopies(node, now);
+  if (in_waves_.empty()) {
+    supervise_cargo(node, now);
+    supervise_precopies(node, now);
+  }
   if (!cancelled()) renew_fork_gates(node);
   actions_.emplace_back(ReportProgress{obstacle_});
   if (std::exchange(logged_obstacle_, obstacle_) != obstacle_ && !obstacle_.empty())
@@ -160,7 +174,9 @@ bool DrainTask::awaits_mpi_init(const RankReport& rank, Instant now) const {
 }
 
 std::vector<Rank> DrainTask::startable(const NodeState& node, Instant now) const {
+  if (holds_back_attempts()) return {};
   const auto must_wait = [&](Rank rank) {
+    if (node.parted.contains(rank) && !is_gated() && !options_.is_recall) return true;
     if (node.leaving.contains(rank) || awaits_mpi_init(node.running.at(rank), now)) return true;
     if (!attempts_.contains(rank)) return false;
     const Attempts& attempts = attempts_.at(rank);
@@ -274,6 +290,13 @@ void DrainTask::start_planner(const PlannerInput& input, const NodeState& node) 
   const bool has_spare_cpus = node.has_spare_cpus();
   planned_.clear();
   move::Method method = options_.method;
+  if (method == move::Method::waves) method = move::Method::precopy;
+  if (must_follow()) method = move::Method::stop_and_copy;
+  // The snapshots would crawl, and the job with them.
+  if (method == move::Method::automatic && !has_spare_cpus && !node.can_raise_cpu_share) {
+    log(LogLevel::info, "no replay: no CPU is spare, and the agent may not raise its share");
+    method = move::Method::precopy;
+  }
   // A common stall is as long as its worst twin makes it, and every node waits for the last twin.
   if (method == move::Method::automatic && common_stalls_.is_in_storm()) {
     log(LogLevel::info, "no replay: many nodes have a notice");

@@ -7,7 +7,8 @@
 //
 // task.cpp has the moves under way, placing.cpp their start, attempts.cpp the retries, and
 // completion.cpp the end. in_time.cpp has deadlines and bad destinations, and costs.cpp what a
-// pre-copy may cost.
+// pre-copy may cost. in_waves.cpp has drains in waves, and parted.cpp what follows if they end
+// early.
 #pragma once
 
 #include <functional>
@@ -20,7 +21,9 @@
 #include "protocol/drain/deadline.h"
 #include "protocol/drain/planner.h"
 #include "protocol/drain/precopy_budget.h"
+#include "protocol/drain/recall.h"
 #include "protocol/drain/spare_trial.h"
+#include "protocol/drain/waves.h"
 #include "protocol/fence/polls.h"
 #include "protocol/job_spec.h"
 #include "protocol/move/orders.h"
@@ -52,6 +55,7 @@ struct NodeState {
     bool keeps_its_cpus = false;      // its destination has the same, and so is no faster
     bool sends_cargo_ahead = false;   // implies preparing
     bool is_failing = false;          // its whole transfer stays, and on_move_ended() will say why
+    bool needs_local_files = false;   // its destination has other disks
 
     bool awaits_freeze() const { return can_freeze || replaying; }
   };
@@ -64,6 +68,8 @@ struct NodeState {
   std::function<std::uint64_t()> free_memory_bytes;  // with every rank at its peak
   std::uint32_t cpus = 1;
   std::function<bool()> has_spare_cpus = [] { return true; };
+  bool can_raise_cpu_share = true;  // so that its senders get more than one process does
+  std::set<Rank> parted;            // are behind a closed gate; only their own order moves them
   bool has_exited_ranks = false;
   bool is_rolled = false;  // as in NodeReport
   Cargo local_files;
@@ -87,8 +93,10 @@ struct StartTransfer {
   std::vector<std::string> accepted;
   fence::NodeList node_list;
   DeclaredDirectories declared;
+  std::vector<std::vector<Rank>> ties;  // for transfer::Source::tie()
+  bool is_recall = false;               // as in MoveOptions
 };
-// For the rank's whole transfer, except cut_precopy_short.
+// For the rank's whole transfer, except cut_precopy_short and release.
 struct SteerMove {
   enum class Kind : std::uint8_t {
     allow_precopy,
@@ -96,6 +104,7 @@ struct SteerMove {
     keep_waiting,
     cut_cargo_short,  // only after skip_precopy
     cut_precopy_short,
+    release,
     freeze
   };
   Rank rank = 0;
@@ -125,6 +134,16 @@ struct WarnOfLateness {  // at most once without a signal, and then once with on
   std::string reason;
   int signal = 0;  // for every rank of the job, unless it is 0
 };
+// Until OpenGate, no rank of the group may see that the others have other local files.
+struct CloseGate {  // on_gate_closed(); from then on, on_gate_held() if a rank waits at either node
+  std::vector<Rank> ranks;
+  NodeId destination = 0;
+};
+struct OpenGate {};  // the group runs on one node again
+struct SendRecall {  // repeated until the ranks are back, or on_recall_ended()
+  NodeId to = 0;
+  Recall recall;
+};
 struct Log {
   LogLevel level = LogLevel::info;
   std::string line;
@@ -133,10 +152,10 @@ struct Complete {  // once, last
   move::Completion completion;
   std::string summary;  // the failure, with one rank's reason for those who get no outcomes
 };
-using Action =
-    std::variant<RequestPlacement, StartTransfer, SteerMove, AbortMove, RenewForkGate,
-                 RecordOutcome, ReportProgress, AdvanceHandover, Log, Complete, MeasureLink,
-                 StartTwin, EndReplay, AskForStall, ProbePath, WarnOfLateness>;
+using Action = std::variant<RequestPlacement, StartTransfer, SteerMove, AbortMove, RenewForkGate,
+                            RecordOutcome, ReportProgress, AdvanceHandover, Log, Complete,
+                            MeasureLink, StartTwin, EndReplay, AskForStall, ProbePath,
+                            WarnOfLateness, CloseGate, OpenGate, SendRecall>;
 
 class DrainTask {
  public:
@@ -149,6 +168,7 @@ class DrainTask {
   void amend(const move::MoveOptions& options, Instant now);
   // That node is chosen only if no other has room.
   void avoid(NodeId node) { avoided_.insert(node); }
+  // A group that is parted behind a gate is first brought together again.
   void cancel(const std::string& reason);
   void advance(const NodeState& node, Instant now);
   void tick(const NodeState& node, Instant now);
@@ -168,9 +188,12 @@ class DrainTask {
   // `waiting_for` is empty if the handover is complete.
   void on_handover(std::string waiting_for, const NodeState& node);
   void on_handover_failed(std::string failure, const NodeState& node);
+  void on_gate_closed(const std::string& failure);  // if it has failed, the gate is open
+  void on_gate_held();
+  void on_recall_ended(NodeId from, const RecallEnded& answer);
 
   std::vector<Action> take_actions() { return std::exchange(actions_, {}); }
-  Instant deadline() const { return cancelled() ? next_tick_ : std::min(next_tick_, due_); }
+  Instant deadline() const { return is_ending() ? next_tick_ : std::min(next_tick_, due_); }
   // While this holds, the task does not give up, and takes a crowded destination over none.
   bool is_before_deadline(Instant now) const { return power_off_.is_ahead(now); }
   bool wants_pace(const NodeState& node) const;  // whether on_pace() could still change the plan
@@ -179,6 +202,8 @@ class DrainTask {
   // For the node's report, which must go to the root at once when this changes.
   std::uint32_t stalls_ready() const { return common_stalls_.stalls_ready(); }
   bool cancelled() const { return !cancel_reason_.empty(); }
+  bool is_ending() const { return cancelled() || !deferred_cancel_.empty(); }
+  bool awaits_return_of(Rank rank) const;  // which this node takes even if it is closed
   bool done() const { return done_; }
   std::uint64_t bytes_per_second() const { return options_.bytes_per_second; }
 
@@ -191,6 +216,7 @@ class DrainTask {
     std::uint32_t stalls = 0;    // those of them that have stalled the job
     std::uint32_t backoffs = 0;  // each backoff is twice as long as the one before
     std::uint32_t answers_without_room = 0;  // from the root, since the last attempt
+    std::uint32_t failures_apart = 0;        // while others of its group have left in waves
     NodeId destination = 0;                  // of the last attempt
     move::RetryPolicy last_policy = move::RetryPolicy::none;
     Instant next_at;          // no attempt starts earlier
@@ -211,6 +237,27 @@ class DrainTask {
     bool is_called_off = false;  // for that reason
 
     void forget_destinations() { excluded.clear(), answers_without_room = 0; }
+  };
+
+  // A transfer of all the order's ranks, from which waves can be taken.
+  struct FirstTransfer {
+    std::map<Rank, placement::PlacedRank> ranks;
+    std::vector<std::vector<Rank>> units;  // as in WaveUnit
+    placement::Placement answer;
+  };
+
+  // From the choice of waves until the ranks run on one node again, or may stay apart.
+  struct Parting {
+    enum class Gate : std::uint8_t { none, closing, closed };
+
+    NodeId destination = 0;
+    Gate gate = Gate::none;              // never goes back to closing
+    bool is_held = false;                // a rank has waited at the gate
+    std::map<Rank, Epoch> ahead;         // the ranks that have left, with their epochs there
+    std::uint32_t failures = 0;          // of attempts to send the others after them
+    std::optional<Instant> next_recall;  // set once they are to come back
+    bool has_recalled = false;
+    bool is_recall_over = false;
   };
 
   // task.cpp
@@ -287,6 +334,34 @@ class DrainTask {
   bool may_precopies_pay(const NodeState& node);
   void end_costly_precopies(const NodeState& node);
 
+  // in_waves.cpp
+  std::vector<std::vector<Rank>> find_wave_units(std::span<const placement::PlacedRank> ranks,
+                                                 const NodeState& node) const;
+  bool may_go_in_waves(const std::vector<std::vector<Rank>>& units, const NodeState& node) const;
+  bool tries_waves(const NodeState& node, Instant now);
+  std::vector<WaveUnit> weigh_units(const NodeState& node) const;
+  std::string rule_out_waves(const NodeState& node, Instant now) const;
+  bool needs_gate(const NodeState& node) const;
+  void advance_waves(const NodeState& node, Instant now);
+  Waves::Input describe_waves(const NodeState& node, Instant now) const;
+  std::string find_reason_to_hurry(const NodeState& node, Instant now) const;
+  void start_wave(const std::vector<Rank>& ranks, const NodeState& node);
+  bool note_end_in_waves(move::Outcome& outcome);
+  void end_waves(const std::string& reason, const NodeState& node);
+
+  // parted.cpp
+  bool is_gated() const { return parting_ && parting_->gate != Parting::Gate::none; }
+  bool must_follow() const { return is_gated() && !parting_->ahead.empty(); }
+  std::vector<NodeId> allowed_destinations() const;
+  bool holds_back_attempts() const;
+  void follow_parting(const NodeState& node, Instant now);
+  bool has_ranks_behind(const NodeState& node) const;
+  bool is_refused_halfway(const NodeState& node) const;
+  bool begins_recall(const NodeState& node, Instant now);
+  Recall make_recall() const;
+  void recall(const NodeState& node, Instant now);
+  void end_parting();
+
   // completion.cpp
   void complete_if_due(const NodeState& node, Instant now);
   std::string find_obstacle(const NodeState& node, Instant now) const;
@@ -322,10 +397,18 @@ class DrainTask {
   // These two start anew whenever no move is under way.
   PaceMeter pace_meter_;
   PrecopyBudget precopy_budget_;
-  std::optional<Rank> measuring_link_;   // not for the planner; it is in moving_
-  bool awaits_machine_ = false;          // the root's last answer had no room, and one may come
-  bool has_new_pace_ = false;            // that precopy_budget_ has not seen
-  std::vector<Rank> planned_;            // the ranks of moving_ that planner_ was made for
+  std::optional<Rank> measuring_link_;  // not for the planner; it is in moving_
+  bool awaits_machine_ = false;         // the root's last answer had no room, and one may come
+  bool has_new_pace_ = false;           // that precopy_budget_ has not seen
+  std::vector<Rank> planned_;           // the ranks of moving_ that planner_ was made for
+  std::optional<FirstTransfer> first_;  // from its start until waves are ruled out or over
+  std::optional<Waves> waves_;          // it alone steers the moves; implies first_ and parting_
+  std::set<Rank> in_waves_;             // those of moving_ that waves_ steers, or has steered
+  std::string waves_failure_;           // of a move; the next advance() ends waves_
+  bool has_tried_waves_ = false;        // only turns true; later attempts have one commit
+  std::string waves_warning_;           // why --method waves was not followed
+  std::optional<Parting> parting_;
+  std::string deferred_cancel_;          // its reason; implies is_gated()
   std::vector<move::Outcome> outcomes_;  // in the order of their ends; only grows
   // Of placements and retries; the next outcome counts them.
   std::uint32_t uncharged_messages_ = 0;

@@ -15,10 +15,11 @@ enum class Method : std::uint8_t {
   stop_and_copy,  // all of it, while the rank is frozen
   precopy,        // clean pages while the rank runs, and the others in the freeze
   replay,         // a snapshot, which a twin runs forward; the freeze sends what the twin got wrong
+  waves,          // a few ranks at a time, each wave with a pre-copy and a commit of its own
 };
 
-constexpr std::array<std::string_view, 4> method_names = {"auto", "stop-and-copy", "pre-copy",
-                                                          "replay"};
+constexpr std::array<std::string_view, 5> method_names = {"auto", "stop-and-copy", "pre-copy",
+                                                          "replay", "waves"};
 
 constexpr std::string_view name_of(Method method) {
   const auto index = static_cast<std::size_t>(method);

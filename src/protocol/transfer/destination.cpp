@@ -1,5 +1,7 @@
 #include "protocol/transfer/destination.h"
 
+#include <ranges>
+
 #include "base/overloaded.h"
 
 namespace ferry::protocol::transfer {
@@ -181,6 +183,14 @@ void Destination::drop(Rank rank, Failure failure, Instant now) {
   roster_.drop_here(drop, now);
   leave_behind(drop, now);
   advance(now);
+}
+
+void Destination::make_way_for(const Message& prepare, const std::string& reason, Instant now) {
+  for (const Member& member : prepare.groups | std::views::join) {
+    if (roster_.goes(member.rank) && std::pair(roster_.member(member.rank).epoch, plan().id) <
+                                         std::pair(member.epoch, prepare.id))
+      drop(member.rank, {reason}, now);
+  }
 }
 
 void Destination::leave_behind(const Drop& drop, Instant now) {

@@ -78,6 +78,8 @@ class Destination {
   // Both do nothing once the transfer has committed. After the consent a drop aborts all groups.
   void abort(Failure failure, Instant now);
   void drop(Rank rank, Failure failure, Instant now);
+  // Drops the ranks that this later transfer has too.
+  void make_way_for(const Message& prepare, const std::string& reason, Instant now);
 
   std::vector<Action> take_actions() { return std::exchange(actions_, {}); }
   Instant deadline() const { return std::min(move_.deadline(), roster_.deadline()); }

@@ -15,6 +15,9 @@ struct Member {
   bool precopies = true;
 };
 
+// Why a rank leaves a transfer for a later one, such as a wave. That is no failure.
+constexpr const char* has_moved_on = "the rank has moved on";
+
 // Ranks that go or stay together. Never empty.
 using Members = std::vector<Member>;
 using GroupIndex = std::uint32_t;  // among the groups of one transfer

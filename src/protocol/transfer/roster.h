@@ -23,6 +23,7 @@ class Roster {
 
   // Whether the other end is to be told now. That recurs until it has shown that it knows all.
   bool is_notice_due(Instant now) { return notices_.fires(now); }
+  void delay_notices(Instant now) { notices_.start(now); }
   void stop_notices() { notices_.stop(); }
   Instant deadline() const { return notices_.due(); }
 

@@ -93,6 +93,8 @@ class Source {
   void tie(const std::vector<Rank>& ranks);
   // The rank cannot go, so its group stays. After the consent that aborts the whole transfer.
   void drop(Rank rank, Failure failure, Instant now);
+  // Its group goes on in another transfer, without those that it is tied to. Before the flush.
+  void release(Rank rank, Instant now);
 
   std::vector<Action> take_actions();  // also checks the invariants
   Instant deadline() const { return std::min(move_.deadline(), roster_.deadline()); }

@@ -39,6 +39,14 @@ void Source::drop(Rank rank, Failure failure, Instant now) {
   advance(now);
 }
 
+// The destination keeps the ranks' booking until the other transfer's Prepare takes it over.
+void Source::release(Rank rank, Instant now) {
+  if (!goes(rank)) return;
+  ties_[roster_.group_of(rank).value()] = std::ranges::max(ties_) + 1;
+  drop(rank, {has_moved_on, RetryPolicy::with_others}, now);
+  if (may_drop()) roster_.delay_notices(now);
+}
+
 void Source::drop_unflushed(Instant now) {
   const std::string reason =
       fmt::format("the rank did not answer for {:g} s; is it stopped?", to_seconds(timing_.flush));

@@ -146,7 +146,8 @@ std::optional<move::Failure> Bookings::find_refusal(const Request& request,
   const auto refuse = [&](const std::string& why, move::RetryPolicy policy) {
     return move::Failure{node.name + " " + why, policy};
   };
-  if (move_context_.cordon != protocol::Cordon::open) {
+  if (move_context_.cordon != protocol::Cordon::open &&
+      !move_context_.awaits_return_of(request.rank)) {
     return refuse(fmt::format("is drained or draining; `ferry undrain {}` opens it", node.name),
                   undrain);
   }

@@ -43,15 +43,9 @@ void IncomingTransfer::abort(const move::Failure& failure) {
 }
 
 void IncomingTransfer::make_way_for(const protocol::transfer::Message& prepare) {
-  const protocol::transfer::Roster& roster = machine().roster();
-  for (const protocol::transfer::Member& member : prepare.groups | std::views::join) {
-    if (!roster.goes(member.rank) ||
-        std::pair(roster.member(member.rank).epoch, machine().plan().id) >=
-            std::pair(member.epoch, prepare.id))
-      continue;
-    feed([rank = member.rank, why = context_.name_here("the rank has moved on")](
-             Destination& destination, Instant now) { destination.drop(rank, {why}, now); });
-  }
+  feed([prepare = protocol::transfer::Message{.id = prepare.id, .groups = prepare.groups},
+        why = context_.name_here(protocol::transfer::has_moved_on)](
+           Destination& destination, Instant now) { destination.make_way_for(prepare, why, now); });
 }
 
 void IncomingTransfer::on_unlocked(Rank rank) {
@@ -155,8 +149,10 @@ void IncomingTransfer::act(Destination::Work work) {
 }
 
 void IncomingTransfer::act(const Destination::Discard& discard) {
-  log_warning("{}: not taken: {}", context_.subject(discard.rank),
-              discard.reason.empty() ? "the source has ended the move" : discard.reason);
+  if (!discard.reason.ends_with(protocol::transfer::has_moved_on)) {
+    log_warning("{}: not taken: {}", context_.subject(discard.rank),
+                discard.reason.empty() ? "the source has ended the move" : discard.reason);
+  }
   discarded_.insert(discard.rank);
   if (ranks_.contains(discard.rank)) ranks_.at(discard.rank).discard();
 }

@@ -1,15 +1,24 @@
 #include "agent/moves/source/cpu_share.h"
 
 #include <fcntl.h>
+#include <sys/resource.h>
 #include <unistd.h>
 
 #include <cmath>
+#include <future>
 
 #include "base/fd.h"
 #include "base/log.h"
 #include "base/timeouts/planner.h"
 
 namespace ferry::agent {
+
+// The kernel asks the same right for a thread's priority as for a session's.
+bool CpuShare::can_be_raised() {
+  static const bool has_right =
+      std::async(std::launch::async, [] { return setpriority(PRIO_PROCESS, 0, -20) == 0; }).get();
+  return has_right;
+}
 
 // A session that the agent has not begun belongs to other programs too.
 void CpuShare::set_ranks(std::size_t frozen, std::size_t beside_replay) {

@@ -19,6 +19,7 @@ class CpuShare {
   CpuShare(const CpuShare&) = delete;
   ~CpuShare() { set_ranks(0, 0); }
 
+  static bool can_be_raised();
   void set_ranks(std::size_t frozen, std::size_t beside_replay);
 
  private:

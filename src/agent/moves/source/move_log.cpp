@@ -2,6 +2,8 @@
 
 #include <utility>
 
+#include "protocol/transfer/messages.h"
+
 namespace ferry::agent {
 namespace {
 
@@ -41,6 +43,7 @@ std::string MoveLog::describe_phase(std::uint64_t bytes) const {
 void MoveLog::update(protocol::MovePhase phase, const protocol::move::Outcome& outcome, bool done) {
   if (done_) return;
   if (!phase_) update_phase(phase, 0);
+  if (outcome.reason.ends_with(protocol::transfer::has_moved_on)) return;
   if (!outcome.reason.empty() && std::exchange(reason_, outcome.reason) != outcome.reason) {
     log_warning("{}: fails after {:.3f} s in its {} phase: {}", subject_,
                 to_seconds(Clock::now() - phase_began_), name_of(*phase_), reason_);

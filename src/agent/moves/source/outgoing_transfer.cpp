@@ -50,6 +50,7 @@ OutgoingTransfer::OutgoingTransfer(MoveContext& node, protocol::drain::StartTran
       context_{node, machine(), {start.accepted}, [this](Event event) { feed(std::move(event)); }},
       file_check_(context_, ranks_, std::move(start.node_list)) {
   node_.outgoing[machine().plan().id] = this;
+  for (const std::vector<Rank>& tied : start.ties) machine_.tie(tied);
   for (const Rank rank : machine().roster().going_ranks()) {
     ranks_.try_emplace(rank, context_, rank);
     node_.leaving[rank] = this;

@@ -117,7 +117,8 @@ Result<> SharedFileCheck::check_alone(Rank rank, const image::SharedFiles& files
   const auto goes_there = [&](const protocol::RankReport& report) {
     const auto other = node.leaving.find(report.rank);
     return report.exited || !began_together(spec, rank, report.rank) ||
-           (other != node.leaving.end() &&
+           transfer_.machine.goes(report.rank) ||
+           (other != node.leaving.end() && !transfer_.machine.plan().is_wave &&
             other->second->machine().plan().destination == transfer_.destination());
   };
   if (!files.has_forgotten_writes || std::ranges::all_of(node.ranks.reports(), goes_there))

@@ -1,0 +1,252 @@
+// When a DrainTask chooses waves, and how it follows its Waves.
+#include <algorithm>
+
+#include "base/overloaded.h"
+#include "base/timeouts/moves.h"
+#include "protocol/drain/task.h"
+#include "protocol/group.h"
+
+namespace ferry::protocol::drain {
+namespace {
+
+// With less, the first waves are most of the node, or the copy is short anyway.
+constexpr std::size_t wave_units_min = 4;
+constexpr std::uint64_t wave_bytes_min = 256 * mebibyte;
+
+// The forecast is rough, and a destination that dies between two waves ends the job.
+constexpr double forecast_share_max = 0.75;
+
+// A deadline or a timeout must leave time for the waves, for the way back, and for another copy.
+constexpr int copies_in_time_for_waves = 3;
+
+Waves::Stage stage_of(const NodeState::Move& move) {
+  using enum Waves::Stage;
+  if (move.flushed) return frozen;
+  if (move.can_freeze) return sent;
+  if (move.precopying) return sending;
+  return move.awaits_method ? prepared : preparing;
+}
+
+}  // namespace
+
+std::vector<std::vector<Rank>> DrainTask::find_wave_units(
+    std::span<const placement::PlacedRank> ranks, const NodeState& node) const {
+  std::vector<std::vector<Rank>> units;
+  std::map<NodeId, std::size_t> sharers;  // of each group, as an index into units
+  for (const placement::PlacedRank& placed : ranks) {
+    std::size_t index = units.size();
+    if (node.running.at(placed.rank).shares_memory)
+      index = sharers.try_emplace(spec_.first_nodes.at(placed.rank), index).first->second;
+    units.resize(std::max(units.size(), index + 1));
+    units[index].push_back(placed.rank);
+  }
+  return units;
+}
+
+// With a spare CPU, a pre-copy and twins cost the job little, and need only one commit.
+bool DrainTask::may_go_in_waves(const std::vector<std::vector<Rank>>& units,
+                                const NodeState& node) const {
+  if (has_tried_waves_ || options_.dry_run) return false;
+  if (options_.method == move::Method::waves) return units.size() > 1;
+  if (options_.method != move::Method::automatic || units.size() < wave_units_min ||
+      node.has_spare_cpus())
+    return false;
+  return cargo_of(node).bytes - node.local_files.bytes >= wave_bytes_min;
+}
+
+// The first transfer is prepared. Returns false if it is to go on as any other.
+bool DrainTask::tries_waves(const NodeState& node, Instant now) {
+  const bool is_forced = options_.method == move::Method::waves;
+  std::string reason = rule_out_waves(node, now);
+  if (reason.empty() && !is_forced) {
+    const bool knows_company =
+        common_stalls_.knows_company(std::min(latest_freeze(node), due_), now);
+    if (const auto question = common_stalls_.take_question()) actions_.emplace_back(*question);
+    if (awaits_link_rate(moving_.front(), node) ||
+        (!knows_company && !common_stalls_.is_in_storm()))
+      return true;
+    const double share = forecast_waves(weigh_units(node), node.local_files,
+                                        expected_link_rate(node), pace(node).slowdown);
+    if (share > forecast_share_max)
+      reason = fmt::format("they would lose {:.0f}% of what a plain copy does", 100 * share);
+    if (common_stalls_.is_in_storm())
+      reason = "many nodes are being drained, and can share a stall";
+  }
+  if (!reason.empty()) {
+    log(LogLevel::info, "no waves: {}", reason);
+    if (is_forced) waves_warning_ = "no waves: " + reason;
+    first_.reset();
+    return false;
+  }
+  parting_ = {.destination = node.leaving.at(moving_.front()).destination};
+  waves_.emplace(weigh_units(node), expected_link_rate(node), is_forced);
+  if (!needs_gate(node)) return true;
+  parting_->gate = Parting::Gate::closing;
+  actions_.emplace_back(CloseGate{moving_, parting_->destination});
+  return true;
+}
+
+std::vector<WaveUnit> DrainTask::weigh_units(const NodeState& node) const {
+  std::vector<WaveUnit> units;
+  for (const std::vector<Rank>& ranks : first_->units) {
+    WaveUnit& unit = units.emplace_back(WaveUnit{ranks});
+    for (const Rank rank : ranks) unit.bytes += bytes_of(rank, node);
+  }
+  return units;
+}
+
+std::string DrainTask::rule_out_waves(const NodeState& node, Instant now) const {
+  if (options_.method != move::Method::automatic && options_.method != move::Method::waves)
+    return fmt::format("the method is {}", name_of(options_.method));
+  const auto awaits_method = [&](Rank rank) { return node.leaving.at(rank).awaits_method; };
+  if (request_ || holds_freeze(node) || moving_ != remaining(node) ||
+      moving_.size() != first_->ranks.size() || !std::ranges::all_of(moving_, awaits_method))
+    return "not all ranks can leave together";
+  const auto is_of_first_group = [&](Rank rank) {
+    return spec_.first_nodes.at(rank) == spec_.first_nodes.at(moving_.front());
+  };
+  if (needs_gate(node) && !std::ranges::all_of(moving_, is_of_first_group))
+    return "the ranks began on several nodes";
+  const Duration needed =
+      copies_in_time_for_waves * cargo_of(node).copy_time(expected_link_rate(node));
+  if (now + needed >= latest_freeze(node)) return "the deadline is near";
+  return now + needed >= due_ ? "the timeout is near" : "";
+}
+
+// Without a gate each wave takes a copy of the local files of its own. A user who accepts that for
+// the sake of one refusal has not asked for so many.
+bool DrainTask::needs_gate(const NodeState& node) const {
+  if (spec_.independent_ranks ||
+      (options_.method == move::Method::waves && may_part_groups(spec_, options_.accepted)))
+    return false;
+  return std::ranges::any_of(moving_,
+                             [&](Rank rank) { return node.leaving.at(rank).needs_local_files; });
+}
+
+// The first transfer still has all its ranks, and so can go on.
+void DrainTask::on_gate_closed(const std::string& failure) {
+  if (!parting_ || parting_->gate != Parting::Gate::closing) return;
+  parting_->gate = failure.empty() ? Parting::Gate::closed : Parting::Gate::none;
+  if (failure.empty()) return;
+  log(LogLevel::info, "no waves: {}", failure);
+  if (options_.method == move::Method::waves) waves_warning_ = "no waves: " + failure;
+  has_tried_waves_ = true;
+  waves_.reset();
+  first_.reset();
+  end_parting();
+}
+
+void DrainTask::advance_waves(const NodeState& node, Instant now) {
+  if (parting_->gate == Parting::Gate::closing) return;
+  if (!std::exchange(has_tried_waves_, true)) {
+    in_waves_ = {moving_.begin(), moving_.end()};
+    common_stalls_.go_on_alone();
+  }
+  const Waves::Input input = describe_waves(node, now);
+  const auto has_exited = [&](const auto& entry) {
+    return entry.second.stage == Waves::Stage::released && !node.running.contains(entry.first);
+  };
+  if (std::ranges::any_of(input.ranks, has_exited)) return end_waves("a rank has exited", node);
+  waves_->advance(input);
+  using enum SteerMove::Kind;
+  const auto steer = [this](Rank rank, SteerMove::Kind kind) {
+    actions_.emplace_back(SteerMove{rank, kind});
+  };
+  for (const Waves::Action& action : waves_->take_actions()) {
+    std::visit(Overloaded{[&](Waves::Release it) { steer(it.rank, release); },
+                          [&](const Waves::Start& it) { start_wave(it.ranks, node); },
+                          [&](Waves::Send it) {
+                            steer(it.rank, it.precopies ? allow_precopy : skip_precopy);
+                          },
+                          [&](Waves::CutShort it) { steer(it.rank, cut_precopy_short); },
+                          [&](Waves::Freeze it) { steer(it.rank, freeze); },
+                          [&](const Waves::Abandon& it) { end_waves(it.reason, node); },
+                          [&](const Waves::Explain& it) { log(LogLevel::info, "{}", it.text); }},
+               action);
+  }
+  if (!waves_ || !waves_->is_done()) return;
+  waves_.reset();
+  first_.reset();
+  follow_parting(node, now);
+}
+
+Waves::Input DrainTask::describe_waves(const NodeState& node, Instant now) const {
+  const auto running = static_cast<std::uint32_t>(node.running.size());
+  Waves::Input input{.free_cpus = node.cpus - std::min(node.cpus, running),
+                     .reason_to_hurry = find_reason_to_hurry(node, now)};
+  for (const auto& [rank, placed] : first_->ranks) {
+    if (parting_->ahead.contains(rank)) continue;
+    Waves::RankState& state = input.ranks[rank];
+    if (in_waves_.contains(rank))
+      state = {stage_of(node.leaving.at(rank)), node.leaving.at(rank).precopy};
+  }
+  return input;
+}
+
+std::string DrainTask::find_reason_to_hurry(const NodeState& node, Instant now) const {
+  if (!deferred_cancel_.empty()) return "the order was called off";
+  if (parting_->is_held) return "a rank waits for a local file";
+  if (options_.method != move::Method::automatic && options_.method != move::Method::waves)
+    return fmt::format("the method is now {}", name_of(options_.method));
+  if (!power_off_.is_set() && due_ == never) return "";
+  const auto cap = static_cast<double>(options_.bytes_per_second);
+  const double rate = waves_->link_bytes_per_second();
+  const Duration copy = cargo_of(node).copy_time(cap > 0 ? std::min(cap, rate) : rate);
+  if (power_off_.is_set() &&
+      now + copy >= power_off_.latest_freeze(copy, longest_preparation(node)))
+    return "the deadline is near";
+  return now + 2 * copy + timeouts::precopy_margin >= due_ ? "the timeout is near" : "";
+}
+
+// A rank that another order has taken meanwhile cannot be in the wave.
+void DrainTask::start_wave(const std::vector<Rank>& ranks, const NodeState& node) {
+  if (std::ranges::any_of(ranks, [&](Rank rank) { return node.leaving.contains(rank); })) {
+    waves_failure_ = "another order moves one of the ranks";
+    return;
+  }
+  std::vector<placement::PlacedRank> placed;
+  placed.reserve(ranks.size());
+  for (const Rank rank : ranks) placed.push_back(first_->ranks.at(rank));
+  start_transfer(placed, first_->answer, node);
+  in_waves_.insert(ranks.begin(), ranks.end());
+}
+
+// Returns false if the rank has only been released for its wave.
+bool DrainTask::note_end_in_waves(move::Outcome& outcome) {
+  const bool was_in_waves = in_waves_.erase(outcome.rank) > 0;
+  if (waves_ && waves_->is_releasing(outcome.rank) &&
+      outcome.reason.ends_with(transfer::has_moved_on)) {
+    uncharged_messages_ += outcome.control_messages;
+    return false;
+  }
+  if (outcome.ending == move::Ending::committed) {
+    if (was_in_waves) outcome.method = move::Method::waves;
+    if (parting_ && (was_in_waves || must_follow())) parting_->ahead[outcome.rank] = outcome.epoch;
+    return true;
+  }
+  if (waves_ && waves_failure_.empty())
+    waves_failure_ = transfer::describe_staying(outcome.rank, outcome.reason);
+  // A wave can be refused for what its ranks share with the others. One transfer of all shows that.
+  if (was_in_waves && outcome.ending == move::Ending::refused)
+    outcome.retry_policy = move::RetryPolicy::with_others;
+  if (must_follow() && outcome.retry_policy != move::RetryPolicy::with_others)
+    parting_->failures = std::max(parting_->failures, ++attempts_.at(outcome.rank).failures_apart);
+  return true;
+}
+
+// A wave that has stalled the job is better finished. The other ranks are placed anew.
+void DrainTask::end_waves(const std::string& reason, const NodeState& node) {
+  log(LogLevel::info, "the waves end: {}", reason);
+  if (options_.method == move::Method::waves) waves_warning_ = "the waves have ended: " + reason;
+  for (const Rank rank : moving_) {
+    in_waves_.insert(rank);
+    if (node.leaving.contains(rank) && node.leaving.at(rank).flushed) continue;
+    attempts_.at(rank).is_called_off = true;
+    actions_.emplace_back(AbortMove{rank, reason, move::RetryPolicy::with_others});
+  }
+  has_tried_waves_ = true;
+  waves_.reset();
+  first_.reset();
+}
+
+}  // namespace ferry::protocol::drain

@@ -1,0 +1,52 @@
+// How a node gets back the ranks that have left it in waves, on Topic::recall. Any message may be
+// lost, repeated or delayed.
+#pragma once
+
+#include <functional>
+#include <optional>
+#include <variant>
+
+#include "protocol/move/orders.h"
+
+namespace ferry::protocol::drain {
+
+struct RecalledRank {
+  Rank rank = 0;
+  Epoch epoch = 0;  // in which it arrived, so that an old message cannot move it
+  bool operator==(const RecalledRank&) const = default;
+};
+
+// The node that has the ranks gives itself an order to move them, unless it has one already.
+struct Recall {
+  std::vector<RecalledRank> ranks;
+  std::vector<std::string> accepted;
+  bool is_urgent = false;  // ranks may be waiting at a gate
+
+  // `epoch_here` gives nothing for a rank that does not run here.
+  std::vector<Rank> ranks_to_move(
+      const std::function<std::optional<Epoch>(Rank)>& epoch_here) const {
+    std::vector<Rank> found;
+    for (const auto& [rank, epoch] : ranks) {
+      if (epoch_here(rank) == epoch) found.push_back(rank);
+    }
+    return found;
+  }
+
+  move::MoveOptions options_for(NodeId caller) const {
+    return {.only = {caller},
+            .cause = "the other ranks of its node could not follow",
+            .accepted = accepted,
+            .method = is_urgent ? move::Method::stop_and_copy : move::Method::precopy,
+            .oversubscribe = true,
+            .is_recall = true};
+  }
+};
+
+struct RecallEnded {
+  std::vector<RecalledRank> ranks;  // of the Recall
+  std::string failure;              // empty if none of them runs here any more
+};
+
+using RecallMessage = std::variant<Recall, RecallEnded>;
+
+}  // namespace ferry::protocol::drain
