@@ -227,8 +227,10 @@ bool DrainTask::note_end_in_waves(move::Outcome& outcome) {
   if (waves_ && waves_failure_.empty())
     waves_failure_ = transfer::describe_staying(outcome.rank, outcome.reason);
   // A wave can be refused for what its ranks share with the others. One transfer of all shows that.
-  if (was_in_waves && outcome.ending == move::Ending::refused)
+  if (was_in_waves && outcome.ending == move::Ending::refused) {
     outcome.retry_policy = move::RetryPolicy::with_others;
+    attempts_.at(outcome.rank).holds_freeze = true;
+  }
   if (must_follow() && outcome.retry_policy != move::RetryPolicy::with_others)
     parting_->failures = std::max(parting_->failures, ++attempts_.at(outcome.rank).failures_apart);
   return true;

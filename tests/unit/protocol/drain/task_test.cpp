@@ -202,6 +202,20 @@ TEST_F(Drain, TakesNoSnapshotBesideThatOfAnotherOrder) {
   EXPECT_THAT(take<StartTwin>(), SizeIs(1));
 }
 
+TEST_F(Drain, ConsidersTwinsOnAFullNodeOnlyIfItsAgentCanRaiseItsShare) {
+  node.has_spare_cpus = [] { return false; };
+  node.profile = [](Rank) { return move::RankProfile{.dirty_bytes = 1024 * mebibyte}; };
+  for (const bool can_raise : {false, true}) {
+    node.can_raise_cpu_share = can_raise;
+    node.leaving.clear();
+    start();
+    node.leaving[0] = node.leaving[1] = {.can_freeze = true};
+    advance();
+    EXPECT_THAT(take<MeasureLink>(), SizeIs(can_raise ? 1 : 0));
+    EXPECT_THAT(take<SteerMove>(), SizeIs(can_raise ? 0 : 2));
+  }
+}
+
 TEST_F(Drain, HoldsUpNoOtherNodeWhileItWaitsToRetry) {
   start_with_one_rank();
   end_move(0, Ending::refused, RetryPolicy::try_later);
