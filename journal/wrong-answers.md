@@ -77,10 +77,13 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by cause. 
 | J6 | Open MPI's parameter for the stack limit took effect too late | **Fixed.** | `mpi/stack-limit-by-parameter` | [stack-limit-by-parameter](bugs/stack-limit-by-parameter.md) | |
 | J7 | An ordinary user's rank saw root's files as nobody's | **Fixed.** Code that passes no wrapper is under W18 | `apps/ssh-refuses-sites-settings`, `apps/winbind-distrusts-its-socket`, `apps/owners-of-files` | [roots-files-shown-as-nobodys](bugs/roots-files-shown-as-nobodys.md) | |
 | J8 | Set-ID programs gain no rights in an ordinary user's rank | **Partly, the rest a limit.** Fixed under the privileged keeper, until the first move. Without a privilege the kernel forbids it, and after a move it would let the user become root | `privileged/set-id-and-groups`, `apps/set-id-helper-has-no-rights` (still fails) | [privileged-keeper](privileged-keeper.md) | Yes. It holds, since a moved rank has mounts and clocks of the user's choice. The loss at the first move was silent, and the drain now warns |
+| J9 | A mutex with priority inheritance hangs in a shared window | **Open.** One pid namespace for a node's ranks ended it, and broke moves | `test_a_rank_waits_for_a_mutex_with_priority_inheritance` (still fails) | [one-pid-namespace](one-pid-namespace.md) | |
+| J10 | A static program's children leave the rank's range of pids | **Limit.** The job stops with 125 and names the `sysctl`. The same trial would have ended it | `limits/pids-of-static-program` | [child-pids](child-pids.md#static-programs), [one-pid-namespace](one-pid-namespace.md) | |
 | J11 | A serial MPI tool that a rank started failed | **Fixed.** Under Open MPI 5, a tool that lacks only the `OMPI_*` variables is stopped by name. `mpirun` does not run that one alone either | `mpi/serial-tool-of-a-rank-fails` | [who-is-the-rank](who-is-the-rank.md) | |
 | J12 | A tool with a stub of MPI stopped the job | **Fixed.** | `mpi/stub-tool-started-by-exec` | [who-is-the-rank](who-is-the-rank.md) | |
 | J13 | A tool that asked `dlsym` for MPI stopped the job | **Partly open.** Fixed until the tool's first `dlopen`. After that it finds `MPI_Init`, and a call stops the job by name | `mpi/helper-asks-dlsym-for-mpi` | [who-is-the-rank](who-is-the-rank.md) | |
 | J14 | `srun` within a rank failed | **Fixed.** | `sites/srun-within-a-rank` | [srun-within-a-rank](bugs/srun-within-a-rank.md) | |
+| J15 | An MPI that is started through its handle, or loaded with `RTLD_DEEPBIND`, cannot run | **Refused.** The job stops by name in `MPI_Init`, before any work | `mpi/mpi-by-handle`, `mpi/mpi-behind-deepbind` | [mpi-by-handle](bugs/mpi-by-handle.md) | |
 | J16 | A firewall's resets looked like an agent's death | **Partly open.** The listed case is fixed. Open for a firewall that also calls the UDP port closed and lets no datagram out | `control/resets-without-any-udp-stop-job`, `control/firewall-mimics-host-without-agent` (still fails) | [proof-not-signs](proof-not-signs.md) | The proof for the rest failed |
 | J17 | Nodes that were cut off took a drained node for dead | **Fixed.** | `TreeOutage.NorIfItsRanksHaveGoneToANodeThatWasDrainedWhenTheCutBegan` | [proof-not-signs](proof-not-signs.md) | |
 | J18 | A replaced agent and its successor both counted as the node | **Partly open.** Fixed for a node's first agent, with a test that was not run before the fix. Open for two agents that have both rejoined | `TreeOutage.ANodesFirstAgentGivesWayToASuccessorThatHasNeverHeardOfIt` | [proof-not-signs](proof-not-signs.md) | |
@@ -99,11 +102,13 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by cause. 
 | J32 | `mbind` names a NUMA node that the destination lacks | **Partly, the rest a limit.** Refused (`numa-nodes`) for a rank with a policy. One that sets its first policy later is a limit | `test_a_machine_with_one_node_is_refused_unless_accepted_and_then_warns` | [mbind-after-move-to-fewer-nodes](bugs/mbind-after-move-to-fewer-nodes.md) | Yes. A wrapper was not tried |
 | J33 | With `--common-cpu`, generated code dies of SIGILL after a move | **Limit.** | `limits/cpuid-in-generated-code` | [common-cpu](common-cpu.md) | Yes |
 | J34 | With `--common-cpu`, a library with code for a newer CPU dies of SIGILL after a move | **Limit.** | `limits/library-partly-for-newer-cpu` | [common-cpu](common-cpu.md) | Yes |
+| J35 | With `--common-cpu`, a jump table that relocations fill in led into a redirected `CPUID` | **Fixed.** | `limits/cpuid-behind-relocated-table` | [cpuid-behind-jump-table](bugs/cpuid-behind-jump-table.md) | |
 | J36 | An abort on a damaged heap hung | **Fixed.** | `mpi/abort-from-damaged-heap` | [abort-from-damaged-heap](bugs/abort-from-damaged-heap.md) | |
 | J37 | An exception from an error handler aborted under LLVM's unwinder | **Partly open.** Fixed for its shared library. Open where it is linked in statically, or loaded outside the global scope | `mpi/handler-throws-under-llvms-unwinder` | [handler-throws](bugs/handler-throws.md) | |
 | J38 | An RDMA device took the number of a closed standard descriptor | **Fixed.** | `RdmaLink.ADeviceLeavesAClosedStandardDescriptorClosed` | [closed-stdout-becomes-link](bugs/closed-stdout-becomes-link.md) | |
 | J39 | A standing agent did not make its removed `TMPDIR` again | **Fixed.** | `returns/old-tmpdir-removed-between-jobs` | [tmpdir-removed-between-jobs](bugs/tmpdir-removed-between-jobs.md) | |
 | J41 | `salloc --kill-command` signalled the launcher when Slurm rebooted all nodes | **Refused.** The last node stays in the allocation, and ferry says why | `test_the_last_node_stays_if_salloc_would_signal_the_launcher` | | |
+| J42 | `drain --here` missed a launcher of 0.2.0 | **Not fixed: that release is no longer served.** It reaches the jobs of 0.3.0 and later | None | | |
 | J43 | An outside reader of a moving lock hung the job | **Fixed by naming it.** At a deadline the job stops with 125, and names the file | `test_a_reader_that_waits_for_another_ranks_lock_stops_the_job_at_the_deadline` | [lock-gap](lock-gap.md) | |
 | J44 | The destination or a new process dies within the commit, and the job stops | **Partly open.** Nothing has changed for users. It is a limit, but open for the new process of a lone rank that holds a lock | `test_limit_a_destination_that_dies_within_the_commit_stops_the_job`, `test_the_death_of_a_lock_holders_new_process_costs_only_the_move` (still fails) | [commit-window](bugs/commit-window.md) | Yes |
 | J45 | A node that is cut off misses `ferry set` | **Limit.** The command warns of it | `control/timeout-set-during-whole-cut` | [timeout-set-during-cut](bugs/timeout-set-during-cut.md) | Yes |

@@ -76,22 +76,24 @@ std::span<const Elf64_Phdr> segments_of(const Elf64_Ehdr& header) {
   return {reinterpret_cast<const Elf64_Phdr*>(table), header.e_phnum};
 }
 
-// The file has the loader choose among its functions, as by GCC's target_clones.
-bool has_indirect_functions(const link_map& file) {
+std::span<const Elf64_Rela> relocations_of(const link_map& file, Elf64_Sxword table,
+                                           Elf64_Sxword size) {
   const auto value_of = [&](Elf64_Sxword tag) -> Elf64_Xword {
     const Elf64_Dyn* entry = file.l_ld;
     while (entry->d_tag != DT_NULL && entry->d_tag != tag) ++entry;
     return entry->d_tag == tag ? entry->d_un.d_val : 0;
   };
-  const auto address_of = [&](Elf64_Sxword tag) {
-    const Elf64_Addr address = value_of(tag);
-    return address != 0 && address < file.l_addr ? address + file.l_addr : address;
-  };
+  Elf64_Addr address = value_of(table);
+  if (address != 0 && address < file.l_addr) address += file.l_addr;
+  return {reinterpret_cast<const Elf64_Rela*>(address), value_of(size) / sizeof(Elf64_Rela)};
+}
+
+// The file has the loader choose among its functions, as by GCC's target_clones.
+bool has_indirect_functions(const link_map& file) {
   const auto has_relocation = [&](Elf64_Sxword table, Elf64_Sxword size) {
-    return std::ranges::any_of(
-        std::span(reinterpret_cast<const Elf64_Rela*>(address_of(table)),
-                  value_of(size) / sizeof(Elf64_Rela)),
-        [](const Elf64_Rela& entry) { return ELF64_R_TYPE(entry.r_info) == R_X86_64_IRELATIVE; });
+    return std::ranges::any_of(relocations_of(file, table, size), [](const Elf64_Rela& entry) {
+      return ELF64_R_TYPE(entry.r_info) == R_X86_64_IRELATIVE;
+    });
   };
   return has_relocation(DT_RELA, DT_RELASZ) || has_relocation(DT_JMPREL, DT_PLTRELSZ);
 }
@@ -106,12 +108,12 @@ bool may_be_built_for_this_cpu(const link_map& file) {
 
 // Counts the CPUID instructions in `sites_found`.
 bool mask_segment(ByteView code, const std::byte* unwind_table, Elf64_Word flags,
-                  std::span<const ByteView> readable, std::size_t& sites_found) {
+                  const MappedFile& mapped, std::size_t& sites_found) {
   if ((flags & PF_R) == 0) return false;
   bool complete = true;
   std::vector<Site> sites;
   for (const Function& function : find_candidates(code, unwind_table)) {
-    const auto found = find_sites(function, readable);
+    const auto found = find_sites(function, mapped);
     complete = complete && found;
     if (found) sites.insert(sites.end(), found->begin(), found->end());
   }
@@ -133,10 +135,10 @@ bool mask_file(const link_map& file) {
   };
   const auto unwind = std::ranges::find(segments, PT_GNU_EH_FRAME, &Elf64_Phdr::p_type);
   const std::byte* const unwind_table = unwind != segments.end() ? start_of(*unwind) : nullptr;
-  std::vector<ByteView> readable;
+  MappedFile mapped{.bias = file.l_addr, .relocations = relocations_of(file, DT_RELA, DT_RELASZ)};
   for (const Elf64_Phdr& segment : segments) {
     if (segment.p_type == PT_LOAD && (segment.p_flags & PF_R) != 0)
-      readable.emplace_back(start_of(segment), segment.p_filesz);
+      mapped.segments.emplace_back(start_of(segment), segment.p_filesz);
   }
   return std::ranges::all_of(segments, [&](const Elf64_Phdr& segment) {
     if (segment.p_type != PT_LOAD || (segment.p_flags & PF_X) == 0) return true;
@@ -144,7 +146,7 @@ bool mask_file(const link_map& file) {
     // The dynamic linker has already run CPUID, and GLIBC_TUNABLES limits it.
     if (is_linker) return !is_starting || limit_saved_registers(code);
     std::size_t sites = 0;
-    const bool is_masked = mask_segment(code, unwind_table, segment.p_flags, readable, sites);
+    const bool is_masked = mask_segment(code, unwind_table, segment.p_flags, mapped, sites);
     if (hides_features && (segment.p_flags & PF_R) != 0 &&
         (*file.l_name == '\0' || (may_be_built_for_this_cpu(file) &&
                                   (sites == 0 || is_compiled_for_avx(code, unwind_table)))))

@@ -99,27 +99,31 @@ Listing disassemble(ByteView code) {
 
 // A table holds distances from its start, or addresses. Its length is unknown, and a false target
 // only moves a site.
-void add_targets_of_table(ByteView table, Listing& listing) {
+void add_targets_of_table(ByteView table, std::uintptr_t bias, Listing& listing) {
   constexpr std::size_t table_bytes_max = 8 * kibibyte;
   table = table.first(std::min(table.size(), table_bytes_max));
   for (std::size_t at = 0; at + sizeof(std::int32_t) <= table.size(); at += sizeof(std::int32_t)) {
     std::int32_t distance = 0;
-    const std::byte* address = nullptr;
+    std::uintptr_t address = 0;
     std::memcpy(&distance, &table[at], sizeof distance);
-    if (at + sizeof address <= table.size())
-      std::memcpy(static_cast<void*>(&address), &table[at], sizeof address);
+    if (at + sizeof address <= table.size()) std::memcpy(&address, &table[at], sizeof address);
     listing.jump_targets.insert(table.data() + distance);
-    listing.jump_targets.insert(address);
+    listing.jump_targets.insert(reinterpret_cast<const std::byte*>(address + bias));
   }
 }
 
-// Any address that the function names may be a jump table's, or that of a label.
-void add_indirect_targets(std::span<const ByteView> segments, Listing& listing) {
+// Any address that the function names may be a jump table's, or that of a label. A table that
+// the loader fills in may still be empty.
+void add_indirect_targets(const MappedFile& file, Listing& listing) {
+  for (const Elf64_Rela& entry : file.relocations) {
+    if (ELF64_R_TYPE(entry.r_info) == R_X86_64_RELATIVE)
+      listing.jump_targets.insert(reinterpret_cast<const std::byte*>(file.bias + entry.r_addend));
+  }
   for (const std::byte* address : listing.addresses) {
     listing.jump_targets.insert(address);
-    for (const ByteView segment : segments) {
+    for (const ByteView segment : file.segments) {
       if (address >= segment.data() && address < segment.data() + segment.size())
-        add_targets_of_table(segment.subspan(address - segment.data()), listing);
+        add_targets_of_table(segment.subspan(address - segment.data()), file.bias, listing);
     }
   }
 }
@@ -225,12 +229,11 @@ bool is_sse(const ZydisDecodedInstruction& found) {
 
 }  // namespace
 
-std::optional<std::vector<Site>> find_sites(const Function& function,
-                                            std::span<const ByteView> segments) {
+std::optional<std::vector<Site>> find_sites(const Function& function, const MappedFile& file) {
   Listing listing = disassemble(function.code);
   if (listing.has_indirect_jump &&
       std::ranges::count(listing.instructions, Kind::cpuid, &Instruction::kind) > 0)
-    add_indirect_targets(segments, listing);
+    add_indirect_targets(file, listing);
   const std::size_t decoded_bytes = function.code.size() - listing.undecoded.size();
   const std::size_t code_bytes = std::min(function.described_bytes, function.code.size());
   if (find_opcode(function.code.first(code_bytes).subspan(std::min(decoded_bytes, code_bytes))))

@@ -1,6 +1,8 @@
 // Finding the CPUID instructions in machine code, and room for a jump at each.
 #pragma once
 
+#include <elf.h>
+
 #include <optional>
 #include <set>
 #include <span>
@@ -33,10 +35,15 @@ struct Function {
   std::size_t described_bytes = 0;
 };
 
-// Nothing if the function has a CPUID that no site can cover. `segments` are the readable parts of
-// its file, in which jump tables may lie.
-std::optional<std::vector<Site>> find_sites(const Function& function,
-                                            std::span<const ByteView> segments);
+// A file that the loader has mapped, and has yet to relocate.
+struct MappedFile {
+  std::uintptr_t bias = 0;         // what the loader will add to its addresses
+  std::vector<ByteView> segments;  // the readable ones, in which jump tables may lie
+  std::span<const Elf64_Rela> relocations;
+};
+
+// Nothing if the function has a CPUID that no site can cover.
+std::optional<std::vector<Site>> find_sites(const Function& function, const MappedFile& file);
 
 // The instruction sets of the functions that the unwind table describes, by Zydis's names.
 std::set<std::string_view> find_instruction_sets(ByteView code, const std::byte* unwind_table);
