@@ -45,7 +45,9 @@ class ArrivingRank {
   TargetTree tree{*process};
   NodeMap node_map;
   TreeImage image;  // from load() on
-  Tracer tracer;    // whose end kills the processes, unless they have been let go
+  // Its end kills the processes, unless they have been let go. A closed gate takes it over.
+  std::unique_ptr<Tracer> own_tracer = std::make_unique<Tracer>();
+  Tracer& tracer = *own_tracer;
 
  private:
   bool is_kept_ = false;

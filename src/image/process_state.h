@@ -11,6 +11,7 @@
 #include "image/files/lock_gate.h"
 #include "image/files/mounts.h"
 #include "image/files/write_errors.h"
+#include "image/gate/gate.h"
 #include "image/group_memory/group_memory.h"
 #include "image/host_survey.h"
 #include "image/kept.h"
@@ -58,6 +59,8 @@ struct Process::State {
   // By the pid that the rank sees. The source passes on these too, as late signals.
   std::map<std::int32_t, PendingSignals> signals_before_arrival;
   std::uint64_t keepers_signals_at_arrival = 0;  // see pending_signal_set()
+
+  const std::shared_ptr<Gate> gate = std::make_shared<Gate>();
 
   // Plans `read_only` for a keeper on this host, and adds the result to `first_mounts`.
   Result<keeper::ReadOnlyMounts> plan_read_only();

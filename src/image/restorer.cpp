@@ -159,6 +159,8 @@ Result<std::unique_ptr<Process>> Restorer::release(const LockNews& news) {
   if (state.may_have_run) state.keep();
   FERRY_TRY(activated);
   FERRY_TRY(state.tracer.run([&] { return state.tree.let_go(); }));
+  if (Gate& gate = *state.process->gate; gate.is_closed())
+    gate.take_tracer(std::move(state.own_tracer));
   state.last_warning = warning();
   return std::make_unique<Process>(std::move(state.process));
 }

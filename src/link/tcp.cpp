@@ -1,9 +1,11 @@
 // A link between nodes.
 #include <poll.h>
 #include <sys/socket.h>
+#include <sys/syscall.h>
 
 #include <array>
 
+#include "base/own_call.h"
 #include "link/link.h"
 
 namespace ferry::link {
@@ -28,7 +30,7 @@ class TcpLink final : public Link {
 
   bool has_room() override {
     pollfd entry{.fd = socket(), .events = POLLOUT};
-    return poll(&entry, 1, 0) > 0;
+    return own_call(SYS_poll, &entry, 1, 0) > 0;
   }
 
   ReadResult read(Sink& sink, bool /*signalled*/) override {
@@ -63,7 +65,7 @@ class TcpLink final : public Link {
   ssize_t send_flat(std::span<const ByteView> pieces) {
     std::array<std::byte, flatten_bytes_max> flat;
     const std::size_t size = concatenate(pieces, flat.data());
-    return send(socket(), flat.data(), size, send_flags);
+    return own_call(SYS_sendto, socket(), flat.data(), size, send_flags);
   }
 
   ssize_t send_list(std::span<const ByteView> pieces) {
@@ -72,14 +74,15 @@ class TcpLink final : public Link {
     for (std::size_t index = 0; index < header.msg_iovlen; ++index) {
       list[index] = {const_cast<std::byte*>(pieces[index].data()), pieces[index].size()};
     }
-    return sendmsg(socket(), &header, send_flags);
+    return own_call(SYS_sendmsg, socket(), &header, send_flags);
   }
 
   ssize_t receive(MutableByteView first, MutableByteView second) {
-    if (first.empty()) return recv(socket(), second.data(), second.size(), MSG_DONTWAIT);
+    if (first.empty())
+      return own_call(SYS_recvfrom, socket(), second.data(), second.size(), MSG_DONTWAIT);
     std::array<iovec, 2> list{{{first.data(), first.size()}, {second.data(), second.size()}}};
     msghdr header{.msg_iov = list.data(), .msg_iovlen = list.size()};
-    return recvmsg(socket(), &header, MSG_DONTWAIT);
+    return own_call(SYS_recvmsg, socket(), &header, MSG_DONTWAIT);
   }
 };
 

@@ -6,6 +6,7 @@
 
 #include "base/log.h"
 #include "image/group_memory/group_memory.h"
+#include "image/rank_gate.h"
 
 namespace ferry::agent {
 namespace {
@@ -48,6 +49,7 @@ void GroupMemoryRequests::ask(Rank rank, const protocol::AskForGroupMemory& ques
   if (!process || process->group_memory()->find(question.id) ||
       std::ranges::count(question.members, rank) != 1)
     return;
+  image::gate_of(*process).note_hold(fmt::format("rank {} before a shared window", rank));
   Request& request = open_.try_emplace(question.id, question).first->second;
   request.askers[rank] = ranks_.find(rank)->epoch;
   if (request.askers.size() < question.members.size()) return;

@@ -8,6 +8,7 @@
 #include "agent/local_scope.h"
 #include "agent/memory/node_memory.h"
 #include "agent/moves/fences.h"
+#include "agent/moves/gates.h"
 #include "agent/moves/local_stores.h"
 #include "agent/moves/meter.h"
 #include "base/kernel_time.h"
@@ -57,6 +58,7 @@ struct MoveContext {
   std::uint32_t views_with_closed_hosts = 0;  // in a row, when an exited rank was to be handed over
 
   Fences fences{context, ranks, tree};
+  Gates gates{context, ranks};
   NodeMemory memory{context, ranks};
   std::map<move::MoveId, OutgoingTransfer*> outgoing;
   std::map<Rank, OutgoingTransfer*> leaving;

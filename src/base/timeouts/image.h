@@ -25,6 +25,10 @@ constexpr Duration stop_cpu_time_max = 500us;
 // The interval at which an idle tracer reaps killed processes. The keeper learns of them only
 // through the tracer.
 constexpr Duration tracer_reap_interval = 10ms;
+// A tracer that serves a gate may miss the signal that should wake it for other work.
+constexpr Duration tracer_wake_interval = 1ms;
+// A rank that could not be stopped lets all calls pass, and is still traced until its gate opens.
+constexpr Duration gate_opening_retry = 1s;
 // The delay before a running process is inspected again, because it may have been in a state that
 // soon passes.
 constexpr Duration inspection_retry = 10ms;

@@ -29,6 +29,7 @@ std::vector<StatePart>& state_parts() {
       file_ids_part(),
       locks_part(),
       properties_part(),
+      gate_part(),
   };
   return parts;
 }

@@ -27,5 +27,6 @@ StatePart descriptors_part();
 StatePart file_ids_part();
 StatePart locks_part();
 StatePart properties_part();
+StatePart gate_part();
 
 }  // namespace ferry::image

@@ -7,6 +7,7 @@
 #include "image/descriptors/sockets.h"
 #include "image/proc.h"
 #include "image/replay/remote_control.h"
+#include "image/trace/call_gate.h"
 #include "image/trace/calls.h"
 
 namespace ferry::image {
@@ -39,6 +40,12 @@ Result<> unmap_replay_buffers(ReplayBuffers& buffers, Tracee& tracee) {
   return control && control->recorders == 0 ? unmap(buffers.log, tracee) : Result<>();
 }
 
+Freezer::~Freezer() {
+  if (!tracer_) return;
+  tracer_.reset();
+  gate_->take_tracer(nullptr);
+}
+
 void Freezer::observe(std::span<const int> pids) {
   const std::scoped_lock lock(mutex_);
   sleepers_.observe(pids);
@@ -48,7 +55,7 @@ Result<> Freezer::begin_stop() {
   if (is_abandoned_) return fail("the move has been given up");
   FERRY_CHECK(!tracer_);
   if (rank_.kept->wait_status().value_or(0) != 0) return fail("the process has ended");
-  tracer_.emplace();
+  tracer_ = FERRY_TRY(gate_->lend_tracer());
   tree_.emplace(rank_);
   return {};
 }
@@ -80,9 +87,17 @@ Result<Frozen*> Freezer::stop_one(int pid) {
 
 void Freezer::end_tracing() {
   if (!tracer_) return;
-  if (const LateThreads late = tracer_->run([this] { return tree_->thaw(); }); !late.empty())
+  const LateThreads late = tracer_->run([this] {
+    LateThreads threads = tree_->thaw();
+    if (const auto& gate = CallGate::of_this_thread()) {
+      for (const auto& [thread, pid] : std::exchange(threads, {}))
+        gate->admit_interrupted(pid, thread);
+    }
+    return threads;
+  });
+  if (!late.empty())
     tracer_->leave_to_finish(std::bind_front(release_late_threads, late, rank_.identity->clocks));
-  tracer_.reset();
+  gate_->take_tracer(std::move(tracer_));
 }
 
 void Freezer::thaw() {

@@ -11,7 +11,8 @@ namespace ferry::image {
 
 class Freezer {
  public:
-  explicit Freezer(Process::State& rank) : rank_(rank) {}  // its end kills what is still frozen
+  explicit Freezer(Process::State& rank) : rank_(rank) {}
+  ~Freezer();  // kills what is still frozen
 
   void observe(std::span<const int> pids);  // while they run; see SleepWatch
 
@@ -44,11 +45,12 @@ class Freezer {
   void end_tracing();
 
   Process::State& rank_;
+  const std::shared_ptr<Gate> gate_ = rank_.gate;
   std::recursive_mutex mutex_;
   SleepWatch sleepers_;
   bool is_abandoned_ = false;
   std::optional<FrozenTree> tree_;
-  std::optional<Tracer> tracer_;
+  std::unique_ptr<Tracer> tracer_;  // lent by the gate
 };
 
 // In the stopped main process. The log stays while a thread may be writing to it.

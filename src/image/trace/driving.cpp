@@ -12,6 +12,7 @@
 #include "base/timeouts/image.h"
 #include "image/proc.h"
 #include "image/seccomp_filters.h"
+#include "image/trace/call_gate.h"
 #include "image/trace/tracee.h"
 #include "image/trace/vdso.h"
 
@@ -69,6 +70,10 @@ Result<int> Tracee::await_report(int thread) {
     siginfo_t next{};
     if (TEMP_FAILURE_RETRY(waitid(P_ALL, 0, &next, WEXITED | WNOWAIT | __WALL | __WNOTHREAD)) != 0)
       return fail("the process has ended");
+    if (const auto& gate = CallGate::of_this_thread(); gate && gate->has(next.si_pid)) {
+      gate->take_pending_reports();
+      continue;
+    }
     const bool is_left = next.si_code != CLD_TRAPPED && !threads_.contains(next.si_pid);
     const int reporter = waitpid(is_left ? thread : next.si_pid, &status, __WALL | WNOHANG);
     const bool has_ended =

@@ -8,6 +8,7 @@
 
 #include "base/timeouts/image.h"
 #include "image/proc.h"
+#include "image/trace/call_gate.h"
 #include "image/trace/control_messages.h"
 #include "image/trace/signal_frames.h"
 #include "image/trace/tracee.h"
@@ -28,7 +29,18 @@ bool has_ended(int thread) {
   return state == 'Z' || state == 'X';
 }
 
-Result<> wait_a_little(int thread, Instant began) {
+// A traced thread stops for each signal. Under a quick timer it would otherwise get nowhere.
+void pass_on_signals(int thread, Duration time) {
+  for (const Instant end = Clock::now() + time; Clock::now() < end;) {
+    std::this_thread::sleep_for(timeouts::stop_poll_interval_min);
+    siginfo_t next{};
+    waitid(P_PID, thread, &next, WSTOPPED | WNOHANG | WNOWAIT | __WALL);
+    if (next.si_code == CLD_TRAPPED && next.si_status < NSIG)
+      std::ignore = trace(PTRACE_CONT, thread, 0L, long{next.si_status});
+  }
+}
+
+Result<> wait_a_little(int thread, Instant began, bool should_run = false) {
   const Duration waited = Clock::now() - began;
   if (waited > timeouts::runnable_thread_stop) {
     return fail("thread {} got too little CPU time to stop within {} s", thread,
@@ -38,8 +50,15 @@ Result<> wait_a_little(int thread, Instant began) {
     return fail("thread {} did not stop within {} s; it waits for a disk or a file server", thread,
                 waited / 1s);
   }
-  std::this_thread::sleep_for(
-      std::clamp(waited / 16, timeouts::stop_poll_interval_min, timeouts::stop_poll_interval_max));
+  const Duration pause =
+      std::clamp(waited / 16, timeouts::stop_poll_interval_min, timeouts::stop_poll_interval_max);
+  if (const auto& gate = CallGate::of_this_thread()) {
+    gate->serve_for(pause);
+  } else if (should_run) {
+    pass_on_signals(thread, pause);
+  } else {
+    std::this_thread::sleep_for(pause);
+  }
   return {};
 }
 
@@ -175,7 +194,11 @@ Result<std::vector<int>> Tracee::seize_new_threads(Instant began) {
     // Threads that are seized must be awaited first.
     if (seized.empty()) FERRY_TRY(await_breakable_moment(pid_, thread, began));
     if (!seized.empty() && unbreakable_wait(pid_, thread)) continue;
-    if (const auto attached = trace(PTRACE_SEIZE, thread, 0L, options_)) {
+    if (const auto& gate = CallGate::of_this_thread(); gate && gate->has(thread)) {
+      note_awaited_message(thread);
+      gate->hand_over(thread);
+      seized.push_back(thread);
+    } else if (const auto attached = trace(PTRACE_SEIZE, thread, 0L, options_)) {
       note_awaited_message(thread);
       std::ignore = trace(PTRACE_INTERRUPT, thread);  // if it has just ended, waitpid says so
       seized.push_back(thread);
@@ -191,17 +214,20 @@ Result<std::vector<int>> Tracee::seize_new_threads(Instant began) {
 
 // Polls, because a thread in a call to a dead file server would never stop.
 Result<> Tracee::await_stops(std::vector<int> interrupted, Instant began, int reporters) {
+  const auto& gate = CallGate::of_this_thread();
   std::vector<int>& threads = late_threads_ = std::move(interrupted);
   while (!threads.empty()) {
     int status = 0;
     const int thread = waitpid(reporters, &status, __WALL | __WNOTHREAD | WNOHANG);
     if (thread < 0) return fail("the process has ended");
+    if (gate && gate->take_report(thread, status)) continue;
     if (thread == 0) {
       FERRY_TRY(wait_a_little(threads.front(), began));
     } else if (WIFSTOPPED(status) && status >> 16 != PTRACE_EVENT_STOP) {
       // A signal came first. The thread takes it, and stops before it runs the handler.
+      const long signal = gate ? CallGate::call_off(thread, status) : WSTOPSIG(status);
       std::ignore = trace(PTRACE_INTERRUPT, thread);
-      std::ignore = trace(PTRACE_CONT, thread, 0L, long{WSTOPSIG(status)});
+      std::ignore = trace(PTRACE_CONT, thread, 0L, signal);
     } else if (WIFSTOPPED(status)) {
       has_stop_signal_ |= WSTOPSIG(status) != SIGTRAP;
       if (FERRY_TRY(keep_stopped(thread))) std::erase(threads, thread);
@@ -215,6 +241,7 @@ Result<> Tracee::await_stops(std::vector<int> interrupted, Instant began, int re
 // False if it has to take a fault's signal first, for which it stops again.
 Result<bool> Tracee::keep_stopped(int thread) {
   FERRY_TRY(read_context(thread));
+  if (CallGate::of_this_thread()) CallGate::end_exemption(thread);
   if (!has_pending_fault(thread, threads_[thread].blocked_signals)) return true;
   threads_.erase(thread);
   FERRY_TRY(trace(PTRACE_CONT, thread));
@@ -247,7 +274,14 @@ Result<> Tracee::continue_traced(int thread, Instant began) {
     FERRY_TRY(await_stops({thread}, began));
   }
   threads_.erase(thread);
-  return trace(PTRACE_CONT, thread);
+  return run_on(thread, PTRACE_CONT);
+}
+
+Result<> Tracee::run_on(int thread, int request) const {
+  const auto& gate = CallGate::of_this_thread();
+  if (!gate) return trace(request, thread);
+  gate->admit(pid_, thread, has_stop_signal_);
+  return {};
 }
 
 // A thread in the middle of reading the clock would mix two machines' times, or continue in the
@@ -264,8 +298,12 @@ Result<> Tracee::leave_vdso(int thread, Range vdso, Instant began,
     }
     if (before_running) FERRY_TRY(before_running(thread));
     FERRY_TRY(continue_traced(thread, began));
-    const Result<> waited = wait_a_little(thread, began);
-    std::ignore = trace(PTRACE_INTERRUPT, thread);
+    const Result<> waited = wait_a_little(thread, began, true);
+    if (const auto& gate = CallGate::of_this_thread()) {
+      gate->hand_over(thread);
+    } else {
+      std::ignore = trace(PTRACE_INTERRUPT, thread);
+    }
     FERRY_TRY(await_stops({thread}, began));
     FERRY_TRY(waited);
   }
@@ -284,9 +322,9 @@ Result<> Tracee::restore_contexts() {
 Result<> Tracee::let_go() {
   FERRY_TRY(restore_contexts());
   // Errors are ignored, because the first thread that runs may end the whole process.
-  if (threads_.erase(pid_) > 0 && trace(PTRACE_DETACH, pid_) && !threads_.empty())
+  if (threads_.erase(pid_) > 0 && run_on(pid_, PTRACE_DETACH) && !threads_.empty())
     await_shared_signals_taken(pid_);
-  for (const auto& [thread, context] : threads_) std::ignore = trace(PTRACE_DETACH, thread);
+  for (const auto& [thread, context] : threads_) std::ignore = run_on(thread, PTRACE_DETACH);
   threads_.clear();
   restored_.clear();
   return {};

@@ -107,6 +107,7 @@ class Tracee {
   Result<> leave_vdso(int thread, Range vdso, Instant began, const BeforeRunning& before_running);
   Result<bool> keep_stopped(int thread);
   Result<> continue_traced(int thread, Instant began);
+  Result<> run_on(int thread, int request) const;  // behind the gate, if that is closed
   Result<> read_context(int thread);
   Result<> write_context(int thread);
   Result<> resume(int thread, int request, int awaited_signal, long delivered_signal = 0);

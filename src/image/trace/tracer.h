@@ -1,11 +1,13 @@
 // The thread that makes all ptrace requests for a process. The kernel accepts them only from the
-// thread that attached.
+// thread that attached. Between pieces of work it serves its CallGate, if it has one.
 #pragma once
 
 #include <condition_variable>
 #include <functional>
 #include <future>
 #include <thread>
+
+#include "base/hang_watch.h"
 
 namespace ferry::image {
 
@@ -19,7 +21,10 @@ class Tracer {
   auto run(Work work) {
     auto task = std::make_shared<std::packaged_task<decltype(work())()>>(std::move(work));
     auto result = task->get_future();
-    hand_over([task] { (*task)(); });
+    hand_over([task, watch = HangWatch::current()] {
+      const WatchedThread watched(watch);
+      (*task)();
+    });
     return result.get();
   }
 
@@ -29,11 +34,13 @@ class Tracer {
  private:
   void hand_over(std::function<void()> work);
   void serve();
+  void serve_gate(std::unique_lock<std::mutex>& lock);
 
   std::mutex mutex_;
   std::condition_variable changed_;
   std::function<void()> work_;
   bool ending_ = false;
+  bool serves_gate_ = false;  // and so waits for a report in place of `changed_`
   std::shared_ptr<std::function<void()>> last_work_ = std::make_shared<std::function<void()>>();
   std::future<void> served_;
   std::thread thread_;

@@ -4,6 +4,7 @@
 #include <sys/epoll.h>
 #include <sys/resource.h>
 #include <sys/select.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 #include <cstdlib>
@@ -11,6 +12,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/log.h"
+#include "base/own_call.h"
 #include "base/timeouts/network.h"
 #include "rank/engine/agent_line.h"
 #include "rank/lent_memory.h"
@@ -373,8 +375,8 @@ bool Links::note_signalled_sockets() {
   bool took_event = false;
   polls_without_epoll_ = 0;
   std::array<epoll_event, 64> events;
-  const int count = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
-  for (const epoll_event& event : std::span(events.data(), std::max(count, 0))) {
+  const long count = own_call(SYS_epoll_wait, epoll_.get(), events.data(), events.size(), 0);
+  for (const epoll_event& event : std::span(events.data(), std::max(count, 0L))) {
     if (event.data.ptr == &port_) {
       port_.note_signal();
     } else if (Slot* const slot = static_cast<Slot*>(event.data.ptr)) {

@@ -5,6 +5,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include "base/own_call.h"
 #include "rank/engine/engine.h"
 #include "rank/engine/home_cpu.h"
 #include "rank/engine/poll_backoff.h"
@@ -24,7 +25,7 @@ constexpr std::uint64_t empty_polls_until_idle = 2;
 
 long times_displaced() {
   rusage usage{};
-  syscall(SYS_getrusage, RUSAGE_THREAD, &usage);  // the preloaded wrapper would add three calls
+  own_call(SYS_getrusage, RUSAGE_THREAD, &usage);  // the preloaded wrapper would add three calls
   return usage.ru_nivcsw;
 }
 
@@ -33,7 +34,7 @@ long times_displaced() {
 bool yield_core() {
   constinit thread_local long count = 0;
   const long before = backoff.takes_turns() ? count : times_displaced();
-  sched_yield();
+  own_call(SYS_sched_yield);
   count = times_displaced();
   return count != before;
 }

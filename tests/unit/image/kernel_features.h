@@ -7,10 +7,14 @@
 #include <sys/ioctl.h>
 #include <sys/mman.h>
 #include <sys/prctl.h>
+#include <sys/ptrace.h>
 #include <sys/syscall.h>
+#include <sys/wait.h>
 #include <unistd.h>
 
+#include <array>
 #include <cerrno>
+#include <csignal>
 #include <cstdint>
 #include <fstream>
 #include <string>
@@ -26,6 +30,20 @@ inline bool userfaultfd_offers(std::uint64_t feature) {
   const bool answered = ioctl(descriptor, UFFDIO_API, &offer) == 0;
   close(descriptor);
   return answered && (offer.features & feature) != 0;
+}
+
+// PTRACE_GET_SYSCALL_USER_DISPATCH_CONFIG (Linux 6.4).
+inline bool can_set_dispatch_by_ptrace() {
+  const int child = fork();
+  if (child < 0) return false;
+  while (child == 0) pause();
+  std::array<std::uint64_t, 4> settings{};
+  const bool has_answered = ptrace(PTRACE_ATTACH, child, 0, 0) == 0 &&
+                            waitpid(child, nullptr, 0) == child &&
+                            syscall(SYS_ptrace, 0x4211, child, sizeof settings, &settings) == 0;
+  kill(child, SIGKILL);
+  waitpid(child, nullptr, 0);
+  return has_answered;
 }
 
 // An asynchronous userfaultfd (Linux 6.7).

@@ -1,0 +1,277 @@
+// What a closed gate lets pass, what it holds, and that a program sees nothing else of it.
+#include <sys/file.h>
+
+#include "base/own_call.h"
+#include "image/gate/sharing.h"
+#include "image/rank_gate.h"
+#include "unit/image/moving.h"
+
+namespace ferry::image {
+namespace {
+
+using testing::HasSubstr;
+
+// Its scripts know the directories `local` and `shared`. next() waits for the test.
+class ClosedGate : public testing::Test {
+ protected:
+  Hosted start(const std::string& script) const {
+    return python(
+        fmt::format("local, shared = '{}', '{}'\nlibc = ctypes.CDLL(None, use_errno=True)\n"
+                    "def next(): os.read(0, 1)\n{}",
+                    local.path, shared.path, script));
+  }
+
+  GatePlaces places() const { return must(find_gate_places({}, {.local = {local.path}}, nullptr)); }
+
+  Hosted start_gated(const std::string& script) const {
+    Hosted hosted = start(script);
+    must(close_gate(*hosted.process, places()));
+    return hosted;
+  }
+
+  static void step(const Hosted& hosted) { must(write_all(hosted.input.get(), as_bytes("\n"))); }
+  static bool is_holding(const Hosted& hosted) { return gate_of(*hosted.process).is_holding(); }
+
+  static void await_hold(const Hosted& hosted) {
+    const auto held = std::make_shared<std::promise<void>>();
+    gate_of(*hosted.process).await_hold([held] { held->set_value(); });
+    if (held->get_future().wait_for(timeout_milliseconds * 1ms) != std::future_status::ready)
+      throw std::runtime_error("nothing was held");
+  }
+
+  std::string parting_of(const std::string& first, const std::string& second) const {
+    const Hosted one = start_gated(first + "\nready(); next()");
+    const Hosted other = start_gated(second + "\nready(); next()");
+    const std::array<GatedRank, 2> group{
+        {{0, one.process->keeper_pid()}, {1, other.process->keeper_pid()}}};
+    return error_of(check_partable(group, places()));
+  }
+
+  TemporaryDirectory local;
+  TemporaryDirectory shared;
+};
+
+TEST_F(ClosedGate, HoldsEachUseOfALocalFileUntilItOpens) {
+  std::filesystem::create_symlink(local.path + "/old", shared.path + "/link");
+  std::filesystem::create_symlink(local.path + "/new", shared.path + "/dangling");
+  for (const std::string call : {
+           "os.stat(local + '/old')",
+           "os.open(local + '/new', os.O_CREAT)",
+           "libc.syscall(2, (local + '/old').encode(), 0)",
+           "os.stat('old', dir_fd=directory)",
+           "os.stat(shared + '/link')",
+           "os.open(shared + '/dangling', os.O_CREAT)",
+           "os.stat(shared + '/../' + os.path.basename(local))",
+           "os.stat(f'/proc/self/fd/{directory}/old')",
+           "os.stat(f'/proc/{os.getpid()}/fd/{directory}/old')",
+           "os.rename(shared + '/moved', local + '/moved')",
+           "os.listdir(directory)",
+           "os.fchmod(file, 0o600)",
+           "os.utime(file)",
+           "fcntl.flock(file, fcntl.LOCK_EX)",
+           "fcntl.lockf(file, fcntl.LOCK_SH)",
+           "mmap.mmap(file, 0, prot=mmap.PROT_READ)",
+           "socket.socket(socket.AF_UNIX)",
+           "libc.semctl(-1, 0, 0)",
+           "os.system('true')",
+       }) {
+    SCOPED_TRACE(call);
+    local.write("old", "text");
+    shared.write("moved", "");
+    std::filesystem::remove(local.path + "/new");
+    Hosted hosted = start_gated(
+        "directory, file = os.open(local, 0), os.open(local + '/old', 0)\nready(); next()\n" +
+        call + "\nprint('done')");
+    EXPECT_FALSE(is_holding(hosted));
+    step(hosted);
+    await_hold(hosted);
+    await_in(proc_path(hosted.process->pid(), "status"), "tracing stop");
+    EXPECT_FALSE(std::filesystem::exists(local.path + "/new"));
+    must(open_gate(*hosted.process));
+    EXPECT_EQ(hosted.read_line(), "done");
+  }
+}
+
+TEST_F(ClosedGate, LetsSharedFilesAndItsOwnLogPassAndComesOff) {
+  Hosted hosted = start_gated(R"(
+log = open(local + '/log', 'w')
+ready(); next()
+print('step', file=log, flush=True); os.fsync(log); os.fstat(log.fileno())
+os.makedirs(shared + '/a/b'); os.chdir(shared + '/a')
+with open('b/new', 'w') as file: fcntl.flock(file, fcntl.LOCK_EX); file.write('text')
+os.rename('b/new', 'name'); os.symlink(local, 'link'); os.unlink('link')
+for path in '/dev/null', '/proc/self/status', '/proc/meminfo': open(path).read()
+print(sorted(os.listdir()), open('name').read(), os.path.exists('no/such'))
+next())");
+  step(hosted);
+  EXPECT_EQ(hosted.read_line(), "['b', 'name'] text False");
+  EXPECT_FALSE(is_holding(hosted));
+  EXPECT_EQ(must(read_file(local.path + "/log")), "step\n");
+  must(open_gate(*hosted.process));
+  EXPECT_THAT(must(read_proc(hosted.process->pid(), "status")), HasSubstr("TracerPid:\t0\n"));
+  EXPECT_EQ(finish(hosted), "");
+  EXPECT_EQ(hosted.wait(), 0);
+}
+
+TEST_F(ClosedGate, HoldsAChildAndASecondThreadThroughAnAbortAndAMove) {
+  Hosted hosted = start_gated(R"(
+def work(): next(); os.write(1, b'read\n'); os.mkdir(local + f'/{threading.get_native_id()}')
+reader, writer = os.pipe()
+if not os.fork(): os.write(writer, b'.'); work(); os._exit(0)
+os.read(reader, 1)
+thread = threading.Thread(target=work); thread.start()
+ready(); thread.join(); os.wait(); print(len(os.listdir(local))))");
+  for (int worker = 0; worker < 2; ++worker) {
+    step(hosted);
+    EXPECT_EQ(hosted.read_line(), "read");
+  }
+  await_hold(hosted);
+  for (const int pid : with_descendants(hosted.process->pid())) {
+    const int last = must(list_threads(pid)).back();
+    await_in(proc_path(last, "syscall"), "-1 ");  // stopped outside any call
+  }
+  {
+    Move aborted(hosted);
+    must(aborted.copy(Route()));
+    aborted.checkpointer.thaw();
+  }
+  move(hosted);
+  await_hold(hosted);
+  EXPECT_TRUE(std::filesystem::is_empty(local.path));
+  must(open_gate(*hosted.process));
+  EXPECT_EQ(hosted.read_line(), "2");
+}
+
+// An ignored signal interrupts a call only in a thread that is traced.
+TEST_F(ClosedGate, InterruptsNoCall) {
+  Hosted hosted = start(R"(
+poller = select.epoll(); poller.register(0)
+ready()
+print(libc.epoll_wait(poller.fileno(), ctypes.create_string_buffer(64), 1, 600000)); next())");
+  const int pid = hosted.process->pid();
+  await_in(proc_path(pid, "syscall"), "232 ");
+  must(close_gate(*hosted.process, places()));
+  for (int round = 0; round < 20; ++round) {
+    await_in(proc_path(pid, "status"), "(sleeping)");
+    kill(pid, SIGWINCH);
+    await_in(proc_path(pid, "status"), "ShdPnd:\t0000000000000000");
+  }
+  EXPECT_FALSE(is_holding(hosted));
+  must(open_gate(*hosted.process));
+  step(hosted);
+  EXPECT_EQ(hosted.read_line(), "1");
+}
+
+TEST_F(ClosedGate, LetsAStopSignalStopIt) {
+  Hosted hosted = start_gated("ready(); next(); os.write(1, b'on\\n'); next()");
+  const int pid = hosted.process->pid();
+  await_in(proc_path(pid, "status"), "(sleeping)");
+  kill(pid, SIGSTOP);
+  await_in(proc_path(pid, "status"), "ShdPnd:\t0000000000000000");
+  step(hosted);
+  must(open_gate(*hosted.process));
+  await_in(proc_path(pid, "status"), "(stopped)");
+  must(close_gate(*hosted.process, places()));
+  pollfd output{hosted.output.get(), POLLIN};
+  EXPECT_EQ(poll(&output, 1, 0), 0);
+  kill(pid, SIGCONT);
+  EXPECT_EQ(hosted.read_line(), "on");
+  EXPECT_FALSE(is_holding(hosted));
+}
+
+TEST_F(ClosedGate, LeavesAWaitForALockToItsSignal) {
+  const Fd locked = must(open_file(local.path + "/lock", O_RDWR | O_CREAT, 0600));
+  ASSERT_EQ(flock(locked.get(), LOCK_EX), 0);
+  Hosted hosted = start(R"(
+signal.signal(signal.SIGUSR1, lambda *_: None); file = os.open(local + '/lock', 0)
+ready(); print(libc.flock(file, fcntl.LOCK_EX), os.strerror(ctypes.get_errno())))");
+  await_in(proc_path(hosted.process->pid(), "syscall"), "73 ");
+  must(close_gate(*hosted.process, places()));
+  await_hold(hosted);
+  kill(hosted.process->pid(), SIGUSR1);
+  must(open_gate(*hosted.process));
+  EXPECT_EQ(hosted.read_line(), "-1 Interrupted system call");
+}
+
+// Each stop for the tracer is a switch of context. The kernel would reset a SIGSYS that it has to
+// force on a thread which blocks it.
+TEST_F(ClosedGate, ExemptsTheLibrarysPollsAndKeepsSignalsAsTheyAre) {
+  Hosted hosted = start_gated(fmt::format(R"(
+import resource
+code = mmap.mmap(-1, 4096, flags=mmap.MAP_PRIVATE, prot=7)
+code.write(b'\xb8\x6e\0\0\0\x0f\x05' + ({}).to_bytes(8, 'little') + b'\xc3')
+poll = ctypes.CFUNCTYPE(ctypes.c_long)(ctypes.addressof(ctypes.c_char.from_buffer(code)))
+def is_exempt():
+    before = resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw
+    assert all(poll() == 1 for _ in range(1000))
+    return resource.getrusage(resource.RUSAGE_THREAD).ru_nvcsw - before < 1000
+signal.signal(signal.SIGSYS, lambda *_: print('handled'))
+ready(); next()
+first = is_exempt()
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGSYS])
+assert not is_exempt() and signal.SIGSYS in signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGSYS])
+signal.raise_signal(signal.SIGSYS)
+assert is_exempt() == first
+print(first)
+os.mkdir(local + '/new'); print(is_exempt()))",
+                                          own_call_mark));
+  step(hosted);
+  EXPECT_EQ(hosted.read_line(), "handled");
+  EXPECT_EQ(hosted.read_line(), can_set_dispatch_by_ptrace() ? "True" : "False");
+  await_hold(hosted);
+  move(hosted);
+  await_hold(hosted);
+  EXPECT_TRUE(std::filesystem::is_empty(local.path));
+  must(open_gate(*hosted.process));
+  EXPECT_EQ(hosted.read_line(), "True");
+}
+
+TEST_F(ClosedGate, MakesEachCallOnceWhileItOpensClosesAndMoves) {
+  Hosted hosted = start(fmt::format(R"(
+code = mmap.mmap(-1, 4096, flags=mmap.MAP_PRIVATE, prot=7)
+code.write(b'\xb8\x6e\0\0\0\x0f\x05' + ({}).to_bytes(8, 'little') + b'\xc3')
+poll = ctypes.CFUNCTYPE(ctypes.c_long)(ctypes.addressof(ctypes.c_char.from_buffer(code)))
+def count(name):
+    file, calls = os.open(f'{{shared}}/{{name}}', os.O_CREAT | os.O_WRONLY), 0
+    while not select.select([0], [], [], 0)[0]:
+        calls += 1; poll(); time.process_time()
+        assert libc.lseek(file, 1, os.SEEK_CUR) == calls
+signal.signal(signal.SIGALRM, lambda *_: None); signal.setitimer(0, 0.002, 0.002)
+child = os.fork()
+thread = threading.Thread(target=count, args=(f'{{child}}a',)); thread.start()
+if child: ready()
+count(f'{{child}}b'); thread.join(); signal.setitimer(0, 0)
+if child: print(os.wait()[1]))",
+                                    own_call_mark));
+  for (int round = 0; round < 30; ++round) {
+    must(close_gate(*hosted.process, places()));
+    if (round % 10 == 9) move(hosted);
+    if (round % 3 == 2) must(Checkpointer(*hosted.process).try_capture());
+    must(open_gate(*hosted.process));
+  }
+  EXPECT_EQ(finish(hosted), "0\n");
+}
+
+TEST_F(ClosedGate, PartsOnlyRanksThatShareNoWrittenFile) {
+  local.write("file", "text");
+  const std::string reads = "file = open(local + '/file')";
+  const std::string writes = "file = open(local + '/file', 'a')";
+  const std::string maps =
+      "with open(local + '/file', 'r+') as file: address = libc.mmap(0, 4, 1, ";
+  EXPECT_EQ(parting_of(reads, reads), "no error");
+  EXPECT_EQ(parting_of(writes, "file = open(local + '/other', 'w')"), "no error");
+  EXPECT_EQ(parting_of("file = open(shared + '/x', 'a')", "file = open(shared + '/x', 'a')"),
+            "no error");
+  EXPECT_THAT(parting_of(writes, reads), HasSubstr("/file, which rank 1 has open too"));
+  EXPECT_THAT(parting_of(maps + "mmap.MAP_PRIVATE, file.fileno(), 0)", writes),
+              HasSubstr("/file, which rank 0 has open too"));
+  EXPECT_THAT(parting_of(maps + "mmap.MAP_SHARED, file.fileno(), 0)", ""),
+              HasSubstr("through a mapping"));
+  EXPECT_THAT(parting_of(writes, "libc.inotify_add_watch(libc.inotify_init(), local.encode(), 2)"),
+              HasSubstr("rank 1 watches files"));
+  EXPECT_THAT(parting_of("", "names = os.scandir(local); names.__next__()"),
+              HasSubstr("rank 1 is listing"));
+}
+
+}  // namespace
+}  // namespace ferry::image
