@@ -1,0 +1,48 @@
+# The gate
+
+## The problem
+
+A drain in waves leaves a group on two nodes for about ten seconds. One rank may write a local file and tell its mate by MPI, which must then find it.
+Wrappers of the C library do not see static programs or hand-written calls, so the kernel has to stop the call. An ordinary user must be able to set that up,
+on a running process, and take it off again. And a rank's library polls its sockets up to a million times a second, which must not become slow.
+
+## What stops a call
+
+| Design | Exact | Comes off | Verdict |
+|---|---|---|---|
+| A seccomp filter with a listener, added for the drain | A signal ends the wait with `EINTR`, which `open` on a disk never gives | Never, and a rank with a filter moves only as root | Not built |
+| fanotify's permission events | It sees no `stat`, rename or lock | Yes | Needs root. Not built |
+| Syscall user dispatch alone, with a selector that the library clears, as in the first trial | No; see below | Yes | Needs Linux 6.4 |
+| `PTRACE_SYSCALL` alone | Yes | Yes | Works on Linux 5.14. Every poll stops twice |
+| **`PTRACE_SYSCALL`, and dispatch between calls to exempt one instruction** | Yes | Yes | Chosen. Without dispatch it is the row above, with the same code |
+
+Dispatch alone looked sufficient, and is not. It works by forcing a `SIGSYS`. If the thread blocks that signal, as every background thread and many handlers do, the kernel
+unblocks it and resets its handler before the tracer hears of it. The old values are then gone. So a thread gets the exemption only while it is known not to block the signal:
+the gate reads the mask after each call, and takes the exemption away when it delivers any signal.
+
+A selector would also have exempted whatever runs while it is clear, such as a handler or a user's reduction. One exempt instruction has no such window, needs no storage for each thread, and needs no message:
+the gate knows the instruction by the eight bytes after it.
+
+## What passes
+
+The first plan judged each use of a descriptor. That needs a table of who has which file, at both nodes, kept current. It is smaller to check once, when all gates are closed, that no written file has two ranks,
+and then to let no call pass that finds a local file by name. `read` and `write` then need no look at all.
+
+Reading an unwritten local file by name would be harmless too. But the gate at the destination would have to know every file that a rank at the source writes. A program that does so loses the rest of its waves, and no more.
+
+Paths on NFS were to pass. They do not: a client caches the absence of a name, and keeps unflushed writes to itself, so two ranks on two clients see what two ranks on one never do.
+A job that opens a file on NFS during its waves therefore gets a plain copy of the rest. Descriptors that it already has do pass.
+
+`fork`, `exec` and new threads are held, although they touch no file. The set of threads is then fixed while the gate is closed, and no rank can gain a new obstacle to its move.
+
+## One tracer
+
+The kernel allows one tracer for each thread, and each freeze used to start its own. To detach the gate and attach the freeze would let a held thread run in between. So the gate keeps the tracer's thread, and
+`Tracee` takes threads from the gate where it would attach, and gives them back where it would detach. Pre-copy's short stops, an abort and the arrival at the destination are then gated with no code of their own.
+
+## Wrong guesses
+
+- Tracing was thought to be invisible. But the kernel discards an ignored signal early only for a thread that is not traced. A `SIGWINCH` or `SIGCHLD` thus ends a gated `epoll_wait` with `EINTR`.
+  The first answer was to hold such a thread. That could have held the library's own thread, without which the rank cannot flush. The gate now repairs the call at once, with the code that a freeze uses.
+- A thread that sleeps in `flock` when the gate closes was first rewound like a new call. A signal that came while it was held would then have run its handler before the call, and not ended it. It is now held in the interrupted state.
+- A test with a timer of 2 ms failed in every run, and the gate was blamed. The fault was [older, and in every stop](bugs/stop-under-quick-timer.md).
