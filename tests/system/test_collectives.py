@@ -150,6 +150,19 @@ def test_every_result_is_right_while_ranks_meet_and_part(ferry: Ferry, build: Bu
     finish(ferry, job)
 
 
+@pytest.mark.parametrize("library", ["openmpi4", *PACKAGES])
+def test_sums_of_two_rounds_keep_their_bits_while_speakers_move(ferry: Ferry, library: str) -> None:
+    build = program if library == "openmpi4" else OtherMpi(ferry, library).program
+    job = ferry.start("--local", 6, "--spares", 1, "--slots", 6, "-n", 15, build("collectives/manners"), "short-sums",
+                      env=preload_counter(ferry))
+    wait_for_rounds(job)
+    for ranks, node, method in [([3, 4, 5], "local5", "pre-copy"), ([1], "local4", "stop-and-copy"),
+                                ([6, 8], "local1", "replay")]:
+        job.wait_running().move(ranks, node, "--method", method)
+        wait_for_rounds(job)
+    finish(ferry, job)
+
+
 @pytest.mark.parametrize("spares, moves", [(2, [([1], "local1"), ([2], "local2")]), (1, [([2, 3], "local0")])],
                          ids=["parting", "meeting"])
 def test_no_move_changes_who_carries_out_a_reduction(ferry, build, spares, moves):

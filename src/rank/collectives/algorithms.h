@@ -23,6 +23,9 @@ bool is_short_reduction(const Call& call);
 Task short_allgather(Member& member);  // without blocks, it is a barrier
 Task short_reduction(Member& member);
 
+// shared_rounds.cpp: the first ranks of each team share the messages.
+Task reduction_in_rounds(Member& member);
+
 // In the others, all ranks share the work.
 Task long_allgather(Member& member);
 Task long_reduction(Member& member);

@@ -35,4 +35,11 @@ inline void take_result(const Call& call, std::size_t offset, ByteView result) {
   copy_bytes(piece_of(result, skipped, room.size()), room.data());
 }
 
+// Ends a short reduction, once this rank has the notes of all.
+inline void take_whole_result(Member& member, ByteView result) {
+  if (!is_sure(member.notes())) return;
+  take_result(member.call, 0, result);
+  member.outcome.bytes = member.call.in.bytes;
+}
+
 }  // namespace ferry::rank::collectives

@@ -1,38 +1,12 @@
 #include "rank/collectives/plan.h"
 
+#include <bit>
 #include <numeric>
-#include <utility>
+
+#include "rank/collectives/subtrees.h"
 
 namespace ferry::rank::collectives {
 namespace {
-
-struct Subtree {
-  static constexpr int mixed = -1;
-
-  std::size_t begin;
-  std::size_t end;
-  int team;
-};
-
-// The largest subtrees that lie within one team each, in the order of the tree.
-std::vector<Subtree> cut_by_team(const Roster& roster, const Tree& tree) {
-  std::vector<Subtree> stack;
-  std::vector<Subtree> found;
-  for (std::size_t index = 0; index < tree.size(); ++index) {
-    if (tree[index] != combine_two) {
-      stack.push_back({index, index + 1, roster.team_of[tree[index]]});
-      continue;
-    }
-    const Subtree right = stack.back();
-    stack.pop_back();
-    const Subtree left = stack.back();
-    if (left.team != right.team) found.insert(found.end(), {left, right});
-    stack.back() = {left.begin, index + 1, left.team == right.team ? left.team : Subtree::mixed};
-  }
-  std::erase_if(found, [](const Subtree& each) { return each.team == Subtree::mixed; });
-  std::ranges::sort(found, {}, &Subtree::begin);
-  return found;
-}
 
 Tree with_places(const Roster& roster, std::span<const int> entries) {
   Tree tree;
@@ -42,35 +16,36 @@ Tree with_places(const Roster& roster, std::span<const int> entries) {
 }
 
 Plan plan_across_teams(const Roster& roster, const Tree& tree, const Arithmetic& arithmetic) {
-  const std::vector<Subtree> subtrees = cut_by_team(roster, tree);
+  const std::vector<Subtree> subtrees = cut_by_owner(tree, roster.team_of);
   Plan plan{&arithmetic, {}, std::vector<int>(roster.team_count() + 1)};
-  for (const Subtree& each : subtrees) ++plan.first_partials[each.team + 1];
+  for (const Subtree& each : subtrees) ++plan.first_partials[each.owner + 1];
   std::partial_sum(plan.first_partials.begin(), plan.first_partials.end(),
                    plan.first_partials.begin());
   std::vector<int> next_numbers = plan.first_partials;
-  std::size_t copied = 0;
+  plan.top = tree_above({0, tree.size(), Subtree::mixed}, subtrees, next_numbers);
+  plan.rounds = plan_rounds(roster, plan.top, plan.first_partials);
   for (const auto& [begin, end, team] : subtrees) {
-    plan.top.insert(plan.top.end(), begin - std::exchange(copied, end), combine_two);
-    plan.top.push_back(next_numbers[team]++);
     if (team == roster.team)
       plan.partials.push_back(
           {{.tree = with_places(roster, std::span(tree).subspan(begin, end - begin))}});
   }
-  plan.top.insert(plan.top.end(), tree.size() - copied, combine_two);
   return plan;
 }
 
 }  // namespace
 
+// The teams make a balanced tree, so that each group of a round has few partial results.
 Order cheapest_order(const Roster& roster) {
   Tree tree;
+  unsigned teams_added = 0;
   for (const std::vector<int>& team : roster.teams) {
     for (const int rank : team) {
       tree.push_back(rank);
       if (rank != team.front()) tree.push_back(combine_two);
     }
-    if (&team != &roster.teams.front()) tree.push_back(combine_two);
+    tree.insert(tree.end(), std::countr_zero(++teams_added), combine_two);
   }
+  tree.insert(tree.end(), std::popcount(teams_added) - 1, combine_two);
   return {{.tree = tree}};
 }
 

@@ -4,7 +4,7 @@
 
 #include <optional>
 
-#include "rank/collectives/arithmetic.h"
+#include "rank/collectives/rounds.h"
 
 namespace ferry::rank::collectives {
 
@@ -34,6 +34,7 @@ struct Plan {
   std::vector<int>
       first_partials;  // for each team and the end: partial results are numbered by team
   Tree top;            // its operands are those numbers
+  Rounds rounds;       // in which a short reduction on several teams computes `top`
 };
 
 // Nothing if several teams would have to follow several sections.

@@ -66,8 +66,6 @@ struct Gathering {
     }
   }
 
-  static ByteView result_of(const Parcels& parcels) { return parcels.all(); }
-
   // Blocks that follow each other here are copied as one.
   void take(ByteView result) const {
     MutableByteView run;
@@ -90,35 +88,14 @@ struct Gathering {
   const Roster& roster = member.roster();
 };
 
+// For a team that is alone.
 struct Reducing {
-  ByteView contribution() const { return call.in[0]; }
-  std::size_t parcel_bytes(int team) const { return bytes * plan.partial_count_of(team); }
-  void fill_parcel(MutableByteView parcel) const {
-    compute_partials(member, 0, parcel.first(bytes), bytes);
-  }
-
-  ByteView result_of(const Parcels& parcels) {
-    if (plan.partial_count() == 1) return parcels.all();
-    const int own_first = plan.first_partials[member.roster().team];
-    Operands operands(plan.partial_count(), &member.memory());
-    for (std::size_t index = 0; index < operands.size(); ++index)
-      operands[(own_first + index) % operands.size()] = &parcels.all()[index * bytes];
-    member.add_notes(evaluate(*plan.arithmetic, plan.top, operands,
-                              total.emplace(member.memory(), bytes).all()));
-    return total->all();
-  }
-
-  void take(ByteView result) const {
-    if (!is_sure(member.notes())) return;
-    take_result(call, 0, result);
-    member.outcome.bytes = bytes;
-  }
+  ByteView contribution() const { return member.call.in[0]; }
+  std::size_t parcel_bytes(int /*team*/) const { return member.call.in.bytes; }
+  void fill_parcel(MutableByteView parcel) const { compute_partials(member, 0, parcel, 0); }
+  void take(ByteView result) const { take_whole_result(member, result); }
 
   Member& member;
-  const Call& call = member.call;
-  const Plan& plan = *call.plan;
-  const std::size_t bytes = call.in.bytes;
-  std::optional<Scratch> total;
 };
 
 // In a team that is alone, each rank may collect for itself. That saves the leader's post, but all
@@ -131,7 +108,7 @@ bool all_collect(const Roster& roster) {
 template <class Work>
 Task collect(Member& member, bool is_one_of_all) {
   const Roster& roster = member.roster();
-  Work work{member};
+  const Work work{member};
   if (is_one_of_all) {
     co_await member.room_for(work.contribution().size());
     member.post(work.contribution(), member.to_all(work.contribution().size()));
@@ -141,7 +118,7 @@ Task collect(Member& member, bool is_one_of_all) {
   work.fill_parcel(parcels.from(0));
   member.team.end_step();
   if (roster.team_count() > 1) co_await exchange_among_leaders(member, parcels);
-  const ByteView result = work.result_of(parcels);
+  const ByteView result = parcels.all();
   if (!is_one_of_all) {
     co_await member.room_for(result.size());
     member.post(result, member.to_all(result.size()));
@@ -178,6 +155,10 @@ bool is_short_allgather(const Call& call) {
 
 bool is_short_reduction(const Call& call) {
   const Roster& roster = *call.roster;
+  // Beyond this, the library's algorithms for many nodes send less.
+  constexpr std::size_t bytes_for_many_teams_max = 4 * kibibyte;
+  if (roster.team_count() > direct_teams_max && call.in.bytes <= bytes_for_many_teams_max)
+    return call.in.bytes * call.plan->rounds.operands_max <= Board::post_bytes_max;
   const std::size_t leaders_bytes =
       call.in.bytes * (roster.largest_team_size + call.plan->partial_count());
   return leaders_bytes <= (roster.team_count() == 1 ? 16 * kibibyte : Board::post_bytes_max);
@@ -188,7 +169,8 @@ Task short_allgather(Member& member) {
 }
 
 Task short_reduction(Member& member) {
-  return take_part<Reducing>(member);
+  return member.roster().team_count() == 1 ? take_part<Reducing>(member)
+                                           : reduction_in_rounds(member);
 }
 
 }  // namespace ferry::rank::collectives

@@ -41,6 +41,25 @@ static void taken_over_across(void) {
   require_taken_over(allreduce);
 }
 
+// Until the file `stop` exists. The library gets none of these sums, once their orders are learnt.
+static void short_sums(void) {
+  enum { count = 512, learning_calls = 20 };
+  LIBRARYS(Allreduce)(in, librarys, count, MPI_DOUBLE, MPI_SUM, WORLD);
+  for (int call = 0; call < learning_calls; call++) sum(count, WORLD);
+  const long before = calls_left_to_library();
+  for (int round = 0, stops = 0; !stops; round++) {
+    for (int call = 0; call < 50; call++) {
+      memset(out, 0, count * sizeof *out);
+      sum(count, WORLD);
+      REQUIRE(memcmp(out, librarys, count * sizeof *out) == 0, "a sum in round %d", round);
+    }
+    if (rank == 0) printf("round %d\n", round);
+    stops = rank == 0 && access("stop", F_OK) == 0;
+    MPI_Allreduce(MPI_IN_PLACE, &stops, 1, MPI_INT, MPI_MAX, WORLD);
+    REQUIRE(calls_left_to_library() == before, "who sums in round %d", round);
+  }
+}
+
 static void left_alone(void) {
   const long before = calls_left_to_library();
   sum(100, WORLD);
@@ -283,19 +302,13 @@ int main(int argc, char** argv) {
   const struct {
     const char* name;
     void (*run)(void);
-  } tests[] = {{"taken-over", taken_over},
-               {"taken-over-across", taken_over_across},
-               {"left-alone", left_alone},
-               {"progress", progress},
-               {"eager", eager},
-               {"oddities", oddities},
-               {"beside-fortran", beside_fortran},
-               {"files", files},
-               {"small-stack", small_stack},
-               {"probe", probe},
-               {"errors", errors},
-               {"rounding", rounding},
-               {"short-lived", short_lived}};
+  } tests[] = {{"taken-over", taken_over}, {"taken-over-across", taken_over_across},
+               {"short-sums", short_sums}, {"left-alone", left_alone},
+               {"progress", progress},     {"eager", eager},
+               {"oddities", oddities},     {"beside-fortran", beside_fortran},
+               {"files", files},           {"small-stack", small_stack},
+               {"probe", probe},           {"errors", errors},
+               {"rounding", rounding},     {"short-lived", short_lived}};
   for (size_t i = 0; i < sizeof tests / sizeof *tests; i++) {
     if (strcmp(tests[i].name, argv[1]) != 0) continue;
     tests[i].run();

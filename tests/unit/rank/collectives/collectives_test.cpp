@@ -6,6 +6,7 @@
 #include <sys/mman.h>
 #include <unistd.h>
 
+#include <bit>
 #include <deque>
 #include <list>
 #include <random>
@@ -98,14 +99,38 @@ double sum_by(const Tree& tree, auto value_of) {
   return stack.back();
 }
 
+// The order of recursive doubling: the first ranks pair up, until a power of two is left.
+Tree doubling_tree(int ranks) {
+  const unsigned terms = std::bit_floor(static_cast<unsigned>(ranks));
+  Tree tree;
+  int rank = 0;
+  for (unsigned term = 1; term <= terms; ++term) {
+    tree.push_back(rank++);
+    if (term <= ranks - terms) tree.insert(tree.end(), {rank++, combine_two});
+    tree.insert(tree.end(), std::countr_zero(term), combine_two);
+  }
+  return tree;
+}
+
+const Arithmetic& real_sum() {
+  return *find_arithmetic(window::Operation::sum, {window::Element::Kind::real, sizeof(double)});
+}
+
 class RandomJob {
  public:
   // With `uneven`, senders give less than their receivers have room for.
   enum class Lengths : bool { equal, uneven };
 
-  explicit RandomJob(unsigned seed, Lengths lengths = Lengths::equal)
-      : lengths_(lengths), random_(seed), size_(2 + below(12)), calls_(size_) {
-    std::vector<Fd> boards(1 + below(size_ / 2 + 1));
+  // With `many`, most nodes have consecutive ranks, and the calls are short sums.
+  enum class Nodes : bool { few, many };
+
+  explicit RandomJob(unsigned seed, Lengths lengths = Lengths::equal, Nodes nodes = Nodes::few)
+      : lengths_(lengths),
+        has_many_nodes_(nodes == Nodes::many),
+        random_(seed),
+        size_(has_many_nodes_ ? 20 + below(130) : 2 + below(12)),
+        calls_(size_) {
+    std::vector<Fd> boards(has_many_nodes_ ? size_ / (1 + below(6)) : 1 + below(size_ / 2 + 1));
     for (Fd& board : boards) {
       board = Fd(memfd_create("board", MFD_CLOEXEC));
       EXPECT_EQ(ftruncate(board.get(),
@@ -114,7 +139,8 @@ class RandomJob {
     }
     std::vector<Seat> seats;
     for (int rank = 0; rank < size_; ++rank) {
-      const std::size_t node = below(boards.size());
+      const std::size_t node =
+          has_many_nodes_ && below(30) > 0 ? rank * boards.size() / size_ : below(boards.size());
       const int seat = size_ - 1 - rank;
       seats.push_back({node + 1, static_cast<std::uint32_t>(seat), static_cast<Rank>(rank)});
       ranks_.emplace_back(carriers_.emplace_back(carriers_, rank),
@@ -123,11 +149,12 @@ class RandomJob {
     }
     for (int rank = 0; rank < size_; ++rank) rosters_.emplace_back(1, seats, rank);
     add_call(Kind::barrier);
-    for (int call = 0; call < 6; ++call) add_call(static_cast<Kind>(std::min(below(9), 6)));
+    for (int call = 0; call < 6; ++call)
+      add_call(has_many_nodes_ ? Kind::reduce : static_cast<Kind>(std::min(below(9), 6)));
   }
 
   void run() {
-    const int leaving_turn = below(1 << below(10));
+    const int leaving_turn = below(1 << below(has_many_nodes_ ? 15 : 10));
     for (int turn = 0; !std::ranges::all_of(calls_, &std::deque<OwnCall>::empty); ++turn) {
       ASSERT_LT(turn, 1'000'000);
       if (turn >= leaving_turn && below(8) == 0) ranks_[below(size_)].leave_boards();
@@ -160,8 +187,9 @@ class RandomJob {
 
   void add_call(Kind kind) {
     const bool has_one_block = kind == Kind::broadcast || kind == Kind::reduce;
-    const std::size_t count = kind == Kind::barrier
-                                  ? 0
+    const std::size_t count = kind == Kind::barrier ? 0
+                              : has_many_nodes_
+                                  ? 1 + below(1 << below(10))
                                   : 1 + below(1 << below(has_one_block              ? 18
                                                          : kind == Kind::all_to_all ? 13
                                                                                     : 16));
@@ -177,7 +205,7 @@ class RandomJob {
       std::ranges::generate(own.in, [this] { return static_cast<double>(random_()) / 7; });
       own.call = {kind, &rosters_[rank], blocks_in(own.in, given, blocks), {}, root};
     }
-    Order order{{.tree = random_tree()}};
+    Order order{{.tree = has_many_nodes_ && below(4) > 0 ? doubling_tree(size_) : random_tree()}};
     if (rosters_[0].team_count() == 1 && count > 1)
       order.insert(order.begin(), {(1 + below(count - 1)) * sizeof(double), random_tree()});
     for (int rank = 0; rank < size_; ++rank)
@@ -215,14 +243,14 @@ class RandomJob {
       own.expected.push_back(
           sum_by(section.tree, [&](int sender) { return input_of(sender)[index]; }));
     }
-    const window::Element real{window::Element::Kind::real, sizeof(double)};
-    own.plan = make_plan(rosters_[rank], order, *find_arithmetic(window::Operation::sum, real));
+    own.plan = make_plan(rosters_[rank], order, real_sum());
     own.call.plan = &own.plan.value();
     own.call.out = blocks_in(own.out, own.out.size(), 1);
     own.call.out_offset = first * sizeof(double);
   }
 
   const Lengths lengths_;
+  const bool has_many_nodes_;
   std::minstd_rand random_;
   const int size_;
   std::vector<std::deque<OwnCall>> calls_;  // by rank
@@ -239,6 +267,47 @@ TEST(Collectives, GiveTheRightBytesWheneverABoardIsClosed) {
 TEST(Collectives, PutShortBlocksAtTheirPlaces) {
   for (unsigned seed = 1; seed <= 300; ++seed)
     ASSERT_NO_FATAL_FAILURE(RandomJob(seed, RandomJob::Lengths::uneven).run()) << "seed " << seed;
+}
+
+TEST(Collectives, KeepTheOrderOfAShortSumOnManyNodes) {
+  for (unsigned seed = 1; seed <= 60; ++seed) {
+    ASSERT_NO_FATAL_FAILURE(
+        RandomJob(seed, RandomJob::Lengths::equal, RandomJob::Nodes::many).run())
+        << "seed " << seed;
+  }
+}
+
+Roster roster_in_blocks(int nodes, int ranks_on_node, int own_rank) {
+  std::vector<Seat> seats(static_cast<std::size_t>(nodes * ranks_on_node));
+  for (int rank = 0; rank < std::ssize(seats); ++rank) seats[rank].board = 1 + rank / ranks_on_node;
+  return {1, seats, own_rank};
+}
+
+TEST(Collectives, ARankOf512NodesSendsOnePartialSumInEachOfFiveRounds) {
+  const Roster roster = roster_in_blocks(512, 4, 777);
+  for (const Order& order : {Order{{.tree = doubling_tree(2048)}}, cheapest_order(roster)}) {
+    const std::vector<Round> rounds = make_plan(roster, order, real_sum()).value().rounds.own;
+    EXPECT_EQ(rounds.size(), 5);
+    for (const Round& round : rounds) {
+      EXPECT_EQ(round.own_partial_count, 1);
+      for (const std::vector<Exchange>& speaker : round.by_speaker)
+        EXPECT_TRUE(speaker.empty() || (speaker.size() == 1 &&
+                                        speaker[0].destinations == std::vector{speaker[0].source}));
+    }
+  }
+}
+
+TEST(Collectives, TakeASumOf4KibibytesOnManyNodes) {
+  for (const int nodes : {17, 100, 128, 384, 500, 512, 1000}) {
+    for (const int ranks_on_node : {2, 4, 6, 24, 128}) {
+      const Roster roster = roster_in_blocks(nodes, ranks_on_node, 0);
+      const Plan plan =
+          make_plan(roster, {{.tree = doubling_tree(roster.size())}}, real_sum()).value();
+      EXPECT_TRUE(is_worthwhile(
+          {.kind = Kind::reduce, .roster = &roster, .in = {.bytes = 4 * kibibyte}, .plan = &plan}))
+          << nodes << " nodes of " << ranks_on_node << ": " << plan.rounds.operands_max;
+    }
+  }
 }
 
 }  // namespace
