@@ -3,6 +3,7 @@
 #pragma once
 
 #include <array>
+#include <atomic>
 #include <memory>
 #include <optional>
 
@@ -53,6 +54,14 @@ class Link {
   // Reads a bounded amount. `signalled` says that socket() was seen to be readable.
   virtual ReadResult read(Sink& sink, bool signalled) = 0;
 
+  // If true, a read() that is not signalled would do nothing. It takes no call, since a rank asks
+  // this of each ring in each poll.
+  bool is_quiet() const {
+    if (watch_.word == nullptr) return false;
+    __builtin_prefetch(watch_.next_line);
+    return std::atomic_ref(*watch_.word).load(std::memory_order_relaxed) == watch_.quiet_value;
+  }
+
   // Whether reads and writes are only loads and stores, which cause no event on socket().
   virtual bool in_memory() const = 0;
 
@@ -77,6 +86,14 @@ class Link {
 
   int socket() const { return socket_.get(); }
   Fd take_socket() { return std::move(socket_); }
+
+ protected:
+  // The word that the next input changes, or null if read() has other work.
+  struct Watch {
+    std::uint64_t* word = nullptr;
+    std::uint64_t quiet_value = 0;
+    const std::byte* next_line = nullptr;  // which a longer input has too
+  } watch_;
 
  private:
   Fd socket_;

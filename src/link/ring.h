@@ -67,6 +67,14 @@ class Ring {
     return length >> seal_length_bits == 0 ? length : 0;
   }
 
+  // What to watch for the record at the position. Nothing, if that is there already.
+  template <class Watch>
+  Watch watch() const {
+    const Seal old = seal_ahead(0).load();
+    if (length_ahead(0) != 0) return {};
+    return {reinterpret_cast<Seal*>(line_ahead(0)), old, line_ahead(line_bytes)};
+  }
+
   // Publishes the record at the position, and advances. The line after it must be free.
   void seal(std::size_t length) {
     const std::size_t bytes = bytes_for(length);

@@ -80,6 +80,7 @@ class RingLink final : public Link {
     if (written == 0) return 0;
     ring_if_wanted();
     may_have_missed_wish_ = true;
+    watch_ = {};
     return written;
   }
 
@@ -101,6 +102,7 @@ class RingLink final : public Link {
       in_.advance(Ring::bytes_for(length));
       in_.control.bytes_read.store(in_.position(), std::memory_order_release);
     }
+    watch_ = hung_up_ || may_have_missed_wish_ ? Watch() : in_.watch<Watch>();
     if (in_.position() == start) return hung_up_ ? ReadResult::ended : ReadResult::nothing;
     offer_room();
     return ReadResult::something;

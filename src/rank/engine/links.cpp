@@ -85,6 +85,7 @@ class Links::Slot final : public link::Sink {
   bool is_open() const override { return !closed; }
 
   bool is_ring() const { return in_memory && !is_rdma; }
+  bool is_quiet() const { return !full && !signalled && link->is_quiet(); }
 
   const Rank peer;
   std::unique_ptr<link::Link> link;
@@ -349,9 +350,10 @@ bool Links::progress() {
   if (inbox_) inbox_->answer_bells([this](std::uint32_t bell) { answer_bell(bell); });
   // NOLINTNEXTLINE(modernize-loop-convert): serving one link may add others
   for (std::size_t index = 0; index < attended_.size(); ++index) {
-    any |= !attended_[index]->closed && serve(*attended_[index], without_epoll);
+    Slot& slot = *attended_[index];
+    if (!slot.is_quiet()) any |= !slot.closed && serve(slot, without_epoll);
   }
-  if (port_.is_usable()) any |= port_.progress();
+  if (port_.is_usable() && !port_.is_quiet()) any |= port_.progress();
   if (!without_epoll) dismiss_quiet_sockets();
   if (ring_links_ > rings_always_polled && ++polls_in_period_ >= polls_in_period)
     dismiss_quiet_rings();

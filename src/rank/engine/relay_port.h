@@ -27,6 +27,11 @@ class RelayPort {
   }
   void release();
 
+  // Whether progress() would do nothing.
+  bool is_quiet() const {
+    return link_ && !is_signalled_ && links_.unsent().empty() && link_->is_quiet();
+  }
+
   // As in Links.
   bool progress();
   bool arm();
