@@ -18,6 +18,8 @@ Task choose_algorithm(Member& member) {
       return scatter(member);
     case Kind::all_to_all:
       return all_to_all(member);
+    case Kind::reduce_to_root:
+      return reduce_to_root(member);
     case Kind::reduce:
       return is_short_reduction(call) ? short_reduction(member) : long_reduction(member);
     default:
@@ -28,8 +30,9 @@ Task choose_algorithm(Member& member) {
 // MPI libraries buffer such a call, and programs count on that, though MPI does not promise it.
 bool is_usually_buffered(const Call& call) {
   constexpr std::size_t bytes_max = 16 * kibibyte;
-  return call.kind >= Kind::broadcast && call.kind <= Kind::scatter &&
-         std::max(call.in.bytes, call.out.bytes) <= bytes_max;
+  const bool is_rooted = (call.kind >= Kind::broadcast && call.kind <= Kind::scatter) ||
+                         call.kind == Kind::reduce_to_root;
+  return is_rooted && std::max(call.in.bytes, call.out.bytes) <= bytes_max;
 }
 
 }  // namespace
@@ -42,6 +45,8 @@ bool is_worthwhile(const Call& call) {
     case Kind::gather:
     case Kind::scatter:
       return has_few_teams;
+    case Kind::reduce_to_root:
+      return has_few_teams && is_short_reduction(call);
     case Kind::allgather:
       return has_few_teams || is_short_allgather(call);
     case Kind::all_to_all:

@@ -16,6 +16,10 @@ Task carry_out(Member& member);
 Task broadcast(Member& member);
 Task gather(Member& member);
 Task scatter(Member& member);
+int speaker_of(const Call& rooted, int team);
+
+// reduce_to_root.cpp
+Task reduce_to_root(Member& member);
 
 // short_calls.cpp: one rank of each team collects for it.
 bool is_short_allgather(const Call& call);

@@ -85,8 +85,8 @@ constexpr Arithmetic real_choice{combine_all<Real, choose, true>,
                                  has_none<BitsOf<Real>, mark_nan_or_subnormal<Real>>, sizeof(Real),
                                  false};
 
-template <class T, auto combine, auto accepts = accepts_all>
-constexpr Arithmetic exact{combine_all<T, combine, false>, accepts, 0, false};
+template <class T, auto combine>
+constexpr Arithmetic exact{combine_all<T, combine, false>, accepts_all, 0, false, true};
 
 template <class Real>
 const Arithmetic* for_real(Operation operation) {
@@ -97,9 +97,11 @@ const Arithmetic* for_real(Operation operation) {
 
 // Some MPI libraries compare unsigned numbers as signed ones. So a top bit is kept, and refused.
 template <class T, auto choose>
-constexpr Arithmetic unsigned_choice =
-    exact<T, [](T left, T right) { return choose(left, right) | ((left | right) & ~(~T{0} >> 1)); },
-          has_none<T, [](T bits) { return bits; }>>;
+constexpr Arithmetic unsigned_choice{
+    combine_all<
+        T, [](T left, T right) { return choose(left, right) | ((left | right) & ~(~T{0} >> 1)); },
+        false>,
+    has_none<T, [](T bits) { return bits; }>, 0, false};
 
 template <class T>
 const Arithmetic* for_integer(Operation operation, bool is_signed) {

@@ -16,6 +16,7 @@ struct Arithmetic {
   bool (*accepts)(ByteView result);
   std::size_t real_bytes;  // 0 for integers
   bool depends_on_order;
+  bool is_always_sure = false;  // the MPI library never has to repeat a call
 };
 
 // Null if the MPI library must do such reductions.

@@ -47,12 +47,13 @@ struct Call {
   // For the blocks of a rank that come from itself, see each kind.
   enum class Kind : std::uint8_t {
     barrier,
-    broadcast,   // from the root's `in` to each other rank's `out`
-    gather,      // the root's own block is left out
-    scatter,     // likewise
-    allgather,   // each rank's own block is in `out` already
-    all_to_all,  // likewise
-    reduce,      // `out` is any part of the result, or none, and may be `in`
+    broadcast,       // from the root's `in` to each other rank's `out`
+    gather,          // the root's own block is left out
+    scatter,         // likewise
+    allgather,       // each rank's own block is in `out` already
+    all_to_all,      // likewise
+    reduce,          // `out` is any part of the result, or none, and may be `in`
+    reduce_to_root,  // only the root gets the result and waits for it, so it must be sure
   };
 
   Kind kind = Kind::barrier;

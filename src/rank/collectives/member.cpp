@@ -16,7 +16,7 @@ Stamp stamp_of(const Call& call, std::uint64_t number) {
   if (call.kind == Call::Kind::allgather)
     call.out.for_each_span([&](ByteView span) { add(span.size()); });
   if (call.kind == Call::Kind::all_to_all && is_bundled(call)) add(call.out.bytes);
-  if (call.kind == Call::Kind::reduce) add(call.in.bytes);
+  if (call.plan != nullptr) add(call.in.bytes);
   return static_cast<Stamp>(hash >> (64 - stamp_bits));
 }
 

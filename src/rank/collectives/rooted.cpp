@@ -10,10 +10,6 @@ namespace {
 
 constexpr std::size_t broadcast_piece_bytes = 64 * kibibyte;
 
-int speaker_of(const Call& call, int team) {
-  return call.roster->team_of[call.root] == team ? call.root : call.roster->teams[team].front();
-}
-
 // A tree of the teams, from the root's. The longer the message, the fewer copies share a link.
 class BroadcastTree {
  public:
@@ -307,6 +303,11 @@ Task take_from_scatter(Member& member, int dealer) {
 }
 
 }  // namespace
+
+int speaker_of(const Call& rooted, int team) {
+  return rooted.roster->team_of[rooted.root] == team ? rooted.root
+                                                     : rooted.roster->teams[team].front();
+}
 
 Task broadcast(Member& member) {
   const Roster& roster = member.roster();

@@ -20,7 +20,18 @@ static void require_librarys_sum(int count, MPI_Comm comm) {
   REQUIRE(memcmp(out, librarys, count * sizeof *out) == 0, "a sum of %d", count);
 }
 
+static void require_short_reduce_taken_over(void) {
+  const long before = calls_left_to_library();
+  for (int root = 0; root < size; root++) {
+    long own[2] = {rank, -1}, total[2] = {0, 0};
+    MPI_Reduce(own, total, 2, MPI_LONG, MPI_SUM, root, WORLD);
+    REQUIRE(total[1] == (rank == root ? -size : 0), "a short sum of integers");
+  }
+  REQUIRE(calls_left_to_library() == before, "who does a short sum of integers");
+}
+
 static void require_taken_over(int last_kind) {
+  require_short_reduce_taken_over();
   for (int kind = 0; kind <= last_kind; kind++) {
     for (int count = kind == reduce ? 30000 : 3; count <= 30000; count *= 100) {
       const Case c = {.kind = kind, .comm = WORLD, .count = count, .root = 1, .seed = 1};
@@ -98,6 +109,13 @@ static void eager(void) {
     REQUIRE(word == turn, "a broadcast far ahead of its receiver");
   }
   if (rank == 0) MPI_Send(NULL, 0, MPI_INT, 1, 0, WORLD);
+  if (rank == 0) MPI_Recv(NULL, 0, MPI_INT, 1, 0, WORLD, MPI_STATUS_IGNORE);
+  for (int turn = 0; turn < 1000; turn++) {
+    int total = -1;
+    MPI_Reduce(&turn, &total, 1, MPI_INT, MPI_SUM, 0, WORLD);
+    REQUIRE(rank != 0 || total == turn * size, "a sum far ahead of its root");
+  }
+  if (rank == 1) MPI_Send(NULL, 0, MPI_INT, 0, 0, WORLD);
 }
 
 // Nor does it promise this.

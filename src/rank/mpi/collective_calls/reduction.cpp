@@ -131,11 +131,12 @@ Status reduce(Communicator& communicator, Reduction reduction, const void* in, v
   constexpr std::uint64_t calls_left_to_library = 4;
   if (reduction.count <= 0 || !find_arithmetic(reduction) || !has_valid_buffers(reduction, in, out))
     return {};
-  // In ferry's, all ranks wait for the result. In the library's short MPI_Reduce, only the root
-  // does.
-  if (reduction.function == Function::reduce && reduction.bytes() <= 64 * kibibyte) return {};
+  // The library can repeat a call only if all ranks are still there.
+  if (reduction.only_root_waits() && !reduction.arithmetic->is_always_sure) return {};
 
-  const Roster* const roster = communicator.begin_call_of_all(reduction.bytes());
+  const Roster* const roster = reduction.only_root_waits()
+                                   ? communicator.begin_rooted_call()
+                                   : communicator.begin_call_of_all(reduction.bytes());
   if (roster == nullptr) return {};
   KnownReduction& entry = entry_for(communicator.reductions, reduction);
   ++entry.calls;
@@ -190,9 +191,10 @@ Reduction in_uneven_blocks(const Communicator& communicator, Handle type, Handle
 }  // namespace
 
 Call Reduction::call_for(const void* in, void* out) const {
-  return {.kind = Call::Kind::reduce,
+  return {.kind = kind(),
           .in = {static_cast<std::byte*>(const_cast<void*>(in)), bytes(), 1},
           .out = {static_cast<std::byte*>(out), own_count * element_bytes, 1},
+          .root = root,
           .notes = arithmetic->real_bytes > 0 ? collectives::note_float_mode() : 0,
           .out_offset = own_first * element_bytes};
 }
@@ -200,8 +202,7 @@ Call Reduction::call_for(const void* in, void* out) const {
 bool Reduction::is_taken_by(const Communicator& communicator,
                             const std::optional<Plan>& first_plan) const {
   return first_plan &&
-         communicator.takes(
-             {.kind = Call::Kind::reduce, .in = {.bytes = bytes()}, .plan = &*first_plan});
+         communicator.takes({.kind = kind(), .in = {.bytes = bytes()}, .plan = &*first_plan});
 }
 
 std::size_t run_stages(Communicator& communicator, const Call& whole,

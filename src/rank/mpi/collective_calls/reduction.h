@@ -15,6 +15,11 @@ struct Reduction {
 
   std::size_t bytes() const { return count * element_bytes; }
   bool scatters() const { return function >= Function::reduce_scatter_block; }
+  // So it is in the libraries, and programs count on that.
+  bool only_root_waits() const { return function == Function::reduce && bytes() <= 64 * kibibyte; }
+  Call::Kind kind() const {
+    return only_root_waits() ? Call::Kind::reduce_to_root : Call::Kind::reduce;
+  }
   Call call_for(const void* in, void* out) const;
   bool is_taken_by(const Communicator& communicator,
                    const std::optional<collectives::Plan>& first_plan) const;

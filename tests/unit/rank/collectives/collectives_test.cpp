@@ -149,8 +149,7 @@ class RandomJob {
     }
     for (int rank = 0; rank < size_; ++rank) rosters_.emplace_back(1, seats, rank);
     add_call(Kind::barrier);
-    for (int call = 0; call < 6; ++call)
-      add_call(has_many_nodes_ ? Kind::reduce : static_cast<Kind>(std::min(below(9), 6)));
+    for (int call = 0; call < 6; ++call) add_call(has_many_nodes_ ? Kind::reduce : random_kind());
   }
 
   void run() {
@@ -174,6 +173,12 @@ class RandomJob {
   int below(std::size_t bound) { return static_cast<int>(random_() % bound); }
   const Reals& input_of(std::size_t rank) const { return calls_[rank].back().in; }
 
+  Kind random_kind() {
+    const int drawn = below(10);
+    return drawn <= static_cast<int>(Kind::reduce_to_root) ? static_cast<Kind>(drawn)
+                                                           : Kind::reduce;
+  }
+
   Tree random_tree() {
     std::vector<Tree> trees(size_);
     for (int rank = 0; rank < size_; ++rank) trees[rank] = {rank};
@@ -188,7 +193,7 @@ class RandomJob {
   void add_call(Kind kind) {
     const bool has_one_block = kind == Kind::broadcast || kind == Kind::reduce;
     const std::size_t count = kind == Kind::barrier ? 0
-                              : has_many_nodes_
+                              : has_many_nodes_ || kind == Kind::reduce_to_root
                                   ? 1 + below(1 << below(10))
                                   : 1 + below(1 << below(has_one_block              ? 18
                                                          : kind == Kind::all_to_all ? 13
@@ -199,7 +204,7 @@ class RandomJob {
       const int blocks =
           kind == Kind::all_to_all || (kind == Kind::scatter && rank == root) ? size_ : 1;
       const bool is_short = lengths_ == Lengths::uneven && kind != Kind::barrier &&
-                            kind != Kind::allgather && kind != Kind::reduce;
+                            kind != Kind::allgather && kind < Kind::reduce;
       const std::size_t given = is_short ? count >> below(2) * below(12) : count;
       own.in.resize(given * blocks);
       std::ranges::generate(own.in, [this] { return static_cast<double>(random_()) / 7; });
@@ -209,7 +214,7 @@ class RandomJob {
     if (rosters_[0].team_count() == 1 && count > 1)
       order.insert(order.begin(), {(1 + below(count - 1)) * sizeof(double), random_tree()});
     for (int rank = 0; rank < size_; ++rank)
-      kind == Kind::reduce ? expect_sums(rank, order) : expect_blocks(rank, count);
+      kind >= Kind::reduce ? expect_sums(rank, order) : expect_blocks(rank, count);
   }
 
   static Blocks blocks_in(Reals& reals, std::size_t count, int blocks) {
@@ -234,9 +239,11 @@ class RandomJob {
 
   void expect_sums(int rank, const Order& order) {
     OwnCall& own = calls_[rank].back();
-    const bool wants_all = below(2) == 0;
+    const bool is_rooted = own.call.kind == Kind::reduce_to_root;
+    const bool wants_all = is_rooted || below(2) == 0;
     const std::size_t first = wants_all ? 0 : below(own.in.size());
     own.out.resize(wants_all ? own.in.size() : below(own.in.size() - first));
+    if (is_rooted && rank != own.call.root) own.out.clear();
     for (std::size_t index = first; index < first + own.out.size(); ++index) {
       const Section& section =
           index * sizeof(double) < order.front().end_offset ? order.front() : order.back();
