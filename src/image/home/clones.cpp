@@ -3,9 +3,11 @@
 #include <fcntl.h>
 #include <linux/fs.h>
 #include <sys/ioctl.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include "image/home/open_way.h"
+#include "image/home/shared_blocks.h"
 #include "image/local/paths.h"
 
 namespace ferry::image::home {
@@ -13,15 +15,19 @@ namespace {
 
 constexpr std::uint64_t clone_bytes_min = 64 * kibibyte;
 
+bool is_large_single_file(const Versions& versions, const std::string& path) {
+  const FileState& file = versions.after.at(path);
+  return S_ISREG(file.mode) && file.size >= clone_bytes_min && versions.details.at(path).links == 1;
+}
+
 // By path: the first file with its contents, for those that are no hard links of that one.
 std::map<std::string, std::string> find_equal_files(const Versions& versions,
                                                     const std::vector<std::string>& paths) {
   std::map<std::pair<std::uint64_t, std::uint64_t>, std::string> firsts;
   std::map<std::string, std::string> equal;
   for (const std::string& path : paths) {
+    if (!is_large_single_file(versions, path)) continue;
     const FileState& file = versions.after.at(path);
-    if (!S_ISREG(file.mode) || file.size < clone_bytes_min || versions.details.at(path).links > 1)
-      continue;
     const std::string& first =
         firsts.try_emplace({file.size, file.contents_digest}, path).first->second;
     if (first != path) equal[path] = first;
@@ -53,6 +59,49 @@ Result<> make_clone(const std::string& tree, const std::string& path, const std:
   return {};
 }
 
+// Takes files from the end of `paths` that fill half of the free room, and one at least.
+std::vector<std::string> take_batch(std::vector<std::string>& paths, const Versions& versions,
+                                    const RealFiles& real) {
+  struct statvfs disk{};
+  fstatvfs(real.top(), &disk);
+  std::vector<std::string> batch;
+  for (std::uint64_t bytes = 0; !paths.empty(); paths.pop_back()) {
+    bytes += versions.details.at(paths.back()).allocated_bytes;
+    if (!batch.empty() && bytes > disk.f_bavail * disk.f_frsize / 2) break;
+    batch.push_back(paths.back());
+  }
+  return batch;
+}
+
+Result<> move_into(int tree, const std::string& batch_tree, const std::string& path) {
+  const Fd from = FERRY_TRY(open_file(batch_tree, O_PATH | O_DIRECTORY));
+  const OpenWay way_out(from.get(), local::directory_of(path), W_OK | X_OK);
+  const OpenWay way_in(tree, local::directory_of(path), W_OK | X_OK);
+  if (renameat(from.get(), path.c_str(), tree, path.c_str()) == 0) return {};
+  return fail_errno("cannot move {} out of {}", path, batch_tree);
+}
+
+// `tree` is in `staging`, and has the directories of these files.
+Result<> fetch_sharing_blocks(const Supply& supply, const Versions& versions, const RealFiles& real,
+                              std::vector<std::string> paths, const std::string& staging,
+                              int tree) {
+  SharedBlocks blocks;
+  for (const auto& [path, state] : versions.before) {
+    if (S_ISREG(state.mode) && state.size >= clone_bytes_min) blocks.offer(real.top(), path);
+  }
+  while (!paths.empty()) {
+    const std::string directory = fmt::format("{}/batch-{}", staging, paths.size());
+    if (mkdir(directory.c_str(), S_IRWXU) != 0) return fail_errno("cannot make {}", directory);
+    const std::vector<std::string> batch = take_batch(paths, versions, real);
+    const std::string batch_tree = FERRY_TRY(supply.fetch(batch, directory));
+    for (const std::string& path : batch) {
+      FERRY_TRY(move_into(tree, batch_tree, path));
+      blocks.share(tree, path);
+    }
+  }
+  return {};
+}
+
 }  // namespace
 
 bool has_clones(const RealFiles& real) {
@@ -64,15 +113,19 @@ bool has_clones(const RealFiles& real) {
 }
 
 Result<std::string> fetch_as_clones(const Supply& supply, const Versions& versions,
-                                    const std::vector<std::string>& paths,
+                                    const RealFiles& real, const std::vector<std::string>& paths,
                                     const std::string& staging) {
   const std::map<std::string, std::string> equal = find_equal_files(versions, paths);
   std::vector<std::string> fetched;
-  fetched.reserve(paths.size());
-  for (const std::string& path : paths)
-    fetched.push_back(equal.contains(path) ? local::directory_of(path) : path);
+  std::vector<std::string> large;
+  for (const std::string& path : std::set(paths.begin(), paths.end())) {
+    const bool is_large = is_large_single_file(versions, path);
+    fetched.push_back(is_large ? local::directory_of(path) : path);
+    if (is_large && !equal.contains(path)) large.push_back(path);
+  }
   std::string tree = FERRY_TRY(supply.fetch(fetched, staging));
   const Fd top = FERRY_TRY(open_file(tree, O_PATH | O_DIRECTORY));
+  FERRY_TRY(fetch_sharing_blocks(supply, versions, real, std::move(large), staging, top.get()));
   for (const auto& [path, first] : equal) {
     const OpenWay way(top.get(), local::directory_of(path), W_OK | X_OK);
     FERRY_TRY(make_clone(tree, path, first));

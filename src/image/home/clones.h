@@ -9,9 +9,10 @@ namespace ferry::image::home {
 bool has_clones(const RealFiles& real);
 
 // As Supply::fetch, but of large files with equal contents it fetches one, and clones the others
-// from that. Both calls block.
+// from that. Large files come a few at a time, and share each block that an earlier one has, or a
+// file that has stayed on the node. Both calls block.
 Result<std::string> fetch_as_clones(const Supply& supply, const Versions& versions,
-                                    const std::vector<std::string>& paths,
+                                    const RealFiles& real, const std::vector<std::string>& paths,
                                     const std::string& staging);
 
 }  // namespace ferry::image::home

@@ -200,7 +200,7 @@ Result<Plan> plan_and_carry_out(const std::string& root, const Versions& version
     Supply listing = supply;
     listing.fetch = [&](const auto& paths, const auto& staging) -> Result<std::string> {
       std::string files = FERRY_TRY(!early_steps && has_clones(real)
-                                        ? fetch_as_clones(supply, versions, paths, staging)
+                                        ? fetch_as_clones(supply, versions, real, paths, staging)
                                         : supply.fetch(paths, staging));
       FERRY_TRY(rewrites.add(plan));
       if (!supply.needs_own_copies) return files;
