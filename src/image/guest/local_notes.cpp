@@ -6,6 +6,7 @@
 
 #include "base/time.h"
 #include "image/files/neighbour_note.h"
+#include "image/guest/kept_errno.h"
 #include "image/guest/note_text.h"
 #include "image/guest/state.h"
 
@@ -46,6 +47,20 @@ void write_way_note(const Path& path) {
       path);
 }
 
+// A name that leads down from the working directory meets mostly links that travel, and any number
+// of them.
+bool leaves_working_directory(const char* name) {
+  return name != nullptr && (*name == '/' || std::string_view(name).starts_with("../"));
+}
+
+void note_link(const Path& link) {
+  if (link.view().starts_with('/')) return write_way_note(link);
+  const int place = static_cast<int>(
+      syscall(SYS_openat, AT_FDCWD, link.c_str(), O_PATH | O_NOFOLLOW | O_CLOEXEC));
+  if (Path absolute; read_path_of(place, absolute)) write_way_note(absolute);
+  syscall(SYS_close, place);
+}
+
 // A link that is newer than the rank may be its own, of which it can make any number.
 void note_first_link_in(std::string_view name) {
   if (is_system_path(name, true)) return;
@@ -55,7 +70,7 @@ void note_first_link_in(std::string_view name) {
     if (syscall(SYS_lstat, directory.c_str(), &link) != 0 || !S_ISLNK(link.st_mode)) return true;
     if (syscall(SYS_stat, scratch_mount, &rank) == 0 &&
         to_duration(link.st_ctim) < to_duration(rank.st_ctim))
-      write_way_note(directory);
+      note_link(directory);
     return false;
   });
 }
@@ -85,8 +100,7 @@ void note_way_to(int descriptor, const char* name, bool is_users) {
   Path path;
   if (!read_path_of(descriptor, path) || is_system_path(path.view(), is_users)) return;
   const std::string_view directory = without_last_name(path.view());
-  const std::string_view way =
-      name != nullptr && *name == '/' ? without_last_name(name) : directory;
+  const std::string_view way = leaves_working_directory(name) ? without_last_name(name) : directory;
   const std::uint64_t key = hash_of({note_hash(directory), note_hash(way) + (is_users ? 1 : 0)});
   if (known[key % known.size()] == key) return;
   if (way != directory) note_first_link_in(name);
@@ -96,6 +110,13 @@ void note_way_to(int descriptor, const char* name, bool is_users) {
   if (!unlisted.view().empty() && (is_users || syscall(SYS_access, unlisted.c_str(), W_OK) == 0))
     write_way_note(unlisted);
   if (unlisted.view() != path.view()) known[key % known.size()] = key;
+}
+
+void note_way_into(const char* name) {
+  const KeptErrno kept;
+  // The first call tells whether the name can be read at all.
+  if (syscall(SYS_access, name, X_OK) == 0 && leaves_working_directory(name))
+    note_first_link_in(Path().append("{}/", name).view());
 }
 
 // Each host numbers its mounts in its own way.

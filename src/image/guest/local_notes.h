@@ -7,6 +7,9 @@ namespace ferry::image {
 // if a symbolic link has led to it.
 void note_way_to(int descriptor, const char* name, bool is_users);
 
+// Before a change of the working directory to `name`, likewise for a symbolic link.
+void note_way_into(const char* name);
+
 // After an ordinary user's open for writing.
 void note_written_mount(int descriptor);
 

@@ -14,6 +14,7 @@
 #include <cstdlib>
 
 #include "image/guest/forbidden_copies.h"
+#include "image/guest/local_notes.h"
 #include "image/guest/next.h"
 #include "image/guest/notes.h"
 #include "image/guest/process_calls.h"
@@ -101,11 +102,16 @@ ssize_t readlink(Name name, char* room, size_t size) noexcept {
   return result;
 }
 
+int chdir(Name name) noexcept {
+  const FreshPath fresh(name);
+  ferry::image::note_way_into(name);
+  return FERRY_NEXT(chdir)(name);
+}
+
 // clang-format off
 FERRY_CHANGING_CALL(eaccess, (Name name, int mode) noexcept, AT_FDCWD, 0, (mode & W_OK) != 0 ? EACCES : 0, name, mode)
 FERRY_CHANGING_CALL(euidaccess, (Name name, int mode) noexcept, AT_FDCWD, 0, (mode & W_OK) != 0 ? EACCES : 0, name, mode)
 FERRY_CHANGING_CALL(faccessat, (int directory, Name name, int mode, int flags) noexcept, directory, flags, (mode & W_OK) != 0 ? EACCES : 0, directory, name, mode, flags)
-FERRY_PATH_CALL(int, chdir, (Name name) noexcept, name)
 FERRY_MAKING_CALL(mknod, (Name name, mode_t mode, dev_t device) noexcept, AT_FDCWD, name, mode, device)
 FERRY_PATH_CALL(char*, canonicalize_file_name, (Name name) noexcept, name)
 FERRY_PATH_CALL(char*, __realpath_chk, (Name name, char* room, size_t size) noexcept, name, room, size)

@@ -12,6 +12,7 @@
 #include "image/local/changes.h"
 #include "image/local/decoys.h"
 #include "image/local/early_list.h"
+#include "image/local/neighbours.h"
 #include "image/local/paths.h"
 #include "image/local/readable_copy.h"
 #include "image/local/staging.h"
@@ -163,6 +164,8 @@ Result<SurveyedRoot> survey_root(const local::StoredRoot& stored, local::Decoys 
   // The first node may have files that the group has since changed or removed.
   if (local::has_early_copies(ledger)) root.has_changes = root.outdates_files = true;
   ledger.merge(ledger.news_from(present));
+  for (const std::string& path : local::drop_untouched_neighbours(ledger, found))
+    root.stored.record.left_out.push_back(local::joined(stored.record.root, path));
   root.versions = {std::move(found.origin), std::move(found.now), std::move(ledger),
                    std::move(found.details)};
   root.versions.removal_times = local::read_removal_times(stored);

@@ -416,7 +416,8 @@ struct Departure::State {
   std::optional<Sources> sources;  // from the first pass on
   std::stop_source cut;
   MountedDirectories mounted;
-  std::vector<std::string> neighbours;    // that stay; see neighbours.h
+  std::vector<std::string> neighbours;    // see neighbours.h
+  std::set<std::string> services;         // those of them that stay
   std::vector<std::string> others_files;  // see ViewPlan
 
   // When the ranks began to see this host's disks.
@@ -453,6 +454,7 @@ struct Departure::State {
     for (const std::string& path : neighbours) {
       if (has_changed_in(path, report))
         return fail_transient("it has begun to use {} during the move", path);
+      if (!services.contains(path)) continue;
       sources->left_out.insert(path);
       for (Source& source : sources->all) {
         if (is_within(path, source.path))
@@ -555,6 +557,9 @@ struct Departure::State {
       FERRY_TRY(send_message(stream, question));
       auto [trials, present] = FERRY_TRY(receive_message<Findings>(stream));
       neighbours = std::move(present);
+      for (const std::string& path : neighbours) {
+        if (holds_service(path, scope.started, sources->mounts)) services.insert(path);
+      }
       mounted.take_trials(trials);
       served = served_roots(trials, points);
     }
@@ -700,8 +705,10 @@ struct Departure::State {
   }
 
   Result<Ledger> ledger_of(const Source& source) const {
-    return source.stored != nullptr ? read_ledger(*source.stored)
-                                    : scope.departures->of(source.path);
+    if (source.stored != nullptr) return read_ledger(*source.stored);
+    Ledger ledger = scope.departures->of(source.path);
+    ledger.merge(ledger_of_neighbours(source.path, neighbours));
+    return ledger;
   }
 
   // For the ranks that stay. The file serves only if this agent dies.
@@ -752,11 +759,18 @@ struct Departure::State {
     return source.stored != nullptr ? check_intact(*source.stored) : Result<>();
   }
 
+  // A script may enter one linked directory after another, for as long as it runs.
+  bool needs_no_comparison(int pid, const std::string& path) const {
+    if (!is_on_local_disk(path, sources->mounts)) return true;
+    const Status seen = status_at(AT_FDCWD, seen_by(pid, path)).value_or(Status());
+    return S_ISLNK(seen.mode) && seen.owner == geteuid() && sources->source_of(path) != nullptr;
+  }
+
   // The first pass chooses the roots, and searches other users' directories.
   Result<> take_noted_ways(std::span<const int> pids) {
     for (const int pid : pids) {
       for (const std::string& path : noted_paths(pid, {way_note_suffix})) {
-        if (scope.known_paths.insert(path).second && sources)
+        if (scope.known_paths.insert(path).second && sources && !needs_no_comparison(pid, path))
           return fail_transient("it has begun to use {} during the move", path);
       }
     }

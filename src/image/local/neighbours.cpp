@@ -29,18 +29,77 @@ std::vector<std::string> entries_on_disk(const std::string& directory, const Mou
   return paths;
 }
 
-bool is_in_use_since(const std::string& path, Duration since, const Mounts& mounts) {
+using FileTest = std::function<bool(const std::string&, const Status&)>;
+
+bool has_socket_or(const FileTest& test, const std::string& path, const Mounts& mounts) {
   const WorkingAt working(path);
   const Status status = status_at(AT_FDCWD, path).value_or(Status());
-  const auto is_in_use = [&](const auto& entry) { return is_in_use_since(entry, since, mounts); };
-  return S_ISSOCK(status.mode) || status.times.changed >= since ||
-         (S_ISDIR(status.mode) && std::ranges::any_of(entries_on_disk(path, mounts), is_in_use));
+  const auto has_one = [&](const auto& entry) { return has_socket_or(test, entry, mounts); };
+  return S_ISSOCK(status.mode) || test(path, status) ||
+         (S_ISDIR(status.mode) && std::ranges::any_of(entries_on_disk(path, mounts), has_one));
+}
+
+bool is_in_use_since(const std::string& path, Duration since, const Mounts& mounts) {
+  return has_socket_or([=](auto&, const Status& status) { return status.times.changed >= since; },
+                       path, mounts);
+}
+
+Version version_as_neighbour(const std::string& path) {
+  return version_of(path + "//", S_IFDIR, {}, 0);  // no name ends so
+}
+
+// A new hard link elsewhere counts, since the return must find the file that it leads to.
+bool is_touched(const std::string& directory, const std::vector<std::string>& changed,
+                const FileStates& now) {
+  std::set<std::uint64_t> inodes;
+  for (const std::string& path : changed) {
+    if (is_within(path, directory)) return true;
+    if (now.contains(path)) inodes.insert(now.at(path).inode);
+  }
+  return std::ranges::any_of(now, [&](const auto& file) {
+    return inodes.contains(file.second.inode) && is_within(file.first, directory);
+  });
 }
 
 }  // namespace
 
 bool has_changed_in(const std::string& directory, const SystemChanges::Report& report) {
   return overlaps_any(directory, report.changed);
+}
+
+bool holds_service(const std::string& directory, Duration job_started, const Mounts& mounts) {
+  constexpr std::uint64_t small_bytes_max = 64 * mebibyte;
+  std::uint64_t bytes = 0;
+  bool is_written = false;
+  const auto completes_it = [&](const std::string& path, const Status& status) {
+    bytes += status.allocated_bytes;
+    is_written = is_written || (status.times.changed >= job_started && has_writer(path));
+    return is_written && bytes > small_bytes_max;
+  };
+  return has_socket_or(completes_it, directory, mounts);
+}
+
+Ledger ledger_of_neighbours(const std::string& root, const std::vector<std::string>& neighbours) {
+  std::vector<Ledger::Line> lines;
+  for (const std::string& path : neighbours) {
+    if (is_within(path, root)) lines.push_back({version_as_neighbour(relative_to(path, root)), 2});
+  }
+  return Ledger(std::move(lines));
+}
+
+std::vector<std::string> drop_untouched_neighbours(const Ledger& ledger, Comparison& found) {
+  std::vector<std::string> dropped;
+  for (const auto& [path, state] : found.origin) {
+    if (S_ISDIR(state.mode) && ledger.is_removed(version_as_neighbour(path)) &&
+        !is_touched(path, found.changed_paths(), found.now))
+      dropped.push_back(path);
+  }
+  for (const std::string& path : dropped) {
+    erase_tree(found.origin, path);
+    erase_tree(found.now, path);
+    erase_tree(found.details, path);
+  }
+  return dropped;
 }
 
 std::vector<std::string> find_busy_neighbours(const Roots& roots, const Scope& scope,

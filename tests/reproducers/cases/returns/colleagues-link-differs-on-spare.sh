@@ -8,10 +8,10 @@ for node in $N0 $(control && echo $N1); do inside $node sh -ec "ln -s /scratch $
 control || inside $N1 sh -ec "mkdir $link; echo other >$link/mesh"
 on $N0 'echo mine >/scratch/mesh'
 WORK=/scratch start_job -n 1 --spares 1 "${SHARED[@]}"
-rank 0 "cat $link/mesh"
+rank 0 "${READ:=cat $link/mesh}"
 ferry drain $N0 >>"$DRAINS" 2>&1
 DRAIN_STATUS=$?
 ((DRAIN_STATUS == 0)) || { ! control && grep -q "$link leads to" "$DRAINS"; } || fail "the drain was $(drain_complaint)"
-rank 0 "cat $link/mesh"
+rank 0 "$READ"
 end_job
 must_not_harm mine mine
