@@ -77,6 +77,15 @@ class ViewCloser {
   std::set<std::string> open_;
 };
 
+std::set<std::string> users_files_in(const std::string& directory) {
+  std::set<std::string> files;
+  for (const std::string path : list_directory(directory).value_or(FilePaths())) {
+    const Status status = status_at(AT_FDCWD, path).value_or(Status());
+    if (S_ISREG(status.mode) && status.owner == geteuid()) files.insert(path);
+  }
+  return files;
+}
+
 }  // namespace
 
 Result<> ClosedView::close(int pid) const {
@@ -114,6 +123,11 @@ Result<std::set<std::string>> written_in_closed_view(int pid, const LeftHost& le
     paths.insert(left.others_files.begin(), left.others_files.end());
   const Disks here = FERRY_TRY(describe_disks());
   const ViewCloser closer({left.disks, left.staying}, scope, here);
+  // Only the first file on each mount has a note, and that may have been a draft.
+  for (const std::string& path : std::set(paths)) {
+    if (closer.must_close(path) && !status_at(AT_FDCWD, seen_by(pid, path)))
+      paths.merge(users_files_in(directory_of(path)));
+  }
   std::erase_if(paths, [&](const std::string& path) {
     const auto status = closer.must_close(path) ? real_file_seen_by(pid, path) : std::nullopt;
     return !status || is_within(path, "/var/log") || status->size == 0 ||
