@@ -67,13 +67,29 @@ Result<std::set<Identity>> find_renamed(const RealFiles& real, const local::Earl
   return found;
 }
 
+// The group's files of which the node has a separate copy for each of several names.
+std::set<std::uint64_t> find_split_inodes(const local::EarlyList& list, const Versions& versions) {
+  std::set<std::uint64_t> copied;
+  std::set<std::uint64_t> split;
+  for (const EarlyCopy& copy : list.copies) {
+    const FileState* after = find(versions.after, copy.path);
+    if (after != nullptr && !copied.insert(after->inode).second) split.insert(after->inode);
+  }
+  return split;
+}
+
+bool is_split(const std::string& path, const EarlyBase& base) {
+  const FileState* after = find(base.versions->after, path);
+  return after != nullptr && base.split_inodes.contains(after->inode);
+}
+
 // The group's file of that name descends from the copy if it did from the file that left.
 void count_as_left(const std::string& path, const FileState& version, EarlyBase& base) {
   base.paths.insert(path);
   Versions& versions = *base.versions;
   const FileState* left = find(versions.before, path);
   const auto detail = versions.details.find(path);
-  if (detail != versions.details.end() &&
+  if (detail != versions.details.end() && !is_split(path, base) &&
       (left != nullptr ? detail->second.original == identity_of(*left)
                        : !detail->second.original &&
                              is_directory(&version) == is_directory(find(versions.after, path))))
@@ -92,7 +108,7 @@ Result<EarlyBase> read_early_base(const std::string& root, local::MarkId id,
   const RealFiles real = FERRY_TRY(RealFiles::open(root));
   make_room(real, id, list, versions);
   const std::set<Identity> renamed = FERRY_TRY(find_renamed(real, list));
-  EarlyBase base{versions};
+  EarlyBase base{.versions = versions, .split_inodes = find_split_inodes(list, versions)};
   for (const EarlyCopy& copy : list.copies) {
     const std::optional<FileState> here = FERRY_TRY(real.stat(copy.path));
     const FileState* after = find(versions.after, copy.path);
@@ -109,7 +125,9 @@ Result<EarlyBase> read_early_base(const std::string& root, local::MarkId id,
       count_as_left(copy.path, *copy.present, base);
     }
     // The script has removed or changed the group's last version, so its work is the later one.
-    if (!version && site == Site::kept && is_up_to_date(copy, versions))
+    // A write to one copy of a file with several names has missed the others, and is a conflict.
+    if (!version && site == Site::kept && is_up_to_date(copy, versions) &&
+        !(here && identity_of(*here) == identity_of(*copy.present) && is_split(copy.path, base)))
       count_as_left(copy.path, *copy.present, base);
     if (!version) continue;
     if (here && S_ISDIR(here->mode)) version->modified = here->modified;

@@ -226,16 +226,18 @@ class EarlyRoot {
   // A file that is still being written may only grow here, as a log does. One that the group has
   // rewritten in place keeps its inode for those who have it open, so that waits for the return.
   // So does one that a bind mount shows: if the group has come back, a rename would take the ranks'
-  // own mount off it.
+  // own mount off it. An append would fill a file's holes.
   Result<> stage(const OfferedFile& file, const std::optional<FileState>& base, Stream& stream) {
     Fd draft = local::make_early_draft(real_.top());
     if (!draft) return fail_errno("cannot make a file in {}", real_.root());
     Bytes buffer;
-    for (std::uint64_t received = 0; received < file.state.size;) {
-      const ByteView block = FERRY_TRY(receive_block(stream, buffer));
-      FERRY_TRY(write_all(draft.get(), block));
-      received += block.size();
+    while (const auto offset = FERRY_TRY(receive_message<std::optional<off_t>>(stream))) {
+      if (lseek(draft.get(), *offset, SEEK_SET) < 0)
+        return fail_errno("cannot write {}", file.path);
+      FERRY_TRY(write_all(draft.get(), FERRY_TRY(receive_block(stream, buffer))));
     }
+    if (ftruncate(draft.get(), static_cast<off_t>(file.state.size)) != 0)
+      return fail_errno("cannot write {}", file.path);
     const bool is_finished = FERRY_TRY(receive_message<bool>(stream));
     if (!give_rights(draft.get(), file) ||
         !set_time_of_modification(draft.get(), file.state.modified))
@@ -244,7 +246,7 @@ class EarlyRoot {
     if (!state) return {};
     if (base && file.has_kept_inode && have_equal_rights(*base, *state) &&
         (is_finished || base->size > 0) && real_.status_of(file.path).links == 1 &&
-        starts_with(draft.get(), *base)) {
+        !has_holes(draft.get(), *state) && starts_with(draft.get(), *base)) {
       FileState grown = *state;
       grown.inode = base->inode;
       grown.born = base->born;

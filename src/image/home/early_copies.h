@@ -26,6 +26,8 @@ struct EarlyBase {
   FileStates named;                  // the others, as the group has them
   std::set<Identity> half_written;   // see Circumstances
   std::set<std::string> paths;       // of the copies in `versions`
+  // The group's files of which each name has got a separate copy. The return links them.
+  std::set<std::uint64_t> split_inodes;
 };
 Result<EarlyBase> read_early_base(const std::string& root, local::MarkId id,
                                   const Versions& versions, Site site);

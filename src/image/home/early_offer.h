@@ -5,9 +5,12 @@
 //        |<--- the new names that it has --------|
 //        |---- those that the group has lost --->|
 //        |<--- the index of a file, or none -----|   until none
-//        |==== its blocks, and whether it ======>|
-//        |     has stayed as it was offered      |
+//        |==== its blocks with their offsets, ==>|
+//        |     and whether it has stayed as      |
+//        |     it was offered                    |
 #pragma once
+
+#include <unistd.h>
 
 #include "image/local/identity.h"
 #include "image/local/status.h"
@@ -40,6 +43,10 @@ Result<std::vector<Message>> receive_each(Stream& stream) {
   while (auto message = FERRY_TRY(receive_message<std::optional<Message>>(stream)))
     messages.push_back(std::move(*message));
   return messages;
+}
+
+inline bool has_holes(int file, const local::FileState& state) {
+  return state.size > 0 && std::cmp_less(lseek(file, 0, SEEK_HOLE), state.size);
 }
 
 // By the inode, size and time of modification, which a rename leaves alone.

@@ -5,6 +5,7 @@
 
 #include "base/timeouts/home.h"
 #include "image/files/file.h"
+#include "image/files/reserved_space.h"
 #include "image/home/planning.h"
 #include "image/local/credentials.h"
 #include "image/local/early_list.h"
@@ -21,15 +22,20 @@ constexpr std::size_t offered_files_max = 128;
 // network.
 constexpr double early_bytes_per_second = 16 * mebibyte;
 
-// A file that has shrunk meanwhile is filled up with zeros, and does not count as finished.
+// A file that has shrunk meanwhile does not count as finished.
 Result<> send_contents(Stream& stream, int file, const FileState& offered) {
   Bytes block;
-  for (std::uint64_t at = 0; at < offered.size; at += block.size()) {
-    block.assign(std::min<std::uint64_t>(offered.size - at, block_bytes_max), {});
-    if (pread(file, block.data(), block.size(), static_cast<off_t>(at)) < 0)
-      return fail_errno("cannot read a file of the store");
-    FERRY_TRY(send_block(stream, block));
+  const auto size = static_cast<off_t>(offered.size);
+  for (Extent data; (data = next_extent(file, data.end, size)).size() > 0;) {
+    for (off_t at = data.start; at < data.end; at += std::ssize(block)) {
+      block.assign(std::min<std::uint64_t>(data.end - at, block_bytes_max), {});
+      if (pread(file, block.data(), block.size(), at) < 0)
+        return fail_errno("cannot read a file of the store");
+      FERRY_TRY(send_message(stream, std::optional(at)));
+      FERRY_TRY(send_block(stream, block));
+    }
   }
+  FERRY_TRY(send_message(stream, std::optional<off_t>()));
   const std::optional<local::Status> now = local::status_at(file, "");
   return send_message(stream, now && looks_like(local::state_of(*now, {}, 0), offered));
 }
@@ -44,7 +50,7 @@ struct EarlySender::Lists {
   std::map<Identity, std::string> first_names;
 };
 
-// Only the user's own files go ahead, and none with several names.
+// Only the user's own files go ahead.
 void EarlySender::list(int directory, const std::string& path, FileStates& found) const {
   const Fd opened = local::open_below(directory, last_name_of(path), O_RDONLY | O_DIRECTORY);
   if (!opened) return;
@@ -56,8 +62,7 @@ void EarlySender::list(int directory, const std::string& path, FileStates& found
         std::ranges::count(stored_.record.placeholders,
                            local::Placeholder{status->id.inode, status->times.born}) > 0)
       continue;
-    const bool is_own_file =
-        S_ISREG(status->mode) && status->links == 1 && status->owner == geteuid();
+    const bool is_own_file = S_ISREG(status->mode) && status->owner == geteuid();
     if (!is_own_file && !S_ISDIR(status->mode)) continue;
     const std::string below = local::joined(path, name.text);
     found[below] = local::state_of(*status, {}, 0);
@@ -141,11 +146,12 @@ std::optional<OfferedFile> EarlySender::describe(const std::string& path, const 
     file.old_state = lists.origin.at(file.old_path);
   }
   if (S_ISDIR(status->mode)) return file;
-  if (!S_ISREG(status->mode)) return {};
+  // The node's own file must get a new name by a link, since others may have it open.
+  if (!S_ISREG(status->mode) || (status->links > 1 && original)) return {};
   Fd opened = open_file(path_to(place.get()), O_RDONLY | O_NONBLOCK | O_NOATIME).value_or(Fd());
-  const bool has_holes =
-      status->size > 0 && std::cmp_less(lseek(opened.get(), 0, SEEK_HOLE), status->size);
-  if (!opened || has_holes) return {};
+  // Reserved space looks like a hole, and the return would not give it to an equal copy.
+  if (!opened || (has_holes(opened.get(), file.state) && !reserved_extents(opened.get()).empty()))
+    return {};
   open_[path] = std::move(opened);
   return file;
 }

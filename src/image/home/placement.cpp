@@ -304,6 +304,8 @@ Result<> set_aside(Planning& planning, Slot& slot) {
 }
 
 Result<> keep_hard_links(Planning& planning) {
+  planning.named_inodes.insert(planning.given.split_inodes.begin(),
+                               planning.given.split_inodes.end());
   for (const auto& [path, after] : planning.after) {
     if (is_directory(&after) || planning.brought.contains(path) ||
         !planning.named_inodes.contains(after.inode))
