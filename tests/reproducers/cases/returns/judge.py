@@ -62,6 +62,10 @@ def without_link(entry):
     return entry and re.sub(r" = \S+", "", entry)
 
 
+def without_owner(entry):
+    return re.sub(r" \d+:\d+", "", entry, count=1)
+
+
 class Sequence:
     def __init__(self, name, steps, plain):
         self.name, self.steps, self.plain = name, steps, plain
@@ -93,8 +97,14 @@ class Sequence:
             return any(name in self.left and name not in side
                        for name in [path, *old_names, *map(str, Path(path).parents)])
 
+        def has_it(side):
+            """An ordinary user's rank has a copy of a colleague's file, and the original gets the name that it gives that."""
+            seen, found = without_link(side[path]), without_link(self.found[path])
+            is_original = AS_USER and side is self.rank and found in [without_link(self.left[name]) for name in old_names]
+            return seen == found or (is_original and without_owner(seen) == without_owner(found))
+
         return any(is_removed(remover) and path in changer and
-                   without_link(self.left.get(path)) != without_link(changer[path]) == without_link(self.found[path])
+                   without_link(self.left.get(path)) != without_link(changer[path]) and has_it(changer)
                    for remover, changer in [(self.rank, self.script), (self.script, self.rank)])
 
     def is_restored(self, path):
@@ -119,7 +129,7 @@ class Sequence:
             link = re.search(r" = (\S+)", tree[path])
             first = first_names.setdefault(link[1] if link else path, path)
             entry = without_link(tree[path]) + ("" if first == path else f" = {first}")
-            entries[path] = re.sub(r" \d+:\d+", "", entry, count=1) if is_owner_lost else entry
+            entries[path] = without_owner(entry) if is_owner_lost else entry
         return entries
 
     def outcome(self, other_trees):
