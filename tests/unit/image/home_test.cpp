@@ -546,5 +546,64 @@ TEST_F(Home, PartedCopiesGiveTheWorkersFilesInAnyOrder) {
   }
 }
 
+// Few texts and few times, so that many files are equal and only their links tell them apart.
+void link_equal_files_at_random(const fs::path& root, std::mt19937& random, unsigned count) {
+  constexpr std::array names{"a", "b", "c", "d", "e", "d/a", "d/b", "e/a"};
+  for (std::error_code refused; count > 0; --count) {
+    const fs::path from = root / names[random() % names.size()];
+    const fs::path to = root / names[random() % names.size()];
+    const auto choice = random() % 12;
+    if (choice < 3) fs::rename(from, to, refused);
+    if (choice == 3) fs::remove_all(from, refused);
+    if (choice == 4) fs::create_directory(from, refused);
+    if (choice >= 5 && choice < 8) fs::create_hard_link(from, to, refused);
+    if (choice == 8) fs::permissions(from, fs::perms(0700 + 050 * (random() % 2)), refused);
+    if (choice >= 9 && std::ofstream(from) << random() % 2 << std::flush)
+      fs::last_write_time(from, fs::file_time_type(std::chrono::seconds(random() % 2) - 1500000h));
+  }
+}
+
+// The first rank leaves with a duplicate. The second works on, leaves too, and works again.
+TEST_F(Home, PartedCopiesKeepTheLinksOfEqualFiles) {
+  for (unsigned seed = 0; seed < 20 && !HasFailure(); ++seed) {
+    SCOPED_TRACE(seed);
+    std::mt19937 random(seed);
+    const auto work_in = [&](const fs::path& root) {
+      for (int tree = 0; tree < 25; ++tree) {
+        fs::create_directory(root / std::to_string(tree));
+        link_equal_files_at_random(root / std::to_string(tree), random, 2 << (random() % 5));
+      }
+    };
+    fs::remove_all(home_);
+    fs::create_directory(home_);
+    ledger_ = {};
+    work_in(home_);
+    leave();
+    update_ledger();
+    std::vector<std::pair<std::string, Versions>> copies{{"first", versions()}};
+    fs::rename(copy_, top_ / "first");
+    if (seed % 4 < 3) work_in(home_);
+    leave();
+    update_ledger();
+    given_ = {.ranks_left = unix_time(), .tag = "job"};
+    work_in(copy_);
+    update_ledger();
+    copies.emplace_back("second", versions());
+    const auto wanted = std::pair(tree_of(copy_), links_of(copy_));
+    fs::rename(copy_, top_ / "second");
+    std::ranges::shuffle(copies, random);
+    for (const auto& [name, all] : copies) {
+      fs::remove_all(copy_);
+      fs::rename(top_ / name, copy_);
+      const Plan made = *make_plan(all, given_, *RealFiles::open(home_));
+      ASSERT_TRUE(carry_out(made));
+      given_.earlier = made.history;
+    }
+    fs::remove_all(home_ / "removed.job");
+    EXPECT_THAT(tree_of(home_), testing::ContainerEq(wanted.first));
+    EXPECT_THAT(links_of(home_), testing::ContainerEq(wanted.second));
+  }
+}
+
 }  // namespace
 }  // namespace ferry::image::home
