@@ -1,0 +1,3 @@
+# See trial-colleagues-file-read.
+LARGE=35M
+. "$CASES/trial-colleagues-file-read.sh"

@@ -1,0 +1,3 @@
+# See trial-unknown-late-mount.
+EPILOG=1
+. "$CASES/trial-unknown-late-mount.sh"
