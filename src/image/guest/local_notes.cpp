@@ -102,12 +102,6 @@ void note_way_to(int descriptor, const char* name, bool is_users) {
   const std::string_view directory = without_last_name(path.view());
   const std::string_view way = leaves_working_directory(name) ? without_last_name(name) : directory;
   const std::uint64_t key = hash_of({note_hash(directory), note_hash(way) + (is_users ? 1 : 0)});
-  if (struct stat above{}; std::getenv("FERRY_TRY_READ_FILES") != nullptr &&
-                           syscall(SYS_access, path.c_str(), W_OK) != 0 &&
-                           syscall(SYS_stat, Path().append("{}", directory).c_str(), &above) == 0 &&
-                           (above.st_mode & S_ISVTX) == 0 &&
-                           syscall(SYS_access, Path().append("{}", directory).c_str(), W_OK) == 0)
-    write_way_note(path);
   if (known[key % known.size()] == key) return;
   if (way != directory) note_first_link_in(name);
   if (syscall(SYS_geteuid) == 0) note_neighbour(path.view());
@@ -132,9 +126,7 @@ void note_written_mount(int descriptor) {
   if (move_count() == 0 ||
       syscall(SYS_statx, descriptor, "", AT_EMPTY_PATH, STATX_MNT_ID, &found) != 0)
     return;
-  const std::uint64_t key =
-      hash_of({found.stx_mnt_id, move_count()}) +
-      (std::getenv("FERRY_TRY_NOTE_EACH_FILE") != nullptr ? found.stx_ino : 0);
+  const std::uint64_t key = hash_of({found.stx_mnt_id, move_count()});
   if (Path path; known[key % known.size()].exchange(key) != key && read_path_of(descriptor, path))
     write_note(ShortPath().append("{}/{:x}{}", notes_directory, key, written_mount_note_suffix),
                path);

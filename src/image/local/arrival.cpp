@@ -187,10 +187,7 @@ struct Arrival::State {
       need.files += now.files - std::min(now.files, before.files) + (plan ? 0 : inodes_of_a_store);
     }
     for (const auto& [device, need] : needs) FERRY_TRY(room.book(device, need));
-    for (std::size_t index = 0;
-         !plan && (!scope.is_first_node || std::getenv("FERRY_TRY_DRAFT_AT_HOME") != nullptr) &&
-         index < devices.size();
-         ++index) {
+    for (std::size_t index = 0; !plan && !scope.is_first_node && index < devices.size(); ++index) {
       FERRY_TRY(check_room_for_draft(next.roots[index], sites[index].directory,
                                      needs.at(devices[index]).bytes, next.accepted));
     }

@@ -17,8 +17,7 @@ constexpr std::size_t late_names_max = 1024;
 // write would fail.
 bool must_show_late(const std::string& path, const Status& real) {
   return real.owner != geteuid() &&
-         (std::getenv("FERRY_TRY_WRITABLE_NAMES") != nullptr || geteuid() == 0 ||
-          !(S_ISREG(real.mode) || S_ISDIR(real.mode)) ||
+         (geteuid() == 0 || !(S_ISREG(real.mode) || S_ISDIR(real.mode)) ||
           faccessat(AT_FDCWD, path.c_str(), W_OK, AT_EACCESS) != 0);
 }
 
@@ -90,10 +89,7 @@ void LateNames::follow(const SharedDirectory& shared, const std::string& name,
   const std::string hidden = trial_store_in(parent);
   NewName next{std::move(directory), std::string(last_name_of(hidden)), name};
   if (!make_late_placeholder(next.directory.get(), next.hidden, S_ISDIR(real->mode))) return;
-  added.push_back(
-      {.from = path,
-       .to = hidden,
-       .is_read_only = geteuid() != 0 && !(std::getenv("FERRY_TRY_WRITABLE_NAMES") != nullptr)});
+  added.push_back({.from = path, .to = hidden, .is_read_only = geteuid() != 0});
   pending_.push_back(std::move(next));
 }
 

@@ -110,16 +110,7 @@ class RootFinder {
     if (!scope_.home_directory.empty()) named.insert(resolved(scope_.home_directory, mounts_));
     for (const std::string& path : roots_.work_directories) {
       if (!is_root_user_ || declared_.contains(path)) continue;
-      std::string top = widened(path);
-      if (std::getenv("FERRY_TRY_WIDER_ROOT") != nullptr && top == path &&
-          directory_of(path) != "/" && is_own_disk(path) && is_unshared(path) &&
-          !points_.contains(path)) {
-        top = directory_of(path);
-        found_.insert(top);
-        for (const std::string other : list_directory(top).value_or(FilePaths())) {
-          if (other != path) roots_.staying.insert(other);
-        }
-      }
+      const std::string top = widened(path);
       if (named.insert(top).second && (is_the_systems(top) || !all_points_.contains(top)))
         roots_.widened.push_back(top);
     }

@@ -131,10 +131,7 @@ class SiteChooser {
     const bool has_lasting = std::ranges::count(usable_roots_, lasting) > 0 && is_on_disk(lasting);
     if (!is_under_bare_mount_point(root)) {
       const bool is_at_home = root.home_node == scope_.node && !is_absent(root.path);
-      const bool is_tried =
-          std::getenv("FERRY_TRY_STORES_OUTSIDE") != nullptr && !is_absent(root.path);
-      return (is_at_home || is_tried) && has_lasting ? std::optional(StoreSite{lasting})
-                                                     : std::nullopt;
+      return is_at_home && has_lasting ? std::optional(StoreSite{lasting}) : std::nullopt;
     }
     const std::optional<std::string> cover = cover_for(root);
     if (!cover) return std::nullopt;

@@ -152,9 +152,6 @@ BindFailure make_binds(int user, int mounts, const std::vector<Bind>& binds,
     if (trees[index] >= 0 && binds[index].to == "/" && !become_root(trees[index]))
       return {index, errno};
   }
-  mount_attr alone{.propagation = MS_PRIVATE};
-  if (std::getenv("FERRY_TRY_PRIVATE_MOUNTS") != nullptr)
-    mount_setattr(AT_FDCWD, "/", AT_RECURSIVE, &alone, sizeof alone);
   return {};
 }
 

@@ -1,3 +1,0 @@
-# See trial-colleagues-file-read.
-LARGE=35M
-. "$CASES/trial-colleagues-file-read.sh"

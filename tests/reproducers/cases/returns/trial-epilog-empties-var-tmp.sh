@@ -1,3 +1,0 @@
-# See trial-unknown-late-mount.
-EPILOG=1
-. "$CASES/trial-unknown-late-mount.sh"
