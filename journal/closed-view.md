@@ -53,11 +53,11 @@ Elsewhere a pid in a lock file still gives 125, since nothing tells it from a re
 
 ## Mounts that come later
 
-The store's thread waits on the host's table of mounts, and closes each new one in every rank (`returns/disk-mounted-after-move`). To make the ranks' mounts private would leave no gap, but they would then miss a file server that is mounted later, and keep a failed disk busy. That was only reasoned about.
+The store's thread waits on the host's table of mounts, and closes each new one in every rank (`returns/disk-mounted-after-move`). To make the ranks' mounts private would leave no gap, but they would then miss a file server that is mounted later, and keep a failed disk busy. [A trial](remedies-for-file-limits.md#removed) showed the first.
 The trial store for a bare mount point is made in the first of 4,096 directories that the user may write, and not only in its top (`returns/users-result-deep-under-first-nodes-mount`).
 
 ## What is left
 
 - The kernel gives a mount that propagates its own flags, and has no way to hold it back. So a new disk is writable until that thread has run.
 - A bare mount point in which no trial store can be made looks like the server's own directory, and stays open. That move needs `--accept mounts`.
-- In both, the note on the mount names the first file that a rank has written, with status 125. It misses a static program, and a rank that has removed its first file again.
+- In both, the note on the mount names the first file that a rank has written, with status 125. If that file is gone, the user's new files in its directory are named. It misses a static program, and a later file in another directory.

@@ -53,7 +53,15 @@ Each of these took only an ordinary script, and each case failed before its fix.
 | Starts the next job on a node that was off since the drain | It was refused although the job had only added files. The ledger got its line before the node had answered | The line is written once the node has given its ticket | `returns/no-early-copy-bars-nothing` |
 
 To let every changed file wait for any that rests would also order files that are still growing. That was not built, since a history of 10 GiB would then keep each checkpoint away for ten minutes.
-A file that waits for the end of the job holds nothing back either, since one file with holes would end all copies.
+A file that waits for the end of the job holds nothing back either, since one such file would end all copies.
+
+## Holes and several names
+
+Such files first waited for the return, so a script saved an old checkpoint if that was sparse, or was linked to `restart`. Each block now has its offset. A file with reserved space still waits, since the return would not give that to an equal copy.
+
+Merely to send each name lost the link: the return found two equal copies, and took no step. It now links the copies of one file. A script's write to one of them has missed the others, so that is a conflict.
+A file that had left with the group still waits if it has several names, since the node's own inode must get them.
+Seeds 0, 12, 24, 36, 48 and 60 of `returns/generated` with `AWAITS_COPIES=1` then lost no version, and left no wrong tree.
 
 ## Generated sequences
 

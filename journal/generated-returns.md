@@ -77,7 +77,10 @@ Of the 40, 17 had an empty first disk, on which the user's forbidden writes come
 Of the 39, 38 are an ordinary user's, and nearly all involve another user's file. Most are calls that succeed on the user's own copy and would have failed at home; 17 of them had the empty first disk.
 A few are one side's removal or rename of a directory into which the other has moved a file. Root's one was `SEED=8 ONLY=s012`, which is [fixed](bugs/unsynced-names-stay-undone.md). They were sorted by their first difference, and not each traced.
 
-`make generated-returns` fails as long as any of these bugs is open.
+**c639e860** has the guard for copies of a colleague's files. Seeds 0 to 11 have 600 sequences, and lose no version. 476 are equal, 20 equal in another order, 12 and 12 have the two promised differences, and ferry names 79.
+The judge called one wrong, `SEED=11 ONLY=s045`. The rank renames a colleague's file into a directory that the script removes, and the file outlasts that removal, as promised. The judge missed that, since the rank lists its copy as the user's own, and the first node has the original with its true owner.
+It now allows another owner there, but only that of the file that left, with all else equal.
+
 `make test` runs seeds 10, 16, 20 and 22, all as root. They were chosen among those that pass, so they only guard against new bugs.
 
 ## Not covered

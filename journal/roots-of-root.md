@@ -44,7 +44,12 @@ The wider root took in a service's directory. A reviewer (a model) ran a job in 
 
 The first two were only reasoned about. A script that refills an old neighbour during the job looks like a service. A second reader (a model) ran that, and the moved rank read the spare's old input with status 0 (`returns/script-refills-neighbour-of-roots-job`).
 The library now notes up to 64 neighbours in which a process of root's opens a file, and such a one travels unless it has a socket. So does one that a variable or an argument names.
-The cost is that a rank which has read a service's state sees a copy of it after the move. One that first reads a refilled neighbour after the move still reads the spare's, as in release 0.3.0.
+The cost is that a rank which has read a service's state sees a copy of it after the move.
+
+A rank that first read a refilled neighbour after the move still read the spare's. At the move that job leaves the same traces as the one beside a service, so no choice of what travels serves both.
+But the service came to harm only at the return. So such a neighbour now travels, and a line in the ledger tells the return to leave it alone unless the group has changed or linked something in it (`returns/refilled-neighbour-first-read-after-move`). The format of stores is unchanged.
+A directory with a socket still stays. So does one of over 64 MiB with a changed file that is open for writing, since to carry a database would bar drains that work today (`returns/database-beside-roots-job`).
+The cost is the room and time for a service's directory that has neither sign. Large input beside a log that the script keeps open in the same directory is still taken for a service's.
 
 ## Wrong guesses
 

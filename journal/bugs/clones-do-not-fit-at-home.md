@@ -12,4 +12,6 @@
 
 **Found by.** An independent tester (a model).
 
-**Still open.** A clone that the rank has changed counts whole, and so does the first of each kind, even if the first node has its contents. A fix would compare blocks, as `FIDEDUPERANGE` does, while each file arrives.
+**Changed clones.** The other large files come in batches that fill half of the free room. Each then shares, by `FIDEDUPERANGE`, every block of 256 KiB that an earlier file or one that had left has at the same offset (`sites/changed-clones-come-home`). The kernel compares the bytes, so a wrong digest costs only room. That ran on XFS only.
+
+**Limit.** A file must fit whole for a moment, and one with several names shares nothing.

@@ -14,4 +14,4 @@ Input does not count, and neither does a file that the source has no room to rep
 
 **Found by.** An independent tester (a model).
 
-**Still open.** A file that is first written after the move is not foreseen. A move back to the group's own first node is not checked.
+**Limit,** after [an attempt](../remedies-for-file-limits.md#removed). A file that is first written after the move is not foreseen. A move back to the group's own first node is not checked.

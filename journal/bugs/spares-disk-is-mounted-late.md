@@ -13,4 +13,4 @@ It also missed a root without files.
 
 **Found by.** An independent tester (a model).
 
-**Still open.** A mount that neither the first node nor the fstab has still hides the store.
+**Limit,** after [an attempt](../remedies-for-file-limits.md#removed). A mount that neither the first node nor the fstab has still hides the store.

@@ -12,4 +12,4 @@
 
 **Found by.** An independent tester (a model).
 
-**Still open.** A read that sets no time of access is not seen, as under `noatime`, or under `relatime` within a day of an earlier one. Directories, and other users' files that the job does not name, are still mount points. To carry every such file would take the files of a whole project's directory along, and `returns/unused-trees-stay` forbids that. Times do not tell the job's use of a colleague's file from the colleague's own.
+**Limit,** after [an attempt](../remedies-for-file-limits.md#removed). A read that sets no time of access is not seen, as under `noatime`, or under `relatime` within a day of an earlier one. Directories, and other users' files that the job does not name, are still mount points. To carry every such file would take the files of a whole project's directory along, and `returns/unused-trees-stay` forbids that. Times do not tell the job's use of a colleague's file from the colleague's own.
