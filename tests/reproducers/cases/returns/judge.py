@@ -98,9 +98,10 @@ class Sequence:
                        for name in [path, *old_names, *map(str, Path(path).parents)])
 
         def has_it(side):
-            """An ordinary user's rank has a copy of a colleague's file, and the original gets the name that it gives that."""
+            """An ordinary user's rank renames its own copy of a colleague's file, and the return the original."""
             seen, found = without_link(side[path]), without_link(self.found[path])
-            is_original = AS_USER and side is self.rank and found in [without_link(self.left[name]) for name in old_names]
+            originals = [without_link(self.left[name]) for name in old_names]
+            is_original = AS_USER and side is self.rank and found in originals
             return seen == found or (is_original and without_owner(seen) == without_owner(found))
 
         return any(is_removed(remover) and path in changer and
