@@ -36,8 +36,18 @@ A second reader (a model) ran 27 ordinary lines under Slurm 22.05, with and with
 
 | Line | Under the module | Now |
 |---|---|---|
-| `srun -N3 -n3 sh -c 'cat >file'` from a pipe | Two files were empty, with status 0 | Slurm runs it. To give input to all ranks in ferry would let such steps move, and was not built |
+| `srun -N3 -n3 sh -c 'cat >file'` from a pipe | Two files were empty, with status 0 | ferry gives the input to all tasks, as described below |
 | `srun -n1 -w NODE` for a node that a borrowed one had relieved | Slurm refused it | ferry runs it on the borrowed node |
 | `srun -N $SLURM_NNODES -o out.%t` likewise | It waited for ever | It fails at once. To run it on fewer nodes would leave one node's files out of a copy |
 | `srun -N3 --ntasks-per-node=1` in an allocation of six tasks | Three tasks and a note, where Slurm 22.05 starts six | The same |
 | A step of one task beside one of ferry's | Both ran on the first node, beside an idle one | The same |
+
+## Input for all tasks
+
+Steps with input first went to Slurm, which cannot reach a borrowed node. There only task 0 got it. Now each rank has the inlet that rank 0 had, which moves with it, and asks for its own chunks. A file is read at each rank's position.
+
+| For a pipe | Verdict |
+|---|---|
+| Read it whole before the launch | Not built. A step that is fed as it runs would never start |
+| A bounded window in memory | Not built. A task that never reads would hold up those that do, and the launcher does not know which have ended |
+| **A file without a name, with holes punched behind the slowest rank** | Chosen. It grows to the input's size only if some task does not read |

@@ -400,6 +400,7 @@ Result<int> launch_and_follow(const RunArguments& options, Plan plan, EventLog l
 Result<int> try_launch(const RunArguments& options, Plan plan, const LogOptions& log_options,
                        std::optional<Logging>& logging) {
   protocol::JobSpec& spec = plan.spec;
+  spec.rules.all_ranks_get_input = options.stand_in.has_input_for_all && spec.input_source;
   const bool is_open_mpis =
       options.job.dialect == Dialect::open_mpi_4 || options.job.dialect == Dialect::open_mpi_5;
   FERRY_TRY(mpi::set_up_environments(spec, is_open_mpis));

@@ -93,8 +93,15 @@ def test_all_tasks_get_standard_input_unless_the_line_gives_it_to_task_0(site):
     batch = submit(site, f"echo text >input\nsrun -n2 {task} <input >file\ncat input | srun -n2 {task} >pipe\n"
                          f"srun -n2 --input=0 {task} <input >first")
     assert batch.sbatch.wait().status == 0, batch.read("err")
-    assert lines_of(batch, "file") == lines_of(batch, "pipe") == ["text", "text"]
+    assert lines_of(batch, "file") == lines_of(batch, "pipe") == ["text ferried", "text ferried"]
     assert lines_of(batch, "first") == ["ferried", "text ferried"]
+
+
+def test_tasks_that_read_no_input_do_not_hold_up_one_that_does(site):
+    task = "sh -c 'case $SLURM_PROCID in 0) ;; 1) until [ -e read ]; do sleep 1; done ;; 2) wc -c; touch read ;; esac'"
+    batch = submit(site, f"head -c 5000000 /dev/zero | srun -n3 {task} >count")
+    assert batch.sbatch.wait().status == 0, batch.read("err")
+    assert lines_of(batch, "count") == ["5000000"]
 
 
 def test_steps_reach_a_borrowed_node_or_fail_at_once(site):

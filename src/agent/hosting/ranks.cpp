@@ -26,9 +26,8 @@ namespace {
 
 constexpr int inherited_pipe_number = agent_socket_number - 1;
 
-// Only rank 0 has input.
-Result<Fd> make_input(Rank rank, StandardPipes& pipes) {
-  if (rank != 0) return open_file("/dev/null", O_RDONLY);
+Result<Fd> make_input(const protocol::JobSpec& spec, Rank rank, StandardPipes& pipes) {
+  if (rank != 0 && !spec.rules.all_ranks_get_input) return open_file("/dev/null", O_RDONLY);
   Pipe pipe = FERRY_TRY(make_pipe());
   pipes.input = std::move(pipe.write_end);
   // The pipe is opened again and not duplicated, so that O_NONBLOCK does not affect the rank's end.
@@ -156,7 +155,7 @@ Result<std::pair<image::HostResources, HostEnds>> Ranks::make_host_resources(Ran
   if (!claim.warning.empty())
     host_resources.cpu_warning = "it is not bound to CPUs: " + claim.warning;
   host_resources.external_fds.push_back(
-      {STDIN_FILENO, FERRY_TRY(make_input(rank, host_ends.pipes))});
+      {STDIN_FILENO, FERRY_TRY(make_input(context_.spec, rank, host_ends.pipes))});
   host_resources.external_fds.push_back(
       {STDOUT_FILENO,
        FERRY_TRY(make_output(host_ends.pipes.output, context_.spec.rules.output_is_terminal))});

@@ -1,4 +1,4 @@
-// Writes rank 0's standard input from its Inlet into its pipe.
+// Writes a rank's standard input from its Inlet into its pipe.
 #pragma once
 
 #include "base/fd.h"

@@ -55,9 +55,9 @@ void Output::attach(Rank rank, StandardPipes pipes) {
         std::move(is_error ? pipes.error : pipes.output), [this, rank] { pump(rank); });
   }
   if (pipes.input) {
-    input_ =
-        std::make_unique<InputPipe>(context_.loop, std::move(packed.inlet), std::move(pipes.input),
-                                    std::move(pipes.unread_input), [this] { ask_for_input(); });
+    inputs_[rank] = std::make_unique<InputPipe>(
+        context_.loop, std::move(packed.inlet), std::move(pipes.input),
+        std::move(pipes.unread_input), [this, rank] { ask_for_input(rank); });
   }
   pump(rank);
 }
@@ -80,7 +80,7 @@ bool Output::has_writer(Rank rank) const {
 void Output::finish(Rank rank, std::string_view warning) {
   const auto streams = ranks_.find(rank);
   if (streams == ranks_.end()) return;
-  if (rank == 0) input_.reset();
+  inputs_.erase(rank);
   streams->second.finished = true;
   for (const auto& pipe : streams->second.outputs) pipe->close();
   streams->second.outputs[1]->append(as_bytes(warning));
@@ -104,8 +104,8 @@ Bytes Output::pack(Rank rank, NodeId next) {
     streams->second.packed_from = {packed.outputs[0].offset, packed.outputs[1].offset};
     was_settled_ &= streams->second.empty();
   }
-  if (rank == 0 && input_) {
-    auto inlet = input_->freeze();
+  if (inputs_.contains(rank)) {
+    auto inlet = inputs_.at(rank)->freeze();
     inlet ? void(packed.inlet = std::move(*inlet)) : void(packed.error = inlet.error().message);
   }
   return encode(packed);
@@ -122,12 +122,12 @@ void Output::resume(Rank rank) {
   if (streams == ranks_.end()) return;
   streams->second.next_node.reset();
   for (const auto& pipe : streams->second.outputs) pipe->thaw();
-  if (rank == 0 && input_) input_->thaw();
+  if (inputs_.contains(rank)) inputs_.at(rank)->thaw();
   pump(rank);
 }
 
 void Output::forget(Rank rank) {
-  if (rank == 0) input_.reset();
+  inputs_.erase(rank);
   ranks_.erase(rank);
   unpacked_.erase(rank);
   check_settled();
@@ -159,8 +159,8 @@ void Output::receive(NodeId from, output::Message message) {
     send(next, message);
   } else if (receipt != nullptr) {
     take(*receipt);
-  } else if (input_) {
-    input_->take(*input);
+  } else if (inputs_.contains(input->rank)) {
+    inputs_.at(input->rank)->take(*input);
   }
 }
 
@@ -242,15 +242,22 @@ void Output::send_lines(output::Outlet& outlet) {
   }
 }
 
-void Output::ask_for_input() {
-  if (const auto request = input_ ? input_->request() : std::nullopt) send_up(*request);
+void Output::ask_for_input(Rank rank) {
+  auto request = inputs_.at(rank)->request();
+  if (!request) return;
+  request->rank = rank;
+  send_up(*request);
+}
+
+void Output::ask_for_all_input() {
+  for (const auto& [rank, input] : inputs_) ask_for_input(rank);
 }
 
 void Output::tick() {
   save_if_abandoned();
   for (const auto& [rank, streams] : ranks_) tell_next_node(rank, streams);
   if (!tree_.toward_launcher()) return pump_all();  // the limit may have risen
-  if (++ticks_ % input_request_ticks == 0) ask_for_input();
+  if (++ticks_ % input_request_ticks == 0) ask_for_all_input();
   if (was_settled_ || settled()) return;
   for (const auto& [rank, streams] : ranks_) {
     for (const auto& pipe : streams.outputs) {
@@ -267,7 +274,7 @@ void Output::reroute() {
     for (const auto& pipe : streams.outputs) pipe->outlet().rewind();
   }
   pump_all();
-  ask_for_input();
+  ask_for_all_input();
 }
 
 // Output that cannot be saved stays here, and so does the agent.

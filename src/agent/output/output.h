@@ -13,8 +13,8 @@ namespace ferry::agent {
 
 // The agent's ends of a rank's standard pipes.
 struct StandardPipes {
-  Fd input;         // rank 0 only: the end to write to
-  Fd unread_input;  // rank 0 only: a copy of the rank's end, to take back what it has not read
+  Fd input;         // if the rank gets input: the end to write to
+  Fd unread_input;  // likewise: a copy of the rank's end, to take back what it has not read
   Fd output;
   Fd error;
 };
@@ -83,7 +83,8 @@ class Output {
   void pump(Rank rank);
   void pump_all();
   void send_lines(protocol::output::Outlet& outlet);
-  void ask_for_input();
+  void ask_for_input(Rank rank);
+  void ask_for_all_input();
   void tick();
   void reroute();
   void save_if_abandoned();
@@ -98,7 +99,7 @@ class Output {
   std::map<Rank, Packed> unpacked_;
   // How far launchers have written the streams of ranks that are on their way here.
   std::map<protocol::output::StreamId, std::uint64_t> written_;
-  std::unique_ptr<InputPipe> input_;
+  std::map<Rank, std::unique_ptr<InputPipe>> inputs_;
   net::Task on_settled_;
   std::function<bool(Rank)> is_stopped_ = [](Rank) { return false; };
   net::Timer tick_;

@@ -9,6 +9,7 @@
 #include "base/timeouts/job.h"
 #include "cli/console/feed.h"
 #include "cli/console/full_disk.h"
+#include "cli/console/shared_feed.h"
 #include "cli/console/terminal.h"
 #include "protocol/output/outlet.h"
 
@@ -62,6 +63,7 @@ struct Console::State {
   std::size_t bytes_done = 0;  // of the first text that the printer has not seen written
   FullDisk full_disk;
   Feed feed;
+  std::optional<SharedFeed> shared_feed;  // in place of that
   net::Worker writer;
   net::Timer retry;
   net::Timer wait_for_room;
@@ -91,6 +93,10 @@ Console::State::State(net::Loop& loop, net::Mesh& job_mesh, const protocol::JobS
       after_signal(loop),
       membership(loop, mesh, spec, {launcher_node, incarnation}, {},
                  [this](const tree::Action& action) { handle(action); }) {
+  if (spec.rules.all_ranks_get_input) {
+    shared_feed.emplace(loop, incarnation, predecessor == 0, spec.rank_count(),
+                        [this](output::Input input) { send_back(std::move(input)); });
+  }
   mesh.subscribe<output::Message>(net::Topic::output, [this, weak = std::weak_ptr(alive)](
                                                           NodeId from, output::Message message) {
     if (!weak.expired() && on_end) receive(from, std::move(message));
@@ -130,7 +136,7 @@ void Console::State::receive(NodeId from, output::Message message) {
     print();
   } else if (auto* wanted = std::get_if<output::InputWanted>(&message)) {
     wanted->route.push_back(from);
-    feed.take(std::move(*wanted));
+    shared_feed ? shared_feed->take(std::move(*wanted)) : feed.take(std::move(*wanted));
   }
 }
 

@@ -26,7 +26,7 @@ struct SrunStandIn {
   bool is_exact = false;
   bool overlaps = false;
   bool has_input_for_rank_0 = false;  // and for no other
-  bool withholds_input = false;       // from tasks to which Slurm would give it
+  bool has_input_for_all = false;
 };
 
 struct LaunchLine {

@@ -66,7 +66,8 @@ std::vector<std::string> launch_notes(const LaunchLine& line, const Plan& plan) 
     notes.push_back(fmt::format("ignoring {}: {}", fmt::join(options, ", "), reason));
   }
   if (line.job.dialect == Dialect::srun && plan.spec.rank_count() > 1 &&
-      !line.stand_in.has_input_for_rank_0 && (input_is_a_file() || line.stand_in.withholds_input)) {
+      !line.stand_in.has_input_for_rank_0 && !line.stand_in.has_input_for_all &&
+      input_is_a_file()) {
     notes.emplace_back(
         "only rank 0 gets standard input; for all, write sh -c 'exec PROGRAM <FILE'");
   }

@@ -39,7 +39,7 @@ struct Receipt {
   Incarnation launcher = 0;
 };
 
-// How much of the input rank 0's agent has received. It never goes back.
+// How much of the input a rank's agent has received. It never goes back.
 struct InputProgress {
   Incarnation launcher = 0;  // the last launcher that had permission to read
   std::uint64_t received = 0;
@@ -51,6 +51,7 @@ struct InputProgress {
 struct InputWanted {
   Route route;
   InputProgress progress;
+  Rank rank = 0;
 };
 
 // A launcher asks for permission to read.
@@ -64,6 +65,7 @@ struct Input {
   Incarnation launcher = 0;
   std::uint64_t offset = 0;
   std::variant<InputClaim, Bytes> content;  // no bytes at the end of the input
+  Rank rank = 0;
 };
 
 using Message = std::variant<Chunk, Receipt, InputWanted, Input>;
