@@ -45,7 +45,13 @@ std::optional<NodeId> Borrower::find_need(std::span<const NodeId> nodes, Views v
   for (const NodeId node : nodes) {
     if (views[node].in_touch && views[node].report.awaits_machine) return node;
   }
-  const bool is_empty = std::ranges::none_of(nodes, [&](NodeId n) { return is_in_use(views[n]); });
+  // A new root has yet to hear of a node's ranks, and agents leave once the job has ended.
+  std::size_t known_ranks = 0;
+  for (const NodeView& view : views) known_ranks += view.report.ranks.size();
+  const bool is_empty = std::ranges::none_of(nodes, [&](NodeId n) {
+    return is_in_use(views[n]) ||
+           (known_ranks < spec_.rank_count() && !views[n].in_touch && !spec_.nodes[n].is_vacant());
+  });
   if ((crowded || fills_roles_) && is_empty && first_nodes_.contains(nodes.front()))
     return nodes.front();
   return std::nullopt;

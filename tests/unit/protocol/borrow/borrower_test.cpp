@@ -112,6 +112,17 @@ TEST_F(BorrowerTest, CrowdedRanksStillGetAMachineInTheirOwnPlace) {
   EXPECT_EQ(taken<Join>().at(0).place, 1);
 }
 
+TEST_F(BorrowerTest, ANodeThatANewRootHasNotHeardOfGetsNoMachine) {
+  spec.nodes[1].allocation = "7";
+  Borrower of_script{spec, true};
+  views[1] = {{.node = 1}, false};
+  of_script.on_view(views, now);
+  EXPECT_TRUE(of_script.take_actions().empty());
+  views[0].report.ranks.push_back({1});
+  of_script.on_view(views, now);
+  EXPECT_EQ(std::get<Ask>(of_script.take_actions().at(0)).name, "b");
+}
+
 TEST_F(BorrowerTest, APlaceOnWhichRanksBeganGoesToNoOtherRole) {
   change_machine(2, "x", "a");
   drain(0, 2);
