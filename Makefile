@@ -26,7 +26,7 @@ deb: all
 	cpack --config $(BUILD)/CPackConfig.cmake -B $(BUILD)
 
 # One archive for any site with glibc 2.28 or later. It needs Debian 12 and micromamba.
-.PHONY: dist dist-check archive newer-slurm open-mpi-6
+.PHONY: dist dist-check archive rhel-9 slurm-cgroups newer-slurm open-mpi-6
 dist:
 	@scripts/install-packages --check build
 	@scripts/make-dist $(BUILD)
@@ -40,6 +40,16 @@ dist-check: everything dist
 archive: everything
 	@scripts/make-dist $(BUILD)-unoptimized -DFERRY_ARCHIVE_UNOPTIMIZED=ON
 	$(call test_archive_in,$(BUILD)-unoptimized)
+
+# The source compiles with the compiler and the C library of RHEL 9, and drains a job there.
+rhel-9: everything
+	@GLIBC=2.34 GCC=11.4 scripts/make-dist $(BUILD)-rhel-9 -DFERRY_ARCHIVE_UNOPTIMIZED=ON
+	$(call test_archive_in,$(BUILD)-rhel-9) -k "a_drain and not 2.28"
+
+# As root: a hand-back and a preemption under Slurm's task/cgroup.
+slurm-cgroups: everything
+	FERRY_BUILD=$(BUILD) scripts/with-cgroups $(PYTHON) -m pytest tests/system/test_slurm.py tests/system/test_sbatch.py \
+		-k "emptied_and_handed_back or owner_preempts and None"
 
 # As root: the Slurm tests on the release that a later Debian has. SUITE may be sid.
 SUITE ?= trixie

@@ -32,6 +32,10 @@ The times below are single runs on a machine at load 100 to 200, so they are rou
 
 I expected `-O0` to halve the time. It saves a third in that batch, and the whole builds do not show the gain, since their compilers or their loads differ.
 
+## RHEL 9's own compiler
+
+The manual asked for GCC 12, which was a guess. GCC 11.4 refused one line, a range adaptor on a temporary, and then built a program that drains jobs. `make rhel-9` keeps it so.
+
 ## What went wrong
 
 - conda-forge's GCC gives every file its own directory as a run path. The archive's test found that. The link now uses GCC's built-in rules.

@@ -47,7 +47,8 @@ std::vector<FuseUse> list_fuse_uses(int pid, const std::optional<MountPoints>& u
     if (const auto mount = fuse_mount_at(path, mounts)) used[*mount] |= holds_or_writes;
   };
   // The keeper comes first, and does not move.
-  for (const int each : with_descendants(pid) | std::views::drop(1)) visit_present_uses(each, add);
+  const std::vector<int> processes = with_descendants(pid);
+  for (const int each : processes | std::views::drop(1)) visit_present_uses(each, add);
   for (const std::string& path : noted_paths(pid, {first_write_note_suffix})) add(path, true);
   for (const std::string& path : noted_paths(pid, {served_note_suffix})) add(path, false);
   for (const Mount& mount : mounts) {

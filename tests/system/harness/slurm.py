@@ -8,6 +8,7 @@ from .network import Network
 from .processes import kill_all, processes_with, wait_until
 
 CPUS = 2
+TASK_CGROUP = "FERRY_TEST_TASK_CGROUP" in os.environ  # see scripts/with-cgroups
 
 
 class Slurm:
@@ -26,7 +27,7 @@ class Slurm:
         self.network.publish_names(ferry.root / "hosts")
         self._directory = ferry.make_directory(ferry.root / "slurm")
         self._environment = {"SLURM_CONF": str(self._configure(hardware, binds or not cores)), "SLURM_TEST": str(self._directory)}
-        self._freezer = self._make_freezer() if self._proctrack == "cgroup" else None
+        self._freezer = self._make_freezer() if self._proctrack == "cgroup" and not TASK_CGROUP else None
         self._start_munge()
         self._start_controller()
         for node, host in self.hosts.items():
@@ -36,6 +37,10 @@ class Slurm:
 
     def _configure(self, hardware, binds):
         directory = self._directory
+        if TASK_CGROUP:
+            hardware = f"RealMemory=2000 {hardware}"
+            (directory / "cgroup.conf").write_text(
+                "CgroupPlugin=cgroup/v1\nConstrainCores=yes\nConstrainRAMSpace=yes\nConstrainDevices=yes\n")
         nodes = "".join(f"NodeName={node} NodeHostname={host} {hardware}\n"
                         for node, host in self.hosts.items())
         (directory / "slurm.conf").write_text(f"""
@@ -50,7 +55,7 @@ class Slurm:
             SelectType=select/cons_tres
             SchedulerParameters=batch_sched_delay=0
             ProctrackType=proctrack/{self._proctrack}
-            TaskPlugin=task/{"affinity" if binds else "none"}
+            TaskPlugin=task/{"affinity" if binds else "none"}{",task/cgroup" * TASK_CGROUP}
             JobAcctGatherType=jobacct_gather/linux
             MailProg=/bin/true
             {self._settings}
