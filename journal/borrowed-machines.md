@@ -53,8 +53,29 @@ Each such allocation asks Slurm whether the first still runs, and the first to s
 | A node ended between two runs, or a run ended while crowded. The next run started without the files, after a warning. If a successor was already running, there was not even that | A note for each role names the allocation with its files, and ferry changes it before it ends one. So the queue is no longer the only record. A launch that finds that allocation gone cancels the job. A status of 125 would not do, since a script without `set -e` goes on and ends with 0 |
 | A step started beside a run that had been drained, and found none of the files, which were in that run's store | The step waits for that run's end |
 | Two loops of short steps always held the role's lock between them. No step lasted long enough to be drained, and the owner waited for the whole grace time | The carrier first closes a gate, which new launches have to pass |
-| An older job in the queue got the node that the split gave up. It would do so after each requeue too | After such a requeue the job stays in one allocation. It would be better to start at once and to move each role when its allocation comes, but that is not built |
+| An older job in the queue got the node that the split gave up. It would do so after each requeue too | After such a requeue the job stays in one allocation. That lost 15 minutes and all protection, so the script now [starts at once](the-scripts-node.md#a-busy-queue) |
 | `make site` failed at its twelfth take, since a later script was refused on a node that had kept its disk | That launch [sets the outdated files aside](../docs/seals.md#a-node-that-was-gone) |
-| A script got a node again that it had given back, and a file that it had removed since was there again | Such a node is excluded for the rest of the script, but only if files have left it. To remove them at the source would spare the node, but nothing tells them from the files of the user's other jobs |
+| A script got a node again that it had given back, and a file that it had removed since was there again | Such a node was excluded from the end of the run that had left it. That was too late: see below |
 
-With these mends, one run of `make site` with eight users and 40 takes has passed, and half of the nodes kept their disks. No run of 200 takes has been made.
+## A node that comes again
+
+The first long run of `make site` failed after 32 takes. A role went from n2 to n17 and back to n2 within a few seconds, and the script's results had `restart2.before-ferry-ID` among them. The exclusion was written only when a run's files had gone home.
+
+| Option | Verdict |
+|---|---|
+| Exclude the node from the moment it is given back | Not built. Whether any file has left is known only at the run's end, so every node would be excluded. A job could then not be patched node by node with one free machine |
+| Remove the files when the node is given back | Not built. It spends grace time on a disk that may be failing, and a killed job's recovery would take the missing files for removed on purpose |
+| Rename them in place, as an heir does | That was the failure: `cp -r` copies the renamed files too |
+| **Move them into a hidden directory when the node comes again** | Chosen. It costs nothing unless a node returns, and the node is then like any new machine |
+
+The guess that nothing tells the script's files from those of the user's other jobs was half wrong. Their times of birth do, unless another job had the node at the same time, and only then is it still excluded.
+The seals of that time are removed first, so that the disk counts as a replaced one. The first draft took every local disk, and would have moved the results of stand-in nodes, whose shared directory is local to all. It now skips the disks that the script's host sees.
+
+## A request that outlasts its script
+
+Slurm kills what a batch script leaves at once, so the tender could not cancel its requests. No dependency holds only while another job runs.
+A step gets SIGTERM before it is killed, so one idle step does it. It costs each script one `srun`.
+
+## Needless requests
+
+A job asked for a node in place of one that nobody wanted. Its root had just changed and had not yet heard of that node's ranks, so the role looked empty. The same happened when agents left at a job's end. A silent node's role now counts as empty only if all ranks are known to be elsewhere.

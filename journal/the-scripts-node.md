@@ -22,6 +22,20 @@ To retry only for a preemption that began after the plan would not do: the contr
 Under `proctrack/linuxproc` the signal reaches every rank, which ends the job. There, the step only hands the agent's command to the batch script of its allocation, which starts it.
 Detaching the agent from the step would have spared it too, but Slurm could then neither count nor suspend it.
 
+## A busy queue
+
+A request is younger than every job that waited when the script started, so in a busy queue the split always loses its nodes.
+
+| Option | Verdict |
+|---|---|
+| Wait 15 minutes, requeue, and stay in one allocation | What there was |
+| Submit the requests with the job, so that they are as old | Not built. Their number is not known then, and a job that waits for a dependency does not age |
+| Judge by the reason that Slurm gives for a request | Not built. The script's second request waits for `Priority` behind its first |
+| **If squeue shows waiting jobs, start at once, and move each node when another has come** | Chosen. It is a borrow with a hand-back, so no new kind of move was needed |
+
+The price is one drain for each node, and no protection until the last request has come. An idle site keeps the split at the start, which needs no free node.
+Slurm's own `srun` can still reach such a node, and might write files after they have been carried. So the stand-in keeps the roles' locks when it becomes that program.
+
 ## Should the script move?
 
 A script that moved with its first node's ranks would always see their files, and would need no node that is never taken. That was tried first, with what ferry can do today: the script ran as the one rank of an outer job, on stand-in nodes, and started an inner `ferry run` of two ranks.

@@ -15,9 +15,11 @@
 #include "base/timeouts/rejoin.h"
 #include "cli/job_signals.h"
 #include "cli/keep/member_node.h"
+#include "cli/keep/sweeper.h"
 #include "cli/keep/tender.h"
 #include "cli/keep/wrapped_script.h"
 #include "cli/launch/allocation_notes.h"
+#include "cli/rejoin/old_files.h"
 #include "cli/subcommands.h"
 #include "protocol/report.h"
 #include "scheduler/allocation.h"
@@ -38,6 +40,9 @@ struct KeepArguments {
   std::string holder;
   std::string description;
   std::optional<std::uint32_t> launcher;
+  bool sweeps = false;
+  std::vector<std::string> stays;
+  std::vector<std::string> callers_disks;
 };
 
 Result<int> describe_resources(const std::string& path) {
@@ -75,12 +80,17 @@ Result<> end_members(const std::string& first) {
   return scheduler::end_allocations(FERRY_TRY(scheduler::read_roster(first)).all_but(""));
 }
 
-// In a busy queue, older jobs get the nodes that a split gives up, and would do so at every start.
-// So a job that was requeued while it waited for them does not try again.
-Result<> split_once(Tender& tender, const std::string& first) {
+// In a busy queue, older jobs would get the nodes that a split gives up. A site may hide those
+// jobs, so a job that was requeued while it waited for its nodes takes the queue for busy.
+Result<> split_unless_busy(Tender& tender, const std::string& first) {
   constexpr const char* subject = "split";
-  if (!read_allocation_note(first, subject).empty())
-    return fail("other jobs got its nodes at its last start");
+  const std::set<std::string> nodes = FERRY_TRY(scheduler::read_roster(first)).first;
+  if (nodes.size() > 1 && (!read_allocation_note(first, subject).empty() ||
+                           FERRY_TRY(scheduler::do_others_wait_for(first, nodes)))) {
+    say("other jobs wait for nodes, so each node stays in the script's allocation until another "
+        "has come for it; until then, its preemption ends the job");
+    return {};
+  }
   FERRY_TRY(write_allocation_note(first, subject, "waits\n"));
   FERRY_TRY(tender.split());
   std::ignore = write_allocation_note(first, subject, "");
@@ -102,8 +112,11 @@ Result<> get_nodes(const WrappedScript& script, const std::string& path) {
   if (script.has_own_node)
     FERRY_TRY(take_resources_of_probe(first, FERRY_TRY(script.all_options())));
   Tender tender = FERRY_TRY(Tender::make({}));
-  Result<> split = script.has_own_node ? tender.split() : split_once(tender, first);
+  tender.forget_earlier_starts();
+  Result<> split = script.has_own_node ? tender.split() : split_unless_busy(tender, first);
   if (split) {
+    if (const Result<> started = start_sweeper(); !started)
+      say("a request for a node may outlast this job: {}", started.error().message);
     Variables variables = scheduler::variables_of_resources();
     variables[scheduler::terms_variable] = scheduler::variable(scheduler::terms_variable);
     return write_all(start.write_end.get(), as_bytes(Json(variables).dump(
@@ -168,6 +181,9 @@ Result<int> keep(const KeepArguments& options) {
   if (!options.tended.empty()) return tend_script(options.tended);
   if (!options.role.empty()) return carry_files(options.role, options.holder);
   if (options.launcher) return relay_signals(static_cast<pid_t>(*options.launcher));
+  if (options.sweeps) return sweep_at_end();
+  if (!options.stays.empty())
+    return set_old_files_aside(options.stays, options.callers_disks).map([] { return 0; });
   if (!options.description.empty()) return describe_resources(options.description);
   return give_up(exit_bad_usage, {"this is for Slurm to run; see 'ferry sbatch --help'"});
 }
@@ -191,6 +207,12 @@ Action declare_keep(Syntax& syntax) {
   syntax.option("--from", "ID", options->holder, "The allocation that has them");
   syntax.option("--describe-to", "FILE", options->description, "Write what this allocation has");
   syntax.option("--signals-to", "PID", options->launcher, "Pass signals on to that launcher");
+  // Ends a script's requests with the script; no gain in speed. Only `ferry sbatch` turns it on.
+  // See journal/borrowed-machines.md.
+  syntax.flag("--sweep", options->sweeps, "Cancel the script's requests for nodes when it ends");
+  syntax.option("--set-aside", "FROM-UNTIL", options->stays,
+                "Hide the local files that were made between these Unix times");
+  syntax.option("--callers-disks", "HEX", options->callers_disks, "But none on these disks");
   return [options] { return keep(*options); };
 }
 

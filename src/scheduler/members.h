@@ -32,6 +32,9 @@ struct Roster {
   // The oldest that runs. It has the role's local files, and is ended only once those have left.
   const Member* holder_of(std::string_view role) const;
   const Member* find(std::string_view allocation) const;
+  // A script that began in a busy queue has its nodes in the first allocation, until each has a
+  // member. Only the script's own node stays there.
+  bool is_unsplit(const std::string& role) const;
   // Whether the scheduler will soon end it, though the first allocation goes on.
   bool is_running_out(const Member& member, Instant now) const;
 };
@@ -51,6 +54,14 @@ constexpr const char* task_option = "--task";  // of `ferry keep`
 // how many members there will be.
 Result<std::string> request_member(const std::string& first, const Roster& roster,
                                    const std::string& role, Request request, std::size_t peers);
+
+// When that allocation, the first or a member, began. An error if it has shared the machine with a
+// job of the user's that is not the script's.
+Result<Duration> start_of_sole_stay(const std::string& first, const std::string& allocation,
+                                    const std::string& machine);
+
+// Whether other jobs wait, which would get these nodes if the script gave them up.
+Result<bool> do_others_wait_for(const std::string& first, const std::set<std::string>& nodes);
 
 Result<> exclude_from(const Member& waiting, std::span<const std::string> nodes);
 Result<> end_allocations(const std::vector<std::string>& allocations);

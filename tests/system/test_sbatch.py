@@ -97,25 +97,44 @@ def test_between_two_runs_the_files_move_and_the_first_node_can_go(ferry):
     assert user.read("fetched") == "0 n2\n1 n2\n2 n1\n3 n1\n"
 
 
-def test_a_script_whose_nodes_go_to_older_jobs_runs_in_one_allocation_at_its_next_start(ferry):
-    site = ferry.own(SharedSite(ferry, 2))
-    site.set_state("n0,n1", "DRAIN")
-    user, job = submit(site, f"set -e; {STAGE}; {FETCH}")
-
-    def queue_rival():
-        return site.command("sbatch", "--parsable", "-wn1", "--exclusive", "-o/dev/null", "--wrap",
-                            "sleep infinity").ok().stdout.strip()
-
-    first = queue_rival()
+def submit_before_a_rival(site, commands):
+    """The rival waits for n1, and is older than any request of the script's."""
+    site.set_state(",".join(site.nodes), "DRAIN")
+    user, job = submit(site, commands)
+    rival = queue_rival(site)
     site.set_state("n0,n1", "RESUME")
+    return user, job, rival
+
+
+def queue_rival(site):
+    return site.command("sbatch", "--parsable", "-wn1", "--exclusive", "-o/dev/null", "--wrap",
+                        "sleep infinity").ok().stdout.strip()
+
+
+@pytest.mark.parametrize("middle", [MODEL, PAUSE], ids=["in_a_run", "between_runs"])
+def test_in_a_busy_queue_the_script_starts_at_once_and_is_split_when_a_node_comes(ferry, middle):
+    site = ferry.own(SharedSite(ferry, 3))
+    user, job, rival = submit_before_a_rival(site, f"set -e; {STAGE}; {middle}; {FETCH}")
+    await_model(user) if middle == MODEL else wait_until((user.home / "paused").exists, "the script to pause")
+    site.set_state("n2", "RESUME")
+    wait_until(lambda: rival in site.jobs("-t", "running"), "the older job to get n1")
+    site.power_off("n1")
+    assert site.jobs("-wn2") and job not in site.jobs("-wn2")
+    expect_end(site, user, job, "COMPLETED 0:0")
+    assert user.read("fetched") == "0 n0\n1 n0\n2 n2\n3 n2\n"
+
+
+def test_a_script_whose_nodes_go_to_hidden_jobs_keeps_them_at_its_next_start(ferry):
+    site = ferry.own(SharedSite(ferry, 2, settings="PrivateData=jobs"))
+    user, job, first = submit_before_a_rival(site, f"set -e; {STAGE}; {FETCH}")
     wait_until(lambda: first in site.jobs("-t", "running"), "the older job to get n1")
-    queue_rival()
+    queue_rival(site)
     site.command("scontrol", "requeue", job).ok()  # as ferry does after 15 minutes
     wait_until(lambda: job in site.jobs("-t", "pending"), "the job to be requeued")
     site.command("scontrol", "update", f"JobId={job}", "StartTime=now").ok()
     site.command("scancel", first).ok()
     expect_end(site, user, job, "COMPLETED 0:0")
-    assert user.read("fetched") == "0 n0\n1 n0\n2 n1\n3 n1\n" and "stays in one allocation" in user.read("err")
+    assert user.read("fetched") == "0 n0\n1 n0\n2 n1\n3 n1\n" and "other jobs wait" in user.read("err")
 
 
 @pytest.mark.parametrize("loss", ["between runs", "while crowded"])
@@ -204,6 +223,18 @@ def test_no_allocation_outlasts_the_scripts(ferry, how):
     else:
         send_signal([pid for pid in site.processes_on("n0") if uid_of(pid) == user.uid], signal.SIGKILL)
     wait_until(lambda: not site.jobs(), "no allocation to be left")
+
+
+@pytest.mark.parametrize("how", ["exit", "scancel"])
+def test_no_request_outlasts_a_script_that_has_no_other_allocation(ferry, how):
+    site = ferry.own(SharedSite(ferry, 2))
+    user, job = submit(site, PAUSE)
+    wait_until((user.home / "paused").exists, "the script to pause")
+    site.set_state("n0,n1", "DRAIN")
+    site.command("scancel", *site.jobs("-w", "n1")).ok()
+    wait_until(lambda: site.jobs("-t", "pending") and not site.jobs("-w", "n1"), "only a request to be left")
+    user.command("scancel", job).ok() if how == "scancel" else (user.home / "stop").touch()
+    wait_until(lambda: not site.jobs(), "no request to be left")
 
 
 def uid_of(pid):

@@ -1,9 +1,14 @@
 """Each run of a script of `ferry sbatch` finds the local files of the earlier ones, and no others."""
 
+import time
+
+import pytest
 from test_sbatch import FETCH, MODEL, PAUSE, STAGE, await_model, expect_end, let_owner_take, submit
 from test_sbatch import pytestmark  # noqa: F401
 
-from harness import wait_until
+from harness import program, wait_until
+from harness.chatter import CHATTER
+from harness.ferry import as_user
 from harness.hold_points import HoldPoints
 from harness.shared_site import SharedSite
 
@@ -77,21 +82,69 @@ def test_steps_side_by_side_find_a_node_that_has_taken_anothers_place(ferry):
     assert sorted(user.read("fetched").split()) == ["n0", "n0", "n2", "n2"]
 
 
-def test_a_script_does_not_get_a_node_again_that_has_its_old_files(ferry):
-    site = ferry.own(SharedSite(ferry, 4))
-    site.set_state("n3", "DRAIN")
+def test_a_node_that_comes_again_between_runs_shows_no_old_files(ferry):
+    site = ferry.own(SharedSite(ferry, 3))
     pause = "touch paused{0}; until [ -e go{0} ]; do sleep 0.2; done".format
     user, job = submit(site, f"set -e; {STAGE}; {pause(1)}; srun -n2 -wn1 -N1 sh -c 'rm -f $SCRATCH/*.2'; {pause(2)}; "
-                             "srun -n1 -wn1 -N1 ls $SCRATCH >fetched")
+                             "srun -n1 -wn1 -N1 sh -c 'echo $SLURMD_NODENAME; ls $SCRATCH' >fetched")
     wait_until((user.home / "paused1").exists, "the first pause")
     site.set_state("n1", "DRAIN")
     site.switch_off_and_on("n1", wipes=False)
     (user.home / "go1").touch()
-    wait_until(lambda: (user.home / "paused2").exists() and site.state_of("n1") == "idle", "the second pause")
+    wait_until((user.home / "paused2").exists, "the second pause")
+    site.set_state("n2", "DRAIN")
+    wait_until(lambda: site.state_of("n2") == "drained", "n2 to be free")
+    (user.home / "go2").touch()
+    expect_end(site, user, job, "COMPLETED 0:0")
+    assert user.read("fetched") == f"n1\n{job}.3\n"
+
+
+@pytest.mark.parametrize("second, machines", [("n1", ["n2", "n0"]), ("n2", ["n0", "n1"])], ids=["other", "same"])
+def test_a_node_that_comes_again_during_a_run_shows_no_old_files(ferry, second, machines):
+    """n0 comes for the other node, or for the one that has taken its own place."""
+    site = ferry.own(SharedSite(ferry, 3))
+    (user,) = site.users
+    as_owner = " ".join(map(str, as_user(user.uid)))
+    site.network.hosts["host0"].shell(f"{as_owner} touch {site.scratch}/.older")
+    began = int(time.time())
+    wait_until(lambda: time.time() > began + 1, "the next second")
+    stage = "srun sh -c 'mkdir -p $SCRATCH/d; echo $SLURM_PROCID >$SCRATCH/d/$SLURM_PROCID'"
+    model = f"touch staged; mpirun {program('launch/ends')} never"
+    fetch = "srun -n2 --ntasks-per-node=1 sh -c 'cd $SCRATCH; echo $SLURM_PROCID $SLURMD_NODENAME * $(cat d/*)'"
+    user, job = submit(site, f"set -e; {stage}; {model}; {fetch} | sort >fetched", "--script-partition=service")
+    wait_until(lambda: (user.home / "staged").exists() and user.hosts_of_ranks(), "the model to run")
+    for node in "n0", second:
+        site.set_state(node, "DRAIN")
+        site.switch_off_and_on(node, wipes=False)
+    expect_end(site, user, job, "COMPLETED 0:0")
+    assert user.read("fetched") == f"0 {machines[0]} d 0 1\n1 {machines[1]} d 2 3\n"
+    kept = site.network.hosts["host0"].shell(f"cd {site.scratch}; ls .older; cat .ferry-store-old-*/d/*")
+    assert kept == ".older\n0\n1\n"
+
+
+def test_a_node_does_not_come_again_that_another_job_of_the_users_has_had_too(ferry):
+    site = ferry.own(SharedSite(ferry, 4, hardware="CPUs=3 RealMemory=3000"))
+    site.set_state("n3", "DRAIN")
+    user, job = submit(site, f"set -e; {STAGE}; {MODEL}; {FETCH}", "--mem=2000")
+    await_model(user)
+    user.command("srun", "-wn1", "--mem=1", "true").ok()
+    site.set_state("n1", "DRAIN")
+    site.switch_off_and_on("n1", wipes=False)
     site.set_state("n2", "DRAIN")
     wait_until(lambda: site.jobs("-t", "pending") or site.state_of("n1") != "idle", "the request for a successor")
     site.set_state("n3", "RESUME")
     wait_until(lambda: site.state_of("n2") == "drained", "n2 to be free")
-    (user.home / "go2").touch()
     expect_end(site, user, job, "COMPLETED 0:0")
-    assert user.read("fetched") == f"{job}.3\n"
+    assert user.read("fetched") == MOVED.replace("n2", "n3")
+
+
+def test_every_task_on_a_borrowed_node_gets_standard_input_through_a_move(ferry):
+    site = ferry.own(SharedSite(ferry, 3))
+    task = f"sh -c 'read first; {CHATTER} </dev/null; echo $first $(cksum) >>fetched'"
+    user, job = submit(site, f"set -e; seq 400000 >input; srun sh -c 'cksum >>from-file' <input; "
+                             f"cat input | srun {task}")
+    await_model(user)
+    let_owner_take(site, "n1")
+    expect_end(site, user, job, "COMPLETED 0:0")
+    assert user.read("from-file") == 4 * user.command("sh", "-c", "cksum <input").stdout
+    assert user.read("fetched") == 4 * ("1 " + user.command("sh", "-c", "seq 2 400000 | cksum").stdout)

@@ -1,13 +1,13 @@
 """A shared site: users run unchanged scripts while owners, DRAINs and time limits take their nodes.
 
-`make site` runs the long form.
+`make site` runs the long form, in which as many nodes are taken at once as there are free ones.
 """
 
 import os
 import random
 import time
 from concurrent.futures import ThreadPoolExecutor
-from threading import Event
+from threading import Event, Lock
 
 import pytest
 
@@ -104,17 +104,30 @@ def test_every_script_ends_as_it_does_without_ferry(ferry, request, record_prope
         return count
 
     chance, causes = random.Random(seed), ["owner", "DRAIN", "time limit"]
-    with ThreadPoolExecutor(users) as pool:
+    choosing, being_taken = Lock(), set()
+
+    def choose_victim():
+        with choosing:
+            victims = [victim for victim in find_victims(site) if victim[0] not in being_taken]
+            victim = victims and chance.choice(victims)
+            being_taken.update(victim[:1])
+            return victim
+
+    def take_one(number):
+        if enough.wait(chance.uniform(0, 3)):  # so that the takes meet every part of a script
+            return
+        victim = wait_until(lambda: enough.is_set() or choose_victim(), "a script with nodes")
+        if enough.is_set():
+            return
+        cause = causes[number % len(causes)]
+        seconds = take(site, cause, chance.random() < 0.5, *victim)
+        being_taken.remove(victim[0])
+        print(f"take {number + 1}: {cause} of {victim[0]}, free after {seconds:.0f} s", flush=True)
+
+    with ThreadPoolExecutor(users) as pool, ThreadPoolExecutor(min(users, FREE_NODES)) as takers:
         scripts = [pool.submit(use_site, user) for user in site.users]
         try:
-            for number in range(takes):
-                time.sleep(chance.uniform(0, 3))  # so that the takes meet every part of a script
-                victims = wait_until(lambda: enough.is_set() or find_victims(site), "a script with nodes")
-                if enough.is_set():
-                    break
-                cause, victim = causes[number % len(causes)], chance.choice(victims)
-                seconds = take(site, cause, chance.random() < 0.5, *victim)
-                print(f"take {number + 1}: {cause} of {victim[0]}, free after {seconds:.0f} s")
+            list(takers.map(take_one, range(takes)))
         finally:
             enough.set()
         ended = sum(script.result() for script in scripts)

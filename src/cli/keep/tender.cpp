@@ -10,9 +10,11 @@
 #include "base/log.h"
 #include "base/spawn.h"
 #include "base/timeouts/rejoin.h"
+#include "cli/rejoin/old_files.h"
 #include "cli/rejoin/role_files.h"
 #include "scheduler/allocation.h"
 #include "scheduler/cluster.h"
+#include "scheduler/steps.h"
 
 namespace ferry::cli {
 
@@ -34,12 +36,15 @@ Result<Tender> Tender::make(std::optional<scheduler::Warning> warning) {
   return tender;
 }
 
+void Tender::forget_earlier_starts() const {
+  for (const auto& [name, role] : roles_) forget_files_of(first_, name);
+}
+
 // The requests come first, so that they are in the queue when their nodes become free.
 Result<> Tender::split() {
   const Roster before = FERRY_TRY(scheduler::read_roster(first_));
   const std::string own = scheduler::own_node_name();
   for (auto& [name, role] : roles_) {
-    forget_files_of(first_, name);
     if (name != own) request(name, role, before, name);
     if (role.request_delay != Duration()) return fail("Slurm refuses an allocation for {}", name);
   }
@@ -90,6 +95,9 @@ std::set<std::string> Tender::find_leaving(const Roster& roster) const {
         roster.is_running_out(member, Clock::now()))
       leaving.insert(member.allocation);
   }
+  for (const auto& [name, role] : roles_) {
+    if (has_begun_ && roster.is_unsplit(name) && !role.stays_in_first) leaving.insert(name);
+  }
   return leaving;
 }
 
@@ -98,10 +106,7 @@ void Tender::serve(const Roster& roster) {
   const std::vector<std::string> excluded = excluded_machines(roster);
   std::vector<std::string> needless = roster.doubles;
   for (auto& [name, role] : roles_) {
-    if (int status = 0; role.carrier != 0 && waitpid(role.carrier, &status, WNOHANG) != 0) {
-      role.carrier = 0;
-      if (status != 0) role.next_carry = Clock::now() + timeouts::borrow_retry_max / 3;
-    }
+    reap_carrier(name, role, roster);
     const RolePlan plan = plan_role(roster, name, leaving, locks_->is_free(name));
     follow_holder(name, role, plan);
     needless.insert(needless.end(), plan.needless.begin(), plan.needless.end());
@@ -117,6 +122,22 @@ void Tender::serve(const Roster& roster) {
     }
   }
   std::ignore = scheduler::end_allocations(needless);
+}
+
+// A member would be paid for as long as it waits for ranks that cannot move.
+void Tender::reap_carrier(const std::string& name, Role& role, const Roster& roster) {
+  int status = 0;
+  if (role.carrier == 0 || waitpid(role.carrier, &status, WNOHANG) == 0) return;
+  role.carrier = 0;
+  if (status == 0) return;
+  role.next_carry = Clock::now() + timeouts::borrow_retry_max / 3;
+  const Member* successor = roster.holder_of(name);
+  if (!roster.is_unsplit(name) || successor == nullptr) return;
+  role.stays_in_first = true;
+  say("{} stays in the script's allocation, so its preemption ends the job", name);
+  const auto steps = scheduler::ask(scheduler::steps_of(successor->allocation));
+  if (steps && steps->listed.empty() && !steps->is_in_doubt)
+    std::ignore = scheduler::end_allocations({successor->allocation});
 }
 
 void Tender::follow_holder(const std::string& name, Role& role, const RolePlan& plan) {
@@ -135,7 +156,7 @@ void Tender::follow_holder(const std::string& name, Role& role, const RolePlan& 
 
 std::vector<std::string> Tender::excluded_machines(const Roster& roster) const {
   std::set<std::string> names = machines_of(roster);
-  names.merge(machines_with_old_files(first_));
+  names.merge(barred_machines(first_));
   names.insert(terms_.excluded.begin(), terms_.excluded.end());
   return {names.begin(), names.end()};
 }
@@ -161,7 +182,8 @@ void Tender::request(const std::string& name, Role& role, const Roster& roster,
 void Tender::carry(const std::string& name, Role& role) {
   if (role.carrier != 0 || Clock::now() < role.next_carry) return;
   if (!has_begun_) return void(scheduler::end_allocations({role.holder}));  // it has no files yet
-  role.carrier = spawn({{own_executable(), "keep", "--carry", name, "--from", role.holder},
+  role.carrier = spawn({{own_executable(), "keep", "--carry", name, "--from",
+                         role.holder.empty() ? first_ : role.holder},
                         {STDIN_FILENO, STDOUT_FILENO, STDERR_FILENO}})
                      .value_or(0);
 }

@@ -13,10 +13,13 @@ class Tender {
   // For this process's allocation, as its variables describe it.
   static Result<Tender> make(std::optional<scheduler::Warning> warning);
 
+  void forget_earlier_starts() const;
+
   // Gives each node an allocation of its own, and returns once all of them run.
   Result<> split();
 
-  // Returns when the script's allocation has ended.
+  // Returns when the script's allocation has ended. Without split(), each node leaves the first
+  // allocation once another has come for it.
   void tend();
 
  private:
@@ -25,6 +28,7 @@ class Tender {
     std::string holder;  // the allocation that the next two are about
     Instant noticed_end = never;
     bool has_warned = false;
+    bool stays_in_first = false;  // since it could not be moved out
     pid_t carrier = 0;
     Instant next_carry;
     Instant next_request;
@@ -39,6 +43,7 @@ class Tender {
   void request(const std::string& name, Role& role, const scheduler::Roster& roster,
                std::optional<std::string> machine = {});
   void carry(const std::string& name, Role& role);
+  void reap_carrier(const std::string& name, Role& role, const scheduler::Roster& roster);
   void warn(Role& role, const scheduler::Member& holder);
   std::vector<std::string> excluded_machines(const scheduler::Roster& roster) const;
 

@@ -12,6 +12,7 @@
 #include "base/timeouts/job.h"
 #include "cli/launch/allocation_notes.h"
 #include "cli/launch/drained_nodes.h"
+#include "cli/rejoin/seats.h"
 #include "scheduler/allocation.h"
 #include "scheduler/members.h"
 #include "scheduler/variables.h"
@@ -58,10 +59,14 @@ Syntax::Words options_for_remaining_nodes(const LaunchLine& line) {
   return options;
 }
 
-// Slurm's srun reaches only the script's own allocation.
+// Slurm's srun reaches only the script's own allocation, which under `ferry sbatch` all nodes but
+// one are to leave.
 bool is_on_borrowed_machine(const protocol::JobSpec& spec) {
-  return std::ranges::any_of(spec.first_nodes,
-                             [&](NodeId node) { return !spec.nodes[node].allocation.empty(); });
+  const bool is_split = !scheduler::allocation_of_ferry_sbatch().empty();
+  return std::ranges::any_of(spec.first_nodes, [&](NodeId node) {
+    return !spec.nodes[node].allocation.empty() ||
+           (is_split && spec.nodes[node].name != scheduler::own_node_name());
+  });
 }
 
 const std::string& name_in_script(const protocol::NodeSpec& node) {
@@ -81,6 +86,7 @@ bool needs_borrowed_machines(const LaunchLine& line) {
 
 // A reason is for a step that may well be an MPI job.
 [[noreturn]] void hand_to_slurm(const LaunchLine& line, const std::string& reason) {
+  keep_unsplit_roles_across_exec();
   if (!reason.empty() && !is_one_task(line) && !starts_daemons(line)) {
     if (needs_borrowed_machines(line)) {
       say("this step needs Slurm's srun, which cannot reach the script's borrowed nodes: {}",
@@ -177,17 +183,13 @@ StepTurn take_turn_as_step(LaunchLine& line, const Result<Plan>& plan) {
   if (!plan) hand_to_slurm(line, plan.error().message);
   const protocol::JobSpec& spec = plan->spec;
   if (starts_daemons(line)) hand_to_slurm(line, "");
-  const bool shares_input =
-      spec.rank_count() > 1 && !line.stand_in.has_input_for_rank_0 && may_have_input();
   if (!is_on_borrowed_machine(spec)) {
     if (is_one_task(line) && spec.nodes.front().slots > 1) hand_to_slurm(line, "");
     if (leaves_room_for_its_like(line, spec))
       hand_to_slurm(line, "it asks for no more than half of the CPUs, as steps side by side do");
-    if (shares_input)
-      hand_to_slurm(line,
-                    "all its tasks get standard input; if only task 0 reads it, add --input=0");
   }
-  line.stand_in.withholds_input = shares_input;
+  line.stand_in.has_input_for_all =
+      spec.rank_count() > 1 && !line.stand_in.has_input_for_rank_0 && may_have_input();
   if (line.stand_in.overlaps) return {};
   StepTurn turn{open_allocation_note(spec.agents.allocation, "steps").value_or(Fd())};
   std::vector<std::string> planned;

@@ -2,9 +2,9 @@
 
 #include "agent/home/returns_directory.h"
 #include "base/log.h"
-#include "base/text.h"
 #include "cli/launch/allocation_notes.h"
 #include "cli/reach.h"
+#include "cli/rejoin/old_files.h"
 
 namespace ferry::cli {
 namespace {
@@ -12,7 +12,6 @@ namespace {
 using protocol::NodeSpec;
 
 constexpr std::string_view displaced_prefix = "on ";  // and a node that has another role
-constexpr const char* old_files_note = "old-files";
 
 void write_files_note(const std::string& first, const std::string& role, const std::string& text) {
   if (const Result<> noted = write_allocation_note(first, "files-" + role, text); !noted)
@@ -23,12 +22,6 @@ void write_files_note(const std::string& first, const std::string& role, const s
 
 std::string allocation_with_files(const std::string& first, const std::string& role) {
   return read_allocation_note(first, "files-" + role);
-}
-
-std::set<std::string> machines_with_old_files(const std::string& first) {
-  const std::string note = read_allocation_note(first, old_files_note);
-  const std::vector<std::string_view> names = split(note, "\n");
-  return {names.begin(), names.end()};
 }
 
 void forget_files_of(const std::string& first, const std::string& role) {
@@ -97,10 +90,7 @@ void note_homes_of_files(const protocol::JobSpec& spec,
           is_settled || (!outcome.successor.empty() && outcome.successor != outcome.first_node);
       if (!has_left || outcome.summary.path_count == 0 || !roles.contains(outcome.first_node))
         continue;
-      if (const Result<> noted =
-              append_allocation_note(spec.agents.allocation, old_files_note, outcome.first_node);
-          !noted)
-        say("cannot record that {} has old files: {}", outcome.first_node, noted.error().message);
+      note_old_files(spec.agents.allocation, outcome.first_node);
       if (!is_settled) continue;
       const std::string& role = roles.at(outcome.first_node);
       const std::string& holder = outcome.refuge.empty() ? report.holder : outcome.refuge;

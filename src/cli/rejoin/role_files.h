@@ -30,10 +30,6 @@ void note_homes_of_files(const protocol::JobSpec& spec,
 // Empty if no run has had ranks in the role, or while its files are with crowded ranks.
 std::string allocation_with_files(const std::string& first, const std::string& role);
 
-// These may still have the script's files as they were when they left. The script must not get them
-// again, since it would find files that its later runs have changed or removed.
-std::set<std::string> machines_with_old_files(const std::string& first);
-
 // A job that is requeued keeps its id.
 void forget_files_of(const std::string& first, const std::string& role);
 

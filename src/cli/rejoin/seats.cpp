@@ -13,6 +13,7 @@
 #include "base/spawn.h"
 #include "base/timeouts/rejoin.h"
 #include "cli/launch/allocation_notes.h"
+#include "cli/rejoin/old_files.h"
 #include "cli/rejoin/role_files.h"
 #include "scheduler/allocation.h"
 #include "scheduler/cluster.h"
@@ -45,11 +46,21 @@ const RoleLocks& launchers_locks() {
   return locks;
 }
 
+// A step that has waited for its turn is planned again. It must not wait for a carrier then, which
+// waits for it.
+void share_role_once(const std::string& role) {
+  static std::set<std::string> shared;
+  if (std::getenv(carrier_variable) == nullptr && shared.insert(role).second)
+    launchers_locks().share(role);
+}
+
 std::vector<std::string> roles_without_machine(const protocol::JobSpec& spec,
                                                const Roster& roster) {
   std::vector<std::string> roles;
   for (const protocol::NodeSpec& node : spec.nodes) {
-    if (!roster.first.contains(node.name) && roster.holder_of(node.name) == nullptr)
+    if (roster.first.contains(node.name)) continue;
+    const scheduler::Member* holder = roster.holder_of(node.name);
+    if (holder == nullptr || !clear_old_files(spec.agents.allocation, *holder))
       roles.push_back(node.name);
   }
   return roles;
@@ -153,11 +164,7 @@ Result<> seat_on_members(Plan& plan) {
   if (is_split) {
     leave_no_room(spec, plan.places.spares);
     for (protocol::NodeSpec& node : spec.nodes) {
-      // A step that has waited for its turn is planned again. It must not wait for a carrier then,
-      // which waits for it.
-      static std::set<std::string> shared;
-      if (std::getenv(carrier_variable) == nullptr && shared.insert(node.name).second)
-        launchers_locks().share(node.name);
+      share_role_once(node.name);
       node.may_lack_no_kill = false;
     }
     spec.rejoin_config.borrows = !spec.native;
@@ -166,6 +173,7 @@ Result<> seat_on_members(Plan& plan) {
       FERRY_TRY(is_split ? await_machines(spec) : scheduler::read_roster(spec.agents.allocation));
   std::vector<std::string> machines;
   for (protocol::NodeSpec& node : spec.nodes) {
+    spec.rejoin_config.hand_back |= roster.is_unsplit(node.name);
     const scheduler::Member* member = roster.holder_of(node.name);
     if (member == nullptr || roster.first.contains(node.name)) continue;
     node.role = std::exchange(node.name, machines.emplace_back(member->node));
@@ -210,6 +218,17 @@ void release_roles_without_ranks(const protocol::JobSpec& spec) {
   }
 }
 
+void keep_unsplit_roles_across_exec() {
+  const std::string first = scheduler::allocation_of_ferry_sbatch();
+  const Roster roster = first.empty() ? Roster() : scheduler::read_roster(first).value_or(Roster());
+  if (roster.first.size() <= 1) return;
+  for (const scheduler::Member& member : roster.members) {
+    if (!roster.first.contains(member.role)) launchers_locks().release(member.role);
+  }
+  std::ranges::for_each(roster.first, share_role_once);
+  launchers_locks().keep_across_exec();
+}
+
 void note_that_script_borrows(const std::string& allocation) {
   if (const Result<> noted = write_allocation_note(allocation, borrowing_note, "yes\n"); !noted)
     say("the script's later runs will not find the borrowed node: {}", noted.error().message);
@@ -246,6 +265,10 @@ bool RoleLocks::try_to_take(const std::string& role) const {
 void RoleLocks::release(const std::string& role) const {
   struct flock lock = byte_of(role, F_UNLCK);
   fcntl(file_.get(), F_OFD_SETLK, &lock);
+}
+
+void RoleLocks::keep_across_exec() const {
+  fcntl(file_.get(), F_SETFD, 0);
 }
 
 bool RoleLocks::is_free(const std::string& role) const {

@@ -25,6 +25,9 @@ class TakenSeats {
   std::set<std::pair<std::string, bool>> known_;  // an allocation, and whether it had ended
 };
 
+// For a step of Slurm's own srun: no files are carried off the first allocation until it ends.
+void keep_unsplit_roles_across_exec();
+
 // Spares the launches of all other scripts a question to the scheduler.
 void note_that_script_borrows(const std::string& allocation);
 
@@ -40,6 +43,7 @@ class RoleLocks {
   // Even a try that fails keeps new launches out, or overlapping ones would never let go.
   bool try_to_take(const std::string& role) const;
   void release(const std::string& role) const;
+  void keep_across_exec() const;
   bool is_free(const std::string& role) const;
 
  private:

@@ -8,6 +8,7 @@
 #include "cli/watch/allocations.h"
 #include "cli/watch/reboot_turns.h"
 #include "scheduler/cluster.h"
+#include "scheduler/members.h"
 
 namespace ferry::cli {
 
@@ -44,6 +45,8 @@ class SchedulerWatch {
     scheduler::NodeState state{.in_service = true};  // in the last answer
     Instant last_of_use = Clock::now();              // when it was last in service, or in the job
     Instant ends_at = never;                         // if its own allocation is running out
+    bool splits = false;  // it leaves the first allocation only since a member has come for it
+    bool has_refused_split = false;
   };
 
   bool has_members() const;
@@ -51,6 +54,7 @@ class SchedulerWatch {
   void poll();
   void react(scheduler::ByNode<scheduler::NodeState> states);
   void note_ends_of_members(scheduler::ByNode<scheduler::NodeState>& states);
+  bool is_to_split(NodeId id, const scheduler::Roster& roster) const;
   void note_state(NodeId id, const scheduler::NodeState& state);
   bool leaves_for_reboot(NodeId id) const;
   bool is_wanted_back(NodeId id) const;

@@ -1,6 +1,7 @@
 // Slurm is the pool: a borrowed machine is a member of the job's first allocation.
 #include "base/log.h"
 #include "base/timeouts/rejoin.h"
+#include "cli/rejoin/old_files.h"
 #include "cli/rejoin/role_files.h"
 #include "cli/rejoin/seats.h"
 #include "cli/watch/lender.h"
@@ -49,14 +50,23 @@ class SlurmLender : public Lender {
   }
 
   void note_joined(const Loan& loan, const std::string& role) override {
-    if (has_ranks(role)) note_files_on(spec_, {.role = role, .allocation = loan.allocation});
+    const auto is_in_first = [&](const protocol::NodeSpec& node) {
+      return node.role == role && !node.is_vacant() && node.allocation.empty();
+    };
+    if (has_ranks(role) && std::ranges::none_of(spec_.nodes, is_in_first))
+      note_files_on(spec_, {.role = role, .allocation = loan.allocation});
   }
 
   // A node on which this job has had no rank may have local files of the script's earlier runs.
   void release(const Loan& loan, bool has_joined, const std::string& role) override {
-    if (loan.allocation.empty() || (has_joined && !has_ranks(role))) return;
+    if (has_joined && !has_ranks(role)) return;
+    const std::string& first = spec_.agents.allocation;
     read_at_ = {};
-    if (has_joined) note_files_leave(spec_, role, loan.allocation);
+    if (has_joined) {
+      note_stay(first, loan.allocation.empty() ? first : loan.allocation, loan.machine);
+      note_files_leave(spec_, role, loan.allocation);
+    }
+    if (loan.allocation.empty()) return;
     const Result<> ended = scheduler::end_allocations({loan.allocation});
     if (!ended) return say("cannot give {} back: {}", loan.machine, ended.error().message);
     if (has_joined) say("handed {} back to Slurm", loan.machine);
@@ -110,7 +120,9 @@ class SlurmLender : public Lender {
     for (const Member& member : now.members) {
       if (member.role != wish.role || is_in_job(member)) continue;
       if (member.node.empty()) waiting = &member;
-      if (!member.node.empty() && !member.is_preempted) return Loan{member.node, member.allocation};
+      if (member.node.empty() || member.is_preempted) continue;
+      if (!clear_old_files(spec_.agents.allocation, member)) return fail("");
+      return Loan{member.node, member.allocation};
     }
     if (waiting == nullptr) return request(wish, now, excluded);
     // A node that the job has given back meanwhile may be the only one to come.
@@ -122,7 +134,7 @@ class SlurmLender : public Lender {
 
   std::vector<std::string> taken_machines(const Roster& now) const {
     std::set<std::string> names = machines_of(now);
-    names.merge(machines_with_old_files(spec_.agents.allocation));
+    names.merge(barred_machines(spec_.agents.allocation));
     names.insert(spec_.rejoin_config.excluded.begin(), spec_.rejoin_config.excluded.end());
     for (const protocol::NodeSpec& node : spec_.nodes) {
       if (!node.is_vacant()) names.insert(node.name);

@@ -9,6 +9,7 @@
 #include "base/installation.h"
 #include "base/text.h"
 #include "base/timeouts/rejoin.h"
+#include "scheduler/allocation.h"
 #include "scheduler/slurm/commands.h"
 #include "scheduler/variables.h"
 
@@ -100,6 +101,10 @@ const Member* Roster::find(std::string_view allocation) const {
   return found != members.end() ? &*found : nullptr;
 }
 
+bool Roster::is_unsplit(const std::string& role) const {
+  return first.contains(role) && role != own_node_name() && !allocation_of_ferry_sbatch().empty();
+}
+
 bool Roster::is_running_out(const Member& member, Instant now) const {
   if (member.is_preempted) return true;
   if (member.node.empty() || member.began == never || member.ends_at >= first_ends_at) return false;
@@ -179,6 +184,44 @@ Result<std::string> request_member(const std::string& first, const Roster& roste
   const auto rows = slurm::rows_of_jobs(output);
   if (rows.empty()) return fail("sbatch names no job: {}", output);
   return std::string(split(rows.back().front(), ";").front());
+}
+
+Result<Duration> start_of_sole_stay(const std::string& first, const std::string& allocation,
+                                    const std::string& machine) {
+  const std::string output = FERRY_TRY(
+      ask(slurm::command({"squeue", "--all", "--noheader", slurm::user_option(), "--states=all",
+                          "--Format=JobID:0|,StartTime:0|,EndTime:0|,NodeList:0|,Name:0|"})));
+  std::optional<std::int64_t> start;
+  std::int64_t others_end = 0;
+  for (const std::string_view line : split(output, "\n")) {
+    const std::vector<std::string_view> fields = fields_in(line);
+    if (fields.size() < 5) continue;
+    if (fields[0] == allocation) {
+      start = parse_number<std::int64_t>(fields[1]);
+    } else if (fields[0] != first && !fields[4].starts_with(name_of_member(first, "")) &&
+               slurm::parse_nodes(fields[3]).contains(machine)) {
+      others_end = std::max(others_end, parse_number<std::int64_t>(fields[2]).value_or(INT64_MAX));
+    }
+  }
+  if (!start || others_end > *start) return fail("another job may have had it too");
+  return std::chrono::seconds(*start);
+}
+
+Result<bool> do_others_wait_for(const std::string& first, const std::set<std::string>& nodes) {
+  const std::string partitions = FERRY_TRY(ask(
+      slurm::command({"sinfo", "--all", "--noheader", "--Node", "--format=%R",
+                      "--nodes=" + compress_hostlist(std::vector(nodes.begin(), nodes.end()))})));
+  const std::vector<std::string_view> names = split(partitions, " \n");
+  const std::string waiting = FERRY_TRY(ask(slurm::command(
+      {"squeue", "--all", "--noheader", "--states=PENDING", "--format=%A %j %r",
+       fmt::format("--partition={}", fmt::join(std::set(names.begin(), names.end()), ","))})));
+  // These reasons keep a job waiting even if nodes are free.
+  constexpr std::array others = {"Dependency", "JobHeld", "BeginTime", "JobArray",
+                                 "Assoc",      "QOS",     "Partition"};
+  return std::ranges::any_of(slurm::rows_of_jobs(waiting), [&](const auto& words) {
+    return words.size() > 2 && !words[1].starts_with(name_of_member(first, "")) &&
+           std::ranges::none_of(others, [&](auto each) { return words.back().starts_with(each); });
+  });
 }
 
 Result<> exclude_from(const Member& waiting, std::span<const std::string> nodes) {

@@ -131,7 +131,8 @@ class Ferry:
         return "\n".join("\n    ".join([command, *text[-lines:]]) for command, text in said if text)
 
     def keep_logs(self, directory):
-        for logs, name in (self._logs, "commands"), (self.home / "logs", "agents"):
+        of_users = [(logs, logs.parents[1].name) for logs in self.root.glob("user*/.ferry/logs")]
+        for logs, name in (self._logs, "commands"), (self.home / "logs", "agents"), *of_users:
             (directory / name).mkdir(parents=True, exist_ok=True)
             for path in filter(Path.is_file, logs.glob("*")):
                 shutil.copy(path, directory / name)

@@ -2,6 +2,7 @@
 
 import re
 from pathlib import Path
+from threading import Lock
 
 from .ferry import as_user
 from .paths import FERRY
@@ -48,7 +49,7 @@ class SharedSite(Slurm):
     """
 
     def __init__(self, ferry, count: int, users: int = 1, hardware: str = f"CPUs={CPUS}", **options) -> None:
-        self._count = count
+        self._count, self._switching = count, Lock()
         self.scratch = ferry.root / "scratch"
         self.scratch.mkdir()
         ferry.environment["PATH"] += f":{FERRY.parent}"
@@ -114,7 +115,8 @@ class SharedSite(Slurm):
     def switch_off_and_on(self, node: str, wipes: bool = True) -> None:
         """Waits until a node in DRAIN is free. It ends up in service again."""
         wait_until(lambda: self.state_of(node) == "drained", f"{node} to be free")
-        self.power_off(node)
-        if wipes:
-            self._empty_scratch(self.hosts[node])
-        self.boot(node)
+        with self._switching:
+            self.power_off(node)
+            if wipes:
+                self._empty_scratch(self.hosts[node])
+            self.boot(node)

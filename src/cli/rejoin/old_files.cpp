@@ -1,0 +1,182 @@
+// The record is a log, one for each first allocation. Its lines are:
+//   stay MACHINE FROM-UNTIL    the script had the machine then, and ranks have left it
+//   clear MACHINE              the files of all stays above have been set aside
+//   MACHINE                    it is barred
+#include "cli/rejoin/old_files.h"
+
+#include <fcntl.h>
+#include <unistd.h>
+
+#include <cmath>
+#include <filesystem>
+#include <ranges>
+
+#include "agent/contact.h"
+#include "base/codec.h"
+#include "base/installation.h"
+#include "base/log.h"
+#include "base/random.h"
+#include "base/text.h"
+#include "cli/launch/allocation_notes.h"
+#include "image/local/paths.h"
+#include "image/local/roots.h"
+#include "image/local/seal.h"
+#include "image/local/store_name.h"
+#include "image/local/walk.h"
+#include "scheduler/steps.h"
+#include "scheduler/variables.h"
+
+namespace ferry::cli {
+namespace {
+
+constexpr const char* old_files_note = "old-files";
+
+struct OldFiles {
+  std::map<std::string, std::vector<std::string>> stays;  // that are not yet cleared, by machine
+  std::set<std::string> barred;
+};
+
+OldFiles read_old_files(const std::string& first) {
+  OldFiles record;
+  const std::string note = read_allocation_note(first, old_files_note);
+  for (const std::string_view line : split(note, "\n")) {
+    const std::vector<std::string_view> words = split(line, " ");
+    if (words.size() == 1) record.barred.emplace(words[0]);
+    if (words.size() == 2) record.stays[std::string(words[1])].clear();
+    if (words.size() == 3) record.stays[std::string(words[1])].emplace_back(words[2]);
+  }
+  return record;
+}
+
+void append_old_files(const std::string& first, const std::string& line) {
+  if (const Result<> noted = append_allocation_note(first, old_files_note, line); !noted)
+    say("cannot record which nodes have old files: {}", noted.error().message);
+}
+
+// What a later job has changed is that job's.
+bool is_from_stay(const image::local::Status& status, std::string_view stay) {
+  const auto time = [](std::string_view seconds) {
+    return std::chrono::seconds(parse_number<std::int64_t>(seconds).value_or(0));
+  };
+  const Duration born = status.times.born != 0s ? status.times.born : status.times.changed;
+  return status.owner == geteuid() && born >= time(stay.substr(0, stay.find('-'))) &&
+         status.times.changed <= time(stay.substr(stay.find('-') + 1));
+}
+
+// The seals go first. Without them, no return takes a missing file for one that was removed.
+Result<> set_aside_in(const image::local::WalkRules& rules, const std::vector<std::string>& stays) {
+  namespace local = image::local;
+  const std::string& root = rules.root;
+  const Fd top(open(root.c_str(), O_RDONLY | O_DIRECTORY | O_CLOEXEC));
+  if (!top) return errno == ENOTDIR ? Result<>() : fail_errno("cannot open {}", root);
+  const auto is_old = [&](const std::optional<local::Status>& status) {
+    return status && std::ranges::any_of(
+                         stays, [&](const auto& stay) { return is_from_stay(*status, stay); });
+  };
+  for (const local::MarkId seal : local::seals_in(root)) {
+    if (is_old(local::status_at(AT_FDCWD, local::seal_path(root, seal))))
+      local::remove_seal(root, seal);
+  }
+  const std::string aside = fmt::format("{}old-{:016x}", local::store_prefix, random_number());
+  const local::Tree tree = FERRY_TRY(local::walk(top.get(), rules));
+  std::size_t count = 0;
+  for (const local::Directory& directory : tree | std::views::reverse) {
+    const Fd from = local::open_below(top.get(), directory.path, O_PATH | O_DIRECTORY);
+    for (const local::Entry& entry : directory.entries) {
+      if (!is_old(entry.status)) continue;
+      const char* name = entry.name.c_str();
+      if (S_ISDIR(entry.status.mode)) {
+        unlinkat(from.get(), name, AT_REMOVEDIR);  // unless it has other files
+        continue;
+      }
+      const std::string to = local::joined(local::joined(root, aside), directory.path);
+      if (count++ == 0) mkdirat(top.get(), aside.c_str(), 0700);
+      std::error_code shows_below;
+      std::filesystem::create_directories(to, shows_below);
+      if (renameat(from.get(), name, AT_FDCWD, local::joined(to, name).c_str()) != 0)
+        return fail_errno("cannot rename {}", local::joined(root, directory.path) + "/" + name);
+    }
+  }
+  if (count > 0) say("{} old files are now in {}", count, local::joined(root, aside));
+  return {};
+}
+
+Result<std::string> run_set_aside(const scheduler::Member& member,
+                                  const std::vector<std::string>& stays) {
+  std::vector<std::string> command = {own_executable(), "keep"};
+  for (const std::string& stay : stays) command.push_back("--set-aside=" + stay);
+  constexpr std::size_t digits_max = 64 * kibibyte;  // of one argument
+  const std::string disks =
+      fmt::format("{:02x}", fmt::join(encode(FERRY_TRY(image::local::describe_disks())), ""));
+  for (std::size_t start = 0; start < disks.size(); start += digits_max)
+    command.push_back("--callers-disks=" + disks.substr(start, digits_max));
+  const protocol::AgentOptions step{.allocation = member.allocation, .step_name = "ferry-clear"};
+  return scheduler::ask(scheduler::output_of(
+      scheduler::step_command(std::array{member.node}, step, command).arguments));
+}
+
+}  // namespace
+
+// Nothing tells the script's files from those of another job that the user has there meanwhile.
+void note_stay(const std::string& first, const std::string& allocation,
+               const std::string& machine) {
+  const Result<Duration> from = scheduler::start_of_sole_stay(first, allocation, machine);
+  if (!from) return append_old_files(first, machine);
+  append_old_files(first, fmt::format("stay {} {:.0f}-{:.0f}", machine, to_seconds(*from),
+                                      std::ceil(to_seconds(unix_time()))));
+}
+
+void note_old_files(const std::string& first, const std::string& machine) {
+  if (!read_old_files(first).stays.contains(machine)) append_old_files(first, machine);
+}
+
+std::set<std::string> barred_machines(const std::string& first) {
+  return read_old_files(first).barred;
+}
+
+bool clear_old_files(const std::string& first, const scheduler::Member& member) {
+  const std::vector<std::string> stays = read_old_files(first).stays[member.node];
+  if (stays.empty()) return true;
+  const Result<std::string> output = run_set_aside(member, stays);
+  if (output) {
+    for (const std::string_view line : split(*output, "\n"))
+      say("the script has had {} before; {}", member.node, line.substr(line.find(' ') + 1));
+    append_old_files(first, "clear " + member.node);
+    return true;
+  }
+  say("the script has had {} before, and does without it, since its old files cannot be set "
+      "aside: {}",
+      member.node, output.error().message);
+  append_old_files(first, member.node);
+  std::ignore = scheduler::end_allocations({member.allocation});
+  return false;
+}
+
+Result<> set_old_files_aside(const std::vector<std::string>& stays,
+                             const std::vector<std::string>& callers_disks) {
+  namespace local = image::local;
+  Bytes bytes;
+  for (const std::string_view digits : callers_disks) {
+    for (std::size_t start = 0; start < digits.size(); start += 2)
+      bytes.push_back(
+          std::byte(parse_number<std::uint8_t>(digits.substr(start, 2), 16).value_or(0)));
+  }
+  const auto callers = FERRY_TRY(decode<local::Disks>(bytes));
+  const local::Scope scope{.temporary_directory = scheduler::variable("TMPDIR"),
+                           .home_directory = scheduler::variable("HOME"),
+                           .own_paths = {agent::ferry_home()},
+                           .accepted = {{std::string(name_of(Loss::local_files))}}};
+  const local::Disks here = FERRY_TRY(local::describe_disks());
+  const local::Roots roots = FERRY_TRY(local::find_roots(scope, here, callers));
+  for (const std::string& root : roots.paths) {
+    local::WalkRules rules{.root = root, .searches_others = true, .accepted = scope.accepted};
+    for (const std::string& path : roots.staying) {
+      if (path != root && local::is_within(path, root))
+        rules.excluded.insert(local::relative_to(path, root));
+    }
+    FERRY_TRY(set_aside_in(rules, stays));
+  }
+  return {};
+}
+
+}  // namespace ferry::cli
