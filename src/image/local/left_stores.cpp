@@ -58,7 +58,10 @@ std::vector<std::string> left_stores_in(const std::string& root) {
 std::vector<std::string> stores_in(const std::string& root) {
   std::vector<std::string> found;
   for (const Name& name : names_in(root)) {
-    if (!name.text.starts_with(store_prefix)) continue;
+    // What cli/rejoin/old_files.h has set aside is the user's to remove.
+    if (!name.text.starts_with(store_prefix) ||
+        has_prefix_and_id(name.text, std::string(store_prefix) + "old-"))
+      continue;
     const std::string directory = joined(root, name.text);
     const std::optional<Status> status = status_at(AT_FDCWD, directory);
     if (status && S_ISDIR(status->mode) && status->owner == geteuid()) found.push_back(directory);

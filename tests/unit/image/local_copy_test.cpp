@@ -5,6 +5,7 @@
 
 #include <random>
 
+#include "image/local/left_stores.h"
 #include "image/local/paths.h"
 
 namespace ferry::image::local {
@@ -17,6 +18,12 @@ class LocalPasses : public testing::TestWithParam<const char*> {
 };
 
 INSTANTIATE_TEST_SUITE_P(On, LocalPasses, testing::Values("/var/tmp", "/dev/shm"));
+
+TEST(LeftStores, FilesThatWereSetAsideAreNoStore) {
+  const TemporaryDirectory root("/tmp");
+  run_shell(root.path, "mkdir .ferry-store-0123456789abcdef .ferry-store-old-0123456789abcdef");
+  EXPECT_EQ(stores_in(root.path), std::vector{root.path + "/.ferry-store-0123456789abcdef"});
+}
 
 TEST_P(LocalPasses, KeepEveryKindOfFile) {
   files.change_and_pass(
