@@ -5,6 +5,7 @@
 #include <sys/syscall.h>
 #include <unistd.h>
 
+#include "base/own_call.h"
 #include "base/timeouts/rank.h"
 #include "rank/engine/engine.h"
 #include "rank/engine/home_cpu.h"
@@ -34,7 +35,7 @@ constinit std::atomic<std::uint32_t> long_wait = 0;  // its number, until anothe
 
 long times_displaced() {
   rusage usage{};
-  syscall(SYS_getrusage, RUSAGE_THREAD, &usage);  // the preloaded wrapper would add three calls
+  own_call(SYS_getrusage, RUSAGE_THREAD, &usage);  // the preloaded wrapper would add three calls
   return usage.ru_nivcsw;
 }
 
@@ -43,7 +44,7 @@ long times_displaced() {
 bool yield_core() {
   constinit thread_local long count = 0;
   const long before = backoff.takes_turns() ? count : times_displaced();
-  sched_yield();
+  own_call(SYS_sched_yield);
   count = times_displaced();
   return count != before;
 }
