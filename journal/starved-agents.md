@@ -48,3 +48,14 @@ The price: for up to 12 minutes after starvation, a relay that is stopped is giv
 
 The three changes to lookups were not measured apart. Most of the connections that are left are the ranks' own links.
 Patience was not tried with real agents on two cores: their starved keepers hold the kernel's lock on mounts, and so stall every other job on the machine.
+
+## One agent beside 400 busy processes
+
+These are single runs of 0.3.0 on Linux 7.3, with three stand-in nodes and `--node-timeout 20`. One node's agent was bound to a core with that load for 30 s.
+
+| Load on its core | `ferry status`, six times | The job | A drain of that node |
+|---|---|---|---|
+| 400 threads of its rank | Active, in 0.3 to 0.6 s | Ended with 0 | Not tried |
+| 400 other processes, each in a session of its own | Active, in 0.3 to 0.4 s | Ended with 0 | Succeeded after 28 s, about when the load ended |
+
+So an agent at rest needs less than a 400th of a core, and this load did not make it silent. A move needs far more. No fix was built: an ordinary user's agent cannot raise its priority, and to lower that of the ranks would give their CPU to other users' processes.

@@ -88,6 +88,7 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by cause. 
 | J17 | Nodes that were cut off took a drained node for dead | **Fixed.** | `TreeOutage.NorIfItsRanksHaveGoneToANodeThatWasDrainedWhenTheCutBegan` | [proof-not-signs](proof-not-signs.md) | |
 | J18 | A replaced agent and its successor both counted as the node | **Partly open.** Fixed for a node's first agent, with a test that was not run before the fix. Open for two agents that have both rejoined | `TreeOutage.ANodesFirstAgentGivesWayToASuccessorThatHasNeverHeardOfIt` | [proof-not-signs](proof-not-signs.md) | |
 | J19 | A roll gave ranks to a node that rebooted late | **Refused.** A roll needs `--reboot` or `--no-reboot` | `operator/reboot-after-the-grace` | [reboot-after-the-grace](bugs/reboot-after-the-grace.md) | |
+| J20 | An agent that gets too little CPU counts as silent | **Open.** No fix was built. Beside 400 busy processes on its core an agent stayed in touch, and its drain was slow | None | [starved-agents](starved-agents.md#one-agent-beside-400-busy-processes) | |
 | J21 | A launch timed out if Slurm suspended its allocation while the agents started | **Fixed.** | `test_a_suspension_does_not_use_up_the_agents_time_to_start` | [run-begins-in-suspended-allocation](bugs/run-begins-in-suspended-allocation.md) | |
 | J22 | A job was killed for memory on a spare that was up to 1/64 smaller | **Fixed.** A spare of the same size may still have 1/64 less free | `memory/joint-peak-on-slightly-smaller-spare` | [booking-memory](booking-memory.md) | |
 | J23 | A booking missed a job in another network namespace | **Partly open.** Fixed where a process of that namespace is visible | `memory/peaks-in-two-network-namespaces` | [booking-memory](booking-memory.md) | |
@@ -107,6 +108,7 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by cause. 
 | J37 | An exception from an error handler aborted under LLVM's unwinder | **Partly open.** Fixed for its shared library. Open where it is linked in statically, or loaded outside the global scope | `mpi/handler-throws-under-llvms-unwinder` | [handler-throws](bugs/handler-throws.md) | |
 | J38 | An RDMA device took the number of a closed standard descriptor | **Fixed.** | `RdmaLink.ADeviceLeavesAClosedStandardDescriptorClosed` | [closed-stdout-becomes-link](bugs/closed-stdout-becomes-link.md) | |
 | J39 | A standing agent did not make its removed `TMPDIR` again | **Fixed.** | `returns/old-tmpdir-removed-between-jobs` | [tmpdir-removed-between-jobs](bugs/tmpdir-removed-between-jobs.md) | |
+| J40 | A parted group asks for a shared window, and no node takes it whole | **Open.** No further fix was built. The window needs one node, so the job can only wait or stop. It names the remedy, and stops after the node timeout | One in `test_shared_windows.py` expects the stop | [shared-windows](shared-windows.md#a-group-that-is-already-parted) | |
 | J41 | `salloc --kill-command` signalled the launcher when Slurm rebooted all nodes | **Refused.** The last node stays in the allocation, and ferry says why | `test_the_last_node_stays_if_salloc_would_signal_the_launcher` | | |
 | J42 | `drain --here` missed a launcher of 0.2.0 | **Not fixed: that release is no longer served.** It reaches the jobs of 0.3.0 and later | None | | |
 | J43 | An outside reader of a moving lock hung the job | **Fixed by naming it.** At a deadline the job stops with 125, and names the file | `test_a_reader_that_waits_for_another_ranks_lock_stops_the_job_at_the_deadline` | [lock-gap](lock-gap.md) | |
