@@ -108,7 +108,7 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by cause. 
 | J37 | An exception from an error handler aborted under LLVM's unwinder | **Partly open.** Fixed for its shared library. Open where it is linked in statically, or loaded outside the global scope | `mpi/handler-throws-under-llvms-unwinder` | [handler-throws](bugs/handler-throws.md) | |
 | J38 | An RDMA device took the number of a closed standard descriptor | **Fixed.** | `RdmaLink.ADeviceLeavesAClosedStandardDescriptorClosed` | [closed-stdout-becomes-link](bugs/closed-stdout-becomes-link.md) | |
 | J39 | A standing agent did not make its removed `TMPDIR` again | **Fixed.** | `returns/old-tmpdir-removed-between-jobs` | [tmpdir-removed-between-jobs](bugs/tmpdir-removed-between-jobs.md) | |
-| J40 | A parted group asks for a shared window, and no node takes it whole | **Open.** No further fix was built. The window needs one node, so the job can only wait or stop. It names the remedy, and stops after the node timeout | One in `test_shared_windows.py` expects the stop | [shared-windows](shared-windows.md#a-group-that-is-already-parted) | |
+| J40 | A parted group asks for a shared window, and no node takes it whole | **Open.** No further fix was built. The window needs one node, so the job can only wait or stop. It names the remedy, and stops after the node timeout | `test_a_group_that_cannot_be_brought_together_stops_the_job_with_the_reason` expects the stop | [shared-windows](shared-windows.md#a-group-that-is-already-parted) | |
 | J41 | `salloc --kill-command` signalled the launcher when Slurm rebooted all nodes | **Refused.** The last node stays in the allocation, and ferry says why | `test_the_last_node_stays_if_salloc_would_signal_the_launcher` | | |
 | J42 | `drain --here` missed a launcher of 0.2.0 | **Not fixed: that release is no longer served.** It reaches the jobs of 0.3.0 and later | None | | |
 | J43 | An outside reader of a moving lock hung the job | **Fixed by naming it.** At a deadline the job stops with 125, and names the file | `test_a_reader_that_waits_for_another_ranks_lock_stops_the_job_at_the_deadline` | [lock-gap](lock-gap.md) | |
