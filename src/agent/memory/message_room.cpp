@@ -6,6 +6,8 @@
 
 namespace ferry::agent {
 
+using protocol::history::Note;
+
 MessageRoom::MessageRoom(const Context& context, Tree& tree)
     : tree_(tree), available_bytes_(memory_gauge(context)) {}
 

@@ -74,7 +74,7 @@ std::string temporary_directory_above(int pid, const std::string& path, Duration
 // The ranks' listings leave out a name like a store's.
 Result<std::string> bind_aside(int socket, int pid, const std::string& name,
                                const std::string& directory) {
-  const std::string aside =
+  std::string aside =
       fmt::format("{}/{}{:016x}-socket", directory, local::store_prefix, random_number());
   const fs::path root = seen_by(pid, aside + "-root");
   const fs::path bound = root.native() + name;
