@@ -126,7 +126,6 @@ def test_the_library_shows_only_c_functions_and_needs_only_the_c_library():
         pmpi_win_get_attr_f08_ pmpir_win_get_attr_f08_
         __asan_default_options bind fsetxattr lsetxattr setxattr fgetxattr getxattr lgetxattr
         dlopen ferry_ask_loader __gmon_start__
-       
         openat2 pidfd_spawn pidfd_spawnp
         getgroups __getgroups_chk pthread_create
         madvise inotify_add_watch pipe2 shmem_init shmem_init_thread start_pes
