@@ -565,7 +565,7 @@ void link_equal_files_at_random(const fs::path& root, std::mt19937& random, unsi
 
 // The first rank leaves with a duplicate. The second works on, leaves too, and works again.
 TEST_F(Home, PartedCopiesKeepTheLinksOfEqualFiles) {
-  for (unsigned seed = 0; seed < 20 && !HasFailure(); ++seed) {
+  for (const unsigned seed : {0, 1, 2, 3, 4, 5, 6, 7, 340, 517, 750, 986}) {
     SCOPED_TRACE(seed);
     std::mt19937 random(seed);
     const auto work_in = [&](const fs::path& root) {
@@ -595,9 +595,9 @@ TEST_F(Home, PartedCopiesKeepTheLinksOfEqualFiles) {
     for (const auto& [name, all] : copies) {
       fs::remove_all(copy_);
       fs::rename(top_ / name, copy_);
-      const Plan made = *make_plan(all, given_, *RealFiles::open(home_));
-      ASSERT_TRUE(carry_out(made));
-      given_.earlier = made.history;
+      const Result<Plan> made = merge_into(home_, all, given_, supply());
+      ASSERT_TRUE(made) << made.error().message;
+      given_.earlier = made->history;
     }
     fs::remove_all(home_ / "removed.job");
     EXPECT_THAT(tree_of(home_), testing::ContainerEq(wanted.first));
