@@ -104,7 +104,7 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by harm. F
 | F76 | An ordinary user's static programs miss the user's other groups | **Partly, the rest a limit.** Fixed for static Go programs without cgo. For a program with a C library an attempt failed | `process/static-go-program`, `process/groups-of-static-program` | [call-filter](call-filter.md) | Yes, but for a second Go program under the first's filter |
 | F77 | Code that passes no wrapper sees other inode numbers after a move | **Partly, the rest a limit.** Fixed for `syscall()`, and refused (`file-attributes`) for a running static or Go program. Hand-written calls and a later static program are a limit | `limits/ids-by-raw-call`, `limits/ids-of-running-static-program`, `limits/ids-of-later-static-program` | [call-filter](call-filter.md) | Yes |
 | F78 | An outsider gets a moving `flock` for writing | **Partly, the rest a limit.** Refused (`lock-gap`) if the source shows that process, which may be a rank of another ferry job. An unseen one is a limit | `state/reader-lets-writer-take-lock`, `state/other-job-has-locked-file-open`, `limits/outside-reader-takes-lock` | [lock-gap](lock-gap.md) | Yes |
-| F79 | With parted ranks, a hard link comes home as a copy | **Partly open.** Two forms are fixed. The listed random case stays open, and its cause is not known | `merge/link-made-between-moves`, `merge/link-broken-between-moves`, `merge/parted-ranks-link-at-random` (still fails) | [parted-copies](parted-copies.md) | |
+| F79 | With parted ranks, a hard link comes home as a copy | **Partly open.** Two forms are fixed. The listed random case stays open. Its cause is not known, and it has not come again in 31 runs and 42,000 generated trees | `merge/link-made-between-moves`, `merge/link-broken-between-moves`, `merge/parted-ranks-link-at-random` (failed once) | [parted-copies](parted-copies.md) | |
 | F80 | An outside reader of a moving lock hung the job | **Fixed by naming it.** At a deadline the job stops with 125, and names the file | `test_a_reader_that_waits_for_another_ranks_lock_stops_the_job_at_the_deadline` | [lock-gap](lock-gap.md) | |
 | F81 | A disk that the spare mounted late hid the store | **Partly, the rest a limit.** Fixed for a disk that the first node or the spare's fstab has. Otherwise the job still ends with 125, since an attempt lost a killed job's files | `returns/spares-disk-is-mounted-late`, `returns/empty-root-under-late-mount`, `returns/late-mount-on-littered-directory`, `returns/late-mount-known-only-to-fstab` | [spares-disk-is-mounted-late](bugs/spares-disk-is-mounted-late.md), [remedies](remedies-for-file-limits.md) | Not yet |
 | F82 | A moved rank cannot replace another user's entry in a directory that is not sticky | **Partly, the rest a limit.** Fixed for a file that a variable or an argument names. For others an attempt barred an ordinary drain | `returns/colleagues-restart-replaced-on-shared-disk` | [staged-file-on-shared-disk](bugs/staged-file-on-shared-disk.md), [remedies](remedies-for-file-limits.md) | Not yet |

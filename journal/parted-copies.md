@@ -39,3 +39,7 @@ The first attempt compared with the count of links on the first node. That faile
 
 `merge/parted-ranks-link-at-random` has once lost a link without a second move, and that cause is not known. It passed 5 runs in a row, and 11 other seeds with every time of modification made equal, which was a wrong guess at its race.
 The order in which the two copies come home was a second wrong guess. A firewall held each copy back in turn, and the case's own seed passed in both orders: with the real times, with all times of a phase equal, and with all of them apart. It has not failed in 9 more runs of that seed, nor with 4 other seeds.
+
+A third search failed too. A build of 702edff1, the commit that recorded the case, passed it 20 times of 20, and release 0.3.0 once. On c639e860 it passed six times with a clock that ticks at random between writes, and with four seeds that make more links.
+`Home.PartedCopiesKeepTheLinksOfEqualFiles` does the same without a job, with only two texts and two times. It lost no link in 42,000 trees.
+It did show that about one tree in 5,000 has a step that fails, so that the return plans again. A second plan cannot tell a file that lacks only its link from one that is done, which makes that the best guess at the cause. The four such trees that were found came home right.
