@@ -26,9 +26,12 @@ Its files go home at the end of the run, because the script may read them there.
 A wrong guess was that a store's entry tells whether files have left. It counts the temporary directory as used even when that is empty, so a node with a `/tmp` of its own always seems to have files.
 So the holder now notes, when it surveys a copy at the job's end, that it has never held a name. Nodes without files are recorded only after that.
 
-A run whose node has files still starts on the drained node, which is a known issue. Under Slurm it now repeats the drain by itself, as it did for a DRAIN.
-A rank can move before `MPI_Init` after all, so a gate could be built. It would gain little: the waiting rank and its files would be on that node all the same, and a loss of power would end the job.
-Outside Slurm the drain is not repeated, since nothing there bounds a script as an allocation does, and every rerun from a terminal would move its ranks. With `--hand-back` under Slurm it does not arise.
+A rank can move before `MPI_Init` after all, so that gate could be built. It would gain little: the waiting rank and its files would be on the node all the same, and a loss of power would end the job.
+
+Commit 2b792cab had a later run under Slurm repeat the drain after 5 s, and its test passed. The next commit removed it. The files then come home to that node once more, so it counts as freshly drained.
+`sites/old-drain-refuses-later-steps`, with a second run of 20 s, ended with 125 in place of 0. So the repeated drain traded a loss during the run for a failure after it.
+
+A run whose node has files still starts on the drained node, which is a known issue. With `--hand-back` under Slurm it does not arise.
 
 ## A line for more nodes than are left
 

@@ -4,13 +4,10 @@
 #include <thread>
 
 #include "agent/home/launch_note.h"
-#include "base/hostlist.h"
-#include "base/installation.h"
 #include "base/refusal.h"
 #include "base/text.h"
 #include "base/timeouts/rejoin.h"
 #include "cli/job_signals.h"
-#include "cli/launch/drained_nodes.h"
 #include "cli/logging/logging.h"
 #include "cli/subcommands.h"
 #include "cli/watch/borrowing.h"
@@ -64,20 +61,6 @@ void follow_replacements(std::uint64_t count, Contact& contact, protocol::JobSpe
   agent::home::update_launch_note(spec.id, spec.nodes);
 }
 
-void drain_again(const protocol::JobSpec& spec, Programs& programs) {
-  Programs::Arguments arguments = nodes_to_drain_again(spec);
-  if (arguments.empty()) return;
-  const std::string names = compress_hostlist(arguments);
-  say("{} was drained in an earlier job of this allocation, so its ranks move away again", names);
-  arguments.insert(arguments.begin(),
-                   {own_executable(), "drain", "--job", agent::format_job_id(spec.id), "--stay-on",
-                    "--reason", "it was drained in an earlier job"});
-  programs.run(std::move(arguments), [names](const Result<std::string>& output) {
-    output ? say("{} is drained again", names)
-           : say("{} is not drained; `ferry drain {}` says why", names, names);
-  });
-}
-
 struct WatchArguments {
   std::string job;
   bool stands_by = false;
@@ -111,10 +94,6 @@ Result<int> watch(const WatchArguments& options) {
     if (!scheduler_watch) scheduler_watch.emplace(loop, *spec, contact->credentials, returns);
   };
   follow_claim();
-  Programs programs(loop);
-  net::Timer first_poll(loop);  // a short step is spared two copies of its files
-  if (takes_over)
-    first_poll.after(timeouts::watch_poll_interval, [&] { drain_again(*spec, programs); });
   std::optional<Borrowing> borrowing;
   if (const protocol::RejoinConfig& config = spec->rejoin_config; config.borrows) {
     const auto hand_back = [&](NodeId node) {

@@ -84,22 +84,6 @@ def test_the_next_run_avoids_a_node_that_slurm_drains(slurm, temporary):  # noqa
     assert sorted(batch.read("out").splitlines()) == ["0 host0", "1 host0", "2 host2", "3 host2"]
 
 
-def test_a_drained_node_that_has_got_its_files_back_is_drained_again_in_the_next_run(slurm):  # noqa: F811
-    disk = slurm.ferry.make_directory(slurm.ferry.root / "disk")
-    for host in slurm.hosts.values():
-        slurm.network.make_private(host, disk)
-    line = f"ferry run --assume-no-kill --spares 1 -n 2 --local-dir {disk} sh -c '{segment(disk)[2]}'"
-    copy_out = f"ferry srun -N $SLURM_NNODES --ntasks-per-node=1 sh -c 'cat {disk}/restart || true' >all"
-    batch = submit(slurm, f"{line}\nrm stop\n{line}\n{copy_out}")
-    slurm.command("ferry", "drain", "n1").ok()
-    (batch.directory / "stop").touch()
-    batch.wait_for(lambda: "n1 is drained again" in batch.read("err"), "the second drain")
-    slurm.power_off("n1")
-    (batch.directory / "stop").touch()
-    batch.wait_for(lambda: len(batch.read("all").split()) == 4, "the copy-out")
-    assert sorted(batch.read("all").split()) == ["x0", "x0", "x1", "x1"]
-
-
 def test_the_script_goes_on_without_a_node_that_slurm_does_not_know_to_be_off(slurm):  # noqa: F811
     disk = slurm.ferry.make_directory(slurm.ferry.root / "disk")
     for host in slurm.hosts.values():

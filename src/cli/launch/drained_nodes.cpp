@@ -5,8 +5,6 @@
 //   away NODE HOST PORT JOB    it was drained, and files have left it
 //   heir NODE HEIR             those have all got their names on HEIR
 //   moved NODE HEIR DIRECTORY  a job from that working directory has begun on HEIR in its place
-//   closed NODE                as `away`, in an allocation, and Slurm had it in service
-//   opened NODE                `ferry undrain` has ended that
 //   back NODE                  a job has had it since
 #include "cli/launch/drained_nodes.h"
 
@@ -45,7 +43,6 @@ struct DrainedNode {
 struct DrainRecord {
   std::map<std::string, DrainedNode> nodes;
   Heirs moved;  // for this working directory
-  NodeNames closed;
 };
 
 // Its start tells it from a later process with the same pid.
@@ -91,8 +88,6 @@ DrainRecord read_drains(const std::string& name) {
     const auto fields = split(line, " ");
     const std::vector<std::string> words(fields.begin(), fields.end());
     if (words.size() == 2 && words[0] == "back") record.nodes.erase(words[1]);
-    if (words.size() == 2 && words[0] == "closed") record.closed.insert(words[1]);
-    if (words.size() == 2 && words[0] == "opened") record.closed.erase(words[1]);
     if (words.size() == 3 && words[0] == "heir" && record.nodes.contains(words[1]))
       record.nodes[words[1]].heir = words[2];
     if (words.size() == 4 && words[0] == "moved" && words[3] == directory)
@@ -199,7 +194,6 @@ void DrainedNodes::add(const protocol::history::Event& event) {
   if (const auto* note = std::get_if<protocol::history::Note>(&event.content)) {
     if (note->kind == Kind::drained) drained_.insert(event.node);
     if (note->kind == Kind::reopened || note->kind == Kind::rejoined) drained_.erase(event.node);
-    if (note->kind == Kind::reopened) reopened_.insert(event.node);
   } else if (const auto& move = std::get<protocol::move::Outcome>(event.content); move.arrived()) {
     moved_[move.rank] = std::max(moved_[move.rank], std::pair(move.epoch, move.destination));
   }
@@ -222,17 +216,12 @@ std::set<NodeId> DrainedNodes::nodes_to_record(const protocol::JobSpec& spec) co
 
 void DrainedNodes::record_files_away(const protocol::JobSpec& spec,
                                      const protocol::home::StoreEntries& stores) const {
-  const bool is_slurms = spec.agents.launcher == Launcher::slurm;
   std::string lines;
-  for (const NodeId id : is_slurms ? reopened_ : std::set<NodeId>())
-    lines += fmt::format("opened {}\n", spec.nodes.at(id).name);
   for (const NodeId id : nodes_to_record(spec)) {
     const protocol::NodeSpec& node = spec.nodes[id];
-    if (!have_files_left(node, stores)) continue;
-    lines +=
-        fmt::format("away {} {} {} {}\n", node.name, node.address.host, node.address.port, spec.id);
-    if (is_slurms && out_of_service({node.name}).empty())
-      lines += fmt::format("closed {}\n", node.name);
+    if (have_files_left(node, stores))
+      lines += fmt::format("away {} {} {} {}\n", node.name, node.address.host, node.address.port,
+                           spec.id);
   }
   append_drains(record_name(spec.agents), lines);
 }
@@ -289,20 +278,6 @@ void avoid_drained_nodes_of_allocation() {
     if (!gone.contains(name)) candidates.insert(name);
   }
   note_avoided(allocation, find_closed(record, candidates, Launcher::slurm));
-}
-
-std::vector<std::string> nodes_to_drain_again(const protocol::JobSpec& spec) {
-  const std::set<NodeId> with_ranks(spec.first_nodes.begin(), spec.first_nodes.end());
-  const NodeNames closed = read_drains(spec.agents.allocation).closed;
-  std::vector<std::string> names;
-  bool has_spare = false;
-  for (NodeId id = 0; id < spec.node_count(); ++id) {
-    const protocol::NodeSpec& node = spec.nodes[id];
-    const bool is_closed = closed.contains(node.name) && !has_rebooted(node.name, Launcher::slurm);
-    if (is_closed && with_ranks.contains(id)) names.push_back(node.name);
-    has_spare |= !is_closed && !with_ranks.contains(id) && !node.is_vacant();
-  }
-  return has_spare && !spec.native ? names : std::vector<std::string>();
 }
 
 void avoid_drained_hosts(Nodes& nodes) {

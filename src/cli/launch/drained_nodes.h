@@ -21,7 +21,6 @@ class DrainedNodes {
   std::set<NodeId> nodes_to_record(const protocol::JobSpec& spec) const;
 
   std::set<NodeId> drained_;
-  std::set<NodeId> reopened_;                       // at any time
   std::map<Rank, std::pair<Epoch, NodeId>> moved_;  // where each rank has last arrived
 };
 
@@ -31,10 +30,6 @@ void note_heirs_of_drained(const protocol::AgentOptions& agents,
 
 // Under Slurm, such nodes count as gone for the rest of the allocation.
 void avoid_drained_nodes_of_allocation();
-
-// Under Slurm: the nodes that an earlier job has drained, and on which ranks have started all the
-// same, since their files have come home. None if the job has no spare.
-std::vector<std::string> nodes_to_drain_again(const protocol::JobSpec& spec);
 
 // Elsewhere, each changes places with its heir, and is left out unless it is fit to be a spare.
 void avoid_drained_hosts(Nodes& nodes);
