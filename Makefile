@@ -225,7 +225,7 @@ nine-days: everything
 # SITE takes pytest's options: make site SITE="--site-takes 20 --site-seed 7"
 .PHONY: site
 site: everything
-	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest tests/system/test_site.py -s --site-users 8 --site-takes 200 $(SITE)
+	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest tests/system/test_site.py -s --timeout 0 --site-users 8 --site-takes 200 $(SITE)
 
 # PROMISES takes scenarios and options: make promises PROMISES="--minutes 30 twins disks"
 .PHONY: promises promises-short

@@ -1,5 +1,8 @@
 // ferry watch: drains the nodes that Slurm wants back, and brings back the nodes that have left. It
 // is a separate process, so that it outlives the launcher.
+#include <poll.h>
+#include <unistd.h>
+
 #include <csignal>
 #include <thread>
 
@@ -61,9 +64,16 @@ void follow_replacements(std::uint64_t count, Contact& contact, protocol::JobSpe
   agent::home::update_launch_note(spec.id, spec.nodes);
 }
 
+// The launcher that has started this watch reads its messages from a pipe.
+bool has_reader_of_messages() {
+  pollfd end{.fd = STDERR_FILENO};
+  return poll(&end, 1, 0) == 0;
+}
+
 struct WatchArguments {
   std::string job;
   bool stands_by = false;
+  bool is_of_launcher = false;
   std::string stops_for;
 };
 
@@ -112,13 +122,24 @@ Result<int> watch(const WatchArguments& options) {
     if (!claim.is_granted()) return;
     for (const NodeId node : returns.due()) returns.restart(node);
   };
-  const auto cancel_requests = [&](bool signalled = false) {
-    if (scheduler_watch) scheduler_watch->cancel_requests(signalled);
+  // The launcher needs the job's allocations while it brings files home, and then sends SIGTERM.
+  const auto has_launcher = [&] {
+    return is_slurm && options.is_of_launcher && has_reader_of_messages();
+  };
+  const auto cancel_requests = [&] {
+    if (scheduler_watch && !has_launcher()) scheduler_watch->cancel_requests(false);
+  };
+  net::Timer launchers_end(loop);
+  const auto end_after_launcher = [&] {
+    if (!has_launcher()) return loop.stop();
+    if (scheduler_watch) scheduler_watch->stop_reacting();
+    launchers_end.every(timeouts::rejoin_poll_interval, [&] {
+      if (!has_launcher()) loop.stop();
+    });
   };
   const ViewPoll poll(
       loop, *contact, borrowing ? timeouts::borrow_view_interval : timeouts::watch_poll_interval,
-      {on_view, cancel_requests, [&] { loop.stop(); },
-       [&] { return is_listed_by_scheduler(*spec); },
+      {on_view, cancel_requests, end_after_launcher, [&] { return is_listed_by_scheduler(*spec); },
        [&](std::uint64_t replacements) { follow_replacements(replacements, *contact, *spec); }});
   SuspensionRelay suspension_relay(loop, *spec, *contact);
   bool signalled = false;
@@ -127,7 +148,7 @@ Result<int> watch(const WatchArguments& options) {
     loop.stop();
   });
   loop.run();
-  cancel_requests(signalled);
+  if (scheduler_watch) scheduler_watch->cancel_requests(signalled);
   if (borrowing) borrowing->finish();
   return 0;
 }
@@ -137,6 +158,10 @@ Result<int> watch(const WatchArguments& options) {
 Action declare_watch(Syntax& syntax) {
   const auto options = std::make_shared<WatchArguments>();
   syntax.job_option(options->job);
+  // Lets the launcher bring files home first; no gain in speed. Off, since nobody else ends a
+  // watch. `ferry run` turns it on. See journal/bugs/watch-cancels-during-return.md.
+  syntax.flag("--of-launcher", options->is_of_launcher,
+              "For launchers: end no allocation while standard error has a reader");
   // Keeps a job under Slurm to one watch; no gain in speed. Off, since the launcher's watch is the
   // one to keep. `ferry attach` turns it on. See journal/roll.md.
   syntax.flag("--stand-by", options->stands_by, "Exit if the job still has another watch");

@@ -85,7 +85,9 @@ void Launch::cancel(Error why) {
 void Launch::start_watch() {
   const protocol::RejoinConfig& rejoin = spec_.rejoin_config;
   if (spec_.agents.launcher != Launcher::slurm && !rejoin.automatic && !rejoin.borrows) return;
-  const Result<> started = agents_.accompany(watch_arguments(spec_.id));
+  std::vector<std::string> arguments = watch_arguments(spec_.id);
+  arguments.emplace_back("--of-launcher");
+  const Result<> started = agents_.accompany(std::move(arguments));
   if (!started) say("cannot start `ferry watch`: {}", started.error().message);
 }
 

@@ -57,6 +57,7 @@ void SchedulerWatch::poll() {
   std::iota(all.begin(), all.end(), 0);
   std::erase_if(all, [this](NodeId id) { return spec_.nodes[id].is_vacant(); });
   programs_.ask(scheduler::states_of(names_of(all)), [this](const auto& states) {
+    if (has_job_ended_) return;
     failed_polls_ = states ? 0 : failed_polls_ + 1;
     if (states || has_members()) react(states.value_or(scheduler::ByNode<scheduler::NodeState>()));
     if (failed_polls_ == failed_polls_told) {

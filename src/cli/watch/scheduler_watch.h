@@ -24,6 +24,7 @@ class SchedulerWatch {
   // A borrowed machine has relieved this node of the first allocation.
   void give_back(NodeId id);
 
+  void stop_reacting() { has_job_ended_ = true; }
   void cancel_requests(bool signalled) const { allocations_.cancel_requests(signalled); }
 
  private:
@@ -77,6 +78,7 @@ class SchedulerWatch {
   Programs programs_;
   net::Pending report_;
   std::uint64_t failed_polls_ = 0;  // in a row
+  bool has_job_ended_ = false;
   net::Timer next_poll_;
 };
 
