@@ -70,6 +70,14 @@ bool has_reader_of_messages() {
   return poll(&end, 1, 0) == 0;
 }
 
+std::unique_ptr<Lender> make_lender(net::Loop& loop, const protocol::JobSpec& spec,
+                                    std::optional<SchedulerWatch>& scheduler_watch) {
+  if (!spec.rejoin_config.borrow_command.empty()) return make_command_lender(loop, spec);
+  return make_slurm_lender(loop, spec, [&scheduler_watch](NodeId node) {
+    if (scheduler_watch) scheduler_watch->give_back(node);
+  });
+}
+
 struct WatchArguments {
   std::string job;
   bool stands_by = false;
@@ -105,13 +113,8 @@ Result<int> watch(const WatchArguments& options) {
   };
   follow_claim();
   std::optional<Borrowing> borrowing;
-  if (const protocol::RejoinConfig& config = spec->rejoin_config; config.borrows) {
-    const auto hand_back = [&](NodeId node) {
-      if (scheduler_watch) scheduler_watch->give_back(node);
-    };
-    borrowing.emplace(loop, *spec, *contact,
-                      config.borrow_command.empty() ? make_slurm_lender(loop, *spec, hand_back)
-                                                    : make_command_lender(loop, *spec),
+  if (spec->rejoin_config.borrows) {
+    borrowing.emplace(loop, *spec, *contact, make_lender(loop, *spec, scheduler_watch),
                       [&] { follow_replacements(UINT64_MAX, *contact, *spec); });
   }
   const auto on_view = [&](std::span<const protocol::NodeView> nodes) {
