@@ -191,6 +191,10 @@ std::function<std::set<std::string>()> Process::finder_of_written_paths() const 
   };
 }
 
+std::shared_ptr<LocalCopy> Process::take_parted_copy() {
+  return std::move(state_->parted_copy);
+}
+
 const std::optional<local::LeftHost>& Process::left_host() const {
   return state_->left_host;
 }

@@ -11,11 +11,13 @@
 #include "base/fd.h"
 #include "base/resource_limit.h"
 #include "image/keeper/pid_range.h"
+#include "image/local/parted.h"
 #include "image/local/store.h"
 
 namespace ferry::image {
 
 class GroupMemoryHoldings;
+class LocalCopy;
 
 // A descriptor that leads to the host. It is not part of the image: each host supplies its own.
 struct ExternalFd {
@@ -33,6 +35,7 @@ struct HostResources {
   std::string scratch_directory;         // a new name, for a process without namespaces
   FreeMemory free_memory;                // if the host can tell
   local::Scope local_scope;              // for an arrival
+  std::shared_ptr<const local::LeftView> left_view;  // for a rank of a parted group that comes back
   std::string cpu_warning;  // for an arrival, why it cannot be bound as the user has asked
   // What its keeper watches, if the job has other hosts.
   std::shared_ptr<local::SystemChanges> system_changes;  // for a job of root's
@@ -95,6 +98,9 @@ class Process {
   // The copy of its local files that it has come with. Null if it sees this host's real paths.
   std::shared_ptr<local::Store> store() const;
   const std::optional<local::LeftHost>& left_host() const;  // also if it has come with no files
+
+  // If it has come in a wave of a parted group. The later waves need that copy, so keep it until then.
+  std::shared_ptr<LocalCopy> take_parted_copy();
 
   std::shared_ptr<GroupMemoryHoldings> group_memory() const;  // never null
 

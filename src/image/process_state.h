@@ -44,6 +44,8 @@ struct Process::State {
   Keys first_keys = inherited_keys();
   std::shared_ptr<local::Store> store;
   std::optional<local::LeftHost> left_host;
+  std::shared_ptr<LocalCopy> parted_copy;
+  Duration first_arrived{};  // zero unless it has come back to a copy; see IdTable
   CarriedSoftware software;
   const std::shared_ptr<GroupMemoryHoldings> group_memory = std::make_shared<GroupMemoryHoldings>();
   std::set<Inode> replacements;  // files with which other machines have replaced files that it uses

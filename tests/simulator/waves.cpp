@@ -55,6 +55,9 @@ void Moves::receive(NodeId from, const drain::RecallMessage& message) {
   std::visit(Overloaded{[&](const drain::Recall& it) { recall(from, it); },
                         [&](const drain::RecallEnded& it) {
                           for (const auto& task : tasks_) task->on_recall_ended(from, it);
+                        },
+                        [&](drain::GateHeld) {
+                          for (const auto& task : tasks_) task->on_gate_held();
                         }},
              message);
 }

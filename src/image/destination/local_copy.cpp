@@ -18,7 +18,7 @@ std::shared_ptr<LocalCopy> LocalCopy::find_or_add(std::uint64_t id, local::Scope
 }
 
 LocalCopy::LocalCopy(const local::Scope& scope)
-    : arrival_(scope, [this] { return free_memory_ ? free_memory_() : UINT64_MAX; }) {}
+    : arrival_(scope, [this] { return free_memory_ ? free_memory_() : UINT64_MAX; }), parted_{scope.copy} {}
 
 Result<> LocalCopy::receive(Stream& stream, FreeMemory free_memory,
                             const local::Arrival::OnNewStore& on_new_store) {
@@ -29,16 +29,35 @@ Result<> LocalCopy::receive(Stream& stream, FreeMemory free_memory,
   return arrival_.is_complete() ? send_message(stream, true) : Result<>();
 }
 
+void LocalCopy::note_wave(std::span<const local::PartedRank> ranks) {
+  const std::scoped_lock lock(parted_mutex_);
+  parted_.ranks.insert(parted_.ranks.end(), ranks.begin(), ranks.end());
+}
+
+Result<> LocalCopy::receive_again(Stream& stream) {
+  const std::scoped_lock lock(mutex_);
+  if (!store_) return fail("the first wave of its group has not arrived");
+  if (FERRY_TRY(arrival_.receive_again(stream))) copied_files_.reset();
+  return send_message(stream, true);
+}
+
+std::optional<local::PartedCopy> LocalCopy::parted() const {
+  const std::scoped_lock lock(parted_mutex_);
+  return parted_.ranks.empty() ? std::nullopt : std::optional(parted_);
+}
+
 Result<> LocalCopy::mount_for(int pid) {
   const std::scoped_lock lock(mutex_);
   return arrival_.mount_for(pid);
 }
 
-Result<std::span<const local::CopiedFile>> LocalCopy::copied_files() {
+Result<LocalCopy::CopiedFiles> LocalCopy::copied_files() {
   const std::scoped_lock lock(mutex_);
   if (!arrival_.is_complete()) return fail_transient("its local files have not all arrived");
-  if (!copied_files_) copied_files_ = arrival_.copied_files();
-  return std::span<const local::CopiedFile>(*copied_files_);
+  if (!copied_files_)
+    copied_files_ = std::make_shared<std::vector<local::CopiedFile>>(arrival_.copied_files());
+  const std::scoped_lock parted_lock(parted_mutex_);
+  return parted_.files = copied_files_;
 }
 
 std::set<std::string> LocalCopy::warnings() {

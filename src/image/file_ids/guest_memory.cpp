@@ -49,6 +49,21 @@ Result<Bytes> encode_id_table(const IdMap& map, Duration revalidate_until) {
   return table;
 }
 
+IdMap decode_id_table(std::string_view table) {
+  constexpr std::size_t files_offset = offsetof(IdTable, files);
+  if (table.size() < files_offset) return {};
+  IdTable::Header header;
+  std::ranges::copy(as_bytes(table).first(sizeof header),
+                    std::as_writable_bytes(std::span(&header, 1)).begin());
+  const auto devices =
+      std::span(header.devices).first(std::min<std::size_t>(header.device_count, device_rules_max));
+  IdMap map{header.moves, {devices.begin(), devices.end()}, {}, header.arrived};
+  map.files.resize((table.size() - files_offset) / sizeof(FileRule));
+  const auto rules = std::as_writable_bytes(std::span(map.files));
+  std::ranges::copy(as_bytes(table).subspan(files_offset, rules.size()), rules.begin());
+  return map;
+}
+
 #define FERRY_READ_PREFIX(field, count)     \
   read_prefix<decltype(GuestState::field)>( \
       *memory_, guest_state_address + offsetof(GuestState, field), count)

@@ -33,6 +33,7 @@ class GuestMemory {
 
 // The bytes of an IdTable.
 Result<Bytes> encode_id_table(const IdMap& map, Duration revalidate_until);
+IdMap decode_id_table(std::string_view table);  // that of a rank that has not moved, if it is empty
 
 // Whether the dynamic loader is at work, and has not yet started ferry's library. The process has
 // then read numbers of this host's files that nothing would translate.

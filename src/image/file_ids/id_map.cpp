@@ -138,4 +138,27 @@ IdMap map_after_move(const IdMap& at_source, const std::vector<IdPair>& pairs,
   return builder.finish();
 }
 
+void take_over_devices(IdMap& map, const IdMap& other, std::span<const std::uint64_t> devices,
+                       const std::vector<IdPair>& pairs) {
+  const auto is_taken = [&](std::uint64_t device) { return std::ranges::count(devices, device) > 0; };
+  std::erase_if(map.devices, [&](const DeviceRule& rule) { return is_taken(rule.real_device); });
+  for (const std::uint64_t device : devices) {
+    const FileId zero = other.to_virtual({device, 0});
+    map.devices.push_back({device, zero.device, zero.inode});
+  }
+  std::ranges::sort(map.devices, {}, &DeviceRule::real_device);
+  std::map<FileId, FileRule> rules;
+  for (const IdPair& pair : pairs) {
+    const FileId real = pair.at_destination;
+    if (is_taken(real.device) && other.to_virtual(real) != pair.virtual_id)
+      rules.try_emplace(real, FileRule{real, pair.virtual_id, pair.times});
+  }
+  for (const FileRule& rule : other.files) {
+    if (is_taken(rule.real.device)) rules.try_emplace(rule.real, rule);
+  }
+  std::erase_if(map.files, [&](const FileRule& rule) { return is_taken(rule.real.device); });
+  for (const auto& [real, rule] : rules) map.files.push_back(rule);
+  std::ranges::sort(map.files, {}, &FileRule::real);
+}
+
 }  // namespace ferry::image

@@ -37,4 +37,8 @@ struct IdPair {
 IdMap map_after_move(const IdMap& at_source, const std::vector<IdPair>& pairs,
                      std::uint64_t origin = 0);
 
+// From now on `map` gives the ids of `other` on these real devices, except to the files of `pairs`.
+void take_over_devices(IdMap& map, const IdMap& other, std::span<const std::uint64_t> devices,
+                       const std::vector<IdPair>& pairs);
+
 }  // namespace ferry::image

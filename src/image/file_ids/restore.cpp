@@ -10,6 +10,7 @@
 #include "image/file_ids/listing_order.h"
 #include "image/file_ids/loader.h"
 #include "image/files/client_cache.h"
+#include "image/files/listing_order.h"
 #include "image/place_reader.h"
 #include "image/proc.h"
 
@@ -198,6 +199,12 @@ Result<RestoredIds> restore_file_ids(const Process::State& rank,
     FERRY_TRY(update_loader_ids(memory, state.usage().first_link_map, image.files, known));
   FERRY_TRY(record_listing_order(pid, group.copied, at_source));
   IdMap map = map_after_move(at_source, with_copies(group, at_source, known), group.origin);
+  if (const auto& rejoined = group.rejoined) {
+    take_over_devices(map, decode_id_table(rejoined->view->id_table), rejoined->devices, known);
+    const Fd order = FERRY_TRY(
+        open_file(seen_by(pid, listing_order_path), O_WRONLY | O_CREAT | O_TRUNC, 0644));
+    FERRY_TRY(write_all(order.get(), as_bytes(rejoined->view->listing_order)));
+  }
   const Duration revalidate_until = read_clocks(rank.identity->clocks).monotonic + lifetime;
   const Bytes table = FERRY_TRY(encode_id_table(map, revalidate_until));
   FERRY_TRY(write_tables(pid, guests, table));
@@ -225,7 +232,7 @@ Result<> add_rules_of_companions(const Process::State& rank,
 // A failure only shows the process the times of the copies.
 void note_arrival(const Process::State& rank, std::span<const RemoteMemory* const> memories) {
   constexpr off_t offset = offsetof(IdTable::Header, arrived);
-  const Duration now = read_clock(CLOCK_REALTIME);
+  const Duration now = rank.first_arrived != 0s ? rank.first_arrived : read_clock(CLOCK_REALTIME);
   for (const RemoteMemory* memory : memories) {
     if (GuestMemory::find(*memory))
       std::ignore = memory->store(guest_state_address + offsetof(GuestState, ids) + offset, now);

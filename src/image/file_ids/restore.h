@@ -5,7 +5,7 @@
 
 #include "image/files/file_restorer.h"
 #include "image/image.h"
-#include "image/local/copied_file.h"
+#include "image/local/parted.h"
 
 namespace ferry::image {
 
@@ -26,6 +26,13 @@ struct GroupFiles {
   std::uint64_t origin = 0;  // see map_after_move()
   std::span<const local::CopiedFile> copied;
   std::shared_ptr<OwnRules> own_rules = std::make_shared<OwnRules>();
+
+  // For a rank that comes back to the rest of its group, whose numbers it gets on these disks.
+  struct Rejoined {
+    std::shared_ptr<const local::LeftView> view;
+    std::vector<std::uint64_t> devices;
+  };
+  std::optional<Rejoined> rejoined;
 };
 
 struct RestoredIds {

@@ -367,6 +367,15 @@ Result<> Arrival::receive(Stream& stream, const OnNewStore& on_new_store) {
   return send_message(stream, directories);
 }
 
+Result<bool> Arrival::receive_again(Stream& stream) {
+  bool has_changed = false;
+  for (NewRoot& root : state_->roots) {
+    if (FERRY_TRY(receive_message<bool>(stream)))
+      has_changed |= FERRY_TRY(root.receive_again(stream, {state_->plan->accepted, state_->warnings}));
+  }
+  return has_changed;
+}
+
 bool Arrival::is_complete() const {
   return state_->plan && state_->plan->is_last;
 }
@@ -377,9 +386,9 @@ Result<> Arrival::sync() {
 }
 
 Result<> Arrival::mount_for(int pid) {
-  if (state_->upkeep) state_->upkeep->add_rank(pid);
-  if (const std::optional<ClosedView> view = state_->closed_view()) FERRY_TRY(view->close(pid));
-  return state_->binds ? bind_for(pid, *state_->binds) : Result<>();
+  if (state_->upkeep) return state_->upkeep->mount_for(pid);
+  const std::optional<ClosedView> view = state_->closed_view();
+  return view ? view->close(pid) : Result<>();
 }
 
 std::vector<std::string> Arrival::roots() const {

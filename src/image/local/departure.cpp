@@ -415,6 +415,7 @@ struct Departure::State {
   Scope without_served;            // `sources` may refer to it
   std::optional<Sources> sources;  // from the first pass on
   std::stop_source cut;
+  bool leaves_ranks_running = false;  // in the last pass
   MountedDirectories mounted;
   std::vector<std::string> neighbours;    // that stay; see neighbours.h
   std::vector<std::string> others_files;  // see ViewPlan
@@ -800,7 +801,7 @@ struct Departure::State {
     FERRY_TRY(sources->outside->check());
     FERRY_TRY(check_aliases(sources->roots, pids, scope.accepted));
     FERRY_TRY(check_left_out_disks());
-    const Writers writers = sources->all.empty() ? Writers() : Writers(pids, is_last);
+    const Writers writers = sources->all.empty() ? Writers() : Writers(pids, is_last && !leaves_ranks_running);
     std::vector<Tree> trees;
     for (Source& source : sources->all) {
       source.ledger = FERRY_TRY(ledger_of(source));
@@ -955,6 +956,23 @@ void Departure::cut_short() {
 
 Result<> Departure::capture(Stream& stream, std::span<const int> pids) {
   return state_->send_pass(stream, pids, true);
+}
+
+Result<> Departure::capture_for_first_wave(Stream& stream, std::span<const int> pids) {
+  state_->leaves_ranks_running = true;
+  return capture(stream, pids);
+}
+
+Result<> Departure::send_again(Stream& stream, const std::set<FileId>& files) {
+  for (Source& source : state_->sources->all) {
+    const bool has_any = source.sender->has_any_of(files);
+    FERRY_TRY(send_message(stream, has_any));
+    if (!has_any) continue;
+    source.ledger = FERRY_TRY(state_->ledger_of(source));
+    FERRY_TRY(source.sender->send_again(stream, files));
+    FERRY_TRY(state_->send_ledger(stream, source));
+  }
+  return {};
 }
 
 std::vector<std::string> Departure::roots() const {

@@ -65,7 +65,12 @@ class Departure {
   // When all the ranks are frozen: what has changed since. It meets the last Arrival::receive().
   Result<> capture(Stream& stream, std::span<const int> pids);
 
-  // After either. These ask no disk, and any thread may call them between passes.
+  // In its place, if some of the ranks run on behind a gate; see parted.h. Each later wave then calls
+  // send_again() with its frozen ranks' files, which meets Arrival::receive_again().
+  Result<> capture_for_first_wave(Stream& stream, std::span<const int> pids);
+  Result<> send_again(Stream& stream, const std::set<FileId>& files);
+
+  // After a pass. These ask no disk, and any thread may call them between passes.
   std::vector<std::string> roots() const;  // that travel; empty if the hosts share every disk
   bool carries(
       const std::string& path) const;  // whether the name that the ranks see is in the copy

@@ -111,16 +111,28 @@ Result<> NewRoot::receive(Stream& stream, const RootPlan& plan, const MetadataPo
   stored().record.was_unused = plan.is_empty;
   if (plan.is_empty && !plan.is_unused)
     FERRY_TRY(open_file(stored().file(had_names_mark), O_WRONLY | O_CREAT, 0600));
-  const TreeReceiver::Changes changes = FERRY_TRY(receiver_->receive(stream, policy));
-  for (LedgerBatch news; !(news = FERRY_TRY(receive_message<LedgerBatch>(stream))).empty();)
-    FERRY_TRY(append_ledger(ledger_.get(), Ledger(news)));
-  FERRY_TRY(append_states((is_first_store ? origin_ : ids_).get(), changes.at_source));
-  FERRY_TRY(append_states(arrived_.get(), changes.of_copies));
+  const TreeReceiver::Changes changes = FERRY_TRY(receive_steps(stream, policy));
   FERRY_TRY(add_decoys(stored(), changes.of_copies));
   FileStates passed;
   for (const auto& [path, state] : plan.passed) passed[path] = state.value_or(FileState());
   if (passed != FERRY_TRY(read_passed(stored()))) FERRY_TRY(write_passed(stored(), passed));
   return age_canary(stored().directory, plan.oldest);
+}
+
+Result<TreeReceiver::Changes> NewRoot::receive_steps(Stream& stream, const MetadataPolicy& policy) {
+  TreeReceiver::Changes changes = FERRY_TRY(receiver_->receive(stream, policy));
+  for (LedgerBatch news; !(news = FERRY_TRY(receive_message<LedgerBatch>(stream))).empty();)
+    FERRY_TRY(append_ledger(ledger_.get(), Ledger(news)));
+  FERRY_TRY(append_states((stored().record.generation == 1 ? origin_ : ids_).get(), changes.at_source));
+  FERRY_TRY(append_states(arrived_.get(), changes.of_copies));
+  return changes;
+}
+
+Result<bool> NewRoot::receive_again(Stream& stream, const MetadataPolicy& policy) {
+  const WorkingAt working(stored().record.root);
+  const TreeReceiver::Changes changes = FERRY_TRY(receive_steps(stream, policy));
+  FERRY_TRY(sync());
+  return !changes.of_copies.empty();
 }
 
 Result<> NewRoot::sync() {
@@ -138,7 +150,7 @@ Result<> NewRoot::activate() {
 
 HeldRoot NewRoot::hand_over() {
   must_remove_ = false;
-  return std::move(held_);
+  return {held_.stored, std::move(held_.locks)};
 }
 
 }  // namespace ferry::image::local

@@ -22,6 +22,8 @@ class NewRoot {
   Result<> make_missing(const std::string& path);
 
   Result<> receive(Stream& stream, const RootPlan& plan, const MetadataPolicy& policy);
+  // What TreeSender::send_again() sends, also after hand_over(). It returns whether a file has changed.
+  Result<bool> receive_again(Stream& stream, const MetadataPolicy& policy);
   Result<> sync();
   Result<> activate();
   HeldRoot hand_over();
@@ -31,6 +33,7 @@ class NewRoot {
 
  private:
   Result<> make_files();
+  Result<TreeReceiver::Changes> receive_steps(Stream& stream, const MetadataPolicy& policy);
 
   HeldRoot held_;
   std::string first_mount_;

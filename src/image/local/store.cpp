@@ -5,6 +5,7 @@
 #include "image/local/empty_copies.h"
 #include "image/local/paths.h"
 #include "image/local/store_watch.h"
+#include "image/local/view_upkeep.h"
 
 namespace ferry::image::local {
 
@@ -36,6 +37,10 @@ bool Store::can_do_without(const StoredRoot& root) const {
 
 bool Store::is_still_empty(const StoredRoot& root) const {
   return empty_ && empty_->is_still_empty(root);
+}
+
+Result<> Store::mount_for(int pid) {
+  return upkeep_ ? upkeep_->mount_for(pid) : fail("the copy of its local files cannot be mounted");
 }
 
 void Store::watch(OnDamage on_damage) {

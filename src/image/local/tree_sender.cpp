@@ -200,6 +200,7 @@ class TreeSender::Pass {
     const auto sent = sender_.files_.find(key);
     const bool has_copy = sent != sender_.files_.end();
     if (has_copy) sent->second.pass = sender_.passes_;
+    if (sender_.only_ != nullptr && !sender_.only_->contains(entry.status.id)) return;
     if (has_copy && writers_.is_mapped(entry.status)) sent->second.shows_changes = false;
     const bool is_suspect = has_copy && !(sent->second.shows_changes &&
                                           is_same_status(sent->second.status, entry.status));
@@ -504,8 +505,8 @@ class TreeSender::Pass {
       step::Order order{directory.path};
       for (const Entry& entry : directory.entries) order.names.push_back(entry.name);
       FERRY_TRY(out_.put(std::move(order)));
-    } else if (plan.before->status == directory.status &&
-               directory.status.times.changed < sender_.walked_) {
+    } else if (sender_.only_ != nullptr || (plan.before->status == directory.status &&
+               directory.status.times.changed < sender_.walked_)) {
       return {};
     }
     const Status& status = directory.status;
@@ -541,6 +542,30 @@ Result<> TreeSender::send(Stream& stream, Tree tree, const Writers& writers, std
   walked_ = writers.looked();
   std::erase_if(files_, [&](const auto& each) { return each.second.pass != passes_; });
   return {};
+}
+
+Result<> TreeSender::send_again(Stream& stream, const std::set<FileId>& files) {
+  Tree tree = tree_;
+  for (Directory& directory : tree) {
+    for (Entry& entry : directory.entries) {
+      if (!files.contains(entry.status.id)) continue;
+      const std::string path = joined(directory.path, entry.name);
+      const WorkingAt working(joined(options_.root, path));
+      const Status now = status_at(top_, path).value_or(Status());
+      if (now.id != entry.status.id)
+        return fail_transient("{} was replaced during the move", joined(options_.root, path));
+      entry.status = now;
+    }
+  }
+  only_ = &files;
+  Result<> sent = send(stream, std::move(tree), Writers());
+  only_ = nullptr;
+  return sent;
+}
+
+bool TreeSender::has_any_of(const std::set<FileId>& files) const {
+  return std::ranges::any_of(
+      files, [this](FileId id) { return files_.contains(key_of({.status = {id, S_IFREG}})); });
 }
 
 TreeSender::Key TreeSender::key_of(const Entry& entry) {

@@ -28,6 +28,11 @@ class TreeSender {
   // contents that it has not sent to the next one.
   Result<> send(Stream& stream, Tree tree, const Writers& writers, std::stop_token cut = {});
 
+  // A pass that looks at these regular files alone, under the names that they had in the last one.
+  // The receiver may have changed any other since. No process may be writing to them.
+  Result<> send_again(Stream& stream, const std::set<FileId>& files);
+
+  bool has_any_of(const std::set<FileId>& files) const;
   bool has_sent(const std::string& path) const;
   std::vector<Version> sent_versions() const;  // of all that the receiver has
   Ledger news_of_last_pass(const Ledger& before) const { return before.news_from(came_, gone_); }
@@ -62,6 +67,7 @@ class TreeSender {
   static Key key_of(const Entry& entry);
   static std::uint64_t contents_digest(const Entry& entry, const SentFile& sent);
 
+  const std::set<FileId>* only_ = nullptr;  // within send_again()
   std::vector<Version> came_;  // in the last pass
   std::vector<Version> gone_;
   int top_;

@@ -3,6 +3,7 @@
 #include <fcntl.h>
 
 #include "base/log.h"
+#include "image/local/left_stores.h"
 #include "image/proc.h"
 
 namespace ferry::image::local {
@@ -16,15 +17,20 @@ std::string mount_namespace_of(int pid) {
 
 ViewUpkeep::ViewUpkeep(const std::vector<Bind>& binds, const std::vector<StoredRoot>& roots,
                        std::optional<ClosedView> closed)
-    : pinned_(binds),
+    : binds_(binds), pinned_(binds),
       open_files_(closed ? closed->others_files() : std::vector<Bind>()),
       late_(roots),
       closed_(std::move(closed)) {
   if (closed_) mount_table_.reset(open("/proc/self/mountinfo", O_RDONLY | O_CLOEXEC));
 }
 
-void ViewUpkeep::add_rank(int pid) {
+Result<> ViewUpkeep::mount_for(int pid) {
+  const std::scoped_lock lock(mutex_);
   namespaces_[pid] = mount_namespace_of(pid);
+  if (closed_) FERRY_TRY(closed_->close(pid));
+  std::vector<Bind> binds = binds_;
+  for (const auto& [path, bind] : late_binds_) binds.push_back(bind);
+  return bind_for(pid, binds);
 }
 
 std::vector<int> ViewUpkeep::living_ranks() const {
@@ -37,6 +43,7 @@ std::vector<int> ViewUpkeep::living_ranks() const {
 
 void ViewUpkeep::close_new_mounts() const {
   if (!closed_) return;
+  const std::scoped_lock lock(mutex_);
   for (const int pid : living_ranks()) {
     if (const Result<> closed = closed_->close_new_mounts(pid); !closed)
       log_warning("a rank can write on a new mount: {}", closed.error().message);
@@ -44,6 +51,7 @@ void ViewUpkeep::close_new_mounts() const {
 }
 
 void ViewUpkeep::renew_names() {
+  const std::scoped_lock lock(mutex_);
   std::vector<Bind> replaced = pinned_.take_replaced();
   const std::vector<Bind> added = late_.prepare(replaced);
   const std::vector<Bind> remade = open_files_.take_replaced();
@@ -60,6 +68,9 @@ void ViewUpkeep::renew_names() {
     }
   }
   late_.finish(!has_failed);
+  if (has_failed) return;
+  std::erase_if(late_binds_, [](const auto& entry) { return is_absent(entry.first); });
+  for (const Bind& bind : added) late_binds_[bind.from] = {bind.from, bind.from, bind.is_read_only};
 }
 
 }  // namespace ferry::image::local

@@ -1,6 +1,8 @@
 // Keeps the ranks' view in step with what this host does after their arrival.
 #pragma once
 
+#include <mutex>
+
 #include "image/local/closed_view.h"
 #include "image/local/late_names.h"
 #include "image/local/pinned_files.h"
@@ -13,20 +15,24 @@ class ViewUpkeep {
   ViewUpkeep(const std::vector<Bind>& binds, const std::vector<StoredRoot>& roots,
              std::optional<ClosedView> closed);
 
-  void add_rank(int pid);  // whose namespace gets those binds
+  // Gives the namespace of that process the view that the other ranks have. Any thread may call it.
+  Result<> mount_for(int pid);
 
   // It has POLLPRI once after each change of this host's mounts.
   int mount_table() const { return mount_table_.get(); }
 
   int name_events() const { return late_.events(); }
 
-  // Only one thread may call these, once all ranks have been added.
+  // Only one thread may call these.
   void close_new_mounts() const;
   void renew_names();
 
  private:
   std::vector<int> living_ranks() const;
 
+  const std::vector<Bind> binds_;
+  mutable std::mutex mutex_;  // for `late_binds_` and `namespaces_`
+  std::map<std::string, Bind> late_binds_;  // of the names that have come since
   PinnedFiles pinned_;
   PinnedFiles open_files_;  // see ClosedView::others_files()
   LateNames late_;

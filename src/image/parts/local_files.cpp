@@ -3,6 +3,7 @@
 
 #include "image/arriving_rank.h"
 #include "image/destination/local_copy.h"
+#include "image/file_ids/guest_memory.h"
 #include "image/leaving_rank.h"
 #include "image/local/store_sites.h"
 #include "image/parts/list.h"
@@ -65,6 +66,7 @@ class LocalFilesDestination : public DestinationPart {
     if (!offer) return {};
     rank().group.origin = offer->id;
     const local::Disks here = FERRY_TRY(local::describe_disks());
+    if (offer->returns_to) return fit_return(*offer, here);
     if (!offer->has_store && local::unshared_points(here, offer->disks).empty()) return {};
     local::Scope scope = rank().host.local_scope;
     scope.group = offer->group;
@@ -86,7 +88,13 @@ class LocalFilesDestination : public DestinationPart {
       FERRY_TRY(try_raw_listings(listings->program, listings->samples, rank().process->accepted));
       return send_message(*streams.front(), true);
     }
+    if (left_ && std::holds_alternative<LocalReturn>(stage))
+      return local::take_back(*streams.front(), *left_);
     if (!copy_) return fail("the source has sent local files that nobody has asked for");
+    if (const auto* wave = std::get_if<LocalWave>(&stage)) {
+      copy_->note_wave(wave->ranks);
+      if (!wave->is_first) return copy_->receive_again(*streams.front());
+    }
     const std::uint64_t room = std::exchange(rank().room_for_files, UINT64_MAX);
     const auto free_memory = [gauge = rank().host.free_memory, room] {
       return gauge ? std::min(gauge(), room) : room;
@@ -97,8 +105,9 @@ class LocalFilesDestination : public DestinationPart {
   }
 
   Result<> receive(Streams) override {
-    if (!copy_) return {};
-    rank().group.copied = FERRY_TRY(copy_->copied_files());
+    if (!copy_) return left_ ? mount() : Result<>();
+    copied_ = FERRY_TRY(copy_->copied_files());
+    rank().group.copied = *copied_;
     rank().group.own_rules = copy_->own_rules();
     FERRY_TRY(mount());
     rank().process->warnings.merge(copy_->warnings());
@@ -113,21 +122,40 @@ class LocalFilesDestination : public DestinationPart {
   Result<> publish() override { return copy_ ? copy_->activate() : Result<>(); }
 
   void keep() override {
+    if (left_) {
+      rank().process->store = left_->store;
+      rank().process->left_host = left_->left_host;
+    }
     if (!copy_) return;
+    if (copy_->parted()) rank().process->parted_copy = copy_;
     rank().process->store = copy_->commit();
     rank().process->left_host = copy_->left_host();
   }
 
  private:
+  // The rank gets no copy, but the view of the ranks that have stayed.
+  Result<> fit_return(const LocalOffer& offer, const local::Disks& here) {
+    left_ = rank().host.left_view;
+    if (!left_ || left_->copy != offer.id) return fail("the rest of its group does not wait here");
+    rank().group.rejoined = {left_, *offer.returns_to};
+    rank().process->first_arrived = decode_id_table(left_->id_table).arrived;
+    rank().disks = encode(here);
+    rank().mount_local_copy = [this] { return mount(); };
+    return {};
+  }
+
   Result<> mount() {
     if (std::exchange(is_mounted_, true)) return {};
     const int keeper_pid = rank().process->kept->keeper_pid();
-    FERRY_TRY(copy_->mount_for(keeper_pid));
+    if (copy_) FERRY_TRY(copy_->mount_for(keeper_pid));
+    if (left_ && left_->store) FERRY_TRY(left_->store->mount_for(keeper_pid));
     rank().process->first_mounts = FERRY_TRY(read_mounts(keeper_pid));
     return {};
   }
 
   std::shared_ptr<LocalCopy> copy_;  // if the rank needs one
+  LocalCopy::CopiedFiles copied_;
+  std::shared_ptr<const local::LeftView> left_;  // in its place, if the rank comes back
   SpaceBooking trial_space_;         // of a dry run
   bool is_mounted_ = false;
 };

@@ -231,6 +231,11 @@ bool DrainTask::note_end_in_waves(move::Outcome& outcome) {
     outcome.retry_policy = move::RetryPolicy::with_others;
     attempts_.at(outcome.rank).holds_freeze = true;
   }
+  // A rank that waits at the gate may be unable to flush.
+  if (is_gated() && outcome.retry_policy == move::RetryPolicy::none) {
+    outcome.retry_policy = move::RetryPolicy::try_later;
+    parting_->failures = UINT32_MAX;
+  }
   if (must_follow() && outcome.retry_policy != move::RetryPolicy::with_others)
     parting_->failures = std::max(parting_->failures, ++attempts_.at(outcome.rank).failures_apart);
   return true;

@@ -11,8 +11,8 @@
 namespace ferry::protocol::drain {
 namespace {
 
-// What passes by itself may be waiting for the gate to open.
-constexpr std::uint32_t failures_apart_max = 4;
+// The obstacle may be one that passes only once the gate opens.
+constexpr std::uint32_t failures_apart_max = 2;
 
 }  // namespace
 
@@ -75,6 +75,7 @@ void DrainTask::recall(const NodeState& node, Instant now) {
   const auto is_back = [&](const auto& entry) { return node.running.contains(entry.first); };
   if (parting_->is_recall_over || std::ranges::all_of(parting_->ahead, is_back)) {
     for (const auto& [rank, epoch] : parting_->ahead) attempts_.at(rank) = {};
+    for (auto& [rank, attempts] : attempts_) attempts.stalls = attempts.backoffs = 0;
     return end_parting();
   }
   if (now < *parting_->next_recall) return;
@@ -94,7 +95,7 @@ void DrainTask::on_recall_ended(NodeId from, const RecallEnded& answer) {
 }
 
 void DrainTask::end_parting() {
-  if (is_gated()) actions_.emplace_back(OpenGate{});
+  if (is_gated()) actions_.emplace_back(OpenGate{!parting_->ahead.empty()});
   parting_.reset();
   if (!deferred_cancel_.empty()) cancel(std::exchange(deferred_cancel_, {}));
 }

@@ -215,7 +215,6 @@ void DrainTask::start_transfer(std::span<const placement::PlacedRank> ranks,
   StartTransfer start{std::move(plan), {}, options_.accepted, answer.node_list, options_.declared};
   for (auto& [group, members] : groups) start.groups.push_back(std::move(members));
   for (auto& [home, tied] : ties) start.ties.push_back(std::move(tied));
-  start.is_recall = options_.is_recall;
   actions_.emplace_back(std::move(start));
 }
 

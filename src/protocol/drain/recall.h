@@ -1,4 +1,4 @@
-// How a node gets back the ranks that have left it in waves, on Topic::recall. Any message may be
+// What passes between the two nodes of ranks that waves have parted, on Topic::recall. Any message may be
 // lost, repeated or delayed.
 #pragma once
 
@@ -47,6 +47,9 @@ struct RecallEnded {
   std::string failure;              // empty if none of them runs here any more
 };
 
-using RecallMessage = std::variant<Recall, RecallEnded>;
+// From the destination, repeated while a rank waits at its gate there.
+struct GateHeld {};
+
+using RecallMessage = std::variant<Recall, RecallEnded, GateHeld>;
 
 }  // namespace ferry::protocol::drain

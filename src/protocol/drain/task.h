@@ -94,7 +94,6 @@ struct StartTransfer {
   fence::NodeList node_list;
   DeclaredDirectories declared;
   std::vector<std::vector<Rank>> ties;  // for transfer::Source::tie()
-  bool is_recall = false;               // as in MoveOptions
 };
 // For the rank's whole transfer, except cut_precopy_short and release.
 struct SteerMove {
@@ -139,7 +138,9 @@ struct CloseGate {  // on_gate_closed(); from then on, on_gate_held() if a rank 
   std::vector<Rank> ranks;
   NodeId destination = 0;
 };
-struct OpenGate {};  // the group runs on one node again
+struct OpenGate {  // the group runs on one node again
+  bool has_parted = false;  // a wave has committed
+};
 struct SendRecall {  // repeated until the ranks are back, or on_recall_ended()
   NodeId to = 0;
   Recall recall;
