@@ -1,0 +1,133 @@
+"""Ranks that try to see that a drain in waves has parted them. Each node has a disk of its own."""
+
+import pytest
+
+from harness import FERRY, SOURCE, wait_until
+from harness.own_disks import PARTED, OwnDisks
+
+RANKS = 4
+FIRST_TO_LEAVE = RANKS - 1
+
+
+class Mates:
+    def __init__(self, ferry, *before_program):
+        self.ferry, self.hosts = ferry, ferry.own(OwnDisks(ferry, 3, slots=RANKS))
+        script = ferry.root / "mates.py"
+        script.write_text((SOURCE / "tests/programs/moves/mates.py").read_text())
+        self.job = self.hosts.start("-n", RANKS, "--spares", 2, "--no-spread", "--bind-to", "none", *before_program,
+                                    "/usr/bin/python3", script, ferry.root).wait_running()
+        self.job.wait_for(lambda: self.step() > 0, "the first step")
+
+    def step(self):
+        progress = self.ferry.root / "step.0"
+        return int(progress.read_text()) if progress.exists() else -1
+
+    def wait_for_steps(self):
+        enough = self.step() + 5
+        self.job.wait_for(lambda: self.step() > enough, "more steps")
+
+    def log(self):
+        return "".join(path.read_text() for path in self.ferry.home.glob("logs/host*"))
+
+    def part(self, source, destination, *options):
+        """Returns the drain, with one rank at the destination and the second wave held before its flush."""
+        holds = self.hosts.holds
+        holds.arm("source.commit")
+        drain = self.ferry.spawn(FERRY, "drain", source, "--to", destination, "--method", "waves", "--json", *options,
+                                 inside=self.hosts.network.inside("head"))
+        holds.wait("source.commit")
+        holds.arm("source.flush")
+        holds.release("source.commit")
+        holds.wait("source.flush")
+        self.job.wait_for(lambda: self.nodes() == [source] * (RANKS - 1) + [destination], "the first wave")
+        return drain
+
+    def go_on(self, drain):
+        self.hosts.holds.release("source.flush")
+        return drain.wait()
+
+    def nodes(self):
+        return [rank["node"] for rank in self.job.status()["ranks"]]
+
+    def use_local_files(self, writer, reader):
+        draft = self.ferry.root / "order"
+        draft.write_text(f"{writer} {reader}")
+        draft.rename(self.ferry.root / "use")
+
+    def finish(self, uses):
+        self.job.wait_for_output("found all", uses)
+        self.wait_for_steps()
+        for rank in self.job.status()["ranks"]:
+            wait_until(lambda: "TracerPid:\t0\n" in open(f"/proc/{rank['pid']}/status").read(), "the gate to come off")
+        (self.ferry.root / "stop").touch()
+        self.job.wait().ok()
+        for rank in range(RANKS):
+            assert self.hosts.shell("host0", f"cat log.{rank}").split() == [str(step) for step in range(self.step() + 1)]
+
+
+def test_logs_and_shared_files_pass_and_do_not_end_the_waves(ferry, namespaces):
+    mates = Mates(ferry, "sh", "-c", '"$@" | cat', "sh")
+    for uses, (source, destination) in enumerate([("host0", "host1"), ("host1", "host2")], 1):
+        drain = mates.part(source, destination)
+        mates.wait_for_steps()
+        mates.go_on(drain).ok()
+        assert "the gate holds" not in mates.log()
+        mates.use_local_files(0, FIRST_TO_LEAVE)
+        mates.job.wait_for_output("found all", uses)
+    mates.finish(2)
+
+
+@pytest.mark.parametrize("writer, reader", [(0, FIRST_TO_LEAVE), (FIRST_TO_LEAVE, 0)],
+                         ids=["at the source", "at the destination"])
+def test_a_rank_that_uses_a_local_file_waits_until_its_group_is_together(ferry, namespaces, writer, reader):
+    mates = Mates(ferry)
+    drain = mates.part("host0", "host1")
+    mates.use_local_files(writer, reader)
+    mates.job.wait_for(lambda: "the gate holds" in mates.log(), "the gate to hold a call")
+    mates.go_on(drain).ok()
+    assert mates.nodes() == ["host1"] * RANKS
+    mates.finish(1)
+
+
+def test_without_the_gate_the_same_ranks_see_their_parting(ferry, namespaces):
+    mates = Mates(ferry)
+    mates.part("host0", "host1", *PARTED)
+    mates.use_local_files(0, FIRST_TO_LEAVE)
+    wait_until(lambda: "AssertionError" in mates.job.stderr, "the reader to miss the file")
+
+
+def test_ranks_with_one_log_move_with_one_commit(ferry, namespaces):
+    mates = Mates(ferry, "sh", "-c", 'exec "$@" 8>> common', "sh")
+    drain = mates.job.ferry("drain", "host0", "--to", "host1", "--method", "waves").ok()
+    assert "/common, which rank" in drain.stdout + drain.stderr
+    assert mates.nodes() == ["host1"] * RANKS
+    mates.wait_for_steps()
+
+
+@pytest.mark.parametrize("route", [("host0", "host1"), ("host0", "host1", "host2")], ids=["first node", "store"])
+def test_a_rank_that_comes_back_finds_its_mates_files_and_they_find_its_log(ferry, namespaces, route):
+    mates = Mates(ferry)
+    source, destination = route[-2:]
+    if source != "host0":
+        mates.job.drain("host0", "--to", source)
+    drain = mates.part(source, destination)
+    mates.wait_for_steps()
+    mates.use_local_files(FIRST_TO_LEAVE, 0)
+    mates.job.wait_for(lambda: "the gate holds" in mates.log(), "the gate to hold a call")
+    mates.job.ferry("drain", destination, "--no-wait", "--to", source, "--timeout", 0.001)
+    assert mates.go_on(drain).status == 1
+    assert mates.nodes() == [source] * RANKS
+    mates.finish(1)
+
+
+@pytest.mark.parametrize("victim", ["host0", "host1"])
+def test_no_held_call_is_made_and_no_rank_stays_when_an_agent_dies(ferry, namespaces, victim):
+    mates = Mates(ferry, "--node-timeout", 5)
+    mates.part("host0", "host1")
+    mates.use_local_files(0, FIRST_TO_LEAVE)
+    mates.job.wait_for(lambda: "the gate holds" in mates.log(), "the gate to hold a call")
+    mates.hosts.agents[victim].process.kill()
+    mates.hosts.holds.release("source.flush")
+    assert mates.job.wait().status == 125
+    wait_until(lambda: not mates.hosts.guests(), "all but the agents to end")
+    assert "note" not in mates.hosts.shell("host0", "ls").split()
