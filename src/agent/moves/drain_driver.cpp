@@ -1,5 +1,6 @@
 #include "agent/moves/drain_driver.h"
 
+#include "agent/home/store_log.h"
 #include "agent/memory/memory.h"
 #include "agent/moves/rank_profile.h"
 #include "agent/moves/source/cpu_share.h"
@@ -63,6 +64,11 @@ void DrainDriver::on_recall_ended(NodeId from, const drain::RecallEnded& answer)
   move_context_.on_change();
 }
 
+void DrainDriver::on_gate_held() {
+  machine_.on_gate_held();
+  move_context_.on_change();
+}
+
 bool DrainDriver::advance() {
   for (OutgoingTransfer& transfer : transfers_) {
     for (auto& [outcome, found_child] : transfer.take_attempts()) {
@@ -103,6 +109,7 @@ drain::NodeState DrainDriver::sample() const {
   drain::NodeState node{.sees_every_rank = move_context_.tree.sees_every_rank()};
   for (const protocol::RankReport& report : move_context_.ranks.reports()) {
     if (!report.exited) node.running[report.rank] = report;
+    if (move_context_.gates.is_closed(report.rank)) node.parted.insert(report.rank);
     node.has_exited_ranks |= report.exited;
   }
   node.is_rolled = move_context_.is_rolled;
@@ -226,9 +233,37 @@ void DrainDriver::act(const drain::WarnOfLateness& warning) {
   move_context_.tree.record(Note{Note::Kind::late, why_late_, true});
 }
 
-void DrainDriver::act(const drain::CloseGate&) {
-  machine_.on_gate_closed("its ranks may share local files");
-  move_context_.on_change();
+void DrainDriver::act(const drain::CloseGate& close) {
+  OutgoingTransfer& first = transfer_of(close.ranks.front());
+  const LocalFilesCargo& cargo = first.local_files_of(close.ranks.front());
+  const auto answer = [this](const std::string& failure) {
+    machine_.on_gate_closed(failure);
+    move_context_.on_change();
+  };
+  if (cargo.owners() != close.ranks) return answer("the ranks have several copies of local files");
+  gated_ = close.ranks;
+  needless_copy_ = cargo.describe_copy(home::StoreStage::obsolete);
+  const auto on_closed = [=, this, alive = std::weak_ptr(alive_),
+                          files = cargo.files()](const Result<>& closed) {
+    if (alive.expired()) return;
+    if (!closed) return answer(closed.error().message);
+    move_context_.partings.begin(gated_, files);
+    for (const Rank rank : gated_) {
+      move_context_.gates.await_hold(rank, [this, alive] {
+        if (!alive.expired()) on_gate_held();
+      });
+    }
+    answer("");
+  };
+  move_context_.gates.close(gated_, first.machine().move().destination_disks(),
+                            cargo.files()->declared(), on_closed);
+}
+
+void DrainDriver::act(drain::OpenGate open) {
+  move_context_.partings.end(gated_);
+  if (!open.is_copy_needless) return;
+  move_context_.context.store_log->note({needless_copy_});
+  move_context_.on_copy_given_up(needless_copy_.copy);
 }
 
 void DrainDriver::act(const drain::SendRecall& send) {

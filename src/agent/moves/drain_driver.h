@@ -27,6 +27,7 @@ class DrainDriver final : public Driver<drain::DrainTask> {
   void cancel(const std::string& reason);
   void on_cluster_view(const move::ClusterView& cluster_view);
   void on_recall_ended(NodeId from, const drain::RecallEnded& answer);
+  void on_gate_held();
   bool advance();  // true once the task is over
 
   bool is_drain() const { return machine_.is_drain(); }
@@ -62,7 +63,7 @@ class DrainDriver final : public Driver<drain::DrainTask> {
   void act(const drain::AdvanceHandover& advance);
   void act(const drain::WarnOfLateness& warning);
   void act(const drain::CloseGate& close);
-  void act(drain::OpenGate) {}
+  void act(drain::OpenGate open);
   void act(const drain::SendRecall& send);
   void act(const drain::Log& log);
   void act(const drain::Complete& complete);
@@ -76,6 +77,8 @@ class DrainDriver final : public Driver<drain::DrainTask> {
   std::vector<OnEnd> listeners_;
   std::string why_late_;  // as in move::Progress
   std::list<OutgoingTransfer> transfers_;
+  std::vector<Rank> gated_;                        // by the last CloseGate
+  protocol::home::StoreEntry needless_copy_;       // for the log, if they all stay after all
   std::map<NodeId, PathProbe> probes_;       // the latest to each node
   std::optional<PaceSampler> pace_sampler_;  // while the machine wants samples
   const double link_limit_ = interface_bytes_per_second();

@@ -11,6 +11,7 @@
 #include "agent/moves/gates.h"
 #include "agent/moves/local_stores.h"
 #include "agent/moves/meter.h"
+#include "agent/moves/partings.h"
 #include "base/kernel_time.h"
 #include "base/lifetime.h"
 #include "base/log.h"
@@ -60,6 +61,8 @@ struct MoveContext {
 
   Fences fences{context, ranks, tree};
   Gates gates{context, ranks};
+  Partings partings{context, ranks, tree, gates, [this](Rank rank) { return leaving.contains(rank); }};
+  std::function<void(std::uint64_t copy)> on_copy_given_up;  // as in Seals
   NodeMemory memory{context, ranks};
   std::map<move::MoveId, OutgoingTransfer*> outgoing;
   std::map<Rank, OutgoingTransfer*> leaving;

@@ -43,6 +43,7 @@ Moves::Moves(Context& context, Ranks& ranks, Output& output, Tree& tree, LinkBro
       net::Topic::recall, [this](NodeId from, const auto& message) {
         std::visit([&](const auto& kind) { receive(from, kind); }, message);
       });
+  move_context_.on_copy_given_up = [this](std::uint64_t copy) { seals_.on_copy_given_up(copy); };
   move_context_.awaits_return_of = [this](Rank rank) {
     return std::ranges::any_of(
         tasks_, [rank](const DrainDriver& task) { return task.machine().awaits_return_of(rank); });
@@ -206,6 +207,7 @@ void Moves::on_rank_message(Rank rank, const protocol::FromRank& message) {
 void Moves::on_rank_change(Rank rank) {
   local_survey_.start();
   seals_.on_rank_change();
+  move_context_.partings.on_rank_change();
   move_context_.on_change();
   if (move_context_.leaving.contains(rank))
     move_context_.leaving.at(rank)->find(rank)->work().check_unchanged();

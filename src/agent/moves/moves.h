@@ -73,6 +73,7 @@ class Moves {
   void receive(NodeId from, const move::SignalReceipt& receipt);
   void receive(NodeId from, const drain::Recall& recall);
   void receive(NodeId from, const drain::RecallEnded& answer);
+  void receive(NodeId from, drain::GateHeld);
   OutgoingTransfer* find_outgoing(move::MoveId id) const;
   LeavingRank* find_leaving(move::MoveId id, Rank rank) const;
   IncomingTransfer* find_incoming(move::MoveId id);

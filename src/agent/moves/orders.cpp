@@ -136,6 +136,10 @@ void Moves::receive(NodeId from, const drain::RecallEnded& answer) {
   for (DrainDriver& task : tasks_) task.on_recall_ended(from, answer);
 }
 
+void Moves::receive(NodeId, drain::GateHeld) {
+  for (DrainDriver& task : tasks_) task.on_gate_held();
+}
+
 // Nobody has chosen the pace of the other moves for a deadline. So the drain takes over their
 // ranks, and a move that has got far freezes at once. A drain that is only repeated calls off
 // nothing.

@@ -66,7 +66,7 @@ Seals::Seals(MoveContext& move_context)
 bool Seals::has_copy_away() const {
   const Context& context = move_context_.context;
   const auto has_left = [&](const home::StoreEntry& copy) {
-    return copy.first_node == context.store_log->writer() &&
+    return copy.first_node == context.store_log->writer() && !given_up_.contains(copy.copy) &&
            std::ranges::any_of(
                copy.ranks, [this](const auto& each) { return !discarded_.contains(each.rank); });
   };
@@ -77,8 +77,14 @@ std::vector<std::string> Seals::left_roots() const {
   return has_copy_away() ? move_context_.stores.departures()->roots() : std::vector<std::string>();
 }
 
+void Seals::on_copy_given_up(std::uint64_t copy) {
+  given_up_.insert(copy);
+  lift_if_needless();
+}
+
 void Seals::lift_if_needless() {
-  if (discarded_.empty() || has_copy_away()) return;
+  if ((discarded_.empty() && given_up_.empty()) || has_copy_away()) return;
+  renewal_.cancel();
   if (!worker_) worker_.emplace(move_context_.context.loop);
   *are_needed_ = false;
   worker_->run(

@@ -17,6 +17,8 @@ class Seals {
  public:
   explicit Seals(MoveContext& move_context);
 
+  void on_copy_given_up(std::uint64_t copy);  // the ranks that had left with it are all back
+
   // Work for a file worker, once the last rank has left. It does not wait long for a disk.
   net::Task after_drain();
 
@@ -39,6 +41,7 @@ class Seals {
   Fd mark_;                       // shows the agents of other jobs that they may renew these seals
   std::uint64_t departures_ = 0;  // at the last look
   std::set<Rank> discarded_;
+  std::set<std::uint64_t> given_up_;
   std::shared_ptr<std::atomic<bool>> are_needed_ = std::make_shared<std::atomic<bool>>();
   bool is_renewing_ = false;
   net::Timer renewal_;

@@ -82,7 +82,7 @@ bool DrainTask::tries_waves(const NodeState& node, Instant now) {
   waves_.emplace(weigh_units(node), expected_link_rate(node), is_forced);
   if (!needs_gate(node)) return true;
   parting_->gate = Parting::Gate::closing;
-  actions_.emplace_back(CloseGate{moving_, parting_->destination});
+  actions_.emplace_back(CloseGate{moving_});
   return true;
 }
 
@@ -133,7 +133,7 @@ void DrainTask::on_gate_closed(const std::string& failure) {
   has_tried_waves_ = true;
   waves_.reset();
   first_.reset();
-  end_parting();
+  end_parting(true);
 }
 
 void DrainTask::advance_waves(const NodeState& node, Instant now) {

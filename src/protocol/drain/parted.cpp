@@ -33,7 +33,7 @@ bool DrainTask::holds_back_attempts() const {
 void DrainTask::follow_parting(const NodeState& node, Instant now) {
   if (waves_ || !moving_.empty() || parting_->gate == Parting::Gate::closing) return;
   if (parting_->next_recall) return recall(node, now);
-  if (parting_->ahead.empty() || (is_gated() && !has_ranks_behind(node))) return end_parting();
+  if (parting_->ahead.empty() || (is_gated() && !has_ranks_behind(node))) return end_parting(parting_->ahead.empty());
   if (!is_gated() || request_ || !is_refused_halfway(node)) return;
   parting_->next_recall = now;
   recall(node, now);
@@ -73,10 +73,10 @@ Recall DrainTask::make_recall() const {
 
 void DrainTask::recall(const NodeState& node, Instant now) {
   const auto is_back = [&](const auto& entry) { return node.running.contains(entry.first); };
-  if (parting_->is_recall_over || std::ranges::all_of(parting_->ahead, is_back)) {
+  if (const bool are_back = std::ranges::all_of(parting_->ahead, is_back); are_back || parting_->is_recall_over) {
     for (const auto& [rank, epoch] : parting_->ahead) attempts_.at(rank) = {};
     for (auto& [rank, attempts] : attempts_) attempts.stalls = attempts.backoffs = 0;
-    return end_parting();
+    return end_parting(are_back);
   }
   if (now < *parting_->next_recall) return;
   if (!std::exchange(parting_->has_recalled, true))
@@ -94,8 +94,8 @@ void DrainTask::on_recall_ended(NodeId from, const RecallEnded& answer) {
   parting_->is_recall_over |= answer.failure.empty() || !is_gated();
 }
 
-void DrainTask::end_parting() {
-  if (is_gated()) actions_.emplace_back(OpenGate{!parting_->ahead.empty()});
+void DrainTask::end_parting(bool are_all_here) {
+  if (is_gated()) actions_.emplace_back(OpenGate{are_all_here});
   parting_.reset();
   if (!deferred_cancel_.empty()) cancel(std::exchange(deferred_cancel_, {}));
 }

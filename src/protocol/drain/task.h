@@ -136,10 +136,9 @@ struct WarnOfLateness {  // at most once without a signal, and then once with on
 // Until OpenGate, no rank of the group may see that the others have other local files.
 struct CloseGate {  // on_gate_closed(); from then on, on_gate_held() if a rank waits at either node
   std::vector<Rank> ranks;
-  NodeId destination = 0;
 };
 struct OpenGate {  // the group runs on one node again
-  bool has_parted = false;  // a wave has committed
+  bool is_copy_needless = false;  // no rank has stayed at the destination, or exited there
 };
 struct SendRecall {  // repeated until the ranks are back, or on_recall_ended()
   NodeId to = 0;
@@ -361,7 +360,7 @@ class DrainTask {
   bool begins_recall(const NodeState& node, Instant now);
   Recall make_recall() const;
   void recall(const NodeState& node, Instant now);
-  void end_parting();
+  void end_parting(bool are_all_here);
 
   // completion.cpp
   void complete_if_due(const NodeState& node, Instant now);

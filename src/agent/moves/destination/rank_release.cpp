@@ -65,7 +65,9 @@ void RankRelease::adopt() {
   work_.transfer.bookings.release(rank);
   std::vector<int> missed_signals = own.signals_unsent;
   std::ranges::copy(node_.tree.catch_up(own.signals_seen), std::back_inserter(missed_signals));
+  auto parted_copy = state.process->take_parted_copy();
   node_.ranks.adopt(report, std::move(state.process), std::move(work_.host_ends));
+  node_.partings.on_arrived(rank, work_.transfer.machine.plan().source, std::move(parted_copy));
   node_.memory.adopt(rank, own.peak_memory_bytes);
   node_.fences.adopt(rank, own.fences);
   const bool has_mpi = has_mpi_process(report.stage);

@@ -5,14 +5,25 @@
 #include "image/parts/raw_listings.h"
 
 namespace ferry::agent {
+namespace {
+
+std::shared_ptr<image::LocalFiles> local_files_for(const TransferContext& transfer,
+                                                   const StorePtr& store, Rank rank) {
+  if (auto files = transfer.node.partings.files_of(rank)) return files;
+  const image::local::Scope scope = transfer.node.local_scope(rank, transfer.accepted);
+  auto copy = transfer.node.partings.copy_of(rank);
+  return copy ? std::make_shared<image::LocalFiles>(scope, store, std::move(*copy))
+              : std::make_shared<image::LocalFiles>(scope, store);
+}
+
+}  // namespace
 
 LocalFilesCargo::LocalFilesCargo(const TransferContext& transfer, StorePtr store,
                                  std::vector<Rank> ranks)
     : transfer_(transfer),
       store_(std::move(store)),
       ranks_(std::move(ranks)),
-      files_(std::make_shared<image::LocalFiles>(
-          transfer.node.local_scope(ranks_.front(), transfer.accepted), store_)) {}
+      files_(local_files_for(transfer, store_, ranks_.front())) {}
 
 // A destination that sees the same disks needs no copy.
 std::vector<Rank> LocalFilesCargo::owners() const {
@@ -24,6 +35,7 @@ std::vector<Rank> LocalFilesCargo::owners() const {
 }
 
 GroupCargo::Pass LocalFilesCargo::pass(Moment moment) {
+  if (files_->is_parted()) return pass_of_parted_group(moment);
   exited_ = transfer_.node.stores.exited_with(store_);
   if (moment != Moment::trial) note_copy(home::StoreStage::arriving);
   std::vector<int> moving;
@@ -46,6 +58,16 @@ GroupCargo::Pass LocalFilesCargo::pass(Moment moment) {
       };
 }
 
+// Only the first wave takes along what exited ranks have left. The files have gone ahead already.
+GroupCargo::Pass LocalFilesCargo::pass_of_parted_group(Moment moment) {
+  if (moment != Moment::frozen) return {};
+  if (!files_->is_returning() && !files_->left_view())
+    exited_ = transfer_.node.stores.exited_with(store_);
+  return [files = files_, ranks = owners()](image::Streams streams) {
+    return files->capture_parted(*streams.front(), ranks);
+  };
+}
+
 // The ranks that stay may write through a mapping too.
 std::vector<int> LocalFilesCargo::keepers() const {
   std::vector<int> pids;
@@ -59,32 +81,35 @@ std::vector<int> LocalFilesCargo::keepers() const {
 StorePtr LocalFilesCargo::on_departed(Rank rank) {
   LocalStores& stores = transfer_.node.stores;
   const bool has_copy = transfer_.machine.finding(rank).needs_local_files;
-  if (has_copy) note_copy(home::StoreStage::live);
+  if (has_copy && !files_->is_returning()) note_copy(home::StoreStage::live);
   return stores.on_departed(rank, has_copy ? exited_ : stores.exited_with(store_));
 }
 
 void LocalFilesCargo::on_resumed(Rank rank) {
   resumed_.insert(rank);
-  if (noted_ && resumed_.size() == ranks_.size()) note_copy(home::StoreStage::obsolete);
+  if (noted_ && !files_->is_parted() && resumed_.size() == ranks_.size()) note_copy(home::StoreStage::obsolete);
+}
+
+home::StoreEntry LocalFilesCargo::describe_copy(home::StoreStage stage) const {
+  const home::StoreLog& log = *transfer_.node.context.store_log;
+  return {.job = log.job(),
+          .holder = transfer_.node.name_of(transfer_.destination()),
+          .copy = files_->id(),
+          .first_node = store_ ? store_->roots().front().record.home_node : log.writer(),
+          .stage = stage,
+          .was_used = true};
 }
 
 // The destination may die before anybody else has heard of its copy.
 void LocalFilesCargo::note_copy(home::StoreStage stage) {
   if (std::exchange(noted_, stage) == stage) return;
-  home::StoreLog& log = *transfer_.node.context.store_log;
-  home::StoreEntry copy{
-      .job = log.job(),
-      .holder = transfer_.node.name_of(transfer_.destination()),
-      .copy = files_->id(),
-      .first_node = store_ ? store_->roots().front().record.home_node : log.writer(),
-      .stage = stage,
-      .was_used = true};
+  home::StoreEntry copy = describe_copy(stage);
   if (stage == home::StoreStage::live) {
     for (const Rank rank : owners())
       copy.ranks.push_back({rank, transfer_.machine.roster().member(rank).epoch + 1});
     std::ranges::sort(copy.ranks);
   }
-  log.note({copy});
+  transfer_.node.context.store_log->note({copy});
 }
 
 }  // namespace ferry::agent

@@ -1,4 +1,5 @@
-// The local files of those ranks of a transfer that see the same ones.
+// The local files of those ranks of a transfer that see the same ones. The waves of a parted group
+// all use those of its first transfer.
 #pragma once
 
 #include "agent/moves/source/group_cargo.h"
@@ -15,10 +16,12 @@ class LocalFilesCargo final : public GroupCargo {
   Pass pass(Moment moment) override;
 
   const std::shared_ptr<image::LocalFiles>& files() const { return files_; }
+  protocol::home::StoreEntry describe_copy(protocol::home::StoreStage stage) const;
   StorePtr on_departed(Rank rank);  // as LocalStores::on_departed()
   void on_resumed(Rank rank);       // it stays here
 
  private:
+  Pass pass_of_parted_group(Moment moment);
   std::vector<int> keepers() const;
   void note_copy(protocol::home::StoreStage stage);
 

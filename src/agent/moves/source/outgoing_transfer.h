@@ -18,6 +18,7 @@ class OutgoingTransfer final : public Driver<Source, Pauses::skip> {
   LeavingRank* find(Rank rank);  // null once its attempt has been taken
   protocol::drain::NodeState::Move state_of(Rank rank) const;
   move::RankProfile profile_of(Rank rank) const;
+  const LocalFilesCargo& local_files_of(Rank rank) { return cargo_.local_files_of(rank); }
   void cut_cargo_short() { cargo_.cut_short(); }
 
   // Those that have finished since the last call. Their ranks no longer count as leaving.
