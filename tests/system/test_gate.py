@@ -15,7 +15,7 @@ class Mates:
         script = ferry.root / "mates.py"
         script.write_text((SOURCE / "tests/programs/moves/mates.py").read_text())
         self.job = self.hosts.start("-n", RANKS, "--spares", 2, "--no-spread", "--bind-to", "none", *before_program,
-                                    "/usr/bin/python3", script, ferry.root).wait_running()
+                                    "/usr/bin/python3", "-m", "mpi4py", script, ferry.root).wait_running()
         self.job.wait_for(lambda: self.step() > 0, "the first step")
 
     def step(self):
@@ -91,9 +91,11 @@ def test_a_rank_that_uses_a_local_file_waits_until_its_group_is_together(ferry, 
 
 def test_without_the_gate_the_same_ranks_see_their_parting(ferry, namespaces):
     mates = Mates(ferry)
-    mates.part("host0", "host1", *PARTED)
+    drain = mates.part("host0", "host1", *PARTED)
     mates.use_local_files(0, FIRST_TO_LEAVE)
     wait_until(lambda: "AssertionError" in mates.job.stderr, "the reader to miss the file")
+    mates.go_on(drain)
+    assert mates.job.wait().status != 0
 
 
 def test_ranks_with_one_log_move_with_one_commit(ferry, namespaces):
@@ -101,7 +103,8 @@ def test_ranks_with_one_log_move_with_one_commit(ferry, namespaces):
     drain = mates.job.ferry("drain", "host0", "--to", "host1", "--method", "waves").ok()
     assert "/common, which rank" in drain.stdout + drain.stderr
     assert mates.nodes() == ["host1"] * RANKS
-    mates.wait_for_steps()
+    mates.use_local_files(0, FIRST_TO_LEAVE)
+    mates.finish(1)
 
 
 @pytest.mark.parametrize("route", [("host0", "host1"), ("host0", "host1", "host2")], ids=["first node", "store"])
