@@ -61,7 +61,7 @@ class Testbed:
         self.ferry = ferry = Ferry()
         self.holds = HoldPoints(ferry)
         self.local, self.shared = (ferry.make_directory(ferry.root / name) for name in ("local", "shared"))
-        self.cluster = ferry.own(Cluster(ferry, 3, slots=2, private_directory=ferry.directory,
+        self.cluster = ferry.own(Cluster(ferry, 3, slots=3, private_directory=ferry.directory,
                                          agent_env=self.holds.environment))
         for name in self.cluster.names:
             for directory in self.local, ferry.temporary:
@@ -119,7 +119,7 @@ class Testbed:
 
 
 class Run:
-    """A job of one rank. A pause in its program ends with `KIND HOPS DETAIL`, which is for this."""
+    """A job of one rank, and for waves two idle ones that go before it. A pause in its program ends with `KIND HOPS DETAIL`, which is for this."""
 
     def __init__(self, testbed, lines, with_moves):
         self.holds, self.cluster, ferry = testbed.holds, testbed.cluster, testbed.ferry
@@ -134,7 +134,10 @@ class Run:
         program = ferry.root / "program"
         program.write_text("\n".join(lines) + "\n")
         wrapper = [word for line in lines if " wrapper " in line for word in WRAPPERS[line.split()[2]]]
-        self.job = self.cluster.start("-n", 1, "--spares", 2, *wrapper, BINARIES / "interpreter", program,
+        (ferry.root / "idle").write_text("\n")
+        idle = [":", "-n", 2, BINARIES / "interpreter", ferry.root / "idle"] * (self.method == "waves")
+        self.ranks = "0-2" if idle else "0"
+        self.job = self.cluster.start("-n", 1, "--spares", 2, *wrapper, BINARIES / "interpreter", program, *idle,
                                       env=testbed.environment, stdin=subprocess.PIPE, bufsize=0)
 
     def finish(self):
@@ -172,7 +175,7 @@ class Run:
         names = self.cluster.names
         destination = names[(names.index(self.node) + hops) % len(names)]
         point = {"split": "source.flush", "race": "source.freeze", "abort": detail}.get(kind)
-        self.begin_move(["drain", self.node] if kind == "drain" else ["move", 0], destination, point)
+        self.begin_move(["drain", self.node] if kind == "drain" else ["move", self.ranks], destination, point)
         if kind == "abort" and self.held_at:
             self.cancel()
         elif kind == "race":
@@ -217,6 +220,6 @@ class Run:
         answer = finished.json()
         self.record.moves += answer["moves"] or [{"outcome": "refused", "reason": answer["error"]}]
         for move in answer["moves"]:
-            self.node = move["to"] if move["outcome"] == "committed" else self.node
+            self.node = move["to"] if move["outcome"] == "committed" and move["rank"] == 0 else self.node
         if self.drained:
             self.job.ferry("undrain", self.drained).ok()

@@ -1,14 +1,13 @@
 """Drains in waves: a few ranks at a time, each wave with a commit of its own."""
 
 import re
+from pathlib import Path
 
 import pytest
 
 from faults.scene import LIGHT_TRAFFIC
-from harness import wait_until
-
-WAVES = "--method", "waves"
-LEAVING = range(1, 6)
+from faults.waves import LEAVING, WAVES, Group, between_waves
+from harness import FERRY, wait_until
 
 
 def start(stage, *options, **cluster_options):
@@ -21,17 +20,10 @@ def arrivals(answer):
     return [(move["rank"], move["method"]) for move in answer["moves"] if move["outcome"] == "committed"]
 
 
-def between_waves(scene, *arguments, to="host2"):
-    """Returns the drain with rank 5 at its destination, and the second wave held before its flush."""
-    drain, _ = scene.hold_at("source.flush", "drain", "host1", "--to", to, *WAVES, *arguments)
-    scene.holds.arm("source.commit")
+def close_destination(scene):
+    """By a drain of its own that moves nothing. The held wave then goes on."""
+    scene.command("drain", "host2", "--to", "host0", "--timeout", 0.001)
     scene.holds.release("source.flush")
-    scene.holds.wait("source.commit")
-    scene.holds.arm("source.flush")
-    scene.holds.release("source.commit")
-    scene.holds.wait("source.flush")
-    assert scene.trial.placement() == ["host0", *["host1"] * 4, to]
-    return drain
 
 
 def test_a_node_is_emptied_in_waves_that_grow(stage):
@@ -53,8 +45,79 @@ def test_a_destination_without_room_for_all_gets_no_wave(stage):
 def test_a_node_that_is_refused_halfway_gets_its_ranks_back(stage):
     scene = start(stage)
     drain = between_waves(scene)
-    scene.command("drain", "host2", "--no-wait", "--to", "host1", "--timeout", 0.001)
-    scene.holds.release("source.flush")
+    close_destination(scene)
     assert drain.wait().status == 1
     assert scene.trial.placement() == ["host0", *["host1"] * 5]
     scene.finish()
+
+
+@pytest.fixture(params=["nobody", pytest.param("root", marks=pytest.mark.privileged)])
+def group(ferry, stage):
+    return Group(ferry, stage)
+
+
+def test_a_group_with_open_logs_goes_in_waves_to_one_store_and_on_to_another(group):
+    for source, destination in ("host1", "host2"), ("host2", "host3"):
+        answer = group.scene.command("drain", source, "--to", destination, *WAVES).ok().json()
+        assert sorted(arrivals(answer)) == [(rank, "waves") for rank in LEAVING] and len(answer["moves"]) == 5
+        assert "go at once" not in group.scene.log_of(source)
+        assert len(group.stores(destination)) == 1
+    group.finish()
+
+
+@pytest.mark.parametrize("source", ["host1", "host3"])
+def test_a_group_that_is_refused_halfway_is_whole_again_with_its_logs(group, source):
+    scene = group.scene
+    if source != "host1":
+        scene.command("drain", "host1", "--to", source).ok()
+    drain = between_waves(scene, source=source)
+    scene.trial.wait_for_progress()
+    close_destination(scene)
+    assert drain.wait().status == 1
+    assert scene.trial.placement() == ["host0", *[source] * 5]
+    wait_until(lambda: not group.stores("host2"), "the copy to go")
+    group.finish()
+
+
+def test_a_cancel_between_two_waves_takes_the_rest_of_a_group_along(group):
+    drain = between_waves(group.scene)
+    cancel = group.scene.ferry.spawn(FERRY, "cancel", "host1", inside=group.scene.network.inside("desk"))
+    wait_until(lambda: "go at once" in group.scene.log_of("host1"), "the cancel to arrive")
+    group.scene.holds.release("source.flush")
+    cancel.wait().ok()
+    assert drain.wait().status == 1
+    assert group.scene.trial.placement() == ["host0", *["host2"] * 5]
+    group.finish()
+
+
+@pytest.mark.parametrize("victim", ["host0", "host1", "host2"])
+def test_a_group_outlasts_a_cut_between_two_waves(group, victim):
+    scene = group.scene
+    drain = between_waves(scene)
+    scene.network.isolate(victim)
+    scene.holds.release("source.flush")
+    wait_until(lambda: "the waves end" in scene.log_of("host1") or "wave 3" in scene.log_of("host1"),
+               "the wave to end")
+    scene.network.heal()
+    drain.wait()
+    assert len(set(scene.trial.placement()[1:])) == 1
+    group.finish()
+
+
+@pytest.mark.parametrize("victim", ["host1", "host2"])
+def test_no_line_of_a_log_is_lost_if_a_node_dies_between_two_waves(ferry, stage, victim):
+    group = Group(ferry, stage, node_timeout=5)
+    scene = group.scene
+    between_waves(scene)
+    scene.trial.wait_for_progress()
+    seen = {rank: int(Path(f"/proc/{each['pid']}/root{group.disk}/ticks/rank-{rank}.ticks").read_text().split()[-2])
+            for rank, each in enumerate(scene.status()["ranks"]) if rank in LEAVING}
+    scene.nodes.kill(victim)
+    scene.holds.release("source.flush")
+    assert scene.job.wait().status == 125 and f"node {victim} " in scene.job.stderr
+    scene.nodes.start_agent(victim)
+    recovered = scene.nodes.command("recover", "--key", ferry.root / "key")
+    assert recovered.status == 0, recovered
+    group.check_logs()
+    for rank, tick in seen.items():
+        assert int(group.shell("host1", f"tail -1 ticks/rank-{rank}.ticks")) >= tick

@@ -99,11 +99,11 @@ void Partings::look_for_exits() {
     const auto absent =
         std::ranges::find_if(arrival.group, [this](Rank rank) { return !ranks_.find(rank); });
     if (absent == arrival.group.end()) continue;
-    tree_.locate(*absent,
-                 [this, rank = *absent, alive = lifetime_.watch()](const Tree::RankPosition& found) {
-                   if (alive.has_ended() || !found.exited) return;
-                   for (Arrival& each : arrivals_) each.group.erase(rank);
-                 });
+    tree_.locate(*absent, [this, rank = *absent,
+                           alive = lifetime_.watch()](const Tree::RankPosition& found) {
+      if (alive.has_ended() || !found.exited) return;
+      for (Arrival& each : arrivals_) each.group.erase(rank);
+    });
   }
 }
 

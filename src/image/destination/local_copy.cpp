@@ -18,7 +18,8 @@ std::shared_ptr<LocalCopy> LocalCopy::find_or_add(std::uint64_t id, local::Scope
 }
 
 LocalCopy::LocalCopy(const local::Scope& scope)
-    : arrival_(scope, [this] { return free_memory_ ? free_memory_() : UINT64_MAX; }), parted_{scope.copy} {}
+    : arrival_(scope, [this] { return free_memory_ ? free_memory_() : UINT64_MAX; }),
+      parted_{scope.copy} {}
 
 Result<> LocalCopy::receive(Stream& stream, FreeMemory free_memory,
                             const local::Arrival::OnNewStore& on_new_store) {

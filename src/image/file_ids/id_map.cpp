@@ -140,7 +140,9 @@ IdMap map_after_move(const IdMap& at_source, const std::vector<IdPair>& pairs,
 
 void take_over_devices(IdMap& map, const IdMap& other, std::span<const std::uint64_t> devices,
                        const std::vector<IdPair>& pairs) {
-  const auto is_taken = [&](std::uint64_t device) { return std::ranges::count(devices, device) > 0; };
+  const auto is_taken = [&](std::uint64_t device) {
+    return std::ranges::count(devices, device) > 0;
+  };
   std::erase_if(map.devices, [&](const DeviceRule& rule) { return is_taken(rule.real_device); });
   for (const std::uint64_t device : devices) {
     const FileId zero = other.to_virtual({device, 0});

@@ -201,8 +201,8 @@ Result<RestoredIds> restore_file_ids(const Process::State& rank,
   IdMap map = map_after_move(at_source, with_copies(group, at_source, known), group.origin);
   if (const auto& rejoined = group.rejoined) {
     take_over_devices(map, decode_id_table(rejoined->view->id_table), rejoined->devices, known);
-    const Fd order = FERRY_TRY(
-        open_file(seen_by(pid, listing_order_path), O_WRONLY | O_CREAT | O_TRUNC, 0644));
+    const Fd order =
+        FERRY_TRY(open_file(seen_by(pid, listing_order_path), O_WRONLY | O_CREAT | O_TRUNC, 0644));
     FERRY_TRY(write_all(order.get(), as_bytes(rejoined->view->listing_order)));
   }
   const Duration revalidate_until = read_clocks(rank.identity->clocks).monotonic + lifetime;

@@ -371,7 +371,8 @@ Result<bool> Arrival::receive_again(Stream& stream) {
   bool has_changed = false;
   for (NewRoot& root : state_->roots) {
     if (FERRY_TRY(receive_message<bool>(stream)))
-      has_changed |= FERRY_TRY(root.receive_again(stream, {state_->plan->accepted, state_->warnings}));
+      has_changed |=
+          FERRY_TRY(root.receive_again(stream, {state_->plan->accepted, state_->warnings}));
   }
   return has_changed;
 }

@@ -801,7 +801,8 @@ struct Departure::State {
     FERRY_TRY(sources->outside->check());
     FERRY_TRY(check_aliases(sources->roots, pids, scope.accepted));
     FERRY_TRY(check_left_out_disks());
-    const Writers writers = sources->all.empty() ? Writers() : Writers(pids, is_last && !leaves_ranks_running);
+    const Writers writers =
+        sources->all.empty() ? Writers() : Writers(pids, is_last && !leaves_ranks_running);
     std::vector<Tree> trees;
     for (Source& source : sources->all) {
       source.ledger = FERRY_TRY(ledger_of(source));

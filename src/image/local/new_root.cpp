@@ -123,7 +123,8 @@ Result<TreeReceiver::Changes> NewRoot::receive_steps(Stream& stream, const Metad
   TreeReceiver::Changes changes = FERRY_TRY(receiver_->receive(stream, policy));
   for (LedgerBatch news; !(news = FERRY_TRY(receive_message<LedgerBatch>(stream))).empty();)
     FERRY_TRY(append_ledger(ledger_.get(), Ledger(news)));
-  FERRY_TRY(append_states((stored().record.generation == 1 ? origin_ : ids_).get(), changes.at_source));
+  FERRY_TRY(
+      append_states((stored().record.generation == 1 ? origin_ : ids_).get(), changes.at_source));
   FERRY_TRY(append_states(arrived_.get(), changes.of_copies));
   return changes;
 }

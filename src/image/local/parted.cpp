@@ -41,13 +41,15 @@ Result<> send_file_back(Stream& stream, const CopiedFile& copied, const std::str
   FERRY_TRY(send_message(
       stream, ReturnedFile{copied.path, copied.source, status.size, status.times.modified}));
   for (ReturnedBlock block; std::cmp_less(block.offset, status.size); block.offset += block_bytes) {
-    FERRY_TRY(send_message(stream, FERRY_TRY(read_block_at(file.get(), block, status.size, copied.path))));
+    FERRY_TRY(send_message(stream,
+                           FERRY_TRY(read_block_at(file.get(), block, status.size, copied.path))));
     if (FERRY_TRY(receive_message<bool>(stream))) FERRY_TRY(send_block(stream, block.bytes));
   }
   return {};
 }
 
-Result<> take_file_back(Stream& stream, const ReturnedFile& returned, const std::string& host_path) {
+Result<> take_file_back(Stream& stream, const ReturnedFile& returned,
+                        const std::string& host_path) {
   const std::string& path = returned.path;
   const WorkingAt working(path);
   const Fd file = FERRY_TRY(open_file(host_path, O_RDWR | O_NOFOLLOW));
@@ -57,7 +59,8 @@ Result<> take_file_back(Stream& stream, const ReturnedFile& returned, const std:
   if (before.size != returned.size && ftruncate(file.get(), static_cast<off_t>(returned.size)) != 0)
     return fail_errno("cannot write {}", path);
   Bytes buffer;
-  for (ReturnedBlock block; std::cmp_less(block.offset, returned.size); block.offset += block_bytes) {
+  for (ReturnedBlock block; std::cmp_less(block.offset, returned.size);
+       block.offset += block_bytes) {
     const std::uint64_t digest = FERRY_TRY(read_block_at(file.get(), block, returned.size, path));
     const bool differs = FERRY_TRY(receive_message<std::uint64_t>(stream)) != digest;
     FERRY_TRY(send_message(stream, differs));
@@ -112,7 +115,8 @@ Result<> take_back(Stream& stream, const LeftView& view) {
   for (;;) {
     const auto file = FERRY_TRY(receive_message<ReturnedFile>(stream));
     if (file.path.empty()) return send_message(stream, true);
-    FERRY_TRY(take_file_back(stream, file, view.store ? view.store->host_path(file.path) : file.path));
+    FERRY_TRY(
+        take_file_back(stream, file, view.store ? view.store->host_path(file.path) : file.path));
   }
 }
 

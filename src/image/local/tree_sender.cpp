@@ -506,7 +506,7 @@ class TreeSender::Pass {
       for (const Entry& entry : directory.entries) order.names.push_back(entry.name);
       FERRY_TRY(out_.put(std::move(order)));
     } else if (sender_.only_ != nullptr || (plan.before->status == directory.status &&
-               directory.status.times.changed < sender_.walked_)) {
+                                            directory.status.times.changed < sender_.walked_)) {
       return {};
     }
     const Status& status = directory.status;

@@ -17,7 +17,8 @@ std::string mount_namespace_of(int pid) {
 
 ViewUpkeep::ViewUpkeep(const std::vector<Bind>& binds, const std::vector<StoredRoot>& roots,
                        std::optional<ClosedView> closed)
-    : binds_(binds), pinned_(binds),
+    : binds_(binds),
+      pinned_(binds),
       open_files_(closed ? closed->others_files() : std::vector<Bind>()),
       late_(roots),
       closed_(std::move(closed)) {

@@ -156,7 +156,7 @@ class LocalFilesDestination : public DestinationPart {
   std::shared_ptr<LocalCopy> copy_;  // if the rank needs one
   LocalCopy::CopiedFiles copied_;
   std::shared_ptr<const local::LeftView> left_;  // in its place, if the rank comes back
-  SpaceBooking trial_space_;         // of a dry run
+  SpaceBooking trial_space_;                     // of a dry run
   bool is_mounted_ = false;
 };
 

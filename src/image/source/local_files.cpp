@@ -74,7 +74,8 @@ Result<> LocalFiles::capture_parted(Stream& stream, std::span<const std::uint32_
     FERRY_TRY(send_section(stream, local_files_part_name, LocalStage(LocalReturn{})));
     return local::send_back(stream, *returning_, store_.get(), ranks);
   }
-  if (is_in_doubt_.exchange(true)) return fail_transient("an earlier wave's files have not all arrived");
+  if (is_in_doubt_.exchange(true))
+    return fail_transient("an earlier wave's files have not all arrived");
   FERRY_TRY(is_captured_ ? capture_later_wave(stream, ranks) : capture_first_wave(stream));
   FERRY_TRY(receive_message<bool>(stream));
   is_captured_ = true;

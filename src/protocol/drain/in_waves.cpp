@@ -9,9 +9,10 @@
 namespace ferry::protocol::drain {
 namespace {
 
-// With less, the first waves are most of the node, or the copy is short anyway.
+// With fewer ranks the first waves are most of the node. With smaller ones, the freeze of a wave
+// costs as much as its copy.
 constexpr std::size_t wave_units_min = 4;
-constexpr std::uint64_t wave_bytes_min = 256 * mebibyte;
+constexpr std::uint64_t unit_bytes_min = 64 * mebibyte;
 
 // The forecast is rough, and a destination that dies between two waves ends the job.
 constexpr double forecast_share_max = 0.75;
@@ -43,15 +44,16 @@ std::vector<std::vector<Rank>> DrainTask::find_wave_units(
   return units;
 }
 
-// With a spare CPU, a pre-copy and twins cost the job little, and need only one commit.
+// With a spare CPU, a pre-copy and twins cost the job little, and need only one commit. On a
+// crowded node a wave frees no core.
 bool DrainTask::may_go_in_waves(const std::vector<std::vector<Rank>>& units,
                                 const NodeState& node) const {
   if (has_tried_waves_ || options_.dry_run) return false;
   if (options_.method == move::Method::waves) return units.size() > 1;
   if (options_.method != move::Method::automatic || units.size() < wave_units_min ||
-      node.has_spare_cpus())
+      node.has_spare_cpus() || node.running.size() > node.cpus)
     return false;
-  return cargo_of(node).bytes - node.local_files.bytes >= wave_bytes_min;
+  return cargo_of(node).bytes - node.local_files.bytes >= units.size() * unit_bytes_min;
 }
 
 // The first transfer is prepared. Returns false if it is to go on as any other.

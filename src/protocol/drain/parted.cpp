@@ -33,7 +33,8 @@ bool DrainTask::holds_back_attempts() const {
 void DrainTask::follow_parting(const NodeState& node, Instant now) {
   if (waves_ || !moving_.empty() || parting_->gate == Parting::Gate::closing) return;
   if (parting_->next_recall) return recall(node, now);
-  if (parting_->ahead.empty() || (is_gated() && !has_ranks_behind(node))) return end_parting(parting_->ahead.empty());
+  if (parting_->ahead.empty() || (is_gated() && !has_ranks_behind(node)))
+    return end_parting(parting_->ahead.empty());
   if (!is_gated() || request_ || !is_refused_halfway(node)) return;
   parting_->next_recall = now;
   recall(node, now);
@@ -73,7 +74,8 @@ Recall DrainTask::make_recall() const {
 
 void DrainTask::recall(const NodeState& node, Instant now) {
   const auto is_back = [&](const auto& entry) { return node.running.contains(entry.first); };
-  if (const bool are_back = std::ranges::all_of(parting_->ahead, is_back); are_back || parting_->is_recall_over) {
+  if (const bool are_back = std::ranges::all_of(parting_->ahead, is_back);
+      are_back || parting_->is_recall_over) {
     for (const auto& [rank, epoch] : parting_->ahead) attempts_.at(rank) = {};
     for (auto& [rank, attempts] : attempts_) attempts.stalls = attempts.backoffs = 0;
     return end_parting(are_back);

@@ -87,7 +87,8 @@ StorePtr LocalFilesCargo::on_departed(Rank rank) {
 
 void LocalFilesCargo::on_resumed(Rank rank) {
   resumed_.insert(rank);
-  if (noted_ && !files_->is_parted() && resumed_.size() == ranks_.size()) note_copy(home::StoreStage::obsolete);
+  if (noted_ && !files_->is_parted() && resumed_.size() == ranks_.size())
+    note_copy(home::StoreStage::obsolete);
 }
 
 home::StoreEntry LocalFilesCargo::describe_copy(home::StoreStage stage) const {
