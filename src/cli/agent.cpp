@@ -145,6 +145,10 @@ Result<int> serve(const AgentArguments& options) {
   log_info("agent started: ferry {} on host {}, port {}", FERRY_VERSION, own_host_name(),
            address->port);
   raise_descriptor_limit();
+  // Once threads share the table of descriptors, the kernel takes tens of milliseconds to grow it,
+  // and that would happen in a freeze.
+  constexpr int descriptors_of_a_full_node = 4095;
+  Fd(fcntl(socket.get(), F_DUPFD_CLOEXEC, descriptors_of_a_full_node)).reset();
   std::ignore = keeper_program();  // before an upgrade can replace it
   // By default malloc raises this threshold by itself, and every thread's arena then keeps a move's
   // buffers.

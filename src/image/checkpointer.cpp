@@ -99,6 +99,7 @@ struct Checkpointer::State : LeavingRank {
     image.emplace();
     for (const auto& part : parts) FERRY_TRY(part->capture(found));
     files = std::move(found.table);
+    memory().on_captured();
     return {};
   }
 
@@ -113,6 +114,7 @@ struct Checkpointer::State : LeavingRank {
   }
 
   void resume() {
+    memory().end_check();
     freezer.thaw();
     for (const auto& part : std::views::reverse(parts)) part->resume();
     image.reset();
@@ -131,7 +133,9 @@ Checkpointer::Checkpointer(Process& process, AcceptedLosses accepted, FreeMemory
   process.state().accepted = std::move(accepted);
 }
 
-Checkpointer::~Checkpointer() = default;
+Checkpointer::~Checkpointer() {
+  state_->memory().end_check();
+}
 
 void Checkpointer::set_survey(const std::shared_ptr<HostSurvey>& survey) {
   state_->process.shared_survey = survey;
@@ -174,6 +178,18 @@ Result<> Checkpointer::send_ahead(Streams streams, PrecopyProgress& precopy_prog
   FERRY_CHECK(!state_->freezer.is_stopped() && !streams.empty());
   for (const auto& part : std::views::reverse(state_->parts))
     FERRY_TRY(part->send_ahead(streams, precopy_progress, tracking));
+  if (precopy_progress.started) state_->observe();
+  return {};
+}
+
+// Memory goes last, since its chase lasts until the freeze.
+Result<> Checkpointer::chase(Streams streams, PrecopyProgress& precopy_progress) {
+  FERRY_CHECK(!state_->freezer.is_stopped() && !streams.empty());
+  for (const auto& part : std::views::reverse(state_->parts)) {
+    if (part.get() != &state_->memory())
+      FERRY_TRY(part->send_ahead(streams, precopy_progress, Tracking::inexact));
+  }
+  FERRY_TRY(state_->memory().chase(streams, precopy_progress));
   if (precopy_progress.started) state_->observe();
   return {};
 }

@@ -2,9 +2,11 @@
 
 #include <filesystem>
 
+#include "base/catching.h"
 #include "image/files/notes.h"
 #include "image/files/others_maps.h"
 #include "image/files/sharers.h"
+#include "image/numa/slices.h"
 #include "image/proc.h"
 #include "image/trace/smaps.h"
 
@@ -59,25 +61,42 @@ const std::vector<NeighbourRank>& HostSurvey::ranks_with_ipc_notes() {
   });
 }
 
-Result<HostSurvey::Uses> HostSurvey::scan_uses() {
-  Uses uses;
+Result<HostSurvey::Uses> HostSurvey::scan_uses(bool on_every_cpu) {
   const int self = getpid();
-  for (const int pid : FERRY_TRY(list_proc(self, ".."))) {
-    if (pid == 0 || pid == self) continue;
-    const std::optional<std::string> maps = read_maps_unless_stuck(pid);
-    if (!maps) uses.stuck.insert(pid);
-    for (const SmapsEntry& entry : parse_smaps(maps ? std::string_view(*maps) : "")) {
-      if (!entry.shared()) continue;
-      uses.by_path.emplace(entry.name, pid);
-      uses.by_inode.emplace(entry.inode, pid);
-    }
-    for (const auto& [path, link] : open_for_writing(pid)) uses.by_path.emplace(path, pid);
+  const std::vector<int> pids = FERRY_TRY(list_proc(self, ".."));
+  std::vector<Result<Uses>> found(pids.size());
+  const auto scan = [&](std::size_t i) {
+    if (pids[i] != 0 && pids[i] != self)
+      found[i] = catching([&]() -> Result<Uses> { return uses_of(pids[i]); });
+  };
+  if (on_every_cpu) on_all_cpus(pids.size(), scan);
+  for (std::size_t i = 0; !on_every_cpu && i < pids.size(); ++i) scan(i);
+  Uses uses;
+  for (Result<Uses>& each : found) {
+    if (!each) return tl::unexpected(each.error());
+    uses.by_path.merge(each->by_path);
+    uses.by_inode.merge(each->by_inode);
+    uses.stuck.merge(each->stuck);
   }
   return uses;
 }
 
-Result<std::set<int>> HostSurvey::possible_sharers(const std::string& path, std::uint64_t inode) {
-  const Result<Uses>& uses = uses_.get(scan_uses);
+HostSurvey::Uses HostSurvey::uses_of(int pid) {
+  Uses uses;
+  const std::optional<std::string> maps = read_maps_unless_stuck(pid);
+  if (!maps) uses.stuck.insert(pid);
+  for (const SmapsEntry& entry : parse_smaps(maps ? std::string_view(*maps) : "")) {
+    if (!entry.shared()) continue;
+    uses.by_path.emplace(entry.name, pid);
+    uses.by_inode.emplace(entry.inode, pid);
+  }
+  for (const auto& [path, link] : open_for_writing(pid)) uses.by_path.emplace(path, pid);
+  return uses;
+}
+
+Result<std::set<int>> HostSurvey::possible_sharers(const std::string& path, std::uint64_t inode,
+                                                   bool is_stopped) {
+  const Result<Uses>& uses = uses_.get([&] { return scan_uses(is_stopped); });
   if (!uses) return tl::unexpected(uses.error());
   std::set<int> pids = uses->stuck;
   for (auto [use, end] = uses->by_path.equal_range(path); use != end; ++use)

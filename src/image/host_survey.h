@@ -40,8 +40,10 @@ class HostSurvey {
   // Those that have made or looked up a System V object or a message queue.
   const std::vector<NeighbourRank>& ranks_with_ipc_notes();
 
-  // The processes that may have a file open for writing, or share its pages.
-  Result<std::set<int>> possible_sharers(const std::string& path, std::uint64_t inode);
+  // The processes that may have a file open for writing, or share its pages. For a rank that
+  // is stopped, the scan takes all CPUs.
+  Result<std::set<int>> possible_sharers(const std::string& path, std::uint64_t inode,
+                                         bool is_stopped);
 
   // Those that have something open by that path, in any way.
   std::set<int> possible_holders(const std::string& path);
@@ -53,7 +55,8 @@ class HostSurvey {
     std::set<int> stuck;  // in the kernel, so that their mappings cannot be read
   };
 
-  static Result<Uses> scan_uses();
+  static Uses uses_of(int pid);
+  static Result<Uses> scan_uses(bool on_every_cpu);
 
   const std::vector<NeighbourRank> ranks_;
   SharedScan<std::map<std::string, NeighbourRank>> by_namespace_;

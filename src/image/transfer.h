@@ -38,6 +38,12 @@ struct PrecopyProgress {
   std::atomic<bool> started = false;  // stays false for a process too small to be worth a pre-copy
   std::atomic<bool> dirty_tracking = false;
   std::atomic<std::uint64_t> unchanged_bytes = 0;  // roughly what a freeze would not even read
+
+  // The rest is for a chase.
+  std::atomic<bool> chases_until_cut_short = false;  // or else it ends once it has caught up
+  std::atomic<bool> has_caught_up = false;           // as far as it can
+  std::atomic<double> written_bytes_per_second = 0;
+  std::atomic<double> sent_bytes_per_second = 0;  // while there were pages to send
 };
 
 // In their order. The process is stopped at the first and at the last two.
@@ -142,6 +148,10 @@ class Checkpointer {
   // too.
   enum class Tracking : std::uint8_t { off, inexact, if_possible };
   Result<> send_ahead(Streams streams, PrecopyProgress& precopy_progress, Tracking tracking);
+
+  // In place of send_ahead(), for a process that rewrites its memory more slowly than the streams
+  // carry it: sends all of that, each piece just after it was written.
+  Result<> chase(Streams streams, PrecopyProgress& precopy_progress);
 
   // After any pre-copy, while the process runs: sends a snapshot, which a twin runs forward at the
   // destination. A twin that fails is no error, and `progress` tells of it. That must outlive this.

@@ -4,6 +4,7 @@
 #include <thread>
 
 #include "base/log.h"
+#include "base/timeouts/chase.h"
 #include "base/timeouts/moves.h"
 #include "base/timeouts/slices.h"
 
@@ -44,7 +45,8 @@ class MeteredStream : public Stream {
                                            : throttle_->take(bytes.size(), now);
       std::this_thread::sleep_until(turn.begins);
       const ByteView part = bytes.first(turn.bytes);
-      FERRY_TRY(watch(yielding ? throttle_->write_yielding(*stream_, part) : stream_->write(part)));
+      FERRY_TRY(watch(yielding ? throttle_->write_yielding(*stream_, part, *meter_)
+                               : stream_->write(part)));
       meter_->bytes += turn.bytes;
       if (turn.begins <= now) meter_->unthrottled_bytes += turn.bytes;
       bytes = bytes.subspan(turn.bytes);
@@ -108,17 +110,29 @@ Throttle::Turn Throttle::take_yielding(std::size_t wanted, Instant now, const Me
   const std::lock_guard lock(mutex_);
   const std::uint64_t cap = bytes_per_second_;
   const std::uint64_t planned = meter.planned_bytes_per_second;
-  const std::uint64_t paced = planned > 0 ? planned : pacer_.bytes_per_second(now);
+  const std::uint64_t paced = meter.chases  ? chase_pacer_.bytes_per_second()
+                              : planned > 0 ? planned
+                                            : pacer_.bytes_per_second(now);
   const std::uint64_t rate = cap == 0 || paced == 0 ? cap + paced : std::min(cap, paced);
   const std::size_t burst = std::clamp(rate / bursts_per_second, burst_bytes_min, burst_bytes_max);
+  if (meter.chases && (!meter.shares_cpus || rate == 0)) {
+    free_at_ = std::max(free_at_, now - timeouts::chase_oversleep);
+    return take_at(rate, std::min(wanted, 2 * (rate == 0 ? burst_bytes_max : burst)), now);
+  }
   if (!meter.shares_cpus) return take_at(rate, std::min(wanted, burst), now);
   // Catching up would fill the link's queue, and one CPU would then have to empty that alone.
   free_at_ = std::max(free_at_, now);
   return take_at(rate, rate == 0 ? wanted : slice_of(wanted, rate / meter.cpu_count), now);
 }
 
-Result<> Throttle::write_yielding(Stream& stream, ByteView bytes) {
+Result<> Throttle::write_yielding(Stream& stream, ByteView bytes, const Meter& meter) {
+  const bool was_queued = meter.chases && await_empty_queue(stream.socket());
   std::unique_lock lock(mutex_);
+  if (meter.chases) {
+    chase_pacer_.note_write(bytes.size(), was_queued, Clock::now());
+    lock.unlock();
+    return stream.write(bytes);
+  }
   pacer_.begin_write(Clock::now());
   lock.unlock();
   Result<> written = stream.write(bytes);

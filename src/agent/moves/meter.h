@@ -6,6 +6,7 @@
 #include <memory>
 #include <mutex>
 
+#include "agent/moves/chase_pacer.h"
 #include "agent/moves/precopy_pacer.h"
 #include "base/stream.h"
 #include "base/time.h"
@@ -30,7 +31,7 @@ class Throttle {
 
   // Like take(), but for a pre-copy, which also leaves room for the job's own traffic.
   Turn take_yielding(std::size_t wanted, Instant now, const Meter& meter);
-  Result<> write_yielding(Stream& stream, ByteView bytes);
+  Result<> write_yielding(Stream& stream, ByteView bytes, const Meter& meter);
 
  private:
   Turn take_at(std::uint64_t rate, std::size_t bytes, Instant now);
@@ -40,11 +41,13 @@ class Throttle {
   std::mutex mutex_;
   Instant free_at_;
   PrecopyPacer pacer_;
+  ChasePacer chase_pacer_;
 };
 
 struct Meter {
   std::atomic<bool> yielding = false;
   std::atomic<std::uint64_t> planned_bytes_per_second = 0;  // while yielding; 0: as the pacer says
+  std::atomic<bool> chases = false;       // while yielding, it goes by the ChasePacer
   std::atomic<bool> shares_cpus = false;  // with running ranks, since none is spare
   std::size_t cpu_count = 1;              // that its streams are spread over
   std::atomic<std::uint64_t> bytes = 0;

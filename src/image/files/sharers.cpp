@@ -118,7 +118,7 @@ Result<> check_unshared(int pid, const std::vector<File>& files, Travel travel, 
   const NeighbourRank* const own = host.rank_in(own_space);
   std::set<int> others;
   for (const auto& [inode, file] : ours)
-    others.merge(FERRY_TRY(host.possible_sharers(file->path, inode.second)));
+    others.merge(FERRY_TRY(host.possible_sharers(file->path, inode.second, is_stopped)));
   FileObstacles found;
   for (const int other : others) {
     const std::string space = pid_namespace_of(other);

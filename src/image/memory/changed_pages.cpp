@@ -44,6 +44,17 @@ Result<Ranges> changed_pages(int pagemap, const Ranges& within, Backing backing,
   return pages;
 }
 
+Result<Ranges> resident_pages(int pagemap, const Ranges& pages) {
+  Ranges resident;
+  for (const Range& span : bridging_gaps(pages)) {
+    auto found =
+        scan_pages(pagemap, span, {.all_of = page_is::present, .none_of = page_is::zero_page});
+    if (!found) found = read_pagemap(pagemap, span, is_present);
+    for (const Range& run : FERRY_TRY(std::move(found))) append(resident, run);
+  }
+  return intersection(pages, resident);
+}
+
 Result<Ranges> shared_anonymous_pages(int pagemap, const Ranges& pages) {
   const auto is_shared = [](std::uint64_t entry) {
     return is_present(entry) && is_changed(entry) && !is_exclusive(entry);

@@ -17,6 +17,9 @@ enum class Backing : bool { anonymous, file };
 Result<Ranges> changed_pages(int pagemap, const Ranges& within, Backing backing,
                              Doubtful doubtful = Doubtful::included);
 
+// Those of the anonymous pages that the process can read without a fault.
+Result<Ranges> resident_pages(int pagemap, const Ranges& pages);
+
 // Those of the pages that are in memory, belong to no file, and are mapped more than once.
 Result<Ranges> shared_anonymous_pages(int pagemap, const Ranges& pages);
 

@@ -3,16 +3,22 @@
 #include <algorithm>
 
 #include "base/random.h"
+#include "image/scanner/job.h"
 #include "image/wire.h"
 
 namespace ferry::image {
+namespace {
+
+constexpr std::array<std::byte, page_bytes> page_of_zeros{};
+
+}  // namespace
 
 bool is_zero(ByteView page) {
-  static constexpr std::array<std::byte, page_bytes> zeros{};
-  return std::memcmp(page.data(), zeros.data(), page_bytes) == 0;
+  return std::memcmp(page.data(), page_of_zeros.data(), page_bytes) == 0;
 }
 
 PageDigests::PageDigests(Ranges pages) : pages_(std::move(pages)), seed_(random_number()) {
+  digest_of_zeros_ = wide_digest_of(page_of_zeros, seed_);
   entries_.reserve(size_of(pages_) / page_bytes);
   for (const Range& run : pages_) {
     for (Address page = run.start; page < run.end(); page += page_bytes) entries_.push_back({page});
@@ -46,6 +52,17 @@ Ranges PageDigests::unwatched_in(const Ranges& pages) {
     }
   }
   return unwatched;
+}
+
+bool PageDigests::holds(const Entry& entry, ByteView contents) const {
+  return entry.filled ? wide_digest_of(contents, seed_) == entry.digest : is_zero(contents);
+}
+
+PageDigests::Digest PageDigests::digest_of(Range block) {
+  Digest digest{};
+  for (const Entry& entry : entries(block))
+    digest = scanner::with_next_page(digest, entry.filled ? entry.digest : digest_of_zeros_);
+  return digest;
 }
 
 bool PageDigests::update(Entry& entry, ByteView contents) const {

@@ -36,6 +36,13 @@ class PageDigests {
   Entries entries_in(const Ranges& pages);
   Ranges unwatched_in(const Ranges& pages);
 
+  // Whether the destination has these contents there.
+  bool holds(const Entry& entry, ByteView contents) const;
+
+  // What the scanner gives for these pages with seed(), if they are as the destination has them.
+  Digest digest_of(Range block);
+  std::uint64_t seed() const { return seed_; }
+
   // Returns whether the page must be sent. If so, the entry records it as sent.
   bool update(Entry& entry, ByteView contents) const;
 
@@ -49,6 +56,7 @@ class PageDigests {
   Ranges pages_;
   std::vector<Entry> entries_;
   std::uint64_t seed_ = 0;
+  Digest digest_of_zeros_{};
 };
 
 }  // namespace ferry::image

@@ -231,20 +231,29 @@ Result<> PageSender::end() {
   return send_message(stream_, Message(End{}));
 }
 
+Result<> send_on_each(Streams streams, PageSender::Compression compression,
+                      const SendOnStream& send) {
+  FERRY_TRY(send_message(*streams.front(), static_cast<std::uint32_t>(streams.size())));
+  std::atomic<std::size_t> next = 0;
+  return on_each(streams, [&](Stream& stream) -> Result<> {
+    const PinnedThread pinned(stream.cpu_place());
+    PageSender sender(stream, compression);
+    FERRY_TRY(send(sender, next++));
+    return sender.end();
+  });
+}
+
 Result<> send_batches(Streams streams, PageSender::Compression compression, std::size_t count,
                       const SendBatch& send) {
   std::atomic<std::size_t> next = 0;
   static const auto senders = std::make_shared<char>();  // each has a reference
   const std::shared_ptr<char> counted(senders, nullptr);
   const bool uses_all = count > few_batches || counted.use_count() <= many_senders;
-  const std::uint32_t used = uses_all ? streams.size() : 1;
-  FERRY_TRY(send_message(*streams.front(), used));
-  return on_each(streams.first(used), [&](Stream& stream) -> Result<> {
-    const PinnedThread pinned(stream.cpu_place());
-    PageSender sender(stream, compression);
+  const auto take_batches = [&](PageSender& sender, std::size_t) -> Result<> {
     for (std::size_t batch = 0; (batch = next++) < count;) FERRY_TRY(send(sender, batch));
-    return sender.end();
-  });
+    return {};
+  };
+  return send_on_each(uses_all ? streams : streams.first(1), compression, take_batches);
 }
 
 Result<> receive_pages(const RemoteMemory& memory, const NearMemory& near, Streams streams,

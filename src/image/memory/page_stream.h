@@ -58,13 +58,18 @@ class PageSender {
   CompressionChoice choice_;
 };
 
+// Calls `send` once for each stream, with one thread for each.
+using SendOnStream = std::function<Result<>(PageSender& sender, std::size_t stream)>;
+Result<> send_on_each(Streams streams, PageSender::Compression compression,
+                      const SendOnStream& send);
+
 // Distributes the batches from 0 up to `count` over the streams, with one thread for each stream.
 // A few batches all take the first stream.
 using SendBatch = std::function<Result<>(PageSender& sender, std::size_t batch)>;
 Result<> send_batches(Streams streams, PageSender::Compression compression, std::size_t count,
                       const SendBatch& send);
 
-// Receives everything that one send_batches() sends.
+// Receives everything that one call of those two sends.
 Result<> receive_pages(const RemoteMemory& memory, const NearMemory& near, Streams streams,
                        const HugePageArea& area = {});
 

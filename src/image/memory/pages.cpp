@@ -29,6 +29,25 @@ bool starts_as_zeros(const Layout& layout, Address page) {
   return mapping.contents == Contents::all_pages || !mapping.file;
 }
 
+// Shared by the streams' threads.
+class LateBatches {
+ public:
+  explicit LateBatches(std::shared_future<Ranges> pages) : pages_(std::move(pages)) {}
+
+  // Waits until the pages are known. Returns null if none is left.
+  const Ranges* take() {
+    const std::scoped_lock lock(mutex_);
+    if (!batches_) batches_ = cut_into_batches(pages_.get(), batch_bytes);
+    return next_ < batches_->size() ? &(*batches_)[next_++] : nullptr;
+  }
+
+ private:
+  std::mutex mutex_;
+  std::shared_future<Ranges> pages_;
+  std::optional<std::vector<Ranges>> batches_;
+  std::size_t next_ = 0;
+};
+
 }  // namespace
 
 Result<Ranges> find_pages(int pid, const Layout& layout, const Ranges& settled) {
@@ -70,15 +89,23 @@ Result<Ranges> send_pages(const PageSource& source, const Layout& layout, PageDi
   const auto is_needed = [&](Address page, ByteView contents) {
     return page_digests.update(page, contents, starts_as_zeros(layout, page));
   };
+  const auto send_batch = [&](PageSender& sender, const Ranges& batch) -> Result<> {
+    const ByteView bytes = FERRY_TRY(source.read(sender, batch));
+    return sender.send_from(source.pid, batch, bytes, is_needed);
+  };
+  LateBatches late(source.late_pages);
   const auto send = [&](PageSender& sender, std::size_t turn) -> Result<> {
-    const std::size_t first = (turn % lanes * lane_size + turn / lanes) * turn_size;
-    for (const Ranges& batch : std::span(batches).subspan(first, turn_size)) {
-      const ByteView bytes = FERRY_TRY(source.read(sender, batch));
-      FERRY_TRY(sender.send_from(source.pid, batch, bytes, is_needed));
+    if (turn >= lanes * lane_size) {
+      while (const Ranges* batch = late.take()) FERRY_TRY(send_batch(sender, *batch));
+      return {};
     }
+    const std::size_t first = (turn % lanes * lane_size + turn / lanes) * turn_size;
+    for (const Ranges& batch : std::span(batches).subspan(first, turn_size))
+      FERRY_TRY(send_batch(sender, batch));
     return {};
   };
-  FERRY_TRY(send_batches(streams, source.compression, lanes * lane_size, send));
+  const std::size_t late_turns = source.late_pages.valid() ? streams.size() : 0;
+  FERRY_TRY(send_batches(streams, source.compression, lanes * lane_size + late_turns, send));
   return difference(difference(page_digests.pages(), settled), pages);
 }
 

@@ -2,6 +2,8 @@
 // supplies anyway, and the pre-copied pages that have not changed.
 #pragma once
 
+#include <future>
+
 #include "image/memory/mappings.h"
 #include "image/memory/page_digests.h"
 #include "image/memory/page_stream.h"
@@ -18,6 +20,8 @@ struct PageSource {
   // Returns the bytes of a batch: those from sender.read(), or the caller's own.
   std::function<Result<ByteView>(PageSender& sender, const Ranges& batch)> read;
   PageSender::Compression compression = PageSender::Compression::while_it_pays;
+  // If valid: the settled pages that turn out to have changed. They follow the others.
+  std::shared_future<Ranges> late_pages;
 };
 
 Result<PageSource> pages_of_frozen(FrozenReader& reader, const Layout& layout,

@@ -6,6 +6,7 @@
 #include "image/memory/page_stream.h"
 #include "image/memory/poisoned_pages.h"
 #include "image/memory/sparse_blocks.h"
+#include "image/numa/spare_cpus.h"
 #include "image/parts/each_process.h"
 #include "image/parts/list.h"
 #include "image/parts/memory_source.h"
@@ -87,10 +88,12 @@ class MemoryDestination : public DestinationPart {
     return rank().tracer.run([&] { return target.keep_pages_small(blocks.sparse); });
   }
 
-  Result<> fill(RestoreTarget& target, Streams streams) {
+  Result<> fill(RestoreTarget& target, Streams streams, bool on_spare_cpus = false) {
     Tracee& tracee = target.tracee();
     const HugePageArea area =
         FERRY_TRY(rank().tracer.run([&] { return HugePageArea::map(tracee, dense_blocks_); }));
+    std::optional<OnCpus> placed;
+    if (on_spare_cpus) placed.emplace(cpus_unused_by_guests());
     FERRY_TRY(receive_pages(target.memory(), *near_, streams, area));
     if (area.is_empty()) return {};
     return rank().tracer.run([&] { return area.move_into_place(tracee); });
@@ -110,8 +113,8 @@ class MemoryDestination : public DestinationPart {
     return receive_blocks(*streams.front(), rank().tree.main());
   }
 
-  Result<> take(PrecopyRound, Streams streams) {
-    FERRY_TRY(fill(rank().tree.main(), streams));
+  Result<> take(PrecopyRound round, Streams streams) {
+    FERRY_TRY(fill(rank().tree.main(), streams, round.is_chase));
     return send_message(*streams.front(), true);
   }
 

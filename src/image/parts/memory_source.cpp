@@ -56,6 +56,7 @@ Result<> MemorySource::inspect(Inspection& found) {
 }
 
 Result<> MemorySource::begin_freeze(Inspection& found) {
+  if (chase_) check_.emplace(*chase_, precopy_->page_digests(), rank().main_pid);
   FERRY_TRY(rank().freezer.trace([this] {
     Tracee& main = rank().freezer.tree().main().tracee();
     return replay_ ? replay_->end_recording(main)
@@ -125,13 +126,9 @@ Result<> MemorySource::send_ahead(Streams streams, PrecopyProgress& progress,
   ProbeMeeting meeting;
   FERRY_TRY(begin_precopy(tracking));
   if (!precopy_) return {};
-  progress.started = true;
-  progress.dirty_tracking = tracks_writes();
   std::jthread marking = place_smaps_cursors();
   Stream& stream = *streams.front();
-  FERRY_TRY(send_memory_stage(stream, early_));
-  FERRY_TRY(send_message(
-      stream, classify_blocks(rank().main_pid, early_, precopy_->page_digests().pages())));
+  FERRY_TRY(announce_precopy(stream, progress));
   while (precopy_->another_round_pays()) {
     if (precopy_->is_first_pass_next()) {
       if (marking.joinable()) marking.join();  // the probe splits the mappings that it looks for
@@ -144,6 +141,30 @@ Result<> MemorySource::send_ahead(Streams streams, PrecopyProgress& progress,
     FERRY_TRY(receive_message<bool>(stream));
   }
   return {};
+}
+
+// The tracker protects no page. It serves only the cursors for smaps.
+Result<> MemorySource::chase(Streams streams, PrecopyProgress& progress) {
+  FERRY_CHECK(!precopy_);
+  FERRY_TRY(begin_precopy(Checkpointer::Tracking::inexact));
+  if (!precopy_) return {};
+  const std::jthread marking = place_smaps_cursors();
+  Stream& stream = *streams.front();
+  FERRY_TRY(announce_precopy(stream, progress));
+  chase_.emplace(*precopy_, stream.cpu_place().has_value());
+  for (int round = 0; round < 2 && !progress.cut_short; ++round) {
+    FERRY_TRY(send_memory_stage(stream, PrecopyRound{.is_chase = true}));
+    FERRY_TRY(chase_->send_round(streams, progress));
+    FERRY_TRY(receive_message<bool>(stream));
+  }
+  return {};
+}
+
+Result<> MemorySource::announce_precopy(Stream& stream, PrecopyProgress& progress) {
+  progress.started = true;
+  progress.dirty_tracking = tracks_writes();
+  FERRY_TRY(send_memory_stage(stream, early_));
+  return send_message(stream, classify_blocks(rank().main_pid, early_, precopy_->pages()));
 }
 
 Result<> MemorySource::start_twin(Streams streams, const TwinOptions& options,
@@ -191,6 +212,13 @@ Result<> MemorySource::capture(const Inspection& found) {
                                 });
 }
 
+void MemorySource::on_captured() {
+  if (!check_) return;
+  Image& main = rank().image->processes.front();
+  check_->start(still_mapped(early_, layout_of(main)), rank().freezer,
+                rank().freezer.tree().process(main).tracee());
+}
+
 Result<Bytes> MemorySource::save(Streams streams, TreeImage& unsent) {
   held_ = replay_ ? FERRY_TRY(compare_with_twin(*streams.front()))
                   : take_precopied_memory(layout_of(unsent.processes.front()));
@@ -204,11 +232,13 @@ Result<> MemorySource::send(Streams streams) {
       FERRY_TRY(send_memory(processes.front(), std::exchange(held_, {}), streams));
   for (const Image& other : std::span(processes).subspan(1))
     FERRY_TRY(send_memory(other, {}, streams));
+  check_.reset();
   return send_message(*streams.front(), given_up);
 }
 
 void MemorySource::resume() {
   end_replay();
+  chase_.reset();
   precopy_.reset();
   is_newly_stopped_ = false;
 }
@@ -308,6 +338,7 @@ HeldMemory MemorySource::take_precopied_memory(const Layout& layout) {
   precopy_->page_digests().keep_only(kept);
   Ranges unchanged = intersection(precopy_->unchanged(), kept);
   log_unread(rank().main_pid, unchanged);
+  if (check_) unchanged = check_->pages();
   return {std::move(unchanged), std::move(precopy_->page_digests())};
 }
 
@@ -326,7 +357,8 @@ Result<HeldMemory> MemorySource::compare_with_twin(Stream& stream) {
 Result<Ranges> MemorySource::send_memory(const Image& of, HeldMemory held, Streams streams) {
   const Layout& layout = of.resources.layout;
   FrozenReader reader(rank().freezer.tree().process(of).memory());
-  const PageSource source = FERRY_TRY(pages_of_frozen(reader, layout, held.settled));
+  PageSource source = FERRY_TRY(pages_of_frozen(reader, layout, held.settled));
+  if (check_ && &of == &rank().image->processes.front()) source.late_pages = check_->changed();
   Ranges given_up = FERRY_TRY(send_pages(source, layout, held.digests, held.settled, streams));
   FERRY_TRY(send_message(*streams.front(), FERRY_TRY(reader.poisoned_pages())));
   return given_up;

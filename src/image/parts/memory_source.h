@@ -8,6 +8,7 @@
 #include "image/parts/passing_state.h"
 #include "image/precopy/probe_meeting.h"
 #include "image/precopy/smaps_cursors.h"
+#include "image/source/chased_pages.h"
 #include "image/source/replay_source.h"
 
 namespace ferry::image {
@@ -30,8 +31,13 @@ class MemorySource : public SourcePart {
 
   // These are as in Checkpointer.
   Result<> try_dirty_tracking();
+  Result<> chase(Streams streams, PrecopyProgress& progress);
   Result<> start_twin(Streams streams, const TwinOptions& options, ReplayProgress& progress);
   Result<bool> forward_log();  // false if there is no twin
+
+  // The process may have further threads from the first of these calls until the second, or send().
+  void on_captured();
+  void end_check() { check_.reset(); }
 
  private:
   Result<> begin_freeze(Inspection& found);
@@ -40,6 +46,7 @@ class MemorySource : public SourcePart {
   void end_replay();
   Result<DirtyTracker> track_writes(const Ranges& pages);
   Result<> begin_precopy(Checkpointer::Tracking tracking);
+  Result<> announce_precopy(Stream& stream, PrecopyProgress& progress);
   void track_exactly(ProbeMeeting& meeting);
   Ranges probe_pins(const Ranges& pages);
   bool tracks_writes() const;
@@ -51,12 +58,14 @@ class MemorySource : public SourcePart {
 
   Layout early_;
   std::optional<Precopy> precopy_;
+  std::optional<Chase> chase_;
   SmapsCursors smaps_cursors_;
   std::string forecast_smaps_;          // of the main process
   std::optional<ReplaySource> replay_;  // from start_twin() on, unless the snapshot failed
   PassingState logging_;
-  bool is_newly_stopped_ = false;  // from quiesce() until the next inspection
-  HeldMemory held_;                // of the main process, from save() until send()
+  bool is_newly_stopped_ = false;     // from quiesce() until the next inspection
+  HeldMemory held_;                   // of the main process, from save() until send()
+  std::optional<ChasedPages> check_;  // in the freeze after a chase
 };
 
 inline Layout& layout_of(Image& process) {

@@ -44,15 +44,18 @@ class Precopy {
   const Ranges& pages() const { return page_digests_.pages(); }
   PageDigests& page_digests() { return page_digests_; }
 
+  // A Chase uses these in place of the rounds. Threads may work on different pages at once.
+  const RemoteMemory& memory() const { return memory_; }
+  Result<> send(PageSender& sender, const PageDigests::Entries& entries,
+                const PrecopyProgress& precopy_progress);
+  Result<> prefault(PageSender& sender, const Ranges& pages);
+
  private:
   Result<> look_again(Streams streams, PrecopyProgress& precopy_progress);
   Result<> send_clean(Streams streams, PrecopyProgress& precopy_progress);
   Result<> send_written(Streams streams, const PrecopyProgress& precopy_progress);
   void update_progress(PrecopyProgress& precopy_progress);
 
-  Result<> send(PageSender& sender, const PageDigests::Entries& entries,
-                const PrecopyProgress& precopy_progress);
-  Result<> prefault(PageSender& sender, const Ranges& pages);
   void watch(const PageDigests::Entries& entries);
   void protect(Range span);
   void update_exactly_tracked();

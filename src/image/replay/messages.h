@@ -55,7 +55,9 @@ struct Prediction {
 
 // The sections that the memory part sends ahead. A pre-copy begins with an early layout and its
 // sparse blocks. Each of its rounds has pages on all streams, and is acknowledged.
-struct PrecopyRound {};
+struct PrecopyRound {
+  bool is_chase = false;  // the ranks of earlier waves may run at the destination
+};
 using MemoryStage =
     std::variant<Layout, PrecopyRound, ReplayRequest, Snapshot, LogChunk, DigestRequest>;
 

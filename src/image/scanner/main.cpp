@@ -15,11 +15,16 @@ namespace ferry::image::scanner {
 namespace {
 
 constexpr std::uint64_t pieces_per_turn = 16;
+constexpr std::uint64_t page_bytes = 4096;
 
 void digest(Piece& piece, std::uint64_t seed) {
-  const XXH128_hash_t hash =
-      XXH3_128bits_withSeed(reinterpret_cast<const void*>(piece.start), piece.size, seed);
-  piece.result = {hash.low64, hash.high64};
+  Digest result{};
+  for (std::uint64_t page = piece.start; page < piece.start + piece.size; page += page_bytes) {
+    const XXH128_hash_t hash =
+        XXH3_128bits_withSeed(reinterpret_cast<const void*>(page), page_bytes, seed);
+    result = with_next_page(result, {hash.low64, hash.high64});
+  }
+  piece.result = result;
 }
 
 }  // namespace

@@ -19,6 +19,8 @@ struct PrecopyState {
   std::uint64_t sent_bytes = 0;
   std::uint64_t unsent_bytes = 0;  // the bytes that a freeze would have to send now
   std::uint64_t hot_bytes = 0;     // those of them that the rank has been seen to write
+  double written_bytes_per_second = 0;
+  double sent_bytes_per_second = 0;
 };
 
 bool has_time_to_precopy(std::span<const PrecopyState> precopies, Instant now, Instant due);

@@ -26,6 +26,7 @@ class Source {
     bool precopies = true;
     bool awaits_method = false;     // the pre-copy waits for choose_method()
     std::uint64_t oldest_open = 0;  // for the Invite
+    bool is_wave = false;           // the node's other ranks leave before or after these
   };
 
   // Each action names the event that answers it. Those from Inspect to Copy may instead be answered

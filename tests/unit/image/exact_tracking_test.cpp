@@ -138,6 +138,7 @@ class ExactTracking : public testing::Test {
     Route route;
     route.sending.front() = std::make_unique<Meddler>(std::move(route.sending.front()), meddle, 1);
     Move attempt(hosted);
+    attempt.chases = chases;
     attempt.copy_ahead(route, exact, [&] {
       is_ahead = false;
       before_freeze();
@@ -158,9 +159,13 @@ class ExactTracking : public testing::Test {
   }
 
   Hosted hosted = memory_script(tracked_script);
+  bool chases = false;
 };
 
-class GeneratedChanges : public ExactTracking, public testing::WithParamInterface<int> {};
+class GeneratedChanges : public ExactTracking, public testing::WithParamInterface<int> {
+ protected:
+  std::uint64_t move_amid_changes();
+};
 
 // FERRY_TRACKING_SEEDS asks for more.
 int seed_count() {
@@ -171,20 +176,42 @@ int seed_count() {
 INSTANTIATE_TEST_SUITE_P(Seeds, GeneratedChanges, testing::Range(0, seed_count()));
 
 // A change to the mappings can cost a part of them its pre-copy, so only odd seeds make those.
-TEST_P(GeneratedChanges, AllArrive) {
+std::uint64_t GeneratedChanges::move_amid_changes() {
   std::mt19937 random(GetParam());
   ask(fmt::format("random.seed({}), change([advise_third])", GetParam()));
   const std::string change =
       GetParam() % 2 == 0
           ? "change(gentle)"
           : "change(gentle + [replace, exchange, change_elsewhere, take_pages, guard])";
-  const std::uint64_t unchanged_bytes = move_and_compare(
+  return move_and_compare(
       "[change([pin]) for _ in range(6)]",
       [&] { ask(fmt::format("[{} for _ in range(12)], end_pins()", change)); },
       [&] {
         if (random() % 16 == 0) ask(change);
       });
-  EXPECT_GT(unchanged_bytes, 4 * mebibyte);
+}
+
+TEST_P(GeneratedChanges, AllArrive) {
+  EXPECT_GT(move_amid_changes(), 4 * mebibyte);
+}
+
+// Its samples miss most of these changes, so only the digests in the freeze find them.
+TEST_P(GeneratedChanges, AllArriveAfterAChase) {
+  chases = true;
+  move_amid_changes();
+}
+
+TEST_F(ExactTracking, FreezeAfterAChaseSendsLittleAndLeavesNoTrace) {
+  const std::string traces =
+      "os.listdir('/proc/self/task'), 'r-xp 00000000 00:00 0 \\n' in "
+      "open('/proc/self/maps').read()";
+  const std::string before = ask(traces);
+  Move attempt(hosted);
+  attempt.chases = true;
+  const auto poke = [&] { ask("[store(BASE + at * M + 99, 1) for at in range(48)]"); };
+  EXPECT_LT(attempt.copy_ahead(Route(), exact, poke), 12 * mebibyte);
+  attempt.checkpointer.thaw();
+  EXPECT_EQ(ask(traces), before);
 }
 
 TEST_F(ExactTracking, FindsOldPinsInEveryKindOfMemory) {

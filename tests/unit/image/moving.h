@@ -103,7 +103,8 @@ struct Move {
       return outcome;
     });
     PrecopyProgress precopy_progress{.cut_short = cut_short};
-    Result<> sent = checkpointer.send_ahead(route.sending, precopy_progress, tracking);
+    Result<> sent = chases ? checkpointer.chase(route.sending, precopy_progress)
+                           : checkpointer.send_ahead(route.sending, precopy_progress, tracking);
     dirty_tracking = precopy_progress.dirty_tracking;
     unchanged_bytes = precopy_progress.unchanged_bytes;
     const std::uint64_t ahead = route.first().written;
@@ -136,6 +137,7 @@ struct Move {
   Checkpointer checkpointer;
   std::unique_ptr<Restorer> restorer;
   LockNews lock_news;
+  bool chases = false;                // for copy_ahead()
   bool dirty_tracking = false;        // in copy_ahead()
   std::uint64_t unchanged_bytes = 0;  // at the end of its pre-copy
 };

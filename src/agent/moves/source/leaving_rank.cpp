@@ -1,6 +1,7 @@
 #include "agent/moves/source/leaving_rank.h"
 
 #include "agent/moves/source/outgoing_transfer.h"
+#include "base/timeouts/chase.h"
 #include "base/timeouts/moves.h"
 #include "image/numa/slices.h"
 
@@ -72,7 +73,7 @@ void LeavingRank::precopy(bool shares_cpus, const SpareCpus& spare_cpus) {
   const Tracking tracking = node_.memory.is_polled() ? Tracking::inexact : Tracking::if_possible;
   work_.send(
       [tracking, spare_cpus](State& state) -> Result<> {
-        const OnCpus placed(spare_cpus.valid() ? spare_cpus.get() : std::vector<int>());
+        const image::OnCpus placed(spare_cpus.valid() ? spare_cpus.get() : std::vector<int>());
         const image::PinnedThread pinned(state.streams.front()->cpu_place());
         FERRY_TRY(state.checkpointer->send_ahead(state.streams, state.precopy, tracking));
         return state.end_turn();
@@ -85,12 +86,52 @@ void LeavingRank::precopy(bool shares_cpus, const SpareCpus& spare_cpus) {
       });
 }
 
+// The chase goes on until the flush, unless other ranks wait for its lane.
+void LeavingRank::chase(bool shares_cpus, const SpareCpus& spare_cpus) {
+  work_.meter->yielding = true;
+  work_.meter->shares_cpus = shares_cpus;
+  work_.meter->chases = true;
+  work_.state->precopy.chases_until_cut_short = !work_.state->takes_turns;
+  precopy_began_ = Clock::now();
+  is_catching_up_ = true;
+  chase_timer_.every(timeouts::chase_poll_interval, [this] {
+    if (work_.state->precopy.has_caught_up) on_caught_up();
+  });
+  work_.send(
+      [spare_cpus,
+       ranks = work_.transfer.machine.roster().going_ranks().size()](State& state) -> Result<> {
+        const std::vector<int> cpus = spare_cpus.valid() ? spare_cpus.get() : std::vector<int>();
+        const image::OnCpus placed(cpus);
+        const image::PinnedThread pinned(state.streams.front()->cpu_place());
+        const std::size_t wanted = cpus.empty() ? SIZE_MAX : (cpus.size() + ranks - 1) / ranks;
+        const image::Streams streams = ranks == 1 ? state.lane : state.streams;
+        FERRY_TRY(state.checkpointer->chase(streams.first(std::min(wanted, streams.size())),
+                                            state.precopy));
+        return state.end_turn();
+      },
+      [this] {
+        work_.meter->yielding = work_.meter->shares_cpus = false;
+        on_caught_up();
+      });
+}
+
+void LeavingRank::on_caught_up() {
+  chase_timer_.cancel();
+  if (!std::exchange(is_catching_up_, false)) return;
+  const image::PrecopyProgress& progress = work_.state->precopy;
+  log_info("{}: its chase has sent {} MiB at {:.0f} MB/s and leaves {} MiB; it writes {:.0f} MB/s",
+           work_.log.subject(), work_.meter->bytes / mebibyte, progress.sent_bytes_per_second / 1e6,
+           progress.unsent_bytes / mebibyte, progress.written_bytes_per_second / 1e6);
+  report(Step::precopy)();
+}
+
 void LeavingRank::cut_precopy_short() {
   work_.state->precopy.cut_short = true;
   work_.meter->yielding = false;
 }
 
 void LeavingRank::flush() {
+  cut_precopy_short();
   work_.log.begin_freeze();
   hold_.emplace(node_, work_.rank);
   // Without an MPI process there is no link. One that starts now reads the Flush, and ends the
@@ -153,6 +194,8 @@ void LeavingRank::seal(std::vector<std::string> written_by_other_ranks) {
 void LeavingRank::resume() {
   log_progress();
   earlier_work_timer_.cancel();
+  chase_timer_.cancel();
+  cut_precopy_short();
   thaw_.emplace(work_, checkpointer_, [this] {
     if (hold_) hold_->let_run_here();
     report(Step::resume)();
@@ -203,8 +246,12 @@ std::optional<move::PrecopyState> LeavingRank::precopy_state() const {
   const move::Source& common = work_.transfer.machine.move();
   if (!precopy_began_ || thaw_ || !(common.precopying() || common.prepared())) return std::nullopt;
   const image::PrecopyProgress& progress = work_.state->precopy;
-  return move::PrecopyState{*precopy_began_, work_.meter->bytes, progress.unsent_bytes,
-                            progress.hot_bytes};
+  return move::PrecopyState{*precopy_began_,
+                            work_.meter->bytes,
+                            progress.unsent_bytes,
+                            progress.hot_bytes,
+                            progress.written_bytes_per_second,
+                            progress.sent_bytes_per_second};
 }
 
 }  // namespace ferry::agent

@@ -21,6 +21,7 @@ class LeavingRank {
   void inspect(const NeighbourSurvey::View& survey, const std::shared_ptr<image::LocalFiles>& files,
                CopyMemory& memory);
   void precopy(bool shares_cpus, const SpareCpus& spare_cpus);
+  void chase(bool shares_cpus, const SpareCpus& spare_cpus);  // a wave's pre-copy
   void flush();
   void stop(Source::Step step);
   void capture(const NeighbourSurvey::View& survey);
@@ -48,6 +49,7 @@ class LeavingRank {
 
  private:
   net::Task report(Source::Step step) const;
+  void on_caught_up();
   void report_inspection(image::Manifest manifest, CopyMemory& memory);
 
   RankWork work_;
@@ -60,6 +62,8 @@ class LeavingRank {
   std::optional<RankThaw> thaw_;  // at most one of these two is ever set
   std::optional<RankRetirement> retirement_;
   net::Timer earlier_work_timer_{node_.context.loop};
+  net::Timer chase_timer_{node_.context.loop};
+  bool is_catching_up_ = false;  // from the start of a chase until the machine is told
   Lifetime lifetime_;
 };
 

@@ -48,15 +48,16 @@ void OutgoingLink::make_pool(std::size_t count_max, bool may_be_wide) {
   std::uint64_t largest = 0;
   for (const Rank rank : going) largest = std::max(largest, ranks_.at(rank).memory_bytes());
   const std::size_t cpus = usable_cpu_count();
+  const bool is_wave = transfer_.machine.plan().is_wave;
+  const std::size_t senders = is_wave ? going.size() : transfer_.node.leaving.size();
   const PoolShape shape = fit_pool(
-      {going.size(),
-       choose_lane_width(largest, transfer_.node.leaving.size(), cpus, paths_.size())},
+      {going.size(), choose_lane_width(largest, senders, cpus, paths_.size())},
       std::min({useful_streams_max(going.size(), cpus), memory_.streams_that_fit(), count_max}));
   std::size_t width = shape.width;
-  if (may_be_wide && transfer_.node.running_ranks() == cpus &&
+  if ((may_be_wide || is_wave) && transfer_.node.running_ranks() == cpus &&
       has_descriptors_for_wide_lanes(cpus)) {
     width = std::clamp(choose_full_node_lane_width(largest, cpus, paths_.size()), shape.width,
-                       shape.lanes * shape.width);
+                       is_wave ? lane_width_max : shape.lanes * shape.width);
   }
   memory_.reserve_streams(shape.lanes * shape.width);
   takes_turns_ = shape.lanes < going.size();

@@ -161,6 +161,7 @@ void OutgoingTransfer::act(Source::Work work) {
     case Step::precopy:
       if (!has_spare_cpus_) has_spare_cpus_ = has_spare_cpus(node_);
       if (*has_spare_cpus_ && !spare_cpus_.valid()) spare_cpus_ = find_spare_cpus(node_.ranks);
+      if (machine().plan().is_wave) return leaving.chase(!*has_spare_cpus_, spare_cpus_);
       return leaving.precopy(!*has_spare_cpus_, spare_cpus_);
     case Step::flush:
       return leaving.flush();

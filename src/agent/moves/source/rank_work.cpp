@@ -18,6 +18,7 @@ RankWork::RankWork(const TransferContext& context, Rank leaving)
 
 // The end of the state may kill a process, and wait for it.
 RankWork::~RankWork() {
+  state->precopy.cut_short = true;
   state->may_release_locks.release();
   worker.run([last = std::move(state)] {});
 }
