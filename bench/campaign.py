@@ -48,7 +48,8 @@ def measure_row(row, link, settings, writer):
              if row in ROWS else standing.nodes_for(row))
     try:
         with contextlib.ExitStack() as stack:
-            testbeds = {name: stack.enter_context(Testbed(link, build.resolve(), settings.mpi, **nodes))
+            testbeds = {name: stack.enter_context(Testbed(link, build.resolve(), settings.mpi, **nodes,
+                                                          as_user=settings.as_user))
                         for name, build in builds.items() if build}
             part_for(row).measure(row, testbeds, settings, recorder)
     except AssertionError as error:
@@ -94,7 +95,7 @@ def report(paths, settings):
     results = records.read(paths)
     check_answers(results)
     if settings.short:
-        print(summary.render(results, settings.out, settings.log))
+        print(summary.render(results, settings.out, settings.log, settings.phases))
     else:
         present(results, settings.out)
     return any(kinds["failed"] for kinds in results.values())

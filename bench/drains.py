@@ -11,6 +11,7 @@ from bisect import bisect
 from collections import Counter
 from datetime import datetime
 
+import phases
 import progress
 from harness import example
 from harness.processes import send_signal
@@ -37,6 +38,7 @@ class Trial:
         record("job", self.watched.first_step)
         self._usual = self.watched.first_step  # as the last measurement took it
         self.log = []  # what the drained agent wrote in the last drain
+        self.phases = []  # where the time of each drain went
 
     def _copy_raw(self):
         """A partial copy is short enough for a hiccup to spoil it, so it is made twice."""
@@ -78,12 +80,17 @@ class Trial:
         if self.row.chooses_own_size:
             self.node_bytes = watched.anonymous_bytes(watched.sources[0])
 
+        agents = [self.testbed.cluster.agents[name].pid for name in (watched.sources[0], watched.destinations[0])]
+        agent_seconds = []
+
         def until_it_succeeds():
+            before = list(map(phases.cpu_seconds, agents))
             handicap = getattr(self.testbed, self.row.handicap) if self.row.handicap else contextlib.nullcontext
             with handicap(watched.sources[0]):
                 while not (answers and answers[-1].status == 0):
                     assert len(answers) < ATTEMPTS, f"{ATTEMPTS} drains failed: {answers[-1]}"
                     answers.append(watched.drain())
+            agent_seconds.extend(phases.cpu_seconds(pid) - earlier for pid, earlier in zip(agents, before))
             return time.time()
 
         loss, commanded, returned = self.measure(until_it_succeeds)
@@ -92,6 +99,9 @@ class Trial:
         ends = watched.ends()
         self.log = [with_loss(line, ends, commanded, self._usual)
                     for line in self.testbed.log_of(watched.sources[0])[log_start:]]
+        self.phases.append(phases.describe(
+            self.log, commanded, loss[0], lambda moment: progress.lost_by(ends, commanded, moment, self._usual),
+            agent_seconds))
         for source in watched.sources:
             watched.job.ferry("undrain", source).ok()
         watched.turn_round()
@@ -240,23 +250,25 @@ def samples_per_job(name, contestant, testbed, settings):
 
 
 def run_job(name, testbed, count, settings, record):
-    """Returns the drained agent's log of the last drain."""
     row, seed = ROWS[name], random.getrandbits(32)
     trial = Trial(testbed, row, seed, settings, record)
     DISTURBANCES[row.disturbance](trial, count)
     trial.finish(seed)
     testbed.network.heal()
     testbed.cluster.restart("host2")
-    return trial.log
+    return trial
 
 
 def measure(name, testbeds, settings, recorder):
     for _ in range(settings.repeats):
         for contestant, testbed in testbeds.items():
             count = samples_per_job(name, contestant, testbed, settings)
-            log = run_job(name, testbed, count, settings, recorder(name, contestant))
+            trial = run_job(name, testbed, count, settings, recorder(name, contestant))
             if contestant == "ferry" and settings.log is not None:
-                (settings.out / f"{name}.log").write_text("\n".join([*log, ""]))
+                (settings.out / f"{name}.log").write_text("\n".join([*trial.log, ""]))
+            if contestant == "ferry" and settings.phases:
+                with (settings.out / f"{name}.phases").open("a") as file:
+                    file.writelines(f"{line}\n" for line in trial.phases)
 
 
 def is_right(name, answer, ferry):

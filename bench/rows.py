@@ -166,7 +166,7 @@ ROWS = {
     "clean": Row("Clean memory, no spare core", "", ALMOST_CLEAN, nodes=full(4, 16), link=testbed.UNCAPPED),
     "clean-spare": losing(1, "Clean memory, one spare core", ALMOST_CLEAN, full(4, 16, spare_cores=1),
                           testbed.UNCAPPED),
-    "full-ocean": Row("Ocean model on a full node", "", ocean, nodes=full(7, 4, 0.85), link="10"),
+    "full-ocean": Row("Ocean model on a full node", "", ocean, nodes=full(7, 4, 0.85), link="25"),
     "full-lammps": Row("LAMMPS on a full node", "", lammps, nodes=full(15, 10), link="10",
                        chooses_own_size=True),
     "main": MAIN,

@@ -2,6 +2,7 @@
 
 import re
 from itertools import groupby
+from pathlib import Path
 from statistics import median
 
 import tables
@@ -84,10 +85,13 @@ def fit_log(log, pattern, characters):
     return text[:max(0, characters)]
 
 
-def render(results, directory, log_pattern):
+def render(results, directory, log_pattern, with_phases=False):
     """With a `log_pattern`, the first row's log gets the room that the figures leave."""
     drained = {series: kinds for series, kinds in results.items() if series.row in ROWS}
     figures = "\n".join([LEGEND, *(describe(series, kinds) for series, kinds in drained.items())])
+    if with_phases:
+        paths = filter(Path.exists, (directory / f"{row}.phases" for row in {series.row for series in drained}))
+        figures = "\n".join([*(line for path in paths for line in path.read_text().splitlines()[-1:]), figures])
     logs = [path for series in drained if (path := directory / f"{series.row}.log").exists()]
     if log_pattern is None or not logs:
         return figures

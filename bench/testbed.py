@@ -26,6 +26,7 @@ OVER_THE_LINK = {"mpich": {"MPIR_CVAR_CH4_NETMOD": "ofi", "FI_PROVIDER": "tcp"},
 SINGLE_COPY = {"mpirun": "cma", "mpirun-two-copies": "none"}
 UNCAPPED = "uncapped"
 LONGEST_RUN_SECONDS = 3600
+FRAME_BYTES, PAYLOAD_BYTES = 1514, 1448  # of TCP on Ethernet, as the cap counts them
 
 
 @dataclass(frozen=True)
@@ -61,8 +62,9 @@ class Testbed(contextlib.ExitStack):
     """`link` is in Gbit/s, or UNCAPPED. `slots` and `cores` have a number for each node."""
 
     def __init__(self, link, build, mpi_name=None, slots=(32, 32, 32), cores=(8, 8, 8), links=1,
-                 own_disks=False, memory_in_use=0):
+                 own_disks=False, memory_in_use=0, as_user=False):
         super().__init__()
+        self._as_user = as_user
         self.link_gbit = float("inf" if link == UNCAPPED else link)
         self.cores = share_out_cores(cores, len(slots))
         self._memory_in_use = memory_in_use
@@ -78,18 +80,23 @@ class Testbed(contextlib.ExitStack):
 
     def _start_nodes(self, rate, build, mpi_name, slots, own_disks):
         # mpirun's stand-in for ssh must be allowed to enter the nodes.
-        self.ferry = self.enter_context(Ferry(privileged=True, program=build / "bin/ferry"))
+        self.ferry = self.enter_context(Ferry(privileged=not self._as_user, program=build / "bin/ferry"))
         self.mpi = mpi_name and OtherMpi(self.ferry, mpi_name)
         self.traffic, self.micro = self._programs()
         pinning = {name: ["taskset", "--cpu-list", ",".join(map(str, cores))]
                    for name, cores in self.cores.items()}
         for name, group in self._groups.items():
             pinning[name] += entering(group)
-        disk = self.ferry.make_directory(self.ferry.root / "disk") if own_disks else None
+        self._disk = disk = self.ferry.make_directory(self.ferry.root / "disk") if own_disks else None
         self.cluster = self.ferry.own(Cluster(self.ferry, len(slots), slots=list(slots), rate=rate,
                                               wrappers=pinning, private_directory=disk))
         self.network = self.cluster.network
         self._remote_shell = self._write_remote_shell()
+
+    def with_open_log(self, command: list) -> list:
+        """On nodes with their own disks, each rank keeps a file of its own open there."""
+        script = f'exec 9>>{self._disk}/log.$FERRY_RANK; echo started >&9; exec "$@"'
+        return ["sh", "-c", script, "sh", *command] if self._disk else command
 
     def method_options(self, method):
         """None for a build from before there was a choice."""
@@ -172,7 +179,9 @@ class Testbed(contextlib.ExitStack):
         return 8 * byte_count / (self.link_gbit * 1e9)
 
     def raw_copy_seconds(self, byte_count, source, destination, share=1):
-        """Scaled up from a copy of that share of the bytes."""
+        """The wire's time, with its headers. With no cap, it is scaled up from a copy of that share of the bytes."""
+        if seconds := self.wire_seconds(byte_count):
+            return seconds * FRAME_BYTES / PAYLOAD_BYTES
         server = self.ferry.spawn("iperf3", "--server", "--one-off", "--forceflush",
                                   inside=self.network.inside(destination))
         server.wait_for_output("listening")

@@ -20,11 +20,12 @@ class WatchedJob:
         self._times, self._stop = (testbed.ferry.directory / name for name in ("times", "stop"))
         self._ends, self._bytes_read, self._clock_offset = [], 0, None
         self._times.write_text("")
+        testbed.ferry.give(self._times)
         self._stop.unlink(missing_ok=True)
         self._method = testbed.method_options(row.method or settings.method)
         nodes, names = row.nodes, testbed.cluster.names
         self.sources, self.destinations = names[1:1 + nodes.drained], names[1 + nodes.drained:]
-        self.job = testbed.cluster.start("-n", nodes.ranks, "--spares", nodes.drained, *command,
+        self.job = testbed.cluster.start("-n", nodes.ranks, "--spares", nodes.drained, *testbed.with_open_log(command),
                                          "--until", self._stop, "--step-times", self._times)
         self.job.wait_running()
         self._warm_up(row.tuning_steps, settings.seconds)
