@@ -18,6 +18,7 @@
 #include "agent/hosting/boards.h"
 #include "agent/hosting/ranks.h"
 #include "agent/link_broker/link_broker.h"
+#include "agent/memory/message_room.h"
 #include "agent/memory/node_memory.h"
 #include "agent/moves/moves.h"
 #include "agent/moves/spreading.h"
@@ -93,6 +94,7 @@ struct Job::Parts {
         spreading(context, ranks, tree, moves),
         boards(context.loop, ranks),
         group_memory(ranks),
+        message_room(context, tree),
         reunions(context, ranks, tree, moves, group_memory),
         drain_socket(context, tree, moves, [this] { return own_report(); }),
         contact(loop, {spec.name, credentials, spec.nodes}),
@@ -158,9 +160,16 @@ struct Job::Parts {
             .on_replaced = [this] { contact.remove(ContactPublisher::Removal::only_key, on_over); },
             .on_node_timeout = [this](Duration timeout) { use_node_timeout(timeout); },
             .on_new_machine = [this](const auto& replacement) { use_machine(replacement); },
-            .on_hold_news = [this](const auto& entry) { moves.hear_of_holds({entry}); },
+            .on_hold_news = [this](const auto& entry) { hear_of_hold(entry); },
             .own_step_signals = [this] { return ranks.step_signals().own(); },
             .on_step_signals = [this](const auto& log) { take_step_signals(log); }};
+  }
+
+  // An offer that still waits for its node has the earlier holds. The next has the new ones.
+  void hear_of_hold(const protocol::ledger::Entry& entry) {
+    const NodeId node = protocol::ledger::node_of(entry);
+    invitations.erase(node);
+    if (node == context.self) moves.hear_of_holds({entry});
   }
 
   void use_machine(const protocol::ledger::Replacement& replacement) {
@@ -227,7 +236,7 @@ struct Job::Parts {
 
   void tell_of_freezes(Rank rank) {
     tree.locate(rank, [this, rank](const Tree::RankPosition& position) {
-      ranks.tell(rank, protocol::FreezeAnswer{position.amid_freezes});
+      ranks.tell(rank, protocol::FreezeAnswer{position.amid_freezes, message_room.bytes_for(rank)});
     });
   }
 
@@ -557,6 +566,7 @@ struct Job::Parts {
   Spreading spreading;
   Boards boards;
   GroupMemoryRequests group_memory;
+  MessageRoom message_room;
   Reunions reunions;
   LocalDrainSocket drain_socket;
   std::optional<DrainOnSigterm> drain_on_sigterm;

@@ -34,7 +34,9 @@ bool has_queued_packets(int socket) {
 
 void ChasePacer::note_write(std::uint64_t bytes, bool was_queued, Instant now) {
   // A pause of the senders says nothing about the link.
-  if (now - std::exchange(written_at_, now) > timeouts::chase_pause_min && !was_queued) {
+  const Duration turn = from_seconds(rate_ > 0 ? static_cast<double>(bytes) / rate_ : 0);
+  const Duration wait = was_queued ? timeouts::chase_queue_wait_max : 2 * turn;
+  if (now - std::exchange(written_at_, now) > wait + timeouts::chase_pause_min) {
     window_ = {now};
     return;
   }

@@ -8,6 +8,7 @@
 #include "agent/local_scope.h"
 #include "agent/memory/node_memory.h"
 #include "agent/moves/fences.h"
+#include "agent/moves/gates.h"
 #include "agent/moves/local_stores.h"
 #include "agent/moves/meter.h"
 #include "base/kernel_time.h"
@@ -49,7 +50,8 @@ struct MoveContext {
   bool stays_closed = false;                         // as in ledger::Holds
   bool is_doomed = false;  // it has had a deadline or has failed its health check, until it opens
   HostDuty duty;
-  bool ended = false;  // the job is ending
+  std::function<bool(Rank)> awaits_return_of;  // as in DrainTask, for any order
+  bool ended = false;                          // the job is ending
   std::uint64_t voter_ids_issued = 0;
   std::uint64_t placements_asked = 0;
   std::uint64_t placements_taken = 0;  // the highest of those whose answer has been acted on
@@ -57,6 +59,7 @@ struct MoveContext {
   std::uint32_t views_with_closed_hosts = 0;  // in a row, when an exited rank was to be handed over
 
   Fences fences{context, ranks, tree};
+  Gates gates{context, ranks};
   NodeMemory memory{context, ranks};
   std::map<move::MoveId, OutgoingTransfer*> outgoing;
   std::map<Rank, OutgoingTransfer*> leaving;

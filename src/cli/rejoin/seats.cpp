@@ -6,12 +6,14 @@
 #include <thread>
 
 #include "agent/contact.h"
+#include "agent/hold_point.h"
 #include "base/hostlist.h"
 #include "base/installation.h"
 #include "base/log.h"
 #include "base/spawn.h"
 #include "base/timeouts/rejoin.h"
 #include "cli/launch/allocation_notes.h"
+#include "cli/rejoin/old_files.h"
 #include "cli/rejoin/role_files.h"
 #include "scheduler/allocation.h"
 #include "scheduler/cluster.h"
@@ -44,11 +46,21 @@ const RoleLocks& launchers_locks() {
   return locks;
 }
 
+// A step that has waited for its turn is planned again. It must not wait for a carrier then, which
+// waits for it.
+void share_role_once(const std::string& role) {
+  static std::set<std::string> shared;
+  if (std::getenv(carrier_variable) == nullptr && shared.insert(role).second)
+    launchers_locks().share(role);
+}
+
 std::vector<std::string> roles_without_machine(const protocol::JobSpec& spec,
                                                const Roster& roster) {
   std::vector<std::string> roles;
   for (const protocol::NodeSpec& node : spec.nodes) {
-    if (!roster.first.contains(node.name) && roster.holder_of(node.name) == nullptr)
+    if (roster.first.contains(node.name)) continue;
+    const scheduler::Member* holder = roster.holder_of(node.name);
+    if (holder == nullptr || !clear_old_files(spec.agents.allocation, *holder))
       roles.push_back(node.name);
   }
   return roles;
@@ -116,11 +128,12 @@ void plan_steps(Plan& plan) {
 }
 
 // Slurm's signals to the job go to the steps of the script's allocation. A job without an agent
-// there gets a step that passes them to its launcher.
+// there gets a step that passes them to its launcher. One is enough, however often it is planned.
 Result<> start_signal_relay(const protocol::JobSpec& spec, const Roster& roster) {
+  static bool has_relay = false;
   if (std::ranges::any_of(spec.nodes, &std::string::empty, &protocol::NodeSpec::allocation) ||
       !roster.first.contains(scheduler::own_node_name()) ||
-      std::getenv(carrier_variable) != nullptr)
+      std::getenv(carrier_variable) != nullptr || std::exchange(has_relay, true))
     return {};
   const protocol::AgentOptions agents{.allocation = spec.agents.allocation,
                                       .step_name = "ferry-signals"};
@@ -151,11 +164,7 @@ Result<> seat_on_members(Plan& plan) {
   if (is_split) {
     leave_no_room(spec, plan.places.spares);
     for (protocol::NodeSpec& node : spec.nodes) {
-      // A step that has waited for its turn is planned again. It must not wait for a carrier then,
-      // which waits for it.
-      static std::set<std::string> shared;
-      if (std::getenv(carrier_variable) == nullptr && shared.insert(node.name).second)
-        launchers_locks().share(node.name);
+      share_role_once(node.name);
       node.may_lack_no_kill = false;
     }
     spec.rejoin_config.borrows = !spec.native;
@@ -164,6 +173,7 @@ Result<> seat_on_members(Plan& plan) {
       FERRY_TRY(is_split ? await_machines(spec) : scheduler::read_roster(spec.agents.allocation));
   std::vector<std::string> machines;
   for (protocol::NodeSpec& node : spec.nodes) {
+    spec.rejoin_config.hand_back |= roster.is_unsplit(node.name);
     const scheduler::Member* member = roster.holder_of(node.name);
     if (member == nullptr || roster.first.contains(node.name)) continue;
     node.role = std::exchange(node.name, machines.emplace_back(member->node));
@@ -180,7 +190,23 @@ Result<> seat_on_members(Plan& plan) {
   spec.rejoin_config.borrows = !spec.native;
   std::ranges::for_each(spec.parts, keep_identity_of_script);
   plan_steps(plan);
+  agent::HoldPoint::block("member.seated");  // a test's moment for a member to end
   return start_signal_relay(spec, roster);
+}
+
+std::optional<std::string> TakenSeats::find_new(const protocol::JobSpec& spec) {
+  if (std::ranges::all_of(spec.nodes, &std::string::empty, &protocol::NodeSpec::allocation))
+    return std::nullopt;
+  const Result<Roster> roster = scheduler::read_roster(spec.agents.allocation);
+  if (!roster || !roster->has_first || roster->is_ending) return std::nullopt;
+  for (const protocol::NodeSpec& node : spec.nodes) {
+    const scheduler::Member* member = roster->find(node.allocation);
+    const bool has_ended = member == nullptr;
+    if (!node.allocation.empty() && (has_ended || member->is_preempted) &&
+        known_.emplace(node.allocation, has_ended).second)
+      return node.name;
+  }
+  return std::nullopt;
 }
 
 void release_roles_without_ranks(const protocol::JobSpec& spec) {
@@ -190,6 +216,17 @@ void release_roles_without_ranks(const protocol::JobSpec& spec) {
   for (NodeId node = 0; node < spec.node_count(); ++node) {
     if (!first_nodes.contains(node)) launchers_locks().release(spec.nodes[node].role);
   }
+}
+
+void keep_unsplit_roles_across_exec() {
+  const std::string first = scheduler::allocation_of_ferry_sbatch();
+  const Roster roster = first.empty() ? Roster() : scheduler::read_roster(first).value_or(Roster());
+  if (roster.first.size() <= 1) return;
+  for (const scheduler::Member& member : roster.members) {
+    if (!roster.first.contains(member.role)) launchers_locks().release(member.role);
+  }
+  std::ranges::for_each(roster.first, share_role_once);
+  launchers_locks().keep_across_exec();
 }
 
 void note_that_script_borrows(const std::string& allocation) {
@@ -228,6 +265,10 @@ bool RoleLocks::try_to_take(const std::string& role) const {
 void RoleLocks::release(const std::string& role) const {
   struct flock lock = byte_of(role, F_UNLCK);
   fcntl(file_.get(), F_OFD_SETLK, &lock);
+}
+
+void RoleLocks::keep_across_exec() const {
+  fcntl(file_.get(), F_SETFD, 0);
 }
 
 bool RoleLocks::is_free(const std::string& role) const {

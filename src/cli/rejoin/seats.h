@@ -13,6 +13,21 @@ namespace ferry::cli {
 Result<> seat_on_members(Plan& plan);
 void release_roles_without_ranks(const protocol::JobSpec& spec);  // once the agents run
 
+// A grace time begins with SIGTERM to a member's steps, which ends an agent that has not yet got as
+// far as to ignore it. And another run may give a member back that this launch has chosen. Each can
+// happen once to a member, and the launch then begins again.
+class TakenSeats {
+ public:
+  // After a launch has failed: a node of it to which one of those has happened since the last call.
+  std::optional<std::string> find_new(const protocol::JobSpec& spec);
+
+ private:
+  std::set<std::pair<std::string, bool>> known_;  // an allocation, and whether it had ended
+};
+
+// For a step of Slurm's own srun: no files are carried off the first allocation until it ends.
+void keep_unsplit_roles_across_exec();
+
 // Spares the launches of all other scripts a question to the scheduler.
 void note_that_script_borrows(const std::string& allocation);
 
@@ -28,6 +43,7 @@ class RoleLocks {
   // Even a try that fails keeps new launches out, or overlapping ones would never let go.
   bool try_to_take(const std::string& role) const;
   void release(const std::string& role) const;
+  void keep_across_exec() const;
   bool is_free(const std::string& role) const;
 
  private:

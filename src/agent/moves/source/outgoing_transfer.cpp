@@ -50,6 +50,7 @@ OutgoingTransfer::OutgoingTransfer(MoveContext& node, protocol::drain::StartTran
       context_{node, machine(), {start.accepted}, [this](Event event) { feed(std::move(event)); }},
       file_check_(context_, ranks_, std::move(start.node_list)) {
   node_.outgoing[machine().plan().id] = this;
+  for (const std::vector<Rank>& tied : start.ties) machine_.tie(tied);
   for (const Rank rank : machine().roster().going_ranks()) {
     ranks_.try_emplace(rank, context_, rank);
     node_.leaving[rank] = this;
@@ -102,7 +103,7 @@ std::vector<OutgoingTransfer::Attempt> OutgoingTransfer::take_attempts() {
   for (const Attempt& attempt : attempts) {
     if (machine().doubts_other_paths(attempt.outcome.rank))
       node_.link_broker.paths().keep_state_on_listed_address();
-    node_.memory.end_replay(attempt.outcome.rank);
+    if (const auto peak = node_.memory.peak_of(attempt.outcome.rank)) peak->end_replay();
     node_.leaving.erase(attempt.outcome.rank);
     ranks_.erase(attempt.outcome.rank);
   }
