@@ -68,7 +68,7 @@ void RankRelease::adopt() {
   auto parted_copy = state.process->take_parted_copy();
   node_.ranks.adopt(report, std::move(state.process), std::move(work_.host_ends));
   node_.partings.on_arrived(rank, work_.transfer.machine.plan().source, std::move(parted_copy));
-  node_.memory.adopt(rank, own.peak_memory_bytes);
+  node_.memory.adopt(rank, own.peak_memory);
   node_.fences.adopt(rank, own.fences);
   const bool has_mpi = has_mpi_process(report.stage);
   if (has_mpi) node_.resume(rank);
