@@ -69,7 +69,8 @@ class Testbed:
                 self.cluster.network.hosts[name].shell(f"mount --bind {disk} {directory}")
             self.cluster.network.make_private(name, "/dev/shm")
         self.environment = {"WORK": str(ferry.directory), "LOCAL": str(self.local),
-                            "SHARED": str(self.shared), "PLUGIN": str(BINARIES / "plugin.so")}
+                            "SHARED": str(self.shared), "PLUGIN": str(BINARIES / "plugin.so"),
+                            **({"HAS_PEERS": "1"} if method == "waves" else {})}
 
     def close(self):
         self.ferry.close(check=False)

@@ -247,6 +247,10 @@ void DrainDriver::act(const drain::CloseGate& close) {
                           files = cargo.files()](const Result<>& closed) {
     if (alive.expired()) return;
     if (!closed) return answer(closed.error().message);
+    if (std::ranges::any_of(gated_, std::bind_front(&Gates::is_holding, &move_context_.gates))) {
+      move_context_.partings.end(gated_);
+      return answer("a rank keeps using local files");
+    }
     move_context_.partings.begin(gated_, files);
     for (const Rank rank : gated_) {
       move_context_.gates.await_hold(rank, [this, alive] {

@@ -48,7 +48,8 @@ std::shared_ptr<const image::local::LeftView> Partings::left_view_of(Rank rank) 
 }
 
 void Partings::on_arrived(Rank rank, NodeId source, std::shared_ptr<image::LocalCopy> copy) {
-  if (!copy) return;
+  // A rank may have been frozen just before its gate was to open.
+  if (!copy) return departures_.contains(rank) ? void() : gates_.open(rank);
   if (std::ranges::count(arrivals_, copy, &Arrival::copy) == 0) {
     const image::local::PartedCopy parted = copy->parted().value();
     Arrival& arrival = arrivals_.emplace_back(source, std::move(copy));

@@ -41,8 +41,9 @@ static int file(int index) {
   return table[number(index)].kind == kind_file ? descriptor(index) : -1;
 }
 
+// The links to other ranks come and go, and take the lowest numbers.
 void keep_descriptor(long slot, int opened, DescriptorKind kind) {
-  if (say_result(opened) < 0) return;
+  if (say_result(opened > 0 && getenv("HAS_PEERS") ? 0 : opened) < 0) return;
   if (table[slot].open && table[slot].descriptor != opened) close(table[slot].descriptor);
   table[slot].open = true;
   table[slot].descriptor = opened;
