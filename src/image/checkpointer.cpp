@@ -28,6 +28,7 @@ struct Checkpointer::State : LeavingRank {
   using LeavingRank::LeavingRank;
 
   std::map<std::string, std::string> nameless;  // as of Checkpointer::inspect()
+  std::uint64_t children_marks_bytes = 0;       // as of the last capture
 
   // The host chooses among its strategies.
   MemorySource& memory() {
@@ -99,6 +100,10 @@ struct Checkpointer::State : LeavingRank {
     image.emplace();
     for (const auto& part : parts) FERRY_TRY(part->capture(found));
     files = std::move(found.table);
+    children_marks_bytes = 0;
+    for (const Image& each : image->processes)
+      children_marks_bytes += each.cpu_times.children.peak_resident_kibibytes * kibibyte;
+    memory().on_captured();
     return {};
   }
 
@@ -113,6 +118,7 @@ struct Checkpointer::State : LeavingRank {
   }
 
   void resume() {
+    memory().end_check();
     freezer.thaw();
     for (const auto& part : std::views::reverse(parts)) part->resume();
     image.reset();
@@ -131,7 +137,9 @@ Checkpointer::Checkpointer(Process& process, AcceptedLosses accepted, FreeMemory
   process.state().accepted = std::move(accepted);
 }
 
-Checkpointer::~Checkpointer() = default;
+Checkpointer::~Checkpointer() {
+  state_->memory().end_check();
+}
 
 void Checkpointer::set_survey(const std::shared_ptr<HostSurvey>& survey) {
   state_->process.shared_survey = survey;
@@ -178,6 +186,18 @@ Result<> Checkpointer::send_ahead(Streams streams, PrecopyProgress& precopy_prog
   return {};
 }
 
+// Memory goes last, since its chase lasts until the freeze.
+Result<> Checkpointer::chase(Streams streams, PrecopyProgress& precopy_progress) {
+  FERRY_CHECK(!state_->freezer.is_stopped() && !streams.empty());
+  for (const auto& part : std::views::reverse(state_->parts)) {
+    if (part.get() != &state_->memory())
+      FERRY_TRY(part->send_ahead(streams, precopy_progress, Tracking::inexact));
+  }
+  FERRY_TRY(state_->memory().chase(streams, precopy_progress));
+  if (precopy_progress.started) state_->observe();
+  return {};
+}
+
 Result<> Checkpointer::start_twin(Streams streams, const TwinOptions& options,
                                   ReplayProgress& progress) {
   return state_->memory().start_twin(streams, options, progress);
@@ -197,6 +217,10 @@ Result<> Checkpointer::freeze() {
   FERRY_CHECK(!state_->image);
   if (!state_->freezer.is_stopped()) FERRY_TRY(stop());
   return state_->resume_if_refused(state_->capture(Purpose::freeze));
+}
+
+std::uint64_t Checkpointer::children_marks_bytes() const {
+  return state_->children_marks_bytes;
 }
 
 SharedFiles Checkpointer::shared_files(NfsWriters& writers) const {

@@ -20,7 +20,18 @@ static void require_librarys_sum(int count, MPI_Comm comm) {
   REQUIRE(memcmp(out, librarys, count * sizeof *out) == 0, "a sum of %d", count);
 }
 
+static void require_short_reduce_taken_over(void) {
+  const long before = calls_left_to_library();
+  for (int root = 0; root < size; root++) {
+    long own[2] = {rank, -1}, total[2] = {0, 0};
+    MPI_Reduce(own, total, 2, MPI_LONG, MPI_SUM, root, WORLD);
+    REQUIRE(total[1] == (rank == root ? -size : 0), "a short sum of integers");
+  }
+  REQUIRE(calls_left_to_library() == before, "who does a short sum of integers");
+}
+
 static void require_taken_over(int last_kind) {
+  require_short_reduce_taken_over();
   for (int kind = 0; kind <= last_kind; kind++) {
     for (int count = kind == reduce ? 30000 : 3; count <= 30000; count *= 100) {
       const Case c = {.kind = kind, .comm = WORLD, .count = count, .root = 1, .seed = 1};
@@ -39,6 +50,25 @@ static void taken_over(void) {
 // The library's order for the other reductions may pair ranks of different nodes first.
 static void taken_over_across(void) {
   require_taken_over(allreduce);
+}
+
+// Until the file `stop` exists. The library gets none of these sums, once their orders are learnt.
+static void short_sums(void) {
+  enum { count = 512, learning_calls = 20 };
+  LIBRARYS(Allreduce)(in, librarys, count, MPI_DOUBLE, MPI_SUM, WORLD);
+  for (int call = 0; call < learning_calls; call++) sum(count, WORLD);
+  const long before = calls_left_to_library();
+  for (int round = 0, stops = 0; !stops; round++) {
+    for (int call = 0; call < 50; call++) {
+      memset(out, 0, count * sizeof *out);
+      sum(count, WORLD);
+      REQUIRE(memcmp(out, librarys, count * sizeof *out) == 0, "a sum in round %d", round);
+    }
+    if (rank == 0) printf("round %d\n", round);
+    stops = rank == 0 && access("stop", F_OK) == 0;
+    MPI_Allreduce(MPI_IN_PLACE, &stops, 1, MPI_INT, MPI_MAX, WORLD);
+    REQUIRE(calls_left_to_library() == before, "who sums in round %d", round);
+  }
 }
 
 static void left_alone(void) {
@@ -79,6 +109,13 @@ static void eager(void) {
     REQUIRE(word == turn, "a broadcast far ahead of its receiver");
   }
   if (rank == 0) MPI_Send(NULL, 0, MPI_INT, 1, 0, WORLD);
+  if (rank == 0) MPI_Recv(NULL, 0, MPI_INT, 1, 0, WORLD, MPI_STATUS_IGNORE);
+  for (int turn = 0; turn < 1000; turn++) {
+    int total = -1;
+    MPI_Reduce(&turn, &total, 1, MPI_INT, MPI_SUM, 0, WORLD);
+    REQUIRE(rank != 0 || total == turn * size, "a sum far ahead of its root");
+  }
+  if (rank == 1) MPI_Send(NULL, 0, MPI_INT, 0, 0, WORLD);
 }
 
 // Nor does it promise this.
@@ -283,19 +320,13 @@ int main(int argc, char** argv) {
   const struct {
     const char* name;
     void (*run)(void);
-  } tests[] = {{"taken-over", taken_over},
-               {"taken-over-across", taken_over_across},
-               {"left-alone", left_alone},
-               {"progress", progress},
-               {"eager", eager},
-               {"oddities", oddities},
-               {"beside-fortran", beside_fortran},
-               {"files", files},
-               {"small-stack", small_stack},
-               {"probe", probe},
-               {"errors", errors},
-               {"rounding", rounding},
-               {"short-lived", short_lived}};
+  } tests[] = {{"taken-over", taken_over}, {"taken-over-across", taken_over_across},
+               {"short-sums", short_sums}, {"left-alone", left_alone},
+               {"progress", progress},     {"eager", eager},
+               {"oddities", oddities},     {"beside-fortran", beside_fortran},
+               {"files", files},           {"small-stack", small_stack},
+               {"probe", probe},           {"errors", errors},
+               {"rounding", rounding},     {"short-lived", short_lived}};
   for (size_t i = 0; i < sizeof tests / sizeof *tests; i++) {
     if (strcmp(tests[i].name, argv[1]) != 0) continue;
     tests[i].run();

@@ -103,7 +103,7 @@ std::vector<OutgoingTransfer::Attempt> OutgoingTransfer::take_attempts() {
   for (const Attempt& attempt : attempts) {
     if (machine().doubts_other_paths(attempt.outcome.rank))
       node_.link_broker.paths().keep_state_on_listed_address();
-    node_.memory.end_replay(attempt.outcome.rank);
+    if (const auto peak = node_.memory.peak_of(attempt.outcome.rank)) peak->end_replay();
     node_.leaving.erase(attempt.outcome.rank);
     ranks_.erase(attempt.outcome.rank);
   }
@@ -162,6 +162,7 @@ void OutgoingTransfer::act(Source::Work work) {
     case Step::precopy:
       if (!has_spare_cpus_) has_spare_cpus_ = has_spare_cpus(node_);
       if (*has_spare_cpus_ && !spare_cpus_.valid()) spare_cpus_ = find_spare_cpus(node_.ranks);
+      if (machine().plan().is_wave) return leaving.chase(!*has_spare_cpus_, spare_cpus_);
       return leaving.precopy(!*has_spare_cpus_, spare_cpus_);
     case Step::flush:
       return leaving.flush();
