@@ -23,6 +23,20 @@ the gate reads the mask after each call, and takes the exemption away when it de
 A selector would also have exempted whatever runs while it is clear, such as a handler or a user's reduction. One exempt instruction has no such window, needs no storage for each thread, and needs no message:
 the gate knows the instruction by the eight bytes after it.
 
+## What it costs
+
+These trials are rough. They ran on four CPUs of a machine with a load above 100, as an ordinary user. Two ranks exchanged 1 KiB over TCP, with the drain held between two waves. Each figure is one run's median, in µs.
+
+| | No gate | The chosen gate | `PTRACE_SYSCALL` alone |
+|---|---|---|---|
+| One exchange | 13, 16, 13 | 103, 21, 21 | 198, 329, 168 |
+| `getppid`, which passes | 0.25 | 113, 105, 77 | 44, 52, 48 |
+| `access` on a shared file system | 1.0 | 3,553, 1,878, 1,335 | 1,941, 476, 719 |
+
+The run with 103 µs was not explained. A path is dear because its lookup starts a thread, which had to wait for a CPU.
+A rank that sends 40,000 messages a second would run several times slower under `PTRACE_SYSCALL` alone, for the whole length of the waves. So ferry does not choose waves behind such a gate by itself.
+Ranks that talk over RDMA make far fewer calls, and might still gain. That was not measured.
+
 ## What passes
 
 The first plan judged each use of a descriptor. That needs a table of who has which file, at both nodes, kept current. It is smaller to check once, when all gates are closed, that no written file has two ranks,
@@ -39,6 +53,11 @@ A job that opens a file on NFS during its waves therefore gets a plain copy of t
 
 The kernel allows one tracer for each thread, and each freeze used to start its own. To detach the gate and attach the freeze would let a held thread run in between. So the gate keeps the tracer's thread, and
 `Tracee` takes threads from the gate where it would attach, and gives them back where it would detach. Pre-copy's short stops, an abort and the arrival at the destination are then gated with no code of their own.
+
+## The tests
+
+`tests/system/test_gate.py` has ranks that write, read, rename, lock and list each other's files, and connect to each other's socket, between two waves. Without the gate the reader misses the file.
+Each of three safeguards was also taken out in turn: the look at the signal mask, the repair of `EINTR`, and the hold in the interrupted state. Each time exactly one of the `ClosedGate` unit tests failed.
 
 ## Wrong guesses
 

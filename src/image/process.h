@@ -30,11 +30,11 @@ using FreeMemory = std::function<std::uint64_t()>;
 
 // What a host gives a process, at its start and again after each move.
 struct HostResources {
-  std::vector<ExternalFd> external_fds;  // standard input, output and error among them
-  std::vector<int> cpus;                 // empty: wherever the host may run
-  std::string scratch_directory;         // a new name, for a process without namespaces
-  FreeMemory free_memory;                // if the host can tell
-  local::Scope local_scope;              // for an arrival
+  std::vector<ExternalFd> external_fds;              // standard input, output and error among them
+  std::vector<int> cpus;                             // empty: wherever the host may run
+  std::string scratch_directory;                     // a new name, for a process without namespaces
+  FreeMemory free_memory;                            // if the host can tell
+  local::Scope local_scope;                          // for an arrival
   std::shared_ptr<const local::LeftView> left_view;  // for a rank of a parted group that comes back
   std::string cpu_warning;  // for an arrival, why it cannot be bound as the user has asked
   // What its keeper watches, if the job has other hosts.
@@ -99,7 +99,8 @@ class Process {
   std::shared_ptr<local::Store> store() const;
   const std::optional<local::LeftHost>& left_host() const;  // also if it has come with no files
 
-  // If it has come in a wave of a parted group. The later waves need that copy, so keep it until then.
+  // If it has come in a wave of a parted group. The later waves need that copy, so keep it until
+  // then.
   std::shared_ptr<LocalCopy> take_parted_copy();
 
   std::shared_ptr<GroupMemoryHoldings> group_memory() const;  // never null

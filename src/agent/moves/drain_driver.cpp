@@ -260,7 +260,7 @@ void DrainDriver::act(const drain::CloseGate& close) {
     answer("");
   };
   move_context_.gates.close(gated_, first.machine().move().destination_disks(),
-                            cargo.files()->declared(), on_closed);
+                            cargo.files()->declared(), close.may_be_slow, on_closed);
 }
 
 void DrainDriver::act(drain::OpenGate open) {

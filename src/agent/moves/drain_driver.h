@@ -77,10 +77,10 @@ class DrainDriver final : public Driver<drain::DrainTask> {
   std::vector<OnEnd> listeners_;
   std::string why_late_;  // as in move::Progress
   std::list<OutgoingTransfer> transfers_;
-  std::vector<Rank> gated_;                        // by the last CloseGate
-  protocol::home::StoreEntry needless_copy_;       // for the log, if they all stay after all
-  std::map<NodeId, PathProbe> probes_;       // the latest to each node
-  std::optional<PaceSampler> pace_sampler_;  // while the machine wants samples
+  std::vector<Rank> gated_;                   // by the last CloseGate
+  protocol::home::StoreEntry needless_copy_;  // for the log, if they all stay after all
+  std::map<NodeId, PathProbe> probes_;        // the latest to each node
+  std::optional<PaceSampler> pace_sampler_;   // while the machine wants samples
   const double link_limit_ = interface_bytes_per_second();
   std::shared_ptr<DrainDriver*> alive_ = std::make_shared<DrainDriver*>(this);
 };

@@ -25,7 +25,7 @@ void Gates::drop_if_idle(Rank rank) {
 }
 
 void Gates::close(const std::vector<Rank>& group, const Bytes& disks,
-                  const DeclaredDirectories& declared, const Done& done) {
+                  const DeclaredDirectories& declared, bool may_be_slow, const Done& done) {
   const Done finish = [this, group, done](const Result<>& outcome) {
     for (const Rank rank : outcome ? std::vector<Rank>() : group) open(rank);
     done(outcome);
@@ -36,8 +36,9 @@ void Gates::close(const std::vector<Rank>& group, const Bytes& disks,
     helper_of(rank).is_opening = false;
     const auto work = [=, process = ranks_.process(rank)]() -> Result<> {
       if (!process) return fail("rank {} has ended", rank);
-      return image::close_gate(
-          *process, FERRY_TRY(image::find_gate_places(disks, declared, process->store().get())));
+      const auto places =
+          FERRY_TRY(image::find_gate_places(disks, declared, process->store().get()));
+      return image::close_gate(*process, places, may_be_slow);
     };
     run(rank, work, [=, this](const Result<>& closed) {
       if (*first_failure) *first_failure = closed;

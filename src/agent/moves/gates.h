@@ -17,9 +17,10 @@ class Gates {
 
   // For all running ranks of one group. `disks` is the destination's Restorer::disks(), and
   // `declared` has the job's and the drain's directories. An error says why the group cannot be
-  // parted, and its gates then open again.
+  // parted, and its gates then open again. `may_be_slow` is as for image::close_gate().
   void close(const std::vector<Rank>& group, const Bytes& disks,
-             const DeclaredDirectories& declared, const std::function<void(Result<>)>& done);
+             const DeclaredDirectories& declared, bool may_be_slow,
+             const std::function<void(Result<>)>& done);
 
   // A call that has waited is then made. A rank that is frozen is opened when it thaws.
   void open(Rank rank);

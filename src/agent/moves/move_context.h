@@ -61,7 +61,8 @@ struct MoveContext {
 
   Fences fences{context, ranks, tree};
   Gates gates{context, ranks};
-  Partings partings{context, ranks, tree, gates, [this](Rank rank) { return leaving.contains(rank); }};
+  Partings partings{context, ranks, tree, gates,
+                    [this](Rank rank) { return leaving.contains(rank); }};
   std::function<void(std::uint64_t copy)> on_copy_given_up;  // as in Seals
   NodeMemory memory{context, ranks};
   std::map<move::MoveId, OutgoingTransfer*> outgoing;

@@ -18,14 +18,16 @@ class LocalCopy {
 
   Result<> receive(Stream& stream, FreeMemory free_memory,
                    const local::Arrival::OnNewStore& on_new_store);
-  // For each wave of a parted group: before the first one's receive(), or in place of a later one's.
+  // For each wave of a parted group: before the first one's receive(), or in place of a later
+  // one's.
   void note_wave(std::span<const local::PartedRank> ranks);
   Result<> receive_again(Stream& stream);
   Result<> mount_for(int pid);
 
   using CopiedFiles = std::shared_ptr<const std::vector<local::CopiedFile>>;
   Result<CopiedFiles> copied_files();  // an error unless the last pass has come
-  std::optional<local::PartedCopy> parted() const;  // after copied_files(); it never waits for a disk
+  std::optional<local::PartedCopy> parted()
+      const;  // after copied_files(); it never waits for a disk
   std::set<std::string> warnings();
 
   // As local::Arrival's. Only the first call of each has an effect.
@@ -42,7 +44,7 @@ class LocalCopy {
   FreeMemory free_memory_;  // of the pass that is under way
   local::Arrival arrival_;
   mutable std::mutex parted_mutex_;  // for `parted_`; it is taken after `mutex_`
-  local::PartedCopy parted_;  // has no ranks unless the group is parted
+  local::PartedCopy parted_;         // has no ranks unless the group is parted
   CopiedFiles copied_files_;
   std::optional<Result<>> synced_;
   std::optional<Result<>> activated_;

@@ -65,8 +65,8 @@ class Departure {
   // When all the ranks are frozen: what has changed since. It meets the last Arrival::receive().
   Result<> capture(Stream& stream, std::span<const int> pids);
 
-  // In its place, if some of the ranks run on behind a gate; see parted.h. Each later wave then calls
-  // send_again() with its frozen ranks' files, which meets Arrival::receive_again().
+  // In its place, if some of the ranks run on behind a gate; see parted.h. Each later wave then
+  // calls send_again() with its frozen ranks' files, which meets Arrival::receive_again().
   Result<> capture_for_first_wave(Stream& stream, std::span<const int> pids);
   Result<> send_again(Stream& stream, const std::set<FileId>& files);
 

@@ -20,7 +20,7 @@ struct PartedRank {
 
 // What the destination knows of the group.
 struct PartedCopy {
-  std::uint64_t id = 0;  // see LocalOffer
+  std::uint64_t id = 0;           // see LocalOffer
   std::vector<PartedRank> ranks;  // all; each may be listed again, with more files
   std::shared_ptr<const std::vector<CopiedFile>> files;
 };

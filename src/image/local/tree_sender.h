@@ -68,7 +68,7 @@ class TreeSender {
   static std::uint64_t contents_digest(const Entry& entry, const SentFile& sent);
 
   const std::set<FileId>* only_ = nullptr;  // within send_again()
-  std::vector<Version> came_;  // in the last pass
+  std::vector<Version> came_;               // in the last pass
   std::vector<Version> gone_;
   int top_;
   Options options_;

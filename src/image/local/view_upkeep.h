@@ -31,7 +31,7 @@ class ViewUpkeep {
   std::vector<int> living_ranks() const;
 
   const std::vector<Bind> binds_;
-  mutable std::mutex mutex_;  // for `late_binds_` and `namespaces_`
+  mutable std::mutex mutex_;                // for `late_binds_` and `namespaces_`
   std::map<std::string, Bind> late_binds_;  // of the names that have come since
   PinnedFiles pinned_;
   PinnedFiles open_files_;  // see ClosedView::others_files()

@@ -99,7 +99,7 @@ class LocalFiles {
   std::atomic<bool> is_captured_ = false;
 
   std::vector<Member> group_;
-  std::vector<local::PartedRank> written_;  // as of the first wave
+  std::vector<local::PartedRank> written_;      // as of the first wave
   std::shared_ptr<local::LeftView> left_view_;  // is complete once is_captured_
   std::atomic<bool> is_in_doubt_ = false;
 

@@ -101,6 +101,11 @@ std::unique_ptr<CallGate>& CallGate::of_this_thread() {
   return gate;
 }
 
+bool CallGate::can_exempt(int stopped_thread) {
+  Dispatch present;
+  return trace(get_dispatch_request, stopped_thread, sizeof present, &present).has_value();
+}
+
 // The kernel restarts a call only on its way out of a stop for a signal.
 void CallGate::admit(int process, int thread, bool has_stop_signal) {
   admit_interrupted(process, thread);
@@ -112,11 +117,9 @@ void CallGate::admit(int process, int thread, bool has_stop_signal) {
 }
 
 void CallGate::admit_interrupted(int process, int thread) {
-  Dispatch present;
   threads_[thread] = {.process = process, .is_exempting = true};
   if (processes_.contains(process)) return;
-  processes_[process].may_exempt =
-      trace(get_dispatch_request, thread, sizeof present, &present) && !ignores(process, SIGSYS);
+  processes_[process].may_exempt = can_exempt(thread) && !ignores(process, SIGSYS);
 }
 
 // A thread that was asleep in a call is held in that state, so that a signal still ends the call.

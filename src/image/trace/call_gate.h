@@ -32,6 +32,7 @@ class CallGate {
       : may_pass_(std::move(may_pass)), repair_(std::move(repair)) {}
 
   static std::unique_ptr<CallGate>& of_this_thread();  // null if it has none
+  static bool can_exempt(int stopped_thread);  // whether the kernel lets the library's polls by
 
   void admit(int process, int thread, bool has_stop_signal = false);  // which is stopped
   void admit_interrupted(int process, int thread);                    // which has yet to stop

@@ -84,7 +84,7 @@ bool DrainTask::tries_waves(const NodeState& node, Instant now) {
   waves_.emplace(weigh_units(node), expected_link_rate(node), is_forced);
   if (!needs_gate(node)) return true;
   parting_->gate = Parting::Gate::closing;
-  actions_.emplace_back(CloseGate{moving_});
+  actions_.emplace_back(CloseGate{moving_, is_forced});
   return true;
 }
 

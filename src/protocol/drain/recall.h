@@ -1,5 +1,5 @@
-// What passes between the two nodes of ranks that waves have parted, on Topic::recall. Any message may be
-// lost, repeated or delayed.
+// What passes between the two nodes of ranks that waves have parted, on Topic::recall. Any message
+// may be lost, repeated or delayed.
 #pragma once
 
 #include <functional>

@@ -136,8 +136,9 @@ struct WarnOfLateness {  // at most once without a signal, and then once with on
 // Until OpenGate, no rank of the group may see that the others have other local files.
 struct CloseGate {  // on_gate_closed(); from then on, on_gate_held() if a rank waits at either node
   std::vector<Rank> ranks;
+  bool may_be_slow = false;  // the user has asked for waves
 };
-struct OpenGate {  // the group runs on one node again
+struct OpenGate {                 // the group runs on one node again
   bool is_copy_needless = false;  // no rank has stayed at the destination, or exited there
 };
 struct SendRecall {  // repeated until the ranks are back, or on_recall_ended()

@@ -1,4 +1,5 @@
 // What a closed gate lets pass, what it holds, and that a program sees nothing else of it.
+#include <seccomp.h>
 #include <sys/file.h>
 
 #include "base/own_call.h"
@@ -250,6 +251,26 @@ if child: print(os.wait()[1]))",
     must(open_gate(*hosted.process));
   }
   EXPECT_EQ(finish(hosted), "0\n");
+}
+
+// A filter stands in for that kernel, in this thread and in the tracers that it starts.
+TEST_F(ClosedGate, BeforeLinux64ClosesOnlyIfItMayBeSlow) {
+  Hosted hosted = start("ready(); next(); os.mkdir(local + '/new'); print('done')");
+  std::async(std::launch::async, [&] {
+    scmp_filter_ctx filter = seccomp_init(SCMP_ACT_ALLOW);
+    const scmp_arg_cmp is_dispatch{0, SCMP_CMP_MASKED_EQ, ~1ULL, 0x4210};
+    ASSERT_EQ(seccomp_rule_add_array(filter, SCMP_ACT_ERRNO(EIO), SYS_ptrace, 1, &is_dispatch), 0);
+    ASSERT_EQ(seccomp_load(filter), 0);
+    seccomp_release(filter);
+    EXPECT_THAT(error_of(close_gate(*hosted.process, places(), false)), HasSubstr("Linux 6.4"));
+    EXPECT_FALSE(gate_of(*hosted.process).is_closed());
+    must(close_gate(*hosted.process, places(), true));
+  }).get();
+  step(hosted);
+  await_hold(hosted);
+  EXPECT_TRUE(std::filesystem::is_empty(local.path));
+  must(open_gate(*hosted.process));
+  EXPECT_EQ(hosted.read_line(), "done");
 }
 
 TEST_F(ClosedGate, PartsOnlyRanksThatShareNoWrittenFile) {
