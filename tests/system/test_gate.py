@@ -125,7 +125,7 @@ def test_a_rank_that_comes_back_finds_its_mates_files_and_they_find_its_log(ferr
 
 @pytest.mark.parametrize("victim", ["host0", "host1"])
 def test_no_held_call_is_made_and_no_rank_stays_when_an_agent_dies(ferry, namespaces, victim):
-    mates = Mates(ferry, "--node-timeout", 5)
+    mates = Mates(ferry, "--node-timeout", 10)
     mates.part("host0", "host1")
     mates.use_local_files(0, FIRST_TO_LEAVE)
     mates.job.wait_for(lambda: "the gate holds" in mates.log(), "the gate to hold a call")
