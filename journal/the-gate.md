@@ -37,6 +37,12 @@ The run with 103 µs was not explained. A path is dear because its lookup starts
 A rank that sends 40,000 messages a second would run several times slower under `PTRACE_SYSCALL` alone, for the whole length of the waves. So ferry does not choose waves behind such a gate by itself.
 Ranks that talk over RDMA make far fewer calls, and might still gain. That was not measured.
 
+MPICH 5 is a miss. It calls the C library's `sched_yield` in its own loop of waiting, about four times in each exchange, and that instruction is not exempt. An exchange took 456, 429 and 333 µs behind the gate, and 13 without,
+at a load of about 50. Intel MPI and Open MPI 4 and 5 make no such call by default. The kernel exempts only one range of addresses, so there are two remedies, of which neither was built.
+A wrapper of `sched_yield` would be one more wrapper of the C library. Or the library could make its own calls through the instruction in the C library's `sched_yield`, which would make every profile lie.
+
+LAMMPS, with its log and a dump open on the node's disk, ran for three seconds between two waves without a held call.
+
 ## What passes
 
 The first plan judged each use of a descriptor. That needs a table of who has which file, at both nodes, kept current. It is smaller to check once, when all gates are closed, that no written file has two ranks,
