@@ -219,7 +219,6 @@ void DrainTask::start_transfer(std::span<const placement::PlacedRank> ranks,
     start.accepted.emplace_back(peak_memory_name);
   for (auto& [group, members] : groups) start.groups.push_back(std::move(members));
   for (auto& [home, tied] : ties) start.ties.push_back(std::move(tied));
-  start.is_recall = options_.is_recall;
   actions_.emplace_back(std::move(start));
 }
 
