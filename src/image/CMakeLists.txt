@@ -1,7 +1,7 @@
 find_library(ZSTD zstd REQUIRED)
 find_library(XXHASH xxhash REQUIRED)
 find_library(SECCOMP seccomp REQUIRED)
-ferry_library(image USES ferry_base ${ZSTD} ${XXHASH} ${SECCOMP} EXCEPT "^(keeper|privileged|guest|loader_hook|unwrapped|cpuid|scanner)/"
+ferry_library(image USES ferry_base ${ZSTD} ${XXHASH} ${SECCOMP} EXCEPT "^(keeper|privileged|guest|loader_hook|unwrapped|cpuid|scanner|gpu_helper)/"
   PRECOMPILE <image/image.h>)
 ferry_compile_in_batches(ferry_image descriptors/socket_state.cpp memory/compression_choice.cpp)
 
@@ -38,3 +38,11 @@ target_link_libraries(ferry-privileged-keeper PRIVATE ferry_fmt)
 target_link_options(ferry-privileged-keeper PRIVATE -static-libstdc++ -static-libgcc -Wl,--gc-sections,--as-needed)
 set_target_properties(ferry-privileged-keeper PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${FERRY_LIB_DIR})
 add_dependencies(ferry_image ferry-privileged-keeper)
+
+# It loads NVIDIA's libraries when it runs, so the build needs none of them.
+add_executable(ferry-gpu gpu_helper/main.cpp ../base/check.cpp ../base/fd.cpp ../base/log.cpp ../base/packet.cpp)
+target_include_directories(ferry-gpu PRIVATE ${PROJECT_SOURCE_DIR}/src)
+target_link_libraries(ferry-gpu PRIVATE ferry_fmt Threads::Threads ${CMAKE_DL_LIBS})
+target_link_options(ferry-gpu PRIVATE -static-libstdc++ -static-libgcc -Wl,--gc-sections,--as-needed)
+set_target_properties(ferry-gpu PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${FERRY_LIB_DIR})
+add_dependencies(ferry_image ferry-gpu)

@@ -141,7 +141,8 @@ void Checkpointer::leave_with(std::shared_ptr<GroupMemoryDeparture> group_memory
   state_->group_memory = std::move(group_memory);
 }
 
-Result<Manifest> Checkpointer::inspect() {
+Result<Manifest> Checkpointer::inspect(bool is_dry_run) {
+  state_->is_dry_run = is_dry_run;
   FERRY_TRY(on_side(Side::source, state_->process.identity));
   Result<Inspection> outcome = state_->inspect_running();
   for (int looks = 1; !outcome && looks < looks_max; ++looks) {
@@ -248,6 +249,7 @@ Bytes Checkpointer::late_signals() {
 
 void Checkpointer::abandon() {
   state_->freezer.abandon();
+  for (const auto& part : state_->parts) part->abandon();
 }
 
 void Checkpointer::thaw() {

@@ -41,6 +41,7 @@ class LeavingRank {
   std::optional<FileTable> files;  // those of the image
   std::shared_ptr<GroupMemoryDeparture> group_memory = std::make_shared<GroupMemoryDeparture>();
   Freezer freezer{process};
+  bool is_dry_run = false;
 
  private:
   Result<Inspection> inspect_once(const TreeMembers& members, InspectionRequest request);

@@ -14,9 +14,14 @@ Result<> ObstacleCheck::run(Process& process, const AcceptedLosses& accepted,
     rank_ = std::make_shared<LeavingRank>(process.state());
     keeper_pid_ = process.keeper_pid();
   }
+  const gpu::Use& gpus = gpu::use_of(process);
+  if (gpus.is_hung()) return fail("the GPU's driver hangs, and the rank's CUDA calls wait for it");
   const auto look = [&](Purpose purpose) -> Result<std::uint64_t> {
     const TreeMembers members = FERRY_TRY(process.state().list_tree());
-    return FERRY_TRY(rank_->inspect(members, {purpose, accepted, host, next_mount})).digest;
+    const auto found = rank_->inspect(members, {purpose, accepted, host, next_mount});
+    // The driver passes descriptors to the rank while it works on it.
+    if (!found && gpus.is_held) return 0;
+    return found.map([](const Inspection& all) { return all.digest; });
   };
   if (needs_thorough_look(FERRY_TRY(look(Purpose::glance)))) {
     const Result<> last = std::exchange(verdict_, look(Purpose::status).map([](std::uint64_t) {}));

@@ -11,6 +11,7 @@
 #include "image/files/lock_gate.h"
 #include "image/files/mounts.h"
 #include "image/files/write_errors.h"
+#include "image/gpu/use.h"
 #include "image/group_memory/group_memory.h"
 #include "image/host_survey.h"
 #include "image/kept.h"
@@ -46,6 +47,7 @@ struct Process::State {
   std::optional<local::LeftHost> left_host;
   CarriedSoftware software;
   const std::shared_ptr<GroupMemoryHoldings> group_memory = std::make_shared<GroupMemoryHoldings>();
+  const std::shared_ptr<gpu::Use> gpu = std::make_shared<gpu::Use>();
   std::set<Inode> replacements;  // files with which other machines have replaced files that it uses
   WriteErrors write_errors;
   LockGate lock_gate;

@@ -84,6 +84,9 @@ class SourcePart {
   // Downward, after an abort at any point, with the threads running. It may come more than once.
   virtual void resume() {}
 
+  // From any thread, while another call hangs: lets the rank go on, if the part holds it back.
+  virtual void abandon() {}
+
   // After the commit. True if it has given up something that DestinationPart::activate() waits for.
   // `await_sharing` returns when the destination's share() has.
   virtual bool retire(const std::function<void()>& /*await_sharing*/) { return false; }

@@ -125,7 +125,7 @@ class Checkpointer {
   void leave_with(std::shared_ptr<GroupMemoryDeparture> group_memory);
 
   // While the process runs. An error names what cannot move.
-  Result<Manifest> inspect();
+  Result<Manifest> inspect(bool is_dry_run = false);
 
   // For a dry run, after inspect(): stops the process for a moment, to check what only shows then.
   Result<> try_capture();

@@ -19,6 +19,7 @@
 #include "image/borrow.h"
 #include "image/files/exited_files.h"
 #include "image/files/written_file_systems.h"
+#include "image/gpu/use.h"
 #include "image/keeper/pid_range.h"
 #include "image/local/closed_view.h"
 #include "image/local/outside_roots.h"
@@ -113,6 +114,11 @@ void Ranks::on_first_exit(Rank rank) {
   hear_all(rank);
   hosted = alive(rank);
   if (hosted == nullptr) return;
+  if (const std::string loss = image::gpu::use_of(*hosted->process).loss(); !loss.empty())
+    end_job({protocol::exit_stopped_by_ferry,
+             fmt::format("{} could not get its GPUs back after a move had failed: {}; has another "
+                         "process taken their memory?",
+                         describe(rank), loss)});
   const bool ends_job =
       *wait_status != 0 && !ends_alone(context_.spec.rules, hosted->report, *wait_status);
   if (ends_job && !hosted->terminated) hosted->failed_at = Clock::now();

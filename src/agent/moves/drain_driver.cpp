@@ -1,5 +1,6 @@
 #include "agent/moves/drain_driver.h"
 
+#include "agent/moves/gpu_cargo.h"
 #include "agent/memory/memory.h"
 #include "agent/moves/rank_profile.h"
 #include "base/log.h"
@@ -103,13 +104,14 @@ drain::NodeState DrainDriver::sample() const {
   for (const auto& [rank, transfer] : move_context_.leaving)
     node.leaving[rank] = transfer->state_of(rank);
   node.local_files = move_context_.local_files;
+  node.local_files.file_work += gpu_cargo(move_context_).file_work;
   node.link_limit = link_limit_;
   node.known_link_bytes_per_second = move_context_.link_bytes_per_second;
   node.known_slowdown = move_context_.slowdown;
   node.memory_bytes = [this](Rank rank) {
     const auto process = move_context_.ranks.process(rank);
     return private_memory_bytes(move_context_.ranks.find(rank)->pid) +
-           (process ? process->group_memory()->size().share_bytes : 0);
+           (process ? process->group_memory()->size().share_bytes + image::gpu::use_of(*process).bytes : 0);
   };
   node.profile = [this](Rank rank) { return transfer_of(rank).profile_of(rank); };
   node.free_memory_bytes = [this] { return move_context_.memory.meter().spare_bytes(); };

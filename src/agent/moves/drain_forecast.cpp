@@ -1,5 +1,6 @@
 #include "agent/moves/drain_forecast.h"
 
+#include "agent/moves/gpu_cargo.h"
 #include "agent/rounds.h"
 
 namespace ferry::agent {
@@ -32,7 +33,9 @@ DrainForecast::DrainForecast(MoveContext& move_context)
 
 protocol::drain::Cargo DrainForecast::cargo() const {
   if (move_context_.running_ranks() == 0) return {};
-  protocol::drain::Cargo cargo = move_context_.local_files;
+  protocol::drain::Cargo cargo = gpu_cargo(move_context_);
+  cargo.bytes += move_context_.local_files.bytes;
+  cargo.file_work += move_context_.local_files.file_work;
   for (const auto& [rank, bytes] : memory_bytes_)
     cargo.bytes += move_context_.hosts(rank) ? bytes : 0;
   return cargo;

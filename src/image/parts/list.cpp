@@ -14,6 +14,7 @@ std::vector<StatePart>& state_parts() {
       software_part(),
       links_part(),
       rdma_part(),
+      gpu_part(),
       group_memory_part(),
       daemons_part(),
       connections_part(),

@@ -13,6 +13,7 @@ StatePart processes_part();
 StatePart software_part();
 StatePart links_part();
 StatePart rdma_part();
+StatePart gpu_part();
 StatePart group_memory_part();
 StatePart daemons_part();
 StatePart connections_part();

@@ -149,6 +149,7 @@ Result<> MemorySource::send_ahead(Streams streams, PrecopyProgress& progress,
 Result<> MemorySource::start_twin(Streams streams, const TwinOptions& options,
                                   ReplayProgress& progress) {
   FERRY_CHECK(!replay_ && !rank().freezer.is_stopped());
+  if (rank().process.gpu->has_cuda) return progress.set_failure("it uses a GPU"), Result<>();
   FERRY_TRY(send_memory_stage(*streams.front(),
                               ReplayRequest{precopy_ ? precopy_->exactly_tracked() : Ranges()}));
   progress.set_failure(FERRY_TRY(receive_message<std::string>(*streams.front())));

@@ -281,6 +281,15 @@ Result<> Tracee::restore_contexts() {
   return {};
 }
 
+Result<std::uint64_t> Tracee::let_go_without_signals(int thread) {
+  const std::uint64_t mask = std::exchange(threads_.at(thread).blocked_signals, UINT64_MAX);
+  FERRY_TRY(write_context(thread));
+  FERRY_TRY(trace(PTRACE_DETACH, thread));
+  threads_.erase(thread);
+  restored_.erase(thread);
+  return mask;
+}
+
 Result<> Tracee::let_go() {
   FERRY_TRY(restore_contexts());
   // Errors are ignored, because the first thread that runs may end the whole process.

@@ -49,6 +49,9 @@ class Tracee {
   Result<> stop(const BeforeRunning& before_running = {});
   Result<> let_go();
 
+  // Lets one thread run, until the next stop(). Returns the signals that it had blocked before.
+  Result<std::uint64_t> let_go_without_signals(int thread);
+
   // After a failure of stop(): the threads that it has interrupted, and that have yet to stop.
   const std::vector<int>& late_threads() const { return late_threads_; }
   Result<> await_late_stop(int thread) { return await_stops({thread}, Clock::now(), thread); }

@@ -1,5 +1,7 @@
 #include "agent/moves/source/copy_memory.h"
 
+#include "image/gpu/use.h"
+
 namespace ferry::agent {
 
 void CopyMemory::measure(net::Task then) {
@@ -20,8 +22,11 @@ void CopyMemory::measure_again(net::Task then) {
 
 Result<move::MemoryNeeds> CopyMemory::reserve_for(Rank rank, std::uint64_t memory_bytes) {
   if (transfer_.accepted.has(Loss::peak_memory)) return move::MemoryNeeds{memory_bytes};
+  // A checkpoint puts the device memory into the rank's host memory.
+  const auto process = transfer_.node.ranks.process(rank);
+  const std::uint64_t device_bytes = process ? image::gpu::use_of(*process).bytes.load() : 0;
   const std::uint64_t needed =
-      move::digest_bytes(memory_bytes) + (reserved_bytes_ == 0 ? move::pool_bytes_min : 0);
+      device_bytes + move::digest_bytes(memory_bytes) + (reserved_bytes_ == 0 ? move::pool_bytes_min : 0);
   if (const std::uint64_t spare = unreserved_bytes(); spare < needed) {
     FERRY_TRY(transfer_.accepted.check(
         Loss::peak_memory,

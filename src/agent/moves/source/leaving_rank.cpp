@@ -37,7 +37,7 @@ void LeavingRank::inspect(const NeighbourSurvey::View& survey,
       [survey, manifest, peak = node_.memory.peak_of(work_.rank),
        dry_run = work_.transfer.machine.plan().dry_run](State& state) -> Result<> {
         state.checkpointer->set_survey(survey.host);
-        *manifest = FERRY_TRY(state.checkpointer->inspect());
+        *manifest = FERRY_TRY(state.checkpointer->inspect(dry_run));
         state.shared_files = state.checkpointer->shared_files(*survey.writers);
         if (peak) peak->read();
         return dry_run ? state.checkpointer->try_capture() : Result<>();

@@ -2,6 +2,7 @@
 
 #include "agent/hold_point.h"
 #include "agent/memory/memory.h"
+#include "image/gpu/use.h"
 #include "image/replay/remote_control.h"
 
 namespace ferry::agent {
@@ -54,6 +55,8 @@ move::RankProfile RankReplay::profile(std::uint64_t memory_bytes) const {
       profile_between(first_counters_.value_or(latest_counters_), latest_counters_);
   const std::string& obstacle = work_.transfer.machine.finding(work_.rank).twin_obstacle;
   if (!obstacle.empty()) profile.replay_obstacle = obstacle;
+  const auto process = work_.transfer.node.ranks.process(work_.rank);
+  if (process && image::gpu::use_of(*process).has_cuda) profile.replay_obstacle = "it uses a GPU";
   profile.memory_bytes = memory_bytes - std::min(memory_bytes, precopy.unchanged_bytes.load());
   profile.dirty_bytes = precopy.unsent_bytes;
   profile.snapshot_bytes =

@@ -1,6 +1,8 @@
 #include "agent/moves/source/rank_thaw.h"
 
 #include "base/refusal.h"
+#include "base/timeouts/gpu.h"
+#include "image/gpu/use.h"
 
 namespace ferry::agent {
 
@@ -39,8 +41,13 @@ void RankThaw::thaw_beside_hang(const Error& hang) {
           [this](const Result<>&) { finish(); });
 }
 
+// A rank that waits for its GPUs does not run yet.
 void RankThaw::finish() {
   timer_.cancel();
+  const auto process = work_.transfer.node.ranks.process(work_.rank);
+  const auto* gpus = process ? &image::gpu::use_of(*process) : nullptr;
+  if (gpus != nullptr && gpus->is_held && !gpus->is_hung())
+    return timer_.after(timeouts::gpu_poll_interval, [this] { finish(); });
   if (done_) std::exchange(done_, nullptr)();
 }
 
