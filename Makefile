@@ -11,7 +11,7 @@ configure = cmake -S . -B $(BUILD) -G Ninja --log-level=WARNING \
 
 .PHONY: all install deb examples demo bench everything test unit system sanitize lint format clean
 .PHONY: verify verify-long plant-bugs slow-nodes matrix soak scale asan fuzz
-.PHONY: reproducers applications lab lab-short differential differential-short stress-ng
+.PHONY: reproducers applications gpu-trials lab lab-short differential differential-short stress-ng
 
 all:
 	@scripts/install-packages --check build
@@ -164,6 +164,12 @@ lab: everything
 
 lab-short: everything
 	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest tests/lab -m short
+
+# It needs an NVIDIA GPU and nvcc. GPU_TRIALS takes pytest's options.
+gpu-trials: everything
+	mkdir -p $(BUILD)/tests/gpu
+	nvcc -O2 -std=c++17 -arch=native tests/gpu/stencil.cu -o $(BUILD)/tests/gpu/stencil $$(mpicc --showme:compile) -DOMPI_SKIP_MPICXX -lmpi
+	FERRY_BUILD=$(BUILD) $(PYTHON) -m pytest tests/gpu -rP $(GPU_TRIALS)
 
 # APPLICATIONS takes pytest's options: make applications APPLICATIONS="-k gromacs --moves 100"
 applications: everything

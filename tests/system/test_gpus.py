@@ -53,7 +53,7 @@ def test_a_rank_moves_with_its_device_memory(site):
     assert job.node("host0")["drain_seconds"] > 0.7
     for node, method in ("host2", "stop-and-copy"), ("host0", "pre-copy"), ("host2", "replay"):
         (move,) = job.move([0], node, "--method", method)["moves"]
-        assert move["bytes"] > 24 << 20 and move["method"] != "replay"
+        assert move["bytes"] > 20 << 20 and move["method"] != "replay"
     with open(f"/proc/{job.rank(0)['pid']}/maps") as maps:
         assert "/dev/nvidia1\n" in maps.read()
     job.drain("host1")

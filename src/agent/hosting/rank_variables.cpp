@@ -20,6 +20,7 @@
 #include "protocol/submitted_job.h"
 #include "protocol/topic.h"
 #include "scheduler/node_variables.h"
+#include "base/gpu_binding.h"
 
 namespace ferry::agent {
 namespace {
@@ -90,6 +91,14 @@ void describe_for_submitted_jobs(const protocol::Part& part, Values& values) {
   }
 }
 
+void bind_gpus(const protocol::Part& part, const protocol::Seat& seat, Values& values) {
+  constexpr const char* name = "CUDA_VISIBLE_DEVICES";
+  const auto text = find_value(part, gpu_binding_variable);
+  const auto of_node = find_value(part, name);
+  if (!text || !of_node) return;
+  values[name] = GpuBinding::parse(*text).value_or(GpuBinding()).share_of(seat.local_rank, *of_node);
+}
+
 Values values_for(const protocol::JobSpec& spec, const protocol::Part& part, Rank rank,
                   const protocol::Seat& seat) {
   const NodeId node = spec.first_nodes[rank];
@@ -98,6 +107,7 @@ Values values_for(const protocol::JobSpec& spec, const protocol::Part& part, Ran
   // Ranks inherit it from mpirun's daemon too. A site may have set it because /tmp is small.
   if (inherits_tmpdir(part)) set(values, {"TMPDIR"}, tmpdir_of_node());
   add_pointer_directory(spec.declared, values);
+  bind_gpus(part, seat, values);
   set(values, {protocol::application_variable}, spec.program_of(rank).application);
   set(values, {protocol::agent_socket_variable}, agent_socket_number);
   set(values, {wire_version_variable}, protocol::wire_version);

@@ -1,10 +1,12 @@
 #include <sched.h>
 
+#include "base/refusal.h"
 #include "base/text.h"
 #include "base/text_file.h"
 #include "cli/launch_line/handlers.h"
 #include "cli/launch_line/step_files.h"
 #include "cli/launch_line/tables.h"
+#include "base/gpu_binding.h"
 
 namespace ferry::cli {
 namespace {
@@ -227,9 +229,42 @@ Result<> pass_to_slurm(const Given& given) {
   return {};
 }
 
+// The last export of a variable counts.
+Result<> bind_gpus(LaunchLine& line, Text binding, bool overrides) {
+  FERRY_TRY(GpuBinding::parse(binding));
+  std::vector<std::string>& exports = line.job.exports;
+  exports.insert(overrides ? exports.end() : exports.begin(),
+                 fmt::format("{}={}", gpu_binding_variable, binding));
+  return {};
+}
+
+Result<> read_gpu_bind(const Given& given) {
+  return bind_gpus(given.line, given.value, true);
+}
+
+// The count may follow the GPUs' type.
+Result<> bind_gpus_per_task(LaunchLine& line, Text count) {
+  if (bind_gpus(line, "per_task:" + count.substr(count.rfind(':') + 1), false)) return {};
+  return fail("write a number above 0");
+}
+
+Result<> read_gpus_per_task(const Given& given) {
+  return bind_gpus_per_task(given.line, given.value);
+}
+
+// sbatch passes its own two options on in variables.
+Result<> read_gpu_variables(LaunchLine& line) {
+  if (const char* const binding = std::getenv("SLURM_GPU_BIND"))
+    return with_context("bad SLURM_GPU_BIND", bind_gpus(line, binding, false));
+  if (const char* const count = std::getenv("SLURM_GPUS_PER_TASK"))
+    return with_context("bad SLURM_GPUS_PER_TASK", bind_gpus_per_task(line, count));
+  return {};
+}
+
 }  // namespace
 
 Result<> complete_srun_line(LaunchLine& line) {
+  FERRY_TRY(read_gpu_variables(line));
   for (PartOptions& part : line.job.parts) {
     if (!part.is_multi_prog || part.command.empty()) continue;
     const std::string& file = part.command.front();
@@ -293,8 +328,10 @@ OptionTable srun_options() {
        refuse("write ferry srun FIRST : SECOND, with a part for each component in turn")},
       {"-i,--input", "0", read_input},
       {"--mem-bind,--mem_bind", "TYPE", refuse("start the program under numactl")},
-      {"-G,--gpus,--gpus-per-node,--gpus-per-task,--gpu-bind", "TEXT",
-       refuse("a rank that uses a GPU cannot move, so write srun itself")},
+      {"--gpus-per-node", "TEXT", pass_to_slurm},
+      {"-G,--gpus", "TEXT", ignore("the ranks get the GPUs that the job has on their nodes")},
+      {"--gpus-per-task", "N", read_gpus_per_task, "GPUs that each rank sees"},
+      {"--gpu-bind", "TYPE", read_gpu_bind, "none, closest, per_task:N, single:N or map_gpu:0,1"},
       {"--task-prolog,--task-epilog,--prolog,--epilog", "PROGRAM",
        refuse("write a wrapper script round the program")},
       {"--container,--container-image", "IMAGE", refuse("write --agent-prefix COMMAND")},

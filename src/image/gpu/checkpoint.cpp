@@ -3,6 +3,7 @@
 #include <poll.h>
 
 #include "base/log.h"
+#include "base/refusal.h"
 #include "base/thread_without_signals.h"
 #include "base/timeouts/gpu.h"
 #include "image/borrow.h"
@@ -96,7 +97,7 @@ Result<> Checkpoint::await() {
   while (work_->outcome.wait_for(timeouts::gpu_poll_interval) != std::future_status::ready) {
     if (work_->verdict != Work::Verdict::open) return fail("the move has been given up");
     if (work_->use->is_hung())
-      return fail(
+      return fail_as(ErrorKind::hang,
           "the GPU's driver has not answered within {} s, and the rank's CUDA calls wait until it "
           "does",
           work_->call_time_max / 1s);

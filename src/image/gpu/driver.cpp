@@ -11,6 +11,7 @@
 #include "base/hang_watch.h"
 #include "base/installation.h"
 #include "base/packet.h"
+#include "base/refusal.h"
 #include "base/spawn.h"
 #include "base/thread_without_signals.h"
 #include "base/timeouts/gpu.h"
@@ -20,7 +21,7 @@ namespace ferry::image::gpu {
 Driver::Patience Driver::at_most(Duration time) {
   return [time, limit = Clock::now() + time]() -> Result<> {
     if (Clock::now() < limit) return check_not_abandoned();
-    return fail("the GPU's driver has not answered within {} s", time / 1s);
+    return fail_as(ErrorKind::hang, "the GPU's driver has not answered within {} s", time / 1s);
   };
 }
 

@@ -32,6 +32,7 @@
 #include "rank/pmi/start_up.h"
 #include "rank/pmi/wire.h"
 #include "rank/symbols.h"
+#include "rank/device_memory.h"
 
 namespace ferry::rank::mpi {
 namespace {
@@ -134,6 +135,7 @@ int start_library(const char* name, Arguments... arguments) {
     Endpoint::keep_long_messages_eager();
   const int status = original(arguments...);
   pmi::end_start_up();
+  if (!pmi::job_is_native()) watch_for_device_pointers();
   let_malloc_keep_some_memory();
   prepare_unwinder();
   return status;

@@ -4,6 +4,7 @@
 #include "rank/provider/info.h"
 #include "rank/provider/object.h"
 #include "rank/provider/synchronous_send.h"
+#include "rank/device_memory.h"
 
 namespace ferry::rank::provider {
 namespace {
@@ -46,6 +47,7 @@ int Port::bind(::fid* other, std::uint64_t flags) {
 }
 
 ssize_t Port::send(const Send& operation) {
+  require_host_memory(operation.buffer.data(), "under MPICH or its kin");
   const Label label{addresses_->rank_at(operation.peer), operation.tag,
                     static_cast<std::uint32_t>(operation.data)};
   const bool silent = selective_completion_ && (operation.flags & FI_COMPLETION) == 0;
@@ -77,6 +79,7 @@ ssize_t Port::send_or_copy(const Label& label, ByteView message, void* context) 
 }
 
 ssize_t Port::receive(const Receive& operation) {
+  require_host_memory(operation.buffer.data(), "under MPICH or its kin");
   if ((operation.flags & FI_DISCARD) != 0) return -FI_EBADFLAGS;
   const Pattern pattern{addresses_->rank_at(operation.peer), operation.tag,
                         operation.ignored_tag_bits & ~untagged_bit};

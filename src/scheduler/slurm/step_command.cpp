@@ -103,7 +103,7 @@ StepCommand step_command(std::span<const std::string> names, const protocol::Age
   for (const char* name :
        {"SLURM_CPUS_PER_TASK", "SRUN_CPUS_PER_TASK", "SLURM_TRES_PER_TASK", "SLURM_DISTRIBUTION",
         "SLURM_STDOUTMODE", "SLURM_STDERRMODE", "SLURM_LABELIO", "SLURM_UNBUFFEREDIO",
-        "SLURM_NTASKS_PER_GPU", "SLURM_NTASKS_PER_TRES"}) {
+        "SLURM_NTASKS_PER_GPU", "SLURM_NTASKS_PER_TRES", "SLURM_GPUS", "SLURM_GPUS_PER_TASK", "SLURM_GPU_BIND", "SLURM_TRES_BIND"}) {
     arguments.push_back(fmt::format("--unset={}", name));
   }
   // With these, the step would get the CPUs and the memory of one task.

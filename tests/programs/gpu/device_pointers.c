@@ -1,4 +1,4 @@
-// device_pointers [window|time]: gives MPI device pointers, and checks every word that it gets,
+// device_pointers [window|origin|crash|time]: gives MPI device pointers, and checks every word that it gets,
 // until the file "stop" exists.
 #include <mpi.h>
 #include <string.h>
@@ -92,6 +92,7 @@ int main(int argc, char** argv) {
   MPI_Comm_rank(MPI_COMM_WORLD, &rank);
   MPI_Comm_size(MPI_COMM_WORLD, &size);
   up = (rank + 1) % size, down = (rank + size - 1) % size;
+  if (strcmp(mode, "crash") == 0) *(volatile char*)"read-only" = 0;
   if (strcmp(mode, "window") == 0) use_window(in, (char*)host);
   if (strcmp(mode, "origin") == 0) use_window((char*)host, out);
   for (int i = 0; strcmp(mode, "time") == 0 && i < 12; ++i)

@@ -9,6 +9,7 @@
 #include <string.h>
 #include <sys/mman.h>
 #include <sys/socket.h>
+#include <sys/stat.h>
 #include <sys/un.h>
 #include <unistd.h>
 
@@ -96,18 +97,23 @@ int start_process(void) {
   pthread_setname_np(thread, "cuda00001400006");
   control = open("/dev/nvidiactl", O_RDWR);
   struct sockaddr_un name = {.sun_family = AF_UNIX};
-  sprintf(name.sun_path + 1, "cuda-uvmfd-1-%d", getpid());
+  struct stat pids = {0};
+  stat("/proc/self/ns/pid", &pids);
+  sprintf(name.sun_path + 1, "cuda-uvmfd-%lu-%d", pids.st_ino, getpid());
   const int listener = socket(AF_UNIX, SOCK_SEQPACKET, 0);
   return bind(listener, (void*)&name, sizeof name) || listen(listener, 1) ? unknown : 0;
 }
 
 int cuMemAlloc_v2(char** at, size_t bytes) {
+  if (address != NULL) return *at = malloc(bytes), 0;  // an MPI's scratch memory
   enter();
   self.bytes = bytes;
   attach(atoi(getenv("CUDA_VISIBLE_DEVICES") ?: "0"));
   *at = address;
   return sem_post(&calls);
 }
+
+int cuMemFree_v2(char* scratch) { return free(scratch), 0; }
 
 // A small one shows only to the driver.
 int cuMemAllocManaged(char** at, size_t bytes) {
@@ -157,7 +163,7 @@ AS(succeed, cuCtxSetCurrent) AS(succeed, cuDevicePrimaryCtxRetain) AS(succeed, c
 AS(succeed, cuStreamCreate) AS(succeed, cuStreamDestroy_v2) AS(succeed, cuStreamSynchronize)
 AS(succeed, cuEventCreate) AS(succeed, cuEventDestroy_v2) AS(succeed, cuEventQuery)
 AS(succeed, cuEventRecord) AS(succeed, cuMemHostRegister_v2) AS(succeed, cuMemHostUnregister)
-AS(succeed, cuMemFree_v2) AS(succeed, cuStreamWaitEvent)
+AS(succeed, cuStreamWaitEvent)
 AS(refuse, cuCtxGetDevice) AS(refuse, cuCtxPopCurrent_v2) AS(refuse, cuCtxPushCurrent_v2)
 AS(refuse, cuDeviceCanAccessPeer) AS(refuse, cuDeviceGet) AS(refuse, cuDeviceGetAttribute)
 AS(refuse, cuDeviceGetPCIBusId) AS(refuse, cuDevicePrimaryCtxGetState) AS(refuse, cuMemGetAccess)
@@ -165,4 +171,5 @@ AS(refuse, cuMemGetAddressRange_v2) AS(refuse, cuMemGetAllocationPropertiesFromH
 AS(refuse, cuMemPoolGetAccess) AS(refuse, cuMemRelease) AS(refuse, cuMemRetainAllocationHandle)
 AS(refuse, cuPointerSetAttribute) AS(refuse, cuIpcGetEventHandle) AS(refuse, cuIpcOpenEventHandle)
 AS(refuse, cuIpcOpenMemHandle) AS(refuse, cuIpcOpenMemHandle_v2) AS(refuse, cuIpcCloseMemHandle)
+AS(succeed, cuEventSynchronize)
 // clang-format on

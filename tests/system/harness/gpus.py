@@ -57,5 +57,5 @@ class Gpus:
         subprocess.run(["sh", "-c", OWN_DEVICES, ferry.make_directory(ferry.root / "dev")], check=True)
         self.environment = {"STAND_IN_GPUS": str(self._directory), "LD_LIBRARY_PATH": str(program("gpu/stand-in"))}
 
-    def node_of(self, pid: int) -> NodeGpus:
+    def node_of(self, pid: int | str) -> NodeGpus:
         return NodeGpus(self._ferry.make_directory(self._directory / str(os.stat(f"/proc/{pid}/ns/net").st_ino)))

@@ -11,10 +11,12 @@ def wait_for_message(process: Running, text: str) -> None:
 class SlurmWithGpus(Slurm):
     """Slurm needs only a device file for a GPU. Give the nodes `Gres=gpu:1`."""
 
+    files = ["/dev/zero"]
+
     def _start_controller(self) -> None:
         with (self._directory / "slurm.conf").open("a") as settings:
             settings.write("GresTypes=gpu\n")
-        (self._directory / "gres.conf").write_text("Name=gpu File=/dev/zero\n")
+        (self._directory / "gres.conf").write_text("".join(f"Name=gpu File={file}\n" for file in self.files))
         super()._start_controller()
 
 

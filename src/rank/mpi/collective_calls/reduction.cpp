@@ -4,6 +4,7 @@
 
 #include "rank/mpi/collective_calls/wrap.h"
 #include "rank/mpi/one_sided/datatypes.h"
+#include "rank/mpi/collective_calls/host_copies.h"
 
 namespace ferry::rank::mpi::collective_calls {
 namespace {
@@ -152,6 +153,17 @@ Status reduce(Communicator& communicator, Reduction reduction, const void* in, v
   return finish_in_library(call, finished_bytes, next);
 }
 
+// `next` uses the variables `in` and `out`, so it gets the copies too.
+Status reduce_anywhere(Communicator& communicator, Reduction reduction, const void*& in, void*& out, auto next) {
+  if (!is_on_device(in) && !is_on_device(out)) [[likely]]
+    return reduce(communicator, std::move(reduction), in, out, next);
+  const Counts counts{reduction.count, reduction.own_count};
+  return with_host_copies(in, out, reduction.type, counts, [&](const void* from, void* to) {
+    const Status status = reduce(communicator, std::move(reduction), in = from, out = to, next);
+    return status ? *status : next();
+  });
+}
+
 Reduction for_all(Handle type, Handle operation, Address count) {
   return {.function = Function::allreduce,
           .type = type,
@@ -217,8 +229,16 @@ std::size_t run_stages(Communicator& communicator, const Call& whole,
 // NOLINTBEGIN(bugprone-macro-parentheses): the lists bring their own, and Count is a type
 
 #define FERRY_WRAP_REDUCTION(name, parameters, arguments, reduction) \
-  FERRY_WRAP_COLLECTIVE(name, parameters, arguments,                 \
-                        reduce(communicator, reduction, in, out, [&] { return next arguments; }))
+  FERRY_WRAP_COLLECTIVE(name, parameters, arguments, \
+                        reduce_anywhere(communicator, reduction, in, out, [&] { return next arguments; }))
+
+#define FERRY_WRAP_SCAN(name) \
+  FERRY_WRAP(name, (const void* in, void* out, int count, Handle type, Handle operation, Handle comm), \
+             (in, out, count, type, operation, comm), \
+             if (cuda.get_attributes == nullptr) return next(in, out, count, type, operation, comm); \
+             return with_host_copies(in, out, type, Counts{count, count}, [&](const void* host_in, void* host_out) { \
+               return next(host_in, host_out, count, type, operation, comm); \
+             }))
 
 #define FERRY_WRAP_REDUCTIONS(suffix, Count)                                                    \
   FERRY_WRAP_REDUCTION(                                                                         \
@@ -244,5 +264,7 @@ std::size_t run_stages(Communicator& communicator, const Call& whole,
 
 FERRY_WRAP_REDUCTIONS(, int)
 FERRY_WRAP_REDUCTIONS(_c, Address)
+FERRY_WRAP_SCAN(Scan)
+FERRY_WRAP_SCAN(Exscan)
 
 }  // namespace ferry::rank::mpi::collective_calls

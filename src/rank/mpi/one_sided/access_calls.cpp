@@ -3,6 +3,7 @@
 #include "rank/mpi/one_sided/requests.h"
 #include "rank/mpi/one_sided/windows.h"
 #include "rank/window/float_mode.h"
+#include "rank/device_memory.h"
 
 namespace ferry::rank::mpi::one_sided {
 namespace {
@@ -30,6 +31,7 @@ int describe(const Buffer& buffer, window::Data& data) {
   if (buffer.count < 0) return library.errors.count;
   if (buffer.count == 0) return 0;
   if (type == library.null_type || type == 0) return library.errors.type;
+  require_host_memory(buffer.address, "in a one-sided call");
   data = {reinterpret_cast<std::uintptr_t>(buffer.address),
           static_cast<std::uint64_t>(buffer.count), &datatype_of(type)};
   return 0;

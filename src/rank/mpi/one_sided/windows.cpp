@@ -11,6 +11,7 @@
 #include "rank/mpi/one_sided/communicators.h"
 #include "rank/mpi/one_sided/datatypes.h"
 #include "rank/pmi/start_up.h"
+#include "rank/device_memory.h"
 
 namespace ferry::rank::mpi::one_sided {
 namespace {
@@ -148,7 +149,7 @@ void* find_tool(const char* name) {
   FERRY_WRAP(Win_create##suffix,                                                             \
              (void* base, Address bytes, Unit unit, Handle info, Handle comm, void* place),  \
              (base, bytes, unit, info, comm, place),                                         \
-             return adopt(next(base, bytes, unit, info, comm, place), base,                  \
+             require_host_memory(base, "for a window"); return adopt(next(base, bytes, unit, info, comm, place), base,                  \
                           bounds_of(bytes, unit), comm, place))                              \
   FERRY_WRAP(Win_allocate##suffix,                                                           \
              (Address bytes, Unit unit, Handle info, Handle comm, void** base, void* place), \
@@ -165,7 +166,7 @@ FERRY_WRAP(Win_create_dynamic, (Handle info, Handle comm, void* place), (info, c
 FERRY_WRAP(Win_free, (void* place), (place), return free_window(place, next))
 
 // A dynamic window opens all memory.
-FERRY_WRAP_WINDOW(Win_attach, (Handle handle, void* base, Address bytes), (handle, base, bytes), 0)
+FERRY_WRAP_WINDOW(Win_attach, (Handle handle, void* base, Address bytes), (handle, base, bytes), (require_host_memory(base, "for a window"), 0))
 FERRY_WRAP_WINDOW(Win_detach, (Handle handle, void* base), (handle, base), 0)
 
 FERRY_WRAP_WINDOW(Win_get_attr, (Handle handle, int key, int** value, int* is_set),

@@ -3,6 +3,7 @@
 #include <sys/mman.h>
 
 #include <atomic>
+#include <filesystem>
 
 #include "base/check.h"
 
@@ -16,6 +17,19 @@ bool has_wide_element(const opal_datatype_t& type) {
 }
 
 }  // namespace
+
+void start_cuda_support() {
+  Dl_info library{};
+  dladdr(reinterpret_cast<void*>(opal_convertor_pack), &library);
+  const auto* const is_on = static_cast<const bool*>(
+      dlsym(dlopen(library.dli_fname, RTLD_NOW | RTLD_NOLOAD), "opal_cuda_support"));
+  if (is_on == nullptr || !*is_on || dlopen("libcuda.so.1", RTLD_NOW) == nullptr) return;
+  const auto path =
+      std::filesystem::path(library.dli_fname).replace_filename("libmca_common_cuda.so.40");
+  void* const common = dlopen(path.c_str(), RTLD_NOW);
+  if (common != nullptr && reinterpret_cast<int (*)()>(dlsym(common, "mca_common_cuda_stage_one_init"))() == 0)
+    find_cuda();
+}
 
 Convertor::Convertor(const Data& data, Direction direction) {
   OBJ_CONSTRUCT(static_cast<opal_convertor_t*>(this), opal_convertor_t);

@@ -4,6 +4,7 @@
 #include <memory>
 
 #include "rank/mpi/open_mpi_4/internals.h"
+#include "rank/device_memory.h"
 
 namespace ferry::rank::mpi::open_mpi_4 {
 
@@ -15,10 +16,11 @@ struct Data {
   static Data of(ByteView bytes) { return {bytes.data(), bytes.size()}; }
 
   std::size_t bytes() const { return count * type->super.size; }
+  // Device memory counts as scattered, since only the library's convertor can copy it.
   bool contiguous() const {
     const std::uint16_t flags = type->super.flags;
     return (flags & OPAL_DATATYPE_FLAG_CONTIGUOUS) != 0 &&
-           (count == 1 || (flags & OPAL_DATATYPE_FLAG_NO_GAPS) != 0);
+           (count == 1 || (flags & OPAL_DATATYPE_FLAG_NO_GAPS) != 0) && !is_on_device(address);
   }
   // Only of contiguous data.
   MutableByteView in_place() const {
@@ -28,6 +30,9 @@ struct Data {
 
   void pack_into(MutableByteView packed) const;
 };
+
+// In a build --with-cuda, lets the convertor copy device memory, as the usual transports do.
+void start_cuda_support();
 
 // A build --with-cuda has two more fields at the end, which only the library uses.
 struct RoomyConvertor : opal_convertor_t {

@@ -141,7 +141,7 @@ int discard_late_arrivals(Communicator communicator) {
 mca_pml_base_module_t module{
     .pml_add_procs = succeed,
     .pml_del_procs = succeed,
-    .pml_enable = succeed,
+    .pml_enable = [](bool) -> int { return start_cuda_support(), OMPI_SUCCESS; },
     .pml_progress = progress,
     .pml_add_comm = discard_late_arrivals,
     .pml_del_comm = discard_unreceived,

@@ -7,6 +7,7 @@
 #include "base/check.h"
 #include "rank/mpi/open_mpi_5/reads.h"
 #include "rank/mpi/open_mpi_5/unexpected.h"
+#include "rank/device_memory.h"
 
 namespace ferry::rank::mpi::open_mpi_5 {
 namespace {
@@ -40,7 +41,11 @@ struct Transport::OpenRead final : Listener {
 
   void handle(const Completion& completion) override {
     if (completion.kind == Completion::Kind::received) {
-      read.call_back(&transport, peer_of(completion.label.peer), completion.buffer.data(), nullptr,
+      if (on_device != nullptr) {
+        copy_with_cuda(on_device, completion.buffer.data(), question.bytes);
+        transport.free_memory(completion.buffer.data(), question.bytes);
+      }
+      read.call_back(&transport, peer_of(completion.label.peer), on_device != nullptr ? on_device : completion.buffer.data(), nullptr,
                      read.context, read.data, success);
     }
     if (--open_messages == 0) transport.free_memory(this, sizeof *this);
@@ -49,6 +54,7 @@ struct Transport::OpenRead final : Listener {
   Transport& transport;
   const Question question;
   const Read read;
+  std::byte* on_device = nullptr;  // where the bytes belong, if they arrive in a copy
   std::atomic<int> open_messages = 2;
 };
 
@@ -162,6 +168,10 @@ void Transport::begin_read(Peer peer, std::uint64_t remote_address, MutableByteV
                            const Read& pending) {
   auto* const open = new (allocate_memory(sizeof(OpenRead)))
       OpenRead(*this, {remote_address, buffer.size(), question_tag + ++reads_begun_}, pending);
+  if (is_on_device(buffer.data())) {
+    open->on_device = buffer.data();
+    buffer = {static_cast<std::byte*>(allocate_memory(buffer.size())), buffer.size()};
+  }
   Listener* const context = open;
   endpoint_.receive(Lane::window, {rank_of(peer), open->question.answer_tag}, buffer, context);
   endpoint_.send(Lane::window, {rank_of(peer), question_tag},

@@ -1,0 +1,60 @@
+// What becomes of a device pointer that reaches code for the CPU.
+#include <fmt/core.h>
+#include <unistd.h>
+
+#include <csignal>
+
+#include "protocol/report.h"
+#include "rank/device_memory.h"
+#include "rank/pmi/start_up.h"
+
+namespace ferry::rank {
+namespace {
+
+struct sigaction earlier_fault_action;
+
+// The MPI library packs and reduces by itself in many calls, which ferry never sees. Any other
+// fault goes to the earlier handler.
+void on_memory_fault(int number, siginfo_t* fault, void* context) {
+  constexpr std::string_view text =
+      "ferry: the CPU has touched a GPU's memory. If an MPI call was given a device pointer, copy "
+      "the data to the host first; docs/gpus.md lists the calls that take device pointers\n";
+  if (fault->si_code == SEGV_ACCERR && is_on_device(fault->si_addr)) {
+    std::ignore = write(STDERR_FILENO, text.data(), text.size());
+    _exit(protocol::exit_stopped_by_ferry);
+  }
+  const auto handler = earlier_fault_action.sa_handler;
+  if (handler != SIG_DFL && handler != SIG_IGN &&
+      (earlier_fault_action.sa_flags & SA_RESETHAND) == 0)
+    return earlier_fault_action.sa_sigaction(number, fault, context);
+  sigaction(number, &earlier_fault_action, nullptr);
+  if (fault->si_code <= 0) raise(number);  // a true fault comes again by itself
+}
+
+}  // namespace
+
+void watch_for_device_pointers() {
+  if (cuda.get_attributes != nullptr || !find_cuda()) return;
+  sigaction(SIGSEGV, nullptr, &earlier_fault_action);
+  struct sigaction action = earlier_fault_action;
+  action.sa_sigaction = on_memory_fault;
+  action.sa_flags = (action.sa_flags & (SA_ONSTACK | SA_NODEFER | SA_RESTART)) | SA_SIGINFO;
+  sigaction(SIGSEGV, &action, nullptr);
+}
+
+// A copy to the device may return before it is complete.
+void copy_with_cuda(void* to, const void* from, std::size_t bytes) {
+  int status = cuda.copy(to, from, bytes);
+  if (status == 0) status = cuda.await_stream(nullptr);
+  if (status != 0)
+    pmi::refuse(fmt::format("cannot copy a buffer of an MPI call: CUDA's error is {}", status));
+}
+
+void refuse_device_pointer(const char* where) {
+  pmi::refuse(fmt::format(
+      "the program gives MPI a device pointer {}, which ferry cannot carry; copy the data to the "
+      "host first",
+      where));
+}
+
+}  // namespace ferry::rank
