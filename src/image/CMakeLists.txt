@@ -40,7 +40,8 @@ set_target_properties(ferry-privileged-keeper PROPERTIES RUNTIME_OUTPUT_DIRECTOR
 add_dependencies(ferry_image ferry-privileged-keeper)
 
 # It loads NVIDIA's libraries when it runs, so the build needs none of them.
-add_executable(ferry-gpu gpu_helper/main.cpp ../base/check.cpp ../base/fd.cpp ../base/log.cpp ../base/packet.cpp)
+add_executable(ferry-gpu gpu_helper/main.cpp gpu_helper/huge_pages.cpp
+  ../base/check.cpp ../base/fd.cpp ../base/log.cpp ../base/packet.cpp)
 target_include_directories(ferry-gpu PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(ferry-gpu PRIVATE ferry_fmt Threads::Threads ${CMAKE_DL_LIBS})
 target_link_options(ferry-gpu PRIVATE -static-libstdc++ -static-libgcc -Wl,--gc-sections,--as-needed)

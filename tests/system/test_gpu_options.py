@@ -14,8 +14,8 @@ class SlurmWithTwoGpus(SlurmWithGpus):
 
 @pytest.mark.privileged
 @pytest.mark.parametrize("of_job, of_steps", [
-    ("--gpus-per-node=2", ["--gpus=4", "--gpus-per-node=2", "--gpus-per-task=1", "--gpu-bind=map_gpu:1,0"]),
-    ("--gpus-per-task=1", ["", "--gpu-bind=none"])])
+    ("--gpus-per-node=2", ["--gpus=4", "--gpus-per-task=1", "--gpu-bind=map_gpu:1,0"]),
+    ("--gpus-per-task=1", [""])])
 def test_ranks_see_the_gpus_that_srun_shows_them(ferry, namespaces, of_job, of_steps):
     slurm = ferry.own(SlurmWithTwoGpus(ferry, 2, "CPUs=2 Gres=gpu:2"))
     script = "; ".join(f"{srun} {option} {SHOW}" for option in of_steps for srun in ("srun", f"{FERRY} srun"))

@@ -1,6 +1,7 @@
 """Ranks that use CUDA move, on a stand-in for the driver. tests/gpu has the trials for a real GPU."""
 
 import os
+import re
 import signal
 import socket
 
@@ -58,6 +59,21 @@ def test_a_rank_moves_with_its_device_memory(site):
         assert "/dev/nvidia1\n" in maps.read()
     job.drain("host1")
     assert "cannot move" not in site.finish().stderr
+
+
+def test_the_drivers_buffer_is_advised_to_have_huge_pages(site):
+    if not os.path.exists("/sys/kernel/mm/transparent_hugepage"):
+        pytest.skip("the kernel has no transparent huge pages")
+    site = site()
+    pid = site.start().rank(0)["pid"]
+    site.holds.arm("source.copy")
+    move = site.begin_move(0, "host2")
+    site.holds.wait("source.copy")
+    with open(f"/proc/{pid}/smaps") as smaps:
+        assert any("hg" in flags.split() for flags in re.findall(r"^Size: +24576 kB.*?VmFlags:(.*?)$", smaps.read(), re.S | re.M))
+    site.holds.release("source.copy")
+    move.wait().ok()
+    site.finish()
 
 
 def test_a_child_moves_with_its_own_gpu(site):

@@ -16,6 +16,8 @@ constexpr Duration gpu_move = 700ms;
 constexpr Duration gpu_move_per_gibibyte = 700ms;
 // Between looks at a call that is under way. A longer wait would be taken for a hung file system.
 constexpr Duration gpu_poll_interval = 20ms;
+// Between looks at whether a checkpoint has ended, while the driver's thread is traced.
+constexpr Duration gpu_trace_poll_interval = 1ms;
 // How old the list of a node's GPUs may be for a status, and for the ranks of one transfer.
 constexpr Duration gpu_survey_age_for_status = 10s;
 constexpr Duration gpu_survey_age_for_move = 50ms;

@@ -8,6 +8,7 @@
 #include "base/timeouts/gpu.h"
 #include "image/borrow.h"
 #include "image/proc.h"
+#include "image/gpu/signs.h"
 
 namespace ferry::image::gpu {
 
@@ -36,8 +37,9 @@ struct Checkpoint::Work : Plan {
   Result<> call(Call name, std::size_t process) {
     const Instant began = Clock::now();
     use->answer_due = began + call_time_max;
+    const int thread = find_drivers_thread(host_pids[process]).value_or(0);
     const auto answer =
-        driver->ask({name, host_pids[process]}, [&] { return check_alive(process); });
+        driver->ask({name, host_pids[process], {}, thread}, [&] { return check_alive(process); });
     use->answer_due = never;
     log_info("process {}: the {} of its GPUs has taken {:.2f} s", host_pids[process],
              name == Call::lock ? "lock" : (name == Call::resume ? "restore" : "checkpoint"), to_seconds(Clock::now() - began));

@@ -14,6 +14,7 @@
 #include "base/text.h"
 #include "base/timeouts/gpu.h"
 #include "image/gpu/messages.h"
+#include "image/gpu_helper/huge_pages.h"
 
 namespace ferry::image::gpu {
 namespace {
@@ -150,7 +151,7 @@ Result<Survey> obey(const Request& request) {
   if (request.call == Call::survey) return survey();
   FERRY_TRY(call(cuda, "cuInit", 0U));
   if (request.call == Call::lock) FERRY_TRY(lock(request.pid));
-  if (request.call == Call::checkpoint) FERRY_TRY(checkpoint(request.pid));
+  if (request.call == Call::checkpoint) FERRY_TRY(with_huge_pages(request.drivers_thread, [&] { return checkpoint(request.pid); }));
   if (request.call == Call::resume) FERRY_TRY(resume(request));
   return {};
 }

@@ -64,6 +64,23 @@ std::vector<std::string> memory_variables(const std::string& allocation) {
                       mebibytes_per_cpu(job, mebibytes_in(sizes.front())))};
 }
 
+// A step inherits the job's --gpus-per-task, so the agent would get the GPUs of one rank. One
+// number must do for all nodes. The details have a line such as "GRES=gpu:h200:4(IDX:0-3)" for each.
+std::optional<std::string> option_for_all_gpus(const std::string& allocation) {
+  if (variable("SLURM_GPUS_PER_TASK").empty()) return std::nullopt;
+  const std::string job =
+      ask(slurm::command({"scontrol", "show", "job", slurm::job_argument(allocation), "--details"}))
+          .value_or("");
+  std::optional<unsigned> fewest;
+  for (std::string_view gres : values_in(job, "GRES")) {
+    gres = gres.substr(std::min(gres.find("gpu:"), gres.size()));
+    gres = gres.substr(0, gres.find_first_of("(,"));
+    if (const auto count = parse_number<unsigned>(gres.substr(gres.rfind(':') + 1)))
+      fewest = std::min(*count, fewest.value_or(*count));
+  }
+  return fewest ? std::optional(fmt::format("--gpus-per-node={}", *fewest)) : std::nullopt;
+}
+
 // A container may have no way to MUNGE. So a first ferry asks for the key outside it, and then
 // becomes the agent's command.
 net::Key share_secret(std::vector<std::string>& agent, const std::string& munge_socket) {
@@ -127,6 +144,7 @@ StepCommand step_command(std::span<const std::string> names, const protocol::Age
        // The step must outlast any one of its nodes and agents.
        "--no-kill", "--kill-on-bad-exit=0", "--wait=0"});
   if (component) arguments.push_back(fmt::format("--het-group={}", *component));
+  if (const auto gpus = option_for_all_gpus(job)) arguments.push_back(*gpus);
   arguments.insert(arguments.end(), agents.step_options.begin(), agents.step_options.end());
   arguments.insert(arguments.end(), agent.begin(), agent.end());
   return {std::move(arguments), secret};

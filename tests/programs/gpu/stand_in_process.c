@@ -41,7 +41,7 @@ static void attach(int number) {
 
 static int save(void) {
   if (has_unsaved_memory) return not_supported;
-  saved = mmap(NULL, self.bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS, -1, 0);
+  saved = mmap(NULL, self.bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);
   memcpy(saved, contents, self.bytes);
   munmap(contents, self.bytes);
   mmap(address, self.bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0);
