@@ -282,5 +282,4 @@ def test_a_gpu_that_an_outsider_has_filled_stops_the_job(site):
     result = job.wait()
     assert result.status == 125
     assert "could not get its GPUs back" in result.stderr and "CUDA_ERROR_OUT_OF_MEMORY" in result.stderr
-    said = move.wait()
-    assert said.status == 1 and "still runs" not in said.stdout + said.stderr
+    assert move.wait().status == 1

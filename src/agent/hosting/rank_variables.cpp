@@ -7,6 +7,7 @@
 
 #include "agent/hosting/scratch_directories.h"
 #include "base/agent_socket.h"
+#include "base/gpu_binding.h"
 #include "base/installation.h"
 #include "base/restart.h"
 #include "base/scratch_variable.h"
@@ -20,7 +21,6 @@
 #include "protocol/submitted_job.h"
 #include "protocol/topic.h"
 #include "scheduler/node_variables.h"
-#include "base/gpu_binding.h"
 
 namespace ferry::agent {
 namespace {
@@ -96,7 +96,8 @@ void bind_gpus(const protocol::Part& part, const protocol::Seat& seat, Values& v
   const auto text = find_value(part, gpu_binding_variable);
   const auto of_node = find_value(part, name);
   if (!text || !of_node) return;
-  values[name] = GpuBinding::parse(*text).value_or(GpuBinding()).share_of(seat.local_rank, *of_node);
+  values[name] =
+      GpuBinding::parse(*text).value_or(GpuBinding()).share_of(seat.local_rank, *of_node);
 }
 
 Values values_for(const protocol::JobSpec& spec, const protocol::Part& part, Rank rank,

@@ -1,7 +1,7 @@
 #include "agent/moves/drain_driver.h"
 
-#include "agent/moves/gpu_cargo.h"
 #include "agent/memory/memory.h"
+#include "agent/moves/gpu_cargo.h"
 #include "agent/moves/rank_profile.h"
 #include "base/log.h"
 #include "base/warning_signals.h"
@@ -111,7 +111,9 @@ drain::NodeState DrainDriver::sample() const {
   node.memory_bytes = [this](Rank rank) {
     const auto process = move_context_.ranks.process(rank);
     return private_memory_bytes(move_context_.ranks.find(rank)->pid) +
-           (process ? process->group_memory()->size().share_bytes + image::gpu::use_of(*process).bytes : 0);
+           (process
+                ? process->group_memory()->size().share_bytes + image::gpu::use_of(*process).bytes
+                : 0);
   };
   node.profile = [this](Rank rank) { return transfer_of(rank).profile_of(rank); };
   node.free_memory_bytes = [this] { return move_context_.memory.meter().spare_bytes(); };

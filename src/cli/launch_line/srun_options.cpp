@@ -1,12 +1,12 @@
 #include <sched.h>
 
+#include "base/gpu_binding.h"
 #include "base/refusal.h"
 #include "base/text.h"
 #include "base/text_file.h"
 #include "cli/launch_line/handlers.h"
 #include "cli/launch_line/step_files.h"
 #include "cli/launch_line/tables.h"
-#include "base/gpu_binding.h"
 
 namespace ferry::cli {
 namespace {

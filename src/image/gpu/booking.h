@@ -10,15 +10,15 @@
 namespace ferry::image::gpu {
 
 struct Need {
-  Device device;               // at the source, without its contexts
-  std::uint64_t bytes = 0;     // that the rank has on it
-  bool is_visible = false;     // the rank uses it, or may begin to
+  Device device;            // at the source, without its contexts
+  std::uint64_t bytes = 0;  // that the rank has on it
+  bool is_visible = false;  // the rank uses it, or may begin to
   bool is_named_by_uuid = false;
 };
 
 struct Needs {
   std::string driver_version;
-  std::vector<Need> devices;  // all of the source's, by their numbers
+  std::vector<Need> devices;       // all of the source's, by their numbers
   std::vector<std::int32_t> pids;  // of the processes that have started CUDA, as the rank sees them
   bool is_dry_run = false;
 

@@ -7,8 +7,8 @@
 #include "base/thread_without_signals.h"
 #include "base/timeouts/gpu.h"
 #include "image/borrow.h"
-#include "image/proc.h"
 #include "image/gpu/signs.h"
+#include "image/proc.h"
 
 namespace ferry::image::gpu {
 
@@ -42,7 +42,8 @@ struct Checkpoint::Work : Plan {
         driver->ask({name, host_pids[process], {}, thread}, [&] { return check_alive(process); });
     use->answer_due = never;
     log_info("process {}: the {} of its GPUs has taken {:.2f} s", host_pids[process],
-             name == Call::lock ? "lock" : (name == Call::resume ? "restore" : "checkpoint"), to_seconds(Clock::now() - began));
+             name == Call::lock ? "lock" : (name == Call::resume ? "restore" : "checkpoint"),
+             to_seconds(Clock::now() - began));
     return answer.map([](const Survey&) {});
   }
 
@@ -99,7 +100,8 @@ Result<> Checkpoint::await() {
   while (work_->outcome.wait_for(timeouts::gpu_poll_interval) != std::future_status::ready) {
     if (work_->verdict != Work::Verdict::open) return fail("the move has been given up");
     if (work_->use->is_hung())
-      return fail_as(ErrorKind::hang,
+      return fail_as(
+          ErrorKind::hang,
           "the GPU's driver has not answered within {} s, and the rank's CUDA calls wait until it "
           "does",
           work_->call_time_max / 1s);

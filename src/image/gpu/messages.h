@@ -43,7 +43,7 @@ enum class Call : std::uint8_t {
 struct Request {
   Call call = Call::survey;
   std::int32_t pid = 0;
-  std::vector<UuidPair> pairs;  // for a restore onto other GPUs
+  std::vector<UuidPair> pairs;      // for a restore onto other GPUs
   std::int32_t drivers_thread = 0;  // for a checkpoint
 };
 

@@ -82,7 +82,8 @@ std::uint64_t digest_of_device_mappings(std::span<const int> pids) {
   for (const int pid : pids) {
     const std::string maps = read_proc(pid, "maps").value_or("");
     for (const std::string_view line : lines_of(maps)) {
-      if (is_device(words_of(line).back())) digest = digest_of(std::as_bytes(std::span(line)), digest);
+      if (is_device(words_of(line).back()))
+        digest = digest_of(std::as_bytes(std::span(line)), digest);
     }
   }
   return digest | 1;

@@ -24,7 +24,8 @@ bool begins_large_mapping(const user_regs_struct& call) {
   constexpr std::uint64_t bytes_min = 16 * mebibyte;
   constexpr std::uint64_t kind = MAP_PRIVATE | MAP_ANONYMOUS;
   return call.orig_rax == SYS_mmap && static_cast<long>(call.rax) == -ENOSYS &&
-         call.rsi >= bytes_min && (call.rdx & PROT_WRITE) != 0 && (call.r10 & (kind | MAP_SHARED)) == kind;
+         call.rsi >= bytes_min && (call.rdx & PROT_WRITE) != 0 &&
+         (call.r10 & (kind | MAP_SHARED)) == kind;
 }
 
 // A stop signal cannot be blocked, so it is sent again for later.
@@ -58,7 +59,8 @@ void fault_in(int thread, std::uint64_t start, std::uint64_t bytes) {
       char zero = 0;
       const iovec from{&zero, 1};
       const std::uint64_t end = (worker + 1) * bytes / workers;
-      for (std::uint64_t offset = worker * bytes / workers; offset < end; offset += huge_page_bytes) {
+      for (std::uint64_t offset = worker * bytes / workers; offset < end;
+           offset += huge_page_bytes) {
         const iovec to{reinterpret_cast<void*>(start + offset), 1};
         process_vm_writev(thread, &from, 1, &to, 1, 0);
       }

@@ -89,7 +89,8 @@ Result<Device> describe(unsigned index) {
   device.free_bytes = memory.free;
   std::array<NvmlProcess, 512> processes{};
   unsigned count = processes.size();
-  FERRY_TRY(call(nvml, "nvmlDeviceGetComputeRunningProcesses_v3", handle, &count, processes.data()));
+  FERRY_TRY(
+      call(nvml, "nvmlDeviceGetComputeRunningProcesses_v3", handle, &count, processes.data()));
   for (const NvmlProcess& each : std::span(processes).first(count))
     device.contexts.push_back({each.pid, std::min(each.bytes, memory.used)});
   return device;
@@ -151,7 +152,8 @@ Result<Survey> obey(const Request& request) {
   if (request.call == Call::survey) return survey();
   FERRY_TRY(call(cuda, "cuInit", 0U));
   if (request.call == Call::lock) FERRY_TRY(lock(request.pid));
-  if (request.call == Call::checkpoint) FERRY_TRY(with_huge_pages(request.drivers_thread, [&] { return checkpoint(request.pid); }));
+  if (request.call == Call::checkpoint)
+    FERRY_TRY(with_huge_pages(request.drivers_thread, [&] { return checkpoint(request.pid); }));
   if (request.call == Call::resume) FERRY_TRY(resume(request));
   return {};
 }

@@ -1,8 +1,9 @@
 // The state of NVIDIA's driver in a rank's processes. The driver turns it into ordinary memory
 // before the freeze, and takes it back at the destination before the vote. See journal/gpus.md.
+#include "base/timeouts/gpu.h"
+
 #include "base/log.h"
 #include "base/refusal.h"
-#include "base/timeouts/gpu.h"
 #include "image/arriving_rank.h"
 #include "image/gpu/checkpoint.h"
 #include "image/gpu/signs.h"

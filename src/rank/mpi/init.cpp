@@ -13,6 +13,7 @@
 #include <utility>
 
 #include "base/bytes.h"
+#include "rank/device_memory.h"
 #include "rank/endpoint.h"
 #include "rank/export.h"
 #include "rank/mpi/absent_calls.h"
@@ -32,7 +33,6 @@
 #include "rank/pmi/start_up.h"
 #include "rank/pmi/wire.h"
 #include "rank/symbols.h"
-#include "rank/device_memory.h"
 
 namespace ferry::rank::mpi {
 namespace {

@@ -1,10 +1,10 @@
 #include "rank/provider/port.h"
 
+#include "rank/device_memory.h"
 #include "rank/pmi/start_up.h"
 #include "rank/provider/info.h"
 #include "rank/provider/object.h"
 #include "rank/provider/synchronous_send.h"
-#include "rank/device_memory.h"
 
 namespace ferry::rank::provider {
 namespace {

@@ -65,7 +65,8 @@ std::vector<std::string> memory_variables(const std::string& allocation) {
 }
 
 // A step inherits the job's --gpus-per-task, so the agent would get the GPUs of one rank. One
-// number must do for all nodes. The details have a line such as "GRES=gpu:h200:4(IDX:0-3)" for each.
+// number must do for all nodes. The details have a line such as "GRES=gpu:h200:4(IDX:0-3)" for
+// each.
 std::optional<std::string> option_for_all_gpus(const std::string& allocation) {
   if (variable("SLURM_GPUS_PER_TASK").empty()) return std::nullopt;
   const std::string job =
@@ -120,7 +121,8 @@ StepCommand step_command(std::span<const std::string> names, const protocol::Age
   for (const char* name :
        {"SLURM_CPUS_PER_TASK", "SRUN_CPUS_PER_TASK", "SLURM_TRES_PER_TASK", "SLURM_DISTRIBUTION",
         "SLURM_STDOUTMODE", "SLURM_STDERRMODE", "SLURM_LABELIO", "SLURM_UNBUFFEREDIO",
-        "SLURM_NTASKS_PER_GPU", "SLURM_NTASKS_PER_TRES", "SLURM_GPUS", "SLURM_GPUS_PER_TASK", "SLURM_GPU_BIND", "SLURM_TRES_BIND"}) {
+        "SLURM_NTASKS_PER_GPU", "SLURM_NTASKS_PER_TRES", "SLURM_GPUS", "SLURM_GPUS_PER_TASK",
+        "SLURM_GPU_BIND", "SLURM_TRES_BIND"}) {
     arguments.push_back(fmt::format("--unset={}", name));
   }
   // With these, the step would get the CPUs and the memory of one task.

@@ -1,5 +1,5 @@
-// device_pointers [window|origin|crash|time]: gives MPI device pointers, and checks every word that it gets,
-// until the file "stop" exists.
+// device_pointers [window|origin|crash|time]: gives MPI device pointers, and checks every word that
+// it gets, until the file "stop" exists.
 #include <mpi.h>
 #include <string.h>
 #include <unistd.h>
@@ -75,12 +75,14 @@ static void time_messages(void* buffer, int words) {
   MPI_Barrier(MPI_COMM_WORLD);
   const double began = MPI_Wtime();
   for (int i = 0; i < count; ++i) {
-    if ((i + rank) % 2 == 0) MPI_Send(buffer, words, MPI_LONG, up, 0, MPI_COMM_WORLD);
-    else MPI_Recv(buffer, words, MPI_LONG, down, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
+    if ((i + rank) % 2 == 0)
+      MPI_Send(buffer, words, MPI_LONG, up, 0, MPI_COMM_WORLD);
+    else
+      MPI_Recv(buffer, words, MPI_LONG, down, 0, MPI_COMM_WORLD, MPI_STATUS_IGNORE);
   }
   if (rank == 0)
-    printf("%d bytes in %s memory: %.1f us one way\n", 8 * words, buffer == host ? "host" : "device",
-           (MPI_Wtime() - began) / count * 1e6);
+    printf("%d bytes in %s memory: %.1f us one way\n", 8 * words,
+           buffer == host ? "host" : "device", (MPI_Wtime() - began) / count * 1e6);
 }
 
 int main(int argc, char** argv) {
@@ -98,7 +100,8 @@ int main(int argc, char** argv) {
   for (int i = 0; strcmp(mode, "time") == 0 && i < 12; ++i)
     time_messages(i % 2 ? out : (void*)host, i < 6 ? 1 : words_max);
   for (int step = 0, stops = 0; !stops; ++step) {
-    for (int words = 2; words <= words_max; words *= 16) exchange(step, words), combine(step, words);
+    for (int words = 2; words <= words_max; words *= 16)
+      exchange(step, words), combine(step, words);
     usleep(20000);
     stops = access("stop", F_OK) == 0;
     MPI_Allreduce(MPI_IN_PLACE, &stops, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD);

@@ -10,7 +10,13 @@
 #include <stddef.h>
 
 enum { gpus_max = 8, uuid_size = 41 };
-enum { invalid_value = 1, out_of_memory = 2, illegal_state = 401, not_supported = 801, unknown = 999 };
+enum {
+  invalid_value = 1,
+  out_of_memory = 2,
+  illegal_state = 401,
+  not_supported = 801,
+  unknown = 999
+};
 enum { running, locked, checkpointed, failed };
 
 struct gpu {

@@ -29,8 +29,8 @@ struct node read_node(void) {
   struct node node = {0};
   FILE* file = fopen(in_node("gpus", ""), "re");
   if (file == NULL || fscanf(file, "%31s", node.version) != 1) return node;
-  for (struct gpu* gpu = node.gpus; fscanf(file, "%40s %31s %llu %u", gpu->uuid, gpu->name,
-                                           &gpu->mebibytes, &gpu->has_mig) == 4;
+  for (struct gpu* gpu = node.gpus;
+       fscanf(file, "%40s %31s %llu %u", gpu->uuid, gpu->name, &gpu->mebibytes, &gpu->has_mig) == 4;
        ++gpu)
     ++node.count;
   fclose(file);
@@ -68,7 +68,8 @@ static unsigned list_contexts(long number, struct context* contexts) {
     if (maps == NULL) continue;
     unsigned long long bytes = 0, start, end;
     while (fgets(line, sizeof line, maps) != NULL) {
-      if (strstr(line, ending) && sscanf(line, "%llx-%llx", &start, &end) == 2) bytes += end - start;
+      if (strstr(line, ending) && sscanf(line, "%llx-%llx", &start, &end) == 2)
+        bytes += end - start;
     }
     fclose(maps);
     if (bytes > 0) contexts[count++] = (struct context){atoi(*process + 6), bytes, {0}};
@@ -77,13 +78,27 @@ static unsigned list_contexts(long number, struct context* contexts) {
   return count;
 }
 
-int nvmlInit_v2(void) { return meet_faults("survey") ?: read_node().count == 0 ? 9 : 0; }
-int nvmlSystemGetDriverVersion(char* text) { return strcpy(text, read_node().version), 0; }
-int nvmlDeviceGetCount_v2(unsigned* count) { return *count = read_node().count, 0; }
-int nvmlDeviceGetHandleByIndex_v2(unsigned number, long* handle) { return *handle = number, 0; }
-int nvmlDeviceGetUUID(long gpu, char* text) { return strcpy(text, read_node().gpus[gpu].uuid), 0; }
-int nvmlDeviceGetName(long gpu, char* text) { return strcpy(text, read_node().gpus[gpu].name), 0; }
-int nvmlDeviceGetMigMode(long gpu, unsigned* mode) { return *mode = read_node().gpus[gpu].has_mig, 0; }
+int nvmlInit_v2(void) {
+  return meet_faults("survey") ?: read_node().count == 0 ? 9 : 0;
+}
+int nvmlSystemGetDriverVersion(char* text) {
+  return strcpy(text, read_node().version), 0;
+}
+int nvmlDeviceGetCount_v2(unsigned* count) {
+  return *count = read_node().count, 0;
+}
+int nvmlDeviceGetHandleByIndex_v2(unsigned number, long* handle) {
+  return *handle = number, 0;
+}
+int nvmlDeviceGetUUID(long gpu, char* text) {
+  return strcpy(text, read_node().gpus[gpu].uuid), 0;
+}
+int nvmlDeviceGetName(long gpu, char* text) {
+  return strcpy(text, read_node().gpus[gpu].name), 0;
+}
+int nvmlDeviceGetMigMode(long gpu, unsigned* mode) {
+  return *mode = read_node().gpus[gpu].has_mig, 0;
+}
 
 int nvmlDeviceGetComputeRunningProcesses_v3(long gpu, unsigned* count, struct context* contexts) {
   return *count = list_contexts(gpu, contexts), 0;
@@ -105,7 +120,8 @@ static int open_pipe(int pid, int number, int flags) {
 
 static struct answer ask(int pid, struct order order) {
   struct answer answer = {.status = unknown};
-  const int out = open_pipe(pid, order_pipe + 1, O_WRONLY), in = open_pipe(pid, answer_pipe, O_RDONLY);
+  const int out = open_pipe(pid, order_pipe + 1, O_WRONLY),
+            in = open_pipe(pid, answer_pipe, O_RDONLY);
   if (write(out, &order, sizeof order) < 0 || read(in, &answer, sizeof answer) <= 0)
     answer.status = unknown;
   close(out);

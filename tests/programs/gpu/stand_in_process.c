@@ -41,7 +41,8 @@ static void attach(int number) {
 
 static int save(void) {
   if (has_unsaved_memory) return not_supported;
-  saved = mmap(NULL, self.bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE, -1, 0);
+  saved = mmap(NULL, self.bytes, PROT_READ | PROT_WRITE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_POPULATE,
+               -1, 0);
   memcpy(saved, contents, self.bytes);
   munmap(contents, self.bytes);
   mmap(address, self.bytes, PROT_NONE, MAP_PRIVATE | MAP_ANONYMOUS | MAP_FIXED, -1, 0);
@@ -64,10 +65,16 @@ static int enter(void) {
 }
 
 static int obey(const struct order* order) {
-  static const int needed[] = {[lock] = running, [checkpoint] = locked, [restore] = checkpointed,
-                               [unlock] = locked, [give_up] = checkpointed};
-  static const int next[] = {[lock] = locked, [checkpoint] = checkpointed, [restore] = locked,
-                             [unlock] = running, [give_up] = failed};
+  static const int needed[] = {[lock] = running,
+                               [checkpoint] = locked,
+                               [restore] = checkpointed,
+                               [unlock] = locked,
+                               [give_up] = checkpointed};
+  static const int next[] = {[lock] = locked,
+                             [checkpoint] = checkpointed,
+                             [restore] = locked,
+                             [unlock] = running,
+                             [give_up] = failed};
   if (order->kind == tell) return 0;
   if (self.state != needed[order->kind]) return illegal_state;
   const int status = order->kind == lock         ? enter()
@@ -113,7 +120,9 @@ int cuMemAlloc_v2(char** at, size_t bytes) {
   return sem_post(&calls);
 }
 
-int cuMemFree_v2(char* scratch) { return free(scratch), 0; }
+int cuMemFree_v2(char* scratch) {
+  return free(scratch), 0;
+}
 
 // A small one shows only to the driver.
 int cuMemAllocManaged(char** at, size_t bytes) {
@@ -127,8 +136,12 @@ int cuIpcGetMemHandle(void) {
   return unlink("/dev/shm/cuda.shm.0.1.1");
 }
 
-static int is_on_device(const char* at) { return at >= address && at < address + self.bytes; }
-static char* reach(char* at) { return is_on_device(at) ? contents + (at - address) : at; }
+static int is_on_device(const char* at) {
+  return at >= address && at < address + self.bytes;
+}
+static char* reach(char* at) {
+  return is_on_device(at) ? contents + (at - address) : at;
+}
 
 int cuMemcpy(char* to, char* from, size_t bytes) {
   enter();
@@ -136,14 +149,18 @@ int cuMemcpy(char* to, char* from, size_t bytes) {
   return sem_post(&calls);
 }
 
-int cuMemcpyAsync(char* to, char* from, size_t bytes) { return cuMemcpy(to, from, bytes); }
+int cuMemcpyAsync(char* to, char* from, size_t bytes) {
+  return cuMemcpy(to, from, bytes);
+}
 
 // The rest is for MPIs that are built for CUDA.
 int cuPointerGetAttributes(unsigned count, const int* which, void** answers, const char* at) {
   enum { context = 1, memory_type = 2, device_memory = 2 };
   for (unsigned i = 0; i < count; ++i) {
-    if (which[i] == context) *(void**)answers[i] = is_on_device(at) ? &self : NULL;
-    else *(int*)answers[i] = which[i] == memory_type && is_on_device(at) ? device_memory : 0;
+    if (which[i] == context)
+      *(void**)answers[i] = is_on_device(at) ? &self : NULL;
+    else
+      *(int*)answers[i] = which[i] == memory_type && is_on_device(at) ? device_memory : 0;
   }
   return 0;
 }
@@ -152,11 +169,19 @@ int cuPointerGetAttribute(void* answer, int which, const char* at) {
   return is_on_device(at) ? cuPointerGetAttributes(1, &which, &answer, at) : invalid_value;
 }
 
-int cuCtxGetCurrent(void** context) { return *context = &self, 0; }
-int cuDeviceGetCount(int* count) { return *count = 1, 0; }
+int cuCtxGetCurrent(void** context) {
+  return *context = &self, 0;
+}
+int cuDeviceGetCount(int* count) {
+  return *count = 1, 0;
+}
 
-static int succeed(void) { return 0; }
-static int refuse(void) { return invalid_value; }
+static int succeed(void) {
+  return 0;
+}
+static int refuse(void) {
+  return invalid_value;
+}
 #define AS(body, name) int name(void) __attribute__((alias(#body)));
 // clang-format off
 AS(succeed, cuCtxSetCurrent) AS(succeed, cuDevicePrimaryCtxRetain) AS(succeed, cuCtxSynchronize)
@@ -172,4 +197,4 @@ AS(refuse, cuMemPoolGetAccess) AS(refuse, cuMemRelease) AS(refuse, cuMemRetainAl
 AS(refuse, cuPointerSetAttribute) AS(refuse, cuIpcGetEventHandle) AS(refuse, cuIpcOpenEventHandle)
 AS(refuse, cuIpcOpenMemHandle) AS(refuse, cuIpcOpenMemHandle_v2) AS(refuse, cuIpcCloseMemHandle)
 AS(succeed, cuEventSynchronize)
-// clang-format on
+    // clang-format on

@@ -25,8 +25,8 @@ Result<move::MemoryNeeds> CopyMemory::reserve_for(Rank rank, std::uint64_t memor
   // A checkpoint puts the device memory into the rank's host memory.
   const auto process = transfer_.node.ranks.process(rank);
   const std::uint64_t device_bytes = process ? image::gpu::use_of(*process).bytes.load() : 0;
-  const std::uint64_t needed =
-      device_bytes + move::digest_bytes(memory_bytes) + (reserved_bytes_ == 0 ? move::pool_bytes_min : 0);
+  const std::uint64_t needed = device_bytes + move::digest_bytes(memory_bytes) +
+                               (reserved_bytes_ == 0 ? move::pool_bytes_min : 0);
   if (const std::uint64_t spare = unreserved_bytes(); spare < needed) {
     FERRY_TRY(transfer_.accepted.check(
         Loss::peak_memory,

@@ -1,8 +1,8 @@
 #include "rank/mpi/collective_calls/buffer.h"
 
+#include "rank/device_memory.h"
 #include "rank/mpi/one_sided/datatypes.h"
 #include "rank/mpi/one_sided/decoding.h"
-#include "rank/device_memory.h"
 
 namespace ferry::rank::mpi::collective_calls {
 

@@ -2,9 +2,9 @@
 // program repeats. The other operations that it knows give one result in any order.
 #include "rank/mpi/collective_calls/reduction.h"
 
+#include "rank/mpi/collective_calls/host_copies.h"
 #include "rank/mpi/collective_calls/wrap.h"
 #include "rank/mpi/one_sided/datatypes.h"
-#include "rank/mpi/collective_calls/host_copies.h"
 
 namespace ferry::rank::mpi::collective_calls {
 namespace {
@@ -154,7 +154,8 @@ Status reduce(Communicator& communicator, Reduction reduction, const void* in, v
 }
 
 // `next` uses the variables `in` and `out`, so it gets the copies too.
-Status reduce_anywhere(Communicator& communicator, Reduction reduction, const void*& in, void*& out, auto next) {
+Status reduce_anywhere(Communicator& communicator, Reduction reduction, const void*& in, void*& out,
+                       auto next) {
   if (!is_on_device(in) && !is_on_device(out)) [[likely]]
     return reduce(communicator, std::move(reduction), in, out, next);
   const Counts counts{reduction.count, reduction.own_count};
@@ -229,16 +230,19 @@ std::size_t run_stages(Communicator& communicator, const Call& whole,
 // NOLINTBEGIN(bugprone-macro-parentheses): the lists bring their own, and Count is a type
 
 #define FERRY_WRAP_REDUCTION(name, parameters, arguments, reduction) \
-  FERRY_WRAP_COLLECTIVE(name, parameters, arguments, \
-                        reduce_anywhere(communicator, reduction, in, out, [&] { return next arguments; }))
+  FERRY_WRAP_COLLECTIVE(                                             \
+      name, parameters, arguments,                                   \
+      reduce_anywhere(communicator, reduction, in, out, [&] { return next arguments; }))
 
-#define FERRY_WRAP_SCAN(name) \
-  FERRY_WRAP(name, (const void* in, void* out, int count, Handle type, Handle operation, Handle comm), \
-             (in, out, count, type, operation, comm), \
-             if (cuda.get_attributes == nullptr) return next(in, out, count, type, operation, comm); \
-             return with_host_copies(in, out, type, Counts{count, count}, [&](const void* host_in, void* host_out) { \
-               return next(host_in, host_out, count, type, operation, comm); \
-             }))
+#define FERRY_WRAP_SCAN(name)                                                                   \
+  FERRY_WRAP(                                                                                   \
+      name, (const void* in, void* out, int count, Handle type, Handle operation, Handle comm), \
+      (in, out, count, type, operation, comm),                                                  \
+      if (cuda.get_attributes == nullptr) return next(in, out, count, type, operation, comm);   \
+      return with_host_copies(in, out, type, Counts{count, count},                              \
+                              [&](const void* host_in, void* host_out) {                        \
+                                return next(host_in, host_out, count, type, operation, comm);   \
+                              }))
 
 #define FERRY_WRAP_REDUCTIONS(suffix, Count)                                                    \
   FERRY_WRAP_REDUCTION(                                                                         \

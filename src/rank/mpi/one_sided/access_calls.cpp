@@ -1,9 +1,9 @@
 // The calls that read and write a window.
+#include "rank/device_memory.h"
 #include "rank/mpi/one_sided/datatypes.h"
 #include "rank/mpi/one_sided/requests.h"
 #include "rank/mpi/one_sided/windows.h"
 #include "rank/window/float_mode.h"
-#include "rank/device_memory.h"
 
 namespace ferry::rank::mpi::one_sided {
 namespace {

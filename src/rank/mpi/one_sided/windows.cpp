@@ -8,10 +8,10 @@
 #include <unordered_map>
 
 #include "base/text.h"
+#include "rank/device_memory.h"
 #include "rank/mpi/one_sided/communicators.h"
 #include "rank/mpi/one_sided/datatypes.h"
 #include "rank/pmi/start_up.h"
-#include "rank/device_memory.h"
 
 namespace ferry::rank::mpi::one_sided {
 namespace {
@@ -145,17 +145,17 @@ void* find_tool(const char* name) {
 }
 
 // With `_c`, the calls take large counts.
-#define FERRY_WRAP_CREATION(suffix, Unit)                                                    \
-  FERRY_WRAP(Win_create##suffix,                                                             \
-             (void* base, Address bytes, Unit unit, Handle info, Handle comm, void* place),  \
-             (base, bytes, unit, info, comm, place),                                         \
-             require_host_memory(base, "for a window"); return adopt(next(base, bytes, unit, info, comm, place), base,                  \
-                          bounds_of(bytes, unit), comm, place))                              \
-  FERRY_WRAP(Win_allocate##suffix,                                                           \
-             (Address bytes, Unit unit, Handle info, Handle comm, void** base, void* place), \
-             (bytes, unit, info, comm, base, place),                                         \
-             return bytes >= 0 && unit > 0 && base != nullptr && take_over_windows()         \
-                        ? allocate(bytes, unit, info, comm, base, place)                     \
+#define FERRY_WRAP_CREATION(suffix, Unit)                                                       \
+  FERRY_WRAP(Win_create##suffix,                                                                \
+             (void* base, Address bytes, Unit unit, Handle info, Handle comm, void* place),     \
+             (base, bytes, unit, info, comm, place), require_host_memory(base, "for a window"); \
+             return adopt(next(base, bytes, unit, info, comm, place), base,                     \
+                          bounds_of(bytes, unit), comm, place))                                 \
+  FERRY_WRAP(Win_allocate##suffix,                                                              \
+             (Address bytes, Unit unit, Handle info, Handle comm, void** base, void* place),    \
+             (bytes, unit, info, comm, base, place),                                            \
+             return bytes >= 0 && unit > 0 && base != nullptr && take_over_windows()            \
+                        ? allocate(bytes, unit, info, comm, base, place)                        \
                         : next(bytes, unit, info, comm, base, place))
 
 FERRY_WRAP_CREATION(, int)
@@ -166,7 +166,8 @@ FERRY_WRAP(Win_create_dynamic, (Handle info, Handle comm, void* place), (info, c
 FERRY_WRAP(Win_free, (void* place), (place), return free_window(place, next))
 
 // A dynamic window opens all memory.
-FERRY_WRAP_WINDOW(Win_attach, (Handle handle, void* base, Address bytes), (handle, base, bytes), (require_host_memory(base, "for a window"), 0))
+FERRY_WRAP_WINDOW(Win_attach, (Handle handle, void* base, Address bytes), (handle, base, bytes),
+                  (require_host_memory(base, "for a window"), 0))
 FERRY_WRAP_WINDOW(Win_detach, (Handle handle, void* base), (handle, base), 0)
 
 FERRY_WRAP_WINDOW(Win_get_attr, (Handle handle, int key, int** value, int* is_set),

@@ -27,7 +27,8 @@ void start_cuda_support() {
   const auto path =
       std::filesystem::path(library.dli_fname).replace_filename("libmca_common_cuda.so.40");
   void* const common = dlopen(path.c_str(), RTLD_NOW);
-  if (common != nullptr && reinterpret_cast<int (*)()>(dlsym(common, "mca_common_cuda_stage_one_init"))() == 0)
+  if (common != nullptr &&
+      reinterpret_cast<int (*)()>(dlsym(common, "mca_common_cuda_stage_one_init"))() == 0)
     find_cuda();
 }
 

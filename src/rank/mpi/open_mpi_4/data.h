@@ -3,8 +3,8 @@
 
 #include <memory>
 
-#include "rank/mpi/open_mpi_4/internals.h"
 #include "rank/device_memory.h"
+#include "rank/mpi/open_mpi_4/internals.h"
 
 namespace ferry::rank::mpi::open_mpi_4 {
 

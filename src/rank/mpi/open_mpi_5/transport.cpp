@@ -5,9 +5,9 @@
 #include <utility>
 
 #include "base/check.h"
+#include "rank/device_memory.h"
 #include "rank/mpi/open_mpi_5/reads.h"
 #include "rank/mpi/open_mpi_5/unexpected.h"
-#include "rank/device_memory.h"
 
 namespace ferry::rank::mpi::open_mpi_5 {
 namespace {
@@ -45,7 +45,8 @@ struct Transport::OpenRead final : Listener {
         copy_with_cuda(on_device, completion.buffer.data(), question.bytes);
         transport.free_memory(completion.buffer.data(), question.bytes);
       }
-      read.call_back(&transport, peer_of(completion.label.peer), on_device != nullptr ? on_device : completion.buffer.data(), nullptr,
+      read.call_back(&transport, peer_of(completion.label.peer),
+                     on_device != nullptr ? on_device : completion.buffer.data(), nullptr,
                      read.context, read.data, success);
     }
     if (--open_messages == 0) transport.free_memory(this, sizeof *this);
