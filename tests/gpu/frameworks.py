@@ -18,13 +18,16 @@ def handle(name):
 
 def total(value):
     own, result = ctypes.c_double(value), ctypes.c_double()
-    mpi.MPI_Allreduce(ctypes.byref(own), ctypes.byref(result), 1, handle("double"), handle("op_sum"), handle("comm_world"))
+    mpi.MPI_Allreduce(
+        ctypes.byref(own), ctypes.byref(result), 1, handle("double"), handle("op_sum"), handle("comm_world")
+    )
     return result.value
 
 
 class Training:
     def __init__(self, rank, kind):
         import torch
+
         self.torch, nn = torch, torch.nn
         torch.manual_seed(rank)
         self.net = nn.Sequential(nn.Linear(1024, 2048), nn.Tanh(), nn.Dropout(), nn.Linear(2048, 1024)).cuda()
@@ -52,7 +55,9 @@ class Lattice:
         self.state = self.arrays.asarray(numpy.random.default_rng(rank).random((2048, 2048)))
 
     def advance(self, shared):
-        x = 0.97 * self.state + 0.01 * (self.arrays.roll(self.state, 1, 0) + self.arrays.roll(self.state, 1, 1) + shared / 2)
+        x = 0.97 * self.state + 0.01 * (
+            self.arrays.roll(self.state, 1, 0) + self.arrays.roll(self.state, 1, 1) + shared / 2
+        )
         self.state = 3.99 * x * (1 - x)
         return float(self.state[5, 5])
 

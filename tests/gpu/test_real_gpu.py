@@ -1,6 +1,7 @@
 """Trials on a real GPU, between stand-in nodes that share it: `make gpu-trials`. Root runs them as nobody.
 
-They need 40 GB of host memory, and the last one fills the GPU for a moment. A framework that Python lacks is skipped.
+They need 40 GB of host memory, and the last one fills the GPU for a moment.
+A framework that Python lacks is skipped.
 """
 
 import importlib.util
@@ -44,7 +45,10 @@ class GpuJob:
         (self.ferry.directory / "stop").touch()
         result = self.job.wait().ok()
         logs = "".join(log.read_text() for log in self.ferry.home.glob("logs/*.log"))
-        print(*re.findall(r"stall .*|.* one way", result.stdout), *re.findall(r"the (\w+) of its GPUs has taken (.*)", logs)[:6])
+        print(
+            *re.findall(r"stall .*|.* one way", result.stdout),
+            *re.findall(r"the (\w+) of its GPUs has taken (.*)", logs)[:6],
+        )
         return result
 
     def compare(self):
@@ -86,8 +90,15 @@ def test_a_framework(ferry, kind):
     job.compare()
 
 
-@pytest.mark.parametrize("command, name", [([STENCIL, 64, "-", "managed"], "managed memory"), ([STENCIL, 64, "-", "ipc"], "IPC"),
-                                           ([*FRAMEWORKS, "nccl", "-"], "NCCL")], ids=["managed", "ipc", "nccl"])
+@pytest.mark.parametrize(
+    "command, name",
+    [
+        ([STENCIL, 64, "-", "managed"], "managed memory"),
+        ([STENCIL, 64, "-", "ipc"], "IPC"),
+        ([*FRAMEWORKS, "nccl", "-"], "NCCL"),
+    ],
+    ids=["managed", "ipc", "nccl"],
+)
 def test_a_refusal(ferry, command, name):
     if name == "NCCL" and importlib.util.find_spec("torch") is None:
         pytest.skip("Python lacks torch")
@@ -99,7 +110,9 @@ def test_a_refusal(ferry, command, name):
 
 @pytest.mark.parametrize("mpi", ["openmpi4-cuda", "openmpi5-cuda"])
 def test_device_pointers(ferry, mpi):
-    job = GpuJob(ferry, "env", "OMPI_MCA_opal_cuda_support=1", OtherMpi(ferry, mpi).program("gpu/device_pointers"), "time")
+    job = GpuJob(
+        ferry, "env", "OMPI_MCA_opal_cuda_support=1", OtherMpi(ferry, mpi).program("gpu/device_pointers"), "time"
+    )
     job.drain(2)
     assert job.stop().stdout.count("right") == 2
 

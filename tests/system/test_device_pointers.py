@@ -32,11 +32,15 @@ def test_messages_and_collectives_take_device_pointers(ferry, environment, mpi):
     assert job.wait().ok().stdout.count("right") == 3
 
 
-@pytest.mark.parametrize("mpi, mode, words", [
-    ("openmpi5-cuda", "window", "a device pointer for a window"),
-    ("openmpi4-cuda", "origin", "a device pointer in a one-sided call"),
-    ("mpich", "messages", "a device pointer under MPICH"),
-    ("", "messages", "the CPU has touched a GPU's memory")])
+@pytest.mark.parametrize(
+    "mpi, mode, words",
+    [
+        ("openmpi5-cuda", "window", "a device pointer for a window"),
+        ("openmpi4-cuda", "origin", "a device pointer in a one-sided call"),
+        ("mpich", "messages", "a device pointer under MPICH"),
+        ("", "messages", "the CPU has touched a GPU's memory"),
+    ],
+)
 def test_other_uses_stop_the_job(ferry, environment, mpi, mode, words):
     result = ferry.run("--local", 2, "-n", 2, *built_for(ferry, mpi), mode, env=environment)
     assert result.status == 125 and words in result.stderr

@@ -13,9 +13,10 @@ class SlurmWithTwoGpus(SlurmWithGpus):
 
 
 @pytest.mark.privileged
-@pytest.mark.parametrize("of_job, of_steps", [
-    ("--gpus-per-node=2", ["--gpus=4", "--gpus-per-task=1", "--gpu-bind=map_gpu:1,0"]),
-    ("--gpus-per-task=1", [""])])
+@pytest.mark.parametrize(
+    "of_job, of_steps",
+    [("--gpus-per-node=2", ["--gpus=4", "--gpus-per-task=1", "--gpu-bind=map_gpu:1,0"]), ("--gpus-per-task=1", [""])],
+)
 def test_ranks_see_the_gpus_that_srun_shows_them(ferry, namespaces, of_job, of_steps):
     slurm = ferry.own(SlurmWithTwoGpus(ferry, 2, "CPUs=2 Gres=gpu:2"))
     script = "; ".join(f"{srun} {option} {SHOW}" for option in of_steps for srun in ("srun", f"{FERRY} srun"))
@@ -25,8 +26,10 @@ def test_ranks_see_the_gpus_that_srun_shows_them(ferry, namespaces, of_job, of_s
     assert lines[::2] == lines[1::2] and "0 0 1 1 2 0 3 1" in lines, (ferry.directory / "err").read_text()
 
 
-@pytest.mark.parametrize("option, advice", [("--gpus-per-task=0", "write a number above 0"),
-                                            ("--gpu-bind=mask_gpu:0x1", "write none, closest")])
+@pytest.mark.parametrize(
+    "option, advice",
+    [("--gpus-per-task=0", "write a number above 0"), ("--gpu-bind=mask_gpu:0x1", "write none, closest")],
+)
 def test_a_bad_binding_is_told_what_to_write(ferry, option, advice):
     result = ferry.command("srun", "--local", 2, option, "true")
     assert result.status == 2 and advice in result.stderr

@@ -23,8 +23,14 @@ class Site:
         self.gpus = [self._gpus.node_of(self.hosts.agents[name].pid) for name in self.hosts.names]
 
     def start(self, *command, env=None, processes=2):
-        self.job = self.hosts.start("-n", 2, "--spares", len(self.gpus) - 2, *(command or [DEVICE_STATE, 24]),
-                                    env={**self._gpus.environment, **(env or {})})
+        self.job = self.hosts.start(
+            "-n",
+            2,
+            "--spares",
+            len(self.gpus) - 2,
+            *(command or [DEVICE_STATE, 24]),
+            env={**self._gpus.environment, **(env or {})},
+        )
         self.job.wait_for_output("running", processes)
         return self.job.wait_running()
 
@@ -38,8 +44,11 @@ class Site:
         return result
 
     def helpers(self, node):
-        return [pid for pid in family_of(self.hosts.agents[node].pid)
-                if os.path.realpath(f"/proc/{pid}/exe").endswith("/ferry-gpu")]
+        return [
+            pid
+            for pid in family_of(self.hosts.agents[node].pid)
+            if os.path.realpath(f"/proc/{pid}/exe").endswith("/ferry-gpu")
+        ]
 
 
 @pytest.fixture
@@ -70,7 +79,10 @@ def test_the_drivers_buffer_is_advised_to_have_huge_pages(site):
     move = site.begin_move(0, "host2")
     site.holds.wait("source.copy")
     with open(f"/proc/{pid}/smaps") as smaps:
-        assert any("hg" in flags.split() for flags in re.findall(r"^Size: +24576 kB.*?VmFlags:(.*?)$", smaps.read(), re.S | re.M))
+        assert any(
+            "hg" in flags.split()
+            for flags in re.findall(r"^Size: +24576 kB.*?VmFlags:(.*?)$", smaps.read(), re.S | re.M)
+        )
     site.holds.release("source.copy")
     move.wait().ok()
     site.finish()
@@ -106,10 +118,14 @@ def test_a_dry_run_touches_no_gpu(site):
 def test_a_destination_needs_fitting_gpus(site):
     site = site()
     job = site.start()
-    for change, reason in [({"driver": "590.2"}, "version 580.1 of NVIDIA's driver, and the destination has 590.2"),
-                           ({"name": "A100"}, "of the type A100"), ({"count": 1}, "it needs GPU 1"),
-                           ({"count": 0}, "it needs a GPU"), ({"mig": True}, "MIG"),
-                           ({"mebibytes": 20}, "it needs 24 MiB on GPU 0, and 20 MiB are free")]:
+    for change, reason in [
+        ({"driver": "590.2"}, "version 580.1 of NVIDIA's driver, and the destination has 590.2"),
+        ({"name": "A100"}, "of the type A100"),
+        ({"count": 1}, "it needs GPU 1"),
+        ({"count": 0}, "it needs a GPU"),
+        ({"mig": True}, "MIG"),
+        ({"mebibytes": 20}, "it needs 24 MiB on GPU 0, and 20 MiB are free"),
+    ]:
         site.gpus[2].describe(**change)
         assert reason in job.refusal(0, "host2")
     assert "lock" not in site.gpus[0].calls()
@@ -148,8 +164,10 @@ def test_a_leaving_rank_keeps_its_gpu_until_the_commit(site):
     site.finish()
 
 
-@pytest.mark.parametrize("feature, name", [("managed", "managed memory"), ("ipc", "CUDA IPC"), ("nccl", "NCCL"),
-                                           ("mps", "MPS"), ("mig", "MIG")])
+@pytest.mark.parametrize(
+    "feature, name",
+    [("managed", "managed memory"), ("ipc", "CUDA IPC"), ("nccl", "NCCL"), ("mps", "MPS"), ("mig", "MIG")],
+)
 def test_what_cannot_move_shows_in_the_status(site, feature, name):
     site = site()
     site.gpus[0].describe(mig=feature == "mig")

@@ -9,7 +9,7 @@ from .paths import program
 from .processes import wait_until
 
 OWN_DEVICES = """set -e; mount -t tmpfs -o mode=1777 devices "$0"; cd "$0"
-cp -a /dev/null /dev/zero /dev/full /dev/random /dev/urandom /dev/tty /dev/ptmx /dev/fd /dev/stdin /dev/stdout /dev/stderr .
+for name in null zero full random urandom tty ptmx fd stdin stdout stderr; do cp -a /dev/$name .; done
 mkdir pts shm; mount --bind /dev/pts pts; mount --bind /dev/shm shm
 cp -a /dev/full nvidiactl; touch nvidia0 nvidia1; chmod 666 nvidia?; cd /; mount --move "$0" /dev"""
 
@@ -22,7 +22,9 @@ class NodeGpus:
         self.uuids = [f"GPU-{uuid.uuid4()}" for _ in range(2)]
         self.describe()
 
-    def describe(self, driver: str = "580.1", name: str = "H200", mebibytes: int = 64, count: int = 2, mig: bool = False) -> None:
+    def describe(
+        self, driver: str = "580.1", name: str = "H200", mebibytes: int = 64, count: int = 2, mig: bool = False
+    ) -> None:
         draft = self._directory / "draft"
         draft.write_text("\n".join([driver, *(f"{each} {name} {mebibytes} {mig:d}" for each in self.uuids[:count])]))
         draft.rename(self._directory / "gpus")
