@@ -25,7 +25,7 @@ class GpuJob:
 
     def __init__(self, ferry, *command):
         self.ferry, self.command, self.holds = ferry, command, HoldPoints(ferry)
-        self.job = ferry.start(*NODES, *command, env=self.holds.environment)
+        self.job = ferry.start(*NODES, *command, env={"FERRY_MOVE_GPUS": "1", **self.holds.environment})
         self.job.wait_for_output("running")
 
     def drain(self, count, *options):

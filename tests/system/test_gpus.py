@@ -105,6 +105,14 @@ def test_a_job_without_a_gpu_never_calls_the_driver(site):
     assert not any(node.calls() for node in site.gpus)
 
 
+def test_a_rank_with_a_gpu_moves_only_if_that_is_switched_on(site):
+    site = site()
+    job = site.start(env={"FERRY_MOVE_GPUS": ""})
+    assert "FERRY_MOVE_GPUS=1" in job.refusal(0, "host2")
+    assert not any(node.calls() for node in site.gpus)
+    site.finish()
+
+
 def test_a_dry_run_touches_no_gpu(site):
     site = site()
     job = site.start()

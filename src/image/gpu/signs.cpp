@@ -31,8 +31,8 @@ std::optional<int> find_drivers_thread(int pid) {
   return std::nullopt;
 }
 
-std::optional<std::string> visible_devices_of(int pid) {
-  constexpr std::string_view start = "CUDA_VISIBLE_DEVICES=";
+std::optional<std::string> variable_of(int pid, std::string_view name) {
+  const std::string start = std::string(name) + '=';
   const std::string environment = read_proc(pid, "environ").value_or("");
   for (const std::string_view entry : split(environment, {"\0", 1})) {
     if (entry.starts_with(start)) return std::string(entry.substr(start.size()));

@@ -15,7 +15,12 @@ inline bool is_device(std::string_view path) {
 // The thread that carries out a checkpoint and a restore. It exists once CUDA is initialized.
 std::optional<int> find_drivers_thread(int pid);
 
-std::optional<std::string> visible_devices_of(int pid);
+// As the process has started with it.
+std::optional<std::string> variable_of(int pid, std::string_view name);
+
+inline std::optional<std::string> visible_devices_of(int pid) {
+  return variable_of(pid, "CUDA_VISIBLE_DEVICES");
+}
 
 // Both refuse, by its name, what the driver cannot save. The first returns the type of the socket
 // if it is the driver's listener, which outlasts a checkpoint.

@@ -29,6 +29,14 @@ Error refusal_of_driver() {
       "(cudaMallocManaged) and with memory that is shared through CUDA IPC"};
 }
 
+// This lets CUDA ranks move. It is off because this code has run only on a stand-in for the driver.
+// Set it where `make gpu-trials` passes. See journal/gpus.md.
+Result<> check_switched_on(int pid, std::string_view device) {
+  if (gpu::variable_of(pid, "FERRY_MOVE_GPUS") == "1") return {};
+  return fail("it uses a GPU ({}); to try moving CUDA ranks, start the job with FERRY_MOVE_GPUS=1",
+              device);
+}
+
 class GpuSource : public SourcePart {
  public:
   using SourcePart::SourcePart;
@@ -99,7 +107,12 @@ class GpuSource : public SourcePart {
 
   Result<Claim> claim_device(const Inspection& found, const TreeMember& member,
                              std::string_view path) {
-    if (!found.is_frozen()) return claimed_pids_.insert(member.host_pid), Claim::leave_out();
+    if (!found.is_frozen()) {
+      if (!claimed_pids_.contains(member.host_pid))
+        FERRY_TRY(check_switched_on(member.host_pid, path));
+      claimed_pids_.insert(member.host_pid);
+      return Claim::leave_out();
+    }
     if (std::ranges::count(host_pids_, member.host_pid) == 0)
       return fail_transient("it has begun to use a GPU during the move");
     return fail("it still has {} open after the checkpoint of its GPUs", path);

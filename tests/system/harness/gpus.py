@@ -57,7 +57,11 @@ class Gpus:
         self._ferry = ferry
         self._directory = ferry.make_directory(ferry.root / "gpus")
         subprocess.run(["sh", "-c", OWN_DEVICES, ferry.make_directory(ferry.root / "dev")], check=True)
-        self.environment = {"STAND_IN_GPUS": str(self._directory), "LD_LIBRARY_PATH": str(program("gpu/stand-in"))}
+        self.environment = {
+            "FERRY_MOVE_GPUS": "1",
+            "STAND_IN_GPUS": str(self._directory),
+            "LD_LIBRARY_PATH": str(program("gpu/stand-in")),
+        }
 
     def node_of(self, pid: int | str) -> NodeGpus:
         return NodeGpus(self._ferry.make_directory(self._directory / str(os.stat(f"/proc/{pid}/ns/net").st_ino)))
