@@ -3,6 +3,7 @@
 #include <unistd.h>
 
 #include <csignal>
+#include <tuple>
 
 #include "protocol/report.h"
 #include "rank/device_memory.h"
