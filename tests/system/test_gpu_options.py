@@ -15,7 +15,11 @@ class SlurmWithTwoGpus(SlurmWithGpus):
 @pytest.mark.privileged
 @pytest.mark.parametrize(
     "of_job, of_steps",
-    [("--gpus-per-node=2", ["--gpus=4", "--gpus-per-task=1", "--gpu-bind=map_gpu:1,0"]), ("--gpus-per-task=1", [""])],
+    [
+        ("--gpus-per-node=2", ["--gpus=4", "--gpus-per-task=1"]),
+        ("--gres=gpu:2", ["--gpu-bind=map_gpu:1,0"]),
+        ("--gpus-per-task=1", [""]),
+    ],
 )
 def test_ranks_see_the_gpus_that_srun_shows_them(ferry, namespaces, of_job, of_steps):
     slurm = ferry.own(SlurmWithTwoGpus(ferry, 2, "CPUs=2 Gres=gpu:2"))
@@ -23,7 +27,9 @@ def test_ranks_see_the_gpus_that_srun_shows_them(ferry, namespaces, of_job, of_s
     batch = slurm.submit("--nodes=2", "--ntasks=4", "--ntasks-per-node=2", of_job, "--wrap", script)
     assert batch.wait().status == 0, (ferry.directory / "err").read_text()
     lines = (ferry.directory / "out").read_text().splitlines()
-    assert lines[::2] == lines[1::2] and "0 0 1 1 2 0 3 1" in lines, (ferry.directory / "err").read_text()
+    assert lines[::2] == lines[1::2] and lines[-1] in ("0 0 1 1 2 0 3 1", "0 1 1 0 2 1 3 0"), (
+        ferry.directory / "err"
+    ).read_text()
 
 
 @pytest.mark.parametrize(

@@ -40,7 +40,7 @@ static void run(int uses_mpi) {
   for (int stops = 0; !stops; ++step) {
     check_block(step);
     write_block(step + blocks);
-    usleep(10000);
+    usleep(50000);
     stops = access("stop", F_OK) == 0;
     if (uses_mpi) MPI_Allreduce(MPI_IN_PLACE, &stops, 1, MPI_INT, MPI_MAX, MPI_COMM_WORLD);
     if (step == 0) puts("running");
