@@ -4,6 +4,7 @@
 #include <sys/epoll.h>
 #include <sys/resource.h>
 #include <sys/select.h>
+#include <sys/syscall.h>
 
 #include <algorithm>
 #include <cstdlib>
@@ -11,6 +12,7 @@
 #include "base/check.h"
 #include "base/codec.h"
 #include "base/log.h"
+#include "base/own_call.h"
 #include "base/timeouts/network.h"
 #include "rank/engine/agent_line.h"
 #include "rank/lent_memory.h"
@@ -85,6 +87,7 @@ class Links::Slot final : public link::Sink {
   bool is_open() const override { return !closed; }
 
   bool is_ring() const { return in_memory && !is_rdma; }
+  bool is_quiet() const { return !full && !signalled && link->is_quiet(); }
 
   const Rank peer;
   std::unique_ptr<link::Link> link;
@@ -349,9 +352,10 @@ bool Links::progress() {
   if (inbox_) inbox_->answer_bells([this](std::uint32_t bell) { answer_bell(bell); });
   // NOLINTNEXTLINE(modernize-loop-convert): serving one link may add others
   for (std::size_t index = 0; index < attended_.size(); ++index) {
-    any |= !attended_[index]->closed && serve(*attended_[index], without_epoll);
+    Slot& slot = *attended_[index];
+    if (!slot.is_quiet()) any |= !slot.closed && serve(slot, without_epoll);
   }
-  if (port_.is_usable()) any |= port_.progress();
+  if (port_.is_usable() && !port_.is_quiet()) any |= port_.progress();
   if (!without_epoll) dismiss_quiet_sockets();
   if (ring_links_ > rings_always_polled && ++polls_in_period_ >= polls_in_period)
     dismiss_quiet_rings();
@@ -373,8 +377,8 @@ bool Links::note_signalled_sockets() {
   bool took_event = false;
   polls_without_epoll_ = 0;
   std::array<epoll_event, 64> events;
-  const int count = epoll_wait(epoll_.get(), events.data(), events.size(), 0);
-  for (const epoll_event& event : std::span(events.data(), std::max(count, 0))) {
+  const long count = own_call(SYS_epoll_wait, epoll_.get(), events.data(), events.size(), 0);
+  for (const epoll_event& event : std::span(events.data(), std::max(count, 0L))) {
     if (event.data.ptr == &port_) {
       port_.note_signal();
     } else if (Slot* const slot = static_cast<Slot*>(event.data.ptr)) {
