@@ -25,6 +25,8 @@ Gate& gate_of(Process& rank) {
 }
 
 Result<> close_gate(Process& rank, const GatePlaces& places) {
+  // The gate would hold the driver's thread in the middle of a checkpoint.
+  if (rank.state().gpu->has_cuda) return fail("a rank uses a GPU");
   return while_stopped(rank, [&] { gate_of(rank).close(places, rank.state().identity->clocks); });
 }
 

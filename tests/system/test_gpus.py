@@ -17,12 +17,12 @@ DEVICE_STATE = program("gpu/device_state")
 class Site:
     """host0 and host1 start with a rank each, and the others are spares."""
 
-    def __init__(self, ferry, cluster, nodes):
+    def __init__(self, ferry, cluster, nodes, slots):
         self.ferry, self.holds, self._gpus = ferry, HoldPoints(ferry), Gpus(ferry)
-        self.hosts = cluster(nodes, slots=1, agent_env={**self._gpus.environment, **self.holds.environment})
+        self.hosts = cluster(nodes, slots=slots, agent_env={**self._gpus.environment, **self.holds.environment})
         self.gpus = [self._gpus.node_of(self.hosts.agents[name].pid) for name in self.hosts.names]
 
-    def start(self, *command, env=None, processes=2):
+    def start(self, *command, env=None, processes=2, ranks=2):
         self.job = self.hosts.start(
             "-n",
             2,
@@ -53,7 +53,7 @@ class Site:
 
 @pytest.fixture
 def site(ferry, cluster):
-    return lambda nodes=3: Site(ferry, cluster, nodes)
+    return lambda nodes=3, slots=1: Site(ferry, cluster, nodes, slots)
 
 
 def test_a_rank_moves_with_its_device_memory(site):
