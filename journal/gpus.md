@@ -61,5 +61,5 @@ Unsetting `SLURM_GPUS_PER_TASK` for the agents' step was not enough: the control
 
 ## The trials of this code on a real GPU
 
-None has run yet, since no GPU could be had. So the part is off unless the job has `FERRY_MOVE_GPUS=1`. The signs of managed memory, IPC and MPS in `src/image/gpu/signs.cpp`,
+None has run yet, since no machine with a GPU could be had. So the part is off unless the job has `FERRY_MOVE_GPUS=1`. The signs of managed memory, IPC and MPS in `src/image/gpu/signs.cpp`,
 and the flags of the driver's buffer, have been checked only against the stand-in, which was written from the same beliefs. What huge pages gain in this form is not measured.

@@ -25,7 +25,7 @@ class Site:
     def start(self, *command, env=None, processes=2, ranks=2):
         self.job = self.hosts.start(
             "-n",
-            2,
+            ranks,
             "--spares",
             len(self.gpus) - 2,
             *(command or [DEVICE_STATE, 24]),
@@ -86,6 +86,15 @@ def test_the_drivers_buffer_is_advised_to_have_huge_pages(site):
     site.holds.release("source.copy")
     move.wait().ok()
     site.finish()
+
+
+def test_a_group_with_gpus_moves_in_waves(site):
+    site = site(slots=2)
+    job = site.start(processes=4, ranks=4)
+    moves = job.drain("host0", "--method", "waves")["moves"]
+    assert [move["outcome"] for move in moves] == 2 * ["committed"]
+    assert site.gpus[2].calls().count("restore") == 2
+    site.finish(processes=4)
 
 
 def test_a_child_moves_with_its_own_gpu(site):
