@@ -22,6 +22,8 @@ Gate& gate_of(Process& rank) {
 }
 
 Result<> close_gate(Process& rank, const GatePlaces& places, bool may_be_slow) {
+  // The gate would hold the driver's thread in the middle of a checkpoint.
+  if (rank.state().gpu->has_cuda) return fail("a rank uses a GPU");
   return while_stopped(rank, [&](int pid) -> Result<> {
     if (!may_be_slow && !CallGate::can_exempt(pid))
       return fail(
