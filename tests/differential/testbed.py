@@ -133,6 +133,8 @@ class Run:
         self.command = None  # of the move that is under way
         self.held_at = None  # the point where that move stands still
         program = ferry.root / "program"
+        if self.method == "waves":  # the links to the other ranks change the numbers of descriptors
+            lines = [line for line in lines if " inherited" not in line]
         program.write_text("\n".join(lines) + "\n")
         wrapper = [word for line in lines if " wrapper " in line for word in WRAPPERS[line.split()[2]]]
         (ferry.root / "idle").write_text("\n")
