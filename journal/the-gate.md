@@ -70,4 +70,6 @@ Each of three safeguards was also taken out in turn: the look at the signal mask
 - Tracing was thought to be invisible. But the kernel discards an ignored signal early only for a thread that is not traced. A `SIGWINCH` or `SIGCHLD` thus ends a gated `epoll_wait` with `EINTR`.
   The first answer was to hold such a thread. That could have held the library's own thread, without which the rank cannot flush. The gate now repairs the call at once, with the code that a freeze uses.
 - A thread that sleeps in `flock` when the gate closes was first rewound like a new call. A signal that came while it was held would then have run its handler before the call, and not ended it. It is now held in the interrupted state.
+- A held thread was thought to keep nobody else waiting. But a handler that opens a checkpoint file may have interrupted the library, whose lock it then keeps. In two of four trials the rank could not flush, and after 5 s its mate had to come back.
+  With such a rank on each node, neither could have moved. The gate now blocks a signal that comes between calls, and unblocks it before the thread's next call or stop. None of eight further trials stalled. A signal that interrupts a call still runs at once, which leaves the few calls that the library makes under its lock without the exemption.
 - A test with a timer of 2 ms failed in every run, and the gate was blamed. The fault was [older, and in every stop](bugs/stop-under-quick-timer.md).

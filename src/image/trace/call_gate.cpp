@@ -138,13 +138,37 @@ void CallGate::hand_over(int thread) {
 
 long CallGate::call_off(int thread, int wait_status) {
   const int signal = WSTOPSIG(wait_status);
+  unblock_put_off(thread);
   if (signal != call_stop_signal && !is_dispatch_stop(thread, signal)) return signal;
   if (call_stop_of(thread).op != PTRACE_SYSCALL_INFO_EXIT) rewind_call(thread);
   return 0;
 }
 
-void CallGate::end_exemption(int thread) {
+void CallGate::undo_changes(int thread) {
   set_dispatch(thread, {});
+  unblock_put_off(thread);
+}
+
+// A handler that interrupts the library and is then held would keep the library's lock, and the
+// rank could move neither on nor back. So a signal that finds the thread of an MPI process between
+// calls stays pending, until that thread's next call or stop. A runtime that signals its own
+// threads waits for their handlers, so those run at once.
+bool CallGate::puts_off(int id, int signal) {
+  constexpr std::array faults{SIGSEGV, SIGBUS, SIGILL, SIGTRAP, SIGFPE, SIGSYS};
+  std::uint64_t blocked = 0;
+  if (lets_all_pass_ || std::ranges::count(faults, signal) > 0 ||
+      signal_of(id).si_code == SI_TKILL ||
+      (signal_set_of(id, "SigCgt") & signal_bit(signal)) == 0 ||
+      !trace(PTRACE_GETSIGMASK, id, sizeof blocked, &blocked))
+    return false;
+  own_masks_.try_emplace(id, blocked);
+  blocked |= signal_bit(signal);
+  return trace(PTRACE_SETSIGMASK, id, sizeof blocked, &blocked).has_value();
+}
+
+bool CallGate::unblock_put_off(int id) {
+  const auto own = own_masks_.extract(id);
+  return own && trace(PTRACE_SETSIGMASK, id, sizeof(std::uint64_t), &own.mapped());
 }
 
 bool CallGate::take_report(int id, int wait_status) {
@@ -206,13 +230,14 @@ void CallGate::on_call_entry(int id, Thread& thread) {
   const Registers registers = registers_of(id);
   SystemCall call = call_in(id, registers);
   if (call_stop_of(id).arch != AUDIT_ARCH_X86_64) call.number = UINT64_MAX;
-  if (!passes(call)) {
-    thread.stage = Stage::turned_away;
+  Process& process = processes_[thread.process];
+  thread.stands_before_call = registers.rip != process.own_call && unblock_put_off(id);
+  if (thread.stands_before_call || !passes(call)) {
+    thread.stage = thread.stands_before_call ? Stage::entering : Stage::turned_away;
     rewind_call(id);
     return stop_again(id);
   }
-  Process& process = processes_[thread.process];
-  if (process.may_exempt && process.own_call == 0 &&
+  if (process.own_call == 0 &&
       ptrace(PTRACE_PEEKTEXT, id, registers.rip, 0L) == static_cast<long>(own_call_mark))
     process.own_call = registers.rip;
   thread.call = call.number;
@@ -233,22 +258,26 @@ void CallGate::on_signal(int id, Thread& thread, int signal) {
     return follow_calls(id, thread);
   }
   const Registers registers = registers_of(id);
-  const bool may_be_cut_short = static_cast<std::int64_t>(registers.orig_rax) >= 0 &&
-                                static_cast<std::int64_t>(registers.rax) > 0 &&
-                                registers.rip != processes_[thread.process].own_call;
+  const std::uint64_t own_call = processes_[thread.process].own_call;
+  const bool ends_call =
+      static_cast<std::int64_t>(registers.orig_rax) >= 0 && registers.rip != own_call;
+  const bool may_be_cut_short = ends_call && static_cast<std::int64_t>(registers.rax) > 0;
   if (may_be_cut_short && ignores(id, signal)) return stop_again(id);
-  follow_calls(id, thread, signal);
+  if (own_call == 0 || ends_call || thread.stands_before_call || !puts_off(id, signal))
+    unblock_put_off(id);
+  follow_calls(id, thread, signal);  // the kernel queues a blocked signal again
 }
 
 void CallGate::follow_calls(int id, Thread& thread, long signal) {
-  if (std::exchange(thread.is_exempting, false)) end_exemption(id);
+  if (std::exchange(thread.is_exempting, false)) set_dispatch(id, {});
   std::ignore = trace(PTRACE_SYSCALL, id, 0L, signal);
 }
 
 bool CallGate::try_exempting(int id, Thread& thread) {
-  const std::uint64_t own_call = processes_[thread.process].own_call;
+  const auto [own_call, may_exempt] = processes_[thread.process];
   std::uint64_t blocked = 0;
-  if (own_call == 0 || lets_all_pass_ || !trace(PTRACE_GETSIGMASK, id, sizeof blocked, &blocked) ||
+  if (own_call == 0 || !may_exempt || lets_all_pass_ ||
+      !trace(PTRACE_GETSIGMASK, id, sizeof blocked, &blocked) ||
       (blocked & signal_bit(SIGSYS)) != 0)
     return false;
   thread.is_exempting = set_dispatch(id, {.is_on = 1, .exempt_start = own_call, .exempt_bytes = 1});

@@ -42,8 +42,8 @@ class CallGate {
   // The thread then reports a PTRACE_EVENT_STOP, perhaps after other stops. The caller passes those
   // to call_off(), and delivers the signal that it returns.
   void hand_over(int thread);
-  static long call_off(int thread, int wait_status);
-  static void end_exemption(int thread);  // once it has stopped
+  long call_off(int thread, int wait_status);
+  void undo_changes(int thread);  // once it has stopped
 
   bool take_report(int thread, int wait_status);  // false if the thread is not the gate's
   void take_pending_reports();
@@ -61,7 +61,8 @@ class CallGate {
     int process = 0;
     Stage stage = Stage::running;
     bool is_exempting = false;
-    std::uint64_t call = 0;  // the last that has passed
+    bool stands_before_call = false;  // to take the signals that were put off
+    std::uint64_t call = 0;           // the last that has passed
     Instant called_at = Clock::now();
   };
   struct Process {
@@ -76,6 +77,8 @@ class CallGate {
   void on_stop(int id, Thread& thread, int signal);
   bool passes(const SystemCall& call) const { return lets_all_pass_ || may_pass_(call); }
   static void follow_calls(int id, Thread& thread, long signal = 0);
+  bool puts_off(int id, int signal);
+  bool unblock_put_off(int id);
   bool try_exempting(int id, Thread& thread);
 
   Judge may_pass_;
@@ -83,6 +86,7 @@ class CallGate {
   bool lets_all_pass_ = false;
   std::map<int, Thread> threads_;
   std::map<int, Process> processes_;
+  std::map<int, std::uint64_t> own_masks_;  // of the threads in which the gate blocks signals
 };
 
 }  // namespace ferry::image

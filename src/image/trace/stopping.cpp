@@ -225,7 +225,7 @@ Result<> Tracee::await_stops(std::vector<int> interrupted, Instant began, int re
       FERRY_TRY(wait_a_little(threads.front(), began));
     } else if (WIFSTOPPED(status) && status >> 16 != PTRACE_EVENT_STOP) {
       // A signal came first. The thread takes it, and stops before it runs the handler.
-      const long signal = gate ? CallGate::call_off(thread, status) : WSTOPSIG(status);
+      const long signal = gate ? gate->call_off(thread, status) : WSTOPSIG(status);
       std::ignore = trace(PTRACE_INTERRUPT, thread);
       std::ignore = trace(PTRACE_CONT, thread, 0L, signal);
     } else if (WIFSTOPPED(status)) {
@@ -240,8 +240,8 @@ Result<> Tracee::await_stops(std::vector<int> interrupted, Instant began, int re
 
 // False if it has to take a fault's signal first, for which it stops again.
 Result<bool> Tracee::keep_stopped(int thread) {
+  if (const auto& gate = CallGate::of_this_thread()) gate->undo_changes(thread);
   FERRY_TRY(read_context(thread));
-  if (CallGate::of_this_thread()) CallGate::end_exemption(thread);
   if (!has_pending_fault(thread, threads_[thread].blocked_signals)) return true;
   threads_.erase(thread);
   FERRY_TRY(trace(PTRACE_CONT, thread));

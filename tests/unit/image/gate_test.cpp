@@ -227,6 +227,38 @@ os.mkdir(local + '/new'); print(is_exempt()))",
   EXPECT_EQ(hosted.read_line(), "True");
 }
 
+// The handler might find the library's lock taken, and be held with it.
+TEST_F(ClosedGate, PutsOffAHandlerUntilTheNextCallOrItsOpening) {
+  Hosted hosted = start_gated(fmt::format(R"(
+code = mmap.mmap(-1, 4096, flags=mmap.MAP_PRIVATE, prot=7)
+code.write(b'\xb8\x6e\0\0\0\x0f\x05' + ({}).to_bytes(8, 'little') + b'\xc3')
+poll = ctypes.CFUNCTYPE(ctypes.c_long)(ctypes.addressof(ctypes.c_char.from_buffer(code)))
+stage, handled = ctypes.c_int(), []
+signal.signal(signal.SIGUSR1, lambda *_: handled.append(stage.value))
+ready(); next(); print(ctypes.addressof(stage)); poll(); stage.value = 1
+while stage.value == 1: poll()
+os.getppid()
+while not handled: poll()
+stage.value = 3
+while len(handled) < 2: poll()
+print(handled, signal.pthread_sigmask(signal.SIG_BLOCK, [])))",
+                                          own_call_mark));
+  step(hosted);
+  const int pid = hosted.process->pid();
+  const Address stage = leading_number(hosted.read_line());
+  const RemoteMemory memory = must(RemoteMemory::open(pid));
+  const auto signal_in = [&](int awaited) {
+    while (must(memory.load<int>(stage)) != awaited) usleep(1000);
+    kill(pid, SIGUSR1);
+    await_in(proc_path(pid, "status"), "SigBlk:\t0000000000000200");
+  };
+  signal_in(1);
+  must(memory.store(stage, 2));
+  signal_in(3);
+  must(open_gate(*hosted.process));
+  EXPECT_EQ(hosted.read_line(), "[2, 3] set()");
+}
+
 TEST_F(ClosedGate, MakesEachCallOnceWhileItOpensClosesAndMoves) {
   Hosted hosted = start(fmt::format(R"(
 code = mmap.mmap(-1, 4096, flags=mmap.MAP_PRIVATE, prot=7)
