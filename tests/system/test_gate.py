@@ -1,5 +1,7 @@
 """Ranks that try to see that a drain in waves has parted them. Each node has a disk of its own."""
 
+from pathlib import Path
+
 import pytest
 
 from harness import FERRY, SOURCE, wait_until
@@ -54,15 +56,20 @@ class Mates:
         draft.write_text(f"{writer} {reader}")
         draft.rename(self.ferry.root / "use")
 
+    def wait_for_open_gates(self):
+        for rank in self.job.status()["ranks"]:
+            status = Path(f"/proc/{rank['pid']}/status")
+            wait_until(lambda status=status: "TracerPid:\t0\n" in status.read_text(), "the gate to come off")
+
     def finish(self, uses):
         self.job.wait_for_output("found all", uses)
         self.wait_for_steps()
-        for rank in self.job.status()["ranks"]:
-            wait_until(lambda: "TracerPid:\t0\n" in open(f"/proc/{rank['pid']}/status").read(), "the gate to come off")
+        self.wait_for_open_gates()
         (self.ferry.root / "stop").touch()
         self.job.wait().ok()
+        steps = [str(step) for step in range(self.step() + 1)]
         for rank in range(RANKS):
-            assert self.hosts.shell("host0", f"cat log.{rank}").split() == [str(step) for step in range(self.step() + 1)]
+            assert self.hosts.shell("host0", f"cat log.{rank}").split() == steps
 
 
 def test_logs_and_shared_files_pass_and_do_not_end_the_waves(ferry, namespaces):
@@ -71,6 +78,7 @@ def test_logs_and_shared_files_pass_and_do_not_end_the_waves(ferry, namespaces):
         drain = mates.part(source, destination)
         mates.wait_for_steps()
         mates.go_on(drain).ok()
+        mates.wait_for_open_gates()
         assert "the gate holds" not in mates.log()
         mates.use_local_files(0, FIRST_TO_LEAVE)
         mates.job.wait_for_output("found all", uses)
