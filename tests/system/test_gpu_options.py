@@ -39,3 +39,9 @@ def test_ranks_see_the_gpus_that_srun_shows_them(ferry, namespaces, of_job, of_s
 def test_a_bad_binding_is_told_what_to_write(ferry, option, advice):
     result = ferry.command("srun", "--local", 2, option, "true")
     assert result.status == 2 and advice in result.stderr
+
+
+def test_a_binding_of_sbatchs_that_ferry_lacks_does_not_stop_the_job(ferry):
+    variables = {"SLURM_GPU_BIND": "mask_gpu:0x1", "SLURM_GPUS_PER_TASK": "h200:1", "CUDA_VISIBLE_DEVICES": "2,3"}
+    result = ferry.command("srun", "--local", 1, "-n", 2, "printenv", "CUDA_VISIBLE_DEVICES", env=variables).ok()
+    assert sorted(result.lines()) == ["2", "3"] and "SLURM_GPU_BIND" in result.stderr

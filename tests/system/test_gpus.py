@@ -17,9 +17,11 @@ DEVICE_STATE = program("gpu/device_state")
 class Site:
     """host0 and host1 start with a rank each, and the others are spares."""
 
-    def __init__(self, ferry, cluster, nodes, slots):
+    def __init__(self, ferry, cluster, nodes, slots, **options):
         self.ferry, self.holds, self._gpus = ferry, HoldPoints(ferry), Gpus(ferry)
-        self.hosts = cluster(nodes, slots=slots, agent_env={**self._gpus.environment, **self.holds.environment})
+        self.hosts = cluster(
+            nodes, slots=slots, agent_env={**self._gpus.environment, **self.holds.environment}, **options
+        )
         self.gpus = [self._gpus.node_of(self.hosts.agents[name].pid) for name in self.hosts.names]
 
     def start(self, *command, env=None, processes=2, ranks=2):
@@ -53,7 +55,7 @@ class Site:
 
 @pytest.fixture
 def site(ferry, cluster):
-    return lambda nodes=3, slots=1: Site(ferry, cluster, nodes, slots)
+    return lambda nodes=3, slots=1, **options: Site(ferry, cluster, nodes, slots, **options)
 
 
 def test_a_rank_moves_with_its_device_memory(site):
@@ -94,6 +96,14 @@ def test_a_group_with_gpus_moves_in_waves(site):
     moves = job.drain("host0", "--method", "waves")["moves"]
     assert [move["outcome"] for move in moves] == 2 * ["committed"]
     assert site.gpus[2].calls().count("restore") == 2
+    site.finish(processes=4)
+
+
+def test_a_group_with_gpus_is_not_parted_behind_the_gate(ferry, site):
+    site = site(slots=2, private_directory=ferry.temporary)
+    job = site.start("--local-dir", ferry.temporary, DEVICE_STATE, 24, processes=4, ranks=4)
+    job.drain("host0", "--method", "waves")
+    assert "a rank uses a GPU" in (ferry.home / "logs/host0.log").read_text()
     site.finish(processes=4)
 
 
@@ -230,6 +240,18 @@ def test_a_call_that_fails_costs_at_most_the_move(site):
     site.finish()
 
 
+def test_a_call_that_fails_once_after_an_abort_does_not_cost_the_rank(site):
+    site = site()
+    job = site.start()
+    for call in "state", "restore", "unlock":
+        site.gpus[2].fail("restore")
+        site.gpus[0].fail(call)
+        if job.ferry("move", 0, "--to", "host2").status == 0:  # at its second attempt
+            job.move([0], "host0")
+        assert not site.gpus[0].will_fail(call)
+    site.finish()
+
+
 def test_a_slow_call_only_delays_the_move(site):
     site = site()
     job = site.start()
@@ -244,7 +266,7 @@ def test_a_slow_call_only_delays_the_move(site):
     assert "cannot move" not in site.finish().stderr
 
 
-@pytest.mark.parametrize("node, call", CALLS)
+@pytest.mark.parametrize("node, call", [*CALLS, (2, "survey")])
 def test_a_call_that_hangs_costs_only_the_move(site, node, call):
     site = site()
     job = site.start()

@@ -1,7 +1,6 @@
 #include <sched.h>
 
 #include "base/gpu_binding.h"
-#include "base/refusal.h"
 #include "base/text.h"
 #include "base/text_file.h"
 #include "cli/launch_line/handlers.h"
@@ -253,18 +252,18 @@ Result<> read_gpus_per_task(const Given& given) {
 }
 
 // sbatch passes its own two options on in variables.
-Result<> read_gpu_variables(LaunchLine& line) {
-  if (const char* const binding = std::getenv("SLURM_GPU_BIND"))
-    return with_context("bad SLURM_GPU_BIND", bind_gpus(line, binding, false));
-  if (const char* const count = std::getenv("SLURM_GPUS_PER_TASK"))
-    return with_context("bad SLURM_GPUS_PER_TASK", bind_gpus_per_task(line, count));
-  return {};
+void read_gpu_variables(LaunchLine& line) {
+  const char* const binding = std::getenv("SLURM_GPU_BIND");
+  const char* const count = std::getenv("SLURM_GPUS_PER_TASK");
+  if (binding != nullptr && bind_gpus(line, binding, false)) return;
+  if (binding != nullptr) line.ignored["ferry lacks this binding"].insert("SLURM_GPU_BIND");
+  if (count != nullptr) std::ignore = bind_gpus_per_task(line, count);  // Slurm has checked it
 }
 
 }  // namespace
 
 Result<> complete_srun_line(LaunchLine& line) {
-  FERRY_TRY(read_gpu_variables(line));
+  read_gpu_variables(line);
   for (PartOptions& part : line.job.parts) {
     if (!part.is_multi_prog || part.command.empty()) continue;
     const std::string& file = part.command.front();
