@@ -1,5 +1,8 @@
 // ferry watch: drains the nodes that Slurm wants back, and brings back the nodes that have left. It
 // is a separate process, so that it outlives the launcher.
+#include <poll.h>
+#include <unistd.h>
+
 #include <csignal>
 #include <thread>
 
@@ -61,9 +64,24 @@ void follow_replacements(std::uint64_t count, Contact& contact, protocol::JobSpe
   agent::home::update_launch_note(spec.id, spec.nodes);
 }
 
+// The launcher that has started this watch reads its messages from a pipe.
+bool has_reader_of_messages() {
+  pollfd end{.fd = STDERR_FILENO};
+  return poll(&end, 1, 0) == 0;
+}
+
+std::unique_ptr<Lender> make_lender(net::Loop& loop, const protocol::JobSpec& spec,
+                                    std::optional<SchedulerWatch>& scheduler_watch) {
+  if (!spec.rejoin_config.borrow_command.empty()) return make_command_lender(loop, spec);
+  return make_slurm_lender(loop, spec, [&scheduler_watch](NodeId node) {
+    if (scheduler_watch) scheduler_watch->give_back(node);
+  });
+}
+
 struct WatchArguments {
   std::string job;
   bool stands_by = false;
+  bool is_of_launcher = false;
   std::string stops_for;
 };
 
@@ -95,13 +113,8 @@ Result<int> watch(const WatchArguments& options) {
   };
   follow_claim();
   std::optional<Borrowing> borrowing;
-  if (const protocol::RejoinConfig& config = spec->rejoin_config; config.borrows) {
-    const auto hand_back = [&](NodeId node) {
-      if (scheduler_watch) scheduler_watch->give_back(node);
-    };
-    borrowing.emplace(loop, *spec, *contact,
-                      config.borrow_command.empty() ? make_slurm_lender(loop, *spec, hand_back)
-                                                    : make_command_lender(loop, *spec),
+  if (spec->rejoin_config.borrows) {
+    borrowing.emplace(loop, *spec, *contact, make_lender(loop, *spec, scheduler_watch),
                       [&] { follow_replacements(UINT64_MAX, *contact, *spec); });
   }
   const auto on_view = [&](std::span<const protocol::NodeView> nodes) {
@@ -112,13 +125,24 @@ Result<int> watch(const WatchArguments& options) {
     if (!claim.is_granted()) return;
     for (const NodeId node : returns.due()) returns.restart(node);
   };
-  const auto cancel_requests = [&](bool signalled = false) {
-    if (scheduler_watch) scheduler_watch->cancel_requests(signalled);
+  // The launcher needs the job's allocations while it brings files home, and then sends SIGTERM.
+  const auto has_launcher = [&] {
+    return is_slurm && options.is_of_launcher && has_reader_of_messages();
+  };
+  const auto cancel_requests = [&] {
+    if (scheduler_watch && !has_launcher()) scheduler_watch->cancel_requests(false);
+  };
+  net::Timer launchers_end(loop);
+  const auto end_after_launcher = [&] {
+    if (!has_launcher()) return loop.stop();
+    if (scheduler_watch) scheduler_watch->stop_reacting();
+    launchers_end.every(timeouts::rejoin_poll_interval, [&] {
+      if (!has_launcher()) loop.stop();
+    });
   };
   const ViewPoll poll(
       loop, *contact, borrowing ? timeouts::borrow_view_interval : timeouts::watch_poll_interval,
-      {on_view, cancel_requests, [&] { loop.stop(); },
-       [&] { return is_listed_by_scheduler(*spec); },
+      {on_view, cancel_requests, end_after_launcher, [&] { return is_listed_by_scheduler(*spec); },
        [&](std::uint64_t replacements) { follow_replacements(replacements, *contact, *spec); }});
   SuspensionRelay suspension_relay(loop, *spec, *contact);
   bool signalled = false;
@@ -127,7 +151,7 @@ Result<int> watch(const WatchArguments& options) {
     loop.stop();
   });
   loop.run();
-  cancel_requests(signalled);
+  if (scheduler_watch) scheduler_watch->cancel_requests(signalled);
   if (borrowing) borrowing->finish();
   return 0;
 }
@@ -137,6 +161,10 @@ Result<int> watch(const WatchArguments& options) {
 Action declare_watch(Syntax& syntax) {
   const auto options = std::make_shared<WatchArguments>();
   syntax.job_option(options->job);
+  // Lets the launcher bring files home first; no gain in speed. Off, since nobody else ends a
+  // watch. `ferry run` turns it on. See journal/bugs/watch-cancels-during-return.md.
+  syntax.flag("--of-launcher", options->is_of_launcher,
+              "For launchers: end no allocation while standard error has a reader");
   // Keeps a job under Slurm to one watch; no gain in speed. Off, since the launcher's watch is the
   // one to keep. `ferry attach` turns it on. See journal/roll.md.
   syntax.flag("--stand-by", options->stands_by, "Exit if the job still has another watch");
