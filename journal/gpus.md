@@ -52,6 +52,8 @@ The prototype switched Open MPI 5's remote reads off whenever the driver was loa
 Open MPI's `cuda` component for collectives was not used either. ferry's own collectives must take the same path on all ranks, whatever memory each has, so reductions work on copies in host memory.
 Open MPI 4 starts its support for CUDA only from its own transports, so ferry's component now does that.
 
+In a rough trial of the prototype, the two copies through host memory took 12 µs for 8 bytes and 53 µs for 1 MiB.
+
 MPICH packs and copies in many places that ferry never sees, and PyPI's build has no CUDA to test with. So device pointers stop the job there.
 A handler for `SIGSEGV`, which exists only if the driver is loaded at `MPI_Init`, explains the faults that no check catches.
 
