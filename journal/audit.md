@@ -1,6 +1,6 @@
 # The audit: its checks, runs and findings
 
-[docs/promises.md](../docs/promises.md) says what the audit holds. This page says how its later checks were chosen, and what its runs found.
+[docs/internals/promises.md](../docs/internals/promises.md) says what the audit holds. This page says how its later checks were chosen, and what its runs found.
 
 ## Checks for "fail closed"
 
@@ -98,7 +98,7 @@ That a seed holds later proves little, as it does not fix timing; the bugs have 
 | `interrupts --seed 3001`: two `TMPDIR`s outlived a job that ended while moves were being prepared | Fixed in 9d80dc0. The audit could not see keepers on stand-in nodes, and now counts them |
 | `edges --seed 3201 --mpi intel`: a `status` that spanned the job's normal end called all ranks lost, at old places | Fixed in e259ea4 |
 | `crowd --seed 3201 --mpi intel`: the audit switched a node off under a shell of its own, and blamed ferry | The audit is mended. All else in that record held |
-| Without a shared file system, a closed file stayed behind in silence | It travels; [the manual](../docs/local-files.md) has what does not |
+| Without a shared file system, a closed file stayed behind in silence | It travels; [the manual](../docs/reference/local-files.md) has what does not |
 | A rank that kept replacing a restart file by renaming was refused, where both nodes saw the same directory | Fixed in 97b241b |
 | After two directories were exchanged by `renameat2`, the files of one stayed behind in silence | Fixed in 97b241b |
 | A launcher that was replaced alive printed lines in turn with the new one, so both had gaps | Fixed in d310497. The audit first excused such a gap, wrongly, and does so no more |

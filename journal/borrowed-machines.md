@@ -29,7 +29,7 @@ A node that states no slots has room for everything, so with `--borrow-command` 
 
 ## Names return, so files go by roles
 
-The first plan was to record heirs by name, as for [a spare that takes a gone node's place](../docs/later-jobs.md). With two free nodes that fails at once: n1 is given back, and a minute later is lent in place of n2.
+The first plan was to record heirs by name, as for [a spare that takes a gone node's place](../docs/reference/later-jobs.md). With two free nodes that fails at once: n1 is given back, and a minute later is lent in place of n2.
 Then "the files of n1" means two things. So each node of the launch has a *role*, which its successors inherit, and a place that is given back loses its name.
 A group's files go to the machine that has served its role longest. A place on which ranks began is never given to another role, since its list of former machines is how a store finds its way.
 
@@ -54,7 +54,7 @@ Each such allocation asks Slurm whether the first still runs, and the first to s
 | A step started beside a run that had been drained, and found none of the files, which were in that run's store | The step waits for that run's end |
 | Two loops of short steps always held the role's lock between them. No step lasted long enough to be drained, and the owner waited for the whole grace time | The carrier first closes a gate, which new launches have to pass |
 | An older job in the queue got the node that the split gave up. It would do so after each requeue too | After such a requeue the job stays in one allocation. That lost 15 minutes and all protection, so the script now [starts at once](the-scripts-node.md#a-busy-queue) |
-| `make site` failed at its twelfth take, since a later script was refused on a node that had kept its disk | That launch [sets the outdated files aside](../docs/seals.md#a-node-that-was-gone) |
+| `make site` failed at its twelfth take, since a later script was refused on a node that had kept its disk | That launch [sets the outdated files aside](../docs/internals/seals.md#a-node-that-was-gone) |
 | A script got a node again that it had given back, and a file that it had removed since was there again | Such a node was excluded from the end of the run that had left it. That was too late: see below |
 
 ## A node that comes again

@@ -103,7 +103,7 @@ Looking for obstacles later would improve the figure, but would only move that w
 
 ### Heavy ranks
 
-Four machines of four cores each had four ranks of 1.5 GB, which rewrite all their state in each step. Such a machine was drained 20 times, by [replay](../docs/replay.md), and then destroyed.
+Four machines of four cores each had four ranks of 1.5 GB, which rewrite all their state in each step. Such a machine was drained 20 times, by [replay](../docs/internals/replay.md), and then destroyed.
 Shortly before, 6 GB were copied raw between the same two machines, beside the running job.
 
 | | Median | Least | Most |

@@ -14,7 +14,7 @@ Only reasoned about, and rejected:
 | Paxos among the three | One value and two fixed proposers need no rounds. And a majority for "commit" is not enough: the destination has to be alive to use it |
 
 So the destination needs the source's consent and one grant, from source or witness. The source needs
-the destination's concession, or its own refusal and the witness's. docs/architecture.md has the rules.
+the destination's concession, or its own refusal and the witness's. docs/internals/architecture.md has the rules.
 
 ## What checking the first draft changed
 

@@ -15,7 +15,7 @@ Only the last was built. The others fell on reading, so they have no numbers.
 | Run the whole return again and again | A return reads every changed file, opens up modes, and reports ties. All of that needs ranks that have ended |
 | Keep the version that left beside each copy, and undo all copies before the return | The return would stay as it is. But it needs room for three versions, truncates a log under its reader, and a rename changes the time by which a restaged file is known |
 | Hold a lease on each file at home, and fetch the file when somebody opens it | It would close the delay. But it takes a descriptor for each file, which keeps a drained node's disk from being unmounted. A name that is new has no file to hold a lease on, and the reader would get the old inode, which then could not be replaced at once |
-| **Send finished files ahead, and list them on the first node's disk** | Chosen. [The manual](../docs/early-copies.md) has the rules |
+| **Send finished files ahead, and list them on the first node's disk** | Chosen. [The manual](../docs/reference/early-copies.md) has the rules |
 
 ## How the return stays the same
 

@@ -14,7 +14,7 @@ The second took `teams`, `team_weather` and `team_twins`.
 
 | Job | What happened |
 |---|---|
-| `--seed 91002 homecoming` | P103. Rank 0 moved in beside rank 1, which had never moved. A stop file there did not reach rank 0. [The manual](../docs/local-files.md#stop-files) has this exception, but the promise does not |
+| `--seed 91002 homecoming` | P103. Rank 0 moved in beside rank 1, which had never moved. A stop file there did not reach rank 0. [The manual](../docs/reference/local-files.md#stop-files) has this exception, but the promise does not |
 | `--seed 91003 orderly` | The checker crashed with a `KeyError` on a forged record, so that job's forgeries were not counted. `needless_node_must_stay_on` can turn a move into a drain of a node named by a rank's number. With `--judge`, the true record keeps every promise |
 
 ## A count of 0

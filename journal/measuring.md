@@ -1,6 +1,6 @@
 # Measuring fairly
 
-The figures here shaped the method. [The results](../docs/benchmarks.md) are elsewhere.
+The figures here shaped the method. [The results](../docs/reference/benchmarks.md) are elsewhere.
 
 ## What to compare with
 
@@ -124,6 +124,6 @@ the link paces are not sliced.
 
 ## The commits behind the manual's figures
 
-The tables that docs/benchmarks.md and docs/mpi.md had at 73ba6eef are of d0d8f5f, and their baseline is 9d1826e. Of the earlier runs that docs/benchmarks.md
+The tables that docs/reference/benchmarks.md and docs/reference/mpi.md had at 73ba6eef are of d0d8f5f, and their baseline is 9d1826e. Of the earlier runs that docs/reference/benchmarks.md
 mentions, those with 2.26 s for a tenth, a worst drain of 7.79 s and a latency of 1.07 were of 3f221d2. Those with a worst drain of 5.40 s,
 148 s for a slow node and Linux 6.18 were of e17b88a.

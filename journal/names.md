@@ -16,7 +16,7 @@ were short because they left out their subject.
 | Rename a part at a time, by hand | For days there would be two words for each thing, and every open change would conflict again and again |
 | One scripted commit for identifiers and files, and then the prose by hand | Chosen. One commit of 609 files, and the same script could rewrite unfinished changes |
 
-Words that the field already uses stayed, and are in the [glossary](../docs/glossary.md). JSON keys,
+Words that the field already uses stayed, and are in the [glossary](../docs/internals/glossary.md). JSON keys,
 options and event names did not change, because scripts depend on them.
 
 ## How it was done

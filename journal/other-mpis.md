@@ -24,7 +24,7 @@ turns that path off, and the time between polls does not tell work from noise. T
 cells, is summed before each sleep.
 
 Left as they are, since the libraries do the same on libfabric's tcp provider: the three faults that
-[mpi.md](../docs/mpi.md) lists for MPICH and Intel MPI.
+[mpi.md](../docs/reference/mpi.md) lists for MPICH and Intel MPI.
 
 After the fixes some 485 programs ran again under each, with 2,500 moves in all. 479 passed under MPICH,
 476 under Intel MPI and 454 under Open MPI 5; 5, 8 and 30 of the others fail natively too. The rest are
@@ -79,7 +79,7 @@ It also frees Open MPI 5 from needing libfabric.
 
 ## Standing cost
 
-docs/mpi.md at 73ba6eef has the ratios. The medians behind them, ferry / mpiexec, in ms for a step and
+docs/reference/mpi.md at 73ba6eef has the ratios. The medians behind them, ferry / mpiexec, in ms for a step and
 µs for 8 bytes, with 4 ranks a node on an idle machine with 32 cores:
 
 | | Step within a node | Step across nodes | 8 bytes within a node | 8 bytes across nodes |

@@ -60,4 +60,4 @@ The reader went through the source, and tried the guards on a copy in a private 
 | ferry's three directories allowed programs where the site forbids them in `/tmp` and `/dev/shm` | They are then `noexec` |
 | A rank lost its set-ID programs at its first move, without a word | The drain warns. It does not refuse, since every first move would |
 
-One thing cannot be mended while local files travel. The view binds others' files into the user's directories, and a process of the host can reach that view through `/proc/PID/root`. [Security](../docs/security.md#the-privileged-keeper) lists it.
+One thing cannot be mended while local files travel. The view binds others' files into the user's directories, and a process of the host can reach that view through `/proc/PID/root`. [Security](../docs/reference/security.md#the-privileged-keeper) lists it.

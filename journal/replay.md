@@ -2,7 +2,7 @@
 
 A job that rewrites all its memory in each step lost T in a drain, the time that the bytes need on the link: 5.1 s for 6 GB at
 10 Gbit/s. Pre-copy has nothing to send ahead. A prototype showed that twins, which run snapshots forward at the destination, cut that
-to about T/N. [docs/replay.md](../docs/replay.md) says how it works. This file says why it is built that way.
+to about T/N. [docs/internals/replay.md](../docs/internals/replay.md) says how it works. This file says why it is built that way.
 
 ## Decisions
 

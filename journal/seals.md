@@ -7,7 +7,7 @@ An old image has the same inode. A sound disk has a new agent after each reboot.
 
 ## The decision
 
-The disk says it. A mark is written after a `syncfs`, so whatever has the mark has the files. [The manual](../docs/seals.md) has the rules.
+The disk says it. A mark is written after a `syncfs`, so whatever has the mark has the files. [The manual](../docs/internals/seals.md) has the rules.
 
 | Option | Verdict |
 |---|---|

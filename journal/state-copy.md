@@ -161,7 +161,7 @@ second arrangement). The outliers that we traced were in passing and closing des
 rest of the capture, 3 for the search, 6 for 3 to 4 MB of pages, 2 to rebuild, and 3 to vote, resume and dial.
 Mapping the libraries ahead and sending their changed pages would save perhaps 3 more, and was not built.
 
-[The benchmarks](../docs/benchmarks.md) have the latest figures for all rows.
+[The benchmarks](../docs/reference/benchmarks.md) have the latest figures for all rows.
 
 ## What the job pays beside the stall
 

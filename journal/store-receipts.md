@@ -7,7 +7,7 @@ So a lock, an I/O error, an unmounted disk or a launcher that had not yet heard 
 
 ## The design
 
-[The manual](../docs/store-records.md) has the stages. Three choices carry it.
+[The manual](../docs/internals/store-records.md) has the stages. Three choices carry it.
 
 - **Facts only grow.** An entry's stage only rises, so the logs of nodes and commands merge in any order. They travel by whatever way there is: a shared `$FERRY_HOME`, the nodes' reports, and the answers to `ferry recover`.
 - **The source names the copy, and the destination its stores.** The source cannot know the paths, but its entry stands in for them until they are known. The holder in a record of 0.2.0 is just such an entry, so old records need almost no code.

@@ -28,7 +28,7 @@ We first let every worker start late. At a low limit on processes a launch then 
 
 ## The answers
 
-The commit was ecc14239, and all three digests were right. [The manual](../docs/scale.md) has the tables. The machines were others than before, with 18 ranks a core in place of 21 to 24, so not all of a gain is the code's.
+The commit was ecc14239, and all three digests were right. [The manual](../docs/reference/scale.md) has the tables. The machines were others than before, with 18 ranks a core in place of 21 to 24, so not all of a gain is the code's.
 
 | | Before | Now | Target |
 |---|---|---|---|

@@ -1,6 +1,6 @@
 # The transfer as the unit of a move
 
-[The manual](../docs/transfers.md) says what is built.
+[The manual](../docs/internals/transfers.md) says what is built.
 
 ## The problem
 

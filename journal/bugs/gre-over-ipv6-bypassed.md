@@ -1,6 +1,6 @@
 # A job on GRE over IPv6 sent its messages outside the tunnel
 
-**Symptom.** docs/security.md says that a GRE device keeps all traffic in it. With a device of the type of `ip6gre`, messages took a faster network in the clear.
+**Symptom.** docs/reference/security.md says that a GRE device keeps all traffic in it. With a device of the type of `ip6gre`, messages took a faster network in the clear.
 
 **Cause.** That type was missing from the list of tunnels.
 

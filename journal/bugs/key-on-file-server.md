@@ -5,7 +5,7 @@
 **Cause.** The default is `~/.ferry`, and most home directories are on NFS without encryption.
 
 **Fix.** The contact file has a ticket in place of the key. The launcher and the agents keep the key on their own hosts. A command elsewhere proves that it is the
-user's by making a file in `$FERRY_HOME/jobs`, whose name is a new public key, and an agent encrypts the job's key to that. [Security](../../docs/security.md#keys) has the rules.
+user's by making a file in `$FERRY_HOME/jobs`, whose name is a new public key, and an agent encrypts the job's key to that. [Security](../../docs/reference/security.md#keys) has the rules.
 The key has a file of its own even on a local disk, since that disk may be exported.
 
 A root key that the user has put on a file server is still read from there. It crossed the network when it was written. A refusal of a key file that is not on a local

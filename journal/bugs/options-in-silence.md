@@ -7,7 +7,7 @@ arguments, and `--local 010` meant 8.
 **Cause.** An empty value looked like an option that was not given. The rest had not been compared with the launchers.
 
 **Fix.** Empty values are refused, also that of `--job`, with which a command would have taken the only job. The options and the variables
-in docs/launchers.md are honoured. A name in `--exclude` that the job does not have gets a note, and so do the variables that stand for a
+in docs/reference/launchers.md are honoured. A name in `--exclude` that the job does not have gets a note, and so do the variables that stand for a
 refused option.
 
 **Cost.** A script that passes an empty file name or number now ends with status 2.

@@ -9,7 +9,7 @@ listed address.
 **Fix.** A job is on a tunnel if `--interface` matches only tunnel devices, or, without it, if a listed address is reached from
 one. Its links then take nothing else, and `--link auto` means TCP. An agent that rejoins learns this from the job, since its own
 tunnel may be down. An IPsec policy, and a device that looks like Ethernet, cannot be seen without privileges;
-[security.md](../../docs/security.md) gives the two options for those.
+[security.md](../../docs/reference/security.md) gives the two options for those.
 
 **Cost.** A field in the offer. A job whose named tunnel fails for a node timeout stops. A job on an unencrypted tunnel needs
 `--interface` to take a faster network.

@@ -1,7 +1,7 @@
 # A move that had failed with a twin was tried again with one
 
 **Symptom.** The destination fell silent during a replay, and the next attempt, on another node, took a snapshot and started a twin again.
-[The manual](../../docs/replay.md) promises that it has none. The recorder's scenario `retries` found it (P37).
+[The manual](../../docs/internals/replay.md) promises that it has none. The recorder's scenario `retries` found it (P37).
 
 **Cause.** The drain noted the twin only for failures that it retries on the same node.
 

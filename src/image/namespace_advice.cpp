@@ -23,7 +23,7 @@ constexpr std::array<Obstacle, 5> obstacles{{{"user/max_user_namespaces", "0", "
 
 constexpr std::string_view other_remedy =
     "root can also leave user namespaces off, and install ferry-privileged-keeper as "
-    "docs/privileged-keeper.md says";
+    "docs/reference/privileged-keeper.md says";
 
 std::string apparmor_advice() {
   const std::filesystem::path keeper = installed_file("ferry-keeper");

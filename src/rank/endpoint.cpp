@@ -37,7 +37,7 @@ bool is_packet_socket(int descriptor) {
 [[noreturn]] void stop_for_lack_of(const char* variable) {
   const std::string reason = fmt::format(
       "the program's MPI cannot find ferry as its launcher: {} is not set; a wrapper such as "
-      "`env -i` must pass the environment on (see docs/mpi.md)",
+      "`env -i` must pass the environment on (see docs/reference/mpi.md)",
       variable);
   const protocol::FromRank abort = protocol::Abort{protocol::exit_stopped_by_ferry, reason};
   if (is_packet_socket(agent_socket_number) &&

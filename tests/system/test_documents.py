@@ -27,17 +27,18 @@ def test_every_link_leads_to_a_file_and_a_heading():
 
 
 def test_the_readme_leads_to_every_page():
-    assert set(SOURCE.glob("docs/*.md")) - {target for target, _ in links_of(SOURCE / "README.md")} == set()
+    pages = {page for page in SOURCE.glob("docs/**/*.md") if page.name != "README.md"}
+    assert pages - {target for target, _ in links_of(SOURCE / "README.md")} == set()
 
 
 def test_the_manual_explains_exactly_the_names_that_accept_takes(ferry):
     refusal = ferry.command("drain", "local0", "--accept", "nonsense").stderr
     names = re.search(r"it takes ([a-z, -]+)", refusal)[1].split(", ")
-    assert set(re.findall(r"^\| `([a-z-]+)` \|", (SOURCE / "docs/accept.md").read_text(), re.MULTILINE)) == set(names)
+    assert set(re.findall(r"^\| `([a-z-]+)` \|", (SOURCE / "docs/reference/accept.md").read_text(), re.MULTILINE)) == set(names)
 
 
 def test_the_tutorials_commands_succeed(ferry):
-    commands = re.findall(r"^    (.+)", (SOURCE / "docs/tutorial.md").read_text(), re.MULTILINE)
+    commands = re.findall(r"^    (.+)", (SOURCE / "docs/reference/tutorial.md").read_text(), re.MULTILINE)
     path = f"{BUILD}/bin:{BUILD}/examples:{ferry.environment['PATH']}"
     output = ferry.execute("bash", "-exc", "\n".join(commands), env={"PATH": path}).ok().stdout
     assert re.search(r"local0 +drained", output) and "digest" in output

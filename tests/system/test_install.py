@@ -94,7 +94,7 @@ def test_no_flag_is_missing_from_the_man_pages_or_the_completion(ferry):
     tables = "".join(path.read_text() for path in (SOURCE / "src/cli/launch_line").glob("*_options.cpp"))
     in_tables = set(",".join(re.findall(r'\{"(-[^"]*)",', tables)).split(","))
     assert declared <= completed <= declared | in_tables | {"-h", "--help"}
-    assert in_tables - set((SOURCE / "docs/launcher-options.md").read_text().split("`")) == set()
+    assert in_tables - set((SOURCE / "docs/reference/launcher-options.md").read_text().split("`")) == set()
 
 
 def test_completion_knows_choices_jobs_and_nodes(ferry):

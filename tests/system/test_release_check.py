@@ -104,7 +104,7 @@ def test_a_wrong_block_is_found_before_any_step_runs(repository, source):
 
 def test_the_projects_documents_ask_for_tables_that_are_written():
     steps = tomllib.loads((SOURCE / "scripts/release-steps.toml").read_text())
-    text = "".join(path.read_text() for path in SOURCE.glob("docs/*.md"))
+    text = "".join(path.read_text() for path in SOURCE.glob("docs/**/*.md"))
     sources = re.findall(r"^<!-- generated: ([\w-]+)(?:: (.+))? -->", text, re.MULTILINE)
     assert sources and {name for name, _ in sources} <= {"checks", *steps}
     renderer = (SOURCE / "bench/tables.py").read_text()

@@ -1,5 +1,5 @@
 #!/usr/bin/python3
-"""One machine's part in a run on a cluster. Run it as root; docs/scale.md has the sequences.
+"""One machine's part in a run on a cluster. Run it as root; docs/reference/scale.md has the sequences.
 
 It needs no remote shell and no shared disk. The machines' clocks should agree to a tenth of a
 second. The head is the machine of the last rank: it launches the job, and is never drained.

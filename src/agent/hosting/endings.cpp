@@ -56,7 +56,7 @@ JobExit job_exit_for_stray(std::string_view who, std::string_view program) {
       protocol::exit_stopped_by_ferry,
       fmt::format("{}: {} has loaded MPI without ferry's library, and would run as a job of its "
                   "own; a wrapper must pass the environment on, and a container must see "
-                  "ferry's directory (see docs/mpi.md)",
+                  "ferry's directory (see docs/reference/mpi.md)",
                   who, program)};
 }
 

@@ -160,8 +160,9 @@ Result<> adopt_containers_settings(Words entry, protocol::Part& part) {
   const std::vector<std::string_view> fields = split(output, std::string_view("\0", 1));
   const auto end = std::ranges::find(fields, "end");
   if (end == fields.end() || end - fields.begin() < 2) {
-    return fail("`ferry check` fails in it ({}); docs/containers.md says what an image needs",
-                complaint_in(output));
+    return fail(
+        "`ferry check` fails in it ({}); docs/reference/containers.md says what an image needs",
+        complaint_in(output));
   }
   part.working_directory = fields[1];
   part.environment = Words(fields.begin() + 2, end);

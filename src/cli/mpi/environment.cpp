@@ -33,7 +33,7 @@ Result<> refuse_static_mpi(const protocol::Part& part, const std::string& name) 
   if (!contents || !has_mpi_linked_in(as_bytes(*contents))) return {};
   return fail(
       "{} has its MPI linked in statically, where ferry cannot reach it; link it to the "
-      "shared library of Open MPI, MPICH or Intel MPI (see docs/mpi.md)",
+      "shared library of Open MPI, MPICH or Intel MPI (see docs/reference/mpi.md)",
       name);
 }
 

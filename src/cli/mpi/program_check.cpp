@@ -42,7 +42,8 @@ Result<> check_takes_probe(const std::string& path, std::string_view contents) {
   if (is_library(path)) return {};
   if (has_mpi_linked_in(as_bytes(contents)))
     return fail(
-        "has its MPI linked in statically; link it to the shared library (see docs/mpi.md)");
+        "has its MPI linked in statically; link it to the shared library (see "
+        "docs/reference/mpi.md)");
   const Fd file = FERRY_TRY(open_file(path, O_RDONLY));
   if (!image::keeper::find_segment(file.get(),
                                    [](const Elf64_Phdr& each) { return each.p_type == PT_INTERP; }))
@@ -134,10 +135,11 @@ std::vector<image::Finding> check_program(const std::string& name) {
   const Result<std::string> started = start_mpi_of(*path, *contents);
   std::vector findings{finding(started.has_value(), started ? *started : started.error().message)};
   if (const auto calls = refused_calls_in(as_bytes(*contents)); !calls.empty())
-    findings.push_back(finding(
-        false,
-        fmt::format("the job stops if it calls {} (see docs/mpi.md)", fmt::join(calls, " or ")),
-        false));
+    findings.push_back(
+        finding(false,
+                fmt::format("the job stops if it calls {} (see docs/reference/mpi.md)",
+                            fmt::join(calls, " or ")),
+                false));
   return findings;
 }
 

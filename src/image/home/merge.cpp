@@ -1,4 +1,4 @@
-// The table of docs/files-go-home.md, for each name that the group has.
+// The table of docs/reference/files-go-home.md, for each name that the group has.
 #include "image/home/placement.h"
 #include "image/local/parallel.h"
 

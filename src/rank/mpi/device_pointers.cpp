@@ -19,7 +19,8 @@ struct sigaction earlier_fault_action;
 void on_memory_fault(int number, siginfo_t* fault, void* context) {
   constexpr std::string_view text =
       "ferry: the CPU has touched a GPU's memory. If an MPI call was given a device pointer, copy "
-      "the data to the host first; docs/gpus.md lists the calls that take device pointers\n";
+      "the data to the host first; docs/reference/gpus.md lists the calls that take device "
+      "pointers\n";
   if (fault->si_code == SEGV_ACCERR && is_on_device(fault->si_addr)) {
     std::ignore = write(STDERR_FILENO, text.data(), text.size());
     _exit(protocol::exit_stopped_by_ferry);

@@ -48,11 +48,11 @@ bool has_lost_its_launcher(std::string_view version) {
   if (lacks_pmix_variables()) {
     pmi::refuse(
         "a program has started MPI without PMIX_RANK, but with others of its launcher's variables; "
-        "remove all of OMPI_* and PMIX_* to run it alone, or keep all (see docs/mpi.md)");
+        "remove all of OMPI_* and PMIX_* to run it alone, or keep all (see docs/reference/mpi.md)");
   }
   pmi::refuse(
       "a program has started MPI without the variables OMPI_*, but with PMIX_*; remove both to run "
-      "it alone, or keep both (see docs/mpi.md)");
+      "it alone, or keep both (see docs/reference/mpi.md)");
 }
 
 bool is_setting_of_mpi(std::string_view name) {

@@ -76,7 +76,8 @@ void stop_if_wrappers_were_missed() {
   if (library.front() != '\0') return;
   refuse(
       "the program has started MPI past ferry's library: by dlsym on its MPI's handle, as ctypes "
-      "does, under RTLD_DEEPBIND, or with an MPI that is linked in statically (see docs/mpi.md)");
+      "does, under RTLD_DEEPBIND, or with an MPI that is linked in statically (see "
+      "docs/reference/mpi.md)");
 }
 
 void begin_start_up() {
@@ -127,7 +128,7 @@ void refuse(std::string_view reason) {
 }
 
 void refuse_library(std::string_view what_it_does) {
-  refuse(fmt::format("the program's MPI ({}) {} (see docs/mpi.md)",
+  refuse(fmt::format("the program's MPI ({}) {} (see docs/reference/mpi.md)",
                      library.front() != '\0' ? library.data() : "of unknown make", what_it_does));
 }
 

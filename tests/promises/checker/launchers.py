@@ -2,7 +2,7 @@
 
 from .base import Checks, attempts, named_nodes
 
-SILENCE_ALLOWED = {"cut": 2.5, "pause": 8}  # seconds, from docs/outages.md
+SILENCE_ALLOWED = {"cut": 2.5, "pause": 8}  # seconds, from docs/reference/outages.md
 SLACK = 8
 
 

@@ -5,7 +5,7 @@ from recorder.wrappers import PACKED_LINES
 from .base import NEVER, Checks, attempts
 
 LONGEST_FREEZE = 75  # seconds: a twin may be awaited for 60, and a step of a move for about 20
-MOST_GROWTH = 256 << 10  # KiB: four times the bounds in docs/architecture.md
+MOST_GROWTH = 256 << 10  # KiB: four times the bounds in docs/internals/architecture.md
 
 
 class Site(Checks):

@@ -1,6 +1,6 @@
 """Every moment, victim and fault, and how each case must end.
 
-The endings follow from docs/architecture.md alone: only the death of something that holds a rank
+The endings follow from docs/internals/architecture.md alone: only the death of something that holds a rank
 may end a job, and all else costs time at most.
 """
 
