@@ -52,11 +52,14 @@ def test_every_open_bug_has_a_case():
 def test_case(case):
     if os.geteuid() != 0:
         pytest.skip("a case's namespaces need root")
-    settings = {"FERRY": str(BUILD / "bin/ferry"), "VERBOSE": "1", "KEEP": str(logs_of_failure(case))}
+    place = logs_of_failure(case)
+    settings = {"FERRY": str(BUILD / "bin/ferry"), "VERBOSE": "1", "KEEP": str(place)}
     run = subprocess.run([HERE / "run", case], capture_output=True, text=True, errors="replace",
                          env=os.environ | settings)
     print(run.stdout, run.stderr)
     verdict = run.stdout.partition("\n")[0]
+    if place.exists():
+        (place / "verdict").write_text(verdict + "\n")
     if verdict.startswith("skip "):
         pytest.skip(verdict)
     if "set-up:" in verdict:

@@ -5,13 +5,13 @@ import pytest
 from .ferry import DAEMON, NOBODY, SYS, Ferry
 from .paths import logs_of_failure
 
-FAILED = pytest.StashKey[bool]()
+FAILED = pytest.StashKey[str]()
 
 
 @pytest.hookimpl(hookwrapper=True)
 def pytest_runtest_makereport(item):
-    if (yield).get_result().failed:
-        item.stash[FAILED] = True
+    if (report := (yield).get_result()).failed:
+        item.stash[FAILED] = report.longreprtext
 
 
 def use_and_close(request, instance, *others):
@@ -20,7 +20,8 @@ def use_and_close(request, instance, *others):
     failed = FAILED in request.node.stash
     if failed:
         print(*(each.transcript() for each in (instance, *others)), sep="\n")
-        instance.keep_logs(logs_of_failure(request.node.name))
+        instance.keep_logs(place := logs_of_failure(request.node.name))
+        (place / "verdict").write_text(request.node.stash[FAILED])
     instance.close(check=not failed)
 
 
