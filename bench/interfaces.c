@@ -71,6 +71,20 @@ static void halo(void) {
   MPI_Waitall(2 * neighbours, requests, MPI_STATUSES_IGNORE);
 }
 
+static void halo_and_sum(void) {
+  static double one = 1, all;
+  halo();
+  MPI_Allreduce(&one, &all, 1, REAL, MPI_SUM, WORLD);
+}
+
+// The ranks compute for 325 microseconds, give or take some at random.
+static void compute(double spread) {
+  static unsigned short state[3];
+  state[0] += rank;
+  const double end = MPI_Wtime() + 325e-6 * (1 + spread * (2 * erand48(state) - 1));
+  while (MPI_Wtime() < end) continue;
+}
+
 static int next_root(void) {
   return root = (root + 1) % size;
 }
@@ -79,10 +93,13 @@ static int next_root(void) {
 static void pingpong(void) { exchange(REAL, count); }
 static void strided_pingpong(void) { exchange(strided, 1); }
 static void stream(void) { stream_on(WORLD, 0); }
+static void even_step(void) { compute(0.1), halo_and_sum(); }
+static void uneven_step(void) { compute(0.9), halo(); }
 static void barrier(void) { MPI_Barrier(WORLD); }
 static void bcast(void) { next_root(), MPI_Bcast(rank == root ? in : out, count, REAL, root, WORLD); }
 static void reduce(void) { MPI_Reduce(in, out, count, REAL, MPI_SUM, next_root(), WORLD); }
 static void reduce_to_0(void) { MPI_Reduce(in, out, count, REAL, MPI_SUM, root = 0, WORLD); }
+static void reduce_bits(void) { MPI_Reduce(in, out, count, MPI_INT64_T, MPI_MAX, next_root(), WORLD); }
 static void allreduce(void) { MPI_Allreduce(in, out, count, REAL, MPI_SUM, WORLD); }
 static void reduce_scatter(void) { MPI_Reduce_scatter_block(in, out, count, REAL, MPI_SUM, WORLD); }
 static void scan(void) { MPI_Scan(in, out, count, REAL, MPI_SUM, WORLD); }
@@ -202,6 +219,7 @@ static int has_streams(void) { return rank < peer || holds(out, thread_count * w
 static int has_roots(void) { return rank == root || holds(out, count, root, 0); }
 static int has_sum(void) { return holds_sum(size, 0); }
 static int root_has_sum(void) { return rank != root || has_sum(); }
+static int root_has_largest(void) { return rank != root || holds(out, count, size - 1, 0); }
 static int has_part_of_sum(void) { return holds_sum(size, (long)rank * count); }
 static int has_prefix_sum(void) { return holds_sum(rank + 1, 0); }
 static int has_all(void) { return holds_all(0); }
@@ -238,10 +256,14 @@ static const Row rows[] = {
     {"strided", strided_pingpong, has_strided, 2, strided_type},
     {"threads", threads, has_streams, (thread_count * window)},
     {"halo", halo, has_halo, neighbours},
+    {"halo-and-sum", halo_and_sum, has_halo, neighbours},
+    {"even-step", even_step, has_halo, neighbours},
+    {"uneven-step", uneven_step, has_halo, neighbours},
     {"barrier", barrier, has_met, 1},
     {"bcast", bcast, has_roots, 1},
     {"reduce", reduce, root_has_sum, 1},
     {"reduce-to-0", reduce_to_0, root_has_sum, 1},
+    {"reduce-integers", reduce_bits, root_has_largest, 1},
     {"allreduce", allreduce, has_sum, 1},
     {"iallreduce", iallreduce, has_sum, 1},
     {"short-lived", short_lived, has_sum, 1},

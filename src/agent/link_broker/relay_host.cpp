@@ -1,5 +1,6 @@
 #include "agent/link_broker/relay_host.h"
 
+#include <fcntl.h>
 #include <sys/resource.h>
 #include <unistd.h>
 
@@ -8,6 +9,7 @@
 #include "base/random.h"
 #include "base/timeouts/network.h"
 #include "base/timeouts/relay.h"
+#include "link/boxes.h"
 #include "link/relay.h"
 
 namespace ferry::agent {
@@ -68,7 +70,20 @@ void RelayHost::give_port(Rank rank, const protocol::AskForRelay& question) {
   if (!line) log_warning("rank {}: all its links will be direct: {}", rank, line.error().message);
   if (line && question.relays_halos) relay_->poll_between_packets();
   const protocol::RelayAnswer answer{context_.self, ranks_on_node_};
-  ranks_.tell(rank, answer, line ? descriptors_for_rank(std::move(*line)) : std::vector<Fd>());
+  std::vector<Fd> descriptors = line ? descriptors_for_rank(std::move(*line)) : std::vector<Fd>();
+  if (Fd boxes = share_boxes(report->program.number); boxes && !descriptors.empty())
+    descriptors.push_back(std::move(boxes));
+  ranks_.tell(rank, answer, std::move(descriptors));
+}
+
+// Each MPI program of a rank's script numbers its frames anew, so no two may share boxes.
+Fd RelayHost::share_boxes(std::uint32_t program) {
+  // On larger nodes, the ranks that share a box are seldom each other's neighbours.
+  constexpr std::uint32_t ranks_on_node_max = 16;
+  if (ranks_on_node_ > ranks_on_node_max || program < program_of_boxes_) return {};
+  if (std::exchange(program_of_boxes_, program) < program || !boxes_)
+    boxes_ = link::Boxes::make_memory().value_or(Fd());
+  return Fd(fcntl(boxes_.get(), F_DUPFD_CLOEXEC, 0));
 }
 
 // A child of the rank may keep the port's socket open, and calls would then wait for ever.

@@ -43,6 +43,7 @@ class RelayHost {
 
   Result<> start();
   Result<Line> make_port(const protocol::RankReport& report);
+  Fd share_boxes(std::uint32_t program);
   void dial(NodeId node);
   void on_progress(NodeId node, const OutgoingCall::Progress& progress);
   void give_up(NodeId node);
@@ -57,6 +58,8 @@ class RelayHost {
   const std::uint32_t ranks_on_node_;
   InboxMemory inbox_memory_;
   std::shared_ptr<link::Inbox> inbox_;
+  Fd boxes_;  // of the latest program that has asked
+  std::uint32_t program_of_boxes_ = 0;
   std::map<Rank, Location> moved_;  // what the relay has been told, or will be at its start
   std::map<NodeId, std::unique_ptr<Dial>> dials_;
   std::map<NodeId, std::unique_ptr<Answered>> answered_;

@@ -141,6 +141,9 @@ constexpr Duration router_lateness_max = 1s;
 
 // The delay before an acknowledgement goes out alone. Most travel with a reply before then.
 constexpr Duration channel_acknowledge = 500ms;
+// How often a rank looks for frames that went in bundles and are still not acknowledged since its
+// last look. It resends those on their own links. Bundles gain nothing in longer steps.
+constexpr Duration channel_detour = 20ms;
 // The silence after which a link with outstanding work is probed. Only traffic shows that a link is
 // broken.
 constexpr Duration channel_probe = 2s;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <list>
+#include <string>
 
 #include "protocol/channel/outbox.h"
 
@@ -31,6 +32,12 @@ struct LinkState {
   Instant call_for_credit_at = never;   // never, unless an order waits for credit
   bool is_translated = false;           // as the agent has said
 
+  // Once a frame has taken a detour, either way, frames may come twice and stamps out of order.
+  bool has_detours = false;
+  bool is_duplicate = false;        // of `incoming`
+  Instant resend_at = never;        // never, unless a frame on a detour is being watched
+  std::uint64_t watched_until = 0;  // the sequence number after the frames that are watched
+
   bool marker_due = false;      // no new frame is begun once this is set
   bool marker_written = false;  // implies marker_due; nothing is written afterwards
   bool marker_read = false;     // implies marker_due; a frame after it is a protocol error
@@ -53,7 +60,10 @@ struct Channel {
       : peer(peer_rank),
         outbox(shared),
         received(shared.limits.first_sequence),
-        pulls(&shared.memory) {}
+        pulls(&shared.memory),
+        unsent_bundles(&shared.memory),
+        partial_bundle(&shared.memory),
+        early_frames(&shared.memory) {}
 
   bool is_open() const { return state == State::open; }
   bool needs_link() const { return !outbox.empty() || owes_greeting; }
@@ -62,7 +72,7 @@ struct Channel {
 
   bool has_more_to_write() const {
     return !outbox.all_written() || link.signal_bytes_left > 0 || link.acknowledge_now ||
-           link.marker_due;
+           link.marker_due || !unsent_bundles.empty();
   }
 
   // Whether the link could be closed now without either end dialing again, as far as this end
@@ -83,6 +93,12 @@ struct Channel {
   std::optional<ReceiveTarget> receive_target;
   LinkState link;              // has its default value unless the state is open
   std::pmr::list<Pull> pulls;  // in the order of the requests, which is that of the chunks
+
+  // These three are emptied when a link closes.
+  std::pmr::string unsent_bundles;  // whole frames, but for what is written of the first
+  std::pmr::string partial_bundle;  // the payload that is being read
+  // By sequence number: frames that a detour has brought before their turn. Credit bounds them.
+  std::pmr::map<std::uint64_t, std::pmr::string> early_frames;
 
   std::uint64_t generation = 0;      // the highest that was dialed or accepted; never falls
   Instant dial_at = Instant::min();  // no dial starts earlier, except a greeting

@@ -82,6 +82,7 @@ void Channels::tend_link(Channel& channel) {
   const Limits& limits = shared_.limits;
   if (std::exchange(channel.used, false)) channel.last_used = now_;
   if (is_due(channel.link.acknowledge_at)) acknowledge(channel);
+  if (channel.is_open()) resend_late_detours(channel);
   if (channel.is_open()) probe_if_silent(channel);
   if (channel.is_open()) call_for_credit(channel);
   if (!channel.is_open()) return;

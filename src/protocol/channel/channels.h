@@ -5,6 +5,7 @@
 //   receiving.cpp   frames from bytes, acknowledgements and credit
 //   rendezvous.cpp  large messages
 //   dialing.cpp     getting, choosing and closing links
+//   detours.cpp     short messages that travel in bundles, on the links of other channels
 //   flush.cpp       before and after a move
 #pragma once
 
@@ -73,6 +74,12 @@ class Channels {
   bool may_replace_link(Rank peer);
   void replace_link(Rank peer);
 
+  // ---- For Host::detour().
+
+  // The peer gets Host::bundle_arrived(), unless the link ends first or has too much waiting.
+  void send_bundle(Rank peer, ByteView bundle);
+  void arrived_by_detour(const DetourAddress& address, ByteView frame);
+
   // ---- From the agent.
 
   // These two accept or decline a new link. If they accept it, they first close any older link to
@@ -123,6 +130,7 @@ class Channels {
   void write_signal(Channel& channel);
 
   // receiving.cpp
+  void read_frames(Channel& channel, ByteView bytes);
   ByteView read_header(Channel& channel, ByteView bytes);
   bool begin_frame(Channel& channel);
   ByteView begin_message(Channel& channel, ByteView bytes);
@@ -149,6 +157,13 @@ class Channels {
   bool declines_for_lead(Channel& channel);
   void greet_declined();
   bool make_room_for_link(bool by_force);
+
+  // detours.cpp
+  void write_bundles(Channel& channel);
+  ByteView read_bundle(Channel& channel, ByteView bytes);
+  void take_early_frames(Channel& channel);
+  void skip_duplicate(Channel& channel);
+  void resend_late_detours(Channel& channel);
 
   // flush.cpp
   void on_marker(Channel& channel);

@@ -175,6 +175,9 @@ void Channels::close_link(Channel& channel) {
   channel.peer_is_away = channel.link.marker_read && !channel.owes_greeting;
   if (channel.peer_is_away) channel.dial_at = now_ + shared_.limits.hold_for;
   channel.link = {};
+  channel.unsent_bundles.clear();
+  channel.partial_bundle.clear();
+  channel.early_frames.clear();
   channel.outbox.copy_out_of_link();
   set_state(channel, State::closed);
   shared_.host.close_link(channel.peer);

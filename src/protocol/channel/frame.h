@@ -14,6 +14,7 @@ enum class FrameKind : std::uint8_t {
   // Not numbered: they mean something only on the link that carries them.
   acknowledgement,
   marker,  // the last frame of a link that is being flushed
+  bundle,  // frames of any channels, on a detour
 };
 
 constexpr std::uint8_t lane_count = 4;
@@ -27,6 +28,7 @@ constexpr std::size_t eager_bytes_max = 256 * kibibyte;
 // A longer message is long: an MPI library would not send it before its receive is posted.
 constexpr std::size_t short_bytes_max = 64 * kibibyte;
 constexpr std::size_t chunk_bytes_max = 512 * kibibyte;
+constexpr std::size_t bundle_bytes_max = 32 * kibibyte;
 
 constexpr std::uint32_t low_half(std::uint64_t count) {
   return static_cast<std::uint32_t>(count);
@@ -53,7 +55,9 @@ struct FrameHeader {
   bool is_order() const { return lane == order_lane && (tag & two_sided_bit) == 0; }
 
   std::size_t payload_bytes() const {
-    return kind == FrameKind::message || kind == FrameKind::chunk ? bytes : 0;
+    const bool has_payload =
+        kind == FrameKind::message || kind == FrameKind::chunk || kind == FrameKind::bundle;
+    return has_payload ? bytes : 0;
   }
 
   // An estimate of the memory that the frame takes at a receiver that has not posted a receive for

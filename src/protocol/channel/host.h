@@ -6,6 +6,7 @@
 #include "base/bytes.h"
 #include "base/time.h"
 #include "base/timeouts/network.h"
+#include "protocol/channel/bundle.h"
 #include "protocol/rank_messages.h"
 
 namespace ferry::protocol::channel {
@@ -43,6 +44,14 @@ class Host {
   virtual bool relays(Rank /*peer*/, std::size_t /*direct_links*/) const { return false; }
   virtual void call_by_relay(const Dial& /*dial*/) {}
   virtual void probe_by_relay(Rank /*peer*/) {}
+
+  // The first may take a whole frame, to send it in a bundle on some other link. That may lose it,
+  // repeat it or delay it. The second comes when the link has had to carry such frames after all.
+  virtual bool detour(const DetourAddress& /*address*/, std::span<const ByteView> /*frame*/) {
+    return false;
+  }
+  virtual void detour_was_late(Rank /*peer*/) {}
+  virtual void bundle_arrived(ByteView /*bundle*/) {}
 
   // The link's own copy of the last write, or nothing. It stays as it is until the peer's channel
   // has received all of it, or until close_link().
@@ -82,6 +91,7 @@ struct Limits {
   std::size_t dials = 64;
 
   Duration acknowledge_within = timeouts::channel_acknowledge;
+  Duration detour_within = timeouts::channel_detour;
   Duration probe_after = timeouts::channel_probe;
   Duration call_for_credit_after = timeouts::channel_call_for_credit;
   Duration flush_within = timeouts::channel_flush;

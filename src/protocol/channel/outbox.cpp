@@ -202,7 +202,34 @@ bool Outbox::restart_link(std::uint64_t received) {
   cursor_ = oldest_;
   cursor_offset_ = 0;
   credit_spent_ = 0;
+  detours_end_ = 0;
   return true;
+}
+
+void Outbox::note_detour() {
+  if (!has_detours()) first_detour_ = written_ - 1;
+  detours_end_ = written_;
+}
+
+// The peer counts a frame's credit once, whichever way it comes.
+void Outbox::take_back_detours() {
+  const std::uint64_t first = std::max(first_detour_, acknowledged_);
+  cursor_ = oldest_;
+  for (std::uint64_t sequence = acknowledged_; sequence < first; ++sequence)
+    cursor_ = cursor_->next;
+  written_ever_ = std::max(written_ever_, written_);
+  for (const Frame* frame = cursor_; written_ > first; frame = frame->next, --written_)
+    credit_spent_ -= frame->header.credit_cost();
+  detours_end_ = 0;
+}
+
+// The peer acknowledges a resent frame again, so an acknowledgement that is cut here is not lost.
+void Outbox::bring_in_order(FrameHeader& header) const {
+  const auto ahead = static_cast<std::int32_t>(header.received - low_half(acknowledged_));
+  const std::uint64_t received = acknowledged_ + std::max(ahead, 0);
+  header.received = low_half(received <= written_ever_ ? std::min(received, written_) : received);
+  if (static_cast<std::int32_t>(header.credit - credit_granted_) < 0)
+    header.credit = credit_granted_;
 }
 
 void Outbox::discard_all() {

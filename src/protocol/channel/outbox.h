@@ -64,6 +64,15 @@ class Outbox {
   [[nodiscard]] bool restart_link(std::uint64_t received);
   void discard_all();
 
+  // The newest frame has taken a detour, and counts as written. Call take_back_detours() before any
+  // later frame is written on the link, so that the link never has a gap.
+  void note_detour();
+  bool has_detours() const { return acknowledged_ < detours_end_; }
+  void take_back_detours();
+  std::uint64_t acknowledged() const { return acknowledged_; }
+  // Makes a stamp that a detour has overtaken, or that is ahead of a resend, fit acknowledge().
+  void bring_in_order(FrameHeader& header) const;
+
   // Lists what to write next, as far as the credit goes, and returns the number of pieces. For a
   // crowded peer, long messages become offers.
   std::size_t gather(Stamp stamp, bool crowded, std::span<ByteView> pieces);
@@ -96,8 +105,10 @@ class Outbox {
   // acknowledged_ <= pushed_, and on an open link acknowledged_ <= written_ <= pushed_.
   std::uint64_t acknowledged_;
   std::uint64_t written_;       // to the current link, or else the last link
-  std::uint64_t written_ever_;  // to any earlier link; never falls
+  std::uint64_t written_ever_;  // before the last resend; never falls
   std::uint64_t pushed_;
+  std::uint64_t first_detour_ = 0;    // the written frames from this one on have taken detours,
+  std::uint64_t detours_end_ = 0;     // if has_detours(); this is then written_
   std::uint64_t orders_pushed_ = 0;   // the frame after the newest order
   std::uint32_t credit_granted_ = 0;  // by the peer on the current link, modulo 2^32
   std::uint32_t credit_spent_ = 0;    // exceeds credit_granted_ by less than one frame

@@ -13,7 +13,7 @@ Envelope envelope_of(const Channel& channel, const FrameHeader& header) {
 
 MutableByteView room_of(const Channel& channel) {
   const LinkState& link = channel.link;
-  if (!link.header_complete() || !channel.receive_target) return {};
+  if (!link.header_complete() || !channel.receive_target || !link.incoming.numbered()) return {};
   const MutableByteView buffer = channel.receive_target->buffer;
   const std::size_t end = std::min(buffer.size(), link.incoming.payload_bytes());
   return buffer.first(end).subspan(std::min(end, link.payload_bytes_read));
@@ -33,13 +33,21 @@ ByteView read_payload(Channel& channel, ByteView bytes) {
 
 void Channels::arrived(Rank peer, ByteView bytes) {
   Channel& channel = open_channel(peer);
-  while (!bytes.empty() && channel.is_open()) {
-    if (!channel.link.header_complete()) bytes = read_header(channel, bytes);
-    if (channel.link.header_complete()) bytes = read_payload(channel, bytes);
-    end_frame_if_whole(channel);
-  }
+  read_frames(channel, bytes);
+  if (!channel.early_frames.empty()) take_early_frames(channel);
   if (channel.is_open() && channel.has_more_to_write()) pump(channel);
   if (!dial_queue_.empty() && channel.at_rest()) dial_while_there_is_room();
+}
+
+void Channels::read_frames(Channel& channel, ByteView bytes) {
+  const LinkState& link = channel.link;
+  while (!bytes.empty() && channel.is_open()) {
+    if (!link.header_complete()) bytes = read_header(channel, bytes);
+    if (link.header_complete())
+      bytes = link.incoming.kind == FrameKind::bundle ? read_bundle(channel, bytes)
+                                                      : read_payload(channel, bytes);
+    end_frame_if_whole(channel);
+  }
 }
 
 MutableByteView Channels::receive_target_room(Rank peer) {
@@ -50,6 +58,7 @@ void Channels::arrived_in_place(Rank peer, std::size_t bytes) {
   Channel& channel = open_channel(peer);
   channel.link.payload_bytes_read += bytes;
   end_frame_if_whole(channel);
+  take_early_frames(channel);
   pump(channel);
 }
 
@@ -71,7 +80,8 @@ ByteView Channels::read_header(Channel& channel, ByteView bytes) {
     stop_job(channel, "a malformed frame");
     return rest;
   }
-  const bool is_new_message = link.incoming.kind == FrameKind::message && !channel.receive_target;
+  const bool is_new_message =
+      link.incoming.kind == FrameKind::message && !channel.receive_target && !link.is_duplicate;
   return is_new_message ? begin_message(channel, rest) : rest;
 }
 
@@ -90,9 +100,16 @@ ByteView Channels::begin_message(Channel& channel, ByteView bytes) {
 
 // Returns whether the header is valid.
 bool Channels::begin_frame(Channel& channel) {
-  const FrameHeader& header = channel.link.incoming;
-  if (channel.link.marker_read || header.lane >= lane_count) return false;
-  if (header.numbered() && header.sequence != low_half(channel.received)) return false;
+  LinkState& link = channel.link;
+  FrameHeader& header = link.incoming;
+  if (link.marker_read || header.lane >= lane_count) return false;
+  if (header.kind == FrameKind::bundle) return header.bytes <= bundle_bytes_max;
+  const auto ahead = static_cast<std::int32_t>(header.sequence - low_half(channel.received));
+  if (link.has_detours) {
+    link.is_duplicate = header.kind == FrameKind::message && ahead < 0;
+    channel.outbox.bring_in_order(header);
+  }
+  if (header.numbered() && ahead != 0 && !link.is_duplicate) return false;
   if (!channel.outbox.acknowledge(header)) return false;
   channel.backoff = {};
   channel.link.heard = true;
@@ -112,6 +129,7 @@ bool Channels::begin_frame(Channel& channel) {
       orders_await_credit_ |= header.lane == order_lane;
       return true;
     case FrameKind::marker:
+    case FrameKind::bundle:
       return true;
   }
   return false;
@@ -124,6 +142,7 @@ void Channels::end_frame_if_whole(Channel& channel) {
   link.header_bytes_read = link.payload_bytes_read = 0;
   if (header.kind == FrameKind::marker) return on_marker(channel);
   if (!header.numbered()) return;
+  if (link.is_duplicate) return skip_duplicate(channel);
   if (header.kind == FrameKind::message) shared_.host.landed(channel.receive_target->token);
   if (header.kind == FrameKind::chunk) end_chunk(channel, header);
   channel.receive_target.reset();

@@ -76,6 +76,17 @@ void Channels::send_and_copy(Channel& channel, FrameHeader& header, ByteView mes
   header.received = low_half(channel.received);
   header.crowded = crowded_;
   const std::array pieces{bytes_of(header), message};
+  if (shared_.host.detour({self_, channel.peer, channel.generation}, pieces)) {
+    outbox.push_copy(header, message);
+    note_written(channel, total_bytes(pieces), total_bytes(pieces));
+    outbox.note_detour();
+    channel.used = channel.link.has_detours = true;
+    return tick_by(now_ + shared_.limits.detour_within);
+  }
+  if (outbox.has_detours()) {
+    outbox.push_copy(header, message);
+    return post(channel);
+  }
   const std::size_t written = shared_.host.write(channel.peer, pieces);
   const ByteView in_link = shared_.host.last_write(channel.peer);
   if (in_link.size() == total_bytes(pieces)) {
@@ -127,6 +138,8 @@ void Channels::pump(Channel& channel) {
   while (link.writable && !link.marker_written) {
     if (link.signal_bytes_left > 0) {
       write_signal(channel);
+    } else if (!channel.unsent_bundles.empty() && !channel.outbox.inside_frame()) {
+      write_bundles(channel);
     } else if (!write_frames(channel) && !begin_signal(channel)) {
       break;
     }
@@ -137,6 +150,7 @@ void Channels::pump(Channel& channel) {
 // Returns whether there was anything to write.
 bool Channels::write_frames(Channel& channel) {
   Outbox& outbox = channel.outbox;
+  if (outbox.has_detours() && !outbox.all_written()) outbox.take_back_detours();
   const std::size_t count = channel.link.marker_due
                                 ? outbox.gather_rest_of_frame(pieces_)
                                 : outbox.gather(channel.stamp(), crowded_, pieces_);

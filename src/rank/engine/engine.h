@@ -79,6 +79,11 @@ class Engine final : protocol::channel::Host {
   }
   void call_by_relay(const protocol::Dial& dial) override { links_.relayed().call(dial); }
   void probe_by_relay(Rank peer) override { links_.relayed().probe(peer); }
+  bool detour(const Bundles::Address& address, std::span<const ByteView> frame) override {
+    return links_.bundles().take(address, frame);
+  }
+  void detour_was_late(Rank peer) override { links_.bundles().note_late(peer); }
+  void bundle_arrived(ByteView bundle) override { links_.bundles().note_arrival(bundle); }
   ReceiveTarget arriving(const Envelope& envelope, std::size_t bytes) override;
   void offered(const Envelope& envelope, std::size_t bytes, std::uint64_t offer) override;
   void landed(void* token) override { mailbox_.landed(token); }

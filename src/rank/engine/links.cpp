@@ -121,6 +121,7 @@ Links::Links(protocol::channel::Channels& channels, Rank self, std::uint32_t siz
       rdma_is_required_(rdma.is_required),
       offers_rdma_(size),
       by_peer_(size),
+      bundles_(channels, batching_, self, size, memory),
       routes_(self, size, relays_halos(), memory),
       relayed_(channels, routes_, size, memory),
       port_(relayed_, batching_, epoll_.get()) {
@@ -133,6 +134,7 @@ void Links::leave_node() {
   rdma_.close_device();
   port_.close();
   routes_.leave();
+  bundles_.leave();
   inbox_.reset();
 }
 
@@ -146,6 +148,11 @@ void Links::arrive_on_node() {
 
 void Links::open_port(const protocol::RelayAnswer& answer, std::vector<Fd> descriptors) {
   routes_.arrive(answer.node, answer.ranks_on_node);
+  constexpr std::size_t descriptors_of_port = 4;
+  if (descriptors.size() > descriptors_of_port) {
+    if (auto boxes = link::Boxes::map(descriptors.back().get()))
+      bundles_.arrive(answer.node, std::move(*boxes));
+  }
   auto made = make_link(std::move(descriptors), /*called=*/false);
   if (!made) log_debug("no link to the relay: {}", made.error().message);
   made ? port_.open(std::move(*made)) : port_.close();
@@ -194,6 +201,7 @@ void Links::add(Rank peer, NodeId node, std::vector<Fd> descriptors,
     slot.link = link::rdma::make_handshake(slot.link->take_socket(), rdma_);
   ++count_of(slot);
   if (slot.is_ring()) rings_.push_back(&slot);
+  if (!slot.in_memory) bundles_.note_link(peer, node);
   attend(slot);
   epoll_event event{.events = slot.watched_events, .data = {.ptr = &slot}};
   if (epoll_ctl(epoll_.get(), EPOLL_CTL_ADD, slot.link->socket(), &event) != 0) {
@@ -213,6 +221,7 @@ void Links::replace_link(Slot& slot) {
   slot.link = slot.link->take_successor();
   slot.is_rdma = slot.in_memory = slot.link->in_memory();
   ++count_of(slot);
+  if (slot.is_rdma) bundles_.forget_link(slot.peer);
   if (slot.is_rdma && tcp_links_ == 1) attend_all();
   if (slot.full) resume_writing(slot);
 }
@@ -252,15 +261,19 @@ void Links::begin_message(Rank peer, std::size_t bytes) {
     routes_.note_message(peer, bytes);
     if (slot == nullptr) port_.begin_message(bytes);
   }
-  if (slot == nullptr) return;
+  if (slot == nullptr || bundles_.begin_message(peer, bytes)) return;
   attend(*slot);
   slot->holds_this_message = slot->burst.add(bytes) && batching_.may_hold(Clock::now());
 }
 
 void Links::end_message(Rank peer) {
   Slot* const slot = by_peer_[peer].get();
-  if (slot == nullptr) return send_packets();
-  if (!std::exchange(slot->holds_this_message, false) && slot->held) resume_writing(*slot);
+  if (slot == nullptr) {
+    send_packets();
+  } else if (!std::exchange(slot->holds_this_message, false) && slot->held) {
+    resume_writing(*slot);
+  }
+  bundles_.end_message();
 }
 
 std::size_t Links::write(Rank peer, std::span<const ByteView> pieces) {
@@ -286,6 +299,7 @@ void Links::close(Rank peer) {
   if (!by_peer_[peer]) return relayed_.close(peer);
   Slot& slot = *closed_.emplace_back(std::move(by_peer_[peer]));
   stop_holding(slot);
+  bundles_.forget_link(peer);
   slot.closed = true;
 }
 
@@ -342,6 +356,7 @@ void Links::answer_bell(std::uint32_t bell) {
 bool Links::progress() {
   bool any = batching_.holding();
   if (any) release_held();
+  bundles_.end_burst();
   if (routes_.has_burst()) review_routes();
   const bool without_epoll = reads_without_epoll();
   if (!without_epoll || ++polls_without_epoll_ > polls_without_epoll_max)
@@ -354,6 +369,7 @@ bool Links::progress() {
     if (!slot.is_quiet()) any |= !slot.closed && serve(slot, without_epoll);
   }
   if (port_.is_usable() && !port_.is_quiet()) any |= port_.progress();
+  any = bundles_.pass_on() || any || bundles_.help();
   if (!without_epoll) dismiss_quiet_sockets();
   if (ring_links_ > rings_always_polled && ++polls_in_period_ >= polls_in_period)
     dismiss_quiet_rings();

@@ -5,6 +5,7 @@
 #include "link/link.h"
 #include "link/rdma/transport.h"
 #include "protocol/channel/channels.h"
+#include "rank/engine/bundles.h"
 #include "rank/engine/relay_port.h"
 
 namespace ferry::rank {
@@ -36,6 +37,7 @@ class Links {
   void open_port(const protocol::RelayAnswer& answer, std::vector<Fd> descriptors);
   bool relays(Rank peer, std::size_t direct_links) const;
   protocol::relay::Links& relayed() { return relayed_; }
+  Bundles& bundles() { return bundles_; }
   void send_packets() { port_.send_unless_held(); }
 
   // Adds a link that the channels have accepted. Only the rank that was called has a Welcome.
@@ -114,6 +116,7 @@ class Links {
       attended_;  // each poll visits these; the others wait for an epoll event or a bell
   std::vector<Slot*> rings_;
   Batching batching_;
+  Bundles bundles_;
   protocol::relay::Routes routes_;
   protocol::relay::Links relayed_;
   std::size_t tcp_links_ = 0;

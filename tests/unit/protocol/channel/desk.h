@@ -52,6 +52,14 @@ class Desk final : public Host {
     return wire[peer].size() - before;
   }
 
+  bool detour(const DetourAddress& address, std::span<const ByteView> frame) override {
+    if (!takes_detours) return false;
+    std::string& bytes = detours.emplace_back(address, "").second;
+    for (const ByteView piece : frame) bytes += as_text(piece);
+    return true;
+  }
+  void bundle_arrived(ByteView bundle) override { bundles.emplace_back(as_text(bundle)); }
+
   ReceiveTarget arriving(const Envelope& /*envelope*/, std::size_t bytes) override {
     std::string& text = incoming_.emplace_back(discards ? 0 : bytes, '?');
     return {std::as_writable_bytes(std::span(text)), &text};
@@ -72,6 +80,9 @@ class Desk final : public Host {
   std::size_t offers = 0;
   bool is_crowded = false;
   bool discards = false;
+  bool takes_detours = false;
+  std::vector<std::pair<DetourAddress, std::string>> detours;  // taken and not yet carried
+  std::vector<std::string> bundles;                            // that have arrived
   Channels channels;
 
  private:
