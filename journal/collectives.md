@@ -23,7 +23,7 @@ reduce-scatter under all four MPIs, except for MPICH's `MPI_Reduce` from 4 KiB o
 A traced order is used only after it has given the library's own sums on at least 256 samples. That is a test and no proof. Its terms nearly cancel in pairs, so that no rounding is lost in a large partial sum.
 
 The tree does not fix everything. Of two NaNs the first operand wins, and so it does in a maximum of two zeros. Which comes first is the compiler's choice, and may differ between a loop's body and its
-remainder. So such a call is repeated by the library. That needs all ranks, which is why a short `MPI_Reduce`, in which most ranks do not wait, is not taken over.
+remainder. So such a call is repeated by the library. That needs all ranks, which is why a short `MPI_Reduce`, in which most ranks do not wait, is taken over [only for integers](shared-rounds.md#a-short-mpi_reduce).
 
 ## Shared memory that a rank can leave
 

@@ -48,8 +48,8 @@ struct Row {
 struct Groups {
   Groups(const Row& row, const Tree& top, std::vector<int> first_positions)
       : bounds(std::move(first_positions)), partial_counts(count()) {
-    std::vector<int> owners;
-    for (const int position : row.position_of_partial) owners.push_back(group_at(position));
+    std::vector<int> owners = row.position_of_partial;
+    for (int& owner : owners) owner = group_at(owner);
     partials = cut_by_owner(top, owners);
     for (const Subtree& each : partials) ++partial_counts[each.owner];
   }
