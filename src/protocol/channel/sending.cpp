@@ -105,11 +105,8 @@ bool Channels::is_short_of_room() const {
   return shared_.copied_bytes >= limits.rank_copies_bytes || direct_links_ + dials_ >= limits.links;
 }
 
-bool trial_may_copy = true;
-
 bool Channels::use_idle_time() {
-  static const bool acknowledges_first = std::getenv("FERRY_TRIAL_ACKNOWLEDGE_FIRST") != nullptr;
-  if (shared_.lent_messages > 0 && trial_may_copy && !(acknowledges_first && bulk_unacknowledged_)) {
+  if (shared_.lent_messages > 0) {
     for (Channel* channel : live_) {
       if (channel->outbox.copy_oldest_lent()) return true;
     }

@@ -10,10 +10,6 @@
 #include "rank/engine/poll_backoff.h"
 #include "rank/mpi/mpich_waits.h"
 
-namespace ferry::protocol::channel {
-extern bool trial_may_copy;
-}
-
 namespace ferry::rank {
 namespace {
 
@@ -126,8 +122,6 @@ void Engine::end_busy_call() {
 
 void Engine::wait_a_little(Lock& lock) {
   const std::uint64_t empty_polls = backoff.count_empty_poll();
-  static const std::uint64_t copies_after = std::atoi(std::getenv("FERRY_TRIAL_COPY_AFTER") ?: "0");
-  protocol::channel::trial_may_copy = empty_polls >= copies_after;
   if (empty_polls >= empty_polls_until_idle && channels_.use_idle_time()) {
     program_wakeup_.wake();
     return end_call();
