@@ -24,7 +24,6 @@ bool Box::try_put(ByteView bytes) {
   const bool fits = filled_bytes_ + bytes.size() <= bytes_max;
   if (fits) {
     copy_bytes(bytes, bytes_.data() + filled_bytes_);
-    ++parts;
     puts_.store(puts_ + 1, std::memory_order_relaxed);
     filled_bytes_.store(filled_bytes_ + bytes.size(), std::memory_order_relaxed);
   }

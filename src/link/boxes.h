@@ -19,9 +19,6 @@ class Box {
  public:
   static constexpr std::size_t bytes_max = protocol::channel::bundle_bytes_max;
 
-  std::atomic<int> users;
-  std::atomic<int> parts;
-
   // False if the bytes do not fit, or if another rank keeps the box.
   bool try_put(ByteView bytes);
 
@@ -33,7 +30,7 @@ class Box {
   void offer(Take take) {
     if (filled_bytes_ == 0 || !try_lock()) return;
     if (take(ByteView(bytes_).first(filled_bytes_)))
-      parts = 0, filled_bytes_.store(0, std::memory_order_relaxed);
+      filled_bytes_.store(0, std::memory_order_relaxed);
     unlock();
   }
 

@@ -22,16 +22,6 @@ constexpr int points_max = 160;
 // A rank helps for some milliseconds after its own burst, when its mates have theirs.
 constexpr unsigned helping_polls = 16384;
 
-int trial(const char* name) { return std::atoi(std::getenv(name) ?: "0"); }
-const int wait_us = trial("TW"), is_off = trial("TOFF"), never_suspends = trial("TS"), no_box = trial("TNB"), no_help = trial("TNH"), groups = trial("TG"), lone_skips_box = trial("TL");
-struct Counts {
-  long all = 0, bundled = 0, writes = 0, helps = 0, bursts = 0, suspended = 0;
-  bool prints = false;
-  void print() {
-    if (prints) fprintf(stderr, "a%ld b%ld s%ld w%ld h%ld n%ld\n", all / 100, bundled / 100, suspended / 100, writes / 100, helps / 100, bursts / 100);
-  }
-} counts;
-
 }  // namespace
 
 Bundles::Bundles(protocol::channel::Channels& channels, Batching& batching, Rank self,
@@ -48,7 +38,6 @@ Bundles::Bundles(protocol::channel::Channels& channels, Batching& batching, Rank
 void Bundles::arrive(NodeId node, link::Boxes boxes) {
   leave();
   node_ = node;
-  counts.prints = self_ == 5;
   boxes_.emplace(std::move(boxes));
 }
 
@@ -60,12 +49,9 @@ void Bundles::leave() {
 
 bool Bundles::begin_message(Rank peer, std::size_t bytes) {
   Peer& known = peers_[peer];
-  if (++counts.all == 8000) counts.print(), counts = {.prints = counts.prints};
-  if (is_off || !boxes_ || !known.has_link || bytes > bundled_bytes_max) return false;
+  if (!boxes_ || !known.has_link || bytes > bundled_bytes_max) return false;
   if (!std::exchange(known.is_in_burst, true)) burst_.push_back(peer);
-  if (known.points < points_for_bundles) return false;
-  if (!never_suspends && !batching_.may_hold(Clock::now())) return ++counts.suspended, false;
-  ++counts.bundled;
+  if (known.points < points_for_bundles || !batching_.may_hold(Clock::now())) return false;
   expects_more_ = bundled_.add(0);
   return takes_this_message_ = true;
 }
@@ -78,9 +64,7 @@ Bundles::Destination& Bundles::destination_for(NodeId node) {
   const auto found = std::ranges::find(destinations_, node, &Destination::node);
   if (found != destinations_.end()) return *found;
   log_debug("rank {}: sends bundles to node {}", self_, node);
-  link::Box* const box = no_box ? nullptr : boxes_->box_for(node);
-  if (box) ++box->users;
-  return destinations_.emplace_back(node, box,
+  return destinations_.emplace_back(node, boxes_->box_for(node),
                                     std::pmr::string(destinations_.get_allocator()));
 }
 
@@ -124,29 +108,16 @@ void Bundles::review_burst() {
 void Bundles::send_held() {
   if (!std::exchange(is_holding_, false)) return;
   batching_.released(Clock::now());
-  ++counts.bursts;
-  const bool is_lone = lone_skips_box && burst_.size() < bundled_peers_min;
   for (Destination& each : destinations_) {
-    each.has_own_frames = !is_lone &&
+    each.has_own_frames =
         !each.held.empty() && each.box != nullptr && each.box->try_put(as_bytes(each.held));
     if (each.has_own_frames) each.held.clear();
   }
   for (Destination& each : destinations_) {
     if (const std::optional<Rank> addressee = choose_addressee(each.node, as_bytes(each.held)))
-      ++counts.writes, channels_.send_bundle(*addressee, as_bytes(each.held));
+      channels_.send_bundle(*addressee, as_bytes(each.held));
     each.held.clear();
-  }
-  const Instant until = Clock::now() + std::chrono::microseconds(wait_us);
-  for (bool waits = true; std::exchange(waits, false);) {
-    for (Destination& each : destinations_) {
-      if (!each.has_own_frames) continue;
-      if (each.box->version() != 0 && each.box->parts < each.box->users && Clock::now() < until) {
-        waits = true;
-        continue;
-      }
-      send_box(each);
-      each.has_own_frames = false;
-    }
+    if (each.has_own_frames) send_box(each);
   }
   helps_left_ = helping_polls;
 }
@@ -159,7 +130,7 @@ bool Bundles::send_box(Destination& destination) {
     if (!addressee) destination.declined_version = destination.box->version();
     return addressee.has_value();
   });
-  if (addressee) ++counts.writes, channels_.send_bundle(*addressee, as_bytes(taken_));
+  if (addressee) channels_.send_bundle(*addressee, as_bytes(taken_));
   return addressee.has_value();
 }
 
@@ -183,21 +154,13 @@ bool Bundles::send_a_mates_frames() {
   --helps_left_;
   return std::ranges::any_of(destinations_, [this](Destination& each) {
     const std::uint64_t version = each.box != nullptr ? each.box->version() : 0;
-    return !no_help && version != 0 && (wait_us == 0 || each.box->parts >= each.box->users) && version != each.declined_version && send_box(each) && ++counts.helps;
+    return version != 0 && version != each.declined_version && send_box(each);
   });
 }
 
 // The mates' frames go first, since those ranks could work on them meanwhile.
 bool Bundles::pass_on_arrived() {
-  for (Rank mate = self_ / std::max(groups, 1) * std::max(groups, 1); groups && mate < (self_ / groups + 1) * groups; ++mate) {
-    taken_.clear();
-    for_each_detour(as_bytes(arrived_), [&](const Address& address, ByteView bytes) {
-      if (address.to == mate && mate != self_) taken_.append(as_text(bytes));
-      if (taken_.size() > 16 * kibibyte) channels_.send_bundle(mate, as_bytes(taken_)), taken_.clear();
-    });
-    if (!taken_.empty()) channels_.send_bundle(mate, as_bytes(taken_));
-  }
-  if (!groups) for_each_detour(as_bytes(arrived_), [this](const Address& address, ByteView bytes) {
+  for_each_detour(as_bytes(arrived_), [this](const Address& address, ByteView bytes) {
     if (address.to != self_ && address.to < peers_.size()) channels_.send_bundle(address.to, bytes);
   });
   for_each_detour(as_bytes(arrived_), [this](const Address& address, ByteView bytes) {
