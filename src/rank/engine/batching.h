@@ -40,6 +40,7 @@ class Batching {
   void released(Instant now);
 
   bool holding() const { return held_links_ > 0; }
+  bool is_late(Instant now) const { return now > late_at_; }  // while it is holding
   Instant release_by() const { return holding() ? held_at_ + timeouts::batch_hold_max : never; }
 
   // Bursts tend to recur. So the service thread then wakes often by itself, and need not be woken

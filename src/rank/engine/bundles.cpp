@@ -42,7 +42,7 @@ void Bundles::arrive(NodeId node, link::Boxes boxes) {
 }
 
 void Bundles::leave() {
-  if (std::exchange(is_holding_, false)) batching_.released(Clock::now());
+  if (is_holding_) stop_holding();
   destinations_.clear();
   boxes_.reset();
 }
@@ -51,7 +51,7 @@ bool Bundles::begin_message(Rank peer, std::size_t bytes) {
   Peer& known = peers_[peer];
   if (!boxes_ || !known.has_link || bytes > bundled_bytes_max) return false;
   if (!std::exchange(known.is_in_burst, true)) burst_.push_back(peer);
-  if (known.points < points_for_bundles || !batching_.may_hold(Clock::now())) return false;
+  if (known.points < points_for_bundles || Clock::now() < suspended_until_) return false;
   expects_more_ = bundled_.add(0);
   return takes_this_message_ = true;
 }
@@ -104,10 +104,29 @@ void Bundles::review_burst() {
   burst_.clear();
 }
 
+// A program that computes while its frames are held is late again and again. One late burst means
+// only that the rank was interrupted, and a rank that then stopped bundling would hold up all
+// others.
+void Bundles::stop_holding() {
+  constexpr int lateness_of_burst = 16;
+  constexpr int lateness_max = 3 * lateness_of_burst;
+  constexpr int suspension_factor = 100;
+  const Instant now = Clock::now();
+  if (batching_.is_late(now)) {
+    lateness_ = std::min(lateness_ + lateness_of_burst, lateness_max);
+    if (lateness_ == lateness_max)
+      suspended_until_ = now + suspension_factor * timeouts::batch_hold_max;
+  } else if (lateness_ > 0 && burst_.size() >= bundled_peers_min) {
+    --lateness_;
+  }
+  batching_.released(now);
+  is_holding_ = false;
+}
+
 // All frames are in the boxes before the first write, so that mates can share the writes.
 void Bundles::send_held() {
-  if (!std::exchange(is_holding_, false)) return;
-  batching_.released(Clock::now());
+  if (!is_holding_) return;
+  stop_holding();
   for (Destination& each : destinations_) {
     each.has_own_frames =
         !each.held.empty() && each.box != nullptr && each.box->try_put(as_bytes(each.held));

@@ -67,6 +67,7 @@ class Bundles {
   void send_and_review();
   void review_burst();
   void send_held();
+  void stop_holding();
   bool send_box(Destination& destination);
   std::optional<Rank> choose_addressee(NodeId node, ByteView bundle) const;
   bool send_a_mates_frames();
@@ -84,6 +85,8 @@ class Bundles {
   bool takes_this_message_ = false;
   bool expects_more_ = false;
   bool is_holding_ = false;
+  int lateness_ = 0;
+  Instant suspended_until_;
   unsigned helps_left_ = 0;  // polls in which this rank still looks at the boxes
   std::pmr::string taken_;   // from a box
   std::pmr::string arrived_;
