@@ -37,7 +37,16 @@ The rounds are those of the first node. A post holds 32 partial sums of 4 KiB, s
 **Roofline.** A round needs one write, the wire, one read and one cache line from a mate: about 7 µs and the wire's latency over TCP. Five rounds are then 35 µs, against 63 for nine.
 A node sends 13 partial sums, which at 4 KiB take 43 µs of a link of 10 Gbit/s. Halving and doubling sends 32 KiB from four ranks, in 22 rounds. So beyond 4 KiB the library keeps the call on more than 16 nodes.
 
-No run has had 128 nodes with a core for each rank.
+No run has had 128 nodes with a core for each rank. On stand-in nodes of 32 idle cores, under Open MPI 4, c639e860 and 5618ee82 took turns. Microseconds of three runs:
+
+| | Before | With shared rounds |
+|---|---|---|
+| 8 nodes of 4: 8 bytes | 65, 86, 66 | 50, 46, 44 |
+| 8 nodes of 4: 4 KiB | 95, 109, 112 | 97, 66, 64 |
+| 16 nodes of 2: 8 bytes | 105, 132, 106 | 88, 72, 64 |
+| 16 nodes of 2: 4 KiB | 168, 213, 183 | 110, 113, 90 |
+
+[The cost with no drain](../docs/standing-cost.md#between-nodes) has the ratios to all four MPIs.
 
 ## A short `MPI_Reduce`
 
@@ -50,7 +59,8 @@ Only the root of such a call waits, and programs count on that. So the library c
 | The root repeats the library's steps with `MPI_Reduce_local` | Not built. Which of two NaNs wins could only be sampled, so the bits would no longer be certain. It also needs a trace for each root, made in some later call in which all wait |
 | Only reductions that the library never has to repeat | Chosen: those of integers, but for the minimum and maximum of unsigned ones |
 
-**So a short `MPI_Reduce` of reals is still the library's.**
+**So a short `MPI_Reduce` of reals is still the library's.** On 32 ranks of one node it took 1.6 to 1.8 times as long as under `mpirun`.
+One integer went from 5.5, 5.7 and 4.4 µs to 6.4, 2.5 and 2.5, which is 1.93, 0.81 and 0.86 of `mpirun`'s time. With 256 bytes those ratios were 1.70, 1.15 and 1.26.
 
 ## Quiet rings
 
@@ -58,4 +68,10 @@ A poll made a virtual call for each ring, and for the relay's port. Now a ring s
 In rough trials with four ranks on a busy machine, an `MPI_Test` that finds nothing went from 96 to 113 ns to between 71 and 99, against 32 to 46 under `mpirun`.
 
 We had hoped that this would also shorten a halo of 8 bytes, since the calls were half of its profile. But that half is the wait itself. The rest is flat: no function has over 4%, and half of the ring's
-read is the miss on the record's first word. One object for request, receive and completion was not tried.
+read is the miss on the record's first word. On 32 idle cores that halo took 41, 22 and 21 µs before, and 24, 35 and 42 afterwards, so it shows no gain. One object for request, receive and completion was not tried.
+
+## The third copy of a long message
+
+A rank that waits copies its long messages for a resend, and we suspected that copy in a halo of 64 KiB on 32 ranks of one node. Commit 5618ee82 has switches for it, and 963f893d removes them.
+Milliseconds of three runs: 3.6, 3.7 and 4.8 as it is; 4.9, 3.3 and 3.5 with acknowledgements first; 3.3, 3.0 and 4.4 with the copy put off for 64 polls; 3.4, 3.3 and 4.6 without it.
+So it is not the cause, and without it a halo of 16 KiB waits 500 ms for acknowledgements. We now suspect the inbox, whose 32 blocks cannot hold 26 such messages. One copy through lent memory was not built.

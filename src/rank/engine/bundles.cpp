@@ -9,7 +9,7 @@ namespace {
 
 using protocol::channel::for_each_detour;
 
-// A longer message saves less in system calls than its copies cost. MPI's header comes on top.
+// A longer message saves less in system calls than its copies cost.
 constexpr std::size_t bundled_bytes_max = 4 * kibibyte;
 // A burst must have so many peers that share their node with another of its peers.
 constexpr std::size_t bundled_peers_min = 8;
