@@ -46,7 +46,7 @@ In the profile most of the time is the wait in `epoll_wait` and the poll around 
 
 ## The result
 
-Commits c639e860 and 75b6ab88 took turns, three times. [The cost with no drain](../docs/standing-cost.md#between-nodes) has the ratios for all four MPIs. Microseconds under Open MPI 4:
+Commits c639e860 and 75b6ab88 took turns, three times. [The cost with no drain](../docs/reference/standing-cost.md#between-nodes) has the ratios for all four MPIs. Microseconds under Open MPI 4:
 
 | | Before | After |
 |---|---|---|

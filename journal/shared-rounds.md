@@ -46,7 +46,7 @@ No run has had 128 nodes with a core for each rank. On stand-in nodes of 32 idle
 | 16 nodes of 2: 8 bytes | 105, 132, 106 | 88, 72, 64 |
 | 16 nodes of 2: 4 KiB | 168, 213, 183 | 110, 113, 90 |
 
-[The cost with no drain](../docs/standing-cost.md#between-nodes) has the ratios to all four MPIs.
+[The cost with no drain](../docs/reference/standing-cost.md#between-nodes) has the ratios to all four MPIs.
 
 ## A short `MPI_Reduce`
 
