@@ -79,3 +79,10 @@ A step gets SIGTERM before it is killed, so one idle step does it. It costs each
 ## Needless requests
 
 A job asked for a node in place of one that nobody wanted. Its root had just changed and had not yet heard of that node's ranks, so the role looked empty. The same happened when agents left at a job's end. A silent node's role now counts as empty only if all ranks are known to be elsewhere.
+
+## How far `make site` has come
+
+pytest's limit of 15 minutes ended the first run with these mends after 83 takes, so the target could never have passed. It now has no such limit, and takes two nodes at a time.
+The next run was stopped for lack of time after more than 100 takes, with no failure. No run of 200 takes has been completed.
+
+With about 80 Slurm tests at once on four CPUs, `test_short_steps_that_overlap_let_the_files_go` missed its grace time of 60 s in four runs of four. The logs of one show no hang: each launch took 9 s or more, and the drain ended just too late.

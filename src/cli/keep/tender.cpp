@@ -193,9 +193,10 @@ void Tender::warn(Role& role, const Member& holder) {
   if (!has_begun_ || !warning_ || role.has_warned ||
       Clock::now() < time_to_warn(role.noticed_end, holder.ends_at, warning_->lead))
     return;
-  role.has_warned = scheduler::send_warning(first_, *warning_).has_value();
+  // This comes first, since the signal may end the script, and so this process.
   say("no node has come in place of {}, which Slurm takes in {:.0f} s; the job gets its signal {}",
       holder.node, to_seconds(holder.ends_at - Clock::now()), warning_->signal);
+  role.has_warned = scheduler::send_warning(first_, *warning_).has_value();
 }
 
 }  // namespace ferry::cli
