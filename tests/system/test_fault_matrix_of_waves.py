@@ -8,7 +8,7 @@ import signal
 import time
 
 from faults.moments import VOTE, Moment
-from faults.waves import Group, between_waves
+from faults.waves import Group, between_waves, wait_for_placement
 from harness import FERRY, wait_until
 from harness.processes import processes_with, send_signal
 
@@ -59,6 +59,5 @@ def test_a_parted_group_ends_on_one_node_with_whole_logs(ferry, stage, point, fa
         scene.network.heal()
         scene.nodes.resume(DESTINATION)
     is_drained = drain.wait().status == 0
-    [node] = set(scene.trial.placement()[1:])
-    assert node == DESTINATION or not is_drained
+    wait_for_placement(scene, [DESTINATION] * 5, [DESTINATION if is_drained else SOURCE] * 5)
     group.finish()

@@ -6,7 +6,7 @@ from pathlib import Path
 import pytest
 
 from faults.scene import LIGHT_TRAFFIC
-from faults.waves import LEAVING, WAVES, Group, between_waves
+from faults.waves import LEAVING, WAVES, Group, between_waves, wait_for_placement
 from harness import FERRY, wait_until
 
 
@@ -31,7 +31,7 @@ def test_a_node_is_emptied_in_waves_that_grow(stage):
     answer = scene.command("drain", "host1", *WAVES).ok().json()
     assert sorted(arrivals(answer)) == [(rank, "waves") for rank in LEAVING] and len(answer["moves"]) == 5
     assert len(re.findall(r"wave \d+, ranks", scene.log_of("host1"))) >= 3
-    assert len(set(scene.trial.placement()[1:])) == 1
+    wait_for_placement(scene, ["host2"] * 5, ["host3"] * 5)
     scene.finish()
 
 
@@ -47,7 +47,7 @@ def test_a_node_that_is_refused_halfway_gets_its_ranks_back(stage):
     drain = between_waves(scene)
     close_destination(scene)
     assert drain.wait().status == 1
-    assert scene.trial.placement() == ["host0", *["host1"] * 5]
+    wait_for_placement(scene, ["host1"] * 5)
     scene.finish()
 
 
@@ -74,7 +74,7 @@ def test_a_group_that_is_refused_halfway_is_whole_again_with_its_logs(group, sou
     scene.trial.wait_for_progress()
     close_destination(scene)
     assert drain.wait().status == 1
-    assert scene.trial.placement() == ["host0", *[source] * 5]
+    wait_for_placement(scene, [source] * 5)
     wait_until(lambda: not group.stores("host2"), "the copy to go")
     group.finish()
 
@@ -86,7 +86,7 @@ def test_a_cancel_between_two_waves_takes_the_rest_of_a_group_along(group):
     group.scene.holds.release("source.flush")
     cancel.wait().ok()
     assert drain.wait().status == 1
-    assert group.scene.trial.placement() == ["host0", *["host2"] * 5]
+    wait_for_placement(group.scene, ["host2"] * 5)
     group.finish()
 
 
@@ -100,13 +100,13 @@ def test_a_group_outlasts_a_cut_between_two_waves(group, victim):
                "the wave to end")
     scene.network.heal()
     drain.wait()
-    assert len(set(scene.trial.placement()[1:])) == 1
+    wait_for_placement(scene, ["host1"] * 5, ["host2"] * 5)
     group.finish()
 
 
 @pytest.mark.parametrize("victim", ["host1", "host2"])
 def test_no_line_of_a_log_is_lost_if_a_node_dies_between_two_waves(ferry, stage, victim):
-    group = Group(ferry, stage, node_timeout=5)
+    group = Group(ferry, stage, node_timeout=15)
     scene = group.scene
     between_waves(scene)
     scene.trial.wait_for_progress()

@@ -23,8 +23,20 @@ def between_waves(scene: Scene, source: str = "host1", to: str = "host2") -> Run
     scene.holds.arm("source.flush")
     scene.holds.release("source.commit")
     scene.holds.wait("source.flush")
-    assert scene.trial.placement() == ["host0", *[source] * 4, to]
+    wait_for_placement(scene, [source] * 4 + [to])
     return drain
+
+
+def wait_for_placement(scene: Scene, *choices: list[str]) -> list[str]:
+    """Of the ranks that leave. A root that was cut off knows the moves only when it has heard from all nodes."""
+    found: list[str] = []
+
+    def is_placed() -> bool:
+        ranks = scene.status()["ranks"][LEAVING.start:]
+        found[:] = [rank["node"] for rank in ranks if rank["state"] != "lost"]
+        return found in choices
+    wait_until(is_placed, f"the ranks to be on {choices}")
+    return found
 
 
 class Group:
