@@ -26,7 +26,9 @@ That fails only if the wave needs over 0.5 s to be inspected, and for the last w
 
 - A refusal of a wave was first passed on as "called off with the others", so that one transfer of all could find the true reason. That also dropped the rule that
   no rank freezes while another may have to stay. The simulator found it in seed 2,433.
-- The first form of the files sent a whole pass in each wave's freeze. It was dropped before it ran; see below.
+- The differential fuzzer got two idle ranks for its waves, and 28 of 32 programs then differed. All of those differences were numbers of descriptors, since a rank's links close in a move.
+  Under `--method waves` it now leaves those numbers out.
+- The first fault tests judged the placement right after the drain. A root that had been cut off had not caught up by then, so they now wait for it.
 
 ## The local files of a parted group
 

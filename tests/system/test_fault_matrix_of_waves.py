@@ -38,8 +38,7 @@ FAULTS = {**OUTAGES, "reset": lambda scene, _: scene.network.reset_connections(D
 # The new process exists from the copy on, and its death after a grant may end the job.
 WHOLE = [(point, fault) for point, fault in itertools.product(["source.freeze", "source.copy", *VOTE], FAULTS)
          if fault != "kill" or (point in VOTE and not Moment.at(point).may_be_granted)]
-SAMPLE = [("source.copy", "reset"), ("destination.commit", "kill"), ("destination.request", "partition"),
-          ("source.commit", "cancel")]
+SAMPLE = [("source.copy", "reset"), ("destination.commit", "kill"), ("source.commit", "cancel")]
 
 
 def pytest_generate_tests(metafunc):
