@@ -3,10 +3,12 @@
 #pragma once
 
 #include <memory>
+#include <set>
 #include <span>
 
 #include "base/stream.h"
 #include "image/files/file.h"
+#include "image/files/file_id.h"
 #include "image/local/disks.h"
 #include "image/local/store.h"
 

@@ -46,7 +46,8 @@ double forecast_waves(const std::vector<WaveUnit>& units, const Cargo& local_fil
     if (unit.ranks.size() > 1) largest = std::max(largest, static_cast<double>(unit.bytes));
   }
   const auto count = static_cast<double>(units.size());
-  const double waves = std::min(count, 2.0 + 2 * std::bit_width(units.size() - 1));
+  const auto doublings = static_cast<double>(std::bit_width(units.size() - 1));
+  const double waves = std::min(count, 2 + 2 * doublings);
   const double file_seconds = to_seconds(local_files.file_work);
   const double lost =
       waves * (seconds_per_wave + file_seconds) + largest / link_bytes_per_second +
