@@ -8,7 +8,7 @@ import signal
 import time
 
 from faults.moments import VOTE, Moment
-from faults.waves import Group, between_waves
+from faults.waves import Group, between_waves, wait_for_placement
 from harness import FERRY, wait_until
 from harness.processes import processes_with, send_signal
 
@@ -38,8 +38,7 @@ FAULTS = {**OUTAGES, "reset": lambda scene, _: scene.network.reset_connections(D
 # The new process exists from the copy on, and its death after a grant may end the job.
 WHOLE = [(point, fault) for point, fault in itertools.product(["source.freeze", "source.copy", *VOTE], FAULTS)
          if fault != "kill" or (point in VOTE and not Moment.at(point).may_be_granted)]
-SAMPLE = [("source.copy", "reset"), ("destination.commit", "kill"), ("destination.request", "partition"),
-          ("source.commit", "cancel")]
+SAMPLE = [("source.copy", "reset"), ("destination.commit", "kill"), ("source.commit", "cancel")]
 
 
 def pytest_generate_tests(metafunc):
@@ -59,6 +58,5 @@ def test_a_parted_group_ends_on_one_node_with_whole_logs(ferry, stage, point, fa
         scene.network.heal()
         scene.nodes.resume(DESTINATION)
     is_drained = drain.wait().status == 0
-    [node] = set(scene.trial.placement()[1:])
-    assert node == DESTINATION or not is_drained
+    wait_for_placement(scene, [DESTINATION] * 5, [DESTINATION if is_drained else SOURCE] * 5)
     group.finish()
