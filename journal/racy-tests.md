@@ -163,3 +163,9 @@ The others, and three that had failed earlier, were faults of ferry. Most showed
 | `test_a_drain_during_a_reboot_keeps_the_node_drained` | Twice | The root's offer to an absent node lives for 5 s, and carried the holds of its first moment | A new hold ends the offer that waits |
 
 We first took the second row for the whole cause of that test's failure, since it was plain from the code. Only the runs on two CPUs showed the first.
+
+## A signal before the first word from the job
+
+`mpi/sigterm-cuts-checkpoint` failed once at a load of 150. Its log shows that the ranks were at work, and the launcher had its SIGTERM, before the root had first reached the launcher.
+The launcher passed a signal on only while it saw every rank, and otherwise stopped the job, so the program could not save its state. In its first 10 s it now passes the signal on in any case, and stops the job if that is not confirmed.
+The case is unchanged, and no other forces this order.

@@ -127,7 +127,10 @@ void Foreground::pass_on(int number) {
 
 void Foreground::interrupt(int number) {
   if (job_exit_) hurry();
-  if (std::exchange(passes_interrupt_on_, false) && !job_exit_ && console_.sees_every_rank())
+  // The program can be at work before the launcher has first heard from the job.
+  const bool may_reach_ranks =
+      console_.sees_every_rank() || Clock::now() < began_ + timeouts::suspend_confirmation;
+  if (std::exchange(passes_interrupt_on_, false) && !job_exit_ && may_reach_ranks)
     return pass_on(number);
   if (passed_on_ && Clock::now() <= *passed_on_ + timeouts::repeated_interrupt) return;
   homecoming_.stop_waiting_for_silent();

@@ -53,6 +53,7 @@ class Foreground {
   net::Timer suspension_;
   std::optional<PendingStop> pending_stop_;
   bool passes_interrupt_on_;
+  Instant began_ = Clock::now();
   std::optional<Instant> passed_on_;
   net::Timer passing_on_{loop_};
   std::optional<Instant> interrupted_;
