@@ -218,7 +218,7 @@ These are the verdicts of an independent tester (a model), who wrote none of the
 | Change | Was the old test wrong? | Is the new one as strict? | Reasons | Since then |
 |---|---|---|---|---|
 | 5351dfe4 | Yes | Yes | The kernel does not fail the munmap of whole mappings, and glibc aborts if it does. Only a length of 8 MiB + 4096 is spared. By reading only; that this was the failed run's call is inferred, as the journal says. Under another `ulimit -s` the flake returns. | |
-| c59538ed | Yes, in its set-up | Yes | It moved job b onto a machine that a drain had cleared for power-off, which docs/reference/draining.md now forbids. One `undrain` is added, also in the control. The move and the last check are the same. | |
+| c59538ed | Yes, in its set-up | Yes | It moved job b onto a machine that a drain had cleared for power-off, which docs/05-draining.md now forbids. One `undrain` is added, also in the control. The move and the last check are the same. | |
 | 81dce352, plant-bugs | Yes, stale patterns | Yes | The same two bugs are planted in the changed lines. | |
 | 81dce352, roll 939 | **No** | **No** | The seed showed a true regression, so it could be left out only as a documented expected failure. 99e3ce9c has fixed the code and restored `rolls 0 1000`. The tester ran seed 939: it passes. Nothing is left to do. | |
 | `--stay-on`: test_the_hung_file_system_of_another_job_costs_nothing | Yes | Yes | The tester ran it both ways. Without the option the ranks move, and the drain exits 1 only because another job is on host0, as documented. Fault, timing and checks are the same. The search for other jobs beside a hung mount may no longer be exercised; expecting exit 1 and "must stay on" would cover it. | |

@@ -6,7 +6,7 @@ module flow
   use tiles
   implicit none
   private
-  public :: start_flow, step_flow
+  public :: start_flow, read_flow, step_flow
 
   real(dp), parameter, public :: gravity = 9.81_dp
   real(dp), parameter :: density = 1025, coriolis = 1e-4_dp, drag = 2e-5_dp
@@ -29,6 +29,11 @@ contains
     do concurrent(i=west - 1:east + 1, j=south - 1:north + 1)
       sea_level(i, j) = wet(i, j)*0.5_dp*exp(-50*((position(i) - 0.4)**2 + (position(j) - 0.7)**2))
     end do
+  end subroutine
+
+  subroutine read_flow(file)
+    integer, intent(in) :: file
+    read (file) sea_level, u, v
   end subroutine
 
   subroutine step_flow()

@@ -9,12 +9,13 @@ program ocean
   use budgets
   use flow
   use history
+  use restart
   use settings
   use tiles
   use timing
   use transport
   implicit none
-  integer :: step = 0
+  integer :: step = 0, first_step
 
   call MPI_Init()
   call set_up()
@@ -35,8 +36,10 @@ contains
     call shape_basin()
     call start_flow()
     call start_tracers()
+    if (allocated(restart_name)) call read_restart(step)
     if (allocated(history_file)) call open_history()
     call check_conservation()
+    first_step = step
     call start_timing()
   end subroutine
 
@@ -65,9 +68,10 @@ contains
 
   subroutine finish()
     integer(int64) :: hash
-    call finish_timing(step)
+    call finish_timing(max(step - first_step, 1))
     call check_conservation()
     if (allocated(history_file)) call close_history()
+    if (allocated(restart_name)) call write_restart(step)
     hash = digest()
     if (rank == 0) print '(a, i0, /, a, z16.16)', 'steps ', step, 'digest ', hash
   end subroutine

@@ -10,6 +10,7 @@ module settings
   integer, public, protected :: check_every = 10, progress_every = 1000, timed_rank = 0
   real(dp), public, protected :: pause_seconds = 0
   character(:), allocatable, public, protected :: until_file, history_file, step_times_file
+  character(:), allocatable, public, protected :: restart_name
 
   character(*), parameter :: help(*) = [character(80) :: &
     'ocean: a wind-driven coastal sea that carries tracers.', &
@@ -20,6 +21,7 @@ module settings
     '  --check-every N    steps between the checks of conservation (10)', &
     '  --progress N       steps between lines of output and records of history (1000)', &
     '  --history FILE     a NetCDF file, kept open through the run', &
+    '  --restart NAME     go on from the files NAME.RANK, if any; write them anew', &
     '  --pause SECONDS    sleep this long in every step (0)', &
     '  --step-times FILE  write when each step ended here', &
     '  --timed-rank N     the rank whose steps are timed (0)']
@@ -44,6 +46,7 @@ contains
     case ('--check-every'); check_every = nint(number(name, text, least=1))
     case ('--progress'); progress_every = nint(number(name, text, least=1))
     case ('--history'); history_file = text
+    case ('--restart'); restart_name = text
     case ('--pause'); pause_seconds = number(name, text, least=0)
     case ('--step-times'); step_times_file = text
     case ('--timed-rank'); timed_rank = nint(number(name, text, least=0))

@@ -7,7 +7,7 @@ module transport
   use tiles
   implicit none
   private
-  public :: start_tracers, step_tracers
+  public :: start_tracers, read_tracers, step_tracers
 
   integer, parameter :: tracers_per_message = 16
 
@@ -34,6 +34,11 @@ contains
         tracers(:, j, k) = wet(:, j)*(2 + along_x*cos(k + (1 + mod(k, 3))*pi*position(j)))
       end do
     end do
+  end subroutine
+
+  subroutine read_tracers(file)
+    integer, intent(in) :: file
+    read (file) tracers
   end subroutine
 
   subroutine step_tracers()

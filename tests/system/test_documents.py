@@ -1,9 +1,9 @@
-"""The documents' links lead somewhere, and the tutorial works as it is written."""
+"""The documents' links lead somewhere, and their names are ferry's. test_chapters.py runs their examples."""
 
 import re
 from pathlib import Path
 
-from harness import BUILD, SOURCE
+from harness import SOURCE
 
 DOCUMENTS = sorted([*SOURCE.glob("*.md"), *SOURCE.glob("docs/**/*.md")])
 
@@ -26,9 +26,9 @@ def test_every_link_leads_to_a_file_and_a_heading():
             if not target.exists() or (anchor and anchor not in anchors_of(target))] == []
 
 
-def test_the_readme_leads_to_every_page():
+def test_the_contents_lead_to_every_page():
     pages = {page for page in SOURCE.glob("docs/**/*.md") if page.name != "README.md"}
-    assert pages - {target for target, _ in links_of(SOURCE / "README.md")} == set()
+    assert pages - {target for target, _ in links_of(SOURCE / "docs/README.md")} == set()
 
 
 def test_the_manual_explains_exactly_the_names_that_accept_takes(ferry):
@@ -37,9 +37,10 @@ def test_the_manual_explains_exactly_the_names_that_accept_takes(ferry):
     assert set(re.findall(r"^\| `([a-z-]+)` \|", (SOURCE / "docs/reference/accept.md").read_text(), re.MULTILINE)) == set(names)
 
 
-def test_the_tutorials_commands_succeed(ferry):
-    commands = re.findall(r"^    (.+)", (SOURCE / "docs/reference/tutorial.md").read_text(), re.MULTILINE)
-    path = f"{BUILD}/bin:{BUILD}/examples:{ferry.environment['PATH']}"
-    output = ferry.execute("bash", "-exc", "\n".join(commands), env={"PATH": path}).ok().stdout
-    assert re.search(r"local0 +drained", output) and "digest" in output
-    assert "traceEvents" in (ferry.directory / "trace.json").read_text()
+def test_the_chapters_give_each_command_only_options_that_it_has(ferry):
+    text = "".join(page.read_text() for page in [SOURCE / "README.md", *SOURCE.glob("docs/[0-9]*.md")])
+    lines = re.findall(r"\bferry ([a-z-]+) (.*?)(?=[`']|ocean|\./model|$)", text.replace("\\\n", ""), re.MULTILINE)
+    used = {(command, option) for command, rest in lines for option in re.findall(r"--[a-z-]+", rest)}
+    assert ("run", "--same-everywhere") in used
+    helps = {command: ferry.command(command, "--help").stdout for command in {command for command, _ in used}}
+    assert {(command, option) for command, option in used if not re.search(rf"{option}\b", helps[command])} == set()
