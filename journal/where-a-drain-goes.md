@@ -1,0 +1,1 @@
+# Where a drain's time goes
