@@ -22,8 +22,9 @@ constexpr int visited_per_revisited_piece = 8;
 // A chase gains if at least this share of what it sends stays clean.
 constexpr double share_kept_min = 0.15;
 
-// On a slow link, the patience passes before enough has been sent to judge by.
-constexpr std::uint64_t judged_bytes_min = 32 * mebibyte;
+// A chase is judged only by this part of the memory or more. Its first pieces go in vain until it
+// has learnt how long they must rest.
+constexpr std::uint64_t dirty_bytes_per_judged_byte = 4;
 
 // A chase that gains no more waits for a moment at which it is within this factor of its best.
 constexpr double near_best = 1.25;
@@ -123,7 +124,8 @@ void ChaseOrder::judge() {
     dirty_bytes_at_gain_ = dirty_bytes_;
     sent_bytes_since_gain_ = 0;
   }
-  const bool can_judge = queue_.empty() || sent_bytes_since_gain_ >= judged_bytes_min;
+  const bool can_judge =
+      queue_.empty() || sent_bytes_since_gain_ >= dirty_bytes_ / dirty_bytes_per_judged_byte;
   const Duration wait = dirty <= near_best * best ? patience_ : 2 * patience_;
   is_time_to_freeze_ =
       dirty_bytes_ - hot_bytes_ <= caught_up_bytes || (can_judge && now_ > gained_at_ + wait);

@@ -60,17 +60,19 @@ Result<> with_mapping(Tracee& tracee, Range range, int protection, Work work) {
 
 // The threads may use all of the host's CPUs, also if the process is bound. With more threads than
 // CPUs, the scan gets the larger share of the CPUs on which other ranks poll.
-Result<> run_threads(Tracee& tracee, std::size_t piece_count) {
+Result<> run_threads(Tracee& tracee, std::size_t piece_count, ScanCpus share) {
   const cpu_set_t cpus = host_cpus();
+  const std::uint64_t cpu_count = CPU_COUNT(&cpus);
   const std::uint64_t count = std::min<std::uint64_t>(
-      {threads_max, 2U * CPU_COUNT(&cpus) + 1, 1 + piece_count / pieces_per_thread_min});
+      {threads_max, (share == ScanCpus::all ? 2 * cpu_count : cpu_count / 2) + 1,
+       1 + piece_count / pieces_per_thread_min});
   const std::vector<int> threads = FERRY_TRY(create_unnumbered_threads(tracee, count));
   if (threads.empty()) return fail("cannot start a thread to scan its memory (see ulimit -u)");
   for (const int thread : threads) sched_setaffinity(thread, sizeof cpus, &cpus);
   return tracee.run_until_exit(threads, code.start, job_address, stacks);
 }
 
-Result<> scan(Tracee& tracee, std::uint64_t seed, std::span<Piece> pieces) {
+Result<> scan(Tracee& tracee, std::uint64_t seed, std::span<Piece> pieces, ScanCpus share) {
   if (pieces.empty()) return {};
   const RemoteMemory& memory = tracee.memory();
   const Range list{job_address + sizeof(scanner::Job), pieces.size_bytes()};
@@ -78,7 +80,7 @@ Result<> scan(Tracee& tracee, std::uint64_t seed, std::span<Piece> pieces) {
     FERRY_TRY(memory.write(code.start, {ferry_scanner_start, ferry_scanner_end}));
     FERRY_TRY(memory.store(job_address, scanner::Job{seed, pieces.size()}));
     FERRY_TRY(memory.scatter({&list, 1}, std::as_bytes(pieces)));
-    FERRY_TRY(run_threads(tracee, pieces.size()));
+    FERRY_TRY(run_threads(tracee, pieces.size(), share));
     return memory.gather({&list, 1}, std::as_writable_bytes(pieces));
   };
   return with_mapping(tracee, code, PROT_READ | PROT_EXEC, [&] {
@@ -99,10 +101,10 @@ std::vector<Range> digest_blocks_of(const Ranges& pages) {
 }
 
 Result<BlockDigests> digest_inside(Tracee& tracee, std::span<const Range> blocks,
-                                   std::uint64_t seed) {
+                                   std::uint64_t seed, ScanCpus share) {
   std::vector<Piece> pieces;
   for (const auto [start, size] : blocks) pieces.push_back({start, size});
-  FERRY_TRY(scan(tracee, seed, pieces));
+  FERRY_TRY(scan(tracee, seed, pieces, share));
   BlockDigests digests;
   for (const Piece& piece : pieces) digests.push_back(piece.result);
   return digests;

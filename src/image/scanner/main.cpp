@@ -7,6 +7,7 @@
 #define XXH_INLINE_ALL
 #define XXH_NO_STDLIB
 #define XXH_NO_STREAM
+#define XXH_PREFETCH_DIST 4096  // the CPU's own prefetcher stops at the end of a page
 #include <xxhash.h>
 
 #include "image/scanner/job.h"

@@ -51,7 +51,7 @@ Ranges ChasedPages::compare(const Expected& expected, Freezer& freezer, Tracee& 
   const Instant began = Clock::now();
   const Result<BlockDigests> found = freezer.trace([&]() -> Result<BlockDigests> {
     FERRY_TRY(check_no_seccomp_filter(tracee));
-    return digest_inside(tracee, expected.blocks, seed_);
+    return digest_inside(tracee, expected.blocks, seed_, ScanCpus::half);
   });
   if (!found) {
     log_info("pid {}: its memory is compared from outside: {}", pid_, found.error().message);

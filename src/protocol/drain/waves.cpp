@@ -11,9 +11,10 @@
 namespace ferry::protocol::drain {
 namespace {
 
-// Typical costs, for the forecast. journal/waves.md has the measurements.
-constexpr double seconds_per_wave = 0.05;
-constexpr double seconds_per_byte_without_free_cpu = 0.25e-9;
+// Typical costs, for the forecast. journal/where-a-drain-goes.md has the measurements.
+constexpr double seconds_per_wave = 0.07;
+constexpr double seconds_per_digested_byte = 0.03e-9;
+constexpr double seconds_per_byte_without_free_cpu = 0.5e-9;
 
 // Waves keep the job on the source for this many times as long as a plain copy does.
 constexpr double length_over_plain_copy = 1.5;
@@ -50,6 +51,7 @@ double forecast_waves(const std::vector<WaveUnit>& units, const Cargo& local_fil
   const double file_seconds = to_seconds(local_files.file_work);
   const double lost =
       waves * (seconds_per_wave + file_seconds) + largest / link_bytes_per_second +
+      seconds_per_digested_byte * bytes +
       seconds_per_byte_without_free_cpu * static_cast<double>(in_order_of_leaving(units)[0].bytes);
   return lost / (bytes / link_bytes_per_second + file_seconds) + length_over_plain_copy * slowdown;
 }

@@ -149,7 +149,7 @@ TEST(Waves, HurryWithoutFreezingTwoTogether) {
 }
 
 TEST(Waves, AreForecastToWinOnlyForLargeCopiesFromHealthyNodes) {
-  EXPECT_LT(forecast_waves(single_ranks(15), {}, 3e9, 0), 0.2);
+  EXPECT_LT(forecast_waves(single_ranks(15), {}, 3e9, 0), 0.4);
   EXPECT_GT(forecast_waves(single_ranks(15), {}, 3e9, 0.7), 1);
   EXPECT_GT(forecast_waves(single_ranks(4), {}, 12e9, 0), 1);
   EXPECT_GT(forecast_waves(single_ranks(15), {.file_work = 2s}, 3e9, 0), 1);
