@@ -15,11 +15,10 @@ namespace {
 
 constexpr double chase_share_of_link = 0.93;
 constexpr double growth_in_a_window = 1.03;
-constexpr double share_reached_to_grow = 0.8;
 constexpr std::uint32_t window_writes_min = 16;
 
 // The link is full if one write in so many finds its stream's previous one in the queue.
-constexpr std::uint32_t writes_per_queued_write = 2;
+constexpr std::uint32_t writes_per_queued_write = 4;
 
 // A card may hold the last packets for a moment after it has sent them.
 constexpr std::uint32_t queued_bytes_max = 96 * kibibyte;
@@ -50,7 +49,7 @@ void ChasePacer::note_write(std::uint64_t bytes, bool was_queued, Instant now) {
   if (last.queued_writes * writes_per_queued_write > last.writes) {
     rate_ = chase_share_of_link * reached;
     held_until_ = now + timeouts::chase_pace_hold;
-  } else if (now >= held_until_ && reached > share_reached_to_grow * rate_) {
+  } else if (now >= held_until_ && reached > chase_share_of_link * rate_) {
     rate_ *= growth_in_a_window;
   }
 }

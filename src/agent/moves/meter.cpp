@@ -129,8 +129,7 @@ Result<> Throttle::write_yielding(Stream& stream, ByteView bytes, const Meter& m
   const bool was_queued = meter.chases && await_empty_queue(stream.socket());
   std::unique_lock lock(mutex_);
   if (meter.chases) {
-    // Senders that share CPUs run in bursts, which queue on a link that is far from full.
-    if (!meter.shares_cpus) chase_pacer_.note_write(bytes.size(), was_queued, Clock::now());
+    chase_pacer_.note_write(bytes.size(), was_queued, Clock::now());
     lock.unlock();
     return stream.write(bytes);
   }
