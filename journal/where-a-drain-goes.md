@@ -8,7 +8,21 @@ The nodes are network namespaces on one idle virtual machine of 32 EPYC cores, s
 **The limits.** No node can be empty before the wire has carried its state, which takes T = 5.02 s with the headers. A plain copy loses that much.
 Waves must lose about 0.7 s: 0.15 s to send the first rank, ten freezes of 35 ms, and 15 GB of digests at 60 GB/s, which is the best that the scanner has reached.
 
-RESULTS
+## The result
+
+**The target of 1.0 s is missed, and root loses more than before.** Old and new took turns, with default options, so the waves ran behind [the gate](the-gate.md).
+
+| Seconds lost | 14f9e0fc | 8256f877 |
+|---|---|---|
+| Ordinary user | 10.14, 7.33, 8.56 (1.71 T) | 5.85, 5.32, 5.07 (1.06 T); empty after 11 s in place of 40 |
+| Root | 5.91, 3.65, 3.80 (0.76 T) | 5.74, 4.75, 5.13 (1.02 T) |
+
+In the median drain as a user, half, 90% and all of the ranks were prepared after 6.0, 10.1 and 10.1 s, chased after 6.7, 11.0 and 11.0 s, and committed after 6.9, 11.1 and 11.1 s.
+The last were last because their wave was. The job lost 3.6 s while it ran and 1.7 s in six freezes. The agents used 29 and 16 CPU seconds.
+
+**Over half of that loss comes with the gate.** A wrong guess blamed a change to the pacer, which was then taken back. After that, gated drains lost 6.24 and 5.42 s as a user and 5.70 s as root,
+while the same build with `--independent-ranks` lost 2.54 s. Between two freezes the gated job loses 0.2 to 1.0 s, and the other 0.02 to 0.11 s. Its flush takes 12 to 19 ms in place of 3.
+Waves of 4 to 6 ranks are then chosen, probably because a slowed rank seems to write less, and they leave up to 3.7 GB for their freeze. Why the gate slows the job has not been found.
 
 ## Before the chase
 
@@ -41,7 +55,7 @@ These are single drains as a user, so they are rough. The first two rows gave ea
 
 The first two rows lack the preparation of all ranks, which costs the others 0.45 s. Prefetching a page ahead made one scanning thread about 1.6 times as fast, on a busy machine.
 
-## Where the 2.5 s of those drains went
+## Where the 2.5 s of a drain without the gate go
 
 | Part | Lost, s | Cause |
 |---|---|---|
@@ -55,7 +69,7 @@ The last rank of a wave is last because the two scans share the memory bus. The 
 
 ## Other rows
 
-| One drain each, as a user | Lost, s | |
+| Single drains as a user, without the gate | Lost, s | |
 |---|---|---|
 | `full-fast`, in waves | 2.60 | A plain copy loses about 2.1. The planner took waves because its probe read 0.6 GB/s on a link of 12 |
 | `full-ocean`, in waves | 1.30, 2.27, 3.04 | T is 2.01, and one plain copy lost 2.06 |
@@ -67,6 +81,7 @@ And memory sets its pace: its steps were 0.67 to 0.96 s in different jobs, and t
 
 ## What stands in the way
 
+- The gate's cost, above, comes first. The ranks' system calls that it traps have not been counted.
 - The first wave could be a plain copy, which would lose 0.4 s in place of 0.6 (computed). It would stall the job for that long, and commit before the rate of writing is known.
 - The preparation should work on all CPUs at the same instant, as the senders do, or open no streams for ranks that will go in waves.
 - A freeze has 40 ms of capture, rebuilding and commit, which are many steps of 1 to 5 ms. So 35 ms are out of reach even with free digests.
