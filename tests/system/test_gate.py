@@ -12,10 +12,10 @@ FIRST_TO_LEAVE = RANKS - 1
 
 
 class Mates:
-    def __init__(self, ferry, *before_program):
+    def __init__(self, ferry, *before_program, program="mates.py"):
         self.ferry, self.hosts = ferry, ferry.own(OwnDisks(ferry, 3, slots=RANKS))
-        script = ferry.root / "mates.py"
-        script.write_text((SOURCE / "tests/programs/moves/mates.py").read_text())
+        script = ferry.root / program
+        script.write_text((SOURCE / "tests/programs/moves" / program).read_text())
         self.job = self.hosts.start("-n", RANKS, "--spares", 2, "--no-spread", "--bind-to", "none", *before_program,
                                     "/usr/bin/python3", "-m", "mpi4py", script, ferry.root).wait_running()
         self.job.wait_for(lambda: self.step() > 0, "the first step")
@@ -56,6 +56,13 @@ class Mates:
         draft.write_text(f"{writer} {reader}")
         draft.rename(self.ferry.root / "use")
 
+    def run_in_all(self, code):
+        """For in_step.py. Returns when the ranks have the code."""
+        draft, order = self.ferry.root / "order", self.ferry.root / "code"
+        draft.write_text(code)
+        draft.rename(order)
+        self.job.wait_for(lambda: not order.exists(), "the ranks to take the code")
+
     def wait_for_open_gates(self):
         for rank in self.job.status()["ranks"]:
             status = Path(f"/proc/{rank['pid']}/status")
@@ -95,6 +102,29 @@ def test_a_rank_that_uses_a_local_file_waits_until_its_group_is_together(ferry, 
     mates.go_on(drain).ok()
     assert mates.nodes() == ["host1"] * RANKS
     mates.finish(1)
+
+
+WALK_A_TREE = """
+libc.fts_open.restype = libc.fts_read.restype = ctypes.c_void_p
+walk = ctypes.c_void_p(libc.fts_open((ctypes.c_char_p * 2)(b".", None), 0x14, None))
+while libc.fts_read(walk): pass
+libc.fts_close(walk)"""
+LEND_MEMORY = """
+window = MPI.Win.Allocate(4096, 1, comm=world)
+window.Fence(); window.Put(b"ab", (rank + 1) % world.size); window.Fence(); window.Free()
+os.listdir()"""
+
+
+@pytest.mark.parametrize("code", [WALK_A_TREE, LEND_MEMORY, ""], ids=["fts", "window", "exit"])
+def test_ranks_that_are_held_on_both_nodes_come_together(ferry, namespaces, code):
+    mates = Mates(ferry, program="in_step.py")
+    drain = mates.part("host0", "host1")
+    mates.run_in_all(code + "\nsys.exit()")
+    mates.job.wait_for(lambda: mates.log().count("the gate holds") >= RANKS, "each rank to be held")
+    mates.go_on(drain)
+    mates.job.wait().ok()
+    assert "come back" not in mates.log()
+    assert len({mates.hosts.shell("host0", f"cat log.{rank}") for rank in range(RANKS)}) == 1
 
 
 def test_without_the_gate_the_same_ranks_see_their_parting(ferry, namespaces):

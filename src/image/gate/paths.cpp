@@ -90,6 +90,20 @@ bool is_about_itself(std::string_view path, bool follows) {
   return false;
 }
 
+// ferry's library makes these under its lock, without which the rank can move neither on nor back.
+// It opens the memory that it lends anew, and fills closed standard descriptors before it opens a
+// network device.
+bool opens_no_file(const SystemCall& call, std::string_view path) {
+  constexpr std::string_view descriptors = "/proc/self/fd/";
+  if (call.number != SYS_openat) return false;
+  if (!path.starts_with(descriptors)) return path == "/" && (call.arguments[2] & O_PATH) != 0;
+  path.remove_prefix(descriptors.size());
+  return path.find('/') == path.npos &&
+         read_link(proc_path(call.thread, fmt::format("fd/{}", path)))
+             .value_or("")
+             .starts_with("/memfd:");
+}
+
 bool is_status_call(std::uint64_t number) {
   return number == SYS_newfstatat || number == SYS_statx || number == SYS_stat;
 }
@@ -103,7 +117,7 @@ bool is_shared_path(const SystemCall& call, const PathArgument& argument, const 
                                    (call.arguments.at(argument.flags) & AT_SYMLINK_NOFOLLOW) == 0);
   // The first is fstat(), and localtime() asks the second at every call.
   if (is_status_call(call.number) && (path.empty() || path == "/etc/localtime")) return true;
-  if (is_about_itself(path, follows)) return true;
+  if (is_about_itself(path, follows) || opens_no_file(call, path)) return true;
   if (!path.starts_with('/')) {
     const std::string directory = name_of_descriptor(call, argument.directory);
     if (!directory.starts_with('/')) return false;

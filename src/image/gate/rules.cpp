@@ -22,7 +22,7 @@ constexpr auto calls_that_always_pass = std::to_array<std::uint64_t>({
     SYS_ftruncate, SYS_fallocate, SYS_sync_file_range, SYS_fadvise64, SYS_readahead, SYS_sendfile,
     SYS_splice, SYS_copy_file_range, SYS_dup, SYS_dup2, SYS_dup3, SYS_pipe, SYS_pipe2, SYS_eventfd2,
     SYS_memfd_create, SYS_recvfrom, SYS_recvmsg, SYS_shutdown, SYS_getsockopt, SYS_setsockopt,
-    SYS_getsockname, SYS_getpeername,
+    SYS_getsockname, SYS_getpeername, SYS_socketpair,
     // Waiting.
     SYS_poll, SYS_ppoll, SYS_select, SYS_pselect6, SYS_epoll_create1, SYS_epoll_ctl, SYS_epoll_wait,
     SYS_epoll_pwait, SYS_epoll_pwait2, SYS_futex, SYS_nanosleep, SYS_clock_nanosleep, SYS_pause,
