@@ -278,6 +278,15 @@ void DrainDriver::act(const drain::SendRecall& send) {
   move_context_.context.mesh.send(send.to, net::Topic::recall, drain::RecallMessage(send.recall));
 }
 
+void DrainDriver::act(const drain::StopJob& stop) {
+  if (move_context_.tree.signals().stopped_by()) return;  // its ranks can move after SIGCONT
+  move_context_.tree.stop_job(
+      {protocol::exit_stopped_by_ferry,
+       fmt::format("a drain in waves has parted the ranks of node {}, which wait for their local "
+                   "files and can move neither on nor back: {}",
+                   move_context_.name_of(move_context_.context.self), stop.reason)});
+}
+
 void DrainDriver::act(const drain::Log& log) {
   if (is_logged(log.level))
     write_log_line(log.level, (is_drain() ? "drain: " : "move: ") + log.line);

@@ -64,6 +64,7 @@ class DrainDriver final : public Driver<drain::DrainTask> {
   void act(const drain::WarnOfLateness& warning);
   void act(const drain::CloseGate& close);
   void act(drain::OpenGate open);
+  void act(const drain::StopJob& stop);
   void act(const drain::SendRecall& send);
   void act(const drain::Log& log);
   void act(const drain::Complete& complete);

@@ -14,6 +14,10 @@ namespace {
 // The obstacle may be one that passes only once the gate opens.
 constexpr std::uint32_t failures_apart_max = 2;
 
+// Of the way back, while a rank waits at its gate. They take from 2.5 minutes to half an hour. It
+// is a count, so that the time for which a scheduler suspends the agents is no part of it.
+constexpr std::uint32_t failures_while_held_max = 300;
+
 }  // namespace
 
 void DrainTask::on_gate_held() {
@@ -94,6 +98,9 @@ void DrainTask::on_recall_ended(NodeId from, const RecallEnded& answer) {
   if (!answer.failure.empty())
     log(LogLevel::warning, "the way back has failed: {}", answer.failure);
   parting_->is_recall_over |= answer.failure.empty() || !is_gated();
+  if (!parting_->is_recall_over && parting_->is_held &&
+      ++parting_->failures_while_held % failures_while_held_max == 0)
+    actions_.emplace_back(StopJob{answer.failure});
 }
 
 void DrainTask::end_parting(bool are_all_here) {

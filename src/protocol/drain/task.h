@@ -145,6 +145,9 @@ struct SendRecall {  // repeated until the ranks are back, or on_recall_ended()
   NodeId to = 0;
   Recall recall;
 };
+struct StopJob {  // its parted ranks wait at their gates, and can move neither on nor back
+  std::string reason;
+};
 struct Log {
   LogLevel level = LogLevel::info;
   std::string line;
@@ -156,7 +159,7 @@ struct Complete {  // once, last
 using Action = std::variant<RequestPlacement, StartTransfer, SteerMove, AbortMove, RenewForkGate,
                             RecordOutcome, ReportProgress, AdvanceHandover, Log, Complete,
                             MeasureLink, StartTwin, EndReplay, AskForStall, ProbePath,
-                            WarnOfLateness, CloseGate, OpenGate, SendRecall>;
+                            WarnOfLateness, CloseGate, OpenGate, SendRecall, StopJob>;
 
 class DrainTask {
  public:
@@ -260,6 +263,7 @@ class DrainTask {
     std::optional<Instant> next_recall;  // set once they are to come back
     bool has_recalled = false;
     bool is_recall_over = false;
+    std::uint32_t failures_while_held = 0;  // of the way back
   };
 
   // task.cpp
