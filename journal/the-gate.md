@@ -41,6 +41,10 @@ MPICH 5 is a miss. It calls the C library's `sched_yield` in its own loop of wai
 at a load of about 50. Intel MPI and Open MPI 4 and 5 make no such call by default. The kernel exempts only one range of addresses, so there are two remedies, of which neither was built.
 A wrapper of `sched_yield` would be one more wrapper of the C library. Or the library could make its own calls through the instruction in the C library's `sched_yield`, which would make every profile lie.
 
+So `auto` now tries the closed gates for 0.1 s before the first wave, and counts each rank's yields. A rank that waits for a slower one loses nothing by yielding, so the rank with the fewest decides.
+Over 200, which is about a fifth of the time, the group moves with one commit. The limit is computed from the table above, and was not tuned. This avoids the loss, but such a job does not get the gain of waves.
+MPICH's `MPIR_CVAR_POLLS_BEFORE_YIELD` is 1,000 by default, so it is not what governs a yield in each poll.
+
 LAMMPS, with its log and a dump open on the node's disk, ran for three seconds between two waves without a held call.
 
 ## What passes
@@ -59,6 +63,20 @@ A job that opens a file on NFS during its waves therefore gets a plain copy of t
 
 The kernel allows one tracer for each thread, and each freeze used to start its own. To detach the gate and attach the freeze would let a held thread run in between. So the gate keeps the tracer's thread, and
 `Tracee` takes threads from the gate where it would attach, and gives them back where it would detach. Pre-copy's short stops, an abort and the arrival at the destination are then gated with no code of their own.
+
+## Ranks that are held on both nodes
+
+Ranks run the same program, so what holds one usually holds all. If that place is also an obstacle to a move, neither half can move. A second reader (a model) had all ranks do the same thing between two waves.
+
+| All ranks | Before | Now |
+|---|---|---|
+| Walk a local tree with `fts` | The job and the drain hung | `fts_open` first makes a call that any gate holds. A rank cannot arrive in a walk, so the way back is always free of one |
+| Call `MPI_Win_allocate` | The library's own thread was held at `/proc/self/fd/N`, with its lock. The job stalled for 5 s and the first wave came back; with two ranks on each node, neither half could have moved | That passes for a memfd |
+| Open an RDMA device after their arrival | By reading, the library was held with its lock at `open("/", O_PATH)` or `socketpair` | Both pass. This was not run over RDMA |
+| End, abort, call `system` or `dlopen`, use MPI-IO, a shared window, `glob` or `nftw` | The rest followed at once, or the job ended as it should | The same |
+
+No list of such places can be known to be whole, so the way back now has an end. After 300 failures while a rank is held, the job ends with 125, unless Ctrl-Z has stopped it.
+Opening the gates instead would give wrong answers. Trying forward and back in turn was rejected on paper, since a late recall could cross the forward move and swap the halves.
 
 ## The tests
 

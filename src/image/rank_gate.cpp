@@ -1,5 +1,8 @@
 #include "image/rank_gate.h"
 
+#include <thread>
+
+#include "base/timeouts/image.h"
 #include "image/source/freezer.h"
 #include "image/trace/call_gate.h"
 
@@ -31,6 +34,20 @@ Result<> close_gate(Process& rank, const GatePlaces& places, bool may_be_slow) {
     gate_of(rank).close(places, rank.state().identity->clocks);
     return {};
   });
+}
+
+// A rank that waits for a slower one loses nothing by its yields. So the rank with the fewest
+// counts.
+Result<> check_gates_keep_up(std::span<const Gate* const> group, std::uint64_t yields_max) {
+  std::vector<std::uint64_t> before;
+  for (const Gate* gate : group) before.push_back(gate->yields());
+  std::this_thread::sleep_for(timeouts::gate_trial);
+  for (std::size_t index = 0; index < group.size(); ++index) {
+    if (group[index]->yields() - before[index] <= yields_max) return {};
+  }
+  return fail(
+      "all ranks keep calling sched_yield, which the gate slows; --method waves uses it all the "
+      "same");
 }
 
 Result<> open_gate(Process& rank) {

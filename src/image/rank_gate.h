@@ -12,6 +12,10 @@ Gate& gate_of(Process& rank);
 // see journal/the-gate.md. That is an error, unless it `may_be_slow`.
 Result<> close_gate(Process& rank, const GatePlaces& places, bool may_be_slow = true);
 
+// Watches closed gates for timeouts::gate_trial, and fails if they slow the whole group. Each yield
+// takes about 0.1 ms behind a gate, so the default is a fifth of that time.
+Result<> check_gates_keep_up(std::span<const Gate* const> group, std::uint64_t yields_max = 200);
+
 // If the rank cannot be stopped, all its calls pass from now on, and the caller should try again.
 Result<> open_gate(Process& rank);
 

@@ -43,12 +43,13 @@ void Gates::close(const std::vector<Rank>& group, const Bytes& disks,
     run(rank, work, [=, this](const Result<>& closed) {
       if (*first_failure) *first_failure = closed;
       if (--*remaining > 0) return;
-      *first_failure ? check_sharing(group, finish) : finish(*first_failure);
+      *first_failure ? check_group(group, may_be_slow, finish) : finish(*first_failure);
     });
   }
 }
 
-void Gates::check_sharing(const std::vector<Rank>& group, const Done& done) {
+void Gates::check_group(const std::vector<Rank>& group, bool may_be_slow, const Done& done) {
+  std::vector<std::shared_ptr<image::Process>> processes;
   std::vector<image::GatedRank> members;
   std::optional<image::GatePlaces> places;
   for (const Rank rank : group) {
@@ -56,10 +57,17 @@ void Gates::check_sharing(const std::vector<Rank>& group, const Done& done) {
     if (process) places = image::gate_of(*process).places();
     if (!process || !places) return done(fail("rank {} has ended, or its gate has opened", rank));
     members.push_back({rank, process->keeper_pid()});
+    processes.push_back(process);
   }
-  run(
-      group.front(), [members, places = *places] { return image::check_partable(members, places); },
-      done);
+  const auto check = [=, places = *places]() -> Result<> {
+    FERRY_TRY(image::check_partable(members, places));
+    if (may_be_slow) return {};
+    std::vector<const image::Gate*> gates(processes.size());
+    std::ranges::transform(processes, gates.begin(),
+                           [](const auto& process) { return &image::gate_of(*process); });
+    return image::check_gates_keep_up(gates);
+  };
+  run(group.front(), check, done);
 }
 
 void Gates::open(Rank rank) {

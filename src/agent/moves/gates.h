@@ -47,7 +47,7 @@ class Gates {
   Helper& helper_of(Rank rank);
   void run(Rank rank, std::function<Result<>()> work, const Done& done);
   void drop_if_idle(Rank rank);
-  void check_sharing(const std::vector<Rank>& group, const Done& done);
+  void check_group(const std::vector<Rank>& group, bool may_be_slow, const Done& done);
 
   Context& context_;
   Ranks& ranks_;

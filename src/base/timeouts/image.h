@@ -29,6 +29,8 @@ constexpr Duration tracer_reap_interval = 10ms;
 constexpr Duration tracer_wake_interval = 1ms;
 // A rank that could not be stopped lets all calls pass, and is still traced until its gate opens.
 constexpr Duration gate_opening_retry = 1s;
+// How long ranks run behind their closed gates before the first wave, to show what that costs them.
+constexpr Duration gate_trial = 100ms;
 // The delay before a running process is inspected again, because it may have been in a state that
 // soon passes.
 constexpr Duration inspection_retry = 10ms;

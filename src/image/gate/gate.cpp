@@ -1,5 +1,7 @@
 #include "image/gate/gate.h"
 
+#include <sys/syscall.h>
+
 #include "base/catching.h"
 #include "base/log.h"
 #include "base/timeouts/image.h"
@@ -57,6 +59,7 @@ void Gate::take_tracer(std::unique_ptr<Tracer> tracer) {
 void Gate::close(GatePlaces places, const ClockOffsets& clocks) {
   CallGate::of_this_thread() = std::make_unique<CallGate>(
       [this, places](const SystemCall& call) {
+        if (call.number == SYS_sched_yield) ++yields_;
         if (may_pass_gate(call, places)) return true;
         note_hold(fmt::format("thread {} before system call {}", call.thread, call.number));
         return false;

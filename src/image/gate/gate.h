@@ -2,6 +2,7 @@
 // Any thread may use it.
 #pragma once
 
+#include <atomic>
 #include <condition_variable>
 #include <optional>
 
@@ -20,7 +21,8 @@ class Gate {
   bool is_holding() const;
   // `held` is called once when that is so, on any thread. It must not use the gate.
   void await_hold(std::function<void()> held);
-  void note_hold(const std::string& reason);  // has no effect on an open gate
+  void note_hold(const std::string& reason);        // has no effect on an open gate
+  std::uint64_t yields() const { return yields_; }  // the calls of sched_yield that it has stopped
 
   // For one stop: the gate's tracer, or a new one. It waits for the end of another stop.
   Result<std::unique_ptr<Tracer>> lend_tracer();
@@ -36,6 +38,7 @@ class Gate {
   std::condition_variable returned_;
   std::optional<GatePlaces> places_;
   bool is_holding_ = false;
+  std::atomic<std::uint64_t> yields_ = 0;
   std::function<void()> on_hold_;
   bool is_lent_ = false;
   std::unique_ptr<Tracer> tracer_;  // whose end kills the rank

@@ -114,6 +114,28 @@ next())");
   EXPECT_EQ(hosted.wait(), 0);
 }
 
+TEST_F(ClosedGate, LetsPassWhatTheLibraryCallsUnderItsLock) {
+  Hosted hosted = start_gated(R"(
+memory, file = os.memfd_create('lent'), os.open(local + '/file', os.O_CREAT)
+ready(); next()
+os.open(f'/proc/self/fd/{memory}', os.O_RDWR); os.open('/', os.O_PATH); socket.socketpair()
+print('passed', flush=True); next()
+os.open(f'/proc/self/fd/{file}', os.O_RDWR))");
+  step(hosted);
+  EXPECT_EQ(hosted.read_line(), "passed");
+  EXPECT_FALSE(is_holding(hosted));
+  step(hosted);
+  await_hold(hosted);
+}
+
+TEST_F(ClosedGate, IsTooSlowOnlyIfEveryRankKeepsYielding) {
+  const Hosted yielding = start_gated("ready()\nwhile True: os.sched_yield()");
+  const Hosted other = start_gated("ready(); next()");
+  const std::array<const Gate*, 2> group{&gate_of(*yielding.process), &gate_of(*other.process)};
+  while (check_gates_keep_up(std::span(group).first(1), 0)) EXPECT_FALSE(is_holding(yielding));
+  EXPECT_EQ(error_of(check_gates_keep_up(group, 0)), "no error");
+}
+
 TEST_F(ClosedGate, HoldsAChildAndASecondThreadThroughAnAbortAndAMove) {
   Hosted hosted = start_gated(R"(
 def work(): next(); os.write(1, b'read\n'); os.mkdir(local + f'/{threading.get_native_id()}')
