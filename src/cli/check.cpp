@@ -8,6 +8,7 @@
 #include "cli/mpi/program_check.h"
 #include "cli/subcommands.h"
 #include "image/self_check.h"
+#include "link/fabric/device.h"
 #include "link/rdma/loopback.h"
 #include "link/rdma/verbs.h"
 
@@ -46,6 +47,15 @@ Finding check_rdma() {
   return {"rdma", false, fmt::format("{}, but {}", passed, limit.error().message), false};
 }
 
+// Nothing, on a node that has no such card and names no provider.
+std::optional<Finding> check_fabric() {
+  using namespace link::rdma;
+  const Result<std::string> provider = run_loopback(link::fabric::choose_driver("fabric", std::getenv));
+  if (!provider && provider.error().error_number == ENODEV) return std::nullopt;
+  if (!provider) return Finding{"fabric", false, provider.error().message, false};
+  return Finding{"fabric", true, fmt::format("{} carried {} MiB each way in a loopback link; --link fabric uses it", *provider, loopback_bytes / mebibyte)};
+}
+
 bool passes(const Finding& finding) {
   return finding.ok || !finding.required;
 }
@@ -75,6 +85,7 @@ int run(const CheckArguments& options) {
   std::vector<Finding> findings = image::check_host();
   findings.insert(findings.begin(), check_installation());
   findings.push_back(check_rdma());
+  if (const auto fabric = check_fabric()) findings.push_back(*fabric);
   for (const std::string& program : options.programs)
     std::ranges::move(mpi::check_program(program), std::back_inserter(findings));
   const bool ok = std::ranges::all_of(findings, passes);

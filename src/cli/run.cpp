@@ -464,9 +464,9 @@ Action declare_launch(Syntax& syntax, void (*declare_dialect)(Syntax&, LaunchLin
                 "The job's name for the other commands (default the program's)");
   syntax.option("--interface", "NAME|CIDR,...", options->interfaces,
                 "The networks for messages and state (default the fastest that join the nodes)");
-  syntax.choice("--link", {"auto", "tcp", "rdma"}, options->link,
-                "Links between nodes; auto takes RDMA where both ends have it, and rdma refuses to "
-                "start without");
+  syntax.choice("--link", {"auto", "tcp", "rdma", "fabric"}, options->link,
+                "Links between nodes; auto takes RDMA where both ends have it, rdma refuses to "
+                "start without, and fabric does so without a provider of libfabric");
   syntax.choice("--stdin", {"0", "none"}, options->input, "The rank that reads standard input");
   // Bounds a job that hangs; no gain in speed. Off, since ferry cannot know how long a job needs.
   // Give it in tests, and where no scheduler sets a limit. No journal entry.

@@ -2,8 +2,10 @@
 
 #include <sys/mman.h>
 #include <sys/stat.h>
+#include <unistd.h>
 
 #include "base/mapping_hint.h"
+#include "base/transient.h"
 
 namespace ferry::link {
 
@@ -16,6 +18,13 @@ Result<SharedMemory> SharedMemory::map(int memory) {
   if (start == MAP_FAILED) return fail_errno("cannot map a link's memory");
   madvise(start, bytes, MADV_DONTFORK);
   return SharedMemory({static_cast<std::byte*>(start), bytes});
+}
+
+Result<SharedMemory> SharedMemory::make_transient(std::size_t bytes) {
+  const Fd memory(memfd_create(transient_memfd_name, MFD_CLOEXEC));
+  if (!memory || ftruncate(memory.get(), static_cast<off_t>(bytes)) != 0)
+    return fail_errno("cannot make a link's memory");
+  return map(memory.get());
 }
 
 SharedMemory::~SharedMemory() {

@@ -8,6 +8,10 @@ namespace ferry::link {
 class SharedMemory {
  public:
   static Result<SharedMemory> map(int memory);
+
+  // Memory of this process alone, which no move reads. It must be gone before a freeze.
+  static Result<SharedMemory> make_transient(std::size_t bytes);
+
   SharedMemory(SharedMemory&& other) noexcept : bytes_(std::exchange(other.bytes_, {})) {}
   ~SharedMemory();
 

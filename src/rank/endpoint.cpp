@@ -13,7 +13,7 @@
 #include "base/text.h"
 #include "base/timeouts/rank.h"
 #include "image/guest/kept_descriptors.h"
-#include "link/rdma/verbs.h"
+#include "link/fabric/device.h"
 #include "protocol/report.h"
 #include "protocol/topic.h"
 #include "rank/engine/engine.h"
@@ -85,7 +85,7 @@ void linger_at_exit(int status, void* argument) {
 RdmaOptions read_rdma_options(std::uint32_t size) {
   const std::string_view kind = std::getenv(protocol::link_variable) ?: "auto";
   if (kind == "tcp" || size == 1) return {};
-  return {link::rdma::make_verbs_driver(link::rdma::read_settings(std::getenv)), kind == "rdma"};
+  return {link::fabric::choose_driver(kind, std::getenv), kind != "auto"};
 }
 
 // An upgrade may have replaced this library since the agent started.

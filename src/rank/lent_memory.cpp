@@ -12,7 +12,7 @@
 #include "base/mapping_hint.h"
 #include "base/transient.h"
 #include "image/lent_memfd.h"
-#include "rank/own_descriptor.h"
+#include "base/own_descriptor.h"
 #include "rank/replay/log.h"
 
 namespace ferry::rank {

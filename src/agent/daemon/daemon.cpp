@@ -14,8 +14,8 @@
 #include "image/cpu/features.h"
 #include "image/disk_identity.h"
 #include "image/local/disks.h"
+#include "link/fabric/device.h"
 #include "link/rdma/loopback.h"
-#include "link/rdma/verbs.h"
 #include "net/echo.h"
 #include "net/interfaces.h"
 #include "net/port_owner.h"
@@ -24,19 +24,18 @@ namespace ferry::agent {
 namespace {
 
 std::optional<protocol::Declined> check_rdma(const protocol::JobSpec& spec) {
-  if (spec.link != "rdma" || spec.parts.empty()) return std::nullopt;
+  if (spec.link == "auto" || spec.link == "tcp" || spec.parts.empty()) return std::nullopt;
   const auto find_variable = [&](const std::string& name) -> const char* {
     for (const std::string& entry : spec.parts.front().environment) {
       if (entry.starts_with(name + "=")) return entry.c_str() + name.size() + 1;
     }
     return nullptr;
   };
-  const auto driver = link::rdma::make_verbs_driver(link::rdma::read_settings(find_variable));
+  const auto driver = link::fabric::choose_driver(spec.link, find_variable);
   const Result<> usable = link::rdma::check_device(*driver);
   if (usable) return std::nullopt;
   return protocol::Declined{
-      fmt::format("--link rdma needs RDMA on every node, but {}; or use "
-                  "--link auto",
+      fmt::format("--link {} needs {} on every node, but {}; or use --link auto", spec.link, spec.link == "rdma" ? "RDMA" : "a provider of libfabric",
                   usable.error().message)};
 }
 

@@ -47,7 +47,7 @@ bool Connection::read(Sink& sink) {
 }
 
 void Connection::post(const Write& write) {
-  has_written_ = true;
+  ++writes_;
   if (failure_ == nullptr && !queue_pair_->post_write(write)) fail_with("the card took no write");
 }
 
@@ -64,7 +64,7 @@ void Connection::on_completion(const Completion& completion) {
 }
 
 void Connection::on_arrival(std::uint32_t immediate) {
-  has_heard_ = true;
+  ++arrivals_;
   if (!window_.on_arrival(immediate)) return fail_with("the peer wrote beyond its credit");
   if (++used_receives_ < receive_batch) return;
   if (!queue_pair_->post_receives(std::exchange(used_receives_, 0)))

@@ -25,9 +25,9 @@ class Connection {
   bool read(Sink& sink);
   bool has_input() const { return window_.next_record().bytes > 0; }
 
-  // At any time since connect().
-  bool has_written() const { return has_written_; }
-  bool has_heard() const { return has_heard_; }
+  // How many writes since connect(): this end's, and those of the peer that have arrived.
+  std::uint64_t writes() const { return writes_; }
+  std::uint64_t arrivals() const { return arrivals_; }
 
   void on_completion(const Completion& completion);
 
@@ -46,8 +46,8 @@ class Connection {
   PortAddress peer_;
   ByteView last_write_;
   std::uint32_t used_receives_ = 0;  // less than receive_batch
-  bool has_written_ = false;
-  bool has_heard_ = false;
+  std::uint64_t writes_ = 0;
+  std::uint64_t arrivals_ = 0;
   const char* failure_ = nullptr;
 };
 

@@ -1,5 +1,5 @@
-// What the RDMA link needs from a card. verbs.cpp implements it on libibverbs, and the tests in
-// memory.
+// What the RDMA link needs from a card. verbs.cpp implements it on libibverbs, link/fabric on
+// libfabric, and the tests in memory.
 #pragma once
 
 #include <array>
@@ -34,6 +34,8 @@ struct PortAddress {
   auto operator<=>(const PortAddress&) const = default;
 };
 
+using EndpointName = std::array<std::uint8_t, 128>;
+
 // All that a peer needs to connect to a queue pair and write into its ring.
 struct Address {
   PortAddress port;
@@ -43,6 +45,8 @@ struct Address {
   std::uint64_t ring_address = 0;
   std::uint32_t ring_key = 0;
   std::uint32_t ring_bytes = 0;
+  std::uint64_t network = 0;  // two ends can talk only if it is equal; 0 for verbs
+  EndpointName endpoint{};    // only for libfabric
 };
 
 // Copies a part of the send ring to the same offset in the peer's receive ring. The peer gets a
@@ -89,7 +93,7 @@ class Device {
   virtual std::size_t poll(std::span<Completion> completions) = 0;
 
   // Makes one of the descriptors readable at the next completion. A failure of the device does that
-  // unasked.
+  // unasked. An event may also come without a cause. An unused descriptor is -1.
   virtual void request_event() = 0;
   virtual std::array<int, 2> descriptors() const = 0;
 

@@ -1,6 +1,7 @@
 // How the two ends of a socket agree on RDMA. Both do the same:
 //
-// 1. Send an Offer, and read the peer's. If either has no ring, the link is TCP.
+// 1. Send an Offer, and read the peer's. If either has no ring, or their networks differ, the link
+//    is TCP.
 // 2. Connect the queue pair, send a byte that says whether that worked, and read the peer's. Unless
 //    both have worked, the link is TCP.
 //
@@ -56,7 +57,8 @@ class Handshake final : public Link {
 
   ReadResult on_offer() {
     const Offer offer = decode<Offer>(answer_).value();
-    if (offer.ring_bytes == 0) connection_.reset();
+    if (offer.ring_bytes == 0 || (connection_ && offer.network != connection_->address().network))
+      connection_.reset();
     if (!connection_) return ReadResult::replaced;
     if (!transport_.connect(*connection_, offer)) connection_.reset();
     exchange(encode(connection_ != nullptr));

@@ -48,6 +48,8 @@ ibv_device* find_current(const Verbs& verbs, const DeviceList& list, const std::
   return nullptr;
 }
 
+}  // namespace
+
 // The library takes a device for one that it knows if the kernel has given it the same index, and
 // keeps the old name and driver. That is the usual case after a move. It forgets a device that is
 // missing from one listing.
@@ -56,8 +58,6 @@ void forget_devices(const Verbs& verbs) {
   list_devices(verbs);
   rdma_devices_are_hidden = false;
 }
-
-}  // namespace
 
 Result<const Verbs*> load_verbs() {
   static constinit std::optional<Verbs> verbs;

@@ -38,9 +38,9 @@ struct Verbs {
 template <class Object>
 using Owned = std::unique_ptr<Object, int (*)(Object*)>;
 
-// Loads the library and its drivers, unless that is done. Only one thread at a time may call these
-// two.
+// Loads the library and its drivers, unless that is done. Only one thread at a time may call these.
 Result<const Verbs*> load_verbs();
+void forget_devices(const Verbs& verbs);
 Result<Owned<ibv_context>> open_context(const Verbs& verbs, const std::string& device);
 
 }  // namespace ferry::link::rdma

@@ -4,7 +4,6 @@
 #include <sys/mman.h>
 
 #include <cstring>
-#include <functional>
 
 #include "base/bytes.h"
 
@@ -18,16 +17,9 @@ std::byte* page_of(std::uintptr_t address) {
   return reinterpret_cast<std::byte*>(address / page_bytes * page_bytes);
 }
 
-void for_each_part_of_rdma_core(std::function<void(const dl_phdr_info&)> visit) {
-  dl_iterate_phdr(
-      [](dl_phdr_info* object, std::size_t, void* argument) {
-        const std::string_view path = object->dlpi_name;
-        const auto has = [&](std::string_view part) { return path.find(part) != path.npos; };
-        if (has("/libibverbs.so") || has("/libnl-") || has("-rdmav"))
-          (*static_cast<decltype(visit)*>(argument))(*object);
-        return 0;
-      },
-      &visit);
+bool is_part_of_rdma_core(std::string_view path) {
+  const auto has = [&](std::string_view part) { return path.find(part) != path.npos; };
+  return has("/libibverbs.so") || has("/libnl-") || has("-rdmav");
 }
 
 // If a step fails, the file stays mapped.
@@ -43,11 +35,13 @@ void replace_by_copy(MutableByteView pages, ElfW(Word) flags) {
     munmap(copy, pages.size());
 }
 
+}  // namespace
+
 // The gaps between the segments map the file too. The loadable segments are listed first.
-void replace_by_copies(const dl_phdr_info& object) {
+void replace_by_copies(const Object& object) {
   std::byte* last_end = nullptr;
-  for (const ElfW(Phdr) & segment : std::span(object.dlpi_phdr, object.dlpi_phnum)) {
-    const std::uintptr_t address = object.dlpi_addr + segment.p_vaddr;
+  for (const ElfW(Phdr) & segment : object.segments) {
+    const std::uintptr_t address = object.base + segment.p_vaddr;
     std::byte* const start = page_of(address);
     if (segment.p_type == PT_GNU_RELRO)
       mprotect(start, page_of(address + segment.p_memsz) - start, PROT_READ);
@@ -59,15 +53,14 @@ void replace_by_copies(const dl_phdr_info& object) {
   }
 }
 
-}  // namespace
-
 LibraryCopies::LibraryCopies() {
-  for_each_part_of_rdma_core([&](const dl_phdr_info& object) { known_.insert(object.dlpi_addr); });
+  for (const Object& object : list_objects()) known_.insert(object.base);
 }
 
 LibraryCopies::~LibraryCopies() {
-  for_each_part_of_rdma_core([&](const dl_phdr_info& object) {
-    if (!known_.contains(object.dlpi_addr)) replace_by_copies(object);
+  find_object([&](const Object& object) {
+    if (!known_.contains(object.base) && is_part_of_rdma_core(object.path)) replace_by_copies(object);
+    return false;
   });
 }
 

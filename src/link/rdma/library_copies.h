@@ -6,7 +6,12 @@
 #include <cstdint>
 #include <set>
 
+#include "base/loaded_objects.h"
+
 namespace ferry::link::rdma {
+
+// No other thread may be using the object.
+void replace_by_copies(const Object& object);
 
 // Its destructor replaces those parts of rdma-core that were loaded during its life. What the
 // program had loaded stays as it is.

@@ -2,7 +2,7 @@
 #include <poll.h>
 #include <sys/socket.h>
 
-#include <algorithm>
+#include <bit>
 
 #include "base/timeouts/network.h"
 #include "link/rdma/transport.h"
@@ -10,9 +10,8 @@
 namespace ferry::link::rdma {
 namespace {
 
-// What the socket carries, a byte at a time.
-constexpr char probe_mark = 0;
-constexpr char written_mark = 1;  // once: its sender has written to the queue pair
+// What the socket carries: how many writes its sender has made.
+using WriteCount = std::uint64_t;
 
 class RdmaLink final : public Link {
  public:
@@ -46,31 +45,38 @@ class RdmaLink final : public Link {
 
   // A link without credit has nothing in flight, so only TCP can notice that the peer is gone.
   bool probe() override {
-    tell(probe_mark);
+    tell_writes();
     return true;
   }
 
-  // If another card has the peer's address, it may acknowledge writes that never reach the peer. So
-  // the peer must hear of them another way. A peer that is stopped, or has nothing to say, writes
-  // nothing and is not doubted.
+  // If another card has the peer's address, it may acknowledge writes that never reach the peer, and
+  // a provider of libfabric may retry for ever. So the peer must hear of the writes another way. A
+  // peer that is stopped, or has nothing to say, writes nothing and is not doubted.
   void tick() override {
-    if (connection_->has_written() && !has_told_written_) has_told_written_ = tell(written_mark);
-    if (!peer_has_written_ || connection_->has_heard()) return;
-    transport_.poll_all();
-    if (!connection_->has_heard() &&
-        silent_ticks_++ * timeouts::channel_probe > timeouts::link_silence)
-      connection_->fail_with("the peer's writes do not arrive; has another card its address?");
+    if (connection_->writes() != told_writes_) tell_writes();
+    if (connection_->arrivals() < peers_writes_) transport_.poll_all();
+    const std::uint64_t arrivals = connection_->arrivals();
+    if (std::exchange(arrivals_at_tick_, arrivals) != arrivals || arrivals >= peers_writes_)
+      silent_ticks_ = 0;
+    else if (silent_ticks_++ * timeouts::channel_probe > timeouts::link_silence)
+      connection_->fail_with(arrivals == 0 ? "the peer's writes do not arrive; has another card its address?" : "the peer's writes no longer arrive");
   }
 
  private:
-  bool tell(char mark) { return send(socket(), &mark, 1, MSG_NOSIGNAL | MSG_DONTWAIT) == 1; }
+  void tell_writes() {
+    const WriteCount count = connection_->writes();
+    const ssize_t result = send(socket(), &count, sizeof count, MSG_NOSIGNAL | MSG_DONTWAIT);
+    if (result == sizeof count) told_writes_ = count;
+    else if (result > 0) shutdown(socket(), SHUT_RDWR);
+  }
 
   // The peer's last records may have arrived since the card was polled.
   void look_at_socket() {
-    std::array<char, 64> marks;
     ssize_t result = 0;
-    while ((result = recv(socket(), marks.data(), marks.size(), MSG_DONTWAIT)) > 0)
-      peer_has_written_ |= std::ranges::count(std::span(marks).first(result), written_mark) > 0;
+    while ((result = recv(socket(), &count_[count_bytes_], count_.size() - count_bytes_, MSG_DONTWAIT)) > 0) {
+      count_bytes_ = (count_bytes_ + result) % count_.size();
+      if (count_bytes_ == 0) peers_writes_ = std::bit_cast<WriteCount>(count_);
+    }
     hung_up_ |= result == 0 || errno != EAGAIN;
     if (hung_up_) transport_.poll_all();
   }
@@ -78,9 +84,12 @@ class RdmaLink final : public Link {
   Transport& transport_;
   const Transport::OwnedConnection connection_;
   bool hung_up_ = false;
-  bool has_told_written_ = false;
-  bool peer_has_written_ = false;
-  int silent_ticks_ = 0;  // since peer_has_written_
+  WriteCount told_writes_ = 0;
+  WriteCount peers_writes_ = 0;
+  std::array<std::byte, sizeof(WriteCount)> count_{};  // the one that is being read
+  std::size_t count_bytes_ = 0;
+  std::uint64_t arrivals_at_tick_ = 0;
+  int silent_ticks_ = 0;  // in a row, with writes missing and none arriving
 };
 
 }  // namespace

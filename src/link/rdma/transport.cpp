@@ -63,7 +63,7 @@ Result<> Transport::open_device() {
   device_ = FERRY_TRY(driver_->open());
   for (const int descriptor : device_->descriptors()) {
     epoll_event event{.events = EPOLLIN};
-    if (epoll_ctl(epoll_, EPOLL_CTL_ADD, descriptor, &event) != 0)
+    if (descriptor >= 0 && epoll_ctl(epoll_, EPOLL_CTL_ADD, descriptor, &event) != 0)
       return fail_errno("cannot watch {}", device_->name());
   }
   report_(device_->name(), "");

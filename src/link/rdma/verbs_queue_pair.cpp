@@ -1,16 +1,14 @@
 #include "link/rdma/verbs_queue_pair.h"
 
 #include <endian.h>
-#include <sys/mman.h>
 #include <unistd.h>
 
 #include <bit>
 
 #include "base/fd.h"
-#include "base/mapping_hint.h"
 #include "base/random.h"
 #include "base/timeouts/network.h"
-#include "base/transient.h"
+#include "link/shared_memory.h"
 
 namespace ferry::link::rdma {
 namespace {
@@ -38,36 +36,6 @@ std::uint32_t bytes_of(ibv_mtu mtu) {
   return 128U << mtu;
 }
 
-// The rings are a transient mapping. So no pre-copy or snapshot reads them, and a freeze fails
-// unless they are gone.
-class Rings {
- public:
-  Rings() = default;
-  Rings(const Rings&) = delete;
-  ~Rings() {
-    if (!mapping_.empty()) munmap(mapping_.data(), mapping_.size());
-  }
-
-  Result<> map(std::size_t ring_bytes) {
-    const std::size_t bytes = 2 * ring_bytes;
-    const Fd memory(memfd_create(transient_memfd_name, MFD_CLOEXEC));
-    if (!memory || ftruncate(memory.get(), static_cast<off_t>(bytes)) != 0)
-      return fail_errno("cannot make the memory for a ring");
-    void* const start =
-        mmap(next_mapping_hint(bytes), bytes, PROT_READ | PROT_WRITE, MAP_SHARED, memory.get(), 0);
-    if (start == MAP_FAILED) return fail_errno("cannot map a ring");
-    madvise(start, bytes, MADV_DONTFORK);
-    mapping_ = {static_cast<std::byte*>(start), bytes};
-    return {};
-  }
-
-  MutableByteView send() const { return mapping_.first(mapping_.size() / 2); }
-  MutableByteView receive() const { return mapping_.last(mapping_.size() / 2); }
-
- private:
-  MutableByteView mapping_;
-};
-
 // Each has a protection domain of its own, so the key of another ring is useless on it.
 class VerbsQueuePair final : public QueuePair {
  public:
@@ -75,12 +43,14 @@ class VerbsQueuePair final : public QueuePair {
       : port_(port), verbs_(port.verbs), id_(std::uint64_t{connection} << 32) {}
 
   Result<> create(std::uint32_t ring_bytes) {
-    FERRY_TRY(rings_.map(ring_bytes));
+    rings_.emplace(FERRY_TRY(SharedMemory::make_transient(2 * std::size_t{ring_bytes})));
+    send_ring_ = rings_->bytes().first(ring_bytes);
+    receive_ring_ = rings_->bytes().last(ring_bytes);
     domain_.reset(verbs_.alloc_pd(port_.completion_queue->context));
     if (!domain_) return fail_to_make("a protection domain", port_.port);
-    FERRY_TRY(pin(send_region_, rings_.send(), 0));
+    FERRY_TRY(pin(send_region_, send_ring_, 0));
     FERRY_TRY(
-        pin(receive_region_, rings_.receive(), IBV_ACCESS_LOCAL_WRITE | IBV_ACCESS_REMOTE_WRITE));
+        pin(receive_region_, receive_ring_, IBV_ACCESS_LOCAL_WRITE | IBV_ACCESS_REMOTE_WRITE));
     FERRY_TRY(create_queue_pair());
     return enter({.qp_state = IBV_QPS_INIT,
                   .qp_access_flags = IBV_ACCESS_REMOTE_WRITE,
@@ -93,9 +63,9 @@ class VerbsQueuePair final : public QueuePair {
             .mtu_bytes = bytes_of(port_.attributes.active_mtu),
             .queue_pair = queue_pair_->qp_num,
             .first_packet = first_packet_,
-            .ring_address = reinterpret_cast<std::uintptr_t>(rings_.receive().data()),
+            .ring_address = reinterpret_cast<std::uintptr_t>(receive_ring_.data()),
             .ring_key = receive_region_->rkey,
-            .ring_bytes = static_cast<std::uint32_t>(rings_.receive().size())};
+            .ring_bytes = static_cast<std::uint32_t>(receive_ring_.size())};
   }
 
   Result<> connect(const Address& peer) override {
@@ -119,11 +89,11 @@ class VerbsQueuePair final : public QueuePair {
                      IBV_QP_MAX_QP_RD_ATOMIC);
   }
 
-  MutableByteView send_ring() override { return rings_.send(); }
-  ByteView receive_ring() override { return rings_.receive(); }
+  MutableByteView send_ring() override { return send_ring_; }
+  ByteView receive_ring() override { return receive_ring_; }
 
   bool post_write(const Write& write) override {
-    ibv_sge source{reinterpret_cast<std::uintptr_t>(rings_.send().data() + write.offset),
+    ibv_sge source{reinterpret_cast<std::uintptr_t>(send_ring_.data() + write.offset),
                    write.bytes, send_region_->lkey};
     ibv_send_wr request{.wr_id = id_ | write.tag.value_or(0),
                         .sg_list = &source,
@@ -216,7 +186,9 @@ class VerbsQueuePair final : public QueuePair {
   Address peer_;
 
   // Each of these needs those above it.
-  Rings rings_;
+  std::optional<SharedMemory> rings_;
+  MutableByteView send_ring_;
+  MutableByteView receive_ring_;
   Owned<ibv_pd> domain_{nullptr, verbs_.dealloc_pd};
   Owned<ibv_mr> send_region_{nullptr, verbs_.dereg_mr};
   Owned<ibv_mr> receive_region_{nullptr, verbs_.dereg_mr};

@@ -6,7 +6,7 @@
 #include "base/codec.h"
 #include "base/log.h"
 #include "protocol/report.h"
-#include "rank/own_descriptor.h"
+#include "base/own_descriptor.h"
 
 namespace ferry::rank {
 namespace {

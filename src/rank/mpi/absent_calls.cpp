@@ -9,7 +9,7 @@
 #include <utility>
 
 #include "image/guest/search_path.h"
-#include "rank/mpi/loaded_objects.h"
+#include "base/loaded_objects.h"
 #include "rank/symbols.h"
 
 namespace ferry::rank::mpi {

@@ -10,7 +10,7 @@
 #include "protocol/mpi_variables.h"
 #include "rank/export.h"
 #include "rank/mpi/absent_calls.h"
-#include "rank/mpi/loaded_objects.h"
+#include "base/loaded_objects.h"
 #include "rank/mpi/missed_wrappers.h"
 #include "rank/mpi/private_stubs.h"
 #include "rank/own_release.h"

@@ -5,7 +5,7 @@
 
 #include <string_view>
 
-#include "rank/mpi/loaded_objects.h"
+#include "base/loaded_objects.h"
 
 // NOLINTNEXTLINE(bugprone-reserved-identifier,readability-identifier-naming)
 extern "C" [[gnu::weak, gnu::visibility("default")]] void __msan_init();

@@ -2,7 +2,7 @@
 // that says so, but only if that MPI gets as far as to turn to its launcher through this library.
 #pragma once
 
-#include "rank/mpi/loaded_objects.h"
+#include "base/loaded_objects.h"
 
 namespace ferry::rank::mpi {
 

@@ -3,7 +3,7 @@
 // A wrapper cannot tell whose call it has got: after a tail call it returns to another object.
 #pragma once
 
-#include "rank/mpi/loaded_objects.h"
+#include "base/loaded_objects.h"
 
 namespace ferry::rank::mpi {
 

@@ -17,7 +17,7 @@
 #include "rank/background_thread.h"
 #include "rank/endpoint.h"
 #include "rank/export.h"
-#include "rank/own_descriptor.h"
+#include "base/own_descriptor.h"
 #include "rank/pmi/line.h"
 #include "rank/pmi/placement.h"
 #include "rank/pmi/start_up.h"

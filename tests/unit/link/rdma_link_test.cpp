@@ -214,6 +214,18 @@ TEST_F(RdmaLink, TakesTcpIfWritesAreAcknowledgedAndNeverArrive) {
   EXPECT_THAT(two.warnings, ElementsAre(HasSubstr("do not arrive")));
 }
 
+TEST_F(RdmaLink, EndsIfWritesStopArrivingAfterSomeHave) {
+  Pair pair(one, two);
+  ASSERT_TRUE(pair.exchange(10));
+  fabric.change(2, [](Card& card) { card.has_double = true; });
+  pair.near.write(100);
+  for (int ticks = 0; ticks < 7; ++ticks) {
+    for (End* end : {&pair.near, &pair.far}) end->link->tick(), end->read(true);
+  }
+  EXPECT_TRUE(pair.far.has_ended);
+  EXPECT_THAT(two.warnings, ElementsAre(HasSubstr("no longer arrive")));
+}
+
 TEST_F(RdmaLink, DoubtsNeitherAPeerThatWritesNothingNorOneThatReadsNothing) {
   Pair pair(one, two);
   pair.near.write(100);

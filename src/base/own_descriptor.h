@@ -5,7 +5,7 @@
 
 #include "base/fd.h"
 
-namespace ferry::rank {
+namespace ferry {
 
 // A program that has closed a standard descriptor may still use its number, and expects an error.
 inline Fd above_standard(Fd descriptor) {
@@ -14,4 +14,4 @@ inline Fd above_standard(Fd descriptor) {
   return moved ? std::move(moved) : std::move(descriptor);
 }
 
-}  // namespace ferry::rank
+}  // namespace ferry

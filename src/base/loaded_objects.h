@@ -12,7 +12,7 @@
 
 #include "base/bytes.h"
 
-namespace ferry::rank::mpi {
+namespace ferry {
 
 // An object's reference that the loader binds, to a symbol of its own or another's.
 struct Import {
@@ -195,4 +195,4 @@ inline Object object_at(const void* address) {
   return find_object(holds).value_or(Object{});
 }
 
-}  // namespace ferry::rank::mpi
+}  // namespace ferry
