@@ -50,10 +50,13 @@ Finding check_rdma() {
 // Nothing, on a node that has no such card and names no provider.
 std::optional<Finding> check_fabric() {
   using namespace link::rdma;
-  const Result<std::string> provider = run_loopback(link::fabric::choose_driver("fabric", std::getenv));
+  const Result<std::string> provider =
+      run_loopback(link::fabric::choose_driver("fabric", std::getenv));
   if (!provider && provider.error().error_number == ENODEV) return std::nullopt;
   if (!provider) return Finding{"fabric", false, provider.error().message, false};
-  return Finding{"fabric", true, fmt::format("{} carried {} MiB each way in a loopback link; --link fabric uses it", *provider, loopback_bytes / mebibyte)};
+  return Finding{"fabric", true,
+                 fmt::format("{} carried {} MiB each way in a loopback link; --link fabric uses it",
+                             *provider, loopback_bytes / mebibyte)};
 }
 
 bool passes(const Finding& finding) {

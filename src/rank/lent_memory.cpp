@@ -10,9 +10,9 @@
 #include <cstring>
 
 #include "base/mapping_hint.h"
+#include "base/own_descriptor.h"
 #include "base/transient.h"
 #include "image/lent_memfd.h"
-#include "base/own_descriptor.h"
 #include "rank/replay/log.h"
 
 namespace ferry::rank {

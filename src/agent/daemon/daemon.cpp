@@ -34,9 +34,9 @@ std::optional<protocol::Declined> check_rdma(const protocol::JobSpec& spec) {
   const auto driver = link::fabric::choose_driver(spec.link, find_variable);
   const Result<> usable = link::rdma::check_device(*driver);
   if (usable) return std::nullopt;
-  return protocol::Declined{
-      fmt::format("--link {} needs {} on every node, but {}; or use --link auto", spec.link, spec.link == "rdma" ? "RDMA" : "a provider of libfabric",
-                  usable.error().message)};
+  return protocol::Declined{fmt::format(
+      "--link {} needs {} on every node, but {}; or use --link auto", spec.link,
+      spec.link == "rdma" ? "RDMA" : "a provider of libfabric", usable.error().message)};
 }
 
 constexpr std::size_t other_commands_max = 256;

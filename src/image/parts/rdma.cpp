@@ -12,7 +12,8 @@ bool is_verbs_device(std::string_view path) {
   return path.starts_with("/dev/infiniband/uverbs");
 }
 
-// Libraries below libfabric open these, so they have no mark. The program's own shows at the freeze.
+// Libraries below libfabric open these, so they have no mark. The program's own shows at the
+// freeze.
 bool is_fabric_device(std::string_view path) {
   return path.starts_with("/dev/cxi") || path.starts_with("/dev/hfi1");
 }
@@ -36,8 +37,7 @@ class RdmaSource : public SourcePart {
   Result<Claim> claim_mapping(const Inspection& found, const TreeMember& member,
                               const SmapsEntry& entry) override {
     const bool is_device = is_verbs_device(entry.name) || is_fabric_device(entry.name);
-    return is_device && !has_closed_links(found, member) ? Claim::leave_out()
-                                                                           : Claim();
+    return is_device && !has_closed_links(found, member) ? Claim::leave_out() : Claim();
   }
 };
 

@@ -50,7 +50,8 @@ struct Port {
 
 class Pair final : public rdma::QueuePair {
  public:
-  Pair(Port& port, std::uint32_t id, SharedMemory rings) : port_(port), id_(id), rings_(std::move(rings)) {
+  Pair(Port& port, std::uint32_t id, SharedMemory rings)
+      : port_(port), id_(id), rings_(std::move(rings)) {
     port_.pairs[id_] = this;
   }
   ~Pair() override {
@@ -117,7 +118,8 @@ class Pair final : public rdma::QueuePair {
     next_.offset = write.offset;
     next_.immediate = write.immediate;
     next_.ends_write = payload.size() == write.bytes ? 1 : 0;
-    const int result = port_.endpoint->send(peer_, id_, std::as_bytes(std::span(&next_, 1)), payload);
+    const int result =
+        port_.endpoint->send(peer_, id_, std::as_bytes(std::span(&next_, 1)), payload);
     if (result != 0) return result;
     ++next_.sequence;
     ++open_sends_;
@@ -163,8 +165,8 @@ class FabricDevice final : public rdma::Device, Endpoint::Listener {
 
   Result<std::unique_ptr<rdma::QueuePair>> make_queue_pair(std::uint32_t connection,
                                                            std::uint32_t ring_bytes) override {
-    return std::make_unique<Pair>(port_, connection,
-                                  FERRY_TRY(SharedMemory::make_transient(2 * std::size_t{ring_bytes})));
+    return std::make_unique<Pair>(
+        port_, connection, FERRY_TRY(SharedMemory::make_transient(2 * std::size_t{ring_bytes})));
   }
 
   std::size_t poll(std::span<Completion> completions) override {
@@ -176,7 +178,8 @@ class FabricDevice final : public rdma::Device, Endpoint::Listener {
   }
 
   void request_event() override {
-    const itimerspec once{.it_value = {0, std::chrono::nanoseconds(timeouts::fabric_sleep).count()}};
+    const itimerspec once{
+        .it_value = {0, std::chrono::nanoseconds(timeouts::fabric_sleep).count()}};
     timerfd_settime(timer_.get(), 0, &once, nullptr);
   }
 
@@ -192,7 +195,8 @@ class FabricDevice final : public rdma::Device, Endpoint::Listener {
   void advance() {
     health_ = port_.endpoint->poll(*this);
     if (!health_) return request_event();
-    std::erase_if(port_.backlogged, [&](std::uint32_t id) { return port_.pairs.at(id)->send_unsent(); });
+    std::erase_if(port_.backlogged,
+                  [&](std::uint32_t id) { return port_.pairs.at(id)->send_unsent(); });
   }
 
   void on_packet(ByteView packet) override {
@@ -222,7 +226,8 @@ class FabricDriver final : public rdma::Driver {
   // A refused provider or a missing library shows when a link needs them, and is then reported.
   Result<> find_port() override {
     settings_ = choose_settings(find_variable_, is_required_);
-    if (!settings_ && settings_.error().error_number == ENODEV) return tl::unexpected(settings_.error());
+    if (!settings_ && settings_.error().error_number == ENODEV)
+      return tl::unexpected(settings_.error());
     return {};
   }
 
@@ -230,7 +235,8 @@ class FabricDriver final : public rdma::Driver {
     const Settings settings = FERRY_TRY(settings_);
     Fd timer(timerfd_create(CLOCK_MONOTONIC, TFD_NONBLOCK | TFD_CLOEXEC));
     if (!timer) return fail_errno("cannot make a timer");
-    return std::make_unique<FabricDevice>(settings.provider, FERRY_TRY(Endpoint::open(settings)), std::move(timer));
+    return std::make_unique<FabricDevice>(settings.provider, FERRY_TRY(Endpoint::open(settings)),
+                                          std::move(timer));
   }
 
  private:

@@ -17,7 +17,8 @@ constexpr std::size_t peers_max = 16384;
 // Equal on all nodes, unlike std::hash of two builds.
 std::uint64_t fingerprint(ByteView bytes) {
   std::uint64_t hash = 0xcbf29ce484222325;
-  for (const std::byte each : bytes) hash = (hash ^ std::to_integer<unsigned>(each)) * 0x100000001b3;
+  for (const std::byte each : bytes)
+    hash = (hash ^ std::to_integer<unsigned>(each)) * 0x100000001b3;
   return hash;
 }
 
@@ -49,7 +50,8 @@ Result<std::unique_ptr<Endpoint>> Endpoint::open(const Settings& settings) {
 
 Result<> Endpoint::check(std::string_view call, long result) const {
   if (result >= 0) return {};
-  return fail("{} failed on {}: {}", call, info_->fabric_attr->prov_name, describe(static_cast<int>(result)));
+  return fail("{} failed on {}: {}", call, info_->fabric_attr->prov_name,
+              describe(static_cast<int>(result)));
 }
 
 Result<> Endpoint::find_provider(const Settings& settings) {
@@ -65,7 +67,8 @@ Result<> Endpoint::find_provider(const Settings& settings) {
   hints->domain_attr->mr_mode =
       FI_MR_LOCAL | FI_MR_ENDPOINT | FI_MR_ALLOCATED | FI_MR_PROV_KEY | FI_MR_VIRT_ADDR;
   hints->fabric_attr->prov_name = strdup(settings.provider.c_str());
-  const int result = library_->getinfo(FI_VERSION(1, 11), nullptr, nullptr, 0, hints.get(), into(info_));
+  const int result =
+      library_->getinfo(FI_VERSION(1, 11), nullptr, nullptr, 0, hints.get(), into(info_));
   if (result == 0) return {};
   return fail("{} offers no provider {} here ({}); `fi_info -t FI_EP_RDM` lists those that it has",
               settings.library.native(), settings.provider, describe(result));
@@ -78,7 +81,8 @@ Result<> Endpoint::open_objects() {
   FERRY_TRY(check("fi_domain", fi_domain(fabric_.get(), info_.get(), into(domain_), nullptr)));
   FERRY_TRY(check("fi_av_open", fi_av_open(domain_.get(), &table, into(peers_), nullptr)));
   FERRY_TRY(check("fi_cq_open", fi_cq_open(domain_.get(), &entries, into(queue_), nullptr)));
-  FERRY_TRY(check("fi_endpoint", fi_endpoint(domain_.get(), info_.get(), into(endpoint_), nullptr)));
+  FERRY_TRY(
+      check("fi_endpoint", fi_endpoint(domain_.get(), info_.get(), into(endpoint_), nullptr)));
   FERRY_TRY(check("fi_ep_bind", fi_ep_bind(endpoint_.get(), &peers_->fid, 0)));
   FERRY_TRY(check("fi_ep_bind", fi_ep_bind(endpoint_.get(), &queue_->fid, FI_TRANSMIT | FI_RECV)));
   return check("fi_enable", fi_enable(endpoint_.get()));
@@ -86,8 +90,10 @@ Result<> Endpoint::open_objects() {
 
 Result<> Endpoint::register_buffers() {
   constexpr std::size_t count = receive_count + send_count;
-  const MutableByteView all = memory_.emplace(FERRY_TRY(SharedMemory::make_transient(count * sizeof(Buffer)))).bytes();
-  FERRY_TRY(check("fi_mr_reg", fi_mr_reg(domain_.get(), all.data(), all.size(), FI_SEND | FI_RECV, 0, 1, 0, into(region_), nullptr)));
+  const MutableByteView all =
+      memory_.emplace(FERRY_TRY(SharedMemory::make_transient(count * sizeof(Buffer)))).bytes();
+  FERRY_TRY(check("fi_mr_reg", fi_mr_reg(domain_.get(), all.data(), all.size(), FI_SEND | FI_RECV,
+                                         0, 1, 0, into(region_), nullptr)));
   if ((info_->domain_attr->mr_mode & FI_MR_ENDPOINT) != 0) {
     FERRY_TRY(check("fi_mr_bind", fi_mr_bind(region_.get(), &endpoint_->fid, 0)));
     FERRY_TRY(check("fi_mr_enable", fi_mr_enable(region_.get())));
@@ -104,7 +110,8 @@ Result<> Endpoint::read_address() {
   FERRY_TRY(check("fi_getname", fi_getname(&endpoint_->fid, address_.endpoint.data(), &bytes)));
   const std::uint64_t port = fingerprint(std::as_bytes(std::span(address_.endpoint)));
   std::memcpy(address_.port.gid.data(), &port, sizeof port);
-  const std::string network = fmt::format("{} {} {} {}", info_->fabric_attr->prov_name, info_->addr_format,
+  const std::string network =
+      fmt::format("{} {} {} {}", info_->fabric_attr->prov_name, info_->addr_format,
                   info_->ep_attr->protocol, info_->ep_attr->protocol_version);
   address_.network = fingerprint(std::as_bytes(std::span(network)));
   return {};
@@ -113,7 +120,8 @@ Result<> Endpoint::read_address() {
 Result<fi_addr_t> Endpoint::find_peer(const rdma::EndpointName& name) {
   if (const auto known = known_peers_.find(name); known != known_peers_.end()) return known->second;
   fi_addr_t peer = FI_ADDR_NOTAVAIL;
-  if (known_peers_.size() == peers_max || fi_av_insert(peers_.get(), name.data(), 1, &peer, 0, nullptr) != 1)
+  if (known_peers_.size() == peers_max ||
+      fi_av_insert(peers_.get(), name.data(), 1, &peer, 0, nullptr) != 1)
     return fail("{} does not take a peer's address", info_->fabric_attr->prov_name);
   return known_peers_[name] = peer;
 }
@@ -147,7 +155,8 @@ void Endpoint::complete(Listener& listener, void* context, std::size_t bytes, co
     free_sends_.push_back(buffer);
     return listener.on_sent(buffer->sender, failure);
   }
-  if (failure == nullptr) listener.on_packet(std::span(buffer->packet).first(std::min(bytes, packet_bytes)));
+  if (failure == nullptr)
+    listener.on_packet(std::span(buffer->packet).first(std::min(bytes, packet_bytes)));
   unposted_receives_.push_back(buffer);
 }
 

@@ -28,7 +28,8 @@ Loaded& loaded() {
 }
 
 char* get_variable(const char* name) {
-  auto& value = loaded().variables.try_emplace(name, loaded().settings.variable(name)).first->second;
+  auto& value =
+      loaded().variables.try_emplace(name, loaded().settings.variable(name)).first->second;
   return value ? value->data() : nullptr;
 }
 
@@ -60,7 +61,8 @@ int make_sockets(int domain, int type, int protocol, int* ends) {
 // libfabric starts all its providers, and those for RDMA devices open each one that they see.
 ibv_device** list_devices(int* count) {
   if (count != nullptr) *count = 0;
-  const auto verbs = loaded().settings.core_provider() == "efa" ? rdma::load_verbs() : fail("unused");
+  const auto verbs =
+      loaded().settings.core_provider() == "efa" ? rdma::load_verbs() : fail("unused");
   if (!verbs) return errno = ENOSYS, nullptr;
   rdma::forget_devices(**verbs);
   const rdma::LibraryCopies drivers;
@@ -104,8 +106,10 @@ void* replacement_for(std::string_view name) {
 void redirect(void* library) {
   const Object object = object_of(library);
   const auto replace = [&](const Import& import) {
-    const bool is_libfabrics = library != loaded().copy && std::string_view(import.name).starts_with("fi_");
-    void* const target = is_libfabrics ? dlsym(loaded().copy, import.name) : replacement_for(import.name);
+    const bool is_libfabrics =
+        library != loaded().copy && std::string_view(import.name).starts_with("fi_");
+    void* const target =
+        is_libfabrics ? dlsym(loaded().copy, import.name) : replacement_for(import.name);
     if (target != nullptr) object.set(import.word, reinterpret_cast<Elf64_Addr>(target));
   };
   object.for_each_import(object.data_relocations(), replace);
@@ -149,7 +153,8 @@ void adopt(void* library, std::set<std::uintptr_t>& seen, const SignalActions& b
     void* const needed = dlopen(name.data(), RTLD_LAZY | RTLD_NOLOAD);
     if (needed == nullptr) continue;
     adopt(needed, seen, before);
-    if (name.starts_with("libfabric.")) dlclose(needed);  // the MPI library might take it for its own
+    if (name.starts_with("libfabric."))
+      dlclose(needed);  // the MPI library might take it for its own
   }
 }
 

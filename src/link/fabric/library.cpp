@@ -45,7 +45,8 @@ Result<std::unique_ptr<Library>> Library::load(const Settings& settings) {
   std::unique_ptr<Library> library(new Library);
   library->handle_ = load_movable(path.c_str(), RTLD_NOW | RTLD_LOCAL);
   if (library->handle_ == nullptr) return fail("cannot load a copy of libfabric: {}", dlerror());
-  library->destructors_ = {object_of(library->handle_).table<void (*const)()>(DT_FINI_ARRAY), destructors};
+  library->destructors_ = {object_of(library->handle_).table<void (*const)()>(DT_FINI_ARRAY),
+                           destructors};
 #define FERRY_FIND(name)                                                                           \
   library->name = reinterpret_cast<decltype(library->name)>(dlsym(library->handle_, "fi_" #name)); \
   if (library->name == nullptr) return fail("{} lacks fi_" #name, settings.library.native());

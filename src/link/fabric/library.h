@@ -11,7 +11,8 @@
 
 #include "link/fabric/settings.h"
 
-#define FERRY_FABRIC_CALLS(each) each(getinfo) each(freeinfo) each(dupinfo) each(fabric) each(strerror)
+#define FERRY_FABRIC_CALLS(each) \
+  each(getinfo) each(freeinfo) each(dupinfo) each(fabric) each(strerror)
 
 namespace ferry::link::fabric {
 

@@ -94,7 +94,8 @@ Result<fs::path> find_library(const FindVariable& find_variable) {
     const fs::path library = directory / "libfabric.so.1";
     if (directory.is_absolute() && access(library.c_str(), R_OK) == 0) return library;
   }
-  return fail("the node has no libfabric.so.1; install it, or give its path in FERRY_FABRIC_LIBRARY");
+  return fail(
+      "the node has no libfabric.so.1; install it, or give its path in FERRY_FABRIC_LIBRARY");
 }
 
 }  // namespace
@@ -106,14 +107,16 @@ std::optional<std::string> Settings::variable(const char* name) const {
   if (key == "FI_PROVIDER") return core_provider();
   if (key == "I_MPI_OFI_PROVIDER") return std::nullopt;
   // In a rank, this variable leads the MPI library to ferry's own provider.
-  const bool is_replaced = key == "FI_PROVIDER_PATH" &&
-                           std::string_view(find_variable("FI_PROVIDER") ?: "") == protocol::provider_name;
-  const char* const value =
-      find_variable(is_replaced ? (protocol::former_value_prefix + std::string(key)).c_str() : name);
+  const bool is_replaced =
+      key == "FI_PROVIDER_PATH" &&
+      std::string_view(find_variable("FI_PROVIDER") ?: "") == protocol::provider_name;
+  const char* const value = find_variable(
+      is_replaced ? (protocol::former_value_prefix + std::string(key)).c_str() : name);
   return value != nullptr ? std::optional<std::string>(value) : std::nullopt;
 }
 
-Result<Settings> choose_settings(FindVariable find_variable, bool is_required, const fs::path& sysfs) {
+Result<Settings> choose_settings(FindVariable find_variable, bool is_required,
+                                 const fs::path& sysfs) {
   Settings settings{.provider = find_variable(provider_variable) ?: ""};
   if (settings.provider.empty()) settings.provider = FERRY_TRY(provider_of_card(sysfs));
   FERRY_TRY(check_provider(settings, is_required));

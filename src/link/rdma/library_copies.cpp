@@ -59,7 +59,8 @@ LibraryCopies::LibraryCopies() {
 
 LibraryCopies::~LibraryCopies() {
   find_object([&](const Object& object) {
-    if (!known_.contains(object.base) && is_part_of_rdma_core(object.path)) replace_by_copies(object);
+    if (!known_.contains(object.base) && is_part_of_rdma_core(object.path))
+      replace_by_copies(object);
     return false;
   });
 }

@@ -49,9 +49,9 @@ class RdmaLink final : public Link {
     return true;
   }
 
-  // If another card has the peer's address, it may acknowledge writes that never reach the peer, and
-  // a provider of libfabric may retry for ever. So the peer must hear of the writes another way. A
-  // peer that is stopped, or has nothing to say, writes nothing and is not doubted.
+  // If another card has the peer's address, it may acknowledge writes that never reach the peer,
+  // and a provider of libfabric may retry for ever. So the peer must hear of the writes another
+  // way. A peer that is stopped, or has nothing to say, writes nothing and is not doubted.
   void tick() override {
     if (connection_->writes() != told_writes_) tell_writes();
     if (connection_->arrivals() < peers_writes_) transport_.poll_all();
@@ -59,21 +59,26 @@ class RdmaLink final : public Link {
     if (std::exchange(arrivals_at_tick_, arrivals) != arrivals || arrivals >= peers_writes_)
       silent_ticks_ = 0;
     else if (silent_ticks_++ * timeouts::channel_probe > timeouts::link_silence)
-      connection_->fail_with(arrivals == 0 ? "the peer's writes do not arrive; has another card its address?" : "the peer's writes no longer arrive");
+      connection_->fail_with(arrivals == 0
+                                 ? "the peer's writes do not arrive; has another card its address?"
+                                 : "the peer's writes no longer arrive");
   }
 
  private:
   void tell_writes() {
     const WriteCount count = connection_->writes();
     const ssize_t result = send(socket(), &count, sizeof count, MSG_NOSIGNAL | MSG_DONTWAIT);
-    if (result == sizeof count) told_writes_ = count;
-    else if (result > 0) shutdown(socket(), SHUT_RDWR);
+    if (result == sizeof count)
+      told_writes_ = count;
+    else if (result > 0)
+      shutdown(socket(), SHUT_RDWR);
   }
 
   // The peer's last records may have arrived since the card was polled.
   void look_at_socket() {
     ssize_t result = 0;
-    while ((result = recv(socket(), &count_[count_bytes_], count_.size() - count_bytes_, MSG_DONTWAIT)) > 0) {
+    while ((result = recv(socket(), &count_[count_bytes_], count_.size() - count_bytes_,
+                          MSG_DONTWAIT)) > 0) {
       count_bytes_ = (count_bytes_ + result) % count_.size();
       if (count_bytes_ == 0) peers_writes_ = std::bit_cast<WriteCount>(count_);
     }

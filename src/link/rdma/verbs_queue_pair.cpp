@@ -93,8 +93,8 @@ class VerbsQueuePair final : public QueuePair {
   ByteView receive_ring() override { return receive_ring_; }
 
   bool post_write(const Write& write) override {
-    ibv_sge source{reinterpret_cast<std::uintptr_t>(send_ring_.data() + write.offset),
-                   write.bytes, send_region_->lkey};
+    ibv_sge source{reinterpret_cast<std::uintptr_t>(send_ring_.data() + write.offset), write.bytes,
+                   send_region_->lkey};
     ibv_send_wr request{.wr_id = id_ | write.tag.value_or(0),
                         .sg_list = &source,
                         .num_sge = write.bytes > 0 ? 1 : 0,

@@ -5,8 +5,8 @@
 
 #include "base/codec.h"
 #include "base/log.h"
-#include "protocol/report.h"
 #include "base/own_descriptor.h"
+#include "protocol/report.h"
 
 namespace ferry::rank {
 namespace {

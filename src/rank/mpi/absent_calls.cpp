@@ -8,8 +8,8 @@
 #include <string_view>
 #include <utility>
 
-#include "image/guest/search_path.h"
 #include "base/loaded_objects.h"
+#include "image/guest/search_path.h"
 #include "rank/symbols.h"
 
 namespace ferry::rank::mpi {

@@ -6,11 +6,11 @@
 #include <string_view>
 #include <utility>
 
+#include "base/loaded_objects.h"
 #include "image/guest/search_path.h"
 #include "protocol/mpi_variables.h"
 #include "rank/export.h"
 #include "rank/mpi/absent_calls.h"
-#include "base/loaded_objects.h"
 #include "rank/mpi/missed_wrappers.h"
 #include "rank/mpi/private_stubs.h"
 #include "rank/own_release.h"

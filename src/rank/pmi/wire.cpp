@@ -11,13 +11,13 @@
 #include <future>
 
 #include "base/fd.h"
+#include "base/own_descriptor.h"
 #include "base/timeouts/rank.h"
 #include "image/guest/next.h"
 #include "protocol/mpi_variables.h"
 #include "rank/background_thread.h"
 #include "rank/endpoint.h"
 #include "rank/export.h"
-#include "base/own_descriptor.h"
 #include "rank/pmi/line.h"
 #include "rank/pmi/placement.h"
 #include "rank/pmi/start_up.h"
