@@ -183,6 +183,7 @@ class FabricDevice final : public rdma::Device, Endpoint::Listener {
     timerfd_settime(timer_.get(), 0, &once, nullptr);
   }
 
+  bool has_timed_events() const override { return true; }
   std::array<int, 2> descriptors() const override { return {timer_.get(), -1}; }
 
   Result<> take_events() override {

@@ -93,9 +93,12 @@ class Device {
   virtual std::size_t poll(std::span<Completion> completions) = 0;
 
   // Makes one of the descriptors readable at the next completion. A failure of the device does that
-  // unasked. An event may also come without a cause. An unused descriptor is -1.
+  // unasked. An unused descriptor is -1.
   virtual void request_event() = 0;
   virtual std::array<int, 2> descriptors() const = 0;
+
+  // If true, a requested event comes after a short time, whether or not anything has completed.
+  virtual bool has_timed_events() const { return false; }
 
   // Empties the descriptors. An error means that the device can no longer be used.
   virtual Result<> take_events() = 0;

@@ -156,18 +156,24 @@ bool Transport::arm() {
   return !poll();
 }
 
-void Transport::take_events() {
-  if (!device_) return;
-  is_armed_ = false;
+// A timed event is no news. A rank that took it for some would begin to spin again each time.
+bool Transport::take_events() {
+  if (!device_) return true;
   const Result<> taken = device_->take_events();
-  if (taken) return;
+  is_armed_ = taken && count_ > 0 && device_->has_timed_events();
+  if (is_armed_) device_->request_event();
+  if (!taken) lose_device(taken.error().message);
+  return !is_armed_;
+}
+
+void Transport::lose_device(const std::string& reason) {
   for (const Entry& entry : entries_) {
     if (entry.connection != nullptr) entry.connection->fail_with("the device failed");
   }
   if (std::exchange(state_, State::lost) == State::lost) return;
   unreachable_.clear();
   if (count_ == 0) close_device();
-  fall_back(taken.error().message);
+  fall_back(reason);
 }
 
 void Transport::fall_back(const std::string& reason) {

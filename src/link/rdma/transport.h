@@ -61,8 +61,9 @@ class Transport {
   // Call this before a sleep on the epoll. Returns false if there is no need to sleep.
   bool arm();
 
-  // Call this when the epoll has reported one of the device's descriptors.
-  void take_events();
+  // Call this when the epoll has reported one of the device's descriptors. Returns whether a
+  // thread that sleeps must wake, to call arm() again.
+  bool take_events();
 
  private:
   enum class State : std::uint8_t {
@@ -80,6 +81,7 @@ class Transport {
   Result<OwnedConnection> add_connection();
   void release(Connection* connection);
   std::size_t poll_device();
+  void lose_device(const std::string& reason);
   void fall_back(const std::string& reason);
 
   const std::unique_ptr<Driver> driver_;

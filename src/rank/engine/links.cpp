@@ -388,8 +388,7 @@ bool Links::note_signalled_sockets() {
       took_event = true;
     }
   }
-  if (took_event) rdma_.take_events();
-  return took_event;
+  return took_event && rdma_.take_events();
 }
 
 bool Links::serve(Slot& slot, bool without_epoll) {
