@@ -29,7 +29,7 @@ A node that states no slots has room for everything, so with `--borrow-command` 
 
 ## Names return, so files go by roles
 
-The first plan was to record heirs by name, as for [a spare that takes a gone node's place](../docs/later-jobs.md). With two free nodes that fails at once: n1 is given back, and a minute later is lent in place of n2.
+The first plan was to record heirs by name, as for [a spare that takes a gone node's place](../docs/reference/later-jobs.md). With two free nodes that fails at once: n1 is given back, and a minute later is lent in place of n2.
 Then "the files of n1" means two things. So each node of the launch has a *role*, which its successors inherit, and a place that is given back loses its name.
 A group's files go to the machine that has served its role longest. A place on which ranks began is never given to another role, since its list of former machines is how a store finds its way.
 
@@ -54,7 +54,7 @@ Each such allocation asks Slurm whether the first still runs, and the first to s
 | A step started beside a run that had been drained, and found none of the files, which were in that run's store | The step waits for that run's end |
 | Two loops of short steps always held the role's lock between them. No step lasted long enough to be drained, and the owner waited for the whole grace time | The carrier first closes a gate, which new launches have to pass |
 | An older job in the queue got the node that the split gave up. It would do so after each requeue too | After such a requeue the job stays in one allocation. That lost 15 minutes and all protection, so the script now [starts at once](the-scripts-node.md#a-busy-queue) |
-| `make site` failed at its twelfth take, since a later script was refused on a node that had kept its disk | That launch [sets the outdated files aside](../docs/seals.md#a-node-that-was-gone) |
+| `make site` failed at its twelfth take, since a later script was refused on a node that had kept its disk | That launch [sets the outdated files aside](../docs/internals/seals.md#a-node-that-was-gone) |
 | A script got a node again that it had given back, and a file that it had removed since was there again | Such a node was excluded from the end of the run that had left it. That was too late: see below |
 
 ## A node that comes again
@@ -79,3 +79,10 @@ A step gets SIGTERM before it is killed, so one idle step does it. It costs each
 ## Needless requests
 
 A job asked for a node in place of one that nobody wanted. Its root had just changed and had not yet heard of that node's ranks, so the role looked empty. The same happened when agents left at a job's end. A silent node's role now counts as empty only if all ranks are known to be elsewhere.
+
+## How far `make site` has come
+
+pytest's limit of 15 minutes ended the first run with these mends after 83 takes, so the target could never have passed. It now has no such limit, and takes two nodes at a time.
+The next run was stopped for lack of time after more than 100 takes, with no failure. No run of 200 takes has been completed.
+
+With about 80 Slurm tests at once on four CPUs, `test_short_steps_that_overlap_let_the_files_go` missed its grace time of 60 s in four runs of four. The logs of one show no hang: each launch took 9 s or more, and the drain ended just too late.

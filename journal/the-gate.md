@@ -23,6 +23,26 @@ the gate reads the mask after each call, and takes the exemption away when it de
 A selector would also have exempted whatever runs while it is clear, such as a handler or a user's reduction. One exempt instruction has no such window, needs no storage for each thread, and needs no message:
 the gate knows the instruction by the eight bytes after it.
 
+## What it costs
+
+These trials are rough. They ran on four CPUs of a machine with a load above 100, as an ordinary user. Two ranks exchanged 1 KiB over TCP, with the drain held between two waves. Each figure is one run's median, in µs.
+
+| | No gate | The chosen gate | `PTRACE_SYSCALL` alone |
+|---|---|---|---|
+| One exchange | 13, 16, 13 | 103, 21, 21 | 198, 329, 168 |
+| `getppid`, which passes | 0.25 | 113, 105, 77 | 44, 52, 48 |
+| `access` on a shared file system | 1.0 | 3,553, 1,878, 1,335 | 1,941, 476, 719 |
+
+The run with 103 µs was not explained. A path is dear because its lookup starts a thread, which had to wait for a CPU.
+A rank that sends 40,000 messages a second would run several times slower under `PTRACE_SYSCALL` alone, for the whole length of the waves. So ferry does not choose waves behind such a gate by itself.
+Ranks that talk over RDMA make far fewer calls, and might still gain. That was not measured.
+
+MPICH 5 is a miss. It calls the C library's `sched_yield` in its own loop of waiting, about four times in each exchange, and that instruction is not exempt. An exchange took 456, 429 and 333 µs behind the gate, and 13 without,
+at a load of about 50. Intel MPI and Open MPI 4 and 5 make no such call by default. The kernel exempts only one range of addresses, so there are two remedies, of which neither was built.
+A wrapper of `sched_yield` would be one more wrapper of the C library. Or the library could make its own calls through the instruction in the C library's `sched_yield`, which would make every profile lie.
+
+LAMMPS, with its log and a dump open on the node's disk, ran for three seconds between two waves without a held call.
+
 ## What passes
 
 The first plan judged each use of a descriptor. That needs a table of who has which file, at both nodes, kept current. It is smaller to check once, when all gates are closed, that no written file has two ranks,
@@ -40,9 +60,16 @@ A job that opens a file on NFS during its waves therefore gets a plain copy of t
 The kernel allows one tracer for each thread, and each freeze used to start its own. To detach the gate and attach the freeze would let a held thread run in between. So the gate keeps the tracer's thread, and
 `Tracee` takes threads from the gate where it would attach, and gives them back where it would detach. Pre-copy's short stops, an abort and the arrival at the destination are then gated with no code of their own.
 
+## The tests
+
+`tests/system/test_gate.py` has ranks that write, read, rename, lock and list each other's files, and connect to each other's socket, between two waves. Without the gate the reader misses the file.
+Each of three safeguards was also taken out in turn: the look at the signal mask, the repair of `EINTR`, and the hold in the interrupted state. Each time exactly one of the `ClosedGate` unit tests failed.
+
 ## Wrong guesses
 
 - Tracing was thought to be invisible. But the kernel discards an ignored signal early only for a thread that is not traced. A `SIGWINCH` or `SIGCHLD` thus ends a gated `epoll_wait` with `EINTR`.
   The first answer was to hold such a thread. That could have held the library's own thread, without which the rank cannot flush. The gate now repairs the call at once, with the code that a freeze uses.
 - A thread that sleeps in `flock` when the gate closes was first rewound like a new call. A signal that came while it was held would then have run its handler before the call, and not ended it. It is now held in the interrupted state.
+- A held thread was thought to keep nobody else waiting. But a handler that opens a checkpoint file may have interrupted the library, whose lock it then keeps. In two of four trials the rank could not flush, and after 5 s its mate had to come back.
+  With such a rank on each node, neither could have moved. The gate now blocks a signal that comes between calls, and unblocks it before the thread's next call or stop. None of eight further trials stalled. A signal that interrupts a call still runs at once, which leaves the few calls that the library makes under its lock without the exemption.
 - A test with a timer of 2 ms failed in every run, and the gate was blamed. The fault was [older, and in every stop](bugs/stop-under-quick-timer.md).

@@ -103,6 +103,7 @@ struct Checkpointer::State : LeavingRank {
     children_marks_bytes = 0;
     for (const Image& each : image->processes)
       children_marks_bytes += each.cpu_times.children.peak_resident_kibibytes * kibibyte;
+    memory().on_captured();
     return {};
   }
 
@@ -117,6 +118,7 @@ struct Checkpointer::State : LeavingRank {
   }
 
   void resume() {
+    memory().end_check();
     freezer.thaw();
     for (const auto& part : std::views::reverse(parts)) part->resume();
     image.reset();
@@ -135,7 +137,9 @@ Checkpointer::Checkpointer(Process& process, AcceptedLosses accepted, FreeMemory
   process.state().accepted = std::move(accepted);
 }
 
-Checkpointer::~Checkpointer() = default;
+Checkpointer::~Checkpointer() {
+  state_->memory().end_check();
+}
 
 void Checkpointer::set_survey(const std::shared_ptr<HostSurvey>& survey) {
   state_->process.shared_survey = survey;
@@ -145,7 +149,8 @@ void Checkpointer::leave_with(std::shared_ptr<GroupMemoryDeparture> group_memory
   state_->group_memory = std::move(group_memory);
 }
 
-Result<Manifest> Checkpointer::inspect() {
+Result<Manifest> Checkpointer::inspect(bool is_dry_run) {
+  state_->is_dry_run = is_dry_run;
   FERRY_TRY(on_side(Side::source, state_->process.identity));
   Result<Inspection> outcome = state_->inspect_running();
   for (int looks = 1; !outcome && looks < looks_max; ++looks) {
@@ -178,6 +183,18 @@ Result<> Checkpointer::send_ahead(Streams streams, PrecopyProgress& precopy_prog
   FERRY_CHECK(!state_->freezer.is_stopped() && !streams.empty());
   for (const auto& part : std::views::reverse(state_->parts))
     FERRY_TRY(part->send_ahead(streams, precopy_progress, tracking));
+  if (precopy_progress.started) state_->observe();
+  return {};
+}
+
+// Memory goes last, since its chase lasts until the freeze.
+Result<> Checkpointer::chase(Streams streams, PrecopyProgress& precopy_progress) {
+  FERRY_CHECK(!state_->freezer.is_stopped() && !streams.empty());
+  for (const auto& part : std::views::reverse(state_->parts)) {
+    if (part.get() != &state_->memory())
+      FERRY_TRY(part->send_ahead(streams, precopy_progress, Tracking::inexact));
+  }
+  FERRY_TRY(state_->memory().chase(streams, precopy_progress));
   if (precopy_progress.started) state_->observe();
   return {};
 }
@@ -256,6 +273,7 @@ Bytes Checkpointer::late_signals() {
 
 void Checkpointer::abandon() {
   state_->freezer.abandon();
+  for (const auto& part : state_->parts) part->abandon();
 }
 
 void Checkpointer::thaw() {

@@ -1,6 +1,8 @@
 #include "agent/moves/drain_driver.h"
 
+#include "agent/home/store_log.h"
 #include "agent/memory/memory.h"
+#include "agent/moves/gpu_cargo.h"
 #include "agent/moves/rank_profile.h"
 #include "agent/moves/source/cpu_share.h"
 #include "base/log.h"
@@ -63,6 +65,11 @@ void DrainDriver::on_recall_ended(NodeId from, const drain::RecallEnded& answer)
   move_context_.on_change();
 }
 
+void DrainDriver::on_gate_held() {
+  machine_.on_gate_held();
+  move_context_.on_change();
+}
+
 bool DrainDriver::advance() {
   for (OutgoingTransfer& transfer : transfers_) {
     for (auto& [outcome, found_child] : transfer.take_attempts()) {
@@ -103,19 +110,23 @@ drain::NodeState DrainDriver::sample() const {
   drain::NodeState node{.sees_every_rank = move_context_.tree.sees_every_rank()};
   for (const protocol::RankReport& report : move_context_.ranks.reports()) {
     if (!report.exited) node.running[report.rank] = report;
+    if (move_context_.gates.is_closed(report.rank)) node.parted.insert(report.rank);
     node.has_exited_ranks |= report.exited;
   }
   node.is_rolled = move_context_.is_rolled;
   for (const auto& [rank, transfer] : move_context_.leaving)
     node.leaving[rank] = transfer->state_of(rank);
   node.local_files = move_context_.local_files;
+  node.local_files.file_work += gpu_cargo(move_context_).file_work;
   node.link_limit = link_limit_;
   node.known_link_bytes_per_second = move_context_.link_bytes_per_second;
   node.known_slowdown = move_context_.slowdown;
   node.memory_bytes = [this](Rank rank) {
     const auto process = move_context_.ranks.process(rank);
     return private_memory_bytes(move_context_.ranks.find(rank)->pid) +
-           (process ? process->group_memory()->size().share_bytes : 0);
+           (process
+                ? process->group_memory()->size().share_bytes + image::gpu::use_of(*process).bytes
+                : 0);
   };
   node.profile = [this](Rank rank) { return transfer_of(rank).profile_of(rank); };
   node.free_memory_bytes = [this] { return move_context_.memory.meter().spare_bytes(); };
@@ -226,9 +237,41 @@ void DrainDriver::act(const drain::WarnOfLateness& warning) {
   move_context_.tree.record(Note{Note::Kind::late, why_late_, true});
 }
 
-void DrainDriver::act(const drain::CloseGate&) {
-  machine_.on_gate_closed("its ranks may share local files");
-  move_context_.on_change();
+void DrainDriver::act(const drain::CloseGate& close) {
+  OutgoingTransfer& first = transfer_of(close.ranks.front());
+  const LocalFilesCargo& cargo = first.local_files_of(close.ranks.front());
+  const auto answer = [this](const std::string& failure) {
+    machine_.on_gate_closed(failure);
+    move_context_.on_change();
+  };
+  if (cargo.owners() != close.ranks) return answer("the ranks have several copies of local files");
+  gated_ = close.ranks;
+  needless_copy_ = cargo.describe_copy(home::StoreStage::obsolete);
+  const auto on_closed = [=, this, alive = std::weak_ptr(alive_),
+                          files = cargo.files()](const Result<>& closed) {
+    if (alive.expired()) return;
+    if (!closed) return answer(closed.error().message);
+    if (std::ranges::any_of(gated_, std::bind_front(&Gates::is_holding, &move_context_.gates))) {
+      move_context_.partings.end(gated_);
+      return answer("a rank keeps using local files");
+    }
+    move_context_.partings.begin(gated_, files);
+    for (const Rank rank : gated_) {
+      move_context_.gates.await_hold(rank, [this, alive] {
+        if (!alive.expired()) on_gate_held();
+      });
+    }
+    answer("");
+  };
+  move_context_.gates.close(gated_, first.machine().move().destination_disks(),
+                            cargo.files()->declared(), close.may_be_slow, on_closed);
+}
+
+void DrainDriver::act(drain::OpenGate open) {
+  move_context_.partings.end(gated_);
+  if (!open.is_copy_needless) return;
+  move_context_.context.store_log->note({needless_copy_});
+  move_context_.on_copy_given_up(needless_copy_.copy);
 }
 
 void DrainDriver::act(const drain::SendRecall& send) {

@@ -94,7 +94,6 @@ struct StartTransfer {
   fence::NodeList node_list;
   DeclaredDirectories declared;
   std::vector<std::vector<Rank>> ties;  // for transfer::Source::tie()
-  bool is_recall = false;               // as in MoveOptions
 };
 // For the rank's whole transfer, except cut_precopy_short and release.
 struct SteerMove {
@@ -137,9 +136,11 @@ struct WarnOfLateness {  // at most once without a signal, and then once with on
 // Until OpenGate, no rank of the group may see that the others have other local files.
 struct CloseGate {  // on_gate_closed(); from then on, on_gate_held() if a rank waits at either node
   std::vector<Rank> ranks;
-  NodeId destination = 0;
+  bool may_be_slow = false;  // the user has asked for waves
 };
-struct OpenGate {};  // the group runs on one node again
+struct OpenGate {                 // the group runs on one node again
+  bool is_copy_needless = false;  // no rank has stayed at the destination, or exited there
+};
 struct SendRecall {  // repeated until the ranks are back, or on_recall_ended()
   NodeId to = 0;
   Recall recall;
@@ -361,7 +362,7 @@ class DrainTask {
   bool begins_recall(const NodeState& node, Instant now);
   Recall make_recall() const;
   void recall(const NodeState& node, Instant now);
-  void end_parting();
+  void end_parting(bool are_all_here);
 
   // completion.cpp
   void complete_if_due(const NodeState& node, Instant now);

@@ -13,6 +13,7 @@
 #include <utility>
 
 #include "base/bytes.h"
+#include "rank/device_memory.h"
 #include "rank/endpoint.h"
 #include "rank/export.h"
 #include "rank/mpi/absent_calls.h"
@@ -134,6 +135,7 @@ int start_library(const char* name, Arguments... arguments) {
     Endpoint::keep_long_messages_eager();
   const int status = original(arguments...);
   pmi::end_start_up();
+  if (!pmi::job_is_native()) watch_for_device_pointers();
   let_malloc_keep_some_memory();
   prepare_unwinder();
   return status;
