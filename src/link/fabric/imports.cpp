@@ -150,7 +150,7 @@ void adopt(void* library, std::set<std::uintptr_t>& seen, const SignalActions& b
   remove_handlers(object, before);
   rdma::replace_by_copies(object);
   for (const std::string_view name : object.needed_names()) {
-    void* const needed = dlopen(name.data(), RTLD_LAZY | RTLD_NOLOAD);
+    void* const needed = dlopen(std::string(name).c_str(), RTLD_LAZY | RTLD_NOLOAD);
     if (needed == nullptr) continue;
     adopt(needed, seen, before);
     if (name.starts_with("libfabric."))

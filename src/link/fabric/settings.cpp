@@ -67,7 +67,7 @@ Result<std::string> provider_of_card(const fs::path& sysfs) {
 Result<> check_provider(const Settings& settings, bool is_required) {
   const std::string core = settings.core_provider();
   for (const auto& [provider, reason] : unsafe_providers) {
-    if (strcasecmp(core.c_str(), provider.data()) == 0)
+    if (strcasecmp(core.c_str(), std::string(provider).c_str()) == 0)
       return fail("ferry does not use the provider {}, since {}", provider, reason);
   }
   // libfabric would read these as a list, or as all providers but one.
@@ -91,7 +91,7 @@ Result<fs::path> find_library(const FindVariable& find_variable) {
       "/usr/lib/x86_64-linux-gnu",
       find_variable("LD_LIBRARY_PATH") ?: "");
   for (const fs::path directory : split(directories, ":")) {
-    const fs::path library = directory / "libfabric.so.1";
+    fs::path library = directory / "libfabric.so.1";
     if (directory.is_absolute() && access(library.c_str(), R_OK) == 0) return library;
   }
   return fail(
