@@ -5,8 +5,8 @@
 
 #include "base/codec.h"
 #include "base/log.h"
+#include "base/own_descriptor.h"
 #include "protocol/report.h"
-#include "rank/own_descriptor.h"
 
 namespace ferry::rank {
 namespace {
