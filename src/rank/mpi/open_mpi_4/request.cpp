@@ -77,6 +77,8 @@ void Request::finish() {
 }
 
 int Request::wait_and_free(ompi_status_public_t* status) {
+  // Open MPI would sleep until the thread that polls hands over a completion that is already here.
+  if (opal_using_threads() && !REQUEST_COMPLETE(this)) progress();
   ompi_request_wait_completion(this);
   if (status != MPI_STATUS_IGNORE) OMPI_COPY_STATUS(status, req_status, false);
   const int error = req_status.MPI_ERROR;
