@@ -54,6 +54,19 @@ The proof avoids each fault of the first attempt.
 
 The fast path has one more comparison for each arriving message, and `MPI_Recv` has a wrapper that writes a few thread-local words. Their cost was not measured.
 
+A second reader (a model) found two kinds of program that this proof made crawl. The seconds are rough, for 120 MB in messages of 2,000 bytes on a busy machine, where the quick reliefs took 4 to 7 s.
+
+| Program | With the proof above | Now | Change |
+|---|---|---|---|
+| The awaited rank polls for a file that the sender writes at its end | 66 s to over 80 s | 15 to 18 s | Messages of under 8 KiB are held only for the first 10 s. `mpirun` fails to end such a program only if its messages are above the eager limit |
+| One thread listens for an idle rank, and another needs a message behind the flood (`mpi/flood-beside-listener`) | Over 80 s under Open MPI 5 | 6 to 7 s | No wait counts with `MPI_THREAD_MULTIPLE` |
+
+Only one of Open MPI's threads polls, so its wait passed for the rank's. The idle rank waited for that rank in turn, and each then vouched for the other for good.
+Programs with threads, and so mpi4py's by default, now have the bound by memory alone. A program that polls a file behind longer messages still gets a relief only every 10 s.
+
+Under Open MPI 4 the second program was slow in 0.3.0 too. Each `MPI_Recv` of a message that had long arrived slept until the listening thread handed the completion over.
+A blocking call now polls once before it sleeps. `MPI_Irecv` with `MPI_Wait` still takes that detour.
+
 ## The copy for the resend
 
 A frame must survive its link, and the obvious ways cost either a copy of every message or a round

@@ -7,8 +7,11 @@
 namespace ferry::rank {
 
 void Backlog::add(Rank sender, std::size_t bytes) {
+  constexpr std::size_t short_bytes_max = 8 * kibibyte;
   bytes_ += bytes;
-  if (is_full()) senders_[sender].lead_bytes += static_cast<std::int64_t>(bytes);
+  if (!is_full()) return;
+  senders_[sender].lead_bytes += static_cast<std::int64_t>(bytes);
+  senders_[sender].sends_short_messages = bytes <= short_bytes_max;
 }
 
 // The lead falls even while the backlog is not full. Otherwise a sender could later be held back
@@ -58,6 +61,9 @@ void Backlog::relieve(bool has_received) {
   has_news_ = true;
   const bool is_due = !has_slow_peers_ || (slow_intervals_ + 1) % slow_intervals == 0;
   if (!has_received && is_due) return relieve_many(&Sender::is_ahead);
+  // Every MPI buffers such messages without limit, and programs count on that.
+  if (!has_received && slow_intervals_ >= slow_intervals)
+    relieve_many(&Sender::is_ahead_with_short_messages);
   relieve_many(&Sender::is_passed_over);
   if (has_received) relieve_one();
 }

@@ -51,13 +51,15 @@ class Backlog {
   struct Sender {
     bool is_ahead() const { return lead_bytes > std::int64_t{64 * kibibyte}; }
     bool is_passed_over() const { return is_ahead() && is_awaited && !is_being_taken_from; }
+    bool is_ahead_with_short_messages() const { return is_ahead() && sends_short_messages; }
 
     // What it has added to a full backlog, less what the program has taken since. Below 0 after
     // a relief.
     std::int64_t lead_bytes = 0;
-    bool was_taken_from = false;       // since its last turn
-    bool is_being_taken_from = false;  // in this interval
-    bool is_awaited = false;           // likewise
+    bool was_taken_from = false;        // since its last turn
+    bool is_being_taken_from = false;   // in this interval
+    bool is_awaited = false;            // likewise
+    bool sends_short_messages = false;  // by the latest that it has added to a full backlog
   };
   using Choice = bool (Sender::*)() const;
 

@@ -79,6 +79,20 @@ TEST_F(BacklogTest, AProgramThatAwaitsSlowPeersGetsRareReliefs) {
   EXPECT_LT(bytes, 80 * mebibyte);
 }
 
+TEST_F(BacklogTest, ShortMessagesAreHeldOnlyUntilTheFirstRareRelief) {
+  const auto pass = [&](Duration time) {
+    for (const Instant end = now + time; now < end;) {
+      for (; !backlog.is_ahead(3); bytes += 4 * kibibyte) backlog.add(3, 4 * kibibyte);
+      backlog.note_slow_peers();
+      pass_interval();
+    }
+  };
+  pass(timeouts::slow_relief_interval);
+  EXPECT_LT(bytes, 40 * mebibyte);
+  pass(5s);
+  EXPECT_GT(bytes, 1024 * mebibyte);
+}
+
 TEST_F(BacklogTest, ABusyProgramGetsOneWindowFromEachSenderInTurn) {
   for (const Rank sender : {1, 2, 1}) {
     backlog.count_received(1);
