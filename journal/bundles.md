@@ -20,7 +20,7 @@ The first three were only reasoned about.
 | Shared boxes, which any rank sends on its own direct link to one of the addressees | Chosen. The sender has frames in the box, and the receiver waits for one |
 
 A bundle is only a short cut. Each frame's own link stays open, and resends what is not acknowledged. So nothing in a move knows of bundles, and none has to arrive.
-The price is that frames can come twice, and acknowledgements out of order. `detours_test.cpp` loses, repeats and reorders them among flushes and broken links. The simulator has no bundles.
+The price is that frames can come twice, and acknowledgements out of order. `detours_test.cpp` loses, repeats and reorders them among flushes, broken links, withheld credit and rendezvous. The simulator has no bundles.
 
 Nobody waits for a box to fill. Each rule that we found for a full box needed to know which step a mate is in, and could stay out of step for good. Ranks that come later put their frames in while the first one writes.
 

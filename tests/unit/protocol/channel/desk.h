@@ -39,6 +39,9 @@ class Desk final : public Host {
     return std::nullopt;
   }
 
+  // In the order in which they were announced. A message that was offered lands later.
+  const std::deque<std::string>& announced() const { return incoming_; }
+
   void tell_agent(const FromRank& message) override { told_.push_back(message); }
   void close_link(Rank peer) override { open[peer] = false; }
   void sent(std::uint8_t /*lane*/, void* /*context*/) override { ++completed_sends; }

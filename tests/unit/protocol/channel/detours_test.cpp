@@ -39,7 +39,11 @@ TEST(Detours, TheLinkResendsALostFrameSoon) {
 
 class RandomPair {
  public:
-  explicit RandomPair(unsigned seed) : chance_(seed) { acquaint(desks_[0], desks_[1]); }
+  explicit RandomPair(unsigned seed) : chance_(seed) {
+    acquaint(desks_[0], desks_[1]);
+    given_[0] = desks_[1].inbox = {"hello"};
+    desks_[0].completed_sends = 1;
+  }
 
   void act() {
     const Rank rank = chance_() % 2;
@@ -50,12 +54,14 @@ class RandomPair {
     if (action < 60)
       return own.channels.send_bundle(peer.rank, as_bytes(std::string(chance_() % 300 + 1, 'x')));
     if (action < 110) return carry_a_detour(own, peer);
+    if (action < 115) return carry_in_place(own, peer);
     if (action < 170) return carry(own, peer, 1 + chance_() % (1 << chance_() % 12));
     if (action < 180)
       return void(own.wire_bytes_max = own.wire[peer.rank].size() + chance_() % 3000);
     if (action < 190) return own.wait(chance_() % 30 * 1ms);
     if (action < 191) return own.channels.on_flush();
     if (action < 192 && own.open[peer.rank]) return own.channels.link_broke(peer.rank);
+    if (action < 194) return set_crowded(own, !own.is_crowded);
     mend(own, peer);
   }
 
@@ -64,6 +70,7 @@ class RandomPair {
     for (int step = 0; step < 1000 && !std::ranges::all_of(desks_, is_settled); ++step) {
       for (Desk& own : desks_) {
         own.wire_bytes_max = SIZE_MAX;
+        set_crowded(own, false);
         mend(own, desks_[1 - own.rank]);
         carry(own, desks_[1 - own.rank]);
         own.wait(10ms);
@@ -72,15 +79,36 @@ class RandomPair {
     for (Desk& own : desks_) {
       ASSERT_FALSE(own.take<Abort>());
       ASSERT_TRUE(is_settled(own));
-      ASSERT_TRUE(desks_[1 - own.rank].inbox == given_[own.rank]);
+      ASSERT_EQ(own.completed_sends, given_[own.rank].size());
+      ASSERT_TRUE(std::ranges::is_permutation(desks_[1 - own.rank].inbox, given_[own.rank]));
+      ASSERT_TRUE(std::ranges::equal(desks_[1 - own.rank].announced(), given_[own.rank]));
       for (const std::string& bundle : own.bundles)
         ASSERT_EQ(bundle.find_first_not_of('x'), bundle.npos);
     }
   }
 
  private:
-  // Credit runs out often, and the counts on the wire wrap.
-  static constexpr Limits limits{.window_bytes = 4000, .first_sequence = UINT32_MAX - 50};
+  // Credit runs out often, some messages go by rendezvous, and the counts on the wire wrap.
+  static constexpr Limits limits{.window_bytes = 4000,
+                                 .eager_bytes = 6000,
+                                 .chunk_bytes = 2500,
+                                 .first_sequence = UINT32_MAX - 50};
+
+  static void set_crowded(Desk& own, bool is_crowded) {
+    own.is_crowded = is_crowded;
+    own.channels.release_credit();
+  }
+
+  static void carry_in_place(Desk& own, Desk& peer) {
+    if (!peer.open[own.rank]) return;
+    std::string& wire = own.wire[peer.rank];
+    const MutableByteView room = peer.channels.receive_target_room(own.rank);
+    const std::size_t bytes = std::min(room.size(), wire.size());
+    if (bytes == 0) return;
+    copy_bytes(as_bytes(wire).first(bytes), room.data());
+    wire.erase(0, bytes);
+    peer.channels.arrived_in_place(own.rank, bytes);
+  }
 
   void send(Desk& own) {
     std::string& text =
