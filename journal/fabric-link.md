@@ -42,3 +42,7 @@ cost 3.96 s of CPU, against 0.56 s on TCP (rough). The transport now renews a ti
 
 `psm3` aborted the prototype when a peer could not be reached, and a peer that moves is such a one. A provider runs inside the rank, so no fallback helps against that.
 We could not call a provider safe that has never run this link. So `auto` takes `cxi`, `efa` or `opx` only if `FERRY_FABRIC_PROVIDER` names it, and `--link fabric` finds the card itself.
+
+## A planted bug
+
+We let the receiver trust the order of arrival, by hand. The drain test on `strict` then failed before its first step, with a malformed frame. No other bug was planted.
