@@ -42,7 +42,7 @@ at a load of about 50. Intel MPI and Open MPI 4 and 5 make no such call by defau
 A wrapper of `sched_yield` would be one more wrapper of the C library. Or the library could make its own calls through the instruction in the C library's `sched_yield`, which would make every profile lie.
 
 So `auto` now tries the closed gates for 0.1 s before the first wave, and counts each rank's yields. A rank that waits for a slower one loses nothing by yielding, so the rank with the fewest decides.
-Over 200, which is about a fifth of the time, the group moves with one commit. The limit is computed from the table above, and was not tuned. This avoids the loss, but such a job does not get the gain of waves.
+Over 200, which is about a fifth of the time, the group moves with one commit. The limit is computed from the table above, and was not tuned. In two rough runs of a program that only exchanges short messages, on a busy machine, it refused both drains of one run and neither of the other. So it may avoid the loss, but such a job does not get the gain of waves.
 MPICH's `MPIR_CVAR_POLLS_BEFORE_YIELD` is 1,000 by default, so it is not what governs a yield in each poll.
 
 LAMMPS, with its log and a dump open on the node's disk, ran for three seconds between two waves without a held call.
@@ -77,6 +77,9 @@ Ranks run the same program, so what holds one usually holds all. If that place i
 
 No list of such places can be known to be whole, so the way back now has an end. After 300 failures while a rank is held, the job ends with 125, unless Ctrl-Z has stopped it.
 Opening the gates instead would give wrong answers. Trying forward and back in turn was rejected on paper, since a late recall could cross the forward move and swap the halves.
+
+One wrong answer was found and is open. The working directory belonged to root, with mode 1777, and each node had a readable file of a third user under the same name.
+After the way back to the first node, the returned rank saw a made-up inode number for that file, and its mate saw the real one. From a store the numbers agreed.
 
 ## The tests
 
