@@ -113,13 +113,12 @@ def test_the_whole_job_script_outlasts_a_node(ferry):
     (user,) = site.users
     (user.home / "bin").mkdir()
     user.write("bin/ocean", f"""#!/bin/sh
-        case "$*" in *400) touch ~/paused; until [ -e ~/go ]; do sleep 0.5; done; esac
+        case "$*" in *300) touch ~/paused; until [ -e ~/go ]; do sleep 0.5; done; esac
         exec {example("ocean")} "$@"\n""")
     job = submit_whole_script(user)
-    wait_until((user.home / "paused").exists, "the second segment")
+    wait_until((user.home / "paused").exists, "the first segment")
     site.set_state("n1", "DRAIN")
-    wait_until(lambda: site.state_of("n1") == "drained", "n1 to be free")
-    site.power_off("n1")
+    site.switch_off_and_on("n1")
     (user.home / "go").touch()
     expect_saved_results(site, job, "1 100 200 300 400 500 600")
 
@@ -128,9 +127,9 @@ def test_the_whole_job_script_outlasts_a_node(ferry):
 def test_the_whole_job_script_goes_on_after_the_last_saved_segment(ferry):
     site = ferry.own(SharedSite(ferry, 4))
     (user,) = site.users
-    type_as(user, "mkdir -p saved/400; ln -s 400 saved/latest",
-            "ferry run -n 6 ocean --restart saved/400/restart --steps 400")
-    expect_saved_results(site, submit_whole_script(user), "500 600")
+    type_as(user, "mkdir -p saved/300; ln -s 300 saved/latest",
+            "ferry run -n 6 ocean --restart saved/300/restart --steps 300")
+    expect_saved_results(site, submit_whole_script(user), "400 500 600")
 
 
 def finish_batch(site, output):
