@@ -14,9 +14,9 @@ Commands that build ferry or change a machine as root are not run. Only ferry's 
 
 **What went wrong.**
 
-- The example model had no restart files, so a script with segments would have been make-believe. It got `--restart`. The test compares the digest after three segments and a lost node with that of one plain run.
+- The example model had no restart files, so a script with segments would have been make-believe. It got `--restart`. The test compares the digest after two segments and a lost node with that of one plain run.
 - The first draft of the script marked a segment as done after it had moved the link `latest`. A kill between the two would have run the segment again with no steps, and emptied its history. The link is now the only mark.
-- One test of the drain and the resubmission took 97 s, partly because `sbatch --wait` polls ever more slowly. They are two tests now, of 54 and 20 s on a busy machine.
+- One test of the drain and the resubmission took 97 s, partly because `sbatch --wait` polls ever more slowly. They are two tests now, of 52 and 30 s on a busy machine, and the script has two segments in place of three. Under the test's Slurm each launch takes about 4 s, of which 3 pass after its ranks have ended.
 - Each test has a fresh directory, so none showed that chapter 1 left the file `stop` behind, which would have ended every later example at once. Reading the chapters in order did.
 - Without slurmdbd, the Slurm examples print that "no node may lose power", although they have `--no-kill`. Chapter 4 now says so.
 
