@@ -1,4 +1,4 @@
-"""in_step.py SHARED: ranks that all run the code in SHARED/code at the same step, with a log open on the node's disk."""
+"""in_step.py SHARED: ranks with a log on the local disk, which all run the code in SHARED/code at the same step."""
 
 import ctypes
 import os
