@@ -1,5 +1,5 @@
 // The system calls with which a rank's library polls its links. They all use one instruction, which
-// a closed gate exempts; see docs/gate.md. So none of them may name a file.
+// a closed gate exempts; see docs/internals/gate.md. So none of them may name a file.
 #pragma once
 
 #include <cstdint>

@@ -1,4 +1,4 @@
-// The files that give defaults for options; docs/site-files.md describes them.
+// The files that give defaults for options; docs/reference/site-files.md describes them.
 #pragma once
 
 #include <optional>

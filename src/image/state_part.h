@@ -1,6 +1,6 @@
 // One kind of a rank's state, such as its memory, its files or a device. Status, dry runs and moves
-// all go through the list in parts/list.cpp, and know no kind by name. docs/state-parts.md says how
-// to add one.
+// all go through the list in parts/list.cpp, and know no kind by name.
+// docs/internals/state-parts.md says how to add one.
 //
 // A part has one object at each end of a move, which gets the calls in the order below. "Upward" is
 // the order of the list, in which a rank is built. A call may block. It must use the tracer for any

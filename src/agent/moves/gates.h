@@ -1,5 +1,5 @@
-// The gates of this node's ranks; see docs/gate.md. A closed gate travels with its rank, and stays
-// closed after an abort. All callbacks run later, from the loop.
+// The gates of this node's ranks; see docs/internals/gate.md. A closed gate travels with its rank,
+// and stays closed after an abort. All callbacks run later, from the loop.
 #pragma once
 
 #include <map>

@@ -1,5 +1,5 @@
 // Keeps a script's later jobs off the nodes that an earlier one has drained. A node is left out
-// only if another has all its local files; docs/later-jobs.md has the rules.
+// only if another has all its local files; docs/reference/later-jobs.md has the rules.
 #pragma once
 
 #include "cli/launch/nodes.h"

@@ -1,5 +1,5 @@
 // `ferry srun --in-place-of SRUN`, which the module's srun runs. A step that ferry would not run as
-// Slurm does goes to Slurm's own srun; docs/site-files.md has the rules.
+// Slurm does goes to Slurm's own srun; docs/reference/site-files.md has the rules.
 #pragma once
 
 #include "base/fd.h"

@@ -1,4 +1,5 @@
-// The options of each launcher. A test checks that docs/launcher-options.md lists every one.
+// The options of each launcher. A test checks that docs/reference/launcher-options.md lists every
+// one.
 #pragma once
 
 #include "cli/launch_line/launch_line.h"

@@ -1,5 +1,5 @@
-// One rank's gate; see docs/gate.md. While it is closed, it keeps the rank's tracer between stops.
-// Any thread may use it.
+// One rank's gate; see docs/internals/gate.md. While it is closed, it keeps the rank's tracer
+// between stops. Any thread may use it.
 #pragma once
 
 #include <atomic>

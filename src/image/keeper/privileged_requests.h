@@ -1,6 +1,6 @@
 // Where a node allows no user namespaces, an administrator may install ferry-privileged-keeper.
 // That makes a rank's namespaces, executes the keeper in them with no privilege, and leaves one
-// process there, the broker, for the few steps that need one. See docs/security.md.
+// process there, the broker, for the few steps that need one. See docs/reference/security.md.
 //
 // Each user's ferry talks to the one installed program, so nothing in this file may change.
 #pragma once
