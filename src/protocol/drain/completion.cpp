@@ -47,7 +47,7 @@ std::string DrainTask::find_obstacle(const NodeState& node, Instant now) const {
   if (request_) return "the root of the job to answer";
   if (parting_ && parting_->next_recall) return "the ranks that have left to come back";
   for (const Rank rank : remaining(node)) {
-    if (node.parted.contains(rank) && !is_gated() && !options_.is_recall)
+    if (node.parted.contains(rank) && !is_gated() && !Recall::has_given(options_))
       return fmt::format("the other ranks of the group of rank {}", rank);
     if (node.leaving.contains(rank)) return fmt::format("another move of rank {}", rank);
     if (attempts_.contains(rank) && attempts_.at(rank).postponed)

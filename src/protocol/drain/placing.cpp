@@ -71,14 +71,14 @@ bool DrainTask::waits_for_machine(Rank rank, Lack lack, const NodeState& node) c
 }
 
 placement::Request DrainTask::make_request(const NodeState& node, Instant now) {
-  placement::Request request{
-      .source = self_,
-      .only = allowed_destinations(),
-      .may_part = may_part_groups(spec_, options_.accepted) || must_follow() || options_.is_recall,
-      .may_oversubscribe = options_.oversubscribe || must_crowd(node, now),
-      .all_or_none = !ranks_,
-      .dry_run = options_.dry_run,
-      .assumed = options_.assumed};
+  placement::Request request{.source = self_,
+                             .only = allowed_destinations(),
+                             .may_part = may_part_groups(spec_, options_.accepted) ||
+                                         must_follow() || Recall::has_given(options_),
+                             .may_oversubscribe = options_.oversubscribe || must_crowd(node, now),
+                             .all_or_none = !ranks_,
+                             .dry_run = options_.dry_run,
+                             .assumed = options_.assumed};
   std::map<NodeId, placement::LeavingGroup> by_home;
   std::set<NodeId> avoided = avoided_;
   for (const Rank rank : startable(node, now)) {

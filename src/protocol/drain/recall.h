@@ -34,12 +34,15 @@ struct Recall {
 
   move::MoveOptions options_for(NodeId caller) const {
     return {.only = {caller},
-            .cause = "the other ranks of its node could not follow",
+            .cause = cause,
             .accepted = accepted,
             .method = is_urgent ? move::Method::stop_and_copy : move::Method::precopy,
-            .oversubscribe = true,
-            .is_recall = true};
+            .oversubscribe = true};
   }
+
+  // The options have no field for this, since agents of other releases must be able to read them.
+  static constexpr const char* cause = "the other ranks of its node could not follow";
+  static bool has_given(const move::MoveOptions& options) { return options.cause == cause; }
 };
 
 struct RecallEnded {

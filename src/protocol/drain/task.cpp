@@ -47,8 +47,7 @@ DrainTask::DrainTask(const JobSpec& spec, NodeId self, std::optional<std::vector
       options_{.dry_run = options.dry_run,
                .cause = options.cause,
                .accepted = spec.accepted,
-               .assumed = options.assumed,
-               .is_recall = options.is_recall},
+               .assumed = options.assumed},
       began_(now),
       next_tick_(now + timeouts::drain_tick),
       common_stalls_(now) {
@@ -176,7 +175,7 @@ bool DrainTask::awaits_mpi_init(const RankReport& rank, Instant now) const {
 std::vector<Rank> DrainTask::startable(const NodeState& node, Instant now) const {
   if (holds_back_attempts()) return {};
   const auto must_wait = [&](Rank rank) {
-    if (node.parted.contains(rank) && !is_gated() && !options_.is_recall) return true;
+    if (node.parted.contains(rank) && !is_gated() && !Recall::has_given(options_)) return true;
     if (node.leaving.contains(rank) || awaits_mpi_init(node.running.at(rank), now)) return true;
     if (!attempts_.contains(rank)) return false;
     const Attempts& attempts = attempts_.at(rank);

@@ -39,7 +39,6 @@ struct MoveOptions {
   std::optional<Duration> deadline;
   Duration deadline_doubt{};     // the power may go this much earlier, as the notice was seen late
   DeclaredDirectories declared;  // in addition to the job's own
-  bool is_recall = false;        // the ranks return to the node that they have left in a wave
 
   void note_delay(Duration delay) {
     if (deadline) *deadline -= delay;
