@@ -34,7 +34,8 @@ def test_the_contents_lead_to_every_page():
 def test_the_manual_explains_exactly_the_names_that_accept_takes(ferry):
     refusal = ferry.command("drain", "local0", "--accept", "nonsense").stderr
     names = re.search(r"it takes ([a-z, -]+)", refusal)[1].split(", ")
-    assert set(re.findall(r"^\| `([a-z-]+)` \|", (SOURCE / "docs/reference/accept.md").read_text(), re.MULTILINE)) == set(names)
+    page = (SOURCE / "docs/reference/accept.md").read_text()
+    assert set(re.findall(r"^\| `([a-z-]+)` \|", page, re.MULTILINE)) == set(names)
 
 
 def test_the_chapters_give_each_command_only_options_that_it_has(ferry):

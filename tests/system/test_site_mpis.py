@@ -106,7 +106,8 @@ def test_a_program_of_another_mpich_runs_and_moves_by_the_abi(ferry, maker):
     built = BuiltElsewhere(ferry, library)
     check_error(ferry.run("--local", 2, built.example("traffic")), 125, "FERRY_MPICH")
     refused = ferry.command("check", built.example("traffic"))
-    assert refused.status == 1 and "FERRY_MPICH" in refused.stdout and refused.stdout.count("docs/reference/mpi.md") == 1
+    assert refused.status == 1 and "FERRY_MPICH" in refused.stdout
+    assert refused.stdout.count("docs/reference/mpi.md") == 1
     ferry.environment.update(built.stand_in)
     assert "runs with MPICH" in ferry.command("check", built.example("traffic")).ok().stdout
     trial = Trial(ferry, "-n 2 --local 4 --spares 2", mpi=built)

@@ -829,16 +829,18 @@ TEST_F(Drain, OversubscribesOnRequestOrBeforeADeadlineAsFarAsMemoryAllows) {
 }
 
 TEST_F(Drain, RisksPeaksOnlyBeforeADeadlineAndWhenEveryNodeHasRefused) {
-  for (const auto& options : {move::MoveOptions{}, {.deadline = 30s}}) {
+  for (const auto& options : {move::MoveOptions{}, {.deadline = 90s}}) {
     node.leaving.clear();
     start_with_one_rank(options);
     fail_always(Ending::refused, RetryPolicy::make_room);
     std::set<NodeId> refused;
+    bool has_risked = false;
     for (const StartTransfer& start : take<StartTransfer>()) {
       const bool is_asked_again = !refused.insert(start.plan.destination).second;
       EXPECT_EQ(std::ranges::count(start.accepted, "peak-memory") == 1, is_asked_again);
-      EXPECT_TRUE(options.deadline || !is_asked_again);
+      has_risked |= is_asked_again;
     }
+    EXPECT_EQ(has_risked, options.deadline.has_value());
     EXPECT_EQ(task->done(), !options.deadline);
   }
 }
