@@ -43,7 +43,7 @@ So a loud failure, which `mv` gets round, would become a rank with open files th
 - **F85, a later file.** At the move, a job that will write a large file looks like one that will not.
 - **F86.** [A store on a smaller disk](bugs/spare-is-mounted-noexec.md) failed an ordinary job.
 
-The cases of F84 and F86 still demand the fix, so those two stay among the known issues until a second reader has checked these attempts.
+A second reader (a model) has read these attempts, and [the table](lost-files.md#the-rows) has the verdicts. The cases of F84 and F86 still demand the fix, so those two stay among the known issues.
 
 ## Not tried
 

@@ -51,6 +51,9 @@ But the service came to harm only at the return. So such a neighbour now travels
 A directory with a socket still stays. So does one of over 64 MiB with a changed file that is open for writing, since to carry a database would bar drains that work today (`returns/database-beside-roots-job`).
 The cost is the room and time for a service's directory that has neither sign. Large input beside a log that the script keeps open in the same directory is still taken for a service's.
 
+A second reader (a model) ran a spool of 100 MiB and 2,000 files that changed all the time. It travelled, and the return left it alone (`returns/busy-spool-beside-roots-job`). On a spare with room for 50 MiB the drain was refused (`returns/large-spool-beside-roots-job`). Release 0.3.0 moved that job.
+That was left open. To take any change during the move for a sign of a service would give the spare's old input to a job whose script appends to a log beside it, with no error.
+
 ## Wrong guesses
 
 - A watch on the spare's disks looked enough for the first hole. But a second drain took that disk for a root, and its result went "home" to the spare with status 0 (`returns/roots-result-on-disk-of-passed-spare`).

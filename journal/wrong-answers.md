@@ -6,18 +6,18 @@ It also listed 46 ways in which a healthy job could end or hang.
 Each entry was to end in one of three ways: fixed, with a test; refused by name before the commit; or as a [limit](../docs/limits.md), with a proof that a second reader has checked. Every second reader was a model.
 Not all did. What is open is among the [known issues](../docs/known-issues.md).
 
-| End | Meaning | Wrong answers (W) | Ended jobs (J) that were worked on |
+| End | Meaning | Wrong answers (W) | Ended jobs (J) |
 |---|---|---|---|
-| Fixed | The fault is gone | 18 | 15 |
+| Fixed | The fault is gone | 18 | 20 |
 | Fixed by naming it | Nothing is lost or hangs in silence any more, but the status is not 0 and the user must act | 0 | 1 |
 | Refused | ferry declines by name, before the commit or the launch | 0 | 2 |
-| Limit | The fault stays, and the journal says why | 8 | 4 |
+| Limit | The fault stays, and the journal says why | 8 | 5 |
 | Partly, the rest a limit | A part is fixed or refused, and all the rest is a limit | 18 | 2 |
-| Partly open | A part has ended, and a part has none of the three ends | 0 | 5 |
-| Open | No part has ended | 0 | 1 |
-| All | | 44 | 30 |
+| Partly open | A part has ended, and a part has none of the three ends | 0 | 7 |
+| Open | No part has ended | 0 | 9 |
+| All | | 44 | 46 |
 
-Nothing was done in ferry for the other 16 J rows, or [the attempt was removed](booking-memory.md). They concern a pid namespace for each rank, peaks of memory, flow control, starved agents and some single bugs.
+J42 concerns a release that is no longer served, and counts as open.
 
 ## The rows
 
@@ -78,12 +78,12 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by cause. 
 | J7 | An ordinary user's rank saw root's files as nobody's | **Fixed.** Code that passes no wrapper is under W18 | `apps/ssh-refuses-sites-settings`, `apps/winbind-distrusts-its-socket`, `apps/owners-of-files` | [roots-files-shown-as-nobodys](bugs/roots-files-shown-as-nobodys.md) | |
 | J8 | Set-ID programs gain no rights in an ordinary user's rank | **Partly, the rest a limit.** Fixed under the privileged keeper, until the first move. Without a privilege the kernel forbids it, and after a move it would let the user become root | `privileged/set-id-and-groups`, `apps/set-id-helper-has-no-rights` (still fails) | [privileged-keeper](privileged-keeper.md) | Yes. It holds, since a moved rank has mounts and clocks of the user's choice. The loss at the first move was silent, and the drain now warns |
 | J9 | A mutex with priority inheritance hangs in a shared window | **Open.** One pid namespace for a node's ranks ended it, and broke moves | `test_a_rank_waits_for_a_mutex_with_priority_inheritance` (still fails) | [one-pid-namespace](one-pid-namespace.md) | |
-| J10 | A static program's children leave the rank's range of pids | **Limit.** The job stops with 125 and names the `sysctl`. The same trial would have ended it | `limits/pids-of-static-program` | [child-pids](child-pids.md#static-programs), [one-pid-namespace](one-pid-namespace.md) | |
+| J10 | A static program's children leave the rank's range of pids | **Limit.** The job stops with 125 and names the `sysctl`. The same trial would have ended it | `limits/pids-of-static-program` | [child-pids](child-pids.md#static-programs), [one-pid-namespace](one-pid-namespace.md) | Yes, as a failed attempt: with one namespace, 4 of 4 returns failed. It is not inherent. To book ranges for the whole job, or to catch forks in the filter, is left to try |
 | J11 | A serial MPI tool that a rank started failed | **Fixed.** Under Open MPI 5, a tool that lacks only the `OMPI_*` variables is stopped by name. `mpirun` does not run that one alone either | `mpi/serial-tool-of-a-rank-fails` | [who-is-the-rank](who-is-the-rank.md) | |
 | J12 | A tool with a stub of MPI stopped the job | **Fixed.** | `mpi/stub-tool-started-by-exec` | [who-is-the-rank](who-is-the-rank.md) | |
 | J13 | A tool that asked `dlsym` for MPI stopped the job | **Partly open.** Fixed until the tool's first `dlopen`. After that it finds `MPI_Init`, and a call stops the job by name | `mpi/helper-asks-dlsym-for-mpi` | [who-is-the-rank](who-is-the-rank.md) | |
 | J14 | `srun` within a rank failed | **Fixed.** | `sites/srun-within-a-rank` | [srun-within-a-rank](bugs/srun-within-a-rank.md) | |
-| J15 | An MPI that is started through its handle, or loaded with `RTLD_DEEPBIND`, cannot run | **Refused.** The job stops by name in `MPI_Init`, before any work | `mpi/mpi-by-handle`, `mpi/mpi-behind-deepbind` | [mpi-by-handle](bugs/mpi-by-handle.md) | |
+| J15 | An MPI that is started through its handle, or loaded with `RTLD_DEEPBIND`, cannot run | **Open.** The job stops by name in `MPI_Init`, before any work | `mpi/mpi-by-handle`, `mpi/mpi-behind-deepbind` | [mpi-by-handle](bugs/mpi-by-handle.md) | No. Release 0.3.0 gave the same error, the job cannot run even without a move, and no fix was tried |
 | J16 | A firewall's resets looked like an agent's death | **Partly open.** The listed case is fixed. Open for a firewall that also calls the UDP port closed and lets no datagram out | `control/resets-without-any-udp-stop-job`, `control/firewall-mimics-host-without-agent` (still fails) | [proof-not-signs](proof-not-signs.md) | The proof for the rest failed |
 | J17 | Nodes that were cut off took a drained node for dead | **Fixed.** | `TreeOutage.NorIfItsRanksHaveGoneToANodeThatWasDrainedWhenTheCutBegan` | [proof-not-signs](proof-not-signs.md) | |
 | J18 | A replaced agent and its successor both counted as the node | **Partly open.** Fixed for a node's first agent, with a test that was not run before the fix. Open for two agents that have both rejoined | `TreeOutage.ANodesFirstAgentGivesWayToASuccessorThatHasNeverHeardOfIt` | [proof-not-signs](proof-not-signs.md) | |
