@@ -51,7 +51,7 @@ A refusal for a peak also held before a deadline, where it lost the job for cert
 ## Cost
 
 - The faults of children that end close together add up, and so do those of a brief child that takes and frees memory often.
-- Three cases had demanded that a rank with such children move to a smaller node from a source without a group of its own. Their source now has one: `memory/peak-of-small-busy-helper`, `memory/peak-of-small-static-helper` and `memory/peaks-of-nested-helpers-add-up`.
+- Three cases had demanded that a rank with such children move to a smaller node from a source without a group of its own. Their source was given one: `memory/peak-of-small-busy-helper`, `memory/peak-of-small-static-helper` and `memory/peaks-of-nested-helpers-add-up`.
 
 ## What is left
 
@@ -86,4 +86,30 @@ All cases of the group `memory` that the first attempt passed also pass while an
 - A child's mark begins at its parent's size. So a large rank that runs commands can count twice, while the machine frees huge pages.
 - Children with huge pages that have one parent and run at once count as the largest of them.
 - A rank that is at the destination already has no marks until it has been stopped there.
-- `memory/busy-helper-without-control-group` is refused, and 0.3.0 moved it. Its helper's mark is its parent's, so the kernel's counters are those of a helper that has taken as much.
+- A rank with a small, busy helper was refused, and 0.3.0 moved it. Its helper's mark is its parent's, so the kernel's counters are those of a helper that has taken as much.
+
+## Notes that only tighten the bound
+
+Another second reader (a model) found that this reached ordinary wrappers. All faults within two rounds added up, and on a full node that is four minutes of a loop.
+These figures are from single runs on a busy machine, which makes fewer faults in a round than an idle one.
+
+| Case | Used | Booked by faults alone |
+|---|---|---|
+| A wrapper runs python and gzip in turn (`memory/wrapper-runs-helpers-without-pause`) | About 110 MiB | 435 MiB |
+| A helper takes and frees 1 MiB often (`memory/peak-of-small-busy-helper`) | About 230 MiB | 1,143 MiB |
+
+| Option | Verdict |
+|---|---|
+| Read more often while children fault | Only reasoned about. It misses the first burst, and costs most on a full node |
+| Cap the faults by a multiple of the largest child's mark | Only reasoned about. That mark begins at the parent's size, and no multiple is a bound |
+| **A note from each dynamic program as it exits** | Built |
+
+The note has the program's faults, its mark and its lifetime. The agent takes those faults off the count, and adds the largest sum of marks whose lifetimes overlap, whoever the parents were (`memory/peak-of-noted-helpers-at-once`).
+In 0.3.0 a missing note hid a peak. Now it only leaves the bound loose, so no `wait` needs a wrapper. Each exit costs a read of `/proc/self/status` and a symbolic link, which was not timed.
+
+A helper that ended in the middle of a reading also counted with all the faults of its life, and the largest sum is kept. That was found by reading, and has no test. Such a reading is now taken again.
+
+`memory/peak-of-small-busy-helper` is again as in 0.3.0, with no control group at its source. Two cases keep theirs:
+
+- `memory/peak-of-small-static-helper` leaves nearly the same faults and marks as `memory/peak-of-long-static-helper`, which must be refused. Release 0.3.0 told them apart by a guess, which was J26.
+- In `memory/peaks-of-nested-helpers-add-up` the lifetimes overlap, and a mark does not say when it was reached. Release 0.3.0 added up only siblings, which was J25. A note of each program's size at a spawn might serve both, and was not tried.

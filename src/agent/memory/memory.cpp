@@ -159,7 +159,9 @@ ProcessSize size_of_process(int pid) {
   const auto bytes = [&](std::string_view label) {
     return image::leading_number(image::value_after(status, label)) * kibibyte;
   };
-  return {bytes("VmRSS"), bytes("RssAnon"), bytes("RssShmem"), bytes("VmHWM"), bytes("VmSwap")};
+  const auto pids = image::words_of(image::value_after(status, "NSpid"));
+  return {bytes("VmRSS"), bytes("RssAnon"), bytes("RssShmem"),
+          bytes("VmHWM"), bytes("VmSwap"),  pids.empty() ? 0 : image::leading_number(pids.back())};
 }
 
 std::uint64_t private_memory_bytes(int pid) {

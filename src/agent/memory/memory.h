@@ -51,6 +51,7 @@ struct ProcessSize {
   std::uint64_t shared_bytes = 0;
   std::uint64_t mark_bytes = 0;     // the most that has been resident
   std::uint64_t swapped_bytes = 0;  // of private memory
+  std::uint64_t own_pid = 0;        // in its own pid namespace
 };
 ProcessSize size_of_process(int pid);
 

@@ -20,7 +20,7 @@ RankPeak::Reading RankPeak::read(std::uint64_t children_marks_bytes) {
   Counters counters = read_counters();
   Reading reading = measure(counters);
   const std::uint64_t marks_bytes = marks_without_logs(reading);
-  const protocol::move::Peak ended = use_of_ended(latest_.front(), counters);
+  const protocol::move::Peak ended = use_of_ended(latest_.front(), latest_.back(), counters);
   here_ = {std::max(here_.bytes, marks_bytes + ended.bytes),
            std::max(here_.possible_bytes, marks_bytes + ended.possible_bytes)};
   const std::uint64_t most_bytes =
@@ -51,8 +51,21 @@ std::uint64_t RankPeak::marks_without_logs(const Reading& reading) {
   return marks_bytes_ = std::min(bytes, std::max(marks_bytes_, reading.bytes));
 }
 
-// Children come first, so one that its parent waits for meanwhile counts twice and is not missed.
+// The largest sum is kept, so a single torn reading would book all the faults of a long helper.
 RankPeak::Counters RankPeak::read_counters() const {
+  constexpr int attempts_max = 8;
+  Counters counters = read_counters_once();
+  for (int attempt = 1; counters.is_torn && attempt < attempts_max; ++attempt)
+    counters = read_counters_once();
+  std::set<std::uint64_t> own_pids;
+  for (const auto& [pid, process] : counters.living) own_pids.insert(process.size.own_pid);
+  counters.noted = take_ended_programs(keeper_pid_, own_pids);
+  return counters;
+}
+
+// Children come first, so one that its parent waits for meanwhile counts twice and is not missed.
+RankPeak::Counters RankPeak::read_counters_once() const {
+  constexpr std::uint64_t many_faults = 16 * mebibyte / image::page_bytes;
   enum : std::uint8_t { flags = 9, minflt, cminflt, majflt, cmajflt, starttime = 22, vsize };
   constexpr std::size_t sigignore = 33;
   constexpr std::uint64_t forked_without_exec = 0x40;
@@ -61,20 +74,25 @@ RankPeak::Counters RankPeak::read_counters() const {
   const double new_since_ticks = to_seconds(read_clock(CLOCK_BOOTTIME) - new_fork_age) *
                                  static_cast<double>(sysconf(_SC_CLK_TCK));
   Counters counters;
+  std::vector<int> busy_pids;
   const std::vector<int> pids = image::with_descendants(keeper_pid_);
   for (const int pid : pids | std::views::reverse) {
     const auto stat = image::read_stat(pid);
     if (!stat || stat->size() <= sigignore) continue;
     const std::uint64_t own = (*stat)[minflt] + (*stat)[majflt];
     const std::uint64_t of_children = (*stat)[cminflt] + (*stat)[cmajflt];
-    const bool is_zombie = (*stat)[vsize] == 0;
+    if (own + of_children > many_faults) busy_pids.push_back(pid);
+    const ProcessSize size = size_of_process(pid);
+    const bool is_zombie = (*stat)[vsize] == 0 || size.mark_bytes == 0;
     counters.ended_faults += of_children + (is_zombie ? own : 0);
     if (pid == keeper_pid_) counters.keepers_faults = of_children;
     counters.may_be_uncounted |= ((*stat)[sigignore] >> (SIGCHLD - 1) & 1) != 0;
     const bool is_fork = ((*stat)[flags] & forked_without_exec) != 0;
     const bool is_new = static_cast<double>((*stat)[starttime]) > new_since_ticks;
-    if (!is_zombie) counters.living[pid] = {own, is_fork && is_new};
+    if (!is_zombie) counters.living[pid] = {own, is_fork && is_new, size};
   }
+  counters.is_torn =
+      !std::ranges::all_of(busy_pids, [](int pid) { return image::read_stat(pid).has_value(); });
   counters.huge_pages_freed = huge_pages_freed();
   return counters;
 }
@@ -94,7 +112,7 @@ RankPeak::Reading RankPeak::measure(Counters& counters) const {
               .carried_bytes = group.share_bytes};
   std::uint64_t own_shared_bytes = 0;  // which the rank's processes mostly have in common
   for (auto& [pid, process] : counters.living) {
-    const ProcessSize size = size_of_process(pid);
+    const ProcessSize& size = process.size;
     const std::uint64_t counted = counts_resident ? size.resident_bytes : size.private_bytes;
     use.bytes += counted;
     const std::uint64_t of_group = std::min(size.shared_bytes, group.used_bytes);
@@ -104,7 +122,6 @@ RankPeak::Reading RankPeak::measure(Counters& counters) const {
     if (!counts_resident)
       own_shared_bytes = std::max(own_shared_bytes, size.shared_bytes - of_group);
     process.mark_bytes = counted + less(size.mark_bytes, size.resident_bytes + freed);
-    if (size.mark_bytes == 0) process.mark_bytes = process.faults * image::page_bytes;  // just gone
     if (process.is_new_fork)
       process.mark_bytes = std::min(process.mark_bytes, process.faults * image::page_bytes);
     use.peak.bytes += process.mark_bytes;
@@ -115,11 +132,16 @@ RankPeak::Reading RankPeak::measure(Counters& counters) const {
 
 // A process's mark ends with it, but its page faults pass to its parent. Each page that it had
 // beyond its last known mark took a fault, and each huge one is among those that the machine freed.
-protocol::move::Peak RankPeak::use_of_ended(const Counters& before, const Counters& now) {
+protocol::move::Peak RankPeak::use_of_ended(const Counters& before, const Counters& between,
+                                            const Counters& now) {
   std::uint64_t faults = less(now.ended_faults, before.ended_faults);
-  std::uint64_t bytes = 0;
+  std::vector<EndedProgram> noted = between.noted;
+  noted.insert(noted.end(), now.noted.begin(), now.noted.end());
+  for (const EndedProgram& program : noted) faults = less(faults, program.faults);
+  std::uint64_t bytes = joint_peak_bytes(noted);
   for (const auto& [pid, process] : before.living) {
-    if (now.living.contains(pid) || process.mark_bytes >= process.faults * image::page_bytes)
+    if (now.living.contains(pid) || process.mark_bytes >= process.faults * image::page_bytes ||
+        std::ranges::count(noted, process.size.own_pid, &EndedProgram::own_pid) > 0)
       continue;
     faults = less(faults, process.faults);
     bytes += process.mark_bytes;

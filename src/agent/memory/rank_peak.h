@@ -1,6 +1,6 @@
 // A bound on the memory that one rank's processes have used together. It comes from counters that
-// the kernel keeps, so it holds whenever it is read, and frequent readings only tighten it.
-// Any thread may call it.
+// the kernel keeps, so it holds whenever it is read. Frequent readings and the notes of ended
+// programs only tighten it. Any thread may call it.
 #pragma once
 
 #include <array>
@@ -10,6 +10,8 @@
 #include <memory>
 #include <mutex>
 
+#include "agent/memory/ended_programs.h"
+#include "agent/memory/memory.h"
 #include "image/group_memory/group_memory.h"
 #include "protocol/move/memory_needs.h"
 
@@ -55,9 +57,12 @@ class RankPeak {
     struct Process {
       std::uint64_t faults = 0;
       bool is_new_fork = false;  // it shows its parent's pages as its own
+      ProcessSize size;
       std::uint64_t mark_bytes = 0;
     };
     std::map<int, Process> living;
+    std::vector<EndedProgram> noted;  // since the reading before
+    bool is_torn = false;  // a process with many faults ended meanwhile, and may count twice
     std::uint64_t ended_faults = 0;
     std::uint64_t keepers_faults = 0;  // of those: for orphans, and for ferry's own small helpers
     bool may_be_uncounted = false;     // the kernel keeps nothing for a parent that ignores SIGCHLD
@@ -65,9 +70,11 @@ class RankPeak {
   };
 
   Counters read_counters() const;
+  Counters read_counters_once() const;
   Reading measure(Counters& counters) const;
   std::uint64_t marks_without_logs(const Reading& reading);
-  static protocol::move::Peak use_of_ended(const Counters& before, const Counters& now);
+  static protocol::move::Peak use_of_ended(const Counters& before, const Counters& between,
+                                           const Counters& now);
 
   const int keeper_pid_;
   const Counts counts_;

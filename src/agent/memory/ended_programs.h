@@ -1,0 +1,25 @@
+// Reads the notes in image/peak_notes.h, and adds up the peaks of programs that ran at one time.
+#pragma once
+
+#include <cstdint>
+#include <set>
+#include <vector>
+
+namespace ferry::agent {
+
+struct EndedProgram {
+  std::uint64_t own_pid = 0;  // as the rank sees it
+  std::uint64_t faults = 0;
+  std::int64_t peak_pages = 0;
+  std::int64_t start_us = 0;
+  std::int64_t end_us = 0;
+};
+
+// Removes the notes that it returns. Those of `living_own_pids` stay for a later call, since
+// their faults have not yet passed to their parents.
+std::vector<EndedProgram> take_ended_programs(int keeper_pid,
+                                              const std::set<std::uint64_t>& living_own_pids);
+
+std::uint64_t joint_peak_bytes(const std::vector<EndedProgram>& programs);
+
+}  // namespace ferry::agent

@@ -1,0 +1,14 @@
+// The kernel forgets a process's peak of memory when the process ends, and keeps only its page
+// faults. So a program leaves a note as it exits. Without one, each of its faults counts as a page.
+#pragma once
+
+#include <string_view>
+
+namespace ferry::image {
+
+// The note is a symbolic link in `guest_mount`. Its name has this prefix and the pid that the rank
+// sees. Its target has the program's faults, its peak in pages, and the times of its start and end
+// in microseconds of the rank's monotonic clock.
+constexpr std::string_view peak_note_prefix = "peak-";
+
+}  // namespace ferry::image
