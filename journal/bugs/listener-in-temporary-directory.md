@@ -31,6 +31,7 @@ A socket directly in the temporary directory now counts too, as it did in 0.2.0.
 To forward calls from the old node was not built: a drained node has no duties. To refuse only a rank that sleeps in `accept` would pass the cases, but would harm a script whose rank accepts later.
 
 **What is left.** A process outside the job that first calls after the move is refused, on a node without the script or for a socket that the rank calls too. Histories with and without it are equal until the move.
+A second reader (a model) accepts that as a limit: only the drained node could forward the call, and the caller gets an error. A later writer to a named pipe gets none, and waits.
 
 **Test.** `apps/listener-in-default-tmpdir`, `apps/listener-survives-moves`, `apps/listener-on-local-disk`, `apps/listener-of-ordinary-user`, `apps/dead-destination-leaves-socket` and `apps/listener-called-by-mate`. The three cases that ended the second attempt still pass.
 
