@@ -63,6 +63,13 @@ Merely to send each name lost the link: the return found two equal copies, and t
 A file that had left with the group still waits if it has several names, since the node's own inode must get them.
 Seeds 0, 12, 24, 36, 48 and 60 of `returns/generated` with `AWAITS_COPIES=1` then lost no version, and left no wrong tree.
 
+## The room of a removed file
+
+`home/undeclared-input-can-be-changed` failed once on a busy machine: a moved rank removed 6 MiB, and then got `ENOSPC`. The sender held each offered file open from its look until the first node had answered, which is half a second at least.
+`home/early-copy-keeps-no-room` shows that every time. That it was also the cause of the one failure is inferred from the sizes and times.
+
+Never to hold a file would give no copy of a checkpoint that is replaced more often than it can be sent. So files are held only on a disk with room to spare. Elsewhere each block opens its file anew, and a round ends if that file has gone.
+
 ## Generated sequences
 
 Eleven seeds of `returns/generated` ran with `AWAITS_COPIES=1`: 0, 1, 12 to 16, 19, 22, 24 and 26. After the two corrections above, none of their sequences loses a version.

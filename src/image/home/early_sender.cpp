@@ -1,6 +1,7 @@
 #include "image/home/early_sender.h"
 
 #include <fcntl.h>
+#include <sys/statvfs.h>
 #include <unistd.h>
 
 #include "base/timeouts/home.h"
@@ -16,27 +17,48 @@
 namespace ferry::image::home {
 namespace {
 
-// Each has a descriptor until it is sent. The others go in the next rounds.
+// Each may have a descriptor until it is sent. The others go in the next rounds.
 constexpr std::size_t offered_files_max = 128;
 // A file is sent again no sooner than this rate allows, so that a long history takes little of the
 // network.
 constexpr double early_bytes_per_second = 16 * mebibyte;
 
+// A descriptor keeps the room of a file that the ranks remove, and they may need that at once.
+bool has_room_to_hold(int top, const std::vector<OfferedFile>& offer) {
+  constexpr std::uint64_t free_bytes_per_held_byte = 3;
+  std::uint64_t needed_bytes = 64 * mebibyte;  // the files may still grow
+  for (const OfferedFile& file : offer) needed_bytes += free_bytes_per_held_byte * file.state.size;
+  struct statvfs disk{};
+  return fstatvfs(top, &disk) == 0 && disk.f_bavail * disk.f_frsize >= needed_bytes;
+}
+
+// A file that is not held is opened anew for each call, so no wait for the network keeps its room.
+Result<Fd> open_offered(int top, const Fd& held, const OfferedFile& file) {
+  const Fd named = held ? Fd() : local::open_below(top, file.path, O_PATH);
+  const int place = held ? held.get() : named.get();
+  const std::optional<local::Status> now = local::status_at(place, "");
+  if (!now || identity_of(local::state_of(*now, {}, 0)) != identity_of(file.state))
+    return fail("{} was removed or replaced before it was sent", file.path);
+  if (held) return Fd(fcntl(place, F_DUPFD_CLOEXEC, 0));
+  return open_file(path_to(place), O_RDONLY | O_NONBLOCK | O_NOATIME);
+}
+
 // A file that has shrunk meanwhile does not count as finished.
-Result<> send_contents(Stream& stream, int file, const FileState& offered) {
+Result<> send_contents(Stream& stream, const std::function<Result<Fd>()>& open,
+                       const FileState& offered) {
   Bytes block;
   const auto size = static_cast<off_t>(offered.size);
-  for (Extent data; (data = next_extent(file, data.end, size)).size() > 0;) {
+  for (Extent data; (data = next_extent(FERRY_TRY(open()).get(), data.end, size)).size() > 0;) {
     for (off_t at = data.start; at < data.end; at += std::ssize(block)) {
       block.assign(std::min<std::uint64_t>(data.end - at, block_bytes_max), {});
-      if (pread(file, block.data(), block.size(), at) < 0)
+      if (pread(FERRY_TRY(open()).get(), block.data(), block.size(), at) < 0)
         return fail_errno("cannot read a file of the store");
       FERRY_TRY(send_message(stream, std::optional(at)));
       FERRY_TRY(send_block(stream, block));
     }
   }
   FERRY_TRY(send_message(stream, std::optional<off_t>()));
-  const std::optional<local::Status> now = local::status_at(file, "");
+  const std::optional<local::Status> now = local::status_at(FERRY_TRY(open()).get(), "");
   return send_message(stream, now && looks_like(local::state_of(*now, {}, 0), offered));
 }
 
@@ -96,6 +118,9 @@ Result<bool> EarlySender::look() {
   const bool may_have_lost_names = std::ranges::any_of(
       found, [&](const auto& entry) { return S_ISDIR(entry.second.mode) && is_recent(entry); });
   if (open_.empty()) offer_.clear();
+  if (!has_room_to_hold(top_.get(), offer_)) {
+    for (auto& [path, file] : open_) file = Fd();
+  }
   return !open_.empty() || (has_offered_ && may_have_lost_names);
 }
 
@@ -189,6 +214,10 @@ void EarlySender::add_file(const std::string& path, const FileStates& found, con
 Result<> EarlySender::send(Stream& stream) {
   if (!has_offered_) FERRY_TRY(local::note_early_copies(stored_));
   has_offered_ = true;
+  std::erase_if(offer_, [this](const OfferedFile& file) {
+    return open_.contains(file.path) && !open_.at(file.path) &&
+           !local::open_below(top_.get(), file.path, O_PATH);
+  });
   FERRY_TRY(send_message(stream, stored_.record.root));
   FERRY_TRY(send_message(stream, stored_.record.generation));
   FERRY_TRY(send_each(stream, offer_));
@@ -204,7 +233,8 @@ Result<> EarlySender::send(Stream& stream) {
     const std::chrono::duration<double> pause(static_cast<double>(file.state.size) /
                                               early_bytes_per_second);
     sent_[file.path].next_offer = Clock::now() + std::chrono::duration_cast<Duration>(pause);
-    FERRY_TRY(send_contents(stream, open_.at(file.path).get(), file.state));
+    const auto open = [&] { return open_offered(top_.get(), open_.at(file.path), file); };
+    FERRY_TRY(send_contents(stream, open, file.state));
   }
   has_sent_ = true;
   return {};
