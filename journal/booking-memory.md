@@ -96,7 +96,7 @@ These figures are from single runs on a busy machine, which makes fewer faults i
 | Case | Used | Booked by faults alone |
 |---|---|---|
 | A wrapper runs python and gzip in turn (`memory/wrapper-runs-helpers-without-pause`) | About 110 MiB | 435 MiB |
-| A helper takes and frees 1 MiB often (`memory/peak-of-small-busy-helper`) | About 230 MiB | 1,143 MiB |
+| A helper takes and frees 1 MiB often (`memory/busy-helper-without-shell`) | About 230 MiB | 1,122 MiB |
 
 | Option | Verdict |
 |---|---|
@@ -107,9 +107,12 @@ These figures are from single runs on a busy machine, which makes fewer faults i
 The note has the program's faults, its mark and its lifetime. The agent takes those faults off the count, and adds the largest sum of marks whose lifetimes overlap, whoever the parents were (`memory/peak-of-noted-helpers-at-once`).
 In 0.3.0 a missing note hid a peak. Now it only leaves the bound loose, so no `wait` needs a wrapper. Each exit costs a read of `/proc/self/status` and a symbolic link, which was not timed.
 
+Faults that a noted mark accounts for do not count as possible huge pages either. That was thought to be all, and it was not: dash ends by `_exit` and leaves no note, so each fault of the shell of `system` may be a huge page.
+Beside a program that frees such pages, `memory/busy-helper-without-control-group` was refused for 454 MiB in 5 of 5 runs. With an `exec` in that shell it moved in 5 of 5 (`memory/busy-helper-without-shell`). So the first case stays open.
+
 A helper that ended in the middle of a reading also counted with all the faults of its life, and the largest sum is kept. That was found by reading, and has no test. Such a reading is now taken again.
 
-`memory/peak-of-small-busy-helper` is again as in 0.3.0, with no control group at its source. Two cases keep theirs:
+All three cases keep their control group. `memory/peak-of-small-busy-helper` needs it for that shell, and the others for these reasons:
 
 - `memory/peak-of-small-static-helper` leaves nearly the same faults and marks as `memory/peak-of-long-static-helper`, which must be refused. Release 0.3.0 told them apart by a guess, which was J26.
 - In `memory/peaks-of-nested-helpers-add-up` the lifetimes overlap, and a mark does not say when it was reached. Release 0.3.0 added up only siblings, which was J25. A note of each program's size at a spawn might serve both, and was not tried.

@@ -94,7 +94,7 @@ The numbers are those of the list of known issues at 14f9e0fc, sorted by cause. 
 | J23 | A booking missed a job in another network namespace | **Partly open.** Fixed where a process of that namespace is visible | `memory/peaks-in-two-network-namespaces` | [booking-memory](booking-memory.md) | |
 | J24 | A rank's peak missed the huge pages of a brief child | **Partly open.** Fixed for the ranks that move. Open for orphans, and for the ranks that are at the destination | `memory/peak-in-helpers-huge-pages`, `memory/commands-beside-freed-huge-pages` | [booking-memory](booking-memory.md) | |
 | J25 | Brief children of different parents counted as the largest of them | **Fixed.** | `memory/peak-of-helpers-with-different-parents` | [booking-memory](booking-memory.md) | A second reader (a model): it holds. Commands in turn added up without end, which is mended |
-| J26 | Samples missed a long child | **Fixed.** | `memory/peak-of-long-static-helper` | [booking-memory](booking-memory.md) | A second reader (a model): it holds. The price is a needless refusal after a busy static helper |
+| J26 | Samples missed a long child | **Fixed.** | `memory/peak-of-long-static-helper` | [booking-memory](booking-memory.md) | A second reader (a model): it holds. The price is a needless refusal after a busy static helper, or a shell beside freed huge pages (`memory/busy-helper-without-control-group`) |
 | J27 | A flood of short messages had no bound | **Fixed.** The node's memory is the bound | `mpi/flood-at-memory-limit`, `mpi/flood-beside-slow-peer`, `mpi/flood-beside-distant-slow-rank`, `mpi/flood-under-open-mpi-5` | [flow-control](flow-control.md#a-bound-at-last) | |
 | J28 | A busy rank waits for minutes for a message behind a flood | **Open.** An attempt failed (86c7abb7): a rank that takes streams in turn grew by over 750 MiB | `mpi/busy-rank-names-no-sender` (still fails) | [busy-rank-passes-over-slowly](bugs/busy-rank-passes-over-slowly.md) | |
 | J29 | A program that overflows its buffer for `MPI_Bsend` hangs | **Open.** The program is faulty. A deadline was tried, and ended correct jobs | `mpi/bsend-overflow-of-one-rank` (still fails) | [bsend-overflow-waits](bugs/bsend-overflow-waits.md) | |

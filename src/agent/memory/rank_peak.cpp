@@ -4,6 +4,7 @@
 
 #include <csignal>
 #include <ranges>
+#include <utility>
 
 #include "agent/memory/memory.h"
 #include "base/kernel_time.h"
@@ -137,7 +138,11 @@ protocol::move::Peak RankPeak::use_of_ended(const Counters& before, const Counte
   std::uint64_t faults = less(now.ended_faults, before.ended_faults);
   std::vector<EndedProgram> noted = between.noted;
   noted.insert(noted.end(), now.noted.begin(), now.noted.end());
-  for (const EndedProgram& program : noted) faults = less(faults, program.faults);
+  std::uint64_t measured_faults = 0;  // whose huge pages are in a noted mark
+  for (const EndedProgram& program : noted) {
+    faults = less(faults, program.faults);
+    if (std::cmp_less(program.peak_pages, program.faults)) measured_faults += program.faults;
+  }
   std::uint64_t bytes = joint_peak_bytes(noted);
   for (const auto& [pid, process] : before.living) {
     if (now.living.contains(pid) || process.mark_bytes >= process.faults * image::page_bytes ||
@@ -149,7 +154,7 @@ protocol::move::Peak RankPeak::use_of_ended(const Counters& before, const Counte
   bytes += faults * image::page_bytes;
   const std::uint64_t huge_pages = std::min<std::uint64_t>(
       less(less(now.ended_faults, now.keepers_faults),
-           less(before.ended_faults, before.keepers_faults)),
+           less(before.ended_faults, before.keepers_faults) + measured_faults),
       std::max<std::int64_t>(0, now.huge_pages_freed - before.huge_pages_freed));
   return {bytes, bytes + huge_pages * image::huge_page_bytes};
 }
