@@ -78,8 +78,9 @@ Ranks run the same program, so what holds one usually holds all. If that place i
 No list of such places can be known to be whole, so the way back now has an end. After 300 failures while a rank is held, the job ends with 125, unless Ctrl-Z has stopped it.
 Opening the gates instead would give wrong answers. Trying forward and back in turn was rejected on paper, since a late recall could cross the forward move and swap the halves.
 
-One wrong answer was found and is open. The working directory belonged to root, with mode 1777, and each node had a readable file of a third user under the same name.
+One wrong answer was found. The working directory belonged to root, with mode 1777, and each node had a readable file of a third user under the same name.
 After the way back to the first node, the returned rank saw a made-up inode number for that file, and its mate saw the real one. From a store the numbers agreed.
+The rank had kept a number for the other node's file of that name, although it had never looked at it. A returning rank now keeps its own numbers only for what a move can make anew: its open files, its sockets and its scratch files.
 
 ## The tests
 

@@ -148,6 +148,8 @@ def test_ranks_with_one_log_move_with_one_commit(ferry, namespaces):
 @pytest.mark.parametrize("route", [("host0", "host1"), ("host0", "host1", "host2")], ids=["first node", "store"])
 def test_a_rank_that_comes_back_finds_its_mates_files_and_they_find_its_log(ferry, namespaces, route):
     mates = Mates(ferry)
+    for host in route:  # these files do not travel
+        mates.hosts.shell(host, f"chown root .; chmod 1777 .; touch theirs {host}; chown 1234 theirs {host}")
     source, destination = route[-2:]
     if source != "host0":
         mates.job.drain("host0", "--to", source)

@@ -11,6 +11,7 @@
 #include "image/file_ids/loader.h"
 #include "image/files/client_cache.h"
 #include "image/files/listing_order.h"
+#include "image/files/notes.h"
 #include "image/place_reader.h"
 #include "image/proc.h"
 
@@ -87,12 +88,22 @@ Result<std::vector<Guest>> find_guests(std::span<const RemoteMemory* const> memo
   return guests;
 }
 
+// For a rank that comes back to its group, any other name leads to the file that its mates see.
+// Behind its gate it has not looked at what had that name on the other node.
+bool may_be_made_anew(const KnownFile& file) {
+  const auto* place = std::get_if<std::string>(&file.place);
+  return place == nullptr || place->starts_with("fd/") || file.type == S_IFSOCK ||
+         is_within(*place, place_of(scratch_mount));
+}
+
 Result<std::vector<IdPair>> match_files(const std::vector<Guest>& guests, const FileRestorer& files,
-                                        const FileList& list) {
+                                        const FileList& list,
+                                        bool (*is_wanted)(const KnownFile&) = nullptr) {
   std::vector<IdPair> matches;
   for (const Guest& guest : guests) {
     Matcher matcher(FERRY_TRY(PlaceReader::open(guest.memory.pid())), list);
     for (const KnownFile& file : guest.image.known_files->files) {
+      if (is_wanted != nullptr && !is_wanted(file)) continue;
       const auto* place = std::get_if<std::string>(&file.place);
       const std::optional<IdPair> match =
           place != nullptr ? matcher.match(file, *place) : FERRY_TRY(matcher.match(file, files));
@@ -200,7 +211,8 @@ Result<RestoredIds> restore_file_ids(const Process::State& rank,
   FERRY_TRY(record_listing_order(pid, group.copied, at_source));
   IdMap map = map_after_move(at_source, with_copies(group, at_source, known), group.origin);
   if (const auto& rejoined = group.rejoined) {
-    take_over_devices(map, decode_id_table(rejoined->view->id_table), rejoined->devices, known);
+    take_over_devices(map, decode_id_table(rejoined->view->id_table), rejoined->devices,
+                      FERRY_TRY(match_files(guests, files, image.files, may_be_made_anew)));
     const Fd order =
         FERRY_TRY(open_file(seen_by(pid, listing_order_path), O_WRONLY | O_CREAT | O_TRUNC, 0644));
     FERRY_TRY(write_all(order.get(), as_bytes(rejoined->view->listing_order)));
