@@ -139,6 +139,7 @@ Result<> run_script(std::vector<std::string> command) {
   setenv("PATH", path.c_str(), 1);
   const Fd file = FERRY_TRY(inherited_file(script.text));
   command.front() = fmt::format("/dev/fd/{}", file.get());
+  for (const int number : {SIGPIPE, SIGXFSZ}) std::ignore = signal(number, SIG_DFL);  // see Loop()
   execv(command.front().c_str(), pointers_to(command).data());
   return fail_errno("cannot run the script's interpreter");
 }
@@ -211,7 +212,7 @@ Action declare_keep(Syntax& syntax) {
   // See journal/borrowed-machines.md.
   syntax.flag("--sweep", options->sweeps, "Cancel the script's requests for nodes when it ends");
   syntax.option("--set-aside", "FROM-UNTIL", options->stays,
-                "Hide the local files that were made between these Unix times");
+                "Hide the local files that were made between these Unix times, in milliseconds");
   syntax.option("--callers-disks", "HEX", options->callers_disks, "But none on these disks");
   return [options] { return keep(*options); };
 }

@@ -49,6 +49,7 @@ def test_the_script_sees_what_it_sees_under_sbatch(ferry, where):
     (user,) = site.users
     user.write("job", HEADER.replace("-o out -e err", "-o out-%x-%j") + """
         printf '<%s>' "$@" "$PWD" $(ulimit -c) $(umask); greet
+        yes | head -1; echo ${PIPESTATUS[0]}
         env | grep ^SLURM_ | grep -vE '^SLURM_(JOB_?ID|TASK_PID)=' | sort
         echo $SLURM_JOB_ID >id; echo to stderr >&2; exit 7""")
     outputs = []
