@@ -71,6 +71,18 @@ The first long run of `make site` failed after 32 takes. A role went from n2 to 
 The guess that nothing tells the script's files from those of the user's other jobs was half wrong. Their times of birth do, unless another job had the node at the same time, and only then is it still excluded.
 The seals of that time are removed first, so that the disk counts as a replaced one. The first draft took every local disk, and would have moved the results of stand-in nodes, whose shared directory is local to all. It now skips the disks that the script's host sees.
 
+A second reader (a model) found four ways in which other files were renamed. Each now excludes the node.
+
+| Whose files | Why they were taken |
+|---|---|
+| Those of a job that Slurm had forgotten | The queue was taken for complete. It is so only for `MinJobAge`, so a longer stay must have had the whole node. `sacct` would allow more, but needs slurmdbd, and was not tried |
+| Those that a later job was using | Only the time of the stay was checked, and not who has the node at the return |
+| Those of a login session | Nothing looked for one. wtmp shows those with a terminal; `scp` remains unseen |
+| Those of the job just before or after | The stay was rounded outwards to whole seconds. Its end is now in milliseconds, and a job that has ended in its first second counts as beside it. This was found by reading, and has no test |
+
+One find is open. A file from before the stay travels with the script, but is not set aside, so it is back if the script has removed it. Excluding every node with such a file would exclude most nodes.
+A fix that is left to try is to ask the role's present machine which of those files it still has.
+
 ## A request that outlasts its script
 
 Slurm kills what a batch script leaves at once, so the tender could not cancel its requests. No dependency holds only while another job runs.
@@ -86,3 +98,4 @@ pytest's limit of 15 minutes ended the first run with these mends after 83 takes
 The next run was stopped for lack of time after more than 100 takes, with no failure. No run of 200 takes has been completed.
 
 With about 80 Slurm tests at once on four CPUs, `test_short_steps_that_overlap_let_the_files_go` missed its grace time of 60 s in four runs of four. The logs of one show no hang: each launch took 9 s or more, and the drain ended just too late.
+On a machine of 32 CPUs at a load of 146 to 179, in six runs side by side on four of them, the owner got its node after 16 to 23 s (rough).

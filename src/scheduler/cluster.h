@@ -34,6 +34,9 @@ struct Settings {
 };
 Question<Settings> settings();
 
+// Zero if they stay for ever.
+Question<Duration> time_of_ended_jobs_in_queue();
+
 // How srun ends a step, unless its line says otherwise.
 struct StepSettings {
   bool kills_on_bad_exit = false;

@@ -55,8 +55,12 @@ constexpr const char* task_option = "--task";  // of `ferry keep`
 Result<std::string> request_member(const std::string& first, const Roster& roster,
                                    const std::string& role, Request request, std::size_t peers);
 
-// When that allocation, the first or a member, began. An error if it has shared the machine with a
-// job of the user's that is not the script's.
+// An error if Slurm lists a job of the user's, other than the script's, that has had the machine
+// since that Unix time.
+Result<> check_sole_use(const std::string& first, const std::string& machine, Duration since);
+
+// When that allocation, the first or a member, began. An error if it may have shared the machine
+// with such a job.
 Result<Duration> start_of_sole_stay(const std::string& first, const std::string& allocation,
                                     const std::string& machine);
 

@@ -82,8 +82,14 @@ def test_steps_side_by_side_find_a_node_that_has_taken_anothers_place(ferry):
     assert sorted(user.read("fetched").split()) == ["n0", "n0", "n2", "n2"]
 
 
-def test_a_node_that_comes_again_between_runs_shows_no_old_files(ferry):
+@pytest.mark.parametrize("is_older", [False, pytest.param(True, marks=pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only the files that the script has made are set aside"))])
+def test_a_node_that_comes_again_between_runs_shows_no_old_files(ferry, is_older):
     site = ferry.own(SharedSite(ferry, 3))
+    if is_older:
+        site.users[0].command("srun", "-wn1", "touch", site.scratch / "older.2").ok()
+        made = int(time.time())
+        wait_until(lambda: time.time() > made + 2, "a later second")
     pause = "touch paused{0}; until [ -e go{0} ]; do sleep 0.2; done".format
     user, job = submit(site, f"set -e; {STAGE}; {pause(1)}; srun -n2 -wn1 -N1 sh -c 'rm -f $SCRATCH/*.2'; {pause(2)}; "
                              "srun -n1 -wn1 -N1 sh -c 'echo $SLURMD_NODENAME; ls $SCRATCH' >fetched")
@@ -122,20 +128,54 @@ def test_a_node_that_comes_again_during_a_run_shows_no_old_files(ferry, second, 
     assert kept == ".older\n0\n1\n"
 
 
-def test_a_node_does_not_come_again_that_another_job_of_the_users_has_had_too(ferry):
-    site = ferry.own(SharedSite(ferry, 4, hardware="CPUs=3 RealMemory=3000"))
+def log_in(site, user):
+    """A session on n1, as sshd records it."""
+    now = time.strftime("%Y-%m-%dT%H:%M:%S,000000+00:00", time.gmtime())
+    record = f"[7] [00009] [ts/0] [user{user.uid}] [pts/0 ] [login ] [0.0.0.0 ] [{now}]"
+    site.network.hosts["host1"].shell(f"mount -t tmpfs log /var/log; echo '{record}' | utmpdump -r >/var/log/wtmp")
+
+
+@pytest.mark.parametrize("other", ["ended job", "forgotten job", "later job", "login"])
+def test_a_node_does_not_come_again_on_which_the_user_has_other_work(ferry, other):
+    forgets = "MinJobAge=2" if other == "forgotten job" else ""
+    site = ferry.own(SharedSite(ferry, 4, hardware="CPUs=3 RealMemory=3000", settings=forgets))
     site.set_state("n3", "DRAIN")
     user, job = submit(site, f"set -e; {STAGE}; {MODEL}; {FETCH}", "--mem=2000")
     await_model(user)
-    user.command("srun", "-wn1", "--mem=1", "true").ok()
+    if other == "login":
+        log_in(site, user)
+    elif other != "later job":
+        user.command("srun", "-wn1", "--mem=1", "-Jother", "true").ok()
+    if forgets:
+        wait_until(lambda: not site.jobs("-tall", "-nother"), "Slurm to forget the other job")
+    site.network.hosts["host1"].shell(f"{' '.join(map(str, as_user(user.uid)))} touch {site.scratch}/result")
     site.set_state("n1", "DRAIN")
     site.switch_off_and_on("n1", wipes=False)
+    if other == "later job":
+        user.command("sbatch", "-wn1", "--mem=1", "-Jother", "--wrap", "until [ -e stop ]; do sleep 1; done").ok()
+        wait_until(lambda: site.jobs("-trunning", "-nother"), "the other job to run")
     site.set_state("n2", "DRAIN")
-    wait_until(lambda: site.jobs("-t", "pending") or site.state_of("n1") != "idle", "the request for a successor")
+    wait_until(lambda: site.jobs("-t", "pending") or site.state_of("n2") == "drained", "n1 to be excluded or used")
     site.set_state("n3", "RESUME")
     wait_until(lambda: site.state_of("n2") == "drained", "n2 to be free")
-    expect_end(site, user, job, "COMPLETED 0:0")
+    (user.home / "stop").touch()
+    wait_until(lambda: not site.jobs(), "no allocation to be left")
+    left = site.network.hosts["host1"].shell(f"ls -A {site.scratch}")
+    assert "result" in left and "store-old" not in left
     assert user.read("fetched") == MOVED.replace("n2", "n3")
+
+
+@pytest.mark.parametrize("option", ["--exclusive", "--mem=1"])
+def test_a_node_that_the_script_has_had_whole_comes_again_twice_though_slurm_forgets_jobs(ferry, option):
+    site = ferry.own(SharedSite(ferry, 3, settings="MinJobAge=2"))
+    user, _ = submit(site, f"set -e; {STAGE}; {MODEL}; srun -n1 -wn1 -N1 ls $SCRATCH >listed; {FETCH}", option)
+    await_model(user)
+    for node in "n1", "n2", "n1", "n2":
+        site.set_state(node, "DRAIN")
+        site.switch_off_and_on(node, wipes=False)
+    (user.home / "stop").touch()
+    wait_until(lambda: not site.jobs(), "no allocation to be left")
+    assert user.read("fetched") == MOVED.replace("n2", "n1") and len(user.read("listed").split()) == 2
 
 
 def test_every_task_on_a_borrowed_node_gets_standard_input_through_a_move(ferry):

@@ -5,9 +5,11 @@
 #include "cli/rejoin/old_files.h"
 
 #include <fcntl.h>
+#include <pwd.h>
 #include <unistd.h>
+#include <utmpx.h>
 
-#include <cmath>
+#include <cstring>
 #include <filesystem>
 #include <ranges>
 
@@ -53,14 +55,37 @@ void append_old_files(const std::string& first, const std::string& line) {
     say("cannot record which nodes have old files: {}", noted.error().message);
 }
 
+Duration time_in(std::string_view text) {
+  return std::chrono::milliseconds(parse_number<std::int64_t>(text).value_or(0));
+}
+
+Duration start_of(std::string_view stay) {
+  return time_in(stay.substr(0, stay.find('-')));
+}
+
 // What a later job has changed is that job's.
 bool is_from_stay(const image::local::Status& status, std::string_view stay) {
-  const auto time = [](std::string_view seconds) {
-    return std::chrono::seconds(parse_number<std::int64_t>(seconds).value_or(0));
-  };
   const Duration born = status.times.born != 0s ? status.times.born : status.times.changed;
-  return status.owner == geteuid() && born >= time(stay.substr(0, stay.find('-'))) &&
-         status.times.changed <= time(stay.substr(stay.find('-') + 1));
+  return status.owner == geteuid() && born >= start_of(stay) &&
+         status.times.changed <= time_in(stay.substr(stay.find('-') + 1));
+}
+
+// Whether the user has had a login session on this host since that Unix time.
+bool has_logged_in(Duration since) {
+  const passwd* const account = getpwuid(geteuid());
+  std::set<std::string> terminals;
+  utmpxname(_PATH_WTMP);
+  while (const utmpx* const record = getutxent()) {
+    if (!terminals.empty() && std::chrono::seconds(record->ut_tv.tv_sec) >= since) break;
+    const std::string terminal(record->ut_line, strnlen(record->ut_line, sizeof record->ut_line));
+    if (record->ut_type == BOOT_TIME) terminals.clear();
+    if (record->ut_type == DEAD_PROCESS) terminals.erase(terminal);
+    if (record->ut_type == USER_PROCESS && account != nullptr &&
+        std::strncmp(record->ut_user, account->pw_name, sizeof record->ut_user) == 0)
+      terminals.insert(terminal);
+  }
+  endutxent();
+  return !terminals.empty();
 }
 
 // The seals go first. Without them, no return takes a missing file for one that was removed.
@@ -74,8 +99,10 @@ Result<> set_aside_in(const image::local::WalkRules& rules, const std::vector<st
                          stays, [&](const auto& stay) { return is_from_stay(*status, stay); });
   };
   for (const local::MarkId seal : local::seals_in(root)) {
-    if (is_old(local::status_at(AT_FDCWD, local::seal_path(root, seal))))
-      local::remove_seal(root, seal);
+    std::optional<local::Status> status = local::status_at(AT_FDCWD, local::seal_path(root, seal));
+    // The drain of a later job renews a seal.
+    if (status && status->times.born != 0s) status->times.changed = status->times.born;
+    if (is_old(status)) local::remove_seal(root, seal);
   }
   const std::string aside = fmt::format("{}old-{:016x}", local::store_prefix, random_number());
   const local::Tree tree = FERRY_TRY(local::walk(top.get(), rules));
@@ -93,7 +120,9 @@ Result<> set_aside_in(const image::local::WalkRules& rules, const std::vector<st
       if (count++ == 0) mkdirat(top.get(), aside.c_str(), 0700);
       std::error_code shows_below;
       std::filesystem::create_directories(to, shows_below);
-      if (renameat(from.get(), name, AT_FDCWD, local::joined(to, name).c_str()) != 0)
+      // Two runs side by side may both do this, and then one finds the file gone.
+      if (renameat(from.get(), name, AT_FDCWD, local::joined(to, name).c_str()) != 0 &&
+          local::status_at(AT_FDCWD, local::joined(local::joined(root, directory.path), name)))
         return fail_errno("cannot rename {}", local::joined(root, directory.path) + "/" + name);
     }
   }
@@ -101,8 +130,11 @@ Result<> set_aside_in(const image::local::WalkRules& rules, const std::vector<st
   return {};
 }
 
-Result<std::string> run_set_aside(const scheduler::Member& member,
+// A job that runs there now may use the files, as when it finds its input staged already.
+Result<std::string> run_set_aside(const std::string& first, const scheduler::Member& member,
                                   const std::vector<std::string>& stays) {
+  // Not a timeout: Slurm's times are in whole seconds.
+  FERRY_TRY(scheduler::check_sole_use(first, member.node, unix_time() + 1s));
   std::vector<std::string> command = {own_executable(), "keep"};
   for (const std::string& stay : stays) command.push_back("--set-aside=" + stay);
   constexpr std::size_t digits_max = 64 * kibibyte;  // of one argument
@@ -122,8 +154,7 @@ void note_stay(const std::string& first, const std::string& allocation,
                const std::string& machine) {
   const Result<Duration> from = scheduler::start_of_sole_stay(first, allocation, machine);
   if (!from) return append_old_files(first, machine);
-  append_old_files(first, fmt::format("stay {} {:.0f}-{:.0f}", machine, to_seconds(*from),
-                                      std::ceil(to_seconds(unix_time()))));
+  append_old_files(first, fmt::format("stay {} {}-{}", machine, *from / 1ms, unix_time() / 1ms));
 }
 
 void note_old_files(const std::string& first, const std::string& machine) {
@@ -137,7 +168,7 @@ std::set<std::string> barred_machines(const std::string& first) {
 bool clear_old_files(const std::string& first, const scheduler::Member& member) {
   const std::vector<std::string> stays = read_old_files(first).stays[member.node];
   if (stays.empty()) return true;
-  const Result<std::string> output = run_set_aside(member, stays);
+  const Result<std::string> output = run_set_aside(first, member, stays);
   if (output) {
     for (const std::string_view line : split(*output, "\n"))
       say("the script has had {} before; {}", member.node, line.substr(line.find(' ') + 1));
@@ -155,6 +186,7 @@ bool clear_old_files(const std::string& first, const scheduler::Member& member) 
 Result<> set_old_files_aside(const std::vector<std::string>& stays,
                              const std::vector<std::string>& callers_disks) {
   namespace local = image::local;
+  if (has_logged_in(start_of(stays.front()))) return fail("some may be those of a login session");
   Bytes bytes;
   for (const std::string_view digits : callers_disks) {
     for (std::size_t start = 0; start < digits.size(); start += 2)

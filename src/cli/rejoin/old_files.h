@@ -19,8 +19,8 @@ std::set<std::string> barred_machines(const std::string& first);
 // is barred, its allocation is ended, and the result is false. Blocks.
 bool clear_old_files(const std::string& first, const scheduler::Member& member);
 
-// What that runs on the machine, for stays that are written as "FROM-UNTIL" in Unix seconds. Disks
-// that the caller sees too, which it describes in hex digits, are left alone.
+// What that runs on the machine, for stays that are written as "FROM-UNTIL" in Unix milliseconds.
+// Disks that the caller sees too, which it describes in hex digits, are left alone.
 Result<> set_old_files_aside(const std::vector<std::string>& stays,
                              const std::vector<std::string>& callers_disks);
 

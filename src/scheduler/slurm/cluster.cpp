@@ -88,6 +88,13 @@ Question<ByNode<std::string>> addresses_of(std::span<const std::string> nodes) {
   return field_of<std::string>(nodes, "NodeAddr", std::identity());
 }
 
+Question<Duration> time_of_ended_jobs_in_queue() {
+  return read_as<Duration>(
+      slurm::command({"scontrol", "show", "config"}), [](std::string_view text) {
+        return std::chrono::seconds(parse_number<int>(setting_in(text, "MinJobAge")).value_or(1));
+      });
+}
+
 Question<Settings> settings() {
   return read_as<Settings>(slurm::command({"scontrol", "show", "config"}), parse_settings);
 }

@@ -10,6 +10,7 @@
 #include "base/text.h"
 #include "base/timeouts/rejoin.h"
 #include "scheduler/allocation.h"
+#include "scheduler/cluster.h"
 #include "scheduler/slurm/commands.h"
 #include "scheduler/variables.h"
 
@@ -186,25 +187,40 @@ Result<std::string> request_member(const std::string& first, const Roster& roste
   return std::string(split(rows.back().front(), ";").front());
 }
 
+Result<> check_sole_use(const std::string& first, const std::string& machine, Duration since) {
+  const std::string output = FERRY_TRY(
+      ask(slurm::command({"squeue", "--all", "--noheader", slurm::user_option(), "--states=all",
+                          "--Format=JobID:0|,EndTime:0|,NodeList:0|,Name:0|"})));
+  for (const std::string_view line : split(output, "\n")) {
+    const std::vector<std::string_view> fields = fields_in(line);
+    if (fields.size() < 4 || fields[0] == first ||
+        fields[3].starts_with(name_of_member(first, "")) ||
+        !slurm::parse_nodes(fields[2]).contains(machine))
+      continue;
+    const auto end = parse_number<std::int64_t>(fields[1]);  // rounded down
+    if (!end || std::chrono::seconds(*end + 1) > since)
+      return fail("the user's job {} has it too", fields[0]);
+  }
+  return {};
+}
+
 Result<Duration> start_of_sole_stay(const std::string& first, const std::string& allocation,
                                     const std::string& machine) {
   const std::string output = FERRY_TRY(
-      ask(slurm::command({"squeue", "--all", "--noheader", slurm::user_option(), "--states=all",
-                          "--Format=JobID:0|,StartTime:0|,EndTime:0|,NodeList:0|,Name:0|"})));
-  std::optional<std::int64_t> start;
-  std::int64_t others_end = 0;
-  for (const std::string_view line : split(output, "\n")) {
-    const std::vector<std::string_view> fields = fields_in(line);
-    if (fields.size() < 5) continue;
-    if (fields[0] == allocation) {
-      start = parse_number<std::int64_t>(fields[1]);
-    } else if (fields[0] != first && !fields[4].starts_with(name_of_member(first, "")) &&
-               slurm::parse_nodes(fields[3]).contains(machine)) {
-      others_end = std::max(others_end, parse_number<std::int64_t>(fields[2]).value_or(INT64_MAX));
-    }
-  }
-  if (!start || others_end > *start) return fail("another job may have had it too");
-  return std::chrono::seconds(*start);
+      ask(slurm::squeue_about(allocation, {"--Format=StartTime:0|,OverSubscribe:0|,NumCPUs:0|"})));
+  const std::vector<std::string_view> fields = fields_in(output);
+  const auto seconds = fields.size() < 3 ? std::nullopt : parse_number<std::int64_t>(fields[0]);
+  if (!seconds) return fail("Slurm does not say when job {} began", allocation);
+  const Duration start = std::chrono::seconds(*seconds);
+  FERRY_TRY(check_sole_use(first, machine, start));
+  if (fields[1] == "NO") return start;
+  const std::string node = FERRY_TRY(ask(slurm::command({"scontrol", "show", "node", machine})));
+  if (allocation != first && std::ranges::count(slurm::values_in(node, "CPUTot"), fields[2]) > 0)
+    return start;
+  // Another job may have had a part of the machine, and Slurm lists ended jobs only for a while.
+  const Duration memory = FERRY_TRY(ask(time_of_ended_jobs_in_queue()));
+  if (memory != 0s && unix_time() - start >= memory) return fail("Slurm may have forgotten a job");
+  return start;
 }
 
 Result<bool> do_others_wait_for(const std::string& first, const std::set<std::string>& nodes) {
