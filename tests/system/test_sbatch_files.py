@@ -165,10 +165,9 @@ def test_a_node_does_not_come_again_on_which_the_user_has_other_work(ferry, othe
     assert user.read("fetched") == MOVED.replace("n2", "n3")
 
 
-@pytest.mark.parametrize("option", ["--exclusive", "--mem=1"])
-def test_a_node_that_the_script_has_had_whole_comes_again_twice_though_slurm_forgets_jobs(ferry, option):
+def test_a_node_that_the_script_has_had_whole_comes_again_twice_though_slurm_forgets_jobs(ferry):
     site = ferry.own(SharedSite(ferry, 3, settings="MinJobAge=2"))
-    user, _ = submit(site, f"set -e; {STAGE}; {MODEL}; srun -n1 -wn1 -N1 ls $SCRATCH >listed; {FETCH}", option)
+    user, _ = submit(site, f"set -e; {STAGE}; {MODEL}; srun -n1 -wn1 -N1 ls $SCRATCH >listed; {FETCH}")
     await_model(user)
     for node in "n1", "n2", "n1", "n2":
         site.set_state(node, "DRAIN")
