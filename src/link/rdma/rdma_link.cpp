@@ -10,8 +10,10 @@
 namespace ferry::link::rdma {
 namespace {
 
-// What the socket carries: how many writes its sender has made.
+// What the socket carries: how many writes its sender has made. With `question` set, it asks for
+// the other end's count.
 using WriteCount = std::uint64_t;
+constexpr WriteCount question = WriteCount{1} << 63;
 
 class RdmaLink final : public Link {
  public:
@@ -51,27 +53,44 @@ class RdmaLink final : public Link {
 
   // If another card has the peer's address, it may acknowledge writes that never reach the peer,
   // and a provider of libfabric may retry for ever. So the peer must hear of the writes another
-  // way. A peer that is stopped, or has nothing to say, writes nothing and is not doubted.
+  // way. A peer that is stopped may have writes left in its provider, which moves them only while
+  // it is polled. So a tick counts only if the peer has answered since the last one that did.
   void tick() override {
     if (connection_->writes() != told_writes_) tell_writes();
+    if (awaits_answer_) look_at_socket();
     if (connection_->arrivals() < peers_writes_) transport_.poll_all();
     const std::uint64_t arrivals = connection_->arrivals();
     if (std::exchange(arrivals_at_tick_, arrivals) != arrivals || arrivals >= peers_writes_)
       silent_ticks_ = 0;
-    else if (silent_ticks_++ * timeouts::channel_probe > timeouts::link_silence)
-      connection_->fail_with(arrivals == 0
+    else if (!awaits_answer_)
+      doubt_peer();
+  }
+
+ private:
+  void doubt_peer() {
+    if (silent_ticks_++ * timeouts::channel_probe <= timeouts::link_silence)
+      awaits_answer_ = tell_writes(question);
+    else
+      connection_->fail_with(connection_->arrivals() == 0
                                  ? "the peer's writes do not arrive; has another card its address?"
                                  : "the peer's writes no longer arrive");
   }
 
- private:
-  void tell_writes() {
-    const WriteCount count = connection_->writes();
+  // Returns whether the socket has taken the count.
+  bool tell_writes(WriteCount mark = 0) {
+    const WriteCount count = connection_->writes() | mark;
     const ssize_t result = send(socket(), &count, sizeof count, MSG_NOSIGNAL | MSG_DONTWAIT);
     if (result == sizeof count)
-      told_writes_ = count;
+      told_writes_ = connection_->writes();
     else if (result > 0)
       shutdown(socket(), SHUT_RDWR);
+    return result == sizeof count;
+  }
+
+  void on_count(WriteCount count) {
+    peers_writes_ = count & ~question;
+    awaits_answer_ = false;
+    if ((count & question) != 0) tell_writes();
   }
 
   // The peer's last records may have arrived since the card was polled.
@@ -80,7 +99,7 @@ class RdmaLink final : public Link {
     while ((result = recv(socket(), &count_[count_bytes_], count_.size() - count_bytes_,
                           MSG_DONTWAIT)) > 0) {
       count_bytes_ = (count_bytes_ + result) % count_.size();
-      if (count_bytes_ == 0) peers_writes_ = std::bit_cast<WriteCount>(count_);
+      if (count_bytes_ == 0) on_count(std::bit_cast<WriteCount>(count_));
     }
     hung_up_ |= result == 0 || errno != EAGAIN;
     if (hung_up_) transport_.poll_all();
@@ -89,6 +108,7 @@ class RdmaLink final : public Link {
   Transport& transport_;
   const Transport::OwnedConnection connection_;
   bool hung_up_ = false;
+  bool awaits_answer_ = false;
   WriteCount told_writes_ = 0;
   WriteCount peers_writes_ = 0;
   std::array<std::byte, sizeof(WriteCount)> count_{};  // the one that is being read

@@ -235,6 +235,19 @@ TEST_F(RdmaLink, DoubtsNeitherAPeerThatWritesNothingNorOneThatReadsNothing) {
   EXPECT_EQ(pair.far.received, 100U);
 }
 
+TEST_F(RdmaLink, DoubtsMissingWritesOnlyWhileThePeerRuns) {
+  Pair pair(one, two);
+  fabric.change(2, [](Card& card) { card.has_double = true; });
+  pair.near.write(100);
+  pair.near.link->tick();
+  for (int ticks = 0; ticks < 100; ++ticks) pair.far.link->tick(), pair.far.read(true);
+  EXPECT_FALSE(pair.has_ended());
+  for (int ticks = 0; ticks < 6; ++ticks) {
+    for (End* end : {&pair.near, &pair.far}) end->link->tick(), end->read(true);
+  }
+  EXPECT_TRUE(pair.far.has_ended);
+}
+
 TEST_F(RdmaLink, TriesAnUnreachablePortAgainEverMoreRarely) {
   fabric.change(2, [](Card& card) { card.drops_writes = true; });
   for (const Duration due : {10min, 40min, 160min}) {
