@@ -33,6 +33,15 @@ The verbs link doubted only a first write that never arrived, since a card repor
 up a silent link. Each end now sends its count of writes on the link's socket every 2 s, if that has changed. An end that misses writes, and gets none for four ticks, falls back.
 That serves verbs too.
 
+We took a stopped peer for one that has nothing in flight. A second reader (a model) stopped a receiver for 5 s, and then the sender in its place. On `udp;ofi_rxd` the sender had told of
+writes that its provider had yet to deliver, so the receiver gave the port up for ten minutes. An end that misses writes now asks for the count, and a tick counts only after an answer.
+
+## The gate
+
+The same reader drained ranks with local files in waves. On `udp;ofi_rxd` the gate held `sendto` in each rank at once. On `tcp;ofi_rxm` it held `timerfd_create` in each rank that had
+arrived. Both drains ended well, but these calls are made under the library's lock, so such a rank could not have come back after a refusal. To open a provider takes local files and new
+sockets, which the gate cannot tell from the program's. So the gate now refuses a job on libfabric, and the group moves with one commit. Ranks could take TCP while their gates are closed; that is not built.
+
 ## Sleeping
 
 Progress is manual, so a sleeping rank is woken every millisecond. At first each of those events counted as news, and the rank began to spin again. On a shared core, a wait of 4 s then

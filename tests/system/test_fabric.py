@@ -2,6 +2,7 @@
 
 import pytest
 
+from faults.waves import LEAVING, WAVES, Group
 from harness import BUILD, example
 from harness.other_mpis import PACKAGES, OtherMpi
 from harness.trial import Trial
@@ -79,6 +80,17 @@ def test_a_rank_takes_tcp_where_the_library_is_missing_and_the_fabric_again_wher
     wait_for_ports(trial, "tcp;ofi_rxm", "tcp;ofi_rxm")
     [warning] = finish(trial)
     assert "FERRY_FABRIC_LIBRARY" in warning
+
+
+def test_a_group_with_local_files_moves_with_one_commit_and_no_gate(ferry, stage):
+    ferry.environment["FERRY_FABRIC_PROVIDER"] = "tcp;ofi_rxm"
+    group = Group(ferry, stage)
+    drained = group.scene.command("drain", "host1", "--to", "host2", *WAVES).ok()
+    assert "no waves: the job's links use libfabric" in drained.stderr
+    assert sorted(move["rank"] for move in drained.json()["moves"] if move["outcome"] == "committed") == list(LEAVING)
+    assert "the gate holds" not in group.scene.log_of("host1") + group.scene.log_of("host2")
+    group.finish()
+    assert WARNING not in group.scene.job.stderr
 
 
 def test_ranks_with_different_providers_agree_on_tcp_at_once(ferry):

@@ -8,6 +8,7 @@
 #include "agent/daemon/closed_host.h"
 #include "agent/drained_boot.h"
 #include "agent/home/left_seals.h"
+#include "agent/part_variables.h"
 #include "base/log.h"
 #include "base/overloaded.h"
 #include "base/timeouts/job.h"
@@ -25,13 +26,7 @@ namespace {
 
 std::optional<protocol::Declined> check_rdma(const protocol::JobSpec& spec) {
   if (spec.link == "auto" || spec.link == "tcp" || spec.parts.empty()) return std::nullopt;
-  const auto find_variable = [&](const std::string& name) -> const char* {
-    for (const std::string& entry : spec.parts.front().environment) {
-      if (entry.starts_with(name + "=")) return entry.c_str() + name.size() + 1;
-    }
-    return nullptr;
-  };
-  const auto driver = link::fabric::choose_driver(spec.link, find_variable);
+  const auto driver = link::fabric::choose_driver(spec.link, variables_of(spec.parts.front()));
   const Result<> usable = link::rdma::check_device(*driver);
   if (usable) return std::nullopt;
   return protocol::Declined{fmt::format(

@@ -1,9 +1,11 @@
 #include "agent/moves/gates.h"
 
+#include "agent/part_variables.h"
 #include "base/log.h"
 #include "base/timeouts/image.h"
 #include "image/gate/sharing.h"
 #include "image/rank_gate.h"
+#include "link/fabric/device.h"
 
 namespace ferry::agent {
 
@@ -30,12 +32,19 @@ void Gates::close(const std::vector<Rank>& group, const Bytes& disks,
     for (const Rank rank : outcome ? std::vector<Rank>() : group) open(rank);
     done(outcome);
   };
+  // The gate would hold a provider's calls while the library's lock is taken, and such a rank can
+  // move neither on nor back.
+  const bool uses_fabric = std::ranges::any_of(context_.spec.parts, [&](const auto& part) {
+    return link::fabric::uses_fabric(context_.spec.link, variables_of(part));
+  });
   const auto remaining = std::make_shared<std::size_t>(group.size());
   const auto first_failure = std::make_shared<Result<>>();
   for (const Rank rank : group) {
     helper_of(rank).is_opening = false;
     const auto work = [=, process = ranks_.process(rank)]() -> Result<> {
       if (!process) return fail("rank {} has ended", rank);
+      if (uses_fabric)
+        return fail("the job's links use libfabric, whose calls the gate would hold");
       const auto places =
           FERRY_TRY(image::find_gate_places(disks, declared, process->store().get()));
       return image::close_gate(*process, places, may_be_slow);

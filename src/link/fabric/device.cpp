@@ -251,9 +251,13 @@ class FabricDriver final : public rdma::Driver {
 // `auto` does not look for a card of Slingshot, EFA or Omni-Path, though it would save their sites
 // an option. No such card has run this link, and a provider that crashes would end a job that runs
 // on TCP. Let it look once a site has run `ferry check` and drains there (journal/fabric-link.md).
-std::unique_ptr<rdma::Driver> choose_driver(std::string_view link, FindVariable find_variable) {
+bool uses_fabric(std::string_view link, const FindVariable& find_variable) {
   const bool names_provider = *(find_variable(provider_variable) ?: "") != 0;
-  if (link == "fabric" || (link == "auto" && names_provider))
+  return link == "fabric" || (link == "auto" && names_provider);
+}
+
+std::unique_ptr<rdma::Driver> choose_driver(std::string_view link, FindVariable find_variable) {
+  if (uses_fabric(link, find_variable))
     return std::make_unique<FabricDriver>(std::move(find_variable), link == "fabric");
   return rdma::make_verbs_driver(rdma::read_settings(find_variable));
 }

@@ -6,6 +6,9 @@
 
 namespace ferry::link::fabric {
 
+// Whether a job with that value of --link tries libfabric.
+bool uses_fabric(std::string_view link, const FindVariable& find_variable);
+
 // The driver for a value of --link other than tcp. `find_variable` must last as long as the driver.
 std::unique_ptr<rdma::Driver> choose_driver(std::string_view link, FindVariable find_variable);
 
