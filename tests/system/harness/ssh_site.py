@@ -16,7 +16,8 @@ class SshSite(SshHosts):
         self.user = User(self, FIRST_UID)
         self.user.home = ferry.directory  # where sshd puts every login
         self.scratch.mkdir()
-        accounts.write_text(Path("/etc/passwd").read_text() + f"user:*:{FIRST_UID}:{FIRST_UID}::{self.user.home}:/bin/bash\n")
+        account = f"user:*:{FIRST_UID}:{FIRST_UID}::{self.user.home}:/bin/bash\n"
+        accounts.write_text(Path("/etc/passwd").read_text() + account)
         for host in self.network.hosts.values():
             host.shell(f"mount --bind {accounts} /etc/passwd; mount -t tmpfs -o mode=1777 scratch {self.scratch}")
         keys = ferry.root / "ssh"
