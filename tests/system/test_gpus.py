@@ -210,6 +210,19 @@ def test_what_cannot_move_shows_in_the_status(site, feature, name):
         site.finish()
 
 
+def test_a_listener_is_not_taken_for_nccl_without_cuda(site):
+    site = site()
+    script = (
+        "import ctypes, os, socket, time; from mpi4py import MPI; ctypes.CDLL('libnccl.so.1')\n"
+        "server = socket.create_server(('127.0.0.1', 0)); print('running', flush=True)\n"
+        "while not os.path.exists('stop'): time.sleep(0.05)\n"
+        "print('right')"
+    )
+    reason = site.start("/usr/bin/python3", "-c", script).refusal(0, "host2")
+    assert "127.0.0.1" in reason and "NCCL" not in reason
+    site.finish()
+
+
 def test_the_fork_of_a_cuda_process_is_an_obstacle(site):
     site = site()
     job = site.start(DEVICE_STATE, 1, "fork")

@@ -17,9 +17,10 @@ constexpr std::string_view listener_prefix = "@cuda-uvmfd-";
 // Each context maps this much of /dev/nvidia-uvm for the driver's own use.
 constexpr std::uint64_t own_uvm_mapping_bytes_max = 2 * mebibyte;
 
-// PyTorch always loads the library, so only its listeners show that it is in use.
-bool has_loaded_nccl(int pid) {
-  return read_proc(pid, "maps").value_or("").find("/libnccl.so") != std::string::npos;
+// PyTorch always loads the library, also without a GPU, so only its listeners show its use.
+bool may_use_nccl(int pid) {
+  return find_drivers_thread(pid) &&
+         read_proc(pid, "maps").value_or("").find("/libnccl.so") != std::string::npos;
 }
 
 }  // namespace
@@ -49,8 +50,7 @@ Result<std::optional<std::int32_t>> examine_socket(const FdInfo& seen) {
   }
   if (unix_name(socket.get(), getsockname).value_or("").starts_with(listener_prefix))
     return option_of(socket.get(), SO_TYPE);
-  if (option_of(socket.get(), SO_DOMAIN) == AF_UNIX || !has_loaded_nccl(seen.pid))
-    return std::nullopt;
+  if (option_of(socket.get(), SO_DOMAIN) == AF_UNIX || !may_use_nccl(seen.pid)) return std::nullopt;
   return fail("it uses NCCL and listens on a port (descriptor {}); NCCL's connections cannot move",
               seen.number);
 }
