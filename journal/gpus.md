@@ -61,6 +61,21 @@ A handler for `SIGSEGV`, which exists only if the driver is loaded at `MPI_Init`
 
 Unsetting `SLURM_GPUS_PER_TASK` for the agents' step was not enough: the controller gives a step the job's value, and each agent got one GPU. The step now asks for the node's number.
 
+That first broke `--gres=none` in such a job, since srun refuses the two together. A step with its own `--gres` now gets no number.
+We also believed that a job's `--gpus` needed nothing. With `--gpus=4` on two nodes, Slurm gave the agents' step one GPU on the first node and two on the second, where srun's four tasks saw two on each.
+The step now asks for the number there too, if all nodes have the same. With `--gpus=3` one GPU still stays unused, since one step can name only one number for its nodes. A step for each number has not been tried.
+
+## What a second reader (a model) tried on the stand-in
+
+| Trial | Result |
+|---|---|
+| The driver loaded, beside Fortran's handler, Python's `faulthandler` (enabled before and after `MPI_Init`, a stack overflow, `kill`) and a JVM's null checks and stack overflows | The same status and output as 0.3.0 |
+| 22 more uses of device pointers under Open MPI 4 and 5, from 8 bytes to 512 KiB: other modes of sending, persistent and matched receives, collectives in place, scans | Right on three ranks. On one rank under Open MPI 5, `MPI_Bsend` and `MPI_Sendrecv_replace` stop the job with the explanation. Under `mpirun` the second crashes, but the first works; why is not known |
+| 12 drains of a job that passes device pointers, under each of the two | Right |
+| SIGINT to the command, SIGTERM to the job, SIGKILL to the rank, and the program's end, each during a checkpoint and during a restore | No hang, and the right status |
+| A process without CUDA that has NCCL loaded and listens on a port, as PyTorch on CPUs may | It was refused as a user of NCCL. That sign now counts only once CUDA has started |
+| Two steps at once, each with `--gpus-per-task=1` | Both get GPU 0, since the agents' steps overlap. That is open |
+
 ## The trials of this code on a real GPU
 
 None has run yet, since no machine with a GPU could be had. So the part is off unless the job has `FERRY_MOVE_GPUS=1`. The signs of managed memory, IPC and MPS in `src/image/gpu/signs.cpp`,

@@ -18,7 +18,8 @@ class SlurmWithTwoGpus(SlurmWithGpus):
     [
         ("--gpus-per-node=2", ["--gpus=4", "--gpus-per-task=1"]),
         ("--gres=gpu:2", ["--gpu-bind=map_gpu:1,0"]),
-        ("--gpus-per-task=1", [""]),
+        ("--gpus-per-task=1", ["--gres=none", ""]),
+        ("--gpus=4", ["", "--gpu-bind=map_gpu:1,0"]),
     ],
 )
 def test_ranks_see_the_gpus_that_srun_shows_them(ferry, namespaces, of_job, of_steps):

@@ -1,5 +1,6 @@
 #include <algorithm>
 #include <cmath>
+#include <set>
 
 #include "base/hostlist.h"
 #include "base/installation.h"
@@ -64,22 +65,25 @@ std::vector<std::string> memory_variables(const std::string& allocation) {
                       mebibytes_per_cpu(job, mebibytes_in(sizes.front())))};
 }
 
-// A step inherits the job's --gpus-per-task, so the agent would get the GPUs of one rank. One
-// number must do for all nodes. The details have a line such as "GRES=gpu:h200:4(IDX:0-3)" for
-// each.
+// A step inherits the job's --gpus-per-task, so the agent would get the GPUs of one rank. With the
+// job's --gpus, Slurm gives a step of one task for each node too few on the first. One number must
+// do for all nodes. The details have a line such as "GRES=gpu:h200:4(IDX:0-3)" for each.
 std::optional<std::string> option_for_all_gpus(const std::string& allocation) {
-  if (variable("SLURM_GPUS_PER_TASK").empty()) return std::nullopt;
+  const bool is_per_task = !variable("SLURM_GPUS_PER_TASK").empty();
+  if (!is_per_task && variable("SLURM_GPUS").empty()) return std::nullopt;
   const std::string job =
       ask(slurm::command({"scontrol", "show", "job", slurm::job_argument(allocation), "--details"}))
           .value_or("");
-  std::optional<unsigned> fewest;
+  std::set<unsigned> counts;
   for (std::string_view gres : values_in(job, "GRES")) {
     gres = gres.substr(std::min(gres.find("gpu:"), gres.size()));
     gres = gres.substr(0, gres.find_first_of("(,"));
-    if (const auto count = parse_number<unsigned>(gres.substr(gres.rfind(':') + 1)))
-      fewest = std::min(*count, fewest.value_or(*count));
+    counts.insert(parse_number<unsigned>(gres.substr(gres.rfind(':') + 1)).value_or(0));
   }
-  return fewest ? std::optional(fmt::format("--gpus-per-node={}", *fewest)) : std::nullopt;
+  if (is_per_task) counts.erase(0);
+  if (counts.empty() || counts.contains(0) || (!is_per_task && counts.size() > 1))
+    return std::nullopt;
+  return fmt::format("--gpus-per-node={}", *counts.begin());
 }
 
 // A container may have no way to MUNGE. So a first ferry asks for the key outside it, and then
@@ -146,7 +150,11 @@ StepCommand step_command(std::span<const std::string> names, const protocol::Age
        // The step must outlast any one of its nodes and agents.
        "--no-kill", "--kill-on-bad-exit=0", "--wait=0"});
   if (component) arguments.push_back(fmt::format("--het-group={}", *component));
-  if (const auto gpus = option_for_all_gpus(job)) arguments.push_back(*gpus);
+  // A step with --gres inherits nothing, and srun refuses a number of GPUs beside --gres=none.
+  const auto is_gres = [](const std::string& option) { return option.starts_with("--gres="); };
+  if (std::ranges::none_of(agents.step_options, is_gres)) {
+    if (const auto gpus = option_for_all_gpus(job)) arguments.push_back(*gpus);
+  }
   arguments.insert(arguments.end(), agents.step_options.begin(), agents.step_options.end());
   arguments.insert(arguments.end(), agent.begin(), agent.end());
   return {std::move(arguments), secret};
