@@ -62,6 +62,10 @@ The holder now tells the first node, which removes its seals once all ranks that
 The message is sent once, so the seal waits for the next launch if the first node is off or has just left the job.
 
 That message used to leave before the discard was on record. A holder that lost power in between kept a copy whose return found no seal (`returns/seal-outlasts-unlogged-discard`). It now follows the discard.
+
+A dry run shared that code, so it discarded such a copy too. It often ended before the discard did, and then nobody sent the message. The short audit found the seal once, at load 120.
+The first guess was a copy that had been lost, since its rank had exited while a move prepared it. But with a written or a removed file, that order of events makes the dry run exit 1, and the change comes home.
+A dry run now discards nothing (`returns/dry-run-beside-unchanged-copy`). To make it wait for the discard was rejected, since a dry run should leave the node as it is.
 The removal also ran on another thread than the sealing, so a slow one could take the seal of ranks that had left later. A sealing now cancels any removal that has not begun, and both hold one lock. That race was found by reading, and has no test.
 
 ## A copy that stays is inert

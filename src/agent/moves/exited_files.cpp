@@ -63,7 +63,7 @@ bool ExitedFiles::sync(const AcceptedLosses& accepted) {
         return synced;
       },
       [this, number = ++syncs_](Result<Synced> synced) {
-        if (synced) remove(synced->unchanged);
+        if (synced && !is_dry_run_) remove(synced->unchanged);
         if (number != syncs_) return;
         synced_ = synced ? std::move(*synced) : Synced{.failure = synced.error().message};
         step_ = Step::synced;

@@ -17,8 +17,10 @@ struct SeenElsewhere {
 
 class ExitedFiles {
  public:
-  explicit ExitedFiles(MoveContext& move_context)
+  // Only a real drain discards the copies that it finds unchanged.
+  explicit ExitedFiles(MoveContext& move_context, bool is_dry_run = false)
       : move_context_(move_context),
+        is_dry_run_(is_dry_run),
         worker_(move_context.context.loop, net::ThreadStart::with_first_work) {}
 
   // Starts the sync unless it has been started. True once that has ended, well or not. After
@@ -47,6 +49,7 @@ class ExitedFiles {
   void remove(const std::vector<StorePtr>& unchanged);
 
   MoveContext& move_context_;
+  bool is_dry_run_;
   Step step_ = Step::idle;
   std::uint32_t syncs_ = 0;  // only the latest counts
   Synced synced_;

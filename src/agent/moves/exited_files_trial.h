@@ -9,7 +9,9 @@ namespace ferry::agent {
 class ExitedFilesTrial {
  public:
   explicit ExitedFilesTrial(MoveContext& move_context)
-      : move_context_(move_context), files_(move_context), poll_(move_context.context.loop) {}
+      : move_context_(move_context),
+        files_(move_context, /*is_dry_run=*/true),
+        poll_(move_context.context.loop) {}
 
   // What it waits for, or an empty text if the files are no obstacle.
   Result<std::string> advance(const AcceptedLosses& accepted);
