@@ -7,9 +7,8 @@
 #include <array>
 
 #include "base/check.h"
-#include "base/retry.h"
-
 #include "base/own_call.h"
+#include "base/retry.h"
 
 namespace ferry {
 namespace {
