@@ -11,7 +11,6 @@
 
 #include <thread>
 
-#include "base/log.h"
 #include "base/own_call.h"
 #include "base/timeouts/image.h"
 #include "image/proc.h"
@@ -95,24 +94,6 @@ bool will_restart_call(const Registers& registers) {
   return static_cast<std::int64_t>(registers.orig_rax) >= 0 && result <= -512 && result >= -516;
 }
 
-struct Tally {
-  std::map<std::pair<bool, long>, long> calls;
-  long stops = 0;
-  Instant began = Clock::now();
-  int cpu = -1;
-  ~Tally() {
-    std::string text;
-    for (auto [key, count] : calls) text += fmt::format(" {}{}={}", key.first ? "m" : "s", key.second, count);
-    long ran = 0, waited = 0;
-    sscanf(read_proc(gettid(), "schedstat").value_or("").c_str(), "%ld %ld", &ran, &waited);
-    log_info("TALLY ms={} stops={} ran={} waited={}{}", (Clock::now() - began) / 1ms, stops, ran / 1000000, waited / 1000000, text);
-  }
-};
-Tally& tally() {
-  thread_local Tally it;
-  return it;
-}
-
 }  // namespace
 
 std::unique_ptr<CallGate>& CallGate::of_this_thread() {
@@ -194,9 +175,6 @@ bool CallGate::take_report(int id, int wait_status) {
   const auto found = threads_.find(id);
   if (found == threads_.end()) return false;
   Thread& thread = found->second;
-  static const bool pins = getenv("TRIAL_PIN");
-  if (cpu_set_t cpus; tally().stops++ == 0 && pins && sched_getaffinity(thread.process, sizeof cpus, &cpus) == 0)
-    sched_setaffinity(0, sizeof cpus, &cpus);
   const int signal = WSTOPSIG(wait_status);
   if (!WIFSTOPPED(wait_status)) {
     threads_.erase(found);
@@ -263,7 +241,6 @@ void CallGate::on_call_entry(int id, Thread& thread) {
       ptrace(PTRACE_PEEKTEXT, id, registers.rip, 0L) == static_cast<long>(own_call_mark))
     process.own_call = registers.rip;
   thread.call = call.number;
-  ++tally().calls[{id == thread.process, static_cast<long>(call.number)}];
   thread.called_at = Clock::now();
   follow_calls(id, thread);
 }

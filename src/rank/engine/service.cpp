@@ -19,11 +19,6 @@ void Engine::start_service() {
 }
 
 void Engine::serve() {
-  if (getenv("TRIAL_UNBLOCK")) {
-    sigset_t set{};
-    sigaddset(&set, SIGSYS);
-    pthread_sigmask(SIG_UNBLOCK, &set, nullptr);
-  }
   Lock lock(mutex_);
   send_counter_addresses();
   while (!stopping_) {
