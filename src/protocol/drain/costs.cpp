@@ -66,10 +66,12 @@ double DrainTask::expected_link_rate(const NodeState& node) const {
 }
 
 // Where the CPUs limit a copy, each byte that goes ahead takes as much time from the ranks as it
-// would add to the freeze. That holds for clean memory too, and for snapshots.
+// would add to the freeze. That holds for clean memory too, and for snapshots. An agent that
+// may not raise its share gets one CPU at most, and every rank waits for the one that loses it.
 bool DrainTask::may_precopies_pay(const NodeState& node) {
-  if (const auto resources = measured_resources(node);
-      resources && wants_pace(node) && lacks_cpus_for_link(*resources)) {
+  auto resources = measured_resources(node);
+  if (resources && !node.can_raise_cpu_share) resources->cpus = 1;
+  if (resources && wants_pace(node) && lacks_cpus_for_link(*resources)) {
     log(LogLevel::info, "no pre-copy: the link carries {:.0f} MB/s, which takes the ranks' CPUs",
         resources->link_bytes_per_second / 1e6);
     return false;

@@ -109,6 +109,9 @@ std::string DrainTask::rule_out_waves(const NodeState& node, Instant now) const 
   };
   if (needs_gate(node) && !std::ranges::all_of(moving_, is_of_first_group))
     return "the ranks began on several nodes";
+  // Gated waves have lost about as much as a plain copy, and more than twins: journal/the-gate.md.
+  if (needs_gate(node) && options_.method == move::Method::automatic)
+    return "the ranks would need the gate, which slows them; --method waves uses it all the same";
   const Duration needed =
       copies_in_time_for_waves * cargo_of(node).copy_time(expected_link_rate(node));
   if (now + needed >= latest_freeze(node)) return "the deadline is near";
