@@ -63,7 +63,7 @@ Result<> Transport::open_device() {
   device_ = FERRY_TRY(driver_->open());
   for (const int descriptor : device_->descriptors()) {
     epoll_event event{.events = EPOLLIN};
-    if (epoll_ctl(epoll_, EPOLL_CTL_ADD, descriptor, &event) != 0)
+    if (descriptor >= 0 && epoll_ctl(epoll_, EPOLL_CTL_ADD, descriptor, &event) != 0)
       return fail_errno("cannot watch {}", device_->name());
   }
   report_(device_->name(), "");
@@ -156,18 +156,24 @@ bool Transport::arm() {
   return !poll();
 }
 
-void Transport::take_events() {
-  if (!device_) return;
-  is_armed_ = false;
+// A timed event is no news. A rank that took it for some would begin to spin again each time.
+bool Transport::take_events() {
+  if (!device_) return true;
   const Result<> taken = device_->take_events();
-  if (taken) return;
+  is_armed_ = taken && count_ > 0 && device_->has_timed_events();
+  if (is_armed_) device_->request_event();
+  if (!taken) lose_device(taken.error().message);
+  return !is_armed_;
+}
+
+void Transport::lose_device(const std::string& reason) {
   for (const Entry& entry : entries_) {
     if (entry.connection != nullptr) entry.connection->fail_with("the device failed");
   }
   if (std::exchange(state_, State::lost) == State::lost) return;
   unreachable_.clear();
   if (count_ == 0) close_device();
-  fall_back(taken.error().message);
+  fall_back(reason);
 }
 
 void Transport::fall_back(const std::string& reason) {
