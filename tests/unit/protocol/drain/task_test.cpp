@@ -796,6 +796,47 @@ TEST_F(Drain, SkipsThePrecopyOfAFullNodeWhoseCpusLimitTheCopy) {
   EXPECT_THAT(take<SteerMove>(), ElementsAre(steers(SteerMove::Kind::allow_precopy)));
 }
 
+TEST_F(Drain, SkipsThePrecopyOfAFullNodeIfTheAgentsShareLimitsTheCopy) {
+  node.has_spare_cpus = [] { return false; };
+  node.cpus = 15;
+  node.can_raise_cpu_share = false;
+  start_with_one_rank({.only = {1}});
+  node.leaving[0] = {.preparing = true,
+                     .link_bytes_per_second = 0.6e9,
+                     .awaits_method = true,
+                     .memory_bytes = 1024 * mebibyte,
+                     .cpu_seconds_per_byte = 1e-9};
+  advance();
+  EXPECT_THAT(take<SteerMove>(), ElementsAre(steers(SteerMove::Kind::skip_precopy)));
+  node.leaving[0].link_bytes_per_second = 0.1e9;
+  advance();
+  EXPECT_THAT(take<SteerMove>(), ElementsAre(steers(SteerMove::Kind::allow_precopy)));
+}
+
+TEST_F(Drain, ClosesTheGateOfAFullNodeOnlyIfWavesAreAskedFor) {
+  spec.first_nodes = {0, 0, 0, 0};
+  for (NodeView& view : cluster_view.nodes) view.report.free_slots = 4;
+  for (const Rank rank : {2, 3}) node.running[rank] = {rank, 0, 0, RankStage::initialized};
+  for (NodeView& view : cluster_view.nodes) view.report.free_memory_bytes = 8192 * mebibyte;
+  give_each_node_its_own_disks();
+  node.has_spare_cpus = [] { return false; };
+  node.cpus = 4;
+  memory_bytes = 1024 * mebibyte;
+  for (const move::Method method : {move::Method::automatic, move::Method::waves}) {
+    node.leaving.clear();
+    start({.only = {1}, .method = method});
+    for (const Rank rank : {0, 1, 2, 3}) {
+      node.leaving.at(rank) = {.preparing = true,
+                               .link_bytes_per_second = 0.3e9,
+                               .awaits_method = true,
+                               .memory_bytes = memory_bytes,
+                               .needs_local_files = true};
+    }
+    advance();
+    EXPECT_EQ(take<CloseGate>().size(), method == move::Method::waves ? 1 : 0);
+  }
+}
+
 TEST_F(Drain, SkipsThePrecopyOnAVerySlowNodeUnlessTheRanksKeepTheirCpus) {
   node.known_slowdown = 0.9;
   start_with_one_rank();
