@@ -72,8 +72,7 @@ bool DrainTask::tries_waves(const NodeState& node, Instant now) {
     const double rate = std::max(expected_link_rate(node), is_probe_low ? node.link_limit : 0);
     const double share =
         forecast_waves(weigh_units(node), node.local_files, rate, pace(node).slowdown);
-    // Virtual cards report 10 Gbit/s, whatever they carry.
-    if (is_probe_low && node.link_limit <= 10e9 / 8 && needs_gate(node))
+    if (is_probe_low && node.link_limit == 0 && needs_gate(node))
       reason = "the link's speed is unknown; up to 40 Gbit/s, --method waves may lose less";
     if (share > forecast_share_max)
       reason = fmt::format("they would lose {:.0f}% of what a plain copy does", 100 * share);

@@ -841,9 +841,7 @@ TEST_F(Drain, ClosesTheGateOfAFullNodeOnlyIfItsLinkIsKnownToBeSlow) {
   EXPECT_FALSE(closes_gate());
   node.link_limit = 12e9;
   EXPECT_FALSE(closes_gate());
-  node.link_limit = 1.25e9;
-  EXPECT_FALSE(closes_gate());
-  node.link_limit = 2e9;
+  node.link_limit = 1e9;
   EXPECT_TRUE(closes_gate());
 }
 
