@@ -26,7 +26,7 @@ DEBIAN = Path("/usr/lib/x86_64-linux-gnu")
 DEBIANS_NAMES = {"mpich": {"libmpich.so.12": "libmpi.so.12"},
                  "intel": {"libmpich.so.12": "libmpi.so.12"},
                  "openmpi5": {"libopen-pal.so.40": "libopen-pal.so.80"}}
-OCEAN_IN_ORDER_OF_USE = "settings tiles basin timing flow transport budgets history ocean".split()
+OCEAN_IN_ORDER_OF_USE = "settings tiles basin timing flow transport budgets history restart ocean".split()
 
 
 def conda_packages(name, *packages):
