@@ -169,3 +169,8 @@ We first took the second row for the whole cause of that test's failure, since i
 `mpi/sigterm-cuts-checkpoint` failed once at a load of 150. Its log shows that the ranks were at work, and the launcher had its SIGTERM, before the root had first reached the launcher.
 The launcher passed a signal on only while it saw every rank, and otherwise stopped the job, so the program could not save its state. In its first 10 s it now passes the signal on in any case, and stops the job if that is not confirmed.
 The case is unchanged, and no other forces this order.
+
+## A descriptor that closes three times in a row
+
+`Trees.AScriptThatStartsProgramsAllTheTime` failed once under TSan, and then passed 32 runs. Its shell closes pipes all the time, and each of the three looks at the running process had met a descriptor that closed during the look.
+Such a descriptor was already skipped while the list was made. It now is when it is described too, since the freeze looks at all again. The test is unchanged.

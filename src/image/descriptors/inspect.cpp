@@ -100,7 +100,9 @@ class DescriptorInspector {
     std::vector<Descriptor> descriptors;
     for (const FdInfo& seen : all_) {
       if (seen.pid != pid) continue;
-      Descriptor descriptor{seen.number, seen.flags, FERRY_TRY(target_of(seen))};
+      Result<Target> target = target_of(seen);
+      if (!target && !frozen_ && target.error().error_number == EBADF) continue;  // just closed
+      Descriptor descriptor{seen.number, seen.flags, FERRY_TRY(std::move(target))};
       FERRY_TRY(check_raises_no_signals(seen));
       descriptor.type = seen.status.st_mode & S_IFMT;
       descriptor.special_device = seen.status.st_rdev;
