@@ -1,5 +1,6 @@
 """A job that runs until told to stop, while its steps are timed on rank 0, which stays put."""
 
+import os
 import re
 import time
 from pathlib import Path
@@ -25,7 +26,7 @@ class WatchedJob:
         self._method = testbed.method_options(row.method or settings.method)
         nodes, names = row.nodes, testbed.cluster.names
         self.sources, self.destinations = names[1:1 + nodes.drained], names[1 + nodes.drained:]
-        self.job = testbed.cluster.start("-n", nodes.ranks, "--spares", nodes.drained, *testbed.with_open_log(command),
+        self.job = testbed.cluster.start("-n", nodes.ranks, "--spares", nodes.drained, *os.environ.get("TRIAL_RUN", "").split(), *testbed.with_open_log(command),
                                          "--until", self._stop, "--step-times", self._times)
         self.job.wait_running()
         self._warm_up(row.tuning_steps, settings.seconds)
