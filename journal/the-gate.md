@@ -47,6 +47,35 @@ MPICH's `MPIR_CVAR_POLLS_BEFORE_YIELD` is 1,000 by default, so it is not what go
 
 LAMMPS, with its log and a dump open on the node's disk, ran for three seconds between two waves without a held call.
 
+## Three seconds on a full node
+
+Gated waves [lost 3 s more](where-a-drain-goes.md) on the row `full` than waves without a gate. Trial builds (4b37585c and b682d5b9, with `bench/gate-trial`) counted the source's stops by thread and call,
+and read how long its tracers had waited for a CPU. Each figure is one drain as an ordinary user. In all rows the library's sleeps, locks and packets already use the exempt instruction.
+The host was busy in the first three rows, so their losses can be compared only with each other.
+
+| Form | Stops | Tracers' wait, s | Lost, s |
+|---|---|---|---|
+| Busy host: the service thread blocks all signals, as before | 42,837 | 6.8 | 7.54 |
+| Busy host: it leaves `SIGSYS` unblocked | 12,354 | 1.0 | 6.72; 6.95 as root |
+| Busy host: each tracer also has its rank's affinity | 14,009 | 1.3 | 8.16 |
+| `SIGSYS` is unblocked | 19,401 | 1.1 | 4.30 |
+| **The return to the home CPU is exempt too** | 5,667, 5,223 | 0.6, 0.5 | 3.21, 2.85; 2.44 as root |
+| A gate that closes and opens, but traces nothing | | | 2.30, 2.71 |
+| `--independent-ranks` | | | 2.90, 2.66 |
+
+There were two causes, and both were in ferry's library.
+
+- The service thread blocked `SIGSYS`, so it never had the exemption. It made about 3,600 rounds of `recvmsg`, `epoll_wait` and `ppoll`, and stopped twice in each call, in the first two with the engine's lock held.
+- A rank that the kernel has moved [returns to its home CPU](slices.md), with seven calls that all stopped. That happened 350 to 780 times in a drain. Each stop is a sleep after which the kernel may place the rank elsewhere, so the returns probably caused each other.
+
+The second remedy gains about 1.3 s by itself. The first was not timed alone on a quiet host, nor was the second without it. The stops that remain are mostly `epoll_ctl`, `close`, `munmap` and `shutdown`, which fits the links that each wave closes.
+
+The trial's return blocked no signals. The product blocks all but `SIGSYS`, and afterwards unblocks only those that it has blocked. To restore the whole mask could keep a signal blocked for ever that the gate had only put off.
+Two narrow differences remain. A `SIGSYS` sent to a rank can go to its service thread, even if the program blocks it. And if the gate opens within the return, a handler that it had put off runs with the single CPU as its affinity.
+
+The first suspects were wrong. Only rank 0 looks for the stop file and writes the step times, and it does not move. Closing the gates and carrying the local files cost nothing that these runs show.
+The row with the tracers' affinity shows nothing either, since these ranks are not pinned.
+
 ## What passes
 
 The first plan judged each use of a descriptor. That needs a table of who has which file, at both nodes, kept current. It is smaller to check once, when all gates are closed, that no written file has two ranks,

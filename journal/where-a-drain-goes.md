@@ -10,7 +10,38 @@ Waves must lose about 0.7 s: 0.15 s to send the first rank, ten freezes of 35 ms
 
 ## The result
 
-**The target of 1.0 s is missed, and root loses more than before.** Old and new took turns, with default options, so the waves ran behind [the gate](the-gate.md).
+**The target of 1.0 s is missed: a user's drain loses 2.8 s, and root's 2.7 s.** Old and new took turns, with default options, under which both take waves behind [the gate](the-gate.md).
+The host was busy in the first round, and far more so for the old commit: its CPUs waited 385 s for the host's, against 32 s, and under 1 s in the other rounds. So the first figures of each cell must not be compared.
+
+| Seconds lost | 14f9e0fc | 99e9004e |
+|---|---|---|
+| `full`, ordinary user | 21.14, 8.78, 9.14 (1.82 T) | 3.80, 1.88, 2.83 (0.56 T) |
+| `full`, root | 11.21, 4.30, 3.82 (0.86 T) | 3.63, 2.47, 2.65 (0.53 T) |
+| `full-fast`, ordinary user | Not run | 2.63, 2.48, 2.19, in waves |
+| The same, with stop-and-copy forced | Not run | 2.17, 2.20, 2.14 |
+| `full-fast`, root | See the next table | 2.17 in waves; 2.08 and 2.43 in a plain copy |
+
+On `full-fast` a user's default still loses 0.3 s more than a plain copy, though its longest stall is 0.2 s in place of 1.8 s.
+In the median drain of `full` as a user, the job lost 1.6 s while it ran and 1.2 s in freezes.
+
+### A guard for fast links, which lost
+
+A user's probe reads too little of a fast link, and the stand-in nodes' cards report 10 Gbit/s on both rows. So 231d28ed gave a user no gated waves if the probe was limited by the agent's share and the card reported 10 Gbit/s or less.
+6ec0b411 removed that. These runs took turns on a quiet host, and a star marks a plain copy that the planner chose.
+
+| Seconds lost | 14f9e0fc | 231d28ed | The same, waves forced | The same, stop-and-copy forced |
+|---|---|---|---|---|
+| `full`, ordinary user | 8.87, 9.67, 10.88 | 6.05\*, 2.52, 2.87 | 2.74, 2.97, 2.78 | 5.81, 6.42, 6.34 |
+| `full`, root | 4.41, 4.07, 3.80 | 3.17, 2.65, 2.55 | | |
+| `full-fast`, ordinary user | | 2.88, 2.65, 2.30\* | 2.33, 2.17, 2.45 | 2.12, 2.38, 2.29 |
+| `full-fast`, root | 3.20, 2.23\*, 2.31\* | 2.06, 2.12\*, 2.04\* | | |
+
+The guard cost 3 s where it acted on `full`, and could save 0.5 s on `full-fast`. It also acted in only two drains of six. It took a probe for limited if that had used 40% of one CPU, and the likely cause is that the agent often gets less.
+The same test decides whether a user's forecast takes the card's speed, and whether a user's pre-copy is skipped, so both are as unsteady. A probe with the ranks stopped for a moment might settle it, and was not built.
+
+### Before the gate's cost was found
+
+Root lost more than with 14f9e0fc, so cd131858 took no gated waves by default until e21f057c.
 
 | Seconds lost | 14f9e0fc | 8256f877 |
 |---|---|---|
@@ -22,7 +53,7 @@ The last were last because their wave was. The job lost 3.6 s while it ran and 1
 
 **Over half of that loss comes with the gate.** A wrong guess blamed a change to the pacer, which was then taken back. After that, gated drains lost 6.24 and 5.42 s as a user and 5.70 s as root,
 while the same build with `--independent-ranks` lost 2.54 s. Between two freezes the gated job loses 0.2 to 1.0 s, and the other 0.02 to 0.11 s. Its flush takes 12 to 19 ms in place of 3.
-Waves of 4 to 6 ranks are then chosen, probably because a slowed rank seems to write less, and they leave up to 3.7 GB for their freeze. Why the gate slows the job has not been found.
+Waves of 4 to 6 ranks are then chosen, probably because a slowed rank seems to write less, and they leave up to 3.7 GB for their freeze. [The gate's entry](the-gate.md#three-seconds-on-a-full-node) has the cause and the remedy.
 
 ## Before the chase
 
@@ -81,7 +112,7 @@ And memory sets its pace: its steps were 0.67 to 0.96 s in different jobs, and t
 
 ## What stands in the way
 
-- The gate's cost, above, comes first. The ranks' system calls that it traps have not been counted.
+- The forecast does not count a program's own calls that stop at the gate. The generator's moving ranks make almost none, so that cost has not been measured.
 - The first wave could be a plain copy, which would lose 0.4 s in place of 0.6 (computed). It would stall the job for that long, and commit before the rate of writing is known.
 - The preparation should work on all CPUs at the same instant, as the senders do, or open no streams for ranks that will go in waves.
 - A freeze has 40 ms of capture, rebuilding and commit, which are many steps of 1 to 5 ms. So 35 ms are out of reach even with free digests.
