@@ -124,3 +124,13 @@ Each of three safeguards was also taken out in turn: the look at the signal mask
 - A held thread was thought to keep nobody else waiting. But a handler that opens a checkpoint file may have interrupted the library, whose lock it then keeps. In two of four trials the rank could not flush, and after 5 s its mate had to come back.
   With such a rank on each node, neither could have moved. The gate now blocks a signal that comes between calls, and unblocks it before the thread's next call or stop. None of eight further trials stalled. A signal that interrupts a call still runs at once, which leaves the few calls that the library makes under its lock without the exemption.
 - A test with a timer of 2 ms failed in every run, and the gate was blamed. The fault was [older, and in every stop](bugs/stop-under-quick-timer.md).
+
+## The remedy for the three seconds was removed
+
+The remedy of e21f057c, which 99e9004e has whole, failed six older tests. So the commit after 4797aa54's merge removes it, and `auto` again takes no gated waves.
+
+- `test_state_survives[every_signal_pending]` ended with 159. A program that blocks `SIGSYS` and has one pending was killed, since the service thread took it. That is a real fault, in jobs that never move too.
+- Five runs of the test program `waiting` counted no sleeps. The likely cause is that the library's `ppoll` no longer went through the C library, where the program counts it.
+
+The gain was real: 2.8 s for a user and 2.7 s for root, against 9.1 and 4.3 with 0.3.0. The next attempt should unblock `SIGSYS` only while the gate is closed and none is pending, and count the sleeps in another way.
+The return to the home CPU may be sound by itself, but was not timed alone.

@@ -10,7 +10,7 @@ Waves must lose about 0.7 s: 0.15 s to send the first rank, ten freezes of 35 ms
 
 ## The result
 
-**The target of 1.0 s is missed: a user's drain loses 2.8 s, and root's 2.7 s.** Old and new took turns, with default options, under which both take waves behind [the gate](the-gate.md).
+**These figures are of code that [was removed again](the-gate.md#the-remedy-for-the-three-seconds-was-removed), so today's default takes no gated waves.** The target of 1.0 s was missed even then: a user's drain lost 2.8 s, and root's 2.7 s. Old and new took turns, with default options, under which both take waves behind [the gate](the-gate.md).
 The host was busy in the first round, and far more so for the old commit: its CPUs waited 385 s for the host's, against 32 s, and under 1 s in the other rounds. So the first figures of each cell must not be compared.
 
 | Seconds lost | 14f9e0fc | 99e9004e |

@@ -1,6 +1,5 @@
-// The system calls that a rank's library makes often. They all use one instruction, which
-// a closed gate exempts; see docs/internals/gate.md. So none of them may name a file, or block
-// SIGSYS.
+// The system calls with which a rank's library polls its links. They all use one instruction, which
+// a closed gate exempts; see docs/internals/gate.md. So none of them may name a file.
 #pragma once
 
 #include <cstdint>

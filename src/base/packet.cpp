@@ -1,13 +1,11 @@
 #include "base/packet.h"
 
 #include <sys/socket.h>
-#include <sys/syscall.h>
 #include <unistd.h>
 
 #include <array>
 
 #include "base/check.h"
-#include "base/own_call.h"
 #include "base/retry.h"
 
 namespace ferry {
@@ -63,7 +61,7 @@ Result<std::optional<Packet>> receive_packet(int socket) {
   msghdr header{
       .msg_iov = &body, .msg_iovlen = 1, .msg_control = &control, .msg_controllen = sizeof control};
   const ssize_t size =
-      retry_system_call([&] { return own_call(SYS_recvmsg, socket, &header, MSG_CMSG_CLOEXEC); });
+      retry_system_call([&] { return recvmsg(socket, &header, MSG_CMSG_CLOEXEC); });
   if (size < 0 && errno == EAGAIN) return std::nullopt;
   if (size < 0) return fail_errno("cannot receive a packet");
   if (size == 0) return fail("the other end has closed");

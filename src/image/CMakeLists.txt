@@ -22,7 +22,7 @@ add_dependencies(ferry_image ferry-scanner)
 # threads would stop it from entering a user namespace.
 file(GLOB keeper_sources CONFIGURE_DEPENDS keeper/*.cpp)
 add_executable(ferry-keeper ${keeper_sources} ../base/check.cpp ../base/fd.cpp ../base/directories.cpp
-  ../base/log.cpp ../base/own_call.cpp ../base/packet.cpp)
+  ../base/log.cpp ../base/packet.cpp)
 ferry_precompile(ferry-keeper)
 target_include_directories(ferry-keeper PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(ferry-keeper PRIVATE ferry_fmt)
@@ -41,7 +41,7 @@ add_dependencies(ferry_image ferry-privileged-keeper)
 
 # It loads NVIDIA's libraries when it runs, so the build needs none of them.
 add_executable(ferry-gpu gpu_helper/main.cpp gpu_helper/huge_pages.cpp
-  ../base/check.cpp ../base/fd.cpp ../base/log.cpp ../base/own_call.cpp ../base/packet.cpp)
+  ../base/check.cpp ../base/fd.cpp ../base/log.cpp ../base/packet.cpp)
 target_include_directories(ferry-gpu PRIVATE ${PROJECT_SOURCE_DIR}/src)
 target_link_libraries(ferry-gpu PRIVATE ferry_fmt Threads::Threads ${CMAKE_DL_LIBS})
 target_link_options(ferry-gpu PRIVATE -static-libstdc++ -static-libgcc -Wl,--gc-sections,--as-needed)

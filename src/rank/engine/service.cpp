@@ -2,8 +2,6 @@
 // program is away computing: otherwise every message would wake it, on the program's own core.
 #include <pthread.h>
 
-#include <csignal>
-
 #include "base/fork_gate.h"
 #include "base/overloaded.h"
 #include "base/timeouts/rank.h"
@@ -20,12 +18,7 @@ void Engine::start_service() {
   pthread_setname_np(service_.native_handle(), "ferry");
 }
 
-// A closed gate stops every call of a thread that blocks SIGSYS, and this one makes its calls under
-// the lock. See journal/the-gate.md.
 void Engine::serve() {
-  sigset_t dispatch{};
-  sigaddset(&dispatch, SIGSYS);
-  pthread_sigmask(SIG_UNBLOCK, &dispatch, nullptr);
   Lock lock(mutex_);
   send_counter_addresses();
   while (!stopping_) {

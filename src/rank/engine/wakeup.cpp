@@ -1,7 +1,6 @@
 #include "rank/engine/wakeup.h"
 
 #include <sys/eventfd.h>
-#include <sys/syscall.h>
 
 #include <algorithm>
 #include <array>
@@ -9,7 +8,6 @@
 
 #include "base/check.h"
 #include "base/kernel_time.h"
-#include "base/own_call.h"
 
 namespace ferry::rank {
 
@@ -19,23 +17,21 @@ Wakeup::Wakeup() : event_(eventfd(0, EFD_CLOEXEC | EFD_NONBLOCK)) {
 
 void Wakeup::start_waking() {
   waking_ = true;
-  const eventfd_t one = 1;
-  own_call(SYS_write, event_.get(), &one, sizeof one);
+  eventfd_write(event_.get(), 1);
 }
 
 void Wakeup::sleep(Lock& lock, Instant until, pollfd first, pollfd second) {
-  timespec timeout = to_timespec(std::max(until - Clock::now(), Duration::zero()));
+  const timespec timeout = to_timespec(std::max(until - Clock::now(), Duration::zero()));
   std::array entries{pollfd{.fd = event_.get(), .events = POLLIN}, first, second};
 
   ++sleepers_;
   lock.unlock();
-  own_call(SYS_ppoll, entries.data(), entries.size(), until == never ? nullptr : &timeout);
+  ppoll(entries.data(), entries.size(), until == never ? nullptr : &timeout, nullptr);
   lock.lock();
 
   // The eventfd stays readable until the last sleeper is awake.
   eventfd_t wakeups = 0;
-  if (--sleepers_ == 0 && std::exchange(waking_, false))
-    own_call(SYS_read, event_.get(), &wakeups, sizeof wakeups);
+  if (--sleepers_ == 0 && std::exchange(waking_, false)) eventfd_read(event_.get(), &wakeups);
 }
 
 }  // namespace ferry::rank

@@ -813,7 +813,7 @@ TEST_F(Drain, SkipsThePrecopyOfAFullNodeIfTheAgentsShareLimitsTheCopy) {
   EXPECT_THAT(take<SteerMove>(), ElementsAre(steers(SteerMove::Kind::allow_precopy)));
 }
 
-TEST_F(Drain, ClosesTheGateOfAFullNodeOnlyIfItsLinkIsKnownToBeSlow) {
+TEST_F(Drain, ClosesTheGateOfAFullNodeOnlyIfWavesAreAskedFor) {
   spec.first_nodes = {0, 0, 0, 0};
   for (NodeView& view : cluster_view.nodes) view.report.free_slots = 4;
   for (const Rank rank : {2, 3}) node.running[rank] = {rank, 0, 0, RankStage::initialized};
@@ -822,27 +822,19 @@ TEST_F(Drain, ClosesTheGateOfAFullNodeOnlyIfItsLinkIsKnownToBeSlow) {
   node.has_spare_cpus = [] { return false; };
   node.cpus = 4;
   memory_bytes = 1024 * mebibyte;
-  const auto closes_gate = [&] {
+  for (const move::Method method : {move::Method::automatic, move::Method::waves}) {
     node.leaving.clear();
-    start({.only = {1}});
+    start({.only = {1}, .method = method});
     for (const Rank rank : {0, 1, 2, 3}) {
       node.leaving.at(rank) = {.preparing = true,
                                .link_bytes_per_second = 0.3e9,
                                .awaits_method = true,
                                .memory_bytes = memory_bytes,
-                               .cpu_seconds_per_byte = 2e-9,
                                .needs_local_files = true};
     }
     advance();
-    return !take<CloseGate>().empty();
-  };
-  EXPECT_TRUE(closes_gate());
-  node.can_raise_cpu_share = false;
-  EXPECT_FALSE(closes_gate());
-  node.link_limit = 12e9;
-  EXPECT_FALSE(closes_gate());
-  node.link_limit = 1e9;
-  EXPECT_TRUE(closes_gate());
+    EXPECT_EQ(take<CloseGate>().size(), method == move::Method::waves ? 1 : 0);
+  }
 }
 
 TEST_F(Drain, SkipsThePrecopyOnAVerySlowNodeUnlessTheRanksKeepTheirCpus) {
